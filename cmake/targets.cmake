@@ -1,0 +1,22 @@
+# flowdisk_add_library(NAME [DEPENDENCY...]): builds flowdisk_NAME from every .cc file in the
+# current directory except main.cc.
+function(flowdisk_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(flowdisk_${name} STATIC ${sources})
+  target_include_directories(flowdisk_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
+                                                     ${PROJECT_SOURCE_DIR}/tools)
+  target_link_libraries(flowdisk_${name} PUBLIC ${ARGN})
+endfunction()
+
+# flowdisk_add_test(NAME [DEPENDENCY...]): builds the GoogleTest program NAME_test from every .cc
+# file in the current directory.
+function(flowdisk_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
+endfunction()
+
+include(GoogleTest)

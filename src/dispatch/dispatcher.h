@@ -1,0 +1,92 @@
+// The host's scheduler: splits requests into fragments, assigns reservation deadlines, and releases
+// the other fragments within the flow's grant and the servers' credits. Limits are enforced above.
+//
+// No callback runs inside a call to these interfaces.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/types.h"
+#include "replication/pool_client.h"
+#include "runtime/event_loop.h"
+
+namespace flowdisk {
+
+struct DiskReply {
+  /// No value if the request was discarded by `Flow::discard_requests`.
+  std::optional<IoResult> result;
+  /// For a read: consecutive pieces that add up to the request's length.
+  std::vector<Buffer> data;
+  /// For a block status: the ascending, disjoint disk ranges that may hold data.
+  std::vector<ByteRange> allocated_ranges;
+};
+
+struct DiskRequest {
+  Operation operation = Operation::kRead;
+  /// Sector-aligned and not empty.
+  ByteRange range;
+  /// For a write.
+  Buffer data;
+  /// Identifies the client connection.
+  uint64_t client_id = 0;
+  /// May submit requests, but must not destroy the flow.
+  Callback<void(DiskReply)> on_done;
+};
+
+struct FlowShare {
+  /// Policy units per second.
+  double reservation = 0;
+  uint16_t weight = 1;
+};
+
+/// The manager's allocation for one flow.
+struct FlowGrant {
+  /// Device units per second that the flow may use above its reservation.
+  double surplus_units = 0;
+  /// After this time the flow falls back to the servers' credits.
+  Time expiry;
+};
+
+struct FlowStatistics {
+  /// Cumulative device units of completed fragments, both copies of a write included.
+  uint64_t completed_device_units = 0;
+  /// Device units that wait in the host, and that are at the servers.
+  uint64_t queued_device_units = 0;
+  uint64_t outstanding_device_units = 0;
+  /// Cumulative time during which a fragment waited for the grant, and for server credit.
+  Duration grant_wait_time{};
+  Duration credit_wait_time{};
+};
+
+/// The destructor drops incomplete requests without calling them. Destroy the session with it.
+class Flow {
+ public:
+  virtual ~Flow() = default;
+
+  /// Allowed before the map is known. The caller bounds the request count and bytes.
+  virtual void submit(DiskRequest request) = 0;
+  /// Drops the fragments of `client_id` that the session has not received yet: those of writes and
+  /// zeroes, and all others too unless `only_writes`. Each affected request completes as discarded.
+  virtual void discard_requests(uint64_t client_id, bool only_writes) = 0;
+  virtual void set_share(FlowShare share) = 0;
+  virtual void set_grant(FlowGrant grant) = 0;
+  virtual FlowStatistics get_statistics() const = 0;
+};
+
+class Dispatcher {
+ public:
+  virtual ~Dispatcher() = default;
+
+  /// `session` outlives the flow, and the flow is destroyed before the dispatcher.
+  virtual std::unique_ptr<Flow> create_flow(DiskId disk, DiskSession& session, FlowShare share) = 0;
+  /// Multiplies every reservation by `scale` (at most 1) until `expiry`.
+  virtual void set_reservation_scale(double scale, Time expiry) = 0;
+};
+
+/// Takes over `pool`'s progress callback.
+std::unique_ptr<Dispatcher> create_dispatcher(EventLoop& loop, PoolClient& pool);
+
+}  // namespace flowdisk

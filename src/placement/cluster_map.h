@@ -1,0 +1,61 @@
+// Creation, validation and queries of the cluster map.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "base/types.h"
+#include "protocol/cluster_map.pb.h"
+
+namespace flowdisk {
+
+inline constexpr uint32_t kMapFormatVersion = 1;
+inline constexpr size_t kMaxServerCount = 1024;
+inline constexpr size_t kMaxPathCount = 2;
+
+/// A server as the configuration describes it.
+struct ServerDescription {
+  std::string name;
+  /// One "host:port" per network; one or two.
+  std::vector<std::string> addresses;
+  /// Empty puts the server in a failure domain of its own.
+  std::string failure_domain;
+};
+
+/// Fixed when the pool is created.
+struct PoolLayout {
+  uint32_t group_count = 480;
+  uint32_t stripe_bytes = 64 * kKiB;
+};
+
+/// Requires two or more servers. A server's index in `servers` is its `ServerId`.
+Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
+                                          const std::vector<ServerDescription>& servers);
+
+/// Checks the format version and every index, so that the other functions need not.
+Result<> validate_cluster_map(const pb::ClusterMap& map);
+Result<pb::ClusterMap> parse_cluster_map(std::string_view serialized);
+
+/// Ignores removed servers.
+std::optional<ServerId> find_server(const pb::ClusterMap& map, std::string_view name);
+/// Returns null if `server` is not a member.
+const pb::Member* find_member(const pb::Group& group, ServerId server);
+/// Counts the complete members whose server is up.
+int count_live_copies(const pb::ClusterMap& map, const pb::Group& group);
+
+struct GroupSummary {
+  /// Groups with fewer than two live complete members, the unavailable ones included.
+  uint32_t degraded_count = 0;
+  /// Groups that cannot serve both reads and writes.
+  uint32_t unavailable_count = 0;
+  /// Groups with two live complete members and a planned move in progress.
+  uint32_t moving_count = 0;
+};
+
+GroupSummary summarize_groups(const pb::ClusterMap& map);
+uint32_t count_memberships(const pb::ClusterMap& map, ServerId server);
+
+}  // namespace flowdisk

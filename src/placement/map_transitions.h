@@ -1,0 +1,48 @@
+// Every change to the cluster map, as a pure function of the current map. Each returns the next
+// map, with the next epoch, for the caller to commit by compare-and-swap.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "placement/cluster_map.h"
+
+namespace flowdisk {
+
+Result<pb::ClusterMap> add_server(const pb::ClusterMap& map, const ServerDescription& server);
+/// Starts moving every group off the server. Fails if fewer than two active servers would remain.
+Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view name);
+/// Fails while the server is a member of a group, or a degraded group may still need its data.
+Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view name);
+
+struct JoinRequest {
+  ServerId server = 0;
+  uint64_t store_id = 0;
+  uint64_t incarnation = 0;
+  /// The store's durable position when the process opened it.
+  uint64_t recovered_position = 0;
+};
+
+/// Marks a started or recovered server up. The map, not the server, decides which of its copies
+/// still count.
+pb::ClusterMap join_server(const pb::ClusterMap& map, const JoinRequest& request);
+
+struct Eviction {
+  ServerId server = 0;
+  std::string reason;
+};
+
+/// Marks servers down and replaces them in each group that has another full copy.
+pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction> evictions);
+
+/// A finished synchronization of one group, valid for one group epoch.
+struct Promotion {
+  GroupId group = 0;
+  Epoch group_epoch = 0;
+};
+
+/// Makes `server` complete in each group whose epoch still matches.
+pb::ClusterMap promote_members(const pb::ClusterMap& map, ServerId server,
+                               std::span<const Promotion> promotions);
+
+}  // namespace flowdisk

@@ -1,0 +1,103 @@
+// The framing of every TCP link, and the fixed-layout messages of the data path. Little-endian.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <limits>
+
+#include "base/types.h"
+
+namespace flowdisk {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline constexpr uint16_t kWireVersion = 1;
+inline constexpr uint32_t kMaxFrameBodyBytes = 16 * kMiB;
+
+enum class MessageType : uint16_t {
+  /// `IoRequest`, followed by the data of a write.
+  kIoRequest = 1,
+  /// `IoReply`, followed by the data of a read or the `ByteRange` array of a block status.
+  kIoReply = 2,
+  /// `pb::ClientMessage`: between a host and a server, apart from I/O.
+  kClient = 3,
+  /// `pb::PeerMessage`: between servers.
+  kPeer = 4,
+  /// `pb::ControlMessage`: to and from the manager.
+  kControl = 5,
+};
+
+/// Followed by `body_bytes` of body and `data_bytes` (at most `kMaxFragmentBytes`) of data.
+struct FrameHeader {
+  /// CRC32C of the rest of this header and of the body.
+  uint32_t checksum;
+  uint16_t wire_version;
+  MessageType type;
+  uint32_t body_bytes;
+  uint32_t data_bytes;
+  /// CRC32C of the data, computed by its origin and unchanged by forwarding.
+  uint32_t data_checksum;
+};
+
+inline constexpr int32_t kNoDeadline = std::numeric_limits<int32_t>::max();
+
+/// The range holds no unacknowledged earlier write, so a complete member need not store a
+/// tombstone over sectors that already read as zeros.
+inline constexpr uint8_t kIoFlagSparseZero = 1;
+
+struct IoRequest {
+  uint64_t request_id;
+  DiskId disk;
+  Epoch group_epoch;
+  /// In the disk's address space within `group`.
+  uint64_t offset;
+  uint64_t length;
+  /// 0 for a read or block status.
+  uint64_t sequence;
+  /// Every write of this session with a lower sequence is acknowledged.
+  uint64_t watermark;
+  Session session;
+  GroupId group;
+  /// The reservation deadline relative to the send time, or `kNoDeadline`.
+  int32_t deadline_delay_us;
+  uint16_t weight;
+  Operation operation;
+  uint8_t flags;
+};
+
+enum class IoStatus : uint8_t {
+  kOk,
+  /// The server has another epoch for the group. `map_epoch` tells which side is behind.
+  kWrongEpoch,
+  /// A higher session owns the disk, or the attachment was revoked.
+  kFenced,
+  /// This server process has not verified the session's attachment token.
+  kNotOpen,
+  /// The server cannot serve the group yet, or has no log space.
+  kRetryLater,
+  kCorrupt,
+};
+
+/// What a server tells hosts about its load, in every reply.
+struct ServerLoad {
+  /// The units that one host may have outstanding at this server in fragments that are not due.
+  uint32_t credit_units;
+  /// Measured device units per second.
+  uint32_t capacity_units;
+  /// The fraction of the capacity, in thousandths, that reservations use.
+  uint16_t reserved_permille;
+  /// The recent queueing delay of due fragments.
+  uint16_t due_delay_us;
+};
+
+struct IoReply {
+  uint64_t request_id;
+  Epoch map_epoch;
+  ServerLoad load;
+  IoStatus status;
+  /// Non-zero if hosts must refuse new writes to this server with ENOSPC.
+  uint8_t is_full;
+  uint16_t reserved;
+};
+
+}  // namespace flowdisk

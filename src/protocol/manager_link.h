@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/control.pb.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace flowdisk {
+
+/// A connection to whichever manager leads. It finds the leader, detects a silent one and
+/// reconnects by itself.
+class ManagerLink {
+ public:
+  struct Callbacks {
+    /// Optional: a leader accepted a new connection. Earlier messages may have been lost.
+    Task on_connected;
+    /// Optional.
+    Callback<void(const pb::ControlMessage&)> on_message;
+  };
+
+  virtual ~ManagerLink() = default;
+
+  virtual bool is_connected() const = 0;
+  /// Drops `message` while no leader is connected or the send queue is full.
+  virtual void send(const pb::ControlMessage& message) = 0;
+};
+
+/// `managers` may be empty, which gives a link that never connects.
+std::unique_ptr<ManagerLink> create_manager_link(EventLoop& loop, Network& network,
+                                                 std::vector<NodeAddress> managers,
+                                                 ManagerLink::Callbacks callbacks);
+
+}  // namespace flowdisk

@@ -1,0 +1,17 @@
+// The etcd keys that more than one role reads.
+#pragma once
+
+#include <string_view>
+
+namespace flowdisk {
+
+/// A serialized `pb::ClusterMap`. Changed by compare-and-swap only.
+inline constexpr std::string_view kMapKey = "/flowdisk/map";
+/// The key of attachment tokens. Created in the same transaction as the first map.
+inline constexpr std::string_view kSecretKey = "/flowdisk/secret";
+/// Followed by a 20-digit sequence number that grows in commit order. Each value is a serialized
+/// `pb::Revocation`. A disk's new revocation may delete its previous one.
+inline constexpr std::string_view kRevocationPrefix = "/flowdisk/revocations/";
+inline constexpr std::string_view kRevocationPrefixEnd = "/flowdisk/revocations0";
+
+}  // namespace flowdisk

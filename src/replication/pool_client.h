@@ -1,0 +1,136 @@
+// The host's side of replication: sessions, two-copy writes, retries and path choice. It applies no
+// rate control: a submitted fragment is sent at once.
+//
+// No callback runs inside a call to these interfaces.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/types.h"
+#include "placement/cluster_map.h"
+#include "placement/striping.h"
+#include "protocol/frame.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace flowdisk {
+
+enum class IoResult : uint8_t {
+  kOk,
+  /// Refused before it got a sequence, so it changed nothing.
+  kNoSpace,
+  /// The session lost the disk. A write may or may not have been applied.
+  kFenced,
+  /// Every copy failed its checksum.
+  kDataLost,
+};
+
+struct Fragment {
+  Operation operation = Operation::kRead;
+  /// At most `kMaxFragmentBytes` for a read or write.
+  Striping::Location location;
+  /// For a write.
+  Buffer data;
+  std::optional<Time> deadline;
+  uint16_t weight = 1;
+  /// For a read or block status: the complete member to try first.
+  std::optional<ServerId> preferred_server;
+  /// A read returns its data, or an empty buffer if all of it is zeros. A block status returns an
+  /// ascending array of the `ByteRange` values, within the group, that may hold data.
+  /// May submit fragments, but must not destroy the session.
+  Callback<void(IoResult, Buffer)> on_done;
+};
+
+/// Returns the cost of a fragment on each server that it uses.
+constexpr uint32_t count_device_units(Operation operation, uint64_t length) {
+  const bool has_data = operation == Operation::kRead || operation == Operation::kWrite;
+  return has_data ? static_cast<uint32_t>(count_units(length)) : 1;
+}
+
+struct SessionOptions {
+  DiskId disk = 0;
+  uint32_t attach_epoch = 0;
+  /// Higher than that of every earlier session of this host under `attach_epoch`. If a server
+  /// knows a higher one before any fragment was sent, the session moves above it by itself.
+  uint32_t counter = 1;
+  std::string token;
+  /// True if no owner under a lower attach epoch can still read: it released the disk after its
+  /// own `on_exclusive`, or an earlier session under this attach epoch reached `on_exclusive`.
+  /// Otherwise I/O starts `kReadLeaseWait` after the fence.
+  bool is_predecessor_released = false;
+  /// Optional: every group is fenced and every earlier owner's lease has expired.
+  Task on_exclusive;
+  /// Optional: `is_group_ready` has become true for some group.
+  Task on_group_ready;
+  /// Optional: the session lost the disk and has failed its fragments. May destroy the session.
+  Task on_fenced;
+};
+
+/// The destructor drops incomplete fragments without calling them; their writes are in doubt.
+class DiskSession {
+ public:
+  virtual ~DiskSession() = default;
+
+  /// Gives a write its sequence: from here on it is retried until it succeeds or the session is
+  /// fenced, and it is ordered before every later write. A fragment whose group is not ready waits
+  /// here, in order. Requires `PoolClient::get_map()`. The caller bounds the fragment count.
+  virtual void submit(Fragment fragment) = 0;
+  /// Returns true once the group is fenced and its in-doubt ranges are settled.
+  virtual bool is_group_ready(GroupId group) const = 0;
+  virtual bool is_fenced() const = 0;
+  /// Returns true if no submitted fragment is incomplete.
+  virtual bool is_idle() const = 0;
+  virtual Session get_session() const = 0;
+  /// Returns the device units of this disk's requests that `server` has not answered.
+  virtual uint32_t get_outstanding_units(ServerId server) const = 0;
+};
+
+enum class RouteKind : uint8_t { kNone, kDirect, kRedirected };
+
+struct ServerState {
+  RouteKind route = RouteKind::kNone;
+  /// The forwarding node, if `route` is `kRedirected`.
+  std::string forwarder_name;
+  /// Requests are outstanding and no route has answered within the path timeout.
+  bool is_unresponsive = false;
+  bool is_full = false;
+  /// From the latest reply.
+  ServerLoad load{.credit_units = 64};
+  /// Device units of this host's requests that the server has not answered.
+  uint32_t outstanding_units = 0;
+  /// Cumulative device units that the server has completed for this host.
+  uint64_t completed_units = 0;
+};
+
+struct PoolClientConfig {
+  std::string host_name;
+  /// Asked for the first cluster map, which then supplies all servers.
+  std::vector<ServerDescription> servers;
+  std::vector<NodeAddress> coordinators;
+};
+
+class PoolClient {
+ public:
+  virtual ~PoolClient() = default;
+
+  /// Returns null until a server has sent the map. Valid until control returns to the event loop.
+  virtual const pb::ClusterMap* get_map() const = 0;
+  /// `server` is an index into the map.
+  virtual const ServerState& get_server_state(ServerId server) const = 0;
+  /// Returns the time of the latest map change that altered a group's members, or route failure.
+  virtual std::optional<Time> get_last_failover_time() const = 0;
+  /// Sets the task that runs after the map has changed or `outstanding_units` has dropped.
+  virtual void set_progress_callback(Task on_progress) = 0;
+  /// Allowed before the map is known. At most one session per disk; each is destroyed before the
+  /// client.
+  virtual std::unique_ptr<DiskSession> open_session(SessionOptions options) = 0;
+};
+
+std::unique_ptr<PoolClient> create_pool_client(EventLoop& loop, Network& network,
+                                               PoolClientConfig config);
+
+}  // namespace flowdisk

@@ -1,0 +1,105 @@
+// Authenticated byte streams. No callback runs inside a call to these interfaces, and none runs
+// after the destruction of its Connection or Listener, which is allowed inside a callback.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/error.h"
+#include "base/types.h"
+
+namespace flowdisk {
+
+enum class Role : uint8_t {
+  /// A client of a Unix socket.
+  kLocal,
+  kHost,
+  kServer,
+  kCoordinator,
+  kManager,
+  kAdmin,
+  kViewer,
+};
+
+struct Identity {
+  Role role = Role::kLocal;
+  std::string name;
+
+  bool operator==(const Identity&) const = default;
+};
+
+struct NodeAddress {
+  std::string name;
+  /// "host:port".
+  std::string address;
+};
+
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+  /// Outgoing connections only: the peer is authenticated.
+  virtual void handle_connected() {}
+  /// `bytes` is valid during the call only.
+  virtual void handle_data(ByteSpan bytes) = 0;
+  /// `get_queued_bytes()` has dropped to 0.
+  virtual void handle_drained() {}
+  /// The last callback. End of stream is `ErrorCode::kUnavailable`.
+  virtual void handle_closed(const Error& error) = 0;
+};
+
+/// The destructor closes the connection and discards unsent bytes.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  /// Must be called before control returns to the event loop. May be called again.
+  virtual void set_handler(ConnectionHandler& handler) = 0;
+  /// Queues a copy of `bytes`. Allowed while connecting; ignored after the close. All sends of one
+  /// event loop iteration are flushed together. The caller bounds the queue.
+  virtual void send(ByteSpan bytes) = 0;
+  /// Like `send(ByteSpan)`, but may keep a reference instead of a copy.
+  virtual void send(Buffer buffer) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+  /// While reading is disabled, `handle_data` is not called and the peer gets backpressure.
+  virtual void set_reading(bool is_enabled) = 0;
+  /// Valid for an accepted connection, and after `handle_connected`.
+  virtual const Identity& get_peer() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+/// Control links are always encrypted. Data links (those to a server or coordinator) are
+/// encrypted unless the configuration opts out.
+enum class LinkKind : uint8_t { kControl, kData };
+
+struct ConnectOptions {
+  /// The connection fails with `ErrorCode::kPermissionDenied` if the peer is anyone else.
+  Identity peer;
+  LinkKind kind = LinkKind::kData;
+  /// Set on direct links to a server: the index of the network that the link uses.
+  std::optional<uint32_t> path;
+};
+
+class Network {
+ public:
+  /// Receives a connection whose peer is authenticated.
+  using AcceptCallback = Callback<void(std::unique_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address, LinkKind kind,
+                                                   AcceptCallback on_accept) = 0;
+  /// Replaces a stale socket file. The listener's destructor removes the file.
+  virtual Result<std::unique_ptr<Listener>> listen_unix(const std::string& path,
+                                                        AcceptCallback on_accept) = 0;
+  /// Has no timeout. Failures arrive through `handle_closed`.
+  virtual std::unique_ptr<Connection> connect(const std::string& address,
+                                              const ConnectOptions& options) = 0;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,78 @@
+// The only way to a server's device: scheduler, capacity estimator and optional device model.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/types.h"
+#include "protocol/frame.h"
+#include "runtime/event_loop.h"
+#include "store/block_store.h"
+#include "store/device_model_config.h"
+
+namespace flowdisk {
+
+enum class JobClass : uint8_t {
+  kClient,
+  /// Backfill of a group with one complete copy, and repair: up to half of the surplus.
+  kRebuild,
+  /// Planned moves.
+  kRebalance,
+  kScrub,
+};
+
+struct JobTag {
+  JobClass job_class = JobClass::kClient;
+  /// For `kClient`.
+  DiskId flow = 0;
+  uint32_t weight = 1;
+  std::optional<Time> deadline;
+  uint32_t units = 1;
+  bool is_write = false;
+};
+
+class DeviceJob {
+ public:
+  virtual ~DeviceJob() = default;
+
+  /// Checked before `start`. The queue destroys a cancelled job at no device cost.
+  virtual bool is_cancelled() const { return false; }
+  /// Does the store work, then calls `on_done`, possibly inside this call.
+  virtual void start(Task on_done) = 0;
+  /// Called after `on_done` once the device model, if any, has completed the job too.
+  virtual void finish() = 0;
+};
+
+struct DeviceStatistics {
+  /// Measured units per second; 0 until the first probe has ended.
+  double capacity_units = 0;
+  /// The highest sustained `capacity_units` of this process.
+  double peak_capacity_units = 0;
+  /// Cumulative.
+  uint64_t client_units = 0;
+  uint64_t background_units = 0;
+  /// How long the oldest started job has been in progress.
+  Duration oldest_job_age{};
+};
+
+/// Also schedules the store's maintenance steps, and holds back write jobs while the store waits
+/// for maintenance to free log space.
+class DeviceQueue {
+ public:
+  virtual ~DeviceQueue() = default;
+
+  /// Never starts `job` inside this call. The callers bound the queue.
+  virtual void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) = 0;
+  /// Measures the capacity with a short burst of probe reads (about 200 ms).
+  virtual void measure_capacity(Task on_done) = 0;
+  /// Called for every reply, so it is cheap.
+  virtual ServerLoad get_load() const = 0;
+  virtual DeviceStatistics get_statistics() const = 0;
+  /// Changes the speed of the device model only; 1 is the configured speed.
+  virtual void set_model_speed(double speed) = 0;
+};
+
+std::unique_ptr<DeviceQueue> create_device_queue(EventLoop& loop, BlockStore& store,
+                                                 const std::optional<DeviceModelConfig>& model);
+
+}  // namespace flowdisk

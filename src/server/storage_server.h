@@ -1,0 +1,50 @@
+// The storage server role.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/lease.h"
+#include "runtime/event_loop.h"
+#include "runtime/metadata_store.h"
+#include "runtime/network.h"
+#include "runtime/storage.h"
+#include "store/block_store.h"
+#include "store/device_model_config.h"
+
+namespace flowdisk {
+
+struct ServerConfig {
+  /// The server's name in the cluster map. It waits until the map has that name.
+  std::string name;
+  std::vector<std::string> listen_addresses;
+  std::vector<NodeAddress> managers;
+  std::optional<DeviceModelConfig> device_model;
+  /// The target duration of one scrub pass over all stored data.
+  Duration scrub_period = 7 * 24h;
+  /// At most `kReadLease`. 0 confirms the group epoch with the other members for every read.
+  Duration read_lease = kReadLease;
+};
+
+class StorageServer {
+ public:
+  virtual ~StorageServer() = default;
+
+  /// Returns true while the cluster map lists this process as up.
+  virtual bool is_serving() const = 0;
+  /// Returns null until recovery has ended.
+  virtual const BlockStore* get_store() const = 0;
+  /// For test clusters: changes the speed of the device model.
+  virtual void set_model_speed(double speed) = 0;
+};
+
+/// `on_fatal_error` reports a failed device, an unusable store or an address in use. The caller
+/// then ends the process. The references outlive the server.
+std::unique_ptr<StorageServer> start_storage_server(EventLoop& loop, Network& network,
+                                                    Storage& storage, MetadataStore& metadata,
+                                                    ServerConfig config,
+                                                    Callback<void(const Error&)> on_fatal_error);
+
+}  // namespace flowdisk

@@ -1,0 +1,148 @@
+// The durable extent store of one server. It makes no replication decision: it applies mutations
+// unconditionally and in call order.
+//
+// A mutation is visible to every later call at once, and becomes durable in call order: a crash
+// keeps a prefix of the mutations. No callback runs inside a call. After a storage error the store
+// calls `on_failure` once and completes no further write.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/error.h"
+#include "base/types.h"
+#include "runtime/event_loop.h"
+#include "runtime/storage.h"
+
+namespace flowdisk {
+
+enum class ExtentKind : uint8_t {
+  kData,
+  /// A tombstone. It reads as zeros and is kept until it is overwritten, erased or dropped.
+  kZero,
+  /// The data of this version failed its checksum. Reads fail.
+  kLost,
+};
+
+/// A position in one group. Offsets are bytes in the disk's address space within that group.
+struct ExtentKey {
+  DiskId disk = 0;
+  uint64_t offset = 0;
+
+  auto operator<=>(const ExtentKey&) const = default;
+};
+
+/// A sector-aligned range with one version. A `kData` extent has at most `kMaxFragmentBytes`.
+struct Extent {
+  DiskId disk = 0;
+  ByteRange range;
+  Version version;
+  ExtentKind kind = ExtentKind::kData;
+  /// Not known to be on every member. Cleared by `advance_watermark` for the extent's own session.
+  bool is_in_doubt = false;
+};
+
+struct GroupRange {
+  GroupId group = 0;
+  ByteRange range;
+};
+
+struct SpaceUsage {
+  /// The largest `used_bytes` at which the store can still compact efficiently.
+  uint64_t capacity_bytes = 0;
+  /// Live data and its metadata. Overwritten and trimmed data does not count.
+  uint64_t used_bytes = 0;
+};
+
+enum class MaintenanceNeed : uint8_t {
+  kNone,
+  /// Worth doing with surplus device time.
+  kBackground,
+  /// Writes will block soon unless maintenance runs ahead of them.
+  kUrgent,
+};
+
+/// The device work that one maintenance step did.
+struct MaintenanceCost {
+  uint64_t read_units = 0;
+  uint64_t write_units = 0;
+};
+
+class BlockStore {
+ public:
+  struct Observer {
+    Callback<void(const Error&)> on_failure;
+    /// A read or compaction found a checksum mismatch, and the range is now `kLost`.
+    Callback<void(GroupId, DiskId, ByteRange)> on_corruption;
+  };
+
+  virtual ~BlockStore() = default;
+
+  /// Random and non-zero, chosen when the storage was formatted.
+  virtual uint64_t get_store_id() const = 0;
+  /// Grows with every durable commit, across restarts. A lower value than one seen earlier proves
+  /// that the storage was rolled back.
+  virtual uint64_t get_durable_position() const = 0;
+  /// An opaque value of at most 1 MiB. Empty in a new store.
+  virtual const std::string& get_label() const = 0;
+  virtual void set_label(std::string label) = 0;
+
+  /// Replaces `extent.range`. `data` has `extent.range.length` bytes for `kData`, else none.
+  /// Requires `can_accept(extent.kind)`, which allows any number of calls for one fragment.
+  virtual void put(GroupId group, const Extent& extent, const Buffer& data) = 0;
+  /// Returns `range` to the never-written state. Requires `can_accept(ExtentKind::kZero)`.
+  virtual void erase(GroupId group, DiskId disk, ByteRange range) = 0;
+  /// False while the log has no room until maintenance runs, or for `kData` while `used_bytes` is
+  /// past the reserve above `capacity_bytes`. All other mutations are always accepted.
+  virtual bool can_accept(ExtentKind kind) const = 0;
+  virtual void drop_group(GroupId group) = 0;
+  /// Drops the disk's extents, fence and watermark.
+  virtual void drop_disk(DiskId disk) = 0;
+  /// Runs `on_durable` when every earlier mutation is durable. Callbacks run in call order.
+  virtual void wait_until_durable(Task on_durable) = 0;
+
+  /// Returns the contents of `range` (at most `kMaxFragmentBytes`) as of this call, once they are
+  /// durable. Never-written and `kZero` sectors read as zeros; if all are, the buffer is empty.
+  /// Fails with `ErrorCode::kCorrupt` if a sector is `kLost` or fails its checksum.
+  virtual void read(GroupId group, DiskId disk, ByteRange range,
+                    Callback<void(Result<Buffer>)> on_done) = 0;
+  /// Visits the extents in [`start`, `end`) in key order, clipped to that interval, until
+  /// `visitor` returns false. `visitor` must not mutate the store.
+  virtual void visit_extents(GroupId group, ExtentKey start, ExtentKey end,
+                             absl::FunctionRef<bool(const Extent&)> visitor) const = 0;
+  /// Returns the bytes of `kData` extents in `group`.
+  virtual uint64_t get_group_bytes(GroupId group) const = 0;
+
+  /// Returns the default `Session` for an unknown disk.
+  virtual Session get_fence(DiskId disk) const = 0;
+  /// Does nothing unless `session` is higher than the disk's fence.
+  virtual void raise_fence(DiskId disk, Session session) = 0;
+  virtual void visit_fences(absl::FunctionRef<void(DiskId, Session)> visitor) const = 0;
+  /// Clears `is_in_doubt` on the disk's extents of `watermark.session` with a lower sequence.
+  /// Called with every write, so it is cheap. It starts no commit of its own, and a crash may undo
+  /// it.
+  virtual void advance_watermark(DiskId disk, Version watermark) = 0;
+  /// Returns the ranges of the disk's in-doubt extents whose session is lower than `session`.
+  virtual std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const = 0;
+
+  virtual SpaceUsage get_space_usage() const = 0;
+  /// Compaction and checkpoints run only through these two calls, so that they are scheduled like
+  /// any other device work. One step moves about 256 KiB at most. Steps may run concurrently.
+  virtual MaintenanceNeed get_maintenance_need() const = 0;
+  virtual void run_maintenance_step(Callback<void(MaintenanceCost)> on_done) = 0;
+
+  /// Reads one unit from the device at a position derived from `random`, to measure the device.
+  virtual void probe_device(uint64_t random, Task on_done) = 0;
+};
+
+/// Recovers the store on `storage`, or formats `storage` if it is blank. Refuses storage that holds
+/// anything else. The smallest supported size is 16 MiB. `loop` and `storage` outlive the store.
+void open_block_store(EventLoop& loop, Storage& storage, BlockStore::Observer observer,
+                      Callback<void(Result<std::unique_ptr<BlockStore>>)> on_open);
+
+}  // namespace flowdisk

@@ -1,0 +1,43 @@
+// The host agent role: serves this machine's attached disks over NBD and enforces their policies.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "placement/cluster_map.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+#include "runtime/storage.h"
+
+namespace flowdisk {
+
+struct HostConfig {
+  /// The name in this node's identity.
+  std::string name;
+  /// An existing directory, as an absolute path. Each attached disk has one Unix socket in it.
+  std::string socket_directory;
+  std::vector<NodeAddress> managers;
+  /// Asked for the first cluster map, which then supplies all servers.
+  std::vector<ServerDescription> servers;
+  std::vector<NodeAddress> coordinators;
+};
+
+class HostAgent {
+ public:
+  virtual ~HostAgent() = default;
+
+  /// Returns true while the agent listens on the socket of the disk named `disk_name`.
+  virtual bool is_exporting(std::string_view disk_name) const = 0;
+  virtual bool is_manager_connected() const = 0;
+};
+
+/// `on_fatal_error` reports an unusable state file or socket directory, never inside this call. The
+/// caller then ends the process. The references outlive the agent.
+std::unique_ptr<HostAgent> start_host_agent(EventLoop& loop, Network& network,
+                                            StateFile& state_file, HostConfig config,
+                                            Callback<void(const Error&)> on_fatal_error);
+
+}  // namespace flowdisk

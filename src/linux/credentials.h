@@ -1,0 +1,34 @@
+// Node certificates. The subject's OU is the role name and its CN is the node name.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "runtime/network.h"
+
+namespace flowdisk {
+
+/// Paths of PEM files.
+struct TlsFiles {
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+};
+
+/// Returns "local", "host", "server", "coordinator", "manager", "admin" or "viewer".
+std::string_view get_role_name(Role role);
+/// The inverse of `get_role_name`. No certificate has the role "local".
+std::optional<Role> parse_certificate_role(std::string_view name);
+
+/// Fails unless the subject has exactly one OU, which is a role name, and exactly one CN.
+Result<Identity> read_identity(const X509& certificate);
+
+/// Makes `context` use TLS 1.3 only, present the certificate in `files`, and require a peer
+/// certificate that the CA in `files` signed.
+Result<> configure_mutual_tls(SSL_CTX& context, const TlsFiles& files);
+
+}  // namespace flowdisk

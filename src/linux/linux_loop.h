@@ -1,0 +1,41 @@
+// The production event loop. It needs io_uring of Linux 6.1 or later.
+#pragma once
+
+#include <memory>
+
+#include "base/error.h"
+#include "runtime/event_loop.h"
+
+namespace flowdisk {
+
+class Ring;
+
+struct LoopConfig {
+  /// How long the loop polls for events before it sleeps. It polls only while recent waits were
+  /// shorter than this, so an idle node does not poll.
+  Duration poll_duration = 0us;
+};
+
+/// Apart from `post` and `stop`, only the thread that created the loop may use it. Destroy
+/// everything that was created on the loop first.
+class LinuxLoop : public EventLoop {
+ public:
+  /// Runs events until `stop`. May be called again.
+  virtual void run() = 0;
+  /// Thread-safe. Makes the current or next `run` return after one more batch of events.
+  virtual void stop() = 0;
+  /// Thread-safe. Runs `task` on the loop's thread, in posting order. The caller bounds the number
+  /// of pending tasks. The loop's destructor discards them.
+  virtual void post(Task task) = 0;
+  /// Runs `on_signal` on the loop's thread for each delivery of `signal_number`, for example
+  /// SIGTERM. At most one loop of a process may handle signals.
+  virtual void handle_signal(int signal_number, Task on_signal) = 0;
+
+  /// For the other modules in this directory.
+  virtual Ring& get_ring() = 0;
+};
+
+/// Also ignores SIGPIPE and raises the soft limit of open files to the hard limit.
+Result<std::unique_ptr<LinuxLoop>> create_linux_loop(const LoopConfig& config = {});
+
+}  // namespace flowdisk

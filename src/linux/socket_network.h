@@ -1,0 +1,31 @@
+// The production network: TCP with mutually authenticated TLS 1.3, and Unix sockets.
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+
+#include "linux/credentials.h"
+#include "linux/linux_loop.h"
+#include "runtime/network.h"
+
+namespace flowdisk {
+
+struct NetworkConfig {
+  TlsFiles tls;
+  /// False makes data links continue unencrypted after the TLS handshake, which still
+  /// authenticates both ends. A connection whose ends differ in this setting fails.
+  bool is_data_encrypted = true;
+  /// The permissions of Unix socket files.
+  mode_t unix_socket_mode = 0600;
+  /// Bounds the TLS handshake, from the moment that TCP is established.
+  Duration handshake_timeout = 10s;
+  /// Threads for socket system calls and encryption. With 0, the loop's thread does that work.
+  uint32_t io_thread_count = 0;
+};
+
+/// Addresses are "host:port" or "[ipv6]:port". The network outlives its connections and listeners.
+Result<std::unique_ptr<Network>> create_socket_network(LinuxLoop& loop,
+                                                       const NetworkConfig& config);
+
+}  // namespace flowdisk

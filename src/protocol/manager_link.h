@@ -9,6 +9,11 @@
 
 namespace flowdisk {
 
+/// Each side of a control connection sends a heartbeat after such an interval without a message.
+inline constexpr Duration kHeartbeatInterval = 500ms;
+/// Each side closes a control connection that has been silent for this long.
+inline constexpr Duration kControlSilenceTimeout = 2s;
+
 /// A connection to whichever manager leads. It finds the leader, detects a silent one and
 /// reconnects by itself.
 class ManagerLink {

@@ -1,0 +1,34 @@
+// The HTTPS front end of the manager: REST API, metrics and dashboard. It runs on its own threads.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/error.h"
+#include "manager/manager.h"
+
+namespace flowdisk {
+
+struct ApiServerConfig {
+  /// "host:port".
+  std::string listen_address;
+  /// PEM files: the cluster's certificate authority, and the manager's certificate and key.
+  std::string authority_path;
+  std::string certificate_path;
+  std::string key_path;
+};
+
+/// The destructor fails the requests in progress and joins the threads. It does not need the
+/// event loop to run.
+class ApiServer {
+ public:
+  virtual ~ApiServer() = default;
+};
+
+/// `post` is called on any thread and runs its task on the event loop of `manager`. `manager`
+/// outlives the server and the last task that the loop runs.
+Result<std::unique_ptr<ApiServer>> start_api_server(const ApiServerConfig& config, Manager& manager,
+                                                    std::function<void(Task)> post);
+
+}  // namespace flowdisk

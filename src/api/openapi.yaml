@@ -1,0 +1,582 @@
+openapi: 3.0.3
+info:
+  title: flowdisk REST API
+  version: "1"
+  description: |
+    Clients authenticate with a certificate of the cluster's authority. An `admin` certificate may
+    call every operation, a `viewer` certificate every GET. Only the leading manager serves
+    requests; the others answer 421 and change nothing, so the client tries `error.leader_url` or
+    the next manager. After a 503 with the code `outcome_unknown` a change may have been applied.
+    Rates are units (8 KiB) per second. A limit or bandwidth of 0 means none.
+paths:
+  /v1/manager:
+    get:
+      summary: Describe the manager that answers. Followers answer too.
+      responses:
+        "200": {description: The manager., content: {application/json: {schema: {$ref: "#/components/schemas/Manager"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      summary: Summarize the pool.
+      responses:
+        "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks:
+    get:
+      summary: List disks by name.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/DiskPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Create a disk.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/DiskCreation"}}}}
+      responses:
+        "201": {description: The disk., content: {application/json: {schema: {$ref: "#/components/schemas/Disk"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      summary: Show a disk.
+      responses:
+        "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a detached disk and its data.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/policy:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    put:
+      summary: Change a disk's policy. Omitted rates keep their values.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PolicyChange"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/resize:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Grow a disk, attached or not.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [size_bytes], properties: {size_bytes: {type: integer}}}
+      responses:
+        "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/attach:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Attach a disk. Returns once the host serves it. Repeating the request changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [host]
+              properties:
+                host: {type: string}
+                force: {type: boolean, description: Fence the current owner.}
+                migrate: {type: boolean, description: Export the disk on `host` as well. Ownership follows the requests until one of the two hosts is detached.}
+      responses:
+        "200": {description: The export., content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/detach:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Detach a disk from every host, or from `host` alone to end a migration.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {host: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bulk/create:
+    post:
+      summary: Create up to 20,000 disks. One invalid entry refuses them all.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [disks]
+              properties:
+                disks: {type: array, items: {$ref: "#/components/schemas/DiskCreation"}}
+                allow_overcommit: {type: boolean}
+      responses:
+        "201":
+          description: All were created.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [created_count], properties: {created_count: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bulk/attach:
+    post:
+      summary: Attach up to 20,000 disks. One invalid entry refuses them all.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [attachments]
+              properties:
+                attachments:
+                  type: array
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [disk, host]
+                    properties: {disk: {type: string}, host: {type: string}, force: {type: boolean}}
+      responses:
+        "200":
+          description: The exports, in the order of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [items]
+                properties: {items: {type: array, items: {$ref: "#/components/schemas/Export"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/policies:
+    get:
+      summary: List named policies.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/PolicyPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Create a named policy.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: {type: string}
+                type: {type: string, enum: [dedicated, aggregated], default: dedicated}
+                reservation: {type: integer}
+                limit: {type: integer}
+                bandwidth: {type: integer}
+                weight: {type: integer}
+                allow_overcommit: {type: boolean}
+      responses:
+        "201": {$ref: "#/components/responses/Policy"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/policies/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      summary: Show a named policy.
+      responses:
+        "200": {$ref: "#/components/responses/Policy"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Change a named policy for all its disks. Omitted rates keep their values.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                reservation: {type: integer}
+                limit: {type: integer}
+                bandwidth: {type: integer}
+                weight: {type: integer}
+                allow_overcommit: {type: boolean}
+      responses:
+        "200": {$ref: "#/components/responses/Policy"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a named policy that no disk uses.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/flows:
+    get:
+      summary: List the flows of attached disks.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+        - {name: order, in: query, description: "`attention` puts unmet flows first, then unknown ones, then the busiest. It returns one page.", schema: {type: string, enum: [name, attention], default: name}}
+        - {name: status, in: query, schema: {type: string, enum: [ok, idle, unmet, unknown]}}
+        - {name: host, in: query, schema: {type: string}}
+        - {name: search, in: query, description: Part of the disk's name., schema: {type: string}}
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/FlowPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      summary: List the latest 10,000 events in the order in which they were stored.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+        - {name: order, in: query, schema: {type: string, enum: [oldest, newest], default: oldest}}
+        - {name: disk, in: query, schema: {type: string}}
+        - {name: type, in: query, schema: {type: string}}
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/servers:
+    get:
+      summary: List storage servers by name.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/ServerPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Add a storage server to the cluster map.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, addresses]
+              properties:
+                name: {type: string}
+                addresses: {type: array, items: {type: string}, description: One `host:port` per network.}
+                failure_domain: {type: string}
+      responses:
+        "201": {$ref: "#/components/responses/Server"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/servers/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      summary: Show a storage server.
+      responses:
+        "200": {$ref: "#/components/responses/Server"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove a server that holds no group.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/servers/{name}/drain:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Start moving every group off a server.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {allow_overcommit: {type: boolean}}}
+      responses:
+        "200": {$ref: "#/components/responses/Server"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/hosts:
+    get:
+      summary: List hosts by name.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/HostPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/coordinators:
+    get:
+      summary: List coordinators by name.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/CoordinatorPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      summary: Prometheus metrics. Followers answer too, with their own metrics only.
+      responses:
+        "200": {description: Text exposition format., content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 1000}}
+    After: {name: after, in: query, description: "`next` of the previous page.", schema: {type: string}}
+  responses:
+    Error: {description: A refusal or failure., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+    Empty: {description: Done., content: {application/json: {schema: {type: object, additionalProperties: false}}}}
+    Disk: {description: The disk., content: {application/json: {schema: {$ref: "#/components/schemas/Disk"}}}}
+    Policy: {description: The policy., content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+    Server: {description: The server., content: {application/json: {schema: {$ref: "#/components/schemas/Server"}}}}
+  schemas:
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error:
+          type: object
+          additionalProperties: false
+          required: [code, message]
+          properties:
+            code: {type: string, enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed, conflict, too_large, not_leader, overloaded, outcome_unknown, internal]}
+            message: {type: string}
+            leader_url: {type: string}
+    Manager:
+      type: object
+      additionalProperties: false
+      required: [name, is_leader, leader, leader_url]
+      properties:
+        name: {type: string}
+        is_leader: {type: boolean}
+        leader: {type: string, nullable: true}
+        leader_url: {type: string, nullable: true}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, group_count, degraded_groups, unavailable_groups, moving_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, flows]
+      properties:
+        health: {type: string, enum: [ok, degraded, unavailable]}
+        problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
+        ready: {type: boolean, description: "Every server is up and measured, no group is degraded, and every configured host and coordinator is connected."}
+        leader: {type: string}
+        leader_epoch: {type: integer}
+        map_epoch: {type: integer}
+        capacity_device_iops: {type: number, description: Measured device units per second of the live servers.}
+        capacity_iops: {type: number, description: The same in policy units at the reserved flows' read/write mix.}
+        reserved_iops: {type: integer}
+        reserved_device_iops: {type: number}
+        device_iops: {type: number, description: Device units per second of client requests.}
+        iops: {type: number}
+        reservation_scale: {type: number, description: Below 1 in overload.}
+        survives_server_loss: {type: boolean, description: The reservations stay within 90% of the capacity without the fastest server.}
+        used_bytes: {type: integer}
+        capacity_bytes: {type: integer}
+        group_count: {type: integer}
+        degraded_groups: {type: integer}
+        unavailable_groups: {type: integer}
+        moving_groups: {type: integer}
+        rebuild: {$ref: "#/components/schemas/Rebuild"}
+        server_count: {type: integer}
+        servers_up: {type: integer}
+        host_count: {type: integer}
+        hosts_connected: {type: integer}
+        hosts_redirected: {type: integer}
+        coordinator_count: {type: integer}
+        coordinators_connected: {type: integer}
+        disk_count: {type: integer}
+        flows:
+          type: object
+          additionalProperties: false
+          required: [ok, idle, unmet, unknown]
+          properties: {ok: {type: integer}, idle: {type: integer}, unmet: {type: integer}, unknown: {type: integer}}
+    Rebuild:
+      type: object
+      nullable: true
+      description: The copying for a rebuild, drain or rebalance. Null while there is none.
+      additionalProperties: false
+      required: [remaining_groups, remaining_bytes, bytes_per_second, progress, seconds_left]
+      properties:
+        remaining_groups: {type: integer}
+        remaining_bytes: {type: integer}
+        bytes_per_second: {type: number}
+        progress: {type: number, description: From 0 to 1.}
+        seconds_left: {type: number, nullable: true}
+    DiskCreation:
+      type: object
+      additionalProperties: false
+      required: [name, size_bytes]
+      properties:
+        name: {type: string}
+        size_bytes: {type: integer, description: A multiple of 512 up to 256 TiB.}
+        reservation: {type: integer}
+        limit: {type: integer}
+        bandwidth: {type: integer, description: Bytes per second.}
+        weight: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        policy: {type: string, description: A named policy instead of the four rates.}
+        allow_overcommit: {type: boolean}
+    PolicyChange:
+      type: object
+      additionalProperties: false
+      properties:
+        reservation: {type: integer}
+        limit: {type: integer}
+        bandwidth: {type: integer}
+        weight: {type: integer}
+        policy: {type: string, description: A named policy instead of the four rates. Giving a rate leaves the named policy.}
+        allow_overcommit: {type: boolean}
+    Disk:
+      type: object
+      additionalProperties: false
+      required: [name, id, size_bytes, reservation, limit, bandwidth, weight, policy, policy_state, host, standby_host, attach_epoch, nbd_uri]
+      properties:
+        name: {type: string}
+        id: {type: string}
+        size_bytes: {type: integer}
+        reservation: {type: integer}
+        limit: {type: integer}
+        bandwidth: {type: integer}
+        weight: {type: integer}
+        policy: {type: string, nullable: true}
+        policy_state: {type: string, enum: [enforced, pending]}
+        host: {type: string, nullable: true}
+        standby_host: {type: string, nullable: true}
+        attach_epoch: {type: integer}
+        nbd_uri: {type: string, nullable: true}
+    Export:
+      type: object
+      additionalProperties: false
+      required: [disk, host, nbd_uri]
+      properties: {disk: {type: string}, host: {type: string}, nbd_uri: {type: string}}
+    Policy:
+      type: object
+      additionalProperties: false
+      required: [name, type, reservation, limit, bandwidth, weight, disk_count, policy_state]
+      properties:
+        name: {type: string}
+        type: {type: string, enum: [dedicated, aggregated]}
+        reservation: {type: integer}
+        limit: {type: integer}
+        bandwidth: {type: integer}
+        weight: {type: integer}
+        disk_count: {type: integer}
+        policy_state: {type: string, enum: [enforced, pending]}
+    Flow:
+      type: object
+      description: Under an aggregated policy the three rates are the disk's current share.
+      additionalProperties: false
+      required: [disk, host, status, reason, path, iops, device_iops, bytes_per_second, reservation, limit, bandwidth, weight, policy, policy_state]
+      properties:
+        disk: {type: string}
+        host: {type: string}
+        status: {type: string, enum: [ok, idle, unmet, unknown]}
+        reason:
+          type: string
+          description: Why the flow is unmet, throttled or unknown.
+          enum: [none, overcommitted, slow_server, failover, coordinator_capacity, host_stalled, limit, bandwidth, fair_share, host_silent, not_serving]
+        path: {type: string, enum: [direct, redirected]}
+        iops: {type: number}
+        device_iops: {type: number}
+        bytes_per_second: {type: number}
+        reservation: {type: integer}
+        limit: {type: integer}
+        bandwidth: {type: integer}
+        weight: {type: integer}
+        policy: {type: string, nullable: true}
+        policy_state: {type: string, enum: [enforced, pending]}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [sequence, time, type, disk, node, message]
+      properties:
+        sequence: {type: integer}
+        time: {type: string, format: date-time}
+        type: {type: string, enum: [reservation_unmet, server_down, server_up, leader_elected, disk_force_attached]}
+        disk: {type: string, nullable: true}
+        node: {type: string}
+        message: {type: string}
+        cause: {type: string}
+        delivered_iops: {type: number}
+        reservation: {type: integer}
+        duration_seconds: {type: number}
+    Server:
+      type: object
+      additionalProperties: false
+      required: [name, addresses, failure_domain, state, mode, problem, group_count, capacity_device_iops, device_iops, background_device_iops, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
+      properties:
+        name: {type: string}
+        addresses: {type: array, items: {type: string}}
+        failure_domain: {type: string}
+        state: {type: string, enum: [up, down]}
+        mode: {type: string, enum: [active, draining, drained]}
+        problem: {type: string, nullable: true}
+        group_count: {type: integer}
+        capacity_device_iops: {type: number}
+        device_iops: {type: number}
+        background_device_iops: {type: number}
+        used_bytes: {type: integer}
+        capacity_bytes: {type: integer}
+        corrupt_extents: {type: integer}
+        repaired_extents: {type: integer}
+        rebuild: {$ref: "#/components/schemas/Rebuild"}
+    Host:
+      type: object
+      additionalProperties: false
+      required: [name, connected, disk_count, path, forwarders, iops]
+      properties:
+        name: {type: string}
+        connected: {type: boolean}
+        disk_count: {type: integer}
+        path: {type: string, enum: [direct, redirected]}
+        forwarders: {type: array, items: {type: string}}
+        iops: {type: number}
+    Coordinator:
+      type: object
+      additionalProperties: false
+      required: [name, connected, forwarded_units, device_iops, capacity_device_iops, connection_count]
+      properties:
+        name: {type: string}
+        connected: {type: boolean}
+        forwarded_units: {type: integer, description: Cumulative since the coordinator started.}
+        device_iops: {type: number}
+        capacity_device_iops: {type: number}
+        connection_count: {type: integer}
+    DiskPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Disk"}}
+        next: {type: string, nullable: true}
+    PolicyPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Policy"}}
+        next: {type: string, nullable: true}
+    FlowPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Flow"}}
+        next: {type: string, nullable: true}
+    EventPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next: {type: string, nullable: true}
+    ServerPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Server"}}
+        next: {type: string, nullable: true}
+    HostPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Host"}}
+        next: {type: string, nullable: true}
+    CoordinatorPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
+        next: {type: string, nullable: true}

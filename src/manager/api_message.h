@@ -1,0 +1,34 @@
+// The manager's API without its transport. `openapi.yaml` in src/api describes the operations.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/types.h"
+#include "runtime/network.h"
+
+namespace flowdisk {
+
+struct ApiRequest {
+  /// "GET", "POST", "PUT" or "DELETE".
+  std::string method;
+  /// Percent-decoded, without the query: "/v1/disks/payments-0".
+  std::string path;
+  /// JSON, or empty.
+  std::string body;
+  std::map<std::string, std::string> query;
+  /// `Role::kAdmin` may call everything, `Role::kViewer` only "GET", and other roles nothing.
+  Role role = Role::kAdmin;
+};
+
+struct ApiResponse {
+  /// An HTTP status. 421 means that this manager does not lead and has changed nothing.
+  int status = 200;
+  /// With a status of 400 or more: {"error": {"code", "message"}}.
+  std::string body;
+  std::string content_type = "application/json";
+};
+
+using ApiCallback = Callback<void(ApiResponse)>;
+
+}  // namespace flowdisk

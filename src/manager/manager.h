@@ -1,0 +1,52 @@
+// The policy manager role.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "manager/api_message.h"
+#include "placement/cluster_map.h"
+#include "runtime/event_loop.h"
+#include "runtime/metadata_store.h"
+#include "runtime/network.h"
+
+namespace flowdisk {
+
+struct ManagerConfig {
+  std::string name;
+  /// Where hosts, servers and coordinators connect.
+  std::string listen_address;
+  /// "https://host:port" of this manager's REST API. Followers pass the leader's to clients.
+  std::string api_url;
+  /// The first leader creates the pool from these three if the metadata store has no cluster map.
+  std::vector<ServerDescription> servers;
+  PoolLayout layout;
+  /// At least 32 bytes from a cryptographic generator. Becomes the key of attachment tokens.
+  std::string initial_secret;
+  /// Listed as disconnected until they connect. Other nodes with valid credentials may join too.
+  std::vector<std::string> host_names;
+  std::vector<std::string> coordinator_names;
+  /// For experiments: demand reports reach the allocator this much later. Gains nothing in
+  /// production; it shows that no guarantee waits for the manager
+  /// (journal/manager-control-loop.md).
+  Duration report_delay{};
+  /// For experiments: false sends no grants, which leaves the surplus to the servers' credits.
+  bool is_granting = true;
+};
+
+class Manager {
+ public:
+  virtual ~Manager() = default;
+
+  /// Returns true while this process leads and has loaded the catalog.
+  virtual bool is_leader() const = 0;
+  /// Calls `on_done` once, possibly inside this call, unless the manager is destroyed first.
+  virtual void handle_request(ApiRequest request, ApiCallback on_done) = 0;
+};
+
+/// The references outlive the manager.
+Result<std::unique_ptr<Manager>> start_manager(EventLoop& loop, Network& network,
+                                               MetadataStore& metadata, ManagerConfig config);
+
+}  // namespace flowdisk

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "linux/credentials.h"
 #include "manager/manager.h"
 
 namespace flowdisk {
@@ -13,10 +14,7 @@ namespace flowdisk {
 struct ApiServerConfig {
   /// "host:port".
   std::string listen_address;
-  /// PEM files: the cluster's certificate authority, and the manager's certificate and key.
-  std::string authority_path;
-  std::string certificate_path;
-  std::string key_path;
+  TlsFiles tls;
 };
 
 /// The destructor fails the requests in progress and joins the threads. It does not need the

@@ -492,13 +492,14 @@ components:
     Server:
       type: object
       additionalProperties: false
-      required: [name, addresses, failure_domain, state, mode, problem, group_count, capacity_device_iops, device_iops, background_device_iops, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
+      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, capacity_device_iops, device_iops, background_device_iops, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
       properties:
         name: {type: string}
         addresses: {type: array, items: {type: string}}
         failure_domain: {type: string}
         state: {type: string, enum: [up, down]}
         mode: {type: string, enum: [active, draining, drained]}
+        can_stop: {type: boolean, description: Every group keeps a complete copy and stays writable if this server stops now.}
         problem: {type: string, nullable: true}
         group_count: {type: integer}
         capacity_device_iops: {type: number}

@@ -1,0 +1,28 @@
+// Turns a backup of the metadata into entries that are safe to write into an empty store.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "protocol/cluster_map.pb.h"
+#include "runtime/metadata_store.h"
+
+namespace flowdisk {
+
+/// A backup is one read of this key range.
+inline constexpr std::string_view kMetadataPrefix = "/flowdisk/";
+inline constexpr std::string_view kMetadataPrefixEnd = "/flowdisk0";
+
+/// Returns the entries in the order in which to write them, with every manager stopped. The cluster
+/// map comes last, so that nothing starts on a partial restore.
+///
+/// The pool has moved on since the backup. The map is therefore the newest of the backup's and
+/// `server_maps`, which must hold the answer of every server that still has its store. Attach
+/// epochs, disk revisions, the leader epoch and revocation sequence numbers continue far above any
+/// value in use. A disk stays attached to its host under the new epoch.
+Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> backup,
+                                                   const std::vector<pb::ClusterMap>& server_maps,
+                                                   WallTime now);
+
+}  // namespace flowdisk

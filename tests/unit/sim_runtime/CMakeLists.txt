@@ -1,0 +1,1 @@
+flowdisk_add_test(sim_runtime flowdisk_sim_runtime)

@@ -1,0 +1,98 @@
+// A sparse block device with a volatile write cache. It outlives the processes that open it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "runtime/storage.h"
+#include "sim/runtime/process.h"
+
+namespace flowdisk::sim {
+
+struct DeviceOptions {
+  /// Operations overlap without limit.
+  DurationRange read_latency{20us, 60us};
+  DurationRange write_latency{20us, 60us};
+  DurationRange sync_latency{20us, 100us};
+};
+
+/// Immutable pages of `kStorageAlignment` bytes by page index. An absent page is zero.
+using DeviceImage = absl::flat_hash_map<uint64_t, Buffer>;
+
+struct DeviceCounters {
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+  uint64_t write_count = 0;
+  uint64_t sync_count = 0;
+};
+
+class SimDevice {
+ public:
+  SimDevice(Simulation& simulation, uint64_t size, DeviceOptions options = {})
+      : simulation_(simulation), size_(size), options_(options) {}
+
+  /// A crash of `process` applies or drops each of its writes in progress; a power loss also
+  /// calls `lose_power`. Callbacks do not run after the destruction of the result.
+  std::unique_ptr<Storage> open(SimProcess& process);
+
+  /// Loses, keeps or tears each unsynced write.
+  void lose_power() { resolve_unsynced_writes(next_sequence_, true); }
+  /// The next `sync` or `write_durably` fails, and the writes that it covers are lost, kept or
+  /// torn.
+  void fail_next_sync() { fails_next_sync_ = true; }
+  /// While set, every operation fails with `ErrorCode::kIo`.
+  void set_failing(bool is_failing) { is_failing_ = is_failing; }
+  /// While set, no operation completes.
+  void set_stuck(bool is_stuck);
+  /// Silently inverts one bit.
+  void flip_bit(uint64_t offset, unsigned bit_index = 0);
+
+  /// Returns the contents that would survive the loss of all unsynced writes.
+  const DeviceImage& get_durable_image() const { return durable_pages_; }
+  void restore_image(DeviceImage image);
+  void wipe() { restore_image({}); }
+
+  /// Returns the current contents, including unsynced writes, without delay or alignment rules.
+  Buffer read_now(uint64_t offset, size_t length) const;
+  /// Returns the offsets of the durable pages that are not zero, in ascending order.
+  std::vector<uint64_t> list_page_offsets() const;
+  uint64_t get_size() const { return size_; }
+  DeviceOptions& get_options() { return options_; }
+  const DeviceCounters& get_counters() const { return counters_; }
+
+ private:
+  class Handle;
+  struct CachedPage {
+    /// Empty for a zero page.
+    Buffer bytes;
+    uint64_t write_sequence;
+  };
+
+  void copy_range(uint64_t offset, const Buffer& destination) const;
+  void apply_write(uint64_t offset, const Buffer& source, bool is_durable);
+  void store_durable_page(uint64_t page_index, Buffer bytes);
+  /// Removes from the cache the writes with a sequence below `end_sequence`.
+  void resolve_unsynced_writes(uint64_t end_sequence, bool may_lose);
+  Buffer tear_page(uint64_t page_index, const Buffer& new_bytes);
+
+  Simulation& simulation_;
+  uint64_t size_;
+  DeviceOptions options_;
+  DeviceImage durable_pages_;
+  /// Oldest write first.
+  absl::btree_map<uint64_t, absl::InlinedVector<CachedPage, 1>> cached_pages_;
+  uint64_t next_sequence_ = 0;
+  bool fails_next_sync_ = false;
+  bool is_failing_ = false;
+  bool is_stuck_ = false;
+  std::vector<Task> stuck_operations_;
+  DeviceCounters counters_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk::sim

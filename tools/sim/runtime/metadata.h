@@ -1,0 +1,72 @@
+// The etcd cluster, as one linearizable store with outages and unknown outcomes.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "runtime/metadata_store.h"
+#include "sim/runtime/network.h"
+#include "sim/runtime/process.h"
+
+namespace flowdisk::sim {
+
+struct MetadataOptions {
+  /// One way.
+  DurationRange latency{200us, 1ms};
+  /// The time after which a call without an answer fails with `ErrorCode::kUnavailable`.
+  Duration timeout = 1s;
+  /// The probability that a call times out although the store is reachable. Such a transaction
+  /// is dropped, applied at once, or applied after `late_delay`.
+  double timeout_probability = 0;
+  DurationRange late_delay{1s, 5s};
+};
+
+class SimMetadata {
+ public:
+  /// The machine name of the store in the partitions of `network`.
+  static constexpr const char* kMachine = "metadata";
+
+  explicit SimMetadata(Simulation& simulation, MetadataOptions options = {},
+                       const SimNetwork* network = nullptr)
+      : simulation_(simulation), options_(options), network_(network) {}
+
+  /// Callbacks do not run after the destruction of the result.
+  std::unique_ptr<MetadataStore> open(SimProcess& process);
+
+  /// While unavailable (no quorum), every call times out and changes nothing.
+  void set_available(bool is_available) { is_available_ = is_available; }
+  MetadataOptions& get_options() { return options_; }
+
+  /// Synchronous access that ignores all faults.
+  std::vector<MetadataEntry> read_now(const MetadataRange& range) const;
+  std::optional<MetadataEntry> find_entry(const std::string& key) const;
+  Result<int64_t> commit_now(const MetadataTransaction& transaction);
+  int64_t get_revision() const { return revision_; }
+  /// `observer` runs after each applied transaction.
+  void set_commit_observer(Callback<void(const MetadataTransaction&)> observer) {
+    commit_observer_ = std::move(observer);
+  }
+
+ private:
+  class Handle;
+
+  bool is_blocked(const std::string& source, const std::string& destination) const {
+    return network_ != nullptr && network_->is_blocked(source, destination);
+  }
+
+  Simulation& simulation_;
+  MetadataOptions options_;
+  const SimNetwork* network_;
+  absl::btree_map<std::string, MetadataEntry> entries_;
+  int64_t revision_ = 1;
+  bool is_available_ = true;
+  Callback<void(const MetadataTransaction&)> commit_observer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk::sim

@@ -1,0 +1,194 @@
+#include "sim/runtime/network.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sim/runtime/socket.h"
+
+namespace flowdisk::sim {
+namespace {
+
+std::string format_unix_address(const std::string& path) { return "unix " + path; }
+
+bool matches_filter(const LinkFilter& filter, const std::string& source,
+                    const std::string& destination, std::optional<uint32_t> path) {
+  return (!filter.path || filter.path == path) &&
+         (filter.source.empty() || filter.source == source) &&
+         (filter.destination.empty() || filter.destination == destination);
+}
+
+}  // namespace
+
+class SimNetwork::SimListener final : public Listener {
+ public:
+  explicit SimListener(Task unbind) : unbind_(std::move(unbind)) {}
+  ~SimListener() override { unbind_(); }
+
+ private:
+  Task unbind_;
+};
+
+SimNetwork::~SimNetwork() {
+  for (const auto& socket : list_sockets()) {
+    socket->unlink_peer();
+  }
+}
+
+std::unique_ptr<SimNetworkInterface> SimNetwork::attach(SimProcess& process, Identity identity) {
+  set_powered(process.get_machine(), true);
+  return std::make_unique<SimNetworkInterface>(*this, process, std::move(identity));
+}
+
+SimNetwork::PartitionId SimNetwork::block_one_way(LinkFilter filter) {
+  partitions_.push_back({next_partition_id_, std::move(filter)});
+  return next_partition_id_++;
+}
+
+SimNetwork::PartitionId SimNetwork::block_both_ways(const LinkFilter& filter) {
+  partitions_.push_back({next_partition_id_, {filter.destination, filter.source, filter.path}});
+  return block_one_way(filter);
+}
+
+void SimNetwork::heal(PartitionId id) {
+  std::erase_if(partitions_, [id](const Partition& partition) { return partition.id == id; });
+  resume_streams();
+}
+
+void SimNetwork::heal_all() {
+  partitions_.clear();
+  resume_streams();
+}
+
+void SimNetwork::reset_connections(const LinkFilter& filter) {
+  for (const auto& socket : list_sockets()) {
+    const Route& route = socket->get_route();
+    if (!route.is_unix &&
+        (matches_filter(filter, route.local_machine, route.remote_machine, route.path) ||
+         matches_filter(filter, route.remote_machine, route.local_machine, route.path))) {
+      socket->reset();
+    }
+  }
+}
+
+void SimNetwork::set_powered(const std::string& machine, bool is_powered) {
+  const bool was_unpowered = std::erase(unpowered_machines_, machine) > 0;
+  if (!is_powered) {
+    unpowered_machines_.push_back(machine);
+  } else if (was_unpowered) {
+    resume_streams();
+  }
+}
+
+bool SimNetwork::is_blocked(const std::string& source, const std::string& destination,
+                            std::optional<uint32_t> path) const {
+  return std::ranges::find(unpowered_machines_, destination) != unpowered_machines_.end() ||
+         (source != destination && std::ranges::any_of(partitions_, [&](const Partition& entry) {
+            return matches_filter(entry.filter, source, destination, path);
+          }));
+}
+
+Result<std::unique_ptr<Listener>> SimNetwork::bind_address(SimNetworkInterface& interface,
+                                                           const std::string& address,
+                                                           Network::AcceptCallback on_accept) {
+  Binding& binding = bindings_[address];
+  if (binding.interface != nullptr || interface.is_detached_) {
+    return make_error(ErrorCode::kConflict, "address '{}' is in use", address);
+  }
+  binding = {interface.machine_, &interface,
+             std::make_shared<Network::AcceptCallback>(std::move(on_accept))};
+  return std::make_unique<SimListener>(
+      lifetime_.guard([this, address, callback = std::weak_ptr(binding.on_accept)] {
+        if (Binding& current = bindings_[address]; current.on_accept == callback.lock()) {
+          current.interface = nullptr;
+          current.on_accept.reset();
+        }
+      }));
+}
+
+std::string SimNetwork::find_machine(const std::string& address) const {
+  const auto binding = bindings_.find(address);
+  return binding != bindings_.end() ? binding->second.machine
+                                    : address.substr(0, address.rfind(':'));
+}
+
+void SimNetwork::register_socket(const std::shared_ptr<Socket>& socket) {
+  if (sockets_.size() == sockets_.capacity()) {
+    std::erase_if(sockets_, [](const auto& entry) { return entry.expired(); });
+    sockets_.reserve(2 * sockets_.size());
+  }
+  sockets_.push_back(socket);
+}
+
+std::vector<std::shared_ptr<Socket>> SimNetwork::list_sockets() {
+  std::vector<std::shared_ptr<Socket>> sockets;
+  for (const auto& entry : sockets_) {
+    if (auto socket = entry.lock()) {
+      sockets.push_back(std::move(socket));
+    }
+  }
+  return sockets;
+}
+
+void SimNetwork::detach(SimNetworkInterface& interface, CrashKind kind) {
+  if (std::exchange(interface.is_detached_, true)) {
+    return;
+  }
+  if (kind == CrashKind::kPowerLoss) {
+    set_powered(interface.machine_, false);
+  }
+  for (auto& [address, binding] : bindings_) {
+    if (binding.interface == &interface) {
+      binding.interface = nullptr;
+      binding.on_accept.reset();
+    }
+  }
+  for (const auto& socket : list_sockets()) {
+    if (socket->get_interface() == &interface) {
+      socket->close(kind == CrashKind::kProcessExit || socket->get_route().is_unix);
+    }
+  }
+}
+
+void SimNetwork::resume_streams() {
+  for (const auto& socket : list_sockets()) {
+    socket->resume_after_partition();
+  }
+}
+
+SimNetworkInterface::SimNetworkInterface(SimNetwork& network, SimProcess& process,
+                                         Identity identity)
+    : network_(network),
+      machine_(process.get_machine()),
+      owner_id_(process.get_owner_id()),
+      identity_(std::move(identity)) {
+  process.add_crash_observer(
+      lifetime_.guard([this](CrashKind kind) { network_.detach(*this, kind); }));
+}
+
+Result<std::unique_ptr<Listener>> SimNetworkInterface::listen(const std::string& address,
+                                                              LinkKind /*kind*/,
+                                                              AcceptCallback on_accept) {
+  return network_.bind_address(*this, address, std::move(on_accept));
+}
+
+Result<std::unique_ptr<Listener>> SimNetworkInterface::listen_unix(const std::string& path,
+                                                                   AcceptCallback on_accept) {
+  return network_.bind_address(*this, format_unix_address(path), std::move(on_accept));
+}
+
+std::unique_ptr<Connection> SimNetworkInterface::connect(const std::string& address,
+                                                         const ConnectOptions& options) {
+  return Socket::connect(*this,
+                         {.address = address,
+                          .local_machine = machine_,
+                          .remote_machine = network_.find_machine(address),
+                          .path = options.path,
+                          .is_data_link = options.kind == LinkKind::kData},
+                         options.peer);
+}
+
+std::unique_ptr<Connection> SimNetworkInterface::connect_unix(const std::string& path) {
+  return Socket::connect(*this, {.address = format_unix_address(path), .is_unix = true}, {});
+}
+
+}  // namespace flowdisk::sim

@@ -1,0 +1,145 @@
+// A network of TCP-like streams between named machines, and Unix sockets.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "runtime/network.h"
+#include "sim/runtime/process.h"
+
+namespace flowdisk::sim {
+
+class Socket;
+class SimNetworkInterface;
+
+struct NetworkOptions {
+  /// One way.
+  DurationRange latency{40us, 60us};
+  DurationRange unix_latency{5us, 10us};
+  /// The transmit rate of each process. 0 means unlimited.
+  uint64_t bytes_per_second = 0;
+  /// The bytes that a connection has in flight or unread before the sender gets backpressure.
+  size_t window_bytes = 2 * kMiB;
+  /// The probability that a delivery is split at a random byte.
+  double split_probability = 0.1;
+  /// The probability that a flush, and with it the rest of its stream, is delayed by `stall`.
+  double stall_probability = 0;
+  DurationRange stall{1ms, 3s};
+  /// The probability that the bytes of one flush on a data link are sent again after a later
+  /// flush. Senders queue whole frames, so this duplicates frames. The first flush is exempt.
+  double duplicate_probability = 0;
+  /// The delay before a stream resumes after the end of a partition.
+  DurationRange retransmission_delay{1ms, 200ms};
+};
+
+/// Selects traffic in one direction. An empty machine name matches every machine.
+struct LinkFilter {
+  std::string source;
+  std::string destination;
+  /// If set, matches only the connections with this `ConnectOptions::path`.
+  std::optional<uint32_t> path;
+};
+
+/// Must outlive its interfaces. A listener may use any address; an address that never had a
+/// listener belongs to the machine that its host part names.
+class SimNetwork {
+ public:
+  using PartitionId = uint64_t;
+
+  explicit SimNetwork(Simulation& simulation, NetworkOptions options = {})
+      : simulation_(simulation), options_(options) {}
+  ~SimNetwork();
+
+  /// Returns the `Network` of `process`, which peers authenticate as `identity`. Marks the machine
+  /// as powered on.
+  std::unique_ptr<SimNetworkInterface> attach(SimProcess& process, Identity identity);
+
+  /// Changes take effect at once.
+  NetworkOptions& get_options() { return options_; }
+
+  /// Silently holds the matching traffic, as TCP does under total packet loss.
+  PartitionId block_one_way(LinkFilter filter);
+  PartitionId block_both_ways(const LinkFilter& filter);
+  void heal(PartitionId id);
+  void heal_all();
+  /// Both ends of each connection that matches in either direction get a reset. Bytes in flight
+  /// are lost.
+  void reset_connections(const LinkFilter& filter);
+  /// A machine without power neither receives nor refuses. After power returns, it resets the
+  /// connections of its former processes when they receive bytes.
+  void set_powered(const std::string& machine, bool is_powered);
+
+  bool is_blocked(const std::string& source, const std::string& destination,
+                  std::optional<uint32_t> path = {}) const;
+  /// The payload bytes that all connections except Unix sockets have sent.
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
+
+ private:
+  friend class Socket;
+  friend class SimNetworkInterface;
+  class SimListener;
+
+  struct Binding {
+    std::string machine;
+    /// Null while nothing listens.
+    SimNetworkInterface* interface = nullptr;
+    std::shared_ptr<Network::AcceptCallback> on_accept;
+  };
+  struct Partition {
+    PartitionId id;
+    LinkFilter filter;
+  };
+
+  Result<std::unique_ptr<Listener>> bind_address(SimNetworkInterface& interface,
+                                                 const std::string& address,
+                                                 Network::AcceptCallback on_accept);
+  std::string find_machine(const std::string& address) const;
+  void register_socket(const std::shared_ptr<Socket>& socket);
+  std::vector<std::shared_ptr<Socket>> list_sockets();
+  void detach(SimNetworkInterface& interface, CrashKind kind);
+  void resume_streams();
+
+  Simulation& simulation_;
+  NetworkOptions options_;
+  absl::btree_map<std::string, Binding> bindings_;
+  std::vector<Partition> partitions_;
+  std::vector<std::string> unpowered_machines_;
+  std::vector<std::weak_ptr<Socket>> sockets_;
+  PartitionId next_partition_id_ = 1;
+  uint64_t sent_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+class SimNetworkInterface final : public Network {
+ public:
+  SimNetworkInterface(SimNetwork& network, SimProcess& process, Identity identity);
+  ~SimNetworkInterface() override { network_.detach(*this, CrashKind::kProcessExit); }
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address, LinkKind kind,
+                                           AcceptCallback on_accept) override;
+  /// All machines share one namespace of socket paths.
+  Result<std::unique_ptr<Listener>> listen_unix(const std::string& path,
+                                                AcceptCallback on_accept) override;
+  std::unique_ptr<Connection> connect(const std::string& address,
+                                      const ConnectOptions& options) override;
+  std::unique_ptr<Connection> connect_unix(const std::string& path);
+
+ private:
+  friend class SimNetwork;
+  friend class Socket;
+
+  SimNetwork& network_;
+  std::string machine_;
+  Simulation::OwnerId owner_id_;
+  Identity identity_;
+  bool is_detached_ = false;
+  Time transmit_end_time_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk::sim

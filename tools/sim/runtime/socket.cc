@@ -1,0 +1,310 @@
+#include "sim/runtime/socket.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace flowdisk::sim {
+namespace {
+
+constexpr size_t kMinReferencedBufferBytes = 2 * kKiB;
+
+Error make_close_error(ErrorCode code, const std::string& address) {
+  const char* reason = code == ErrorCode::kConnectionRefused  ? "was refused"
+                       : code == ErrorCode::kPermissionDenied ? "reached an unexpected peer"
+                                                              : "was closed by the peer";
+  return {code, fmt::format("the connection on '{}' {}", address, reason)};
+}
+
+}  // namespace
+
+class Socket::Handle final : public Connection {
+ public:
+  explicit Handle(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  ~Handle() override { socket_->close(true); }
+
+  void set_handler(ConnectionHandler& handler) override { socket_->handler_ = &handler; }
+  void send(ByteSpan bytes) override { socket_->queue_bytes(bytes); }
+  void send(Buffer buffer) override { socket_->queue_buffer(std::move(buffer)); }
+  size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
+  const Identity& get_peer() const override { return socket_->peer_identity_; }
+  void set_reading(bool is_enabled) override {
+    socket_->is_reading_ = is_enabled;
+    if (is_enabled && socket_->state_ != State::kClosed) {
+      socket_->schedule_receive();
+    }
+  }
+
+ private:
+  std::shared_ptr<Socket> socket_;
+};
+
+std::unique_ptr<Connection> Socket::connect(SimNetworkInterface& interface, Route route,
+                                            Identity expected_peer) {
+  SimNetwork& network = interface.network_;
+  auto client = std::make_shared<Socket>(network, route);
+  if (interface.is_detached_) {
+    client->state_ = State::kClosed;
+    return std::make_unique<Handle>(client);
+  }
+  std::swap(route.local_machine, route.remote_machine);
+  auto server = std::make_shared<Socket>(network, route);
+  server->peer_ = client;
+  server->peer_identity_ = route.is_unix ? Identity{} : interface.identity_;
+  client->peer_ = server;
+  client->peer_identity_ = std::move(expected_peer);
+  client->interface_ = &interface;
+  client->state_ = State::kConnecting;
+  network.register_socket(client);
+  network.register_socket(server);
+  client->transmit_control(SegmentKind::kOpen);
+  return std::make_unique<Handle>(client);
+}
+
+void Socket::close(bool notifies_peer) {
+  if (std::exchange(state_, State::kClosed) == State::kClosed) {
+    return;
+  }
+  interface_ = nullptr;
+  handler_ = nullptr;
+  batch_.clear();
+  send_queue_.clear();
+  queued_bytes_ = 0;
+  network_.simulation_.cancel_event(std::exchange(receive_event_, 0));
+  if (peer_->state_ == State::kClosed) {
+    peer_->unlink_peer();
+    unlink_peer();
+    return;
+  }
+  if (notifies_peer) {
+    transmit_control(SegmentKind::kClose);
+  }
+  schedule_receive();
+}
+
+void Socket::reset() {
+  if (state_ == State::kUnaccepted) {
+    close(true);
+  } else if (state_ != State::kClosed && !std::exchange(is_reset_, true)) {
+    inbound_.assign(1, {SegmentKind::kClose, network_.simulation_.now()});
+    is_partitioned_ = false;
+    network_.simulation_.cancel_event(std::exchange(receive_event_, 0));
+    schedule_receive();
+  }
+}
+
+void Socket::resume_after_partition() {
+  if (is_partitioned_ && peer_ &&
+      !network_.is_blocked(route_.remote_machine, route_.local_machine, route_.path)) {
+    is_partitioned_ = false;
+    Simulation& simulation = network_.simulation_;
+    inbound_.front().arrival_time = simulation.now() + simulation.get_random().generate_duration(
+                                                           network_.options_.retransmission_delay);
+    schedule_receive();
+  }
+}
+
+void Socket::queue_bytes(ByteSpan bytes) {
+  if (state_ != State::kClosed && !bytes.empty()) {
+    copied_bytes_.insert(copied_bytes_.end(), bytes.begin(), bytes.end());
+    queued_bytes_ += bytes.size();
+    schedule_flush();
+  }
+}
+
+void Socket::queue_buffer(Buffer buffer) {
+  if (buffer.size() < kMinReferencedBufferBytes) {
+    queue_bytes(buffer.span());
+  } else if (state_ != State::kClosed) {
+    seal_copied_bytes();
+    queued_bytes_ += buffer.size();
+    batch_.push_back(std::move(buffer));
+    schedule_flush();
+  }
+}
+
+void Socket::seal_copied_bytes() {
+  if (!copied_bytes_.empty()) {
+    batch_.push_back(Buffer::copy_from(copied_bytes_));
+    copied_bytes_.clear();
+  }
+}
+
+void Socket::schedule_flush() {
+  if (state_ == State::kOpen && queued_bytes_ > 0 && !std::exchange(is_flush_scheduled_, true)) {
+    // One nanosecond later, so that the timers that are already due run before the flush.
+    network_.simulation_.schedule_after(
+        1ns, [self = shared_from_this()] { self->flush(); }, interface_->owner_id_);
+  }
+}
+
+void Socket::flush() {
+  is_flush_scheduled_ = false;
+  if (state_ != State::kOpen) {
+    return;
+  }
+  seal_copied_bytes();
+  if (route_.is_data_link && !batch_.empty() && batch_count_++ > 0) {
+    duplicate_batch();
+  }
+  std::ranges::move(batch_, std::back_inserter(send_queue_));
+  batch_.clear();
+  transmit_window();
+  if (queued_bytes_ == 0) {
+    handler_->handle_drained();
+  }
+}
+
+void Socket::duplicate_batch() {
+  Random& random = network_.simulation_.get_random();
+  if (pending_duplicate_.empty()) {
+    if (random.generate_bool(network_.options_.duplicate_probability)) {
+      pending_duplicate_ = batch_;
+    }
+  } else if (random.generate_bool(0.3)) {
+    for (Buffer& buffer : std::exchange(pending_duplicate_, {})) {
+      queued_bytes_ += buffer.size();
+      batch_.push_back(std::move(buffer));
+    }
+  }
+}
+
+void Socket::transmit_window() {
+  const size_t window_bytes = network_.options_.window_bytes;
+  size_t byte_count =
+      std::min(queued_bytes_, window_bytes - std::min(window_bytes, peer_->inbound_bytes_));
+  if (byte_count == 0 || peer_->is_reset_) {
+    return;
+  }
+  const Time arrival_time = compute_arrival_time(byte_count);
+  queued_bytes_ -= byte_count;
+  peer_->inbound_bytes_ += byte_count;
+  network_.sent_bytes_ += route_.is_unix ? 0 : byte_count;
+  while (byte_count > 0) {
+    Buffer buffer = std::move(send_queue_.front());
+    if (buffer.size() > byte_count) {
+      send_queue_.front() = buffer.slice(byte_count, buffer.size() - byte_count);
+      buffer = buffer.slice(0, byte_count);
+    } else {
+      send_queue_.pop_front();
+    }
+    byte_count -= buffer.size();
+    peer_->inbound_.push_back({SegmentKind::kData, arrival_time, std::move(buffer)});
+  }
+  peer_->schedule_receive();
+}
+
+Time Socket::compute_arrival_time(size_t byte_count) {
+  const NetworkOptions& options = network_.options_;
+  Random& random = network_.simulation_.get_random();
+  Time time = network_.simulation_.now();
+  if (route_.is_unix) {
+    return time + random.generate_duration(options.unix_latency);
+  }
+  if (options.bytes_per_second > 0 && byte_count > 0) {
+    time = std::max(time, interface_->transmit_end_time_) +
+           Duration(byte_count * 1'000'000'000 / options.bytes_per_second);
+    interface_->transmit_end_time_ = time;
+  }
+  if (random.generate_bool(options.stall_probability)) {
+    time += random.generate_duration(options.stall);
+  }
+  return time + random.generate_duration(options.latency);
+}
+
+void Socket::transmit_control(SegmentKind kind, ErrorCode close_code) {
+  if (peer_ && !has_sent_close_) {
+    has_sent_close_ = kind == SegmentKind::kClose;
+    peer_->inbound_.push_back({kind, compute_arrival_time(0), {}, close_code});
+    peer_->schedule_receive();
+  }
+}
+
+void Socket::schedule_receive() {
+  if (receive_event_ == 0 && !inbound_.empty() && !is_partitioned_) {
+    receive_event_ = network_.simulation_.schedule_at(
+        inbound_.front().arrival_time, [self = shared_from_this()] { self->receive(); },
+        interface_ != nullptr ? interface_->owner_id_ : Simulation::kNoOwner);
+  }
+}
+
+void Socket::receive() {
+  receive_event_ = 0;
+  if (!peer_ || inbound_.empty()) {
+    return;
+  }
+  if (!route_.is_unix && !is_reset_ &&
+      network_.is_blocked(route_.remote_machine, route_.local_machine, route_.path)) {
+    is_partitioned_ = true;
+    return;
+  }
+  const Time now = network_.simulation_.now();
+  if (state_ == State::kClosed) {
+    inbound_.clear();
+    transmit_control(SegmentKind::kClose);
+    return;
+  }
+  if (state_ == State::kUnaccepted) {
+    accept();
+    return;
+  }
+  while (state_ != State::kClosed && !inbound_.empty() && inbound_.front().arrival_time <= now) {
+    if (!is_reading_ && inbound_.front().kind == SegmentKind::kData) {
+      return;
+    }
+    deliver_segment();
+  }
+  if (peer_) {
+    schedule_receive();
+  }
+}
+
+void Socket::accept() {
+  const auto binding = network_.bindings_.find(route_.address);
+  SimNetworkInterface* listener =
+      binding != network_.bindings_.end() ? binding->second.interface : nullptr;
+  if (listener == nullptr || (!route_.is_unix && listener->identity_ != peer_->peer_identity_)) {
+    transmit_control(SegmentKind::kClose, listener == nullptr ? ErrorCode::kConnectionRefused
+                                                              : ErrorCode::kPermissionDenied);
+    close(false);
+  } else if (interface_ != listener) {
+    // The handshake runs in the listening process, so it waits while that process is paused.
+    interface_ = listener;
+    schedule_receive();
+  } else {
+    state_ = State::kOpen;
+    inbound_.pop_front();
+    transmit_control(SegmentKind::kAccept);
+    schedule_receive();
+    const auto on_accept = binding->second.on_accept;
+    (*on_accept)(std::make_unique<Handle>(shared_from_this()));
+  }
+}
+
+void Socket::deliver_segment() {
+  FLOWDISK_CHECK(handler_ != nullptr);
+  ConnectionHandler& handler = *handler_;
+  Segment segment = std::move(inbound_.front());
+  inbound_.pop_front();
+  if (segment.kind == SegmentKind::kAccept) {
+    state_ = State::kOpen;
+    schedule_flush();
+    handler.handle_connected();
+  } else if (segment.kind == SegmentKind::kClose) {
+    close(true);
+    handler.handle_closed(make_close_error(segment.close_code, route_.address));
+  } else {
+    Buffer& bytes = segment.bytes;
+    Random& random = network_.simulation_.get_random();
+    if (bytes.size() > 1 && random.generate_bool(network_.options_.split_probability)) {
+      const size_t length = random.generate_between(1, bytes.size() - 1);
+      inbound_.push_front(
+          {SegmentKind::kData, segment.arrival_time, bytes.slice(length, bytes.size() - length)});
+      bytes = bytes.slice(0, length);
+    }
+    inbound_bytes_ -= bytes.size();
+    peer_->schedule_flush();
+    handler.handle_data(bytes.span());
+  }
+}
+
+}  // namespace flowdisk::sim

@@ -1,0 +1,96 @@
+// One end of a simulated connection. Internal to the simulated network.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/runtime/network.h"
+
+namespace flowdisk::sim {
+
+struct Route {
+  std::string address;
+  std::string local_machine;
+  std::string remote_machine;
+  std::optional<uint32_t> path;
+  bool is_unix = false;
+  bool is_data_link = false;
+};
+
+/// The two ends own each other until both are closed, so bytes in flight outlive their sender.
+class Socket : public std::enable_shared_from_this<Socket> {
+ public:
+  Socket(SimNetwork& network, Route route) : network_(network), route_(std::move(route)) {}
+
+  static std::unique_ptr<Connection> connect(SimNetworkInterface& interface, Route route,
+                                             Identity expected_peer);
+
+  const Route& get_route() const { return route_; }
+  /// Null before the accept and after the close.
+  const SimNetworkInterface* get_interface() const { return interface_; }
+
+  /// Discards the unsent bytes. Without `notifies_peer`, the peer learns of the close only when
+  /// it sends.
+  void close(bool notifies_peer);
+  /// Discards the bytes in flight to this end and reports a reset to its handler.
+  void reset();
+  void resume_after_partition();
+  void unlink_peer() { peer_.reset(); }
+
+ private:
+  class Handle;
+  enum class State : uint8_t { kUnaccepted, kConnecting, kOpen, kClosed };
+  enum class SegmentKind : uint8_t { kOpen, kAccept, kData, kClose };
+  struct Segment {
+    SegmentKind kind;
+    Time arrival_time;
+    Buffer bytes;
+    ErrorCode close_code = ErrorCode::kUnavailable;
+  };
+
+  void queue_bytes(ByteSpan bytes);
+  void queue_buffer(Buffer buffer);
+  void seal_copied_bytes();
+  void schedule_flush();
+  void flush();
+  void duplicate_batch();
+  void transmit_window();
+  Time compute_arrival_time(size_t byte_count);
+  void transmit_control(SegmentKind kind, ErrorCode close_code = ErrorCode::kUnavailable);
+
+  void schedule_receive();
+  void receive();
+  void accept();
+  void deliver_segment();
+
+  SimNetwork& network_;
+  Route route_;
+  State state_ = State::kUnaccepted;
+  SimNetworkInterface* interface_ = nullptr;
+  ConnectionHandler* handler_ = nullptr;
+  std::shared_ptr<Socket> peer_;
+  Identity peer_identity_;
+
+  /// The sends since the last flush are `batch_` followed by `copied_bytes_`.
+  std::vector<Buffer> batch_;
+  std::vector<std::byte> copied_bytes_;
+  std::vector<Buffer> pending_duplicate_;
+  std::deque<Buffer> send_queue_;
+  size_t queued_bytes_ = 0;
+  uint64_t batch_count_ = 0;
+  bool is_flush_scheduled_ = false;
+  bool has_sent_close_ = false;
+
+  /// In flight to this end, or arrived and unread.
+  std::deque<Segment> inbound_;
+  size_t inbound_bytes_ = 0;
+  Simulation::EventId receive_event_ = 0;
+  bool is_reading_ = true;
+  bool is_partitioned_ = false;
+  bool is_reset_ = false;
+};
+
+}  // namespace flowdisk::sim

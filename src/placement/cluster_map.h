@@ -35,6 +35,9 @@ struct PoolLayout {
 Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
                                           const std::vector<ServerDescription>& servers);
 
+/// Appends an entry for `server`, marked down.
+Result<> append_server(pb::ClusterMap& map, const ServerDescription& server);
+
 /// Checks the format version and every index, so that the other functions need not.
 Result<> validate_cluster_map(const pb::ClusterMap& map);
 Result<pb::ClusterMap> parse_cluster_map(std::string_view serialized);
@@ -45,6 +48,15 @@ std::optional<ServerId> find_server(const pb::ClusterMap& map, std::string_view 
 const pb::Member* find_member(const pb::Group& group, ServerId server);
 /// Counts the complete members whose server is up.
 int count_live_copies(const pb::ClusterMap& map, const pb::Group& group);
+
+/// Returns true for a member that holds every acknowledged write unless it was rolled back.
+inline bool is_full_copy(const pb::Member& member) {
+  return member.state() != pb::Member::BACKFILLING;
+}
+bool has_live_full_copy(const pb::ClusterMap& map, const pb::Group& group);
+bool is_home_server(const pb::Group& group, ServerId server);
+/// Returns the member that holds every write acknowledged since the former member left, or null.
+const pb::Member* find_successor(const pb::Group& group);
 
 struct GroupSummary {
   /// Groups with fewer than two live complete members, the unavailable ones included.

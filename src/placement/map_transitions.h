@@ -24,8 +24,9 @@ struct JoinRequest {
 };
 
 /// Marks a started or recovered server up. The map, not the server, decides which of its copies
-/// still count.
-pb::ClusterMap join_server(const pb::ClusterMap& map, const JoinRequest& request);
+/// still count. Fails if the store was replaced or rolled back while the map has no other full copy
+/// of one of its groups, so that the right store can still return.
+Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request);
 
 struct Eviction {
   ServerId server = 0;
@@ -44,5 +45,8 @@ struct Promotion {
 /// Makes `server` complete in each group whose epoch still matches.
 pb::ClusterMap promote_members(const pb::ClusterMap& map, ServerId server,
                                std::span<const Promotion> promotions);
+
+/// Changes no group. The caller sets `durable_position` or `eviction_count` in the result.
+pb::ClusterMap advance_epoch(const pb::ClusterMap& map);
 
 }  // namespace flowdisk

@@ -1,0 +1,68 @@
+// The rules on which the promises rest. Each can be removed in the simulator, where a test proves
+// that a promise then breaks. The `flowdisk` program has no way to remove one.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+namespace flowdisk {
+
+enum class SafetyRule : uint8_t {
+  /// A server refuses a request that names another group epoch.
+  kCheckGroupEpoch,
+  /// A server refuses a session below the disk's fence.
+  kCheckFence,
+  /// Session and group epoch are checked again at the log append.
+  kCheckAtAppend,
+  /// A server stores a sector only if its version is newer.
+  kCompareVersions,
+  /// A write's reply waits for durability.
+  kReplyAfterDurable,
+  /// So does the reply to a write that stored nothing.
+  kReplyToDuplicateAfterDurable,
+  /// The reply to an open waits until the fence is durable.
+  kOpenAfterDurable,
+  /// A server serves reads only under a lease from the other members.
+  kReadLease,
+  /// A write needs two members.
+  kTwoMembers,
+  /// A write needs replies from every member of one group epoch.
+  kResendInNewEpoch,
+  /// A read's reply waits for the overlapping unacknowledged writes.
+  kHoldReads,
+  /// A zero that overlaps an unacknowledged write always leaves a tombstone.
+  kTombstoneOverPendingWrite,
+  /// A session uses a group only after every member has fenced.
+  kFenceAllMembers,
+  /// A session rewrites the in-doubt ranges before it uses a group.
+  kRepairInDoubt,
+  /// A session waits for the read leases of an owner that did not release the disk.
+  kWaitForLeases,
+  /// A joining member copies the source's fences first.
+  kCopyFences,
+  /// A source answers only in the joining member's group epoch.
+  kCheckSourceEpoch,
+  /// Backfill replaces the records of superseded sessions with the source's state.
+  kReplaceSuperseded,
+  /// Backfill copies the in-doubt mark.
+  kCopyInDoubt,
+  /// A promotion commits only in the group epoch of its scan.
+  kCheckPromotionEpoch,
+  /// A restarted server compares its copies with its partners' before it serves reads.
+  kVerifyAfterRestart,
+  /// The copies on a replaced or rolled-back store do not count.
+  kDetectStaleStore,
+  /// The map never drops a group's last full copy.
+  kKeepLastCopy,
+  /// A former member is not promoted while it holds an in-doubt write of a superseded session.
+  kRefuseUnsafeMerge,
+};
+
+/// Bit `n` removes the rule with value `n`.
+inline thread_local uint64_t removed_safety_rules = 0;
+
+inline bool is_enforced(SafetyRule rule) {
+  return (removed_safety_rules >> std::to_underlying(rule) & 1) == 0;
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,194 @@
+#include "placement/cluster_map.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "placement/home_assignment.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr uint32_t kMaxGroupCount = 8192;
+constexpr uint64_t kMinStripeBytes = 8 * kKiB;
+constexpr uint64_t kMaxStripeBytes = 16 * kMiB;
+
+Result<> validate_layout(uint64_t group_count, uint64_t stripe_bytes) {
+  if (group_count == 0 || group_count > kMaxGroupCount) {
+    return make_error(ErrorCode::kInvalidArgument, "group_count must be from 1 to {}, got {}",
+                      kMaxGroupCount, group_count);
+  }
+  if (!std::has_single_bit(stripe_bytes) || stripe_bytes < kMinStripeBytes ||
+      stripe_bytes > kMaxStripeBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "stripe_bytes must be a power of two from {} to {}, got {}", kMinStripeBytes,
+                      kMaxStripeBytes, stripe_bytes);
+  }
+  return {};
+}
+
+bool is_valid_group(const pb::Group& group, uint32_t server_count) {
+  const auto is_valid_server = [&](ServerId server) { return server < server_count; };
+  const auto is_valid_member = [&](const pb::Member& member) {
+    return is_valid_server(member.server()) && pb::Member::State_IsValid(member.state()) &&
+           find_member(group, member.server()) == &member;
+  };
+  return !group.members().empty() && std::ranges::all_of(group.members(), is_valid_member) &&
+         std::ranges::all_of(group.home_servers(), is_valid_server) &&
+         is_valid_server(group.former_member().server());
+}
+
+}  // namespace
+
+Result<> append_server(pb::ClusterMap& map, const ServerDescription& server) {
+  if (server.name.empty() || find_server(map, server.name)) {
+    return make_error(ErrorCode::kConflict, "server name '{}' is empty or in use", server.name);
+  }
+  if (server.addresses.empty() || server.addresses.size() > kMaxPathCount) {
+    return make_error(ErrorCode::kInvalidArgument, "server '{}' has {} addresses, expected 1 or 2",
+                      server.name, server.addresses.size());
+  }
+  if (static_cast<size_t>(map.servers_size()) >= kMaxServerCount) {
+    return make_error(ErrorCode::kInvalidArgument, "server '{}' exceeds the limit of {} servers",
+                      server.name, kMaxServerCount);
+  }
+  pb::ServerEntry& entry = *map.add_servers();
+  entry.set_name(server.name);
+  entry.mutable_addresses()->Add(server.addresses.begin(), server.addresses.end());
+  entry.set_failure_domain(server.failure_domain);
+  return {};
+}
+
+Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
+                                          const std::vector<ServerDescription>& servers) {
+  if (const Result<> valid = validate_layout(layout.group_count, layout.stripe_bytes); !valid) {
+    return std::unexpected(valid.error());
+  }
+  if (servers.size() < 2) {
+    return make_error(ErrorCode::kInvalidArgument, "a pool needs 2 or more servers, got {}",
+                      servers.size());
+  }
+  pb::ClusterMap map;
+  map.set_format_version(kMapFormatVersion);
+  map.set_pool_id(pool_id);
+  map.set_epoch(1);
+  map.set_stripe_bytes(layout.stripe_bytes);
+  for (const ServerDescription& server : servers) {
+    if (const Result<> appended = append_server(map, server); !appended) {
+      return std::unexpected(appended.error());
+    }
+    map.mutable_servers()->rbegin()->set_is_up(true);
+  }
+  create_groups(map, layout.group_count);
+  for (pb::Group& group : *map.mutable_groups()) {
+    group.set_epoch(map.epoch());
+    group.set_revision(map.epoch());
+    for (const ServerId server : group.home_servers()) {
+      pb::Member& member = *group.add_members();
+      member.set_server(server);
+      member.set_join_epoch(map.epoch());
+    }
+  }
+  return map;
+}
+
+Result<> validate_cluster_map(const pb::ClusterMap& map) {
+  if (map.format_version() != kMapFormatVersion) {
+    return make_error(ErrorCode::kCorrupt, "cluster map has format_version {}, expected {}",
+                      map.format_version(), kMapFormatVersion);
+  }
+  if (static_cast<size_t>(map.servers_size()) > kMaxServerCount) {
+    return make_error(ErrorCode::kCorrupt, "cluster map has {} servers; the limit is {}",
+                      map.servers_size(), kMaxServerCount);
+  }
+  for (const pb::ServerEntry& server : map.servers()) {
+    if (server.addresses().empty() ||
+        static_cast<size_t>(server.addresses_size()) > kMaxPathCount) {
+      return make_error(ErrorCode::kCorrupt, "cluster map gives server '{}' {} addresses",
+                        server.name(), server.addresses_size());
+    }
+  }
+  for (int index = 0; index < map.groups_size(); ++index) {
+    if (!is_valid_group(map.groups(index), map.servers_size())) {
+      return make_error(ErrorCode::kCorrupt, "cluster map has invalid members in group {}", index);
+    }
+  }
+  return validate_layout(map.groups_size(), map.stripe_bytes());
+}
+
+Result<pb::ClusterMap> parse_cluster_map(std::string_view serialized) {
+  pb::ClusterMap map;
+  if (!map.ParseFromArray(serialized.data(), static_cast<int>(serialized.size()))) {
+    return make_error(ErrorCode::kCorrupt, "cluster map of {} bytes is malformed",
+                      serialized.size());
+  }
+  if (const Result<> valid = validate_cluster_map(map); !valid) {
+    return std::unexpected(valid.error());
+  }
+  return map;
+}
+
+std::optional<ServerId> find_server(const pb::ClusterMap& map, std::string_view name) {
+  for (int server = 0; server < map.servers_size(); ++server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    if (entry.name() == name && entry.mode() != pb::ServerEntry::REMOVED) {
+      return server;
+    }
+  }
+  return std::nullopt;
+}
+
+const pb::Member* find_member(const pb::Group& group, ServerId server) {
+  for (const pb::Member& member : group.members()) {
+    if (member.server() == server) {
+      return &member;
+    }
+  }
+  return nullptr;
+}
+
+int count_live_copies(const pb::ClusterMap& map, const pb::Group& group) {
+  return static_cast<int>(std::ranges::count_if(group.members(), [&](const pb::Member& member) {
+    return member.state() == pb::Member::COMPLETE && map.servers(member.server()).is_up();
+  }));
+}
+
+bool has_live_full_copy(const pb::ClusterMap& map, const pb::Group& group) {
+  return std::ranges::any_of(group.members(), [&](const pb::Member& member) {
+    return is_full_copy(member) && map.servers(member.server()).is_up();
+  });
+}
+
+bool is_home_server(const pb::Group& group, ServerId server) {
+  return std::ranges::count(group.home_servers(), server) > 0;
+}
+
+const pb::Member* find_successor(const pb::Group& group) {
+  if (!group.has_former_member()) {
+    return nullptr;
+  }
+  for (const pb::Member& member : group.members()) {
+    if (!is_full_copy(member) && member.server() != group.former_member().server() &&
+        member.join_epoch() <= group.former_member().until_epoch()) {
+      return &member;
+    }
+  }
+  return nullptr;
+}
+
+GroupSummary summarize_groups(const pb::ClusterMap& map) {
+  GroupSummary summary;
+  for (const pb::Group& group : map.groups()) {
+    const int copy_count = count_live_copies(map, group);
+    summary.degraded_count += copy_count < 2 ? 1 : 0;
+    summary.unavailable_count += copy_count == 0 || group.members_size() < 2 ? 1 : 0;
+    summary.moving_count += copy_count >= 2 && group.members_size() > 2 ? 1 : 0;
+  }
+  return summary;
+}
+
+uint32_t count_memberships(const pb::ClusterMap& map, ServerId server) {
+  return static_cast<uint32_t>(std::ranges::count_if(
+      map.groups(), [&](const pb::Group& group) { return find_member(group, server) != nullptr; }));
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,64 @@
+#include "placement/map_delta.h"
+
+#include "placement/cluster_map.h"
+
+namespace flowdisk {
+
+pb::MapReply encode_map_reply(const pb::ClusterMap& map, Epoch known_epoch) {
+  pb::MapReply reply;
+  if (map.epoch() <= known_epoch) {
+    return reply;
+  }
+  pb::ClusterMap& sent = *reply.mutable_map();
+  if (known_epoch == 0) {
+    sent = map;
+    return reply;
+  }
+  reply.set_base_epoch(known_epoch);
+  sent.set_pool_id(map.pool_id());
+  sent.set_epoch(map.epoch());
+  *sent.mutable_servers() = map.servers();
+  for (int index = 0; index < map.groups_size(); ++index) {
+    if (map.groups(index).revision() > known_epoch) {
+      reply.add_group_indexes(index);
+      *sent.add_groups() = map.groups(index);
+    }
+  }
+  return reply;
+}
+
+Result<pb::ClusterMap> decode_map_reply(const pb::MapReply& reply, const pb::ClusterMap* known) {
+  const pb::ClusterMap& received = reply.map();
+  if (known != nullptr && received.pool_id() != known->pool_id()) {
+    return make_error(ErrorCode::kCorrupt, "map has pool_id {:x}, expected {:x}",
+                      received.pool_id(), known->pool_id());
+  }
+  if (reply.base_epoch() != 0 && (known == nullptr || reply.base_epoch() > known->epoch() ||
+                                  reply.group_indexes_size() != received.groups_size())) {
+    return make_error(ErrorCode::kCorrupt, "map difference from base_epoch {} does not apply",
+                      reply.base_epoch());
+  }
+  pb::ClusterMap map = reply.base_epoch() == 0 ? received : *known;
+  if (reply.base_epoch() != 0) {
+    map.set_epoch(received.epoch());
+    *map.mutable_servers() = received.servers();
+    for (int position = 0; position < received.groups_size(); ++position) {
+      const GroupId group = reply.group_indexes(position);
+      if (group >= static_cast<GroupId>(map.groups_size())) {
+        return make_error(ErrorCode::kCorrupt, "map difference names unknown group {}", group);
+      }
+      *map.mutable_groups(group) = received.groups(position);
+    }
+  }
+  if (const Result<> valid = validate_cluster_map(map); !valid) {
+    return std::unexpected(valid.error());
+  }
+  if (known != nullptr &&
+      (map.groups_size() != known->groups_size() || map.servers_size() < known->servers_size())) {
+    return make_error(ErrorCode::kCorrupt, "map of epoch {} drops servers or changes group_count",
+                      map.epoch());
+  }
+  return map;
+}
+
+}  // namespace flowdisk

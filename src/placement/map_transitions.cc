@@ -1,0 +1,168 @@
+#include "placement/map_transitions.h"
+
+#include <algorithm>
+
+#include "base/safety_rule.h"
+#include "placement/group_reconciler.h"
+#include "placement/home_assignment.h"
+
+namespace flowdisk {
+namespace {
+
+pb::Member* find_mutable_member(pb::Group& group, ServerId server) {
+  return const_cast<pb::Member*>(find_member(group, server));
+}
+
+bool is_former_member(const pb::Group& group, ServerId server) {
+  return group.has_former_member() && group.former_member().server() == server;
+}
+
+Result<ServerId> resolve_server(const pb::ClusterMap& map, std::string_view name) {
+  if (const std::optional<ServerId> server = find_server(map, name)) {
+    return *server;
+  }
+  return make_error(ErrorCode::kNotFound, "server '{}' does not exist", name);
+}
+
+/// Accounts for a new process of `server`. The new group epoch makes hosts resend the writes that
+/// only the old process answered.
+Result<> restart_member(pb::Group& group, ServerId server, bool is_store_stale, Epoch epoch) {
+  if (is_store_stale && is_former_member(group, server)) {
+    group.clear_former_member();
+  }
+  pb::Member* member = find_mutable_member(group, server);
+  if (member == nullptr) {
+    return {};
+  }
+  group.set_epoch(epoch);
+  if (is_store_stale) {
+    member->set_state(pb::Member::BACKFILLING);
+    member->set_join_epoch(epoch);
+    if (std::ranges::none_of(group.members(), is_full_copy)) {
+      return make_error(ErrorCode::kConflict,
+                        "the store is empty or older than the one that holds the last full copy "
+                        "of a group; restore that store, or start the group's previous member");
+    }
+  } else if (member->state() == pb::Member::COMPLETE &&
+             is_enforced(SafetyRule::kVerifyAfterRestart)) {
+    member->set_state(pb::Member::UNVERIFIED);
+  }
+  return {};
+}
+
+}  // namespace
+
+pb::ClusterMap advance_epoch(const pb::ClusterMap& map) {
+  pb::ClusterMap next = map;
+  next.set_epoch(map.epoch() + 1);
+  return next;
+}
+
+Result<pb::ClusterMap> add_server(const pb::ClusterMap& map, const ServerDescription& server) {
+  pb::ClusterMap next = advance_epoch(map);
+  if (const Result<> appended = append_server(next, server); !appended) {
+    return std::unexpected(appended.error());
+  }
+  next.mutable_servers()->rbegin()->set_down_reason("has not started yet");
+  rebalance_homes(next);
+  reconcile_groups(map, next);
+  return next;
+}
+
+Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view name) {
+  const Result<ServerId> server = resolve_server(map, name);
+  if (!server) {
+    return std::unexpected(server.error());
+  }
+  pb::ClusterMap next = advance_epoch(map);
+  next.mutable_servers(*server)->set_mode(pb::ServerEntry::DRAINING);
+  if (std::ranges::count(next.servers(), pb::ServerEntry::ACTIVE, &pb::ServerEntry::mode) < 2) {
+    return make_error(ErrorCode::kConflict,
+                      "draining server '{}' would leave fewer than 2 active servers", name);
+  }
+  rebalance_homes(next);
+  reconcile_groups(map, next);
+  return next;
+}
+
+Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view name) {
+  Result<pb::ClusterMap> next = drain_server(map, name);
+  if (!next) {
+    return next;
+  }
+  const ServerId server = *find_server(map, name);
+  const auto needed_count = std::ranges::count_if(map.groups(), [&](const pb::Group& group) {
+    return find_member(group, server) != nullptr || is_former_member(group, server);
+  });
+  if (needed_count > 0) {
+    return make_error(
+        ErrorCode::kConflict,
+        "server '{}' still holds data of {} groups; drain it and wait for the rebuild", name,
+        needed_count);
+  }
+  pb::ServerEntry& entry = *next->mutable_servers(server);
+  entry.set_mode(pb::ServerEntry::REMOVED);
+  entry.set_is_up(false);
+  entry.set_down_reason("removed");
+  reconcile_groups(map, *next);
+  return next;
+}
+
+Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request) {
+  pb::ClusterMap next = advance_epoch(map);
+  pb::ServerEntry& entry = *next.mutable_servers(request.server);
+  if (entry.mode() == pb::ServerEntry::REMOVED) {
+    return make_error(ErrorCode::kConflict, "server '{}' was removed", entry.name());
+  }
+  if (entry.incarnation() != request.incarnation) {
+    const bool is_store_stale = (entry.store_id() != request.store_id ||
+                                 request.recovered_position < entry.durable_position()) &&
+                                is_enforced(SafetyRule::kDetectStaleStore);
+    // A server that never joined has acknowledged nothing, so its empty copies are current.
+    if (entry.store_id() != 0) {
+      for (pb::Group& group : *next.mutable_groups()) {
+        const Result<> restarted =
+            restart_member(group, request.server, is_store_stale, next.epoch());
+        if (!restarted) {
+          return std::unexpected(restarted.error());
+        }
+      }
+    }
+    entry.set_store_id(request.store_id);
+    entry.set_incarnation(request.incarnation);
+    entry.set_durable_position(request.recovered_position);
+  }
+  entry.set_is_up(true);
+  entry.clear_down_reason();
+  reconcile_groups(map, next);
+  return next;
+}
+
+pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction> evictions) {
+  pb::ClusterMap next = advance_epoch(map);
+  for (const Eviction& eviction : evictions) {
+    pb::ServerEntry& entry = *next.mutable_servers(eviction.server);
+    entry.set_is_up(false);
+    entry.set_down_reason(eviction.reason);
+    entry.set_eviction_count(entry.eviction_count() + 1);
+  }
+  reconcile_groups(map, next);
+  return next;
+}
+
+pb::ClusterMap promote_members(const pb::ClusterMap& map, ServerId server,
+                               std::span<const Promotion> promotions) {
+  pb::ClusterMap next = advance_epoch(map);
+  for (const Promotion& promotion : promotions) {
+    pb::Group& group = *next.mutable_groups(promotion.group);
+    pb::Member* member = find_mutable_member(group, server);
+    if (member != nullptr && (group.epoch() == promotion.group_epoch ||
+                              !is_enforced(SafetyRule::kCheckPromotionEpoch))) {
+      member->set_state(pb::Member::COMPLETE);
+    }
+  }
+  reconcile_groups(map, next);
+  return next;
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,270 @@
+#include "nbd/client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace flowdisk::nbd {
+namespace {
+
+/// The payload of a refused write is skipped up to this size; a longer one ends the connection.
+constexpr uint64_t kMaxSkippedPayloadBytes = 2 * kMaxRequestBytes;
+constexpr uint64_t kBlockStatusMemoryBytes = 1 * kMiB;
+constexpr uint64_t kMinStatusSpanBytes = 1 * kMiB;
+constexpr uint64_t kStatusSpanGrowthFactor = 8;
+
+uint64_t count_memory_bytes(const RequestHeader& header) {
+  switch (header.command) {
+    case Command::kRead:
+    case Command::kWrite:
+      return header.range.length;
+    case Command::kBlockStatus:
+      return kBlockStatusMemoryBytes;
+    default:
+      return 0;
+  }
+}
+
+Operation get_operation(Command command) {
+  switch (command) {
+    case Command::kRead:
+      return Operation::kRead;
+    case Command::kWrite:
+      return Operation::kWrite;
+    case Command::kBlockStatus:
+      return Operation::kBlockStatus;
+    default:
+      return Operation::kZero;
+  }
+}
+
+ByteSpan take_prefix(ByteSpan& bytes, size_t max_size) {
+  const ByteSpan prefix = bytes.first(std::min(bytes.size(), max_size));
+  bytes = bytes.subspan(prefix.size());
+  return prefix;
+}
+
+}  // namespace
+
+Client::Client(uint64_t id, std::unique_ptr<Connection> connection, ExportContext& context)
+    : id_(id),
+      context_(context),
+      connection_(std::move(connection)),
+      handshake_(std::make_unique<Handshake>(*connection_, context.description)),
+      memory_(context.export_pool, context.process_pool) {
+  connection_->set_handler(*this);
+}
+
+void Client::send_success(const Request& request, std::span<Buffer> data) {
+  if (connection_) {
+    connection_->send(encode_success_reply(request.header, features_).get_bytes());
+    for (Buffer& piece : data) {
+      connection_->send(std::move(piece));
+    }
+  }
+  release_request(request.header);
+}
+
+void Client::send_block_status(const Request& request,
+                               std::span<const ByteRange> allocated_ranges) {
+  const std::vector<Extent> extents = list_extents(request.header, allocated_ranges);
+  status_span_bytes_ =
+      std::max(kMinStatusSpanBytes, kStatusSpanGrowthFactor * extents.front().length);
+  if (connection_) {
+    connection_->send(encode_block_status_reply(request.header.cookie, extents).get_bytes());
+  }
+  release_request(request.header);
+}
+
+void Client::send_error(const Request& request, const RequestError& error) {
+  if (connection_) {
+    connection_->send(encode_error_reply(request.header.cookie, error, features_).get_bytes());
+  }
+  release_request(request.header);
+}
+
+void Client::resume() {
+  if (connection_ && state_ == State::kAdmission) {
+    ByteSpan bytes = ByteSpan(deferred_input_).subspan(deferred_offset_);
+    consume(bytes);
+    deferred_offset_ = deferred_input_.size() - bytes.size();
+    if (connection_ && (state_ == State::kHeader || state_ == State::kPayload)) {
+      connection_->set_reading(true);
+    }
+  }
+  if (connection_ && state_ == State::kDisconnecting && request_count_ == 0 &&
+      connection_->get_queued_bytes() == 0) {
+    close();
+  }
+}
+
+void Client::handle_data(ByteSpan bytes) {
+  consume(bytes);
+  if (connection_ && state_ == State::kAdmission) {
+    deferred_input_.assign(bytes.begin(), bytes.end());
+    deferred_offset_ = 0;
+    connection_->set_reading(false);
+  }
+}
+
+void Client::handle_drained() { update_memory_usage(); }
+
+void Client::handle_closed(const Error& /*error*/) { close(); }
+
+void Client::consume(ByteSpan& bytes) {
+  while (connection_ && state_ != State::kDisconnecting) {
+    if (state_ == State::kAdmission && !admit_request()) {
+      return;
+    }
+    if (state_ == State::kPayload) {
+      const RequestHeader& header = incoming_.header;
+      const size_t payload_bytes = header.command == Command::kWrite ? header.range.length : 0;
+      const ByteSpan part = take_prefix(bytes, payload_bytes - received_bytes_);
+      if (!incoming_.data.empty()) {
+        std::ranges::copy(part, incoming_.data.data() + received_bytes_);
+      }
+      received_bytes_ += part.size();
+      if (received_bytes_ < payload_bytes) {
+        return;
+      }
+      submit_request();
+    }
+    if (bytes.empty()) {
+      return;
+    }
+    if (const Result<> result = handshake_ ? consume_handshake(bytes) : consume_header(bytes);
+        !result) {
+      spdlog::warn("disk {}: closing NBD connection {}: {}", context_.description.name, id_,
+                   result.error().message);
+      close();
+    }
+  }
+}
+
+Result<> Client::consume_handshake(ByteSpan& bytes) {
+  const Result<Handshake::State> state = handshake_->consume(bytes);
+  if (!state) {
+    return std::unexpected(state.error());
+  }
+  if (*state == Handshake::State::kComplete) {
+    features_ = handshake_->get_features();
+    handshake_.reset();
+  } else if (*state == Handshake::State::kAborted) {
+    begin_disconnect();
+  }
+  return {};
+}
+
+Result<> Client::consume_header(ByteSpan& bytes) {
+  const ByteSpan part = take_prefix(bytes, kRequestHeaderBytes - received_bytes_);
+  std::ranges::copy(part, header_bytes_.begin() + received_bytes_);
+  received_bytes_ += part.size();
+  if (received_bytes_ < kRequestHeaderBytes) {
+    return {};
+  }
+  received_bytes_ = 0;
+  const Result<RequestHeader> header = decode_request_header(header_bytes_);
+  if (!header) {
+    return std::unexpected(header.error());
+  }
+  if (header->command == Command::kDisconnect) {
+    begin_disconnect();
+    return {};
+  }
+  if (header->command == Command::kWrite && header->range.length > kMaxSkippedPayloadBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "write length {} exceeds {}",
+                      header->range.length, kMaxRequestBytes);
+  }
+  incoming_ = {.client = this, .header = *header, .operation = get_operation(header->command)};
+  incoming_error_ = validate_request(*header, context_.description.size_bytes, features_);
+  state_ = State::kAdmission;
+  return {};
+}
+
+bool Client::admit_request() {
+  const uint64_t byte_count = incoming_error_ ? 0 : count_memory_bytes(incoming_.header);
+  memory_.set_usage(request_bytes_ + connection_->get_queued_bytes());
+  if (request_count_ == kMaxConnectionRequestCount || !memory_.can_add(byte_count)) {
+    return false;
+  }
+  if (incoming_.header.command == Command::kWrite && !incoming_error_) {
+    incoming_.data = Buffer::allocate(byte_count);
+  }
+  state_ = State::kPayload;
+  request_bytes_ += byte_count;
+  update_memory_usage();
+  return true;
+}
+
+void Client::submit_request() {
+  state_ = State::kHeader;
+  received_bytes_ = 0;
+  Request request = std::move(incoming_);
+  RequestHeader& header = request.header;
+  if (incoming_error_) {
+    connection_->send(encode_error_reply(header.cookie, *incoming_error_, features_).get_bytes());
+    return;
+  }
+  ++request_count_;
+  if (header.command == Command::kFlush) {
+    send_success(request, {});
+    return;
+  }
+  const bool is_write =
+      request.operation == Operation::kWrite || request.operation == Operation::kZero;
+  if (is_write && !acquire_write_permission()) {
+    send_error(request, {Errno::kPermission,
+                         "a newer connection has written to this disk; reconnect to write"});
+    return;
+  }
+  if ((header.flags & kCommandRequestOne) != 0) {
+    // QEMU asks about 2 GiB to get one extent. The cost follows the range examined, so size that
+    // by the previous answer.
+    header.range.length = std::min(header.range.length, status_span_bytes_);
+  }
+  context_.backend.submit(std::move(request));
+}
+
+bool Client::acquire_write_permission() {
+  // A client that reconnects resends its writes. The originals may still be queued here or in the
+  // old socket, and must not overwrite what the new connection writes.
+  if (id_ > context_.writer_id) {
+    if (const uint64_t previous_id = std::exchange(context_.writer_id, id_); previous_id != 0) {
+      context_.backend.discard_requests(previous_id, /*only_writes=*/true);
+    }
+  }
+  return id_ == context_.writer_id;
+}
+
+void Client::begin_disconnect() {
+  state_ = State::kDisconnecting;
+  // The client may shut down its sending side and still expect the outstanding replies.
+  connection_->set_reading(false);
+  context_.service_timer.start_soon();
+}
+
+void Client::release_request(const RequestHeader& header) {
+  --request_count_;
+  request_bytes_ -= count_memory_bytes(header);
+  update_memory_usage();
+}
+
+void Client::update_memory_usage() {
+  memory_.set_usage(request_bytes_ + (connection_ ? connection_->get_queued_bytes() : 0));
+  if (state_ == State::kAdmission || state_ == State::kDisconnecting || is_finished()) {
+    context_.service_timer.start_soon();
+  }
+}
+
+void Client::close() {
+  handshake_.reset();
+  connection_.reset();
+  request_bytes_ -= std::exchange(incoming_.data, {}).size();
+  // Requests that precede NBD_CMD_DISC must still be carried out.
+  if (state_ != State::kDisconnecting) {
+    context_.backend.discard_requests(id_, /*only_writes=*/false);
+  }
+  update_memory_usage();
+}
+
+}  // namespace flowdisk::nbd

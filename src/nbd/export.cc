@@ -1,0 +1,51 @@
+#include "nbd/export.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace flowdisk::nbd {
+
+Export::Export(EventLoop& loop, Backend& backend, ExportDescription description,
+               MemoryPool& process_pool)
+    : service_timer_(loop, [this] { service_clients(); }),
+      context_{.backend = backend,
+               .description = std::move(description),
+               .process_pool = process_pool,
+               .service_timer = service_timer_} {}
+
+Result<> Export::listen(Network& network, const std::string& socket_path) {
+  auto listener = network.listen_unix(socket_path, [this](std::unique_ptr<Connection> connection) {
+    add_connection(std::move(connection));
+  });
+  if (!listener) {
+    return std::unexpected(listener.error());
+  }
+  listener_ = std::move(*listener);
+  return {};
+}
+
+void Export::add_connection(std::unique_ptr<Connection> connection) {
+  if (clients_.size() == kMaxExportConnectionCount) {
+    // Connections that never finish the handshake must not lock out a reconnecting VM.
+    const auto evicted = std::ranges::find_if(clients_, [](const auto& client) {
+      return client->is_negotiating() || client->is_finished();
+    });
+    if (evicted == clients_.end()) {
+      spdlog::warn("disk {}: refusing an NBD connection: the connection count is at its limit {}",
+                   context_.description.name, kMaxExportConnectionCount);
+      return;
+    }
+    clients_.erase(evicted);
+  }
+  clients_.push_back(std::make_unique<Client>(++last_client_id_, std::move(connection), context_));
+}
+
+void Export::service_clients() {
+  for (const auto& client : clients_) {
+    client->resume();
+  }
+  std::erase_if(clients_, [](const auto& client) { return client->is_finished(); });
+}
+
+}  // namespace flowdisk::nbd

@@ -1,0 +1,38 @@
+// An NBD server for one disk on one Unix socket.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "nbd/client.h"
+
+namespace flowdisk::nbd {
+
+/// Includes closed connections whose requests are still in progress.
+inline constexpr size_t kMaxExportConnectionCount = 32;
+
+/// The destructor closes every connection and invalidates the requests that the backend holds.
+class Export {
+ public:
+  /// The references outlive the export. `process_pool` is shared by all exports.
+  Export(EventLoop& loop, Backend& backend, ExportDescription description,
+         MemoryPool& process_pool);
+
+  Result<> listen(Network& network, const std::string& socket_path);
+  void add_connection(std::unique_ptr<Connection> connection);
+  /// Open connections may use the new range, but NBD announces a size only in the handshake.
+  void set_size(uint64_t size_bytes) { context_.description.size_bytes = size_bytes; }
+  size_t get_connection_count() const { return clients_.size(); }
+
+ private:
+  void service_clients();
+
+  Timer service_timer_;
+  ExportContext context_;
+  uint64_t last_client_id_ = 0;
+  std::vector<std::unique_ptr<Client>> clients_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace flowdisk::nbd

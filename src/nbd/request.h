@@ -1,0 +1,48 @@
+// Decoding and validation of requests, and encoding of replies. No I/O.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+#include "nbd/handshake.h"
+#include "nbd/wire.h"
+
+namespace flowdisk::nbd {
+
+struct RequestHeader {
+  Command command{};
+  uint16_t flags = 0;
+  uint64_t cookie = 0;
+  ByteRange range;
+};
+
+struct RequestError {
+  Errno code;
+  /// Reaches clients that negotiated structured replies.
+  std::string message;
+};
+
+/// `bytes` has `kRequestHeaderBytes`. Fails on a wrong magic number.
+Result<RequestHeader> decode_request_header(ByteSpan bytes);
+
+std::optional<RequestError> validate_request(const RequestHeader& header, uint64_t export_bytes,
+                                             const NegotiatedFeatures& features);
+
+/// For a read, the data follows the returned bytes. Not for a block status.
+Encoder encode_success_reply(const RequestHeader& header, const NegotiatedFeatures& features);
+Encoder encode_error_reply(uint64_t cookie, const RequestError& error,
+                           const NegotiatedFeatures& features);
+
+struct Extent {
+  uint32_t length = 0;
+  bool is_allocated = false;
+};
+
+/// Returns the alternating extents of a non-empty prefix of `header.range`. `allocated_ranges` are
+/// ascending and disjoint.
+std::vector<Extent> list_extents(const RequestHeader& header,
+                                 std::span<const ByteRange> allocated_ranges);
+Encoder encode_block_status_reply(uint64_t cookie, std::span<const Extent> extents);
+
+}  // namespace flowdisk::nbd

@@ -1,0 +1,1 @@
+flowdisk_add_library(store flowdisk_base flowdisk_runtime)

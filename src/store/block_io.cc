@@ -1,0 +1,173 @@
+#include "store/block_io.h"
+
+#include "base/checksum.h"
+
+namespace flowdisk::store {
+
+void BlockBatch::add(const IndexedEntry& source) {
+  const ByteRange block = source.entry.get_block();
+  const uint64_t begin = block.offset / kPageBytes * kPageBytes;
+  const uint64_t end = round_up(block.end(), kPageBytes);
+  // A segment starts with a commit header, so a run never spans two segments.
+  if (runs_.empty() || begin < runs_.back().device_range.offset ||
+      begin > runs_.back().device_range.end()) {
+    runs_.push_back({.device_range = {begin, 0}});
+  }
+  ByteRange& run = runs_.back().device_range;
+  const uint64_t added_bytes = std::max(end, run.end()) - run.end();
+  run.length += added_bytes;
+  device_bytes_ += added_bytes;
+  parts_.push_back({source, runs_.size() - 1});
+}
+
+Buffer BlockBatch::slice_run(const Part& part, ByteRange device_range) const {
+  const Run& run = runs_[part.run_index];
+  return run.buffer.slice(device_range.offset - run.device_range.offset, device_range.length);
+}
+
+Buffer BlockBatch::get_data(const Part& part) const {
+  const Entry& entry = part.source.entry;
+  return slice_run(part, {entry.get_data_offset(), entry.get_data_bytes()});
+}
+
+Buffer BlockBatch::assemble(ByteRange range) const {
+  ByteRange contiguous{parts_.front().source.entry.get_data_offset(), 0};
+  for (const Part& part : parts_) {
+    if (part.run_index != 0 || part.source.entry.get_data_offset() != contiguous.end()) {
+      break;
+    }
+    contiguous.length += part.source.entry.get_data_bytes();
+  }
+  if (contiguous.length == range.length) {
+    return slice_run(parts_.front(), contiguous);
+  }
+  Buffer contents = Buffer::allocate_zeroed(range.length);
+  for (const Part& part : parts_) {
+    const Buffer data = get_data(part);
+    std::memcpy(contents.data() + (part.source.entry.get_range().offset - range.offset),
+                data.data(), data.size());
+  }
+  return contents;
+}
+
+void BlockIo::write(const IndexedEntry& target, const Buffer& data) {
+  constexpr size_t kMaxBlockCount = kMaxFragmentBytes / kUnitBytes + 1;
+  const uint64_t device_offset = log_.append_data(data, kMaxBlockCount * sizeof(Entry));
+  absl::InlinedVector<Entry, kMaxBlockCount> entries;
+  Entry entry = target.entry;
+  for (size_t offset = 0; offset < data.size(); offset += entry.get_data_bytes()) {
+    entry.sector = target.entry.sector + offset / kSectorBytes;
+    // Blocks of a long write end at multiples of 8 KiB, so that an aligned read needs one of them.
+    const uint64_t max_sectors =
+        kMaxBlockSectors - (data.size() > kUnitBytes ? entry.sector % kMaxBlockSectors : 0);
+    const size_t block_bytes = std::min(data.size() - offset, max_sectors * kSectorBytes);
+    entry.set_block(device_offset + offset, data.span().subspan(offset, block_bytes));
+    entries.push_back(entry);
+  }
+  write_entries(target, entries);
+}
+
+void BlockIo::write_marker(const IndexedEntry& target, EntryKind kind, uint64_t sector_count) {
+  const Entry entry{.sector = target.entry.sector,
+                    .kind = kind,
+                    .is_in_doubt = target.entry.is_in_doubt,
+                    .sequence = target.entry.sequence,
+                    .location_or_length = sector_count};
+  write_entries(target, {&entry, 1});
+}
+
+void BlockIo::write_entries(const IndexedEntry& target, std::span<const Entry> entries) {
+  const RecordHeader header{.type = RecordType::kEntries,
+                            .disk = target.disk,
+                            .group = target.group,
+                            .session = target.session};
+  log_.append_record(header, std::as_bytes(entries));
+  state_.apply(header, std::as_bytes(entries));
+}
+
+SegmentId BlockIo::get_segment(const BlockBatch::Run& run) const {
+  return log_.get_superblock().geometry.get_segment(run.device_range.offset);
+}
+
+void BlockIo::read(BlockBatch batch, uint64_t sequence, ReadCallback on_done) {
+  for (const BlockBatch::Run& run : batch.runs_) {
+    state_.get_segments().pin(get_segment(run));
+    sequence = std::max(sequence, log_.find_pending_commit(run.device_range.offset));
+  }
+  auto read = std::make_shared<Read>(std::move(batch), std::move(on_done));
+  if (sequence > log_.get_durable_sequence()) {
+    log_.wait_for_commit(sequence, [this, read] { start_read(read); });
+  } else {
+    start_read(read);
+  }
+}
+
+void BlockIo::start_read(const std::shared_ptr<Read>& read) {
+  read->pending_count = read->batch.runs_.size();
+  for (BlockBatch::Run& run : read->batch.runs_) {
+    run.buffer = Buffer::allocate(run.device_range.length, kStorageAlignment);
+    storage_.read(run.device_range.offset, run.buffer,
+                  lifetime_.guard([this, read](Result<> result) {
+                    if (!result) {
+                      read->result = std::move(result);
+                    }
+                    if (--read->pending_count == 0) {
+                      finish_read(*read);
+                    }
+                  }));
+  }
+}
+
+void BlockIo::finish_read(Read& read) {
+  std::vector<IndexedEntry> lost_entries;
+  if (read.result) {
+    for (BlockBatch::Part& part : read.batch.parts_) {
+      const Entry& entry = part.source.entry;
+      part.is_intact = compute_crc32c(read.batch.slice_run(part, entry.get_block()).span()) ==
+                       entry.get_checksum();
+      if (!part.is_intact) {
+        mark_lost(part.source, lost_entries);
+      }
+    }
+  } else {
+    log_.fail(read.result.error());
+  }
+  const std::weak_ptr<void> token = lifetime_.get_token();
+  for (const IndexedEntry& lost : lost_entries) {
+    if (!token.expired() && on_corruption_) {
+      on_corruption_(lost.group, lost.disk, lost.entry.get_range());
+    }
+  }
+  if (token.expired()) {
+    return;
+  }
+  for (const BlockBatch::Run& run : read.batch.runs_) {
+    state_.get_segments().unpin(get_segment(run));
+  }
+  read.on_done(std::move(read.result), read.batch);
+}
+
+void BlockIo::mark_lost(const IndexedEntry& source, std::vector<IndexedEntry>& lost_entries) {
+  const uint64_t sector = source.entry.sector;
+  const uint64_t begin = sector - std::min<uint64_t>(sector, source.entry.skipped_sectors);
+  for (const IndexedEntry& reference : find_references(source, begin, begin + kMaxBlockSectors)) {
+    write_marker(reference, EntryKind::kLost, reference.entry.get_sector_count());
+    lost_entries.push_back(reference);
+  }
+}
+
+absl::InlinedVector<IndexedEntry, 2> BlockIo::find_references(const IndexedEntry& source,
+                                                              uint64_t begin, uint64_t end) const {
+  absl::InlinedVector<IndexedEntry, 2> references;
+  state_.get_index().visit(
+      {source.group, source.disk, begin}, {source.group, source.disk, end},
+      [&](const IndexedEntry& visited) {
+        if (visited.entry.has_data() && visited.entry.get_block() == source.entry.get_block()) {
+          references.push_back(visited);
+        }
+        return true;
+      });
+  return references;
+}
+
+}  // namespace flowdisk::store

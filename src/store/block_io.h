@@ -1,0 +1,92 @@
+// Moves checksummed blocks between the index and the device.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+
+#include "base/lifetime.h"
+#include "store/block_store.h"
+#include "store/commit_log.h"
+#include "store/store_state.h"
+
+namespace flowdisk::store {
+
+/// The blocks of some `kData` entries. Adjacent blocks share one device read.
+class BlockBatch {
+ public:
+  struct Part {
+    IndexedEntry source;
+    size_t run_index = 0;
+    bool is_intact = false;
+  };
+
+  void add(const IndexedEntry& source);
+  std::span<const Part> get_parts() const { return parts_; }
+  uint64_t get_device_bytes() const { return device_bytes_; }
+
+  /// After the read: returns the sectors of `part`'s entry.
+  Buffer get_data(const Part& part) const;
+  /// After the read: returns the contents of `range`, with zeros between the parts, which must
+  /// lie in it.
+  Buffer assemble(ByteRange range) const;
+
+ private:
+  friend class BlockIo;
+
+  struct Run {
+    ByteRange device_range;
+    Buffer buffer;
+  };
+
+  Buffer slice_run(const Part& part, ByteRange device_range) const;
+
+  absl::InlinedVector<Part, 2> parts_;
+  absl::InlinedVector<Run, 1> runs_;
+  uint64_t device_bytes_ = 0;
+};
+
+class BlockIo {
+ public:
+  using ReadCallback = Callback<void(Result<>, const BlockBatch&)>;
+
+  BlockIo(Storage& storage, StoreState& state, CommitLog& log,
+          Callback<void(GroupId, DiskId, ByteRange)> on_corruption)
+      : storage_(storage), state_(state), log_(log), on_corruption_(std::move(on_corruption)) {}
+
+  /// Appends `data` to the log, and assigns it to the sectors that start at `target`.
+  void write(const IndexedEntry& target, const Buffer& data);
+  /// Appends and applies an entry without data that covers `sector_count` sectors from `target`.
+  void write_marker(const IndexedEntry& target, EntryKind kind, uint64_t sector_count);
+
+  /// Reads and verifies `batch`, which is not empty, once its blocks and commit `sequence` are
+  /// durable. Turns the entries of corrupt blocks into `kLost`. The blocks' segments are not reused
+  /// before `on_done` starts, so an entry with the same device offset then has the same block.
+  void read(BlockBatch batch, uint64_t sequence, ReadCallback on_done);
+
+  /// Returns the entries that now refer to the block of `source`, in sectors [`begin`, `end`).
+  absl::InlinedVector<IndexedEntry, 2> find_references(const IndexedEntry& source, uint64_t begin,
+                                                       uint64_t end) const;
+
+ private:
+  struct Read {
+    BlockBatch batch;
+    ReadCallback on_done;
+    size_t pending_count = 0;
+    Result<> result;
+  };
+
+  void start_read(const std::shared_ptr<Read>& read);
+  void finish_read(Read& read);
+  void mark_lost(const IndexedEntry& source, std::vector<IndexedEntry>& lost_entries);
+  void write_entries(const IndexedEntry& target, std::span<const Entry> entries);
+  SegmentId get_segment(const BlockBatch::Run& run) const;
+
+  Storage& storage_;
+  StoreState& state_;
+  CommitLog& log_;
+  Callback<void(GroupId, DiskId, ByteRange)> on_corruption_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk::store

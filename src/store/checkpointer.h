@@ -1,0 +1,38 @@
+// Rewrites the whole state into the log, so that replay can start there.
+#pragma once
+
+#include "store/block_store.h"
+#include "store/commit_log.h"
+#include "store/store_state.h"
+
+namespace flowdisk::store {
+
+/// A checkpoint is ordinary records between the clients' records. Each restates part of the state
+/// as of its position in the log, so it needs no snapshot and no separate recovery path.
+class Checkpointer {
+ public:
+  Checkpointer(StoreState& state, CommitLog& log) : state_(state), log_(log) {}
+
+  bool is_active() const { return phase_ != Phase::kIdle; }
+  bool can_step() const { return phase_ != Phase::kPublishing; }
+  /// Starts a checkpoint or continues the active one. Requires `can_step()`.
+  void run_step(Callback<void(MaintenanceCost)> on_done);
+  uint64_t get_completed_count() const { return completed_count_; }
+
+ private:
+  enum class Phase : uint8_t { kIdle, kFences, kEntries, kPublishing };
+
+  /// These return the appended bytes, and advance `phase_` at the end of their part.
+  uint64_t append_fences();
+  uint64_t append_entries();
+
+  StoreState& state_;
+  CommitLog& log_;
+  Phase phase_ = Phase::kIdle;
+  LogPosition start_;
+  DiskId next_fence_ = 0;
+  IndexKey next_key_;
+  uint64_t completed_count_ = 0;
+};
+
+}  // namespace flowdisk::store

@@ -1,0 +1,225 @@
+#include "store/commit_log.h"
+
+namespace flowdisk::store {
+namespace {
+
+constexpr uint64_t kLabelChunkBytes = 16 * kKiB;
+constexpr uint64_t kMaxUnrequestedBytes = 128 * kKiB;
+
+}  // namespace
+
+CommitLog::CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, LogState state,
+                     Callback<void(const Error&)> on_failure)
+    : storage_(storage),
+      segments_(segments),
+      superblock_(state.superblock),
+      log_segments_(std::move(state.segments)),
+      bytes_since_checkpoint_(state.bytes_since_checkpoint),
+      durable_sequence_(state.tail.sequence - 1),
+      on_failure_(std::move(on_failure)),
+      write_timer_(loop, [this] { write_next_commit(); }),
+      ready_timer_(loop, [this] { run_ready_tasks(); }),
+      failure_timer_(loop, [this] {
+        if (auto report = std::move(on_failure_)) {
+          report(Error(*failure_));
+        }
+      }) {
+  for (const LogSegment& log_segment : log_segments_) {
+    segments_.pin(log_segment.segment);
+  }
+  open_commit(state.tail);
+}
+
+void CommitLog::open_commit(LogPosition position) {
+  commits_.push_back({.header = {.salt = superblock_.salt, .position = position}});
+}
+
+LogPosition CommitLog::start_new_commit() {
+  Commit& commit = commits_.back();
+  const LogPosition position = commit.header.position;
+  if (commit.records.empty()) {
+    return position;
+  }
+  const Geometry& geometry = superblock_.geometry;
+  LogPosition next{position.sequence + 1, position.offset + commit.get_bytes()};
+  if (geometry.get_room(position.offset) < commit.get_bytes() + kMinCommitRoomBytes) {
+    if (std::optional<SegmentId> segment = segments_.find_free()) {
+      segments_.pin(*segment);
+      log_segments_.push_back({*segment, next.sequence});
+      next.offset = geometry.get_start(*segment);
+    } else {
+      fail({ErrorCode::kNoSpace,
+            fmt::format("the log has no free segment for commit {}", next.sequence)});
+      next.offset = position.offset;  // Never written.
+    }
+  }
+  commit.header.next_offset = next.offset;
+  bytes_since_checkpoint_ += commit.get_bytes();
+  requested_sequence_ = position.sequence;
+  write_timer_.start_soon();
+  open_commit(next);
+  return next;
+}
+
+void CommitLog::reserve_room(uint64_t data_bytes, uint64_t record_bytes) {
+  FLOWDISK_CHECK(get_commit_bytes(data_bytes, record_bytes) <= kMinCommitRoomBytes);
+  const Commit& commit = commits_.back();
+  const uint64_t room =
+      std::min(kMaxCommitBytes, superblock_.geometry.get_room(commit.header.position.offset));
+  if (get_commit_bytes(commit.header.data_bytes + data_bytes,
+                       commit.records.size() + record_bytes) > room) {
+    start_new_commit();
+  }
+}
+
+uint64_t CommitLog::append_data(const Buffer& data, size_t payload_bytes) {
+  reserve_room(data.size(), sizeof(RecordHeader) + payload_bytes);
+  Commit& commit = commits_.back();
+  const uint64_t offset = commit.header.position.offset + kPageBytes + commit.header.data_bytes;
+  commit.header.data_bytes += data.size();
+  commit.data.push_back(data);
+  return offset;
+}
+
+void CommitLog::append_record(RecordHeader header, ByteSpan payload) {
+  reserve_room(0, sizeof(header) + payload.size());
+  header.payload_bytes = payload.size();
+  std::vector<std::byte>& records = commits_.back().records;
+  for (const ByteSpan bytes : {view_bytes(header), payload}) {
+    records.insert(records.end(), bytes.begin(), bytes.end());
+  }
+}
+
+void CommitLog::append_label(std::string_view label) {
+  LabelChunkHeader chunk{.label_bytes = static_cast<uint32_t>(label.size())};
+  do {
+    std::string payload(reinterpret_cast<const char*>(&chunk), sizeof(chunk));
+    payload += label.substr(chunk.offset, kLabelChunkBytes);
+    append_record({.type = RecordType::kLabelChunk}, std::as_bytes(std::span(payload)));
+    chunk.offset += kLabelChunkBytes;
+  } while (chunk.offset < label.size());
+}
+
+uint64_t CommitLog::flush() {
+  const Commit& commit = commits_.back();
+  requested_sequence_ = commit.header.position.sequence - (commit.records.empty() ? 1 : 0);
+  if (!is_writing_) {
+    write_timer_.start_soon();
+  }
+  return requested_sequence_;
+}
+
+void CommitLog::wait_for_commit(uint64_t sequence, Task task) {
+  if (sequence <= durable_sequence_) {
+    ready_tasks_.push_back(std::move(task));
+    ready_timer_.start_soon();
+    return;
+  }
+  commits_[sequence - durable_sequence_ - 1].waiters.push_back(std::move(task));
+  if (sequence > requested_sequence_) {
+    flush();
+  }
+}
+
+void CommitLog::wait_for_backlog(Task task) {
+  const Commit& commit = commits_.back();
+  const bool is_large = commit.get_bytes() >= kMaxUnrequestedBytes;
+  wait_for_commit(commit.header.position.sequence - (is_large ? 0 : 1), std::move(task));
+}
+
+uint64_t CommitLog::find_pending_commit(uint64_t device_offset) const {
+  for (const Commit& commit : commits_) {
+    if (device_offset - commit.header.position.offset < kPageBytes + commit.header.data_bytes) {
+      return commit.header.position.sequence;
+    }
+  }
+  return 0;
+}
+
+void CommitLog::write_next_commit() {
+  if (is_writing_ || requested_sequence_ <= durable_sequence_) {
+    return;
+  }
+  if (commits_.size() == 1) {
+    start_new_commit();
+    write_timer_.cancel();
+  }
+  if (has_failed()) {
+    return;
+  }
+  is_writing_ = true;
+  Commit& commit = commits_.front();
+  storage_.write_durably(commit.header.position.offset,
+                         encode_commit(commit.header, commit.records, commit.data),
+                         continue_on_success([this] { finish_commit(); }));
+  commit.data.clear();
+}
+
+void CommitLog::finish_commit() {
+  is_writing_ = false;
+  ++durable_sequence_;
+  std::ranges::move(commits_.front().waiters, std::back_inserter(ready_tasks_));
+  commits_.pop_front();
+  if (requested_sequence_ > durable_sequence_) {
+    write_timer_.start_soon();
+  }
+  run_ready_tasks();
+}
+
+void CommitLog::run_ready_tasks() {
+  const std::weak_ptr<void> token = lifetime_.get_token();
+  for (Task& task : std::exchange(ready_tasks_, {})) {
+    if (token.expired() || has_failed()) {
+      return;
+    }
+    task();
+  }
+}
+
+void CommitLog::publish_checkpoint(LogPosition start, Task on_done) {
+  superblock_.replay_start = start;
+  superblock_.checkpoint_end_sequence = start_new_commit().sequence - 1;
+  bytes_since_checkpoint_ = 0;
+  Task release_old_log = [this, on_done = std::move(on_done)]() mutable {
+    while (log_segments_.size() > 1 &&
+           log_segments_[1].first_sequence <= superblock_.replay_start.sequence) {
+      segments_.unpin(log_segments_.front().segment);
+      log_segments_.pop_front();
+    }
+    on_done();
+  };
+  wait_for_commit(superblock_.checkpoint_end_sequence,
+                  [this, next = std::move(release_old_log)]() mutable {
+                    write_superblock(0, std::move(next));
+                  });
+}
+
+// The old log stays intact until every slot is written, so that each slot alone is enough.
+void CommitLog::write_superblock(uint64_t slot, Task on_done) {
+  if (slot == kSuperblockCount) {
+    return on_done();
+  }
+  storage_.write_durably(slot * kPageBytes, encode_superblock(superblock_),
+                         continue_on_success([this, slot, on_done = std::move(on_done)]() mutable {
+                           write_superblock(slot + 1, std::move(on_done));
+                         }));
+}
+
+CompletionCallback CommitLog::continue_on_success(Task on_success) {
+  return lifetime_.guard([this, on_success = std::move(on_success)](Result<> result) mutable {
+    if (!result) {
+      fail(std::move(result.error()));
+    } else if (!has_failed()) {
+      on_success();
+    }
+  });
+}
+
+void CommitLog::fail(Error error) {
+  if (!has_failed()) {
+    failure_ = std::move(error);
+    failure_timer_.start_soon();
+  }
+}
+
+}  // namespace flowdisk::store

@@ -1,0 +1,109 @@
+// Batches records and data into commits, and writes the commits one at a time.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "runtime/event_loop.h"
+#include "runtime/storage.h"
+#include "store/format.h"
+#include "store/segment_table.h"
+
+namespace flowdisk::store {
+
+/// A segment of the part of the log that recovery would replay.
+struct LogSegment {
+  SegmentId segment = 0;
+  uint64_t first_sequence = 0;
+};
+
+/// What recovery learned about the log.
+struct LogState {
+  Superblock superblock;
+  /// The position of the next commit.
+  LogPosition tail;
+  /// In log order. The last one contains `tail`.
+  std::deque<LogSegment> segments;
+  uint64_t bytes_since_checkpoint = 0;
+};
+
+/// A commit is written only after the previous one is durable. So only the last commit can be
+/// torn, and a segment may be reused as soon as the record that empties it has been appended.
+class CommitLog {
+ public:
+  CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, LogState state,
+            Callback<void(const Error&)> on_failure);
+
+  /// Makes room in one commit for `data` and a record with `payload_bytes`, which the caller
+  /// appends next. Returns the device offset of `data`.
+  uint64_t append_data(const Buffer& data, size_t payload_bytes);
+  /// The record is written when its commit fills up, or when a later call asks for it.
+  void append_record(RecordHeader header, ByteSpan payload);
+  void append_label(std::string_view label);
+  /// Starts writing everything that was appended. Returns the sequence of the last commit.
+  uint64_t flush();
+  /// Runs `task` once commit `sequence` is durable, never inside this call. Tasks with
+  /// non-decreasing sequences run in call order.
+  void wait_for_commit(uint64_t sequence, Task task);
+  /// Runs `task` once the log has no large backlog. Small amounts stay unwritten, so that their
+  /// commits' padding does not outweigh what compaction gains.
+  void wait_for_backlog(Task task);
+
+  /// Returns the sequence of the commit that holds `device_offset`, or 0 if it is durable.
+  uint64_t find_pending_commit(uint64_t device_offset) const;
+  uint64_t get_durable_sequence() const { return durable_sequence_; }
+
+  /// Ends the current commit, and returns the position of the next.
+  LogPosition start_new_commit();
+  /// Makes the checkpoint that began at `start` and ends here the start of the log.
+  void publish_checkpoint(LogPosition start, Task on_done);
+  uint64_t get_bytes_since_checkpoint() const { return bytes_since_checkpoint_; }
+  const std::deque<LogSegment>& get_log_segments() const { return log_segments_; }
+  const Superblock& get_superblock() const { return superblock_; }
+
+  /// Stops all writing, and reports the first error.
+  void fail(Error error);
+  bool has_failed() const { return failure_.has_value(); }
+
+ private:
+  struct Commit {
+    CommitHeader header;
+    std::vector<std::byte> records;
+    std::vector<Buffer> data;
+    std::vector<Task> waiters;
+
+    uint64_t get_bytes() const { return get_commit_bytes(header.data_bytes, records.size()); }
+  };
+
+  void open_commit(LogPosition position);
+  void reserve_room(uint64_t data_bytes, uint64_t record_bytes);
+  void write_next_commit();
+  void finish_commit();
+  void run_ready_tasks();
+  void write_superblock(uint64_t slot, Task on_done);
+  CompletionCallback continue_on_success(Task on_success);
+
+  Storage& storage_;
+  SegmentTable& segments_;
+  Superblock superblock_;
+  std::deque<LogSegment> log_segments_;
+  uint64_t bytes_since_checkpoint_;
+  uint64_t durable_sequence_;
+  /// Commits up to this one are written as soon as possible.
+  uint64_t requested_sequence_ = 0;
+  /// The commits after `durable_sequence_`. Only the last one accepts appends.
+  std::deque<Commit> commits_;
+  bool is_writing_ = false;
+  std::vector<Task> ready_tasks_;
+  std::optional<Error> failure_;
+  Callback<void(const Error&)> on_failure_;
+  Timer write_timer_;
+  Timer ready_timer_;
+  Timer failure_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk::store

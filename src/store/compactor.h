@@ -1,0 +1,61 @@
+// Frees segments by moving their live blocks to the end of the log.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "store/block_io.h"
+#include "store/block_store.h"
+#include "store/commit_log.h"
+#include "store/store_state.h"
+
+namespace flowdisk::store {
+
+/// A round selects the emptiest segments, scans the index once for their entries, and then empties
+/// them one by one. It reads only live blocks, and depends on no metadata in the old segments.
+class Compactor {
+ public:
+  Compactor(StoreState& state, CommitLog& log, BlockIo& block_io)
+      : state_(state), log_(log), block_io_(block_io) {}
+
+  /// Starts a round over segments with at most `max_live_bytes`. Returns false if there is none.
+  /// Requires `!is_active()`.
+  bool start_round(uint64_t max_live_bytes);
+  bool is_active() const { return !victims_.empty() || read_count_ > 0; }
+  bool can_step() const { return !victims_.empty() && read_count_ < kMaxReadCount; }
+  void run_step(Callback<void(MaintenanceCost)> on_done);
+
+ private:
+  static constexpr size_t kMaxReadCount = 4;
+
+  /// Sectors that were stored in a victim when the scan passed them.
+  struct Candidate {
+    DiskId disk;
+    uint64_t sector : 56;
+    uint64_t sector_count : 8;
+    GroupId group;
+    uint32_t segment_offset;
+  };
+  struct Victim {
+    SegmentId segment;
+    std::vector<Candidate> candidates;
+    bool is_sorted = false;
+  };
+
+  void scan_index();
+  BlockBatch collect_batch();
+  /// Returns the moved bytes.
+  uint64_t move_blocks(const BlockBatch& batch);
+
+  StoreState& state_;
+  CommitLog& log_;
+  BlockIo& block_io_;
+  /// Emptiest first. Each is pinned, so that the log does not reuse it during the round.
+  std::deque<Victim> victims_;
+  /// During the scan: the victim for each segment, or null.
+  std::vector<Victim*> victims_by_segment_;
+  IndexKey next_key_;
+  size_t read_count_ = 0;
+};
+
+}  // namespace flowdisk::store

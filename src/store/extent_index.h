@@ -1,0 +1,104 @@
+// The in-memory map from (group, disk, sector) to entries.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <limits>
+#include <memory>
+#include <vector>
+
+#include "store/format.h"
+#include "store/segment_table.h"
+
+namespace flowdisk::store {
+
+struct IndexKey {
+  GroupId group = 0;
+  DiskId disk = 0;
+  uint64_t sector = 0;
+
+  auto operator<=>(const IndexKey&) const = default;
+};
+
+inline constexpr IndexKey kIndexEnd{std::numeric_limits<GroupId>::max(),
+                                    std::numeric_limits<DiskId>::max(), kSectorLimit};
+
+/// An entry with the fields that the index stores once for many entries.
+struct IndexedEntry {
+  GroupId group = 0;
+  DiskId disk = 0;
+  Session session;
+  Entry entry;
+
+  Version get_version() const { return {session, entry.sequence}; }
+  IndexKey get_start_key() const { return {group, disk, entry.sector}; }
+  IndexKey get_end_key() const { return {group, disk, entry.get_end()}; }
+};
+
+/// Entries are sorted arrays (leaves) under one B-tree per group, so that they cost little more
+/// than their 24 bytes. Large removals detach whole leaves, whose segments stay occupied until
+/// `release_detached` gets to them.
+class ExtentIndex {
+ public:
+  explicit ExtentIndex(SegmentTable& segments) : segments_(segments) {}
+
+  /// Replaces the sectors of `update`. `EntryKind::kAbsent` only removes.
+  void assign(const IndexedEntry& update);
+  void drop_group(GroupId group);
+  void drop_disk(DiskId disk);
+  /// Clears `is_in_doubt` on the entries of `version` in [`start`, `end_sector`). Returns true if
+  /// there was one.
+  bool clear_doubt(IndexKey start, uint64_t end_sector, const Version& version);
+
+  /// Visits the entries in [`start`, `end`), clipped to it, until `visitor` returns false.
+  void visit(IndexKey start, IndexKey end,
+             absl::FunctionRef<bool(const IndexedEntry&)> visitor) const;
+
+  bool has_detached() const { return !detached_leaves_.empty() || !detached_groups_.empty(); }
+  /// Releases about a millisecond's worth of detached leaves.
+  void release_detached();
+
+  uint64_t get_entry_count() const { return totals_.entry_count; }
+  uint64_t get_data_bytes() const { return totals_.data_bytes; }
+  uint64_t get_group_bytes(GroupId group) const;
+
+ private:
+  struct Totals {
+    uint64_t entry_count = 0;
+    uint64_t data_bytes = 0;
+  };
+  struct Leaf {
+    std::vector<Entry> entries;
+    absl::InlinedVector<Session, 1> sessions;
+    uint64_t data_bytes = 0;
+  };
+  /// The key is (disk, sector). A leaf is not empty, and its entries belong to that disk and lie
+  /// between its key and the next.
+  using LeafKey = std::pair<DiskId, uint64_t>;
+  using LeafMap = absl::btree_map<LeafKey, std::unique_ptr<Leaf>>;
+  struct Group {
+    LeafMap leaves;
+    Totals totals;
+  };
+
+  static uint64_t intern_session(Leaf& leaf, Session session);
+  static void remove_unused_sessions(Leaf& leaf);
+  static void split_leaf(LeafMap& leaves, LeafMap::iterator position, bool is_append);
+  /// Removes [`begin`, `end`) from `leaf`, and inserts `replacement` there unless it is null.
+  void splice(Group& group, Leaf& leaf, uint64_t begin, uint64_t end, const Entry* replacement);
+  /// Removes the sectors below `end` from the leaves of `disk` that start at `first`.
+  void remove_leaves(Group& group, LeafMap::iterator first, DiskId disk, uint64_t end);
+  void subtract_totals(Group& group, Totals removed);
+  void release_leaf(const Leaf& leaf);
+
+  SegmentTable& segments_;
+  absl::btree_map<GroupId, Group> groups_;
+  Totals totals_;
+  std::deque<std::unique_ptr<Leaf>> detached_leaves_;
+  std::deque<LeafMap> detached_groups_;
+};
+
+}  // namespace flowdisk::store

@@ -1,0 +1,202 @@
+// The stored format, version 1. docs/store-format.md specifies it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <algorithm>
+#include <bit>
+#include <optional>
+
+#include "base/buffer.h"
+#include "base/error.h"
+#include "base/types.h"
+#include "runtime/storage.h"
+
+namespace flowdisk::store {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint64_t kPageBytes = kStorageAlignment;
+inline constexpr uint64_t kSuperblockCount = 2;
+inline constexpr uint64_t kMinStorageBytes = 16 * kMiB;
+inline constexpr uint64_t kMaxLabelBytes = kMiB;
+/// The sectors that one checksum covers at most.
+inline constexpr uint64_t kMaxBlockSectors = kUnitBytes / kSectorBytes;
+inline constexpr uint64_t kSectorLimit = (uint64_t{1} << 40) - 1;
+inline constexpr uint64_t kSequenceLimit = uint64_t{1} << 48;
+/// Every commit starts with this much room in its segment, so that any one record fits.
+inline constexpr uint64_t kMinCommitRoomBytes = kPageBytes + kMaxFragmentBytes;
+inline constexpr uint64_t kMaxCommitBytes = kMiB;
+
+using SegmentId = uint32_t;
+
+constexpr uint64_t round_up(uint64_t value, uint64_t multiple) {
+  return (value + multiple - 1) / multiple * multiple;
+}
+
+/// Returns the `Value` that starts `offset` bytes into `bytes`.
+template <typename Value>
+Value load_value(ByteSpan bytes, size_t offset = 0) {
+  FLOWDISK_CHECK(offset + sizeof(Value) <= bytes.size());
+  Value value;
+  std::memcpy(&value, bytes.data() + offset, sizeof(Value));
+  return value;
+}
+
+/// Segment 0 holds only the superblocks.
+struct Geometry {
+  uint32_t segment_bytes = 0;
+  uint32_t segment_count = 0;
+
+  SegmentId get_segment(uint64_t offset) const { return offset >> std::countr_zero(segment_bytes); }
+  uint64_t get_start(SegmentId segment) const { return uint64_t{segment} * segment_bytes; }
+  /// Returns the bytes from `offset` to the end of its segment.
+  uint64_t get_room(uint64_t offset) const { return get_start(get_segment(offset) + 1) - offset; }
+  bool is_commit_offset(uint64_t offset) const;
+};
+
+Geometry choose_geometry(uint64_t storage_bytes);
+
+struct LogPosition {
+  uint64_t sequence = 0;
+  uint64_t offset = 0;
+};
+
+struct Superblock {
+  static constexpr uint64_t kMagic = 0x4b534944574f4c46;  // "FLOWDISK"
+
+  uint64_t magic = kMagic;
+  uint32_t checksum = 0;
+  uint32_t format_version = kFormatVersion;
+  uint64_t store_id = 0;
+  /// Random, and never leaves the store, so that guest data cannot imitate a commit header.
+  uint64_t salt = 0;
+  Geometry geometry;
+  /// The first commit of the last complete checkpoint.
+  LogPosition replay_start;
+  /// The last commit of that checkpoint.
+  uint64_t checkpoint_end_sequence = 0;
+};
+
+Buffer encode_superblock(Superblock superblock);
+Result<Superblock> decode_superblock(ByteSpan page);
+
+/// A commit is this header and the first records in one page, the data, the remaining records, and
+/// zeros up to a page boundary.
+struct CommitHeader {
+  uint64_t salt = 0;
+  uint32_t checksum = 0;
+  uint32_t records_checksum = 0;
+  LogPosition position;
+  uint64_t next_offset = 0;
+  uint32_t data_bytes = 0;
+  uint32_t record_bytes = 0;
+};
+
+inline constexpr uint64_t kInlineRecordBytes = kPageBytes - sizeof(CommitHeader);
+
+constexpr uint64_t get_commit_bytes(uint64_t data_bytes, uint64_t record_bytes) {
+  return round_up(
+      kPageBytes + data_bytes + record_bytes - std::min(record_bytes, kInlineRecordBytes),
+      kPageBytes);
+}
+
+/// Fills in the checksums and `record_bytes` of `header`.
+Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buffer> data);
+/// Returns the header in `page` if this store wrote it at `offset`.
+std::optional<CommitHeader> decode_commit_header(ByteSpan page, uint64_t offset,
+                                                 const Superblock& superblock);
+/// Returns the records of `commit`, or nothing if they fail their checksum.
+std::optional<Buffer> extract_records(const CommitHeader& header, ByteSpan commit);
+
+enum class EntryKind : uint8_t { kData, kZero, kLost, kAbsent };
+
+/// A range of sectors, both in the log and in the index. A `kData` entry refers to part of a block:
+/// up to 8 KiB that were written together under one checksum.
+struct Entry {
+  uint64_t sector : 40 = 0;
+  EntryKind kind : 2 = EntryKind::kData;
+  uint64_t is_in_doubt : 1 = 0;
+  uint64_t data_sectors_minus_one : 4 = 0;
+  uint64_t block_sectors_minus_one : 4 = 0;
+  /// The sectors of the block that precede `sector`.
+  uint64_t skipped_sectors : 4 = 0;
+  /// Private to `ExtentIndex`; 0 elsewhere.
+  uint64_t session_index : 9 = 0;
+  uint64_t sequence : 48 = 0;
+  uint64_t checksum_low : 16 = 0;
+  uint64_t checksum_high : 16 = 0;
+  /// `kData`: the device sector of the block. Otherwise the number of sectors.
+  uint64_t location_or_length : 48 = 0;
+
+  bool has_data() const { return kind == EntryKind::kData; }
+  uint64_t get_sector_count() const {
+    return has_data() ? data_sectors_minus_one + 1 : location_or_length;
+  }
+  uint64_t get_end() const { return sector + get_sector_count(); }
+  ByteRange get_range() const { return {sector * kSectorBytes, get_sector_count() * kSectorBytes}; }
+  uint64_t get_data_bytes() const { return has_data() ? get_sector_count() * kSectorBytes : 0; }
+  uint32_t get_checksum() const {
+    return static_cast<uint32_t>(checksum_high) << 16 | checksum_low;
+  }
+  /// Returns the device range of the block.
+  ByteRange get_block() const {
+    return {location_or_length * kSectorBytes, (block_sectors_minus_one + 1) * kSectorBytes};
+  }
+  /// Returns the device offset of `sector`.
+  uint64_t get_data_offset() const { return (location_or_length + skipped_sectors) * kSectorBytes; }
+
+  /// Makes this a `kData` entry for all of `block`, which is stored at `device_offset`.
+  void set_block(uint64_t device_offset, ByteSpan block);
+  /// Returns the part in sectors [`begin`, `end`), which must overlap this entry.
+  Entry clip(uint64_t begin, uint64_t end) const {
+    Entry part = *this;
+    part.sector = std::max<uint64_t>(sector, begin);
+    const uint64_t sector_count = std::min(get_end(), end) - part.sector;
+    if (has_data()) {
+      part.skipped_sectors += part.sector - sector;
+      part.data_sectors_minus_one = sector_count - 1;
+    } else {
+      part.location_or_length = sector_count;
+    }
+    return part;
+  }
+};
+
+enum class RecordType : uint32_t {
+  /// Payload: `Entry` values of `session`.
+  kEntries = 1,
+  kDropGroup,
+  kDropDisk,
+  kFence,
+  /// Payload: a 64-bit sequence.
+  kWatermark,
+  /// Payload: `LabelChunkHeader`, then the chunk.
+  kLabelChunk,
+};
+
+struct RecordHeader {
+  RecordType type{};
+  uint32_t payload_bytes = 0;
+  DiskId disk = 0;
+  GroupId group = 0;
+  Session session;
+};
+
+struct LabelChunkHeader {
+  uint32_t offset = 0;
+  uint32_t label_bytes = 0;
+};
+
+static_assert(sizeof(Superblock) == 64 && sizeof(CommitHeader) == 48 && sizeof(Entry) == 24 &&
+              sizeof(RecordHeader) == 32);
+
+/// The log bytes of an entry that has a record of its own.
+inline constexpr uint64_t kMaxEntryLogBytes = sizeof(RecordHeader) + sizeof(Entry);
+
+/// Visits `records` in order, and stops with an error before the first malformed one.
+Result<> visit_records(ByteSpan records, const Geometry& geometry,
+                       absl::FunctionRef<void(const RecordHeader&, ByteSpan)> visitor);
+
+}  // namespace flowdisk::store

@@ -1,0 +1,22 @@
+// Formats blank storage, or rebuilds the state from the log.
+#pragma once
+
+#include <memory>
+
+#include "runtime/event_loop.h"
+#include "runtime/storage.h"
+#include "store/commit_log.h"
+#include "store/store_state.h"
+
+namespace flowdisk::store {
+
+struct RecoveredStore {
+  std::unique_ptr<StoreState> state;
+  LogState log;
+};
+
+/// Writes nothing to storage that it refuses. The recovered state is durable.
+void recover_store(EventLoop& loop, Storage& storage,
+                   Callback<void(Result<RecoveredStore>)> on_done);
+
+}  // namespace flowdisk::store

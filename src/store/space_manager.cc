@@ -1,0 +1,131 @@
+#include "store/space_manager.h"
+
+namespace flowdisk::store {
+namespace {
+
+/// Free segments that only compaction, fences, labels and drops may use, beside the room for one
+/// checkpoint.
+constexpr int64_t kReservedSegments = 3;
+/// Segments that do not count as capacity: the superblocks, the reserve, the rounding of a
+/// checkpoint's room, and the two ends of the log.
+constexpr uint64_t kOverheadSegments = 1 + kReservedSegments + 1 + 3;
+/// Shares of the payload bytes. A victim below `kMaxVictimShare` frees more than its commits use,
+/// and one always exists while the store is below `kMaxUsedShare`.
+constexpr double kCapacityShare = 0.80;
+constexpr double kMaxUsedShare = 0.875;
+constexpr double kMaxVictimShare = 0.92;
+/// With plenty of free space, compaction only keeps a sparse file small, so it takes cheap victims.
+constexpr double kCheapVictimShare = 0.4;
+constexpr uint64_t kToleratedGarbageBytes = 192 * kMiB;
+/// The log between checkpoints is this many times a checkpoint's size. That bounds both the replay
+/// and the checkpoints' share of the writes.
+constexpr uint64_t kLogBytesPerCheckpointByte = 8;
+constexpr uint64_t kMinCheckpointIntervalBytes = 64 * kMiB;
+
+uint64_t scale_bytes(uint64_t byte_count, double share) {
+  return static_cast<uint64_t>(static_cast<double>(byte_count) * share);
+}
+
+}  // namespace
+
+SpaceManager::SpaceManager(StoreState& state, CommitLog& log, BlockIo& block_io)
+    : state_(state),
+      log_(log),
+      checkpointer_(state, log),
+      compactor_(state, log, block_io),
+      segment_bytes_(log.get_superblock().geometry.segment_bytes),
+      storage_bytes_(segment_bytes_ * log.get_superblock().geometry.segment_count),
+      segment_payload_bytes_(segment_bytes_ - kMinCommitRoomBytes),
+      payload_bytes_((storage_bytes_ / segment_bytes_ - kOverheadSegments) *
+                     segment_payload_bytes_),
+      urgent_segments_(std::max<int64_t>(1, storage_bytes_ / segment_bytes_ / 100)) {}
+
+SpaceUsage SpaceManager::get_space_usage() const {
+  // Metadata is stored three times at most: beside its data, and in two checkpoints.
+  return {
+      .capacity_bytes = scale_bytes(payload_bytes_, kCapacityShare),
+      .used_bytes = state_.get_index().get_data_bytes() + 3 * state_.get_max_checkpoint_bytes()};
+}
+
+int64_t SpaceManager::get_spare_segments() const {
+  const uint64_t checkpoint_segments =
+      scale_bytes(state_.get_max_checkpoint_bytes(), 1 / kMaxVictimShare) / segment_payload_bytes_ +
+      1;
+  return static_cast<int64_t>(state_.get_segments().get_free_count() - checkpoint_segments) -
+         kReservedSegments;
+}
+
+bool SpaceManager::can_accept(ExtentKind kind) const {
+  return get_spare_segments() > 0 &&
+         (kind != ExtentKind::kData ||
+          get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare));
+}
+
+bool SpaceManager::has_excess_garbage() const {
+  return state_.get_segments().get_occupied_count() * segment_bytes_ >
+         2 * get_space_usage().used_bytes + std::min(kToleratedGarbageBytes, storage_bytes_ / 4);
+}
+
+uint64_t SpaceManager::get_checkpoint_interval() const {
+  const uint64_t typical_checkpoint_bytes =
+      state_.get_max_checkpoint_bytes() -
+      state_.get_index().get_entry_count() * sizeof(RecordHeader);
+  return std::max(kLogBytesPerCheckpointByte * typical_checkpoint_bytes,
+                  std::min(kMinCheckpointIntervalBytes, storage_bytes_ / 16));
+}
+
+uint64_t SpaceManager::get_victim_generation() const {
+  const uint64_t released_step = get_spare_segments() > 0 ? segment_bytes_ : 1;
+  return 2 * (checkpointer_.get_completed_count() +
+              state_.get_segments().get_released_bytes() / released_step) +
+         (is_space_low() ? 1 : 0);
+}
+
+bool SpaceManager::should_start_round() const {
+  return !compactor_.is_active() && (is_space_low() || has_excess_garbage()) &&
+         exhausted_generation_ != get_victim_generation();
+}
+
+bool SpaceManager::can_step_checkpoint() const {
+  if (checkpointer_.is_active()) {
+    return checkpointer_.can_step();
+  }
+  // Without victims, the garbage is in the segments that only a checkpoint releases.
+  const bool is_log_in_the_way = is_space_low() && !compactor_.is_active() && !should_start_round();
+  return log_.get_bytes_since_checkpoint() >=
+         (is_log_in_the_way ? segment_payload_bytes_ : get_checkpoint_interval());
+}
+
+MaintenanceNeed SpaceManager::get_maintenance_need() const {
+  const bool has_work = state_.get_index().has_detached() || can_step_checkpoint() ||
+                        compactor_.can_step() || should_start_round();
+  if (!has_work || log_.has_failed()) {
+    return MaintenanceNeed::kNone;
+  }
+  const bool is_urgent = get_spare_segments() <= urgent_segments_ ||
+                         log_.get_bytes_since_checkpoint() >= 2 * get_checkpoint_interval();
+  return is_urgent ? MaintenanceNeed::kUrgent : MaintenanceNeed::kBackground;
+}
+
+void SpaceManager::run_maintenance_step(Callback<void(MaintenanceCost)> on_done) {
+  if (state_.get_index().has_detached()) {
+    state_.get_index().release_detached();
+  } else {
+    if (should_start_round() &&
+        !compactor_.start_round(scale_bytes(
+            segment_payload_bytes_, is_space_low() ? kMaxVictimShare : kCheapVictimShare))) {
+      exhausted_generation_ = get_victim_generation();
+    }
+    was_last_step_checkpoint_ =
+        can_step_checkpoint() && !(was_last_step_checkpoint_ && compactor_.can_step());
+    if (was_last_step_checkpoint_) {
+      return checkpointer_.run_step(std::move(on_done));
+    }
+    if (compactor_.can_step()) {
+      return compactor_.run_step(std::move(on_done));
+    }
+  }
+  log_.wait_for_commit(0, [on_done = std::move(on_done)]() mutable { on_done({}); });
+}
+
+}  // namespace flowdisk::store

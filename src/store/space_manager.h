@@ -1,0 +1,45 @@
+// Space accounting, and the policy for when to checkpoint and compact.
+#pragma once
+
+#include "store/block_store.h"
+#include "store/checkpointer.h"
+#include "store/compactor.h"
+
+namespace flowdisk::store {
+
+class SpaceManager {
+ public:
+  SpaceManager(StoreState& state, CommitLog& log, BlockIo& block_io);
+
+  SpaceUsage get_space_usage() const;
+  bool can_accept(ExtentKind kind) const;
+  MaintenanceNeed get_maintenance_need() const;
+  void run_maintenance_step(Callback<void(MaintenanceCost)> on_done);
+
+ private:
+  /// Returns the free segments that clients may use; negative once the reserve is in use.
+  int64_t get_spare_segments() const;
+  bool is_space_low() const { return get_spare_segments() <= 2 * urgent_segments_; }
+  bool has_excess_garbage() const;
+  uint64_t get_checkpoint_interval() const;
+  bool can_step_checkpoint() const;
+  bool should_start_round() const;
+  /// Changes whenever a search for victims could have a new result.
+  uint64_t get_victim_generation() const;
+
+  StoreState& state_;
+  CommitLog& log_;
+  Checkpointer checkpointer_;
+  Compactor compactor_;
+  const uint64_t segment_bytes_;
+  const uint64_t storage_bytes_;
+  /// The bytes of a segment that a sequence of full commits is sure to fill.
+  const uint64_t segment_payload_bytes_;
+  const uint64_t payload_bytes_;
+  const int64_t urgent_segments_;
+  /// The generation in which the last search found no victim.
+  std::optional<uint64_t> exhausted_generation_;
+  bool was_last_step_checkpoint_ = false;
+};
+
+}  // namespace flowdisk::store

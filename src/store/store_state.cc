@@ -1,0 +1,129 @@
+#include "store/store_state.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace flowdisk::store {
+
+void StoreState::apply(const RecordHeader& header, ByteSpan payload) {
+  switch (header.type) {
+    case RecordType::kEntries:
+      return apply_entries(header, payload);
+    case RecordType::kDropGroup:
+      return index_.drop_group(header.group);
+    case RecordType::kDropDisk:
+      fences_.erase(header.disk);
+      doubt_hints_.erase(header.disk);
+      return index_.drop_disk(header.disk);
+    case RecordType::kFence:
+      return raise_fence(header.disk, header.session);
+    case RecordType::kWatermark:
+      advance_watermark(header.disk, {header.session, load_value<uint64_t>(payload)});
+      return;
+    case RecordType::kLabelChunk:
+      return apply_label_chunk(payload);
+  }
+}
+
+void StoreState::apply_entries(const RecordHeader& header, ByteSpan payload) {
+  std::optional<DoubtHint> hint;
+  for (size_t offset = 0; offset < payload.size(); offset += sizeof(Entry)) {
+    const auto entry = load_value<Entry>(payload, offset);
+    index_.assign({header.group, header.disk, header.session, entry});
+    if (!entry.is_in_doubt) {
+      continue;
+    }
+    if (hint && hint->version.sequence == entry.sequence && hint->end == entry.sector) {
+      hint->end = entry.get_end();
+      continue;
+    }
+    if (hint) {
+      doubt_hints_[header.disk].insert(*hint);
+    }
+    hint = {{header.session, entry.sequence}, header.group, entry.sector, entry.get_end()};
+  }
+  if (hint) {
+    doubt_hints_[header.disk].insert(*hint);
+  }
+}
+
+void StoreState::apply_label_chunk(ByteSpan payload) {
+  const auto chunk = load_value<LabelChunkHeader>(payload);
+  const ByteSpan bytes = payload.subspan(sizeof(chunk));
+  partial_label_.resize(chunk.offset);
+  partial_label_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  if (partial_label_.size() == chunk.label_bytes) {
+    label_ = std::exchange(partial_label_, {});
+  }
+}
+
+void StoreState::raise_fence(DiskId disk, Session session) {
+  Session& fence = fences_[disk];
+  fence = std::max(fence, session);
+  // No watermark removes the hints of an ended session, so remove the overwritten ones here.
+  if (auto hints = doubt_hints_.find(disk); hints != doubt_hints_.end()) {
+    absl::erase_if(hints->second, [&](const DoubtHint& hint) {
+      std::vector<GroupRange> ranges;
+      collect_in_doubt(disk, hint, ranges);
+      return ranges.empty();
+    });
+  }
+}
+
+bool StoreState::advance_watermark(DiskId disk, Version watermark) {
+  auto position = doubt_hints_.find(disk);
+  if (position == doubt_hints_.end()) {
+    return false;
+  }
+  auto& hints = position->second;
+  bool has_changed = false;
+  auto hint = hints.lower_bound(DoubtHint{{watermark.session, 0}, 0, 0, 0});
+  for (; hint != hints.end() && hint->version < watermark; hint = hints.erase(hint)) {
+    has_changed |= index_.clear_doubt({hint->group, disk, hint->begin}, hint->end, hint->version);
+  }
+  return has_changed;
+}
+
+void StoreState::collect_in_doubt(DiskId disk, const DoubtHint& hint,
+                                  std::vector<GroupRange>& ranges) const {
+  index_.visit({hint.group, disk, hint.begin}, {hint.group, disk, hint.end},
+               [&](const IndexedEntry& visited) {
+                 if (visited.entry.is_in_doubt && visited.get_version() == hint.version) {
+                   ranges.push_back({hint.group, visited.entry.get_range()});
+                 }
+                 return true;
+               });
+}
+
+std::vector<GroupRange> StoreState::list_in_doubt(DiskId disk, Session session) const {
+  auto hints = doubt_hints_.find(disk);
+  if (hints == doubt_hints_.end()) {
+    return {};
+  }
+  std::vector<GroupRange> ranges;
+  for (const DoubtHint& hint : hints->second) {
+    if (hint.version.session < session) {
+      collect_in_doubt(disk, hint, ranges);
+    }
+  }
+  std::ranges::sort(ranges, {},
+                    [](const GroupRange& part) { return std::pair(part.group, part.range); });
+  std::vector<GroupRange> merged;
+  for (const GroupRange& part : ranges) {
+    if (merged.empty() || merged.back().group != part.group ||
+        merged.back().range.end() < part.range.offset) {
+      merged.push_back(part);
+    } else {
+      ByteRange& last = merged.back().range;
+      last.length = std::max(last.end(), part.range.end()) - last.offset;
+    }
+  }
+  return merged;
+}
+
+uint64_t StoreState::get_max_checkpoint_bytes() const {
+  return index_.get_entry_count() * kMaxEntryLogBytes + fences_.size() * sizeof(RecordHeader) +
+         label_.size();
+}
+
+}  // namespace flowdisk::store

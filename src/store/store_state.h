@@ -1,0 +1,63 @@
+// Everything that the log's records describe. Live mutations and replay both go through `apply`.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "store/block_store.h"
+#include "store/extent_index.h"
+#include "store/format.h"
+#include "store/segment_table.h"
+
+namespace flowdisk::store {
+
+class StoreState {
+ public:
+  explicit StoreState(Geometry geometry) : segments_(geometry), index_(segments_) {}
+  StoreState(const StoreState&) = delete;
+  StoreState& operator=(const StoreState&) = delete;
+
+  /// The record must be well formed.
+  void apply(const RecordHeader& header, ByteSpan payload);
+  /// Applies a watermark record, and returns true if that changed an entry.
+  bool advance_watermark(DiskId disk, Version watermark);
+
+  SegmentTable& get_segments() { return segments_; }
+  ExtentIndex& get_index() { return index_; }
+  const absl::btree_map<DiskId, Session>& get_fences() const { return fences_; }
+  const std::string& get_label() const { return label_; }
+  void set_label(std::string label) { label_ = std::move(label); }
+  /// Returns sorted, disjoint ranges.
+  std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const;
+  /// Returns an upper bound on the record bytes of a checkpoint.
+  uint64_t get_max_checkpoint_bytes() const;
+
+ private:
+  /// A range that was in doubt when it was written. The index says whether it still is.
+  struct DoubtHint {
+    Version version;
+    GroupId group;
+    uint64_t begin;
+    uint64_t end;
+
+    auto operator<=>(const DoubtHint&) const = default;
+  };
+
+  void apply_entries(const RecordHeader& header, ByteSpan payload);
+  void apply_label_chunk(ByteSpan payload);
+  void raise_fence(DiskId disk, Session session);
+  void collect_in_doubt(DiskId disk, const DoubtHint& hint, std::vector<GroupRange>& ranges) const;
+
+  SegmentTable segments_;
+  ExtentIndex index_;
+  absl::btree_map<DiskId, Session> fences_;
+  absl::flat_hash_map<DiskId, absl::btree_set<DoubtHint>> doubt_hints_;
+  std::string label_;
+  std::string partial_label_;
+};
+
+}  // namespace flowdisk::store

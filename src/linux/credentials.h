@@ -31,4 +31,7 @@ Result<Identity> read_identity(const X509& certificate);
 /// certificate that the CA in `files` signed.
 Result<> configure_mutual_tls(SSL_CTX& context, const TlsFiles& files);
 
+/// Returns the reason of this thread's oldest OpenSSL error, and clears its error queue.
+std::string take_tls_error();
+
 }  // namespace flowdisk

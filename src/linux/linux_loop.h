@@ -31,8 +31,12 @@ class LinuxLoop : public EventLoop {
   /// SIGTERM. At most one loop of a process may handle signals.
   virtual void handle_signal(int signal_number, Task on_signal) = 0;
 
-  /// For the other modules in this directory.
+  // For the other modules in this directory. An iteration waits, then runs completions, receive
+  // tasks, posted tasks, timers and flush tasks. A task that is added during or after its own phase
+  // runs in the next iteration, which then does not wait.
   virtual Ring& get_ring() = 0;
+  virtual void add_receive_task(Task task) = 0;
+  virtual void add_flush_task(Task task) = 0;
 };
 
 /// Also ignores SIGPIPE and raises the soft limit of open files to the hard limit.

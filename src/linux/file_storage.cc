@@ -1,0 +1,138 @@
+#include "linux/file_storage.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "base/lifetime.h"
+#include "linux/file_operations.h"
+#include "linux/ring.h"
+
+namespace flowdisk {
+namespace {
+
+class FileStorage final : public Storage {
+ public:
+  FileStorage(Ring& ring, FileDescriptor file, std::string path, uint64_t size)
+      : ring_(ring), file_(std::move(file)), path_(std::move(path)), size_(size) {}
+
+  /// Queued operations refer to the descriptor by its number, which the next `open` reuses.
+  ~FileStorage() override { ring_.submit(); }
+
+  uint64_t get_size() const override { return size_; }
+
+  void read(uint64_t offset, Buffer destination, CompletionCallback on_done) override {
+    transfer({IORING_OP_READ, 0, offset, std::move(destination), std::move(on_done)});
+  }
+
+  void write(uint64_t offset, Buffer source, CompletionCallback on_done) override {
+    transfer({IORING_OP_WRITE, 0, offset, std::move(source), std::move(on_done)});
+  }
+
+  void write_durably(uint64_t offset, Buffer source, CompletionCallback on_done) override {
+    transfer({IORING_OP_WRITE, RWF_DSYNC, offset, std::move(source), std::move(on_done)});
+  }
+
+  void sync(CompletionCallback on_done) override {
+    ring_.start(
+        [this](io_uring_sqe* submission) {
+          io_uring_prep_fsync(submission, file_.get(), IORING_FSYNC_DATASYNC);
+        },
+        lifetime_.guard([this, on_done = std::move(on_done)](int result, bool) mutable {
+          on_done(result < 0 ? make_system_error(-result, "cannot sync", path_) : Result<>());
+        }));
+  }
+
+ private:
+  struct Transfer {
+    int opcode;
+    int flags;
+    uint64_t offset;
+    Buffer buffer;
+    CompletionCallback on_done;
+  };
+
+  void transfer(Transfer request) {
+    std::byte* const data = request.buffer.data();
+    const size_t size = request.buffer.size();
+    const uint64_t offset = request.offset;
+    FLOWDISK_CHECK((reinterpret_cast<uintptr_t>(data) | size | offset) % kStorageAlignment == 0);
+    FLOWDISK_CHECK(size <= size_ && offset <= size_ - size);
+    const auto prepare = [&, opcode = request.opcode, flags = request.flags](io_uring_sqe* entry) {
+      io_uring_prep_rw(opcode, entry, file_.get(), data, std::min(size, kGiB), offset);
+      entry->rw_flags = flags;
+    };
+    ring_.start(prepare,
+                lifetime_.guard([this, request = std::move(request)](int result, bool) mutable {
+                  handle_transferred(std::move(request), result);
+                }));
+  }
+
+  void handle_transferred(Transfer request, int result) {
+    const size_t size = request.buffer.size();
+    if (std::cmp_equal(result, size)) {
+      request.on_done({});
+    } else if (result > 0 && result % kStorageAlignment == 0) {
+      request.offset += result;
+      request.buffer = request.buffer.slice(result, size - result);
+      transfer(std::move(request));
+    } else {
+      const std::string action =
+          fmt::format("cannot {} {} bytes at offset {} of",
+                      request.opcode == IORING_OP_READ ? "read" : "write", size, request.offset);
+      request.on_done(make_system_error(result < 0 ? -result : EIO, action, path_));
+    }
+  }
+
+  Ring& ring_;
+  FileDescriptor file_;
+  const std::string path_;
+  const uint64_t size_;
+  Lifetime lifetime_;
+};
+
+Result<FileDescriptor> open_direct(const std::string& path, bool may_create) {
+  struct stat status{};
+  const bool exists = stat(path.c_str(), &status) == 0;
+  if (exists && !S_ISREG(status.st_mode) && !S_ISBLK(status.st_mode)) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not a file or a block device", path);
+  }
+  // O_EXCL refuses a block device that is mounted or part of a volume.
+  const int flags = exists && S_ISBLK(status.st_mode) ? O_EXCL : (may_create ? O_CREAT : 0);
+  FileDescriptor file(open(path.c_str(), flags | O_RDWR | O_DIRECT | O_CLOEXEC, 0600));
+  if (!file.is_open()) {
+    return make_system_error(errno, "cannot open for direct I/O", path);
+  }
+  return file;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Storage>> open_file_storage(LinuxLoop& loop, const std::string& path,
+                                                   uint64_t creation_bytes) {
+  Result<FileDescriptor> file = open_direct(path, creation_bytes > 0);
+  if (!file) {
+    return std::unexpected(file.error());
+  }
+  if (const Result<> locked = lock_file(*file, path); !locked) {
+    return std::unexpected(locked.error());
+  }
+  off_t size = lseek(file->get(), 0, SEEK_END);
+  if (size < 0) {
+    return make_system_error(errno, "cannot read the size of", path);
+  }
+  if (size == 0) {
+    size = creation_bytes;
+    if (ftruncate(file->get(), size) != 0 || fsync(file->get()) != 0) {
+      return make_system_error(errno, fmt::format("cannot set size {} on", size), path);
+    }
+    if (const Result<> synced = sync_parent_directory(path); !synced) {
+      return std::unexpected(synced.error());
+    }
+  }
+  return std::make_unique<FileStorage>(loop.get_ring(), std::move(*file), path,
+                                       size - size % kStorageAlignment);
+}
+
+}  // namespace flowdisk

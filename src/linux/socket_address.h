@@ -1,0 +1,38 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "linux/file_descriptor.h"
+
+namespace flowdisk {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof(storage);
+
+  sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+};
+
+enum class NameLookup : uint8_t {
+  /// Never blocks. A host name gives `ErrorCode::kUnavailable`.
+  kNumericOnly,
+  kBlocking,
+};
+
+/// `address` is "host:port" or "[ipv6]:port". The result is not empty.
+Result<std::vector<SocketAddress>> resolve_address(const std::string& address, NameLookup lookup);
+std::string format_address(const SocketAddress& address);
+
+/// Returns a non-blocking TCP socket with the options of every link, which accepted sockets
+/// inherit. On failure the result is closed and `errno` is set.
+FileDescriptor create_tcp_socket(const SocketAddress& address);
+
+/// Like `make_system_error`, with the code `kConnectionRefused` or `kUnavailable`.
+Error make_socket_error(int error_number, std::string_view action, std::string_view address);
+
+}  // namespace flowdisk

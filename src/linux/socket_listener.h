@@ -1,0 +1,20 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <string>
+
+#include "linux/network_context.h"
+
+namespace flowdisk {
+
+Result<std::unique_ptr<Listener>> create_tcp_listener(NetworkContext& context,
+                                                      const std::string& address, bool is_encrypted,
+                                                      Network::AcceptCallback on_accept);
+
+Result<std::unique_ptr<Listener>> create_unix_listener(NetworkContext& context,
+                                                       const std::string& path, mode_t mode,
+                                                       Network::AcceptCallback on_accept);
+
+}  // namespace flowdisk

@@ -1,0 +1,67 @@
+#include "linux/socket_network.h"
+
+#include "linux/network_context.h"
+#include "linux/outgoing_connection.h"
+#include "linux/socket_listener.h"
+
+namespace flowdisk {
+namespace {
+
+class SocketNetwork final : public Network {
+ public:
+  SocketNetwork(LinuxLoop& loop, NetworkConfig config, SslContextPointer tls)
+      : config_(std::move(config)),
+        tls_(std::move(tls)),
+        handshake_thread_(loop, "tls-handshake"),
+        resolver_thread_(loop, "resolver"),
+        context_{loop,
+                 {loop, *tls_, handshake_thread_, config_.handshake_timeout},
+                 resolver_thread_,
+                 [this](EstablishedSocket socket) {
+                   return create_socket_connection(context_.loop, *buffers_, std::move(socket));
+                 }} {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& address, LinkKind kind,
+                                           AcceptCallback on_accept) override {
+    return create_tcp_listener(context_, address, is_encrypted(kind), std::move(on_accept));
+  }
+
+  Result<std::unique_ptr<Listener>> listen_unix(const std::string& path,
+                                                AcceptCallback on_accept) override {
+    return create_unix_listener(context_, path, config_.unix_socket_mode, std::move(on_accept));
+  }
+
+  std::unique_ptr<Connection> connect(const std::string& address,
+                                      const ConnectOptions& options) override {
+    return create_outgoing_connection(context_, address, options.peer, is_encrypted(options.kind));
+  }
+
+ private:
+  bool is_encrypted(LinkKind kind) const {
+    return kind == LinkKind::kControl || config_.is_data_encrypted;
+  }
+
+  const NetworkConfig config_;
+  SslContextPointer tls_;
+  std::unique_ptr<TransferBuffers> buffers_ = std::make_unique_for_overwrite<TransferBuffers>();
+  BackgroundThread handshake_thread_;
+  BackgroundThread resolver_thread_;
+  NetworkContext context_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> create_socket_network(LinuxLoop& loop,
+                                                       const NetworkConfig& config) {
+  SslContextPointer tls(SSL_CTX_new(TLS_method()));
+  FLOWDISK_CHECK(tls != nullptr);
+  if (const Result<> configured = configure_mutual_tls(*tls, config.tls); !configured) {
+    return std::unexpected(configured.error());
+  }
+  SSL_CTX_set_ciphersuites(tls.get(), "TLS_AES_128_GCM_SHA256");
+  // An idle connection then holds no record buffers, which take 34 KiB.
+  SSL_CTX_set_mode(tls.get(), SSL_MODE_RELEASE_BUFFERS);
+  return std::make_unique<SocketNetwork>(loop, config, std::move(tls));
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,100 @@
+#include "metadata/etcd_json.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <nlohmann/json.hpp>
+
+namespace flowdisk {
+namespace {
+
+using nlohmann::json;
+
+/// The gRPC status code of a request that etcd rejected before it proposed it.
+constexpr int kGrpcInvalidArgument = 3;
+constexpr size_t kMaxQuotedBodyBytes = 200;
+
+std::string read_bytes(const json& object, const char* name) {
+  std::string bytes;
+  if (!absl::Base64Unescape(object.value(name, ""), &bytes)) {
+    throw std::invalid_argument(fmt::format("field '{}' is not Base64", name));
+  }
+  return bytes;
+}
+
+int64_t read_integer(const json& object, const char* name) {
+  return std::stoll(object.at(name).get<std::string>());
+}
+
+std::unexpected<Error> make_decode_error(const std::exception& exception) {
+  return make_error(ErrorCode::kUnavailable, "malformed response: {}", exception.what());
+}
+
+}  // namespace
+
+std::string encode_range_request(const MetadataRange& range, int64_t revision) {
+  return json{{"key", absl::Base64Escape(range.start_key)},
+              {"range_end", absl::Base64Escape(range.end_key)},
+              {"limit", std::to_string(range.limit)},
+              {"revision", std::to_string(revision)}}
+      .dump();
+}
+
+std::string encode_transaction_request(const MetadataTransaction& transaction) {
+  json conditions = json::array();
+  for (const auto& condition : transaction.conditions) {
+    conditions.push_back({{"key", absl::Base64Escape(condition.key)},
+                          {"target", "MOD"},
+                          {"result", "EQUAL"},
+                          {"mod_revision", std::to_string(condition.revision)}});
+  }
+  json operations = json::array();
+  for (const auto& mutation : transaction.mutations) {
+    json operation = {{"key", absl::Base64Escape(mutation.key)}};
+    if (mutation.value) {
+      operation["value"] = absl::Base64Escape(*mutation.value);
+    }
+    operations.push_back(
+        {{mutation.value ? "request_put" : "request_delete_range", std::move(operation)}});
+  }
+  return json{{"compare", std::move(conditions)}, {"success", std::move(operations)}}.dump();
+}
+
+Result<RangePage> decode_range_response(const std::string& body) try {
+  json response = json::parse(body);
+  RangePage page{.revision = read_integer(response.at("header"), "revision"),
+                 .has_more = response.value("more", false)};
+  for (const json& entry : response["kvs"]) {
+    page.entries.push_back({read_bytes(entry, "key"), read_bytes(entry, "value"),
+                            read_integer(entry, "mod_revision")});
+  }
+  return page;
+} catch (const std::exception& exception) {
+  return make_decode_error(exception);
+}
+
+Result<int64_t> decode_transaction_response(const std::string& body) try {
+  const json response = json::parse(body);
+  const int64_t revision = read_integer(response.at("header"), "revision");
+  if (!response.value("succeeded", false)) {
+    return make_error(ErrorCode::kConflict, "a transaction condition is false at revision {}",
+                      revision);
+  }
+  return revision;
+} catch (const std::exception& exception) {
+  return make_decode_error(exception);
+}
+
+Error decode_error_response(long http_status, const std::string& body) {
+  json response = json::parse(body, nullptr, false);
+  if (!response.is_object() || !response["message"].is_string()) {
+    const std::string excerpt = body.substr(0, kMaxQuotedBodyBytes);
+    return {ErrorCode::kUnavailable, fmt::format("HTTP status {}: {}", http_status,
+                                                 std::string(absl::StripAsciiWhitespace(excerpt)))};
+  }
+  return {response["code"] == kGrpcInvalidArgument ? ErrorCode::kInvalidArgument
+                                                   : ErrorCode::kUnavailable,
+          response["message"].get<std::string>()};
+}
+
+}  // namespace flowdisk

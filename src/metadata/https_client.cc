@@ -1,0 +1,137 @@
+#include "metadata/https_client.h"
+
+#include <pthread.h>
+
+#include <array>
+
+namespace flowdisk {
+namespace {
+
+constexpr int kIdlePollMilliseconds = 60'000;
+constexpr long kMaxConnectionsPerServer = 16;
+constexpr long kMaxCachedConnections = 32;
+
+size_t append_body(char* data, size_t, size_t size, void* response) {
+  static_cast<HttpsResponse*>(response)->body.append(data, size);
+  return size;
+}
+
+/// libcurl resends a request when a reused connection closes without a response, although the
+/// server may have executed it. This aborts the second attempt.
+int allow_single_send(void* response, char*, char*, int, int) {
+  return std::exchange(static_cast<HttpsResponse*>(response)->was_sent, true)
+             ? CURL_PREREQFUNC_ABORT
+             : CURL_PREREQFUNC_OK;
+}
+
+}  // namespace
+
+struct HttpsClient::Transfer {
+  HttpsRequest request;
+  HttpsResponse response;
+  std::array<char, CURL_ERROR_SIZE> error{};
+};
+
+HttpsClient::HttpsClient(TlsFiles tls, const std::vector<std::string>& headers)
+    : tls_(std::move(tls)) {
+  curl_global_init(CURL_GLOBAL_DEFAULT);
+  multi_ = curl_multi_init();
+  FLOWDISK_CHECK(multi_ != nullptr);
+  curl_multi_setopt(multi_, CURLMOPT_MAX_HOST_CONNECTIONS, kMaxConnectionsPerServer);
+  curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxCachedConnections);
+  // An empty Expect header saves the "100 Continue" round trip of a large request.
+  headers_ = curl_slist_append(nullptr, "Expect:");
+  for (const std::string& header : headers) {
+    headers_ = curl_slist_append(headers_, header.c_str());
+  }
+  thread_ = std::thread([this] { run(); });
+  pthread_setname_np(thread_.native_handle(), "etcd-client");
+}
+
+HttpsClient::~HttpsClient() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  curl_multi_wakeup(multi_);
+  thread_.join();
+  for (const auto& [handle, transfer] : transfers_) {
+    curl_multi_remove_handle(multi_, handle);
+    curl_easy_cleanup(handle);
+  }
+  curl_multi_cleanup(multi_);
+  curl_slist_free_all(headers_);
+  curl_global_cleanup();
+}
+
+void HttpsClient::post(HttpsRequest request) {
+  const std::lock_guard lock(mutex_);
+  new_requests_.push_back(std::move(request));
+  curl_multi_wakeup(multi_);
+}
+
+void HttpsClient::run() {
+  while (true) {
+    std::vector<HttpsRequest> requests;
+    {
+      const std::lock_guard lock(mutex_);
+      if (is_stopping_) {
+        return;
+      }
+      requests.swap(new_requests_);
+    }
+    for (HttpsRequest& request : requests) {
+      start_transfer(std::move(request));
+    }
+    int count = 0;
+    curl_multi_perform(multi_, &count);
+    while (const CURLMsg* message = curl_multi_info_read(multi_, &count)) {
+      finish_transfer(message->easy_handle, message->data.result);
+    }
+    curl_multi_poll(multi_, nullptr, 0, kIdlePollMilliseconds, nullptr);
+  }
+}
+
+void HttpsClient::start_transfer(HttpsRequest request) {
+  CURL* handle = curl_easy_init();
+  FLOWDISK_CHECK(handle != nullptr);
+  Transfer& transfer = *(transfers_[handle] = std::make_unique<Transfer>());
+  transfer.request = std::move(request);
+  curl_easy_setopt(handle, CURLOPT_URL, transfer.request.url.c_str());
+  curl_easy_setopt(handle, CURLOPT_PROXY, "");
+  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+  // With HTTP/2, a timeout would leave the unresponsive connection in use.
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_);
+  curl_easy_setopt(handle, CURLOPT_POSTFIELDS, transfer.request.body.c_str());
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, long{transfer.request.timeout / 1ms});
+  curl_easy_setopt(handle, CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
+  curl_easy_setopt(handle, CURLOPT_CAINFO, tls_.ca_file.c_str());
+  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  curl_easy_setopt(handle, CURLOPT_SSLCERT, tls_.certificate_file.c_str());
+  curl_easy_setopt(handle, CURLOPT_SSLKEY, tls_.key_file.c_str());
+  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error.data());
+  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
+  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer.response);
+  curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, allow_single_send);
+  curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transfer.response);
+  curl_multi_add_handle(multi_, handle);
+}
+
+void HttpsClient::finish_transfer(CURL* handle, CURLcode result) {
+  const std::unique_ptr<Transfer> transfer = std::move(transfers_.extract(handle).mapped());
+  HttpsResponse& response = transfer->response;
+  if (result == CURLE_OK) {
+    curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &response.status);
+  } else if (result == CURLE_ABORTED_BY_CALLBACK) {
+    response.body = "the connection closed without a response";
+  } else {
+    response.body = transfer->error[0] != 0 ? transfer->error.data() : curl_easy_strerror(result);
+    response.has_timed_out = result == CURLE_OPERATION_TIMEDOUT;
+  }
+  curl_multi_remove_handle(multi_, handle);
+  curl_easy_cleanup(handle);
+  transfer->request.on_done(std::move(response));
+}
+
+}  // namespace flowdisk

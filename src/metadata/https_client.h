@@ -1,0 +1,62 @@
+// Concurrent HTTPS POST requests on a thread of their own.
+#pragma once
+
+#include <curl/curl.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/types.h"
+#include "linux/credentials.h"
+
+namespace flowdisk {
+
+struct HttpsResponse {
+  /// 0 if no complete response arrived.
+  long status = 0;
+  /// With `status` 0, the description of the failure.
+  std::string body;
+  /// False if the server certainly did not receive the request.
+  bool was_sent = false;
+  bool has_timed_out = false;
+};
+
+struct HttpsRequest {
+  std::string url;
+  std::string body;
+  Duration timeout;
+  /// Runs on the client's thread, unless the client is destroyed first.
+  Callback<void(HttpsResponse)> on_done;
+};
+
+/// Sends each request at most once.
+class HttpsClient {
+ public:
+  HttpsClient(TlsFiles tls, const std::vector<std::string>& headers);
+  ~HttpsClient();
+
+  /// Thread-safe.
+  void post(HttpsRequest request);
+
+ private:
+  struct Transfer;
+
+  void run();
+  void start_transfer(HttpsRequest request);
+  void finish_transfer(CURL* handle, CURLcode result);
+
+  const TlsFiles tls_;
+  CURLM* multi_ = nullptr;
+  curl_slist* headers_ = nullptr;
+  std::map<CURL*, std::unique_ptr<Transfer>> transfers_;
+  std::mutex mutex_;
+  std::vector<HttpsRequest> new_requests_;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,58 @@
+"""Fixtures that start local clusters. FLOWDISK_KEEP=1 keeps their directories."""
+
+import contextlib
+import os
+import shutil
+import tempfile
+
+import pytest
+from local_cluster import FLOWDISK, Cluster
+
+DEFAULT_OPTIONS = {"server_size": "1G"}
+LOG_TAIL_LINE_COUNT = 25
+
+
+def remove_cluster(cluster):
+    """Stops the cluster and prints the end of each log, which pytest shows after a failure."""
+    cluster.control("down", check=False)
+    for path in sorted(cluster.directory.glob("logs/*.log")):
+        lines = path.read_text(errors="replace").splitlines()
+        print(f"--- {path}", *lines[-LOG_TAIL_LINE_COUNT:], sep="\n")
+    if not os.environ.get("FLOWDISK_KEEP"):
+        shutil.rmtree(cluster.directory)
+
+
+def provide_cluster_factory():
+    with contextlib.ExitStack() as cleanup:
+
+        def start(program=FLOWDISK, **options):
+            cluster = Cluster(tempfile.mkdtemp(prefix="flowdisk-test-"), program)
+            cleanup.callback(remove_cluster, cluster)
+            cluster.control("up", **{**DEFAULT_OPTIONS, **options})
+            return cluster
+
+        yield start
+
+
+@pytest.fixture
+def start_cluster():
+    """A function that takes the options of `cluster up`: start_cluster(servers=3, etcd=1)."""
+    yield from provide_cluster_factory()
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster():
+    """Like start_cluster, for clusters that the tests of one module share."""
+    yield from provide_cluster_factory()
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """A default cluster for one test."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster):
+    """A small cluster for tests that inject no fault and use disk names of their own."""
+    return start_module_cluster(servers=3, managers=1, etcd=1)

@@ -213,9 +213,12 @@ void SimDevice::apply_write(uint64_t offset, const Buffer& source, bool is_durab
 void SimDevice::store_durable_page(uint64_t page_index, Buffer bytes) {
   if (bytes.empty()) {
     durable_pages_.erase(page_index);
-  } else {
-    durable_pages_[page_index] = std::move(bytes);
+    return;
   }
+  if (durable_page_observer_) {
+    durable_page_observer_(bytes.span());
+  }
+  durable_pages_[page_index] = std::move(bytes);
 }
 
 void SimDevice::resolve_unsynced_writes(uint64_t end_sequence, bool may_lose) {

@@ -61,6 +61,10 @@ class SimDevice {
   Buffer read_now(uint64_t offset, size_t length) const;
   /// Returns the offsets of the durable pages that are not zero, in ascending order.
   std::vector<uint64_t> list_page_offsets() const;
+  /// `observer` receives each page that becomes durable, unless it is zero.
+  void set_durable_page_observer(Callback<void(ByteSpan)> observer) {
+    durable_page_observer_ = std::move(observer);
+  }
   uint64_t get_size() const { return size_; }
   DeviceOptions& get_options() { return options_; }
   const DeviceCounters& get_counters() const { return counters_; }
@@ -92,6 +96,7 @@ class SimDevice {
   bool is_stuck_ = false;
   std::vector<Task> stuck_operations_;
   DeviceCounters counters_;
+  Callback<void(ByteSpan)> durable_page_observer_;
   Lifetime lifetime_;
 };
 

@@ -22,7 +22,7 @@ SimProcess::SimProcess(Simulation& simulation, std::string machine, ClockOptions
     : simulation_(simulation),
       machine_(std::move(machine)),
       clock_(clock),
-      owner_id_(simulation.create_owner()),
+      owner_id_(simulation.create_owner(machine_)),
       random_(simulation.get_random().generate()) {}
 
 Time SimProcess::now() const { return convert_to_local(simulation_.now()); }

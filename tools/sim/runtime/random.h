@@ -37,6 +37,22 @@ class Random {
   auto& choose_element(Container& values) {
     return values[generate_below(std::size(values))];
   }
+  /// Chooses in proportion to each element's `weight`. The weights must have a positive sum.
+  template <typename Container>
+  auto& choose_weighted(Container& values) {
+    double total_weight = 0;
+    for (const auto& value : values) {
+      total_weight += value.weight;
+    }
+    double remainder = generate_fraction() * total_weight;
+    for (auto& value : values) {
+      remainder -= value.weight;
+      if (remainder < 0) {
+        return value;
+      }
+    }
+    return values.back();
+  }
 
  private:
   uint64_t state_;

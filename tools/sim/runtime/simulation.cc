@@ -55,8 +55,8 @@ bool Simulation::run_until(absl::FunctionRef<bool()> predicate, Duration timeout
   return true;
 }
 
-Simulation::OwnerId Simulation::create_owner() {
-  owners_.emplace_back();
+Simulation::OwnerId Simulation::create_owner(std::string name) {
+  owners_.push_back({std::move(name)});
   return owners_.size() - 1;
 }
 
@@ -107,7 +107,9 @@ bool Simulation::run_next_event(Time deadline) {
     now_ = entry.deadline;
     ++event_count_;
     trace_hash_ = mix_bits(trace_hash_ + now_.time_since_epoch().count()) + slot->owner;
+    running_owner_ = slot->owner;
     release_slot (*slot)();
+    running_owner_ = kNoOwner;
     return true;
   }
   now_ = deadline;

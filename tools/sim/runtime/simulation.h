@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <queue>
+#include <string>
 #include <vector>
 
 #include "base/types.h"
@@ -43,7 +44,9 @@ class Simulation {
   /// Evaluates `predicate` after each event. Returns false if `timeout` elapses first.
   bool run_until(absl::FunctionRef<bool()> predicate, Duration timeout = 60s);
 
-  OwnerId create_owner();
+  OwnerId create_owner(std::string name = {});
+  /// Returns the name of the running event's owner, or an empty string.
+  const std::string& get_running_owner_name() const { return owners_[running_owner_].name; }
   /// Events of a paused owner that become due run when it resumes.
   void set_paused(OwnerId owner, bool is_paused);
   /// Destroys the pending events of `owner` and all that it schedules later.
@@ -69,6 +72,7 @@ class Simulation {
     }
   };
   struct Owner {
+    std::string name;
     bool is_paused = false;
     bool is_dropped = false;
     std::vector<EventId> deferred_events;
@@ -81,6 +85,7 @@ class Simulation {
 
   Random random_;
   Time now_ = kStartTime;
+  OwnerId running_owner_ = kNoOwner;
   uint64_t next_sequence_ = 0;
   uint64_t event_count_ = 0;
   uint64_t trace_hash_ = 0;

@@ -1,0 +1,168 @@
+// The nodes of a `SimCluster`.
+#include "sim/cluster/cluster.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "protocol/metadata_keys.h"
+
+namespace flowdisk::sim {
+namespace {
+
+std::vector<NodeAddress> list_addresses(std::string_view role, uint32_t count) {
+  std::vector<NodeAddress> addresses;
+  for (uint32_t index = 0; index < count; ++index) {
+    const std::string name = fmt::format("{}-{}", role, index);
+    addresses.push_back({name, name + ":7000"});
+  }
+  return addresses;
+}
+
+ServerDescription describe_server(size_t index) {
+  const std::string name = fmt::format("server-{}", index);
+  return {name, {name + ":7000", name + ":7001"}};
+}
+
+}  // namespace
+
+SimCluster::SimCluster(ClusterOptions options)
+    : options_(std::move(options)),
+      simulation_(options_.seed),
+      network_(simulation_, options_.network),
+      metadata_(simulation_, options_.metadata, &network_),
+      client_network_(network_.attach(client_process_, {})) {
+  metadata_.set_commit_observer([this](const MetadataTransaction& transaction) {
+    for (const auto& mutation : transaction.mutations) {
+      if (mutation.key == kMapKey && mutation.value) {
+        map_ = parse_cluster_map(*mutation.value).value();
+      }
+    }
+  });
+  create_nodes();
+  const bool is_ready = wait_until([this] {
+    return is_fully_replicated() && call_api("GET", "/v1/status").body["ready"] == true;
+  });
+  FLOWDISK_CHECK(is_ready);
+}
+
+SimCluster::~SimCluster() {
+  for (const auto& node : nodes_) {
+    node->crash();
+  }
+}
+
+template <typename NodeType, typename... Arguments>
+NodeType& SimCluster::create_node(std::vector<NodeType*>& role_nodes, Arguments&&... arguments) {
+  auto node = std::make_unique<NodeType>(Environment{simulation_, network_, metadata_},
+                                         std::forward<Arguments>(arguments)...);
+  Random& random = simulation_.get_random();
+  node->clock = {.offset = random.generate_duration({0s, 1000s}),
+                 .drift = options_.max_clock_drift * (2 * random.generate_fraction() - 1)};
+  node->start();
+  role_nodes.push_back(node.get());
+  nodes_.push_back(std::move(node));
+  return *role_nodes.back();
+}
+
+void SimCluster::create_nodes() {
+  const auto managers = list_addresses("manager", options_.manager_count);
+  const auto coordinators = list_addresses("coordinator", options_.coordinator_count);
+  const auto hosts = list_addresses("host", options_.host_count);
+  ManagerConfig config = options_.manager;
+  config.layout = options_.layout;
+  config.initial_secret = std::string(32, 's');
+  for (size_t index = 0; index < options_.server_count; ++index) {
+    config.servers.push_back(describe_server(index));
+  }
+  std::ranges::transform(hosts, std::back_inserter(config.host_names), &NodeAddress::name);
+  std::ranges::transform(coordinators, std::back_inserter(config.coordinator_names),
+                         &NodeAddress::name);
+  for (const auto& [name, address] : managers) {
+    config.name = name;
+    config.listen_address = address;
+    config.api_url = fmt::format("https://{}:7443", name);
+    create_node(managers_, Identity{Role::kManager, name}, config);
+  }
+  for (const ServerDescription& server : config.servers) {
+    create_server(server);
+  }
+  for (const auto& [name, address] : coordinators) {
+    create_node(coordinators_, Identity{Role::kCoordinator, name},
+                CoordinatorConfig{
+                    .listen_address = address, .servers = config.servers, .managers = managers});
+  }
+  for (const NodeAddress& host : hosts) {
+    create_node(hosts_, Identity{Role::kHost, host.name},
+                HostConfig{.name = host.name,
+                           .socket_directory = "/run/" + host.name,
+                           .managers = managers,
+                           .servers = config.servers,
+                           .coordinators = coordinators});
+  }
+}
+
+ServerNode& SimCluster::create_server(const ServerDescription& description) {
+  ServerConfig config = options_.server;
+  config.name = description.name;
+  config.listen_addresses = description.addresses;
+  config.managers = list_addresses("manager", options_.manager_count);
+  plan_.capacity += config.device_model ? config.device_model->units_per_second : 0;
+  ServerNode& server = create_node(servers_, config, options_.device_bytes, options_.device);
+  durability_monitor_.watch_device(server.device);
+  return server;
+}
+
+ServerNode& SimCluster::add_server() {
+  const ServerDescription description = describe_server(servers_.size());
+  const ApiResult result = call_api(
+      "POST", "/v1/servers", {{"name", description.name}, {"addresses", description.addresses}});
+  if (result.status != 201) {
+    throw std::runtime_error(
+        fmt::format("cannot add server '{}': {}", description.name, result.body.dump()));
+  }
+  return create_server(description);
+}
+
+ManagerNode* SimCluster::find_leader() {
+  const auto leader = std::ranges::find_if(managers_, [](const ManagerNode* manager) {
+    return manager->is_running() && !manager->is_paused() && manager->get_role().is_leader();
+  });
+  return leader != managers_.end() ? *leader : nullptr;
+}
+
+bool SimCluster::wait_until(absl::FunctionRef<bool()> predicate, Duration timeout) {
+  const Time deadline = simulation_.now() + timeout;
+  while (!predicate()) {
+    if (simulation_.now() >= deadline) {
+      return false;
+    }
+    run_for(10ms);
+  }
+  return true;
+}
+
+check::Period SimCluster::run_period(Duration duration) {
+  const double start = get_seconds();
+  run_for(duration);
+  return {start, get_seconds()};
+}
+
+void SimCluster::cut_direct_paths(size_t host, std::optional<uint32_t> path) {
+  for (uint32_t index = 0; index < kMaxPathCount; ++index) {
+    if (path.value_or(index) == index) {
+      network_.block_both_ways({.source = get_host(host).get_name(), .path = index});
+    }
+  }
+}
+
+bool SimCluster::is_fully_replicated() const {
+  const auto is_serving = [this](const pb::Member& member) {
+    return servers_.at(member.server())->is_serving();
+  };
+  return map_.epoch() > 0 && std::ranges::all_of(map_.groups(), [&](const pb::Group& group) {
+           return group.members_size() == 2 && count_live_copies(map_, group) == 2 &&
+                  std::ranges::all_of(group.members(), is_serving);
+         });
+}
+
+}  // namespace flowdisk::sim

@@ -1,0 +1,62 @@
+// A virtual disk as its VMs see it: clients, workloads and their common history.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sim/cluster/workload.h"
+
+namespace flowdisk::sim {
+
+class SimDisk {
+ public:
+  SimDisk(ClientEnvironment environment, const check::DiskInfo& info, DiskId id,
+          uint64_t size_bytes)
+      : environment_(environment),
+        id_(id),
+        size_bytes_(size_bytes),
+        history_(environment.process.get_simulation(), info) {}
+
+  /// Adds the client of a new attachment. Earlier clients and their workloads continue.
+  DiskClient& connect_client(const std::string& host, const std::string& nbd_uri);
+  /// Closes every client whose socket is in `socket_directory`.
+  void close_clients(const std::string& socket_directory);
+  bool has_client() const { return !clients_.empty(); }
+  /// Returns the client of the latest attachment.
+  DiskClient& get_client() const { return *clients_.at(clients_.size() - 1); }
+
+  /// Adds a workload to `get_client()`, whose queue depth becomes the sum over its workloads.
+  void start_workload(WorkloadOptions options);
+  /// Ends every workload and cancels the requests that wait in the clients.
+  void stop_workloads();
+
+  /// These run the simulation until `range` is transferred. They return false on an error, or if
+  /// a request takes longer than `timeout`. The history's check verifies the data.
+  bool write_range(ByteRange range, Duration timeout = 30s);
+  bool read_range(ByteRange range, Duration timeout = 30s);
+
+  /// `period` is in the seconds of `SimCluster::get_seconds`.
+  Measurement measure_period(check::Period period) const { return history_.measure_period(period); }
+
+  const std::string& get_name() const { return history_.record.info.name; }
+  DiskId get_id() const { return id_; }
+  uint64_t get_size() const { return size_bytes_; }
+  /// The checks use the rates in `record.info`. Update them after a policy change.
+  DiskHistory& get_history() { return history_; }
+  /// Returns the record up to now.
+  const check::DiskRecord& get_record();
+
+ private:
+  bool transfer_range(check::RequestType type, ByteRange range, Duration timeout);
+
+  ClientEnvironment environment_;
+  DiskId id_;
+  uint64_t size_bytes_;
+  DiskHistory history_;
+  std::vector<std::unique_ptr<DiskClient>> clients_;
+  std::vector<std::unique_ptr<Workload>> workloads_;
+  uint32_t queue_depth_ = 0;
+};
+
+}  // namespace flowdisk::sim

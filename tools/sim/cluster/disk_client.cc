@@ -1,0 +1,129 @@
+#include "sim/cluster/disk_client.h"
+
+#include <array>
+
+namespace flowdisk::sim {
+namespace {
+
+constexpr Duration kReconnectDelay = 50ms;
+/// Indexed by `check::RequestType`.
+constexpr std::array kCommands{nbd::Command::kRead, nbd::Command::kWrite, nbd::Command::kTrim,
+                               nbd::Command::kWriteZeroes, nbd::Command::kFlush};
+
+}  // namespace
+
+DiskClient::DiskClient(ClientEnvironment environment, DiskHistory& history, std::string socket_path,
+                       uint16_t owner)
+    : environment_(environment),
+      history_(history),
+      socket_path_(std::move(socket_path)),
+      owner_(owner),
+      connect_timer_(environment.process, [this] {
+        NbdConnection::Observer& observer = *this;
+        connection_ = std::make_unique<NbdConnection>(
+            environment_.network.connect_unix(socket_path_), history_.record.info.name, observer);
+      }) {
+  connect_timer_.start_soon();
+}
+
+void DiskClient::submit_request(check::RequestType type, ByteRange range, ReplyCallback on_reply) {
+  if (is_closed_) {
+    return;
+  }
+  const uint32_t index = history_.add_request(type, range);
+  get_request(index).is_deposed = is_deposed_;
+  queued_.push_back({index, std::move(on_reply)});
+  send_queued_requests();
+}
+
+bool DiskClient::execute_request(check::RequestType type, ByteRange range, Duration timeout) {
+  const auto outcome = std::make_shared<check::Outcome>(check::Outcome::kPending);
+  submit_request(type, range, [outcome](const check::Request& reply) { *outcome = reply.outcome; });
+  environment_.process.get_simulation().run_until(
+      [&] { return *outcome != check::Outcome::kPending; }, timeout);
+  return *outcome == check::Outcome::kSuccess;
+}
+
+void DiskClient::set_queue_depth(size_t queue_depth) {
+  queue_depth_ = queue_depth;
+  send_queued_requests();
+}
+
+void DiskClient::cancel_queued_requests() {
+  for (const QueuedRequest& request : std::exchange(queued_, {})) {
+    history_.complete_request(request.index, check::Outcome::kCancelled);
+  }
+}
+
+void DiskClient::mark_deposed() {
+  is_deposed_ = true;
+  for (const QueuedRequest& request : queued_) {
+    get_request(request.index).is_deposed = true;
+  }
+  for (const auto& [index, on_reply] : in_flight_) {
+    get_request(index).is_deposed = true;
+  }
+}
+
+void DiskClient::reconnect() {
+  if (!is_closed_) {
+    handle_disconnected();
+    connect_timer_.start_soon();
+  }
+}
+
+void DiskClient::close() {
+  is_closed_ = true;
+  handle_disconnected();
+  connect_timer_.cancel();
+  cancel_queued_requests();
+}
+
+void DiskClient::handle_negotiated() {
+  connection_number_ = history_.connection_count++;
+  send_queued_requests();
+}
+
+void DiskClient::handle_reply(uint64_t cookie, uint32_t error_number, ByteSpan data) {
+  const auto index = static_cast<uint32_t>(cookie);
+  auto entry = in_flight_.extract(index);
+  FLOWDISK_CHECK(!entry.empty());
+  get_request(index).error_number = error_number;
+  history_.complete_request(
+      index, error_number == 0 ? check::Outcome::kSuccess : check::Outcome::kError, data);
+  if (entry.mapped()) {
+    entry.mapped()(get_request(index));
+  }
+  send_queued_requests();
+}
+
+void DiskClient::handle_disconnected() {
+  connection_.reset();
+  auto position = queued_.begin();
+  for (auto& [index, on_reply] : std::exchange(in_flight_, {})) {
+    check::Request resend = get_request(index);
+    resend.issued = check::kNever;
+    history_.complete_request(index, check::Outcome::kAbandoned);
+    const auto resend_index = static_cast<uint32_t>(history_.record.requests.size());
+    history_.record.requests.push_back(resend);
+    position = std::next(queued_.insert(position, {resend_index, std::move(on_reply)}));
+  }
+  connect_timer_.start_after(kReconnectDelay);
+}
+
+void DiskClient::send_queued_requests() {
+  while (is_connected() && !queued_.empty() && in_flight_.size() < queue_depth_) {
+    auto [index, on_reply] = std::move(queued_.front());
+    queued_.pop_front();
+    in_flight_.emplace(index, std::move(on_reply));
+    check::Request& request = get_request(index);
+    request.issued = environment_.process.get_simulation().get_elapsed();
+    request.connection = connection_number_;
+    request.owner = owner_;
+    connection_->send_request(
+        kCommands.at(std::to_underlying(request.type)), index, {request.offset, request.length},
+        request.type == check::RequestType::kWrite ? history_.create_write_data(index) : Buffer{});
+  }
+}
+
+}  // namespace flowdisk::sim

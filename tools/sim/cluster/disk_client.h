@@ -1,0 +1,76 @@
+// A VM's NBD client. Like QEMU with `reconnect-delay`, it reconnects and resends its requests.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "sim/cluster/disk_history.h"
+#include "sim/cluster/nbd_connection.h"
+#include "sim/runtime/network.h"
+
+namespace flowdisk::sim {
+
+/// The process in which all clients run. No fault affects it.
+struct ClientEnvironment {
+  SimProcess& process;
+  SimNetworkInterface& network;
+};
+
+class DiskClient final : private NbdConnection::Observer {
+ public:
+  using ReplyCallback = Callback<void(const check::Request&)>;
+
+  /// `owner` counts the disk's earlier attachments.
+  DiskClient(ClientEnvironment environment, DiskHistory& history, std::string socket_path,
+             uint16_t owner);
+
+  /// `on_reply` is optional, and does not run for a cancelled request.
+  void submit_request(check::RequestType type, ByteRange range, ReplyCallback on_reply = {});
+  /// Runs the simulation until the reply. Returns true on success, and false on an error or after
+  /// `timeout`, when the request stays pending.
+  bool execute_request(check::RequestType type, ByteRange range, Duration timeout = 30s);
+
+  /// Requests beyond `queue_depth` wait in the client.
+  void set_queue_depth(size_t queue_depth);
+  void cancel_queued_requests();
+  /// From now on this client's requests may fail or wait, because the disk has another owner.
+  void mark_deposed();
+  /// Drops the connection, connects again at once and resends the requests in flight.
+  void reconnect();
+  /// Like a crash of the VM: the requests in flight stay in doubt, and later ones are ignored.
+  void close();
+
+  bool is_connected() const { return connection_ && connection_->is_negotiated(); }
+  bool is_idle() const { return queued_.empty() && in_flight_.empty(); }
+  const std::string& get_socket_path() const { return socket_path_; }
+
+ private:
+  struct QueuedRequest {
+    uint32_t index;
+    ReplyCallback on_reply;
+  };
+
+  void handle_negotiated() override;
+  void handle_reply(uint64_t cookie, uint32_t error_number, ByteSpan data) override;
+  void handle_disconnected() override;
+  void send_queued_requests();
+  check::Request& get_request(uint32_t index) { return history_.record.requests[index]; }
+
+  ClientEnvironment environment_;
+  DiskHistory& history_;
+  std::string socket_path_;
+  uint16_t owner_;
+  uint32_t connection_number_ = 0;
+  size_t queue_depth_ = 16;
+  bool is_deposed_ = false;
+  bool is_closed_ = false;
+  std::deque<QueuedRequest> queued_;
+  absl::btree_map<uint32_t, ReplyCallback> in_flight_;
+  std::unique_ptr<NbdConnection> connection_;
+  Timer connect_timer_;
+};
+
+}  // namespace flowdisk::sim

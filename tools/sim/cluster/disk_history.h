@@ -1,0 +1,50 @@
+// Everything that the clients of one disk sent and got back.
+#pragma once
+
+#include "base/buffer.h"
+#include "check/record.h"
+#include "check/stamp.h"
+#include "sim/runtime/simulation.h"
+
+namespace flowdisk::sim {
+
+/// The first eight bytes of every sector that a simulated client writes.
+inline constexpr uint64_t kStampRunId = 0x9d5f31c7a84be267;
+
+/// The successful requests that completed in a period.
+struct Measurement {
+  uint64_t request_count = 0;
+  double units_per_second = 0;
+  double device_units_per_second = 0;
+  double bytes_per_second = 0;
+  /// From the scheduled arrival.
+  Duration p50_latency{};
+  Duration p99_latency{};
+  Duration max_latency{};
+};
+
+/// Times are `Simulation::get_elapsed()`.
+class DiskHistory {
+ public:
+  DiskHistory(const Simulation& simulation, const check::DiskInfo& info)
+      : record{.info = info}, simulation_(simulation), stamper_(kStampRunId, info.name) {}
+
+  /// Returns the index of a request that arrives now.
+  uint32_t add_request(check::RequestType type, ByteRange range);
+  /// Returns the unique contents of the write `index`.
+  Buffer create_write_data(uint32_t index) const;
+  /// `data` is the result of a successful read.
+  void complete_request(uint32_t index, check::Outcome outcome, ByteSpan data = {});
+  Measurement measure_period(check::Period period) const;
+
+  check::DiskRecord record;
+  uint32_t connection_count = 0;
+  /// Optional. Receives the index of each acknowledged write.
+  Callback<void(uint32_t)> on_write_acknowledged;
+
+ private:
+  const Simulation& simulation_;
+  check::SectorStamper stamper_;
+};
+
+}  // namespace flowdisk::sim

@@ -1,0 +1,88 @@
+#include "sim/cluster/node.h"
+
+#include <spdlog/spdlog.h>
+
+namespace flowdisk::sim {
+
+void Node::start() {
+  if (is_running()) {
+    return;
+  }
+  process_ = std::make_unique<SimProcess>(environment_.simulation, get_name(), clock);
+  network_ = create_filtered_network(*process_, environment_.network.attach(*process_, identity_),
+                                     frame_filter);
+  metadata_ = environment_.metadata.open(*process_);
+  start_role(*process_, *network_, *metadata_);
+}
+
+void Node::crash(CrashKind kind) {
+  if (kind == CrashKind::kPowerLoss) {
+    environment_.network.set_powered(get_name(), false);
+  }
+  if (!is_running()) {
+    return;
+  }
+  process_->crash(kind);
+  destroy_role();
+  metadata_.reset();
+  network_.reset();
+  process_.reset();
+}
+
+void Node::restart(CrashKind kind) {
+  crash(kind);
+  start();
+}
+
+void Node::set_paused(bool is_paused) {
+  if (is_running()) {
+    process_->set_paused(is_paused);
+  }
+}
+
+Callback<void(const Error&)> Node::make_fatal_error_handler() {
+  return [this](const Error& error) {
+    spdlog::error("fatal error: {}", error.message);
+    fatal_errors_.push_back(error);
+    process_->schedule_after(0ns, [this] { crash(); });
+  };
+}
+
+void ServerNode::crash(CrashKind kind) {
+  Node::crash(kind);
+  if (kind == CrashKind::kPowerLoss) {
+    device.lose_power();
+  }
+}
+
+void ServerNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
+  storage_ = device.open(process);
+  service = start_storage_server(process, network, *storage_, metadata, config,
+                                 make_fatal_error_handler());
+}
+
+void ServerNode::destroy_role() {
+  service.reset();
+  storage_.reset();
+}
+
+void HostNode::start_role(SimProcess& process, Network& network, MetadataStore& /*metadata*/) {
+  open_state_file_ = state_file.open(process);
+  service =
+      start_host_agent(process, network, *open_state_file_, config, make_fatal_error_handler());
+}
+
+void HostNode::destroy_role() {
+  service.reset();
+  open_state_file_.reset();
+}
+
+void CoordinatorNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
+  service = start_coordinator(process, network, metadata, config).value();
+}
+
+void ManagerNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
+  service = start_manager(process, network, metadata, config).value();
+}
+
+}  // namespace flowdisk::sim

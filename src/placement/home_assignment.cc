@@ -36,7 +36,7 @@ std::vector<ServerId> interleave_domains(const pb::ClusterMap& map) {
   }
   std::vector<ServerId> order(ranks.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](ServerId server) { return ranks[server]; });
+  std::ranges::sort(order, {}, [&](ServerId server) { return std::pair(ranks[server], server); });
   return order;
 }
 

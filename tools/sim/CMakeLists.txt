@@ -1,2 +1,4 @@
 add_subdirectory(runtime)
-add_subdirectory(cluster)
+if(TARGET flowdisk_check)
+  add_subdirectory(cluster)
+endif()

@@ -86,8 +86,8 @@ struct ServerLoad {
   uint32_t capacity_units;
   /// The fraction of the capacity, in thousandths, that reservations use.
   uint16_t reserved_permille;
-  /// The recent queueing delay of due fragments.
-  uint16_t due_delay_us;
+  /// How far the scheduler runs behind the deadlines. 0 unless due fragments saturate the device.
+  uint16_t deadline_lag_ms;
 };
 
 struct IoReply {

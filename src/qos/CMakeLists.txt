@@ -1,1 +1,1 @@
-flowdisk_add_library(qos flowdisk_base)
+flowdisk_add_library(qos flowdisk_base absl::node_hash_map)

@@ -1,3 +1,4 @@
+// The host's source of reservation deadlines. docs/qos.md derives the guarantee.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +12,39 @@ namespace flowdisk {
 inline constexpr double kReservationMargin = 1.03;
 
 /// In overload, reservations together get this fraction of the capacity.
-inline constexpr double kMaxReservedFraction = 0.96;
+inline constexpr double kMaxReservedFraction = 0.95;
+
+/// Advances by `cost / rate` for each fragment that is served under the reservation.
+class ReservationClock {
+ public:
+  /// The credit for idle time, and the longest delay that a flow makes up afterwards.
+  static constexpr Duration kMaxCredit = 100ms;
+  /// Above this deadline lag of the servers, every clock slows down in proportion, which bounds
+  /// the lag in a lasting overload.
+  static constexpr Duration kOverloadLag = 500ms;
+
+  /// Returns the deadline of the next fragment. `lag` is how far the servers run behind the
+  /// deadlines: the credit counts from there, so that overload shrinks all flows in proportion.
+  Time get_deadline(Time now, Duration lag) const {
+    return std::max(next_deadline_, now - lag - kMaxCredit);
+  }
+
+  /// Charges `cost` policy units at `reservation` units per second. Returns the charged time.
+  Duration charge(Time now, Duration lag, double cost, double reservation) {
+    const double slowdown = std::max(1.0, to_seconds(lag) / to_seconds(kOverloadLag));
+    const Duration charged = from_seconds(slowdown * cost / (kReservationMargin * reservation));
+    next_deadline_ = get_deadline(now, lag) + charged;
+    return charged;
+  }
+
+  /// Takes back the charge of a fragment that was served from the surplus.
+  void refund(Duration charged) { next_deadline_ -= charged; }
+
+  /// Drops the charges that reach past `now`, after a change of the reservation.
+  void restart(Time now) { next_deadline_ = std::min(next_deadline_, now); }
+
+ private:
+  Time next_deadline_{};
+};
 
 }  // namespace flowdisk

@@ -6,30 +6,12 @@
 
 #include "base/types.h"
 #include "protocol/frame.h"
+#include "qos/job_tag.h"
 #include "runtime/event_loop.h"
 #include "store/block_store.h"
 #include "store/device_model_config.h"
 
 namespace flowdisk {
-
-enum class JobClass : uint8_t {
-  kClient,
-  /// Backfill of a group with one complete copy, and repair: up to half of the surplus.
-  kRebuild,
-  /// Planned moves.
-  kRebalance,
-  kScrub,
-};
-
-struct JobTag {
-  JobClass job_class = JobClass::kClient;
-  /// For `kClient`.
-  DiskId flow = 0;
-  uint32_t weight = 1;
-  std::optional<Time> deadline;
-  uint32_t units = 1;
-  bool is_write = false;
-};
 
 class DeviceJob {
  public:

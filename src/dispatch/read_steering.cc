@@ -1,0 +1,54 @@
+#include "dispatch/read_steering.h"
+
+#include <algorithm>
+
+namespace flowdisk {
+namespace {
+
+constexpr double kMinHeadroomFraction = 0.01;
+/// Each score is multiplied by a random factor from 1 to this value. All hosts see the same loads,
+/// and would otherwise all move to the same server at once.
+constexpr double kMaxScoreJitter = 4;
+
+/// Returns the units per second that reservations leave on a server.
+double get_headroom(const ServerLoad& load) {
+  const double fraction = std::max(kMinHeadroomFraction, 1 - load.reserved_permille / 1000.0);
+  return std::max(1U, load.capacity_units) * fraction;
+}
+
+}  // namespace
+
+std::optional<ServerId> choose_read_server(EventLoop& loop, const PoolClient& pool,
+                                           const DiskSession& session, GroupId group) {
+  const pb::ClusterMap& map = *pool.get_map();
+  std::optional<ServerId> best_server;
+  double best_score = -1;
+  // Loads arrive only with replies, so a few reads ignore them: a server that a host avoids
+  // entirely would keep its old load for ever.
+  constexpr uint64_t kReadsPerExploration = 64;
+  const bool ignores_load = loop.generate_random() % kReadsPerExploration == 0;
+  for (const pb::Member& member : map.groups(static_cast<int>(group)).members()) {
+    const ServerId server = member.server();
+    if (member.state() != pb::Member::COMPLETE || !map.servers(static_cast<int>(server)).is_up()) {
+      continue;
+    }
+    const ServerState& state = pool.get_server_state(server);
+    double score = 0;
+    if (state.route != RouteKind::kNone && !state.is_unresponsive) {
+      if (state.load.capacity_units == 0 && state.outstanding_units == 0) {
+        return server;
+      }
+      score = 1 + (kMaxScoreJitter - 1) * static_cast<double>(loop.generate_random()) * 0x1p-64;
+      if (!ignores_load) {
+        score *= get_headroom(state.load) / (1 + session.get_outstanding_units(server));
+      }
+    }
+    if (score > best_score) {
+      best_score = score;
+      best_server = server;
+    }
+  }
+  return best_server;
+}
+
+}  // namespace flowdisk

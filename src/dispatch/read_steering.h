@@ -1,0 +1,15 @@
+// Chooses the copy that serves a read.
+#pragma once
+
+#include <optional>
+
+#include "replication/pool_client.h"
+
+namespace flowdisk {
+
+/// Prefers the complete member with more capacity left beside its reservations, and with fewer of
+/// the disk's units outstanding. Returns no value if no complete member is up.
+std::optional<ServerId> choose_read_server(EventLoop& loop, const PoolClient& pool,
+                                           const DiskSession& session, GroupId group);
+
+}  // namespace flowdisk

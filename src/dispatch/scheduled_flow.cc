@@ -1,0 +1,271 @@
+#include "dispatch/scheduled_flow.h"
+
+#include <algorithm>
+
+#include "dispatch/read_steering.h"
+
+namespace flowdisk {
+namespace {
+
+/// A flow sends surplus while its outstanding units are below two fragments per server plus what
+/// it completes in `kWindowTime`. That keeps it in every server's fair queue, and leaves the rest
+/// of its backlog in the host.
+constexpr uint64_t kWindowUnitsPerServer = 2 * count_units(kMaxFragmentBytes);
+constexpr Duration kWindowTime = 20ms;
+
+/// A fragment whose deadline would be later than this gets none. The deadlines of a deep queue
+/// with a small reservation would otherwise all lie beyond the current window.
+constexpr Duration kDeadlineHorizon = 2s;
+
+}  // namespace
+
+ScheduledFlow::ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession& session,
+                             FlowShare share)
+    : context_(context),
+      disk_(disk),
+      session_(session),
+      share_(share),
+      credit_waiter_{.id = context.next_flow_id++, .on_credit = [this] { send_fragments(); }},
+      send_timer_(context.loop, [this] { send_fragments(); }),
+      discard_timer_(context.loop, [this] { deliver_discarded_replies(); }) {
+  context_.flows.emplace(credit_waiter_.id, this);
+}
+
+ScheduledFlow::~ScheduledFlow() {
+  context_.credit_gate.cancel_wait(credit_waiter_);
+  context_.flows.erase(credit_waiter_.id);
+}
+
+void ScheduledFlow::submit(DiskRequest request) {
+  const bool is_large = request.range.length > kMaxFragmentBytes;
+  RequestQueue& queue = queues_[is_large];
+  statistics_.queued_device_units +=
+      queue.requests.emplace_back(std::move(request)).estimate_unsent_device_units();
+  if (queue.requests.size() == 1) {
+    queue.start_tag = std::max(queue.start_tag, queues_[!is_large].start_tag);
+  }
+  if (wait_reason_ == WaitReason::kNone) {
+    send_fragments();
+  }
+}
+
+void ScheduledFlow::discard_requests(uint64_t client_id, bool only_writes) {
+  for (RequestQueue& queue : queues_) {
+    for (auto next = queue.requests.begin(); next != queue.requests.end();) {
+      const auto request = next++;
+      if (request->get_client_id() == client_id && (request->is_mutation() || !only_writes)) {
+        statistics_.queued_device_units -= request->estimate_unsent_device_units();
+        request->discard_fragments();
+        RequestList& target = request->is_complete() ? discarded_requests_ : sent_requests_;
+        target.splice(target.end(), queue.requests, request);
+      }
+    }
+  }
+  discard_timer_.start_soon();
+  send_fragments();
+}
+
+void ScheduledFlow::set_share(FlowShare share) {
+  if (share.reservation != share_.reservation) {
+    clock_.restart(context_.loop.now());
+    for (SentFragment& sent : sent_fragments_) {
+      sent.clock_charge = {};
+    }
+  }
+  share_ = share;
+  send_fragments();
+}
+
+void ScheduledFlow::set_grant(FlowGrant grant) {
+  grant_.set_grant(grant, context_.loop.now());
+  if (wait_reason_ == WaitReason::kGrant) {
+    send_fragments();
+  }
+}
+
+FlowStatistics ScheduledFlow::get_statistics() const {
+  FlowStatistics statistics = statistics_;
+  add_wait_time(statistics, context_.loop.now());
+  return statistics;
+}
+
+void ScheduledFlow::send_fragments() {
+  if (!striping_) {
+    const pb::ClusterMap* map = context_.pool.get_map();
+    if (map == nullptr) {
+      return;
+    }
+    striping_.emplace(disk_, map->groups_size(), map->stripe_bytes());
+  }
+  const Time now = context_.loop.now();
+  context_.credit_gate.cancel_wait(credit_waiter_);
+  add_wait_time(statistics_, now);
+  wait_start_ = now;
+  wait_reason_ = WaitReason::kNone;
+  for (RequestQueue* queue = select_queue(); queue != nullptr && wait_reason_ == WaitReason::kNone;
+       queue = select_queue()) {
+    wait_reason_ = try_send_fragment(*queue, now);
+  }
+}
+
+ScheduledFlow::RequestQueue* ScheduledFlow::select_queue() {
+  auto& [small, large] = queues_;
+  if (small.requests.empty()) {
+    return large.requests.empty() ? nullptr : &large;
+  }
+  return large.requests.empty() || small.start_tag <= large.start_tag ? &small : &large;
+}
+
+ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, Time now) {
+  SplitRequest& request = queue.requests.front();
+  Fragment fragment{.operation = request.get_operation(),
+                    .location = request.locate_next_fragment(*striping_),
+                    .weight = share_.weight};
+  SentFragment sent{.request = queue.requests.begin(),
+                    .servers = choose_servers(request, fragment)};
+  sent.device_units = count_device_units(fragment.operation, fragment.location.range.length) *
+                      std::max<uint32_t>(1, sent.servers.size());
+
+  const double reservation = get_reservation(now);
+  const Duration lag = context_.deadline_lag.get_value(now);
+  const Time deadline = reservation > 0 ? clock_.get_deadline(now, lag) : Time::max();
+  if (deadline > now) {
+    if (const WaitReason reason = acquire_surplus(sent, now); reason != WaitReason::kNone) {
+      if (reservation > 0) {
+        send_timer_.start_no_later_than(deadline);
+      }
+      return reason;
+    }
+    sent.is_charged_to_grant = true;
+  }
+  if (deadline <= now + kDeadlineHorizon) {
+    fragment.deadline = sent.deadline = deadline;
+    sent.clock_charge =
+        clock_.charge(now, lag, request.get_policy_cost(fragment.location), reservation);
+  }
+  send_fragment(queue, std::move(fragment), std::move(sent));
+  return WaitReason::kNone;
+}
+
+ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(const SentFragment& sent, Time now) {
+  if (const Time ready_time = grant_.get_ready_time(now); ready_time > now) {
+    send_timer_.start_no_later_than(ready_time);
+    return WaitReason::kGrant;
+  }
+  // A flow's only outstanding fragment needs no credit, so every flow has a turn at some server.
+  if (statistics_.outstanding_device_units > 0) {
+    const double units_per_weight = sent.device_units / std::max<double>(1, share_.weight);
+    if (statistics_.outstanding_device_units >= get_window_units() ||
+        !context_.credit_gate.try_acquire(credit_waiter_, sent.servers, units_per_weight)) {
+      return WaitReason::kCredit;
+    }
+  }
+  grant_.charge(sent.device_units);
+  return WaitReason::kNone;
+}
+
+ScheduledFlow::ServerList ScheduledFlow::choose_servers(const SplitRequest& request,
+                                                        Fragment& fragment) const {
+  const GroupId group = fragment.location.group;
+  ServerList servers;
+  if (request.is_mutation()) {
+    for (const auto& member : context_.pool.get_map()->groups(static_cast<int>(group)).members()) {
+      servers.push_back(member.server());
+    }
+  } else {
+    fragment.preferred_server = choose_read_server(context_.loop, context_.pool, session_, group);
+    if (fragment.preferred_server) {
+      servers.push_back(*fragment.preferred_server);
+    }
+  }
+  return servers;
+}
+
+void ScheduledFlow::send_fragment(RequestQueue& queue, Fragment fragment, SentFragment sent) {
+  SplitRequest& request = *sent.request;
+  statistics_.queued_device_units -= request.estimate_unsent_device_units();
+  sent.index = request.take_fragment(fragment);
+  statistics_.queued_device_units += request.estimate_unsent_device_units();
+  statistics_.outstanding_device_units += sent.device_units;
+  queue.start_tag += sent.device_units;
+  if (!request.has_unsent_fragments()) {
+    sent_requests_.splice(sent_requests_.end(), queue.requests, sent.request);
+  }
+
+  if (free_slots_.empty()) {
+    free_slots_.push_back(sent_fragments_.size());
+    sent_fragments_.emplace_back();
+  }
+  const uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  sent_fragments_[slot] = std::move(sent);
+  fragment.on_done = [this, slot](IoResult result, Buffer data) {
+    complete_fragment(slot, result, std::move(data));
+  };
+  session_.submit(std::move(fragment));
+}
+
+void ScheduledFlow::complete_fragment(uint32_t slot, IoResult result, Buffer data) {
+  const SentFragment sent = std::move(sent_fragments_[slot]);
+  free_slots_.push_back(slot);
+  const Time now = context_.loop.now();
+  statistics_.outstanding_device_units -= sent.device_units;
+  if (result == IoResult::kOk) {
+    statistics_.completed_device_units += sent.device_units;
+    const Duration elapsed = now - std::exchange(last_completion_time_, now);
+    recent_units_ =
+        (recent_units_ + sent.device_units) / (1 + to_seconds(elapsed) / to_seconds(kWindowTime));
+    for (const ServerId server : sent.servers) {
+      context_.deadline_lag.record_value(
+          now, context_.pool.get_server_state(server).load.deadline_lag_ms * 1ms);
+    }
+  }
+  settle_charges(sent, now);
+
+  sent.request->complete_fragment(*striping_, sent.index, result, std::move(data));
+  if (sent.request->is_complete()) {
+    sent.request->deliver_reply();
+    sent_requests_.erase(sent.request);
+  }
+  if (wait_reason_ != WaitReason::kNone) {
+    send_fragments();
+  }
+}
+
+// A fragment that left early was charged to both the clock and the grant. It keeps one charge.
+void ScheduledFlow::settle_charges(const SentFragment& sent, Time now) {
+  if (!sent.deadline || !sent.is_charged_to_grant) {
+    return;
+  }
+  if (now < *sent.deadline) {
+    clock_.refund(sent.clock_charge);
+  } else {
+    grant_.refund(sent.device_units);
+  }
+}
+
+void ScheduledFlow::deliver_discarded_replies() {
+  for (SplitRequest& request : std::exchange(discarded_requests_, {})) {
+    request.deliver_reply();
+  }
+}
+
+double ScheduledFlow::get_reservation(Time now) const {
+  const bool is_scaled = now < context_.reservation_scale_expiry;
+  return share_.reservation * (is_scaled ? context_.reservation_scale : 1);
+}
+
+uint64_t ScheduledFlow::get_window_units() const {
+  return kWindowUnitsPerServer * context_.pool.get_map()->servers_size() +
+         static_cast<uint64_t>(recent_units_);
+}
+
+void ScheduledFlow::add_wait_time(FlowStatistics& statistics, Time now) const {
+  if (wait_reason_ == WaitReason::kGrant) {
+    statistics.grant_wait_time += now - wait_start_;
+  } else if (wait_reason_ == WaitReason::kCredit) {
+    statistics.credit_wait_time += now - wait_start_;
+  }
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,112 @@
+// Decides when each fragment of one disk leaves the host, and with which deadline.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <list>
+
+#include "dispatch/credit_gate.h"
+#include "dispatch/dispatcher.h"
+#include "dispatch/grant_bucket.h"
+#include "dispatch/recent_maximum.h"
+#include "dispatch/split_request.h"
+#include "qos/reservation_clock.h"
+
+namespace flowdisk {
+
+class ScheduledFlow;
+
+/// What the flows of one host share.
+struct DispatchContext {
+  EventLoop& loop;
+  PoolClient& pool;
+  CreditGate credit_gate{pool};
+  /// The `ServerLoad::deadline_lag_ms` of recent replies.
+  RecentMaximum deadline_lag{250ms};
+  double reservation_scale = 1;
+  Time reservation_scale_expiry{};
+  /// Keyed by order of creation.
+  absl::btree_map<uint64_t, ScheduledFlow*> flows;
+  uint64_t next_flow_id = 0;
+};
+
+class ScheduledFlow final : public Flow {
+ public:
+  ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession& session, FlowShare share);
+  ~ScheduledFlow() override;
+
+  void submit(DiskRequest request) override;
+  void discard_requests(uint64_t client_id, bool only_writes) override;
+  void set_share(FlowShare share) override;
+  void set_grant(FlowGrant grant) override;
+  FlowStatistics get_statistics() const override;
+
+  /// Sends every fragment that may leave now, and arranges to be called again for the next one.
+  void send_fragments();
+
+ private:
+  using RequestList = std::list<SplitRequest>;
+  using ServerList = absl::InlinedVector<ServerId, 4>;
+  enum class WaitReason : uint8_t { kNone, kGrant, kCredit };
+
+  /// Requests with unsent fragments, in arrival order.
+  struct RequestQueue {
+    RequestList requests;
+    /// Device units sent, for alternating with the other queue.
+    uint64_t start_tag = 0;
+  };
+  struct SentFragment {
+    RequestList::iterator request;
+    uint32_t index = 0;
+    ServerList servers;
+    /// Of all copies.
+    uint32_t device_units = 0;
+    std::optional<Time> deadline;
+    Duration clock_charge{};
+    bool is_charged_to_grant = false;
+  };
+
+  RequestQueue* select_queue();
+  /// Returns the reason why the next fragment of `queue` has to wait, or sends it.
+  WaitReason try_send_fragment(RequestQueue& queue, Time now);
+  WaitReason acquire_surplus(const SentFragment& sent, Time now);
+  ServerList choose_servers(const SplitRequest& request, Fragment& fragment) const;
+  void send_fragment(RequestQueue& queue, Fragment fragment, SentFragment sent);
+  void complete_fragment(uint32_t slot, IoResult result, Buffer data);
+  void settle_charges(const SentFragment& sent, Time now);
+  void deliver_discarded_replies();
+  double get_reservation(Time now) const;
+  uint64_t get_window_units() const;
+  void add_wait_time(FlowStatistics& statistics, Time now) const;
+
+  DispatchContext& context_;
+  DiskId disk_;
+  DiskSession& session_;
+  FlowShare share_;
+  std::optional<Striping> striping_;
+
+  /// Requests of up to one fragment's size, and larger ones. The two share the flow's rate equally,
+  /// so that a small request never waits for a deep queue of large ones.
+  std::array<RequestQueue, 2> queues_;
+  RequestList sent_requests_;
+  RequestList discarded_requests_;
+  std::vector<SentFragment> sent_fragments_;
+  std::vector<uint32_t> free_slots_;
+
+  ReservationClock clock_;
+  GrantBucket grant_;
+  CreditGate::Waiter credit_waiter_;
+  /// Completed device units, decayed with the time constant `kWindowTime`.
+  double recent_units_ = 0;
+  Time last_completion_time_{};
+
+  FlowStatistics statistics_;
+  WaitReason wait_reason_ = WaitReason::kNone;
+  Time wait_start_{};
+  Timer send_timer_;
+  Timer discard_timer_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,53 @@
+// One disk request as a sequence of fragments, and the assembly of its reply.
+#pragma once
+
+#include <vector>
+
+#include "dispatch/dispatcher.h"
+#include "placement/striping.h"
+
+namespace flowdisk {
+
+/// Read and write fragments are produced on demand, so a queued request has constant size.
+class SplitRequest {
+ public:
+  explicit SplitRequest(DiskRequest request) : request_(std::move(request)) {}
+
+  Operation get_operation() const { return request_.operation; }
+  bool is_mutation() const {
+    return request_.operation == Operation::kWrite || request_.operation == Operation::kZero;
+  }
+  uint64_t get_client_id() const { return request_.client_id; }
+  bool has_unsent_fragments() const { return sent_bytes_ < request_.range.length; }
+  bool is_complete() const { return !has_unsent_fragments() && outstanding_count_ == 0; }
+  /// Assumes two copies, and one fragment for the rest of a zero or block status request.
+  uint64_t estimate_unsent_device_units() const;
+
+  /// Requires `has_unsent_fragments()`.
+  Striping::Location locate_next_fragment(const Striping& striping);
+  /// Returns the part of the request's policy units that the fragment at `location` stands for.
+  double get_policy_cost(const Striping::Location& location) const;
+  /// Marks the next fragment as sent and sets its data. Returns its index.
+  uint32_t take_fragment(Fragment& fragment);
+  void complete_fragment(const Striping& striping, uint32_t index, IoResult result, Buffer data);
+  /// Drops the unsent fragments. The reply has no result.
+  void discard_fragments();
+
+  /// Requires `is_complete()`.
+  void deliver_reply();
+
+ private:
+  bool has_data() const {
+    return request_.operation == Operation::kRead || request_.operation == Operation::kWrite;
+  }
+
+  DiskRequest request_;
+  DiskReply reply_{.result = IoResult::kOk};
+  /// The fragments of a zero or block status request: one for each group.
+  std::vector<Striping::Location> group_locations_;
+  uint64_t sent_bytes_ = 0;
+  uint32_t sent_count_ = 0;
+  uint32_t outstanding_count_ = 0;
+};
+
+}  // namespace flowdisk

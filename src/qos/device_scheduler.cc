@@ -1,0 +1,125 @@
+#include "qos/device_scheduler.h"
+
+#include <algorithm>
+
+#include "qos/reservation_clock.h"
+
+namespace flowdisk {
+namespace {
+
+/// Indexed by `JobClass`.
+constexpr std::array<double, kJobClassCount> kClassWeights = {1, 1, 0.25, 0.02, 0.25};
+constexpr double kHighMaintenanceWeight = 16;
+
+constexpr double kFloorUnitsPerDueUnit = (1 - kMaxReservedFraction) / kMaxReservedFraction;
+/// The floor starts after this debt, so a short run of due jobs is never interrupted.
+constexpr double kFloorThresholdUnits = count_units(kMaxFragmentBytes);
+
+/// See `FairQueue::set_credit_budget`. At the floor, this much device time lasts 2 s.
+constexpr Duration kCreditBudget = 100ms;
+constexpr Duration kLagInterval = 50ms;
+
+}  // namespace
+
+void DeviceScheduler::push(QueuedJob& job, Time now) {
+  queued_units_ += job.tag.units;
+  job.sequence = next_sequence_++;
+  job.is_in_fair_queue = !job.tag.deadline || *job.tag.deadline > now;
+  if (job.tag.deadline) {
+    jobs_by_deadline_.emplace(std::pair(*job.tag.deadline, job.sequence), &job);
+  }
+  if (job.is_in_fair_queue) {
+    ClassState& state = get_class(job.tag.job_class);
+    // A class with few jobs in flight is often empty here; it keeps a bounded credit for that time.
+    constexpr double kClassCreditUnits = 64;
+    state.start_tag = std::max(state.start_tag, virtual_time_ - kClassCreditUnits);
+    state.queue.push(job, now);
+  }
+}
+
+DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
+  ClassState* surplus_class = select_class();
+  const std::optional<Time> deadline = get_next_deadline();
+  if (!deadline || *deadline > now) {
+    record_lag(now, {});
+    if (surplus_class == nullptr || !allows_surplus) {
+      return {};
+    }
+    return {&pop_surplus(*surplus_class, now), Reason::kSurplus};
+  }
+  if (surplus_class != nullptr && floor_units_ >= kFloorThresholdUnits) {
+    return {&pop_surplus(*surplus_class, now), Reason::kFloor};
+  }
+  record_lag(now, now - *deadline);
+  QueuedJob& job = pop_due();
+  if (surplus_class != nullptr) {
+    floor_units_ += kFloorUnitsPerDueUnit * job.tag.units;
+  }
+  return {&job, Reason::kDue};
+}
+
+std::optional<Time> DeviceScheduler::get_next_deadline() const {
+  if (jobs_by_deadline_.empty()) {
+    return std::nullopt;
+  }
+  return jobs_by_deadline_.begin()->first.first;
+}
+
+void DeviceScheduler::set_capacity(double units_per_second) {
+  get_class(JobClass::kClient)
+      .queue.set_credit_budget(units_per_second * to_seconds(kCreditBudget));
+}
+
+double DeviceScheduler::get_class_weight(JobClass job_class) const {
+  if (job_class == JobClass::kMaintenance && maintenance_share_ != MaintenanceShare::kLow) {
+    return kHighMaintenanceWeight;
+  }
+  return kClassWeights[static_cast<size_t>(job_class)];
+}
+
+DeviceScheduler::ClassState* DeviceScheduler::select_class() {
+  if (maintenance_share_ == MaintenanceShare::kAll) {
+    ClassState& state = get_class(JobClass::kMaintenance);
+    return state.queue.empty() ? nullptr : &state;
+  }
+  ClassState* selected = nullptr;
+  for (ClassState& state : classes_) {
+    if (!state.queue.empty() && (selected == nullptr || state.start_tag < selected->start_tag)) {
+      selected = &state;
+    }
+  }
+  return selected;
+}
+
+QueuedJob& DeviceScheduler::pop_due() {
+  QueuedJob& job = *jobs_by_deadline_.begin()->second;
+  jobs_by_deadline_.erase(jobs_by_deadline_.begin());
+  if (job.is_in_fair_queue) {
+    get_class(job.tag.job_class).queue.erase(job);
+  }
+  queued_units_ -= job.tag.units;
+  return job;
+}
+
+QueuedJob& DeviceScheduler::pop_surplus(ClassState& state, Time now) {
+  QueuedJob& job = state.queue.pop(now);
+  if (job.tag.deadline) {
+    jobs_by_deadline_.erase({*job.tag.deadline, job.sequence});
+  }
+  virtual_time_ = std::max(virtual_time_, state.start_tag);
+  state.start_tag += job.tag.units / get_class_weight(job.tag.job_class);
+  floor_units_ = std::max(0.0, floor_units_ - job.tag.units);
+  queued_units_ -= job.tag.units;
+  return job;
+}
+
+void DeviceScheduler::record_lag(Time now, Duration lag) {
+  interval_min_lag_ = std::min(interval_min_lag_, lag);
+  deadline_lag_ = std::min(deadline_lag_, lag);
+  if (now >= lag_interval_end_) {
+    deadline_lag_ = std::exchange(interval_min_lag_, lag);
+    lag_interval_end_ = now + kLagInterval;
+  }
+}
+
+}  // namespace flowdisk

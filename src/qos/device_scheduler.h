@@ -1,0 +1,69 @@
+// The order in which one device serves its jobs: due jobs by deadline, then the surplus by class
+// and by flow.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+
+#include "qos/fair_queue.h"
+
+namespace flowdisk {
+
+class DeviceScheduler {
+ public:
+  enum class Reason : uint8_t {
+    kDue,
+    /// Surplus that goes ahead of due jobs, so that unreserved flows move in any overload.
+    kFloor,
+    kSurplus,
+  };
+  struct Selection {
+    /// Null if no job may start.
+    QueuedJob* job = nullptr;
+    Reason reason = Reason::kSurplus;
+  };
+  /// The part of the surplus that `JobClass::kMaintenance` gets.
+  enum class MaintenanceShare : uint8_t { kLow, kHigh, kAll };
+
+  void push(QueuedJob& job, Time now);
+  /// Without `allows_surplus`, returns a job only while one is due.
+  Selection pop(Time now, bool allows_surplus);
+
+  uint64_t get_queued_units() const { return queued_units_; }
+  std::optional<Time> get_next_deadline() const;
+  /// Returns the smallest recent distance from a deadline to the start of its job, or 0 if the
+  /// due jobs ran out recently.
+  Duration get_deadline_lag() const { return deadline_lag_; }
+
+  void set_capacity(double units_per_second);
+  void set_maintenance_share(MaintenanceShare share) { maintenance_share_ = share; }
+
+ private:
+  struct ClassState {
+    FairQueue queue;
+    double start_tag = 0;
+  };
+
+  ClassState& get_class(JobClass job_class) { return classes_[static_cast<size_t>(job_class)]; }
+  double get_class_weight(JobClass job_class) const;
+  ClassState* select_class();
+  QueuedJob& pop_due();
+  QueuedJob& pop_surplus(ClassState& state, Time now);
+  void record_lag(Time now, Duration lag);
+
+  absl::btree_map<std::pair<Time, uint64_t>, QueuedJob*> jobs_by_deadline_;
+  std::array<ClassState, kJobClassCount> classes_;
+  double virtual_time_ = 0;
+  MaintenanceShare maintenance_share_ = MaintenanceShare::kLow;
+  uint64_t next_sequence_ = 0;
+  uint64_t queued_units_ = 0;
+  /// The units that the surplus is owed under the floor.
+  double floor_units_ = 0;
+
+  Duration deadline_lag_{};
+  Duration interval_min_lag_{};
+  Time lag_interval_end_{};
+};
+
+}  // namespace flowdisk

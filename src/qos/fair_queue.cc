@@ -1,0 +1,71 @@
+#include "qos/fair_queue.h"
+
+#include <algorithm>
+
+namespace flowdisk {
+namespace {
+
+constexpr double kMaxCreditPerWeight = 256;
+constexpr size_t kMaxIdleFlowCount = 65'536;
+
+}  // namespace
+
+void FairQueue::push(QueuedJob& job, Time now) {
+  drop_idle_flows();
+  FlowState& flow = flows_[job.tag.flow];
+  flow.id = job.tag.flow;
+  flow.jobs.push_back(job);
+  if (flow.jobs.size() == 1) {
+    activate_flow(flow, now);
+  }
+}
+
+QueuedJob& FairQueue::pop(Time now) {
+  was_last_pop_by_wait_ =
+      !was_last_pop_by_wait_ && now - flows_by_wait_.front().wait_start >= kMaxFlowWait;
+  FlowState& first_by_tag = *flows_by_tag_.begin()->second;
+  FlowState& flow = was_last_pop_by_wait_ ? flows_by_wait_.front() : first_by_tag;
+  virtual_time_ = std::max(virtual_time_, first_by_tag.start_tag);
+
+  QueuedJob& job = flow.jobs.front();
+  flow.jobs.pop_front();
+  deactivate_flow(flow);
+  flow.start_tag += static_cast<double>(job.tag.units) / flow.weight;
+  if (!flow.jobs.empty()) {
+    activate_flow(flow, now);
+  }
+  return job;
+}
+
+void FairQueue::erase(QueuedJob& job) {
+  FlowState& flow = flows_.at(job.tag.flow);
+  flow.jobs.erase(flow.jobs.iterator_to(job));
+  if (flow.jobs.empty()) {
+    deactivate_flow(flow);
+  }
+}
+
+void FairQueue::activate_flow(FlowState& flow, Time now) {
+  flow.weight = std::max(1U, flow.jobs.back().tag.weight);
+  active_weight_ += flow.weight;
+  const double credit =
+      std::min(kMaxCreditPerWeight, credit_budget_units_ / static_cast<double>(active_weight_));
+  flow.start_tag = std::max(flow.start_tag, virtual_time_ - credit);
+  flow.wait_start = now;
+  flows_by_tag_.emplace(std::pair(flow.start_tag, flow.id), &flow);
+  flows_by_wait_.push_back(flow);
+}
+
+void FairQueue::deactivate_flow(FlowState& flow) {
+  active_weight_ -= flow.weight;
+  flows_by_tag_.erase({flow.start_tag, flow.id});
+  flows_by_wait_.erase(flows_by_wait_.iterator_to(flow));
+}
+
+void FairQueue::drop_idle_flows() {
+  if (flows_.size() > 2 * flows_by_tag_.size() + kMaxIdleFlowCount) {
+    absl::erase_if(flows_, [](const auto& entry) { return entry.second.jobs.empty(); });
+  }
+}
+
+}  // namespace flowdisk

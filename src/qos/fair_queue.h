@@ -1,0 +1,64 @@
+// Start-time fair queuing of flows, by weight, in device units.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
+
+#include "qos/job_tag.h"
+
+namespace flowdisk {
+
+using ListHook = boost::intrusive::list_base_hook<
+    boost::intrusive::link_mode<boost::intrusive::link_mode_type::normal_link>>;
+
+/// The caller owns a job, and keeps it at its address while it is queued.
+struct QueuedJob : ListHook {
+  JobTag tag;
+  /// These two belong to `DeviceScheduler`.
+  uint64_t sequence = 0;
+  bool is_in_fair_queue = false;
+};
+
+/// Every operation takes logarithmic time in the number of flows with queued jobs.
+class FairQueue {
+ public:
+  /// A flow that has waited this long goes next, whatever its weight.
+  static constexpr Duration kMaxFlowWait = 3s;
+
+  bool empty() const { return flows_by_tag_.empty(); }
+  void push(QueuedJob& job, Time now);
+  /// Returns the oldest job of the next flow, and charges the flow. Requires `!empty()`.
+  QueuedJob& pop(Time now);
+  /// Removes `job` without charging its flow.
+  void erase(QueuedJob& job);
+
+  /// A flow keeps the turns that it missed while its requests were at other servers. All flows
+  /// together keep at most `units`, which bounds the delay that they cause to the others.
+  void set_credit_budget(double units) { credit_budget_units_ = units; }
+
+ private:
+  struct FlowState : ListHook {
+    boost::intrusive::list<QueuedJob> jobs;
+    DiskId id = 0;
+    double start_tag = std::numeric_limits<double>::lowest();
+    uint32_t weight = 1;
+    Time wait_start;
+  };
+
+  void activate_flow(FlowState& flow, Time now);
+  void deactivate_flow(FlowState& flow);
+  void drop_idle_flows();
+
+  absl::node_hash_map<DiskId, FlowState> flows_;
+  /// These two hold the flows with queued jobs.
+  absl::btree_map<std::pair<double, DiskId>, FlowState*> flows_by_tag_;
+  boost::intrusive::list<FlowState> flows_by_wait_;
+  uint64_t active_weight_ = 0;
+  double virtual_time_ = 0;
+  double credit_budget_units_ = 0;
+  bool was_last_pop_by_wait_ = false;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,69 @@
+#include "qos/inflight_window.h"
+
+#include <algorithm>
+
+namespace flowdisk {
+namespace {
+
+/// A drain idles the device for about one latency, so this ratio costs 0.2% of the capacity.
+constexpr int kLatenciesPerDrain = 500;
+constexpr Duration kMinDrainPeriod = 250ms;
+constexpr Duration kMaxDrainPeriod = 5s;
+constexpr uint32_t kSmoothingSampleCount = 4;
+
+}  // namespace
+
+bool InflightWindow::has_room(bool has_priority) const {
+  double occupancy = 0;
+  for (const Direction& direction : directions_) {
+    occupancy += (has_priority ? direction.priority_units : direction.units) / direction.size_units;
+  }
+  return occupancy < 1 && !is_draining_;
+}
+
+void InflightWindow::acquire(Slot& slot) {
+  Direction& direction = directions_[slot.is_write];
+  direction.units += slot.units;
+  direction.priority_units += slot.has_priority ? slot.units : 0;
+  slot.is_latency_sample = job_count_++ == 0;
+  if (slot.is_latency_sample) {
+    sample_expiry_ = slot.start_time + kMinDrainPeriod;
+  } else if (capacity_ > 0 && slot.start_time > sample_expiry_ && !has_room(false)) {
+    is_draining_ = true;
+  }
+}
+
+void InflightWindow::release(const Slot& slot, Time completion_time) {
+  Direction& direction = directions_[slot.is_write];
+  direction.units -= slot.units;
+  direction.priority_units -= slot.has_priority ? slot.units : 0;
+  if (--job_count_ == 0) {
+    is_draining_ = false;
+  }
+  if (slot.is_latency_sample && capacity_ > 0) {
+    const Duration latency = completion_time - slot.start_time;
+    resize(slot, latency);
+    sample_expiry_ = completion_time +
+                     std::clamp(kLatenciesPerDrain * latency, kMinDrainPeriod, kMaxDrainPeriod);
+  }
+}
+
+void InflightWindow::set_capacity(double capacity, double peak_capacity) {
+  capacity_ = capacity;
+  peak_capacity_ = peak_capacity;
+}
+
+void InflightWindow::resize(const Slot& slot, Duration latency) {
+  const double unit_latency =
+      std::max(0.0, to_seconds(latency) - (slot.units - 1) / peak_capacity_);
+  const double slack =
+      std::min(options_.max_slack_units, capacity_ * to_seconds(options_.slack_time));
+  Direction& direction = directions_[slot.is_write];
+  // The upper bound limits the effect of a sample that met a stall.
+  const double target = std::clamp(capacity_ * options_.latency_gain * unit_latency + slack, 1.0,
+                                   3 * direction.size_units);
+  direction.sample_count = std::min(direction.sample_count + 1, kSmoothingSampleCount);
+  direction.size_units += (target - direction.size_units) / direction.sample_count;
+}
+
+}  // namespace flowdisk

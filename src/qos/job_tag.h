@@ -1,0 +1,32 @@
+// What the scheduler of a device knows about a job.
+#pragma once
+
+#include <optional>
+
+#include "base/types.h"
+
+namespace flowdisk {
+
+enum class JobClass : uint8_t {
+  kClient,
+  /// Backfill of a group with one complete copy, and repair: up to half of the surplus.
+  kRebuild,
+  /// Planned moves.
+  kRebalance,
+  kScrub,
+  /// Compaction and checkpoints.
+  kMaintenance,
+};
+inline constexpr size_t kJobClassCount = 5;
+
+struct JobTag {
+  JobClass job_class = JobClass::kClient;
+  /// For `kClient`.
+  DiskId flow = 0;
+  uint32_t weight = 1;
+  std::optional<Time> deadline;
+  uint32_t units = 1;
+  bool is_write = false;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,327 @@
+#include "server/device_queue.h"
+
+#include <algorithm>
+#include <deque>
+#include <queue>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "qos/capacity_estimator.h"
+#include "qos/device_scheduler.h"
+#include "qos/inflight_window.h"
+#include "server/load_tracker.h"
+#include "server/maintenance_runner.h"
+#include "store/device_model.h"
+
+namespace flowdisk {
+namespace {
+
+/// A write waits for the group commit in progress and then for its own, hence the gain. The slack
+/// lets a commit reach 1 MiB, and covers the wake-up delays of the event loop.
+constexpr InflightWindow::Options kStoreWindowOptions{
+    .latency_gain = 2, .slack_time = 10ms, .max_slack_units = 128};
+constexpr InflightWindow::Options kModelWindowOptions{
+    .latency_gain = 1.25, .slack_time = 200us, .max_slack_units = 128};
+
+/// The model continues from its last completion, so that a late timer or a slow backing file does
+/// not lower the simulated capacity. It makes up this much time at most.
+constexpr Duration kMaxModelCatchUp = 100ms;
+/// A saturated model delivers its completions in batches, like interrupt coalescing.
+constexpr Duration kModelCoalescingTime = 50us;
+
+constexpr uint32_t kInitialProbeDepth = 4;
+
+class ProbeJob final : public DeviceJob {
+ public:
+  ProbeJob(BlockStore& store, uint64_t random) : store_(store), random_(random) {}
+
+  void start(Task on_done) override { store_.probe_device(random_, std::move(on_done)); }
+  void finish() override {}
+
+ private:
+  BlockStore& store_;
+  uint64_t random_;
+};
+
+/// A job passes the store and the model concurrently. Each of the two has its own window.
+class ScheduledDeviceQueue final : public DeviceQueue {
+ public:
+  ScheduledDeviceQueue(EventLoop& loop, BlockStore& store,
+                       const std::optional<DeviceModelConfig>& model)
+      : loop_(loop),
+        store_(store),
+        model_(model),
+        maintenance_(loop, store, *this),
+        batch_timer_(loop, [this] { process_jobs(); }),
+        wake_timer_(loop, [this] { process_jobs(); }) {}
+
+  void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) override {
+    Entry& entry = allocate_entry(tag, std::move(job));
+    scheduler_.push(entry, entry.arrival_time);
+    batch_timer_.start_soon();
+  }
+
+  void measure_capacity(Task on_done) override {
+    estimator_.start_probe();
+    probe_waiters_.push_back(std::move(on_done));
+    batch_timer_.start_soon();
+  }
+
+  ServerLoad get_load() const override { return load_tracker_.get_load(); }
+
+  DeviceStatistics get_statistics() const override {
+    DeviceStatistics statistics = statistics_;
+    if (!started_entries_.empty()) {
+      const auto& oldest = static_cast<const Entry&>(started_entries_.front());
+      statistics.oldest_job_age = loop_.now() - oldest.store_slot.start_time;
+    }
+    return statistics;
+  }
+
+  void set_model_speed(double speed) override {
+    if (model_) {
+      model_->set_speed(speed);
+    }
+  }
+
+ private:
+  using Reason = DeviceScheduler::Reason;
+
+  struct Entry : QueuedJob {
+    std::unique_ptr<DeviceJob> job;
+    Time arrival_time;
+    InflightWindow::Slot store_slot;
+    InflightWindow::Slot model_slot;
+    int pending_stage_count = 0;
+    bool is_probe = false;
+  };
+  struct ModelCompletion {
+    Time time;
+    Entry* entry;
+
+    bool operator>(const ModelCompletion& other) const { return time > other.time; }
+  };
+
+  Entry& allocate_entry(const JobTag& tag, std::unique_ptr<DeviceJob> job) {
+    if (free_entries_.empty()) {
+      free_entries_.push_back(&entries_.emplace_back());
+    }
+    Entry& entry = *free_entries_.back();
+    free_entries_.pop_back();
+    entry.tag = tag;
+    entry.tag.units = std::max(1U, tag.units);
+    entry.job = std::move(job);
+    entry.arrival_time = loop_.now();
+    entry.is_probe = false;
+    return entry;
+  }
+
+  void free_entry(Entry& entry) {
+    entry.job.reset();
+    free_entries_.push_back(&entry);
+  }
+
+  void process_jobs() {
+    const Time now = loop_.now();
+    uint64_t completed_units = 0;
+    do {
+      completed_units += finish_jobs();
+      start_jobs(now);
+    } while (complete_model_job(now));
+    update_capacity(now, completed_units);
+    load_tracker_.update_load(now, scheduler_, statistics_.capacity_units);
+    start_wake_timer(now);
+  }
+
+  bool has_room(bool has_priority) const {
+    return store_window_.has_room(has_priority) &&
+           (!model_ || model_window_.has_room(has_priority));
+  }
+
+  /// Returns true while writes have to wait for maintenance to free log space.
+  bool schedule_maintenance() {
+    using enum DeviceScheduler::MaintenanceShare;
+    const MaintenanceNeed need = store_.get_maintenance_need();
+    const bool is_urgent = need == MaintenanceNeed::kUrgent;
+    const bool is_log_full = is_urgent && !store_.can_accept(ExtentKind::kData);
+    maintenance_.submit_steps(need);
+    scheduler_.set_maintenance_share(is_log_full ? kAll : (is_urgent ? kHigh : kLow));
+    return is_log_full;
+  }
+
+  void start_jobs(Time now) {
+    while (has_room(true)) {
+      const bool is_log_full = schedule_maintenance();
+      for (; !is_log_full && !held_writes_.empty(); held_writes_.pop_front()) {
+        scheduler_.push(*held_writes_.front(), now);
+      }
+      const auto [job, reason] = scheduler_.pop(now, has_room(false));
+      if (job == nullptr) {
+        start_probe_jobs(now);
+        return;
+      }
+      auto& entry = static_cast<Entry&>(*job);
+      if (entry.job->is_cancelled()) {
+        free_entry(entry);
+      } else if (is_log_full && entry.tag.is_write && reason == Reason::kDue) {
+        held_writes_.push_back(&entry);
+      } else {
+        start_job(entry, reason, now);
+      }
+    }
+  }
+
+  void start_probe_jobs(Time now) {
+    while (estimator_.is_probing() && probe_count_ < probe_depth_ && has_room(false)) {
+      Entry& entry =
+          allocate_entry({}, std::make_unique<ProbeJob>(store_, loop_.generate_random()));
+      entry.is_probe = true;
+      probe_start_time_ = probe_start_time_.value_or(now);
+      entry.arrival_time = *probe_start_time_;
+      ++probe_count_;
+      start_job(entry, Reason::kSurplus, now);
+    }
+  }
+
+  void start_job(Entry& entry, Reason reason, Time now) {
+    const JobTag& tag = entry.tag;
+    if (reason == Reason::kDue) {
+      load_tracker_.record_due_units(tag.units);
+    }
+    entry.pending_stage_count = model_ ? 2 : 1;
+    entry.store_slot = {now, tag.units, tag.is_write, reason != Reason::kSurplus};
+    store_window_.acquire(entry.store_slot);
+    // The store time of a maintenance job is unrelated to its units.
+    entry.store_slot.is_latency_sample &= tag.job_class != JobClass::kMaintenance;
+    if (model_) {
+      const Time start_time = std::max({entry.arrival_time, model_time_, now - kMaxModelCatchUp});
+      entry.model_slot = entry.store_slot;
+      entry.model_slot.start_time = start_time;
+      model_window_.acquire(entry.model_slot);
+      model_completions_.push({model_->add_job(start_time, tag.units, tag.is_write), &entry});
+    }
+    started_entries_.push_back(entry);
+    entry.job->start(lifetime_.guard([this, &entry] {
+      store_window_.release(entry.store_slot, loop_.now());
+      complete_stage(entry);
+      batch_timer_.start_soon();
+    }));
+  }
+
+  /// Returns false if the model has no job that is complete at `now`.
+  bool complete_model_job(Time now) {
+    if (model_completions_.empty() || model_completions_.top().time > now) {
+      return false;
+    }
+    const auto [time, entry] = model_completions_.top();
+    model_completions_.pop();
+    model_time_ = time;
+    model_window_.release(entry->model_slot, time);
+    complete_stage(*entry);
+    return true;
+  }
+
+  void complete_stage(Entry& entry) {
+    if (--entry.pending_stage_count == 0) {
+      completed_entries_.push_back(&entry);
+    }
+  }
+
+  /// Returns the units of the finished jobs.
+  uint64_t finish_jobs() {
+    uint64_t units = 0;
+    for (; !completed_entries_.empty(); completed_entries_.pop_front()) {
+      Entry& entry = *completed_entries_.front();
+      started_entries_.erase(started_entries_.iterator_to(entry));
+      units += entry.tag.units;
+      if (entry.is_probe) {
+        --probe_count_;
+        ++probe_depth_;
+      } else if (entry.tag.job_class == JobClass::kClient) {
+        statistics_.client_units += entry.tag.units;
+      } else {
+        statistics_.background_units += entry.tag.units;
+      }
+      entry.job->finish();
+      free_entry(entry);
+    }
+    return units;
+  }
+
+  void update_capacity(Time now, uint64_t completed_units) {
+    const bool was_probing = estimator_.is_probing();
+    estimator_.record_progress(now, completed_units,
+                               was_probing || scheduler_.get_queued_units() > 0);
+    const double capacity = estimator_.get_capacity();
+    const double peak_capacity = estimator_.get_peak_capacity();
+    statistics_.capacity_units = capacity;
+    statistics_.peak_capacity_units = peak_capacity;
+    scheduler_.set_capacity(capacity);
+    store_window_.set_capacity(capacity, peak_capacity);
+    model_window_.set_capacity(capacity, peak_capacity);
+
+    if (!was_probing && estimator_.is_probing()) {
+      batch_timer_.start_soon();
+    } else if (was_probing && !estimator_.is_probing()) {
+      probe_depth_ = kInitialProbeDepth;
+      probe_start_time_.reset();
+      for (Task& on_done : std::exchange(probe_waiters_, {})) {
+        on_done();
+      }
+    }
+  }
+
+  void start_wake_timer(Time now) {
+    if (!model_completions_.empty()) {
+      const Duration min_delay = scheduler_.get_queued_units() > 0 ? kModelCoalescingTime : 0ns;
+      wake_timer_.start_no_later_than(std::max(model_completions_.top().time, now + min_delay));
+    }
+    if (const auto deadline = scheduler_.get_next_deadline(); deadline && has_room(true)) {
+      // Completions usually come sooner. The timer matters only while the surplus jobs stall.
+      wake_timer_.start_no_later_than(*deadline + 1ms);
+    }
+  }
+
+  EventLoop& loop_;
+  BlockStore& store_;
+
+  std::deque<Entry> entries_;
+  std::vector<Entry*> free_entries_;
+  DeviceScheduler scheduler_;
+  /// Due writes that wait for log space.
+  std::deque<Entry*> held_writes_;
+  /// In the order of their start.
+  boost::intrusive::list<QueuedJob> started_entries_;
+  std::deque<Entry*> completed_entries_;
+  InflightWindow store_window_{kStoreWindowOptions};
+
+  std::optional<DeviceModel> model_;
+  InflightWindow model_window_{kModelWindowOptions};
+  std::priority_queue<ModelCompletion, std::vector<ModelCompletion>, std::greater<>>
+      model_completions_;
+  /// The time of the model's latest delivered completion.
+  Time model_time_{};
+
+  CapacityEstimator estimator_;
+  std::vector<Task> probe_waiters_;
+  std::optional<Time> probe_start_time_;
+  uint32_t probe_count_ = 0;
+  /// Doubles with each round trip, so that the probe of a slow device ends soon.
+  uint32_t probe_depth_ = kInitialProbeDepth;
+
+  LoadTracker load_tracker_;
+  DeviceStatistics statistics_;
+  MaintenanceRunner maintenance_;
+  Timer batch_timer_;
+  Timer wake_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<DeviceQueue> create_device_queue(EventLoop& loop, BlockStore& store,
+                                                 const std::optional<DeviceModelConfig>& model) {
+  return std::make_unique<ScheduledDeviceQueue>(loop, store, model);
+}
+
+}  // namespace flowdisk

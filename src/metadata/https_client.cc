@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <array>
+#include <future>
 
 namespace flowdisk {
 namespace {
@@ -70,6 +71,16 @@ void HttpsClient::post(HttpsRequest request) {
   curl_multi_wakeup(multi_);
 }
 
+HttpsResponse HttpsClient::send_and_wait(HttpsRequest request) {
+  std::promise<HttpsResponse> promise;
+  std::future<HttpsResponse> future = promise.get_future();
+  request.on_done = [promise = std::move(promise)](HttpsResponse response) mutable {
+    promise.set_value(std::move(response));
+  };
+  post(std::move(request));
+  return future.get();
+}
+
 void HttpsClient::run() {
   while (true) {
     std::vector<HttpsRequest> requests;
@@ -104,6 +115,8 @@ void HttpsClient::start_transfer(HttpsRequest request) {
   curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_);
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, transfer.request.body.c_str());
+  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, transfer.request.method.c_str());
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, long{transfer.request.connect_timeout / 1ms});
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, long{transfer.request.timeout / 1ms});
   curl_easy_setopt(handle, CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
   curl_easy_setopt(handle, CURLOPT_CAINFO, tls_.ca_file.c_str());

@@ -1,4 +1,4 @@
-// Concurrent HTTPS POST requests on a thread of their own.
+// Concurrent HTTPS requests on a thread of their own.
 #pragma once
 
 #include <curl/curl.h>
@@ -31,6 +31,9 @@ struct HttpsRequest {
   Duration timeout;
   /// Runs on the client's thread, unless the client is destroyed first.
   Callback<void(HttpsResponse)> on_done;
+  std::string method = "POST";
+  /// Bounds the TCP and TLS handshakes. With 0, only `timeout` does.
+  Duration connect_timeout{};
 };
 
 /// Sends each request at most once.
@@ -41,6 +44,8 @@ class HttpsClient {
 
   /// Thread-safe.
   void post(HttpsRequest request);
+  /// Blocks until the response arrives. Ignores `request.on_done`.
+  HttpsResponse send_and_wait(HttpsRequest request);
 
  private:
   struct Transfer;

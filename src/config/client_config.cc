@@ -1,0 +1,54 @@
+#include "config/client_config.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/table_reader.h"
+#include "config/values.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr std::string_view kScheme = "https://";
+
+std::vector<std::string> get_urls(TableReader& table, const std::string& key) {
+  std::vector<std::string> urls = table.get_strings(key);
+  for (std::string& url : urls) {
+    if (url.ends_with('/')) {
+      url.pop_back();
+    }
+    if (!url.starts_with(kScheme) || !parse_endpoint(url.substr(kScheme.size()), 443)) {
+      table.fail(key, "expected URLs of the form https://HOST:PORT");
+    }
+  }
+  return urls;
+}
+
+std::string format_array(std::vector<std::string> values) {
+  std::ranges::transform(values, values.begin(), quote_toml);
+  return fmt::format("[{}]", fmt::join(values, ", "));
+}
+
+}  // namespace
+
+ClientConfig load_client_config(const Path& path) {
+  const toml::table table = parse_toml(read_file(path), path);
+  TableReader root(table, path);
+  ClientConfig config{get_urls(root, "managers"), get_urls(root, "etcd"),
+                      std::filesystem::canonical(path).parent_path() /
+                          root.find_string("credentials_directory").value_or(".")};
+  root.reject_unknown_keys();
+  if (config.manager_urls.empty()) {
+    root.fail("managers", "expected at least one URL");
+  }
+  return config;
+}
+
+std::string format_client_config(const ClientConfig& config) {
+  return fmt::format("managers = {}\netcd = {}\ncredentials_directory = {}\n",
+                     format_array(config.manager_urls), format_array(config.etcd_urls),
+                     quote_toml(config.credentials_directory.string()));
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/files.h"
+
+namespace flowdisk {
+
+struct ClientConfig {
+  /// "https://host:port" of each manager's REST API.
+  std::vector<std::string> manager_urls;
+  /// Empty for a viewer.
+  std::vector<std::string> etcd_urls;
+  /// In the file, relative to the file's directory.
+  Path credentials_directory;
+};
+
+/// Throws `Failure`.
+ClientConfig load_client_config(const Path& path);
+std::string format_client_config(const ClientConfig& config);
+
+}  // namespace flowdisk

@@ -1,0 +1,353 @@
+#include "config/cluster_config.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <bit>
+#include <map>
+
+#include "config/failure.h"
+#include "config/table_reader.h"
+
+namespace flowdisk {
+namespace {
+
+// etcd's registered ports are left to the instance that Debian's etcd package starts.
+constexpr uint16_t kEtcdClientPort = 7379;
+constexpr uint16_t kEtcdPeerPort = 7380;
+constexpr uint16_t kServerPort = 7400;
+constexpr uint16_t kCoordinatorPort = 7410;
+constexpr uint16_t kManagerPort = 7420;
+constexpr uint16_t kApiPort = 7443;
+
+std::string get_section_name(NodeRole role) {
+  return std::string(get_role_name(role)) + (role == NodeRole::kEtcd ? "" : "s");
+}
+
+/// Reads one section, which describes one node for each value of its `name` pattern.
+class SectionParser {
+ public:
+  SectionParser(TableReader& table, NodeRole role) : table_(table) {
+    for (std::string& name : expand("name", table_.get_string("name"))) {
+      if (const auto valid = validate_node_name(name); !valid) {
+        table_.fail("name", valid.error().message);
+      }
+      nodes_.push_back({.role = role, .name = std::move(name)});
+    }
+  }
+
+  std::vector<NodeEntry>& get_nodes() { return nodes_; }
+
+  /// Assigns the value of `key`, or else `default_pattern`, to `field` of each node.
+  template <typename Field>
+  void read_field(const std::string& key, const std::string& default_pattern,
+                  Field NodeEntry::* field) {
+    const auto values = expand_per_node(key, table_.find_string(key).value_or(default_pattern));
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      nodes_[index].*field = values[index];
+    }
+  }
+
+  void add_endpoints(const std::string& key, const std::string& pattern, uint16_t default_port) {
+    const auto values = expand_per_node(key, pattern);
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      const auto endpoint = parse_endpoint(values[index], default_port);
+      if (!endpoint) {
+        table_.fail(key, endpoint.error().message);
+      }
+      nodes_[index].endpoints.push_back(*endpoint);
+    }
+  }
+
+  /// Reads `address`, then `second_key`, whose default is another port on the same machine.
+  void add_endpoint_pairs(uint16_t first_port, const std::string& second_key,
+                          uint16_t second_port) {
+    add_endpoints("address", table_.get_string("address"), first_port);
+    if (const auto pattern = table_.find_string(second_key)) {
+      add_endpoints(second_key, *pattern, second_port);
+      return;
+    }
+    for (NodeEntry& node : nodes_) {
+      node.endpoints.push_back({node.endpoints.front().host, second_port});
+    }
+  }
+
+ private:
+  std::vector<std::string> expand(const std::string& key, const std::string& pattern) const {
+    auto values = expand_pattern(pattern);
+    if (!values) {
+      table_.fail(key, values.error().message);
+    }
+    return std::move(*values);
+  }
+
+  std::vector<std::string> expand_per_node(const std::string& key,
+                                           const std::string& pattern) const {
+    std::vector<std::string> values = expand(key, pattern);
+    if (values.size() != 1 && values.size() != nodes_.size()) {
+      table_.fail(key, fmt::format("expands to {} values, but name expands to {}", values.size(),
+                                   nodes_.size()));
+    }
+    values.resize(nodes_.size(), std::string(values.front()));
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      absl::StrReplaceAll({{"{name}", nodes_[index].name}}, &values[index]);
+    }
+    return values;
+  }
+
+  TableReader& table_;
+  std::vector<NodeEntry> nodes_;
+};
+
+std::optional<DeviceModelConfig> parse_device_model(TableReader& server) {
+  auto table = server.find_table("device_model");
+  if (!table) {
+    return std::nullopt;
+  }
+  DeviceModelConfig model;
+  const auto get_latency = [&](const std::string& key, Duration default_value) {
+    return 1us * table->get_integer(key, default_value / 1us, 0, 1'000'000);
+  };
+  model.units_per_second = table->get_number("iops", model.units_per_second, 1, 1e8);
+  model.read_latency = get_latency("read_latency_us", model.read_latency);
+  model.write_latency = get_latency("write_latency_us", model.write_latency);
+  model.write_cost_factor = table->get_number("write_cost_factor", 1, 0.01, 100);
+  table->reject_unknown_keys();
+  return model;
+}
+
+void parse_servers(TableReader& table, SectionParser& section) {
+  const auto addresses = table.get_strings("address");
+  if (addresses.empty() || addresses.size() > kMaxPathCount) {
+    table.fail("address",
+               "expected one address, or an array with one address for each of two networks");
+  }
+  for (const std::string& pattern : addresses) {
+    section.add_endpoints("address", pattern, kServerPort);
+  }
+  section.read_field("failure_domain", "", &NodeEntry::failure_domain);
+  section.read_field("device", "", &NodeEntry::device);
+  const auto size = table.find_size("size", kMinDeviceBytes, kMaxDeviceBytes);
+  const auto model = parse_device_model(table);
+  for (NodeEntry& node : section.get_nodes()) {
+    if (node.device.empty() && !size) {
+      table.reject_unknown_keys();
+      table.fail("device", "expected device (a block device), or size (for a file)");
+    }
+    if (node.device.empty()) {
+      node.device = node.state_directory / "device";
+    }
+    node.device_size = size;
+    node.device_model = model;
+  }
+}
+
+/// Reads the keys that `root` may set for every node, and `table` for its own nodes.
+void parse_inherited_keys(TableReader& root, TableReader& table, SectionParser& section) {
+  section.read_field("state_directory",
+                     root.find_string("state_directory").value_or("/var/lib/flowdisk/{name}"),
+                     &NodeEntry::state_directory);
+  section.read_field("socket_directory",
+                     root.find_string("socket_directory").value_or("/run/flowdisk/{name}"),
+                     &NodeEntry::socket_directory);
+  const auto find_integer = [&](const std::string& key, int64_t maximum) {
+    const auto inherited = root.find_integer(key, 0, maximum);
+    const auto own = table.find_integer(key, 0, maximum);
+    return own ? own : inherited;
+  };
+  for (NodeEntry& node : section.get_nodes()) {
+    node.has_group_access =
+        table.get_boolean("socket_group_access", root.get_boolean("socket_group_access", false));
+    node.io_thread_count = find_integer("io_threads", 64);
+    node.poll_microseconds = find_integer("poll_us", 100'000);
+  }
+}
+
+std::vector<NodeEntry> parse_section(TableReader& root, TableReader& table, NodeRole role) {
+  SectionParser section(table, role);
+  parse_inherited_keys(root, table, section);
+  switch (role) {
+    case NodeRole::kEtcd:
+      section.add_endpoint_pairs(kEtcdClientPort, "peer_address", kEtcdPeerPort);
+      break;
+    case NodeRole::kManager:
+      section.add_endpoint_pairs(kManagerPort, "api_address", kApiPort);
+      break;
+    case NodeRole::kServer:
+      parse_servers(table, section);
+      break;
+    case NodeRole::kCoordinator:
+      section.add_endpoints("address", table.get_string("address"), kCoordinatorPort);
+      break;
+    case NodeRole::kHost:
+      break;
+  }
+  table.reject_unknown_keys();
+  return std::move(section.get_nodes());
+}
+
+void parse_pool(TableReader& table, ClusterConfig& config) {
+  config.layout.group_count = table.get_integer("group_count", config.layout.group_count, 1, 8192);
+  config.layout.stripe_bytes =
+      table.find_size("stripe_size", kUnitBytes, 16 * kMiB).value_or(config.layout.stripe_bytes);
+  if (!std::has_single_bit(config.layout.stripe_bytes)) {
+    table.fail("stripe_size", "expected a power of two");
+  }
+  config.read_lease =
+      1ms * table.get_integer("read_lease_ms", kReadLease / 1ms, 0, kReadLease / 1ms);
+  config.scrub_period = from_seconds(
+      3600 * table.get_number("scrub_period_hours", config.scrub_period / 1h, 0.0001, 24 * 365));
+  table.reject_unknown_keys();
+}
+
+void parse_clients(TableReader& root, ClusterConfig& config) {
+  config.clients = {{"admin", true}, {"viewer", false}};
+  for (TableReader& table : root.get_tables("clients")) {
+    const std::string name = table.get_string("name");
+    if (const auto valid = validate_node_name(name); !valid) {
+      table.fail("name", valid.error().message);
+    }
+    if (std::ranges::count(config.clients, name, &ClientEntry::name) > 0) {
+      table.fail("name", "another client has this name");
+    }
+    const std::string role = table.get_string("role");
+    if (role != "admin" && role != "viewer") {
+      table.fail("role", R"(expected "admin" or "viewer")");
+    }
+    table.reject_unknown_keys();
+    config.clients.push_back({name, role == "admin"});
+  }
+}
+
+void parse_nodes(TableReader& root, ClusterConfig& config) {
+  std::set<std::string> names;
+  std::map<std::string, std::string> address_owners;
+  for (const NodeRole role : kNodeRoles) {
+    for (TableReader& table : root.get_tables(get_section_name(role))) {
+      for (NodeEntry& node : parse_section(root, table, role)) {
+        if (!names.insert(node.name).second) {
+          table.fail("name", fmt::format("two nodes are named '{}'", node.name));
+        }
+        for (const Endpoint& endpoint : node.endpoints) {
+          const auto [owner, is_new] = address_owners.emplace(endpoint.to_string(), node.name);
+          if (!is_new) {
+            table.fail("address", fmt::format("'{}' listens on {}, which '{}' already uses",
+                                              node.name, owner->first, owner->second));
+          }
+        }
+        config.nodes.push_back(std::move(node));
+      }
+    }
+  }
+}
+
+ClusterConfig parse_root(TableReader& root) {
+  ClusterConfig config;
+  config.is_test_cluster = root.get_boolean("test_cluster", false);
+  config.is_data_plaintext = root.get_boolean("plaintext_data", false);
+  if (auto pool = root.find_table("pool")) {
+    parse_pool(*pool, config);
+  }
+  if (auto experiments = root.find_table("experiments")) {
+    config.report_delay = 1ms * experiments->get_integer("report_delay_ms", 0, 0, 60'000);
+    config.is_granting = experiments->get_boolean("grants", true);
+    experiments->reject_unknown_keys();
+  }
+  parse_nodes(root, config);
+  parse_clients(root, config);
+  root.reject_unknown_keys();
+  for (const auto& [role, minimum_count] :
+       {std::pair{NodeRole::kEtcd, 1U}, {NodeRole::kManager, 1U}, {NodeRole::kServer, 2U}}) {
+    const size_t count = config.list_nodes(role).size();
+    if (count < minimum_count) {
+      root.fail(get_section_name(role),
+                fmt::format("expected at least {}, found {}", minimum_count, count));
+    }
+  }
+  return config;
+}
+
+}  // namespace
+
+std::string_view get_role_name(NodeRole role) {
+  constexpr std::string_view kNames[] = {"etcd", "manager", "server", "coordinator", "host"};
+  return kNames[static_cast<size_t>(role)];
+}
+
+ServerDescription NodeEntry::describe_server() const {
+  ServerDescription server{.name = name, .failure_domain = failure_domain};
+  for (const Endpoint& endpoint : endpoints) {
+    server.addresses.push_back(endpoint.to_string());
+  }
+  return server;
+}
+
+const NodeEntry* ClusterConfig::find_node(std::string_view name) const {
+  const auto node = std::ranges::find(nodes, name, &NodeEntry::name);
+  return node == nodes.end() ? nullptr : &*node;
+}
+
+std::vector<const NodeEntry*> ClusterConfig::list_nodes(NodeRole role) const {
+  std::vector<const NodeEntry*> result;
+  for (const NodeEntry& node : nodes) {
+    if (node.role == role) {
+      result.push_back(&node);
+    }
+  }
+  return result;
+}
+
+std::vector<NodeAddress> ClusterConfig::list_addresses(NodeRole role) const {
+  std::vector<NodeAddress> addresses;
+  for (const NodeEntry* node : list_nodes(role)) {
+    addresses.push_back({node->name, node->endpoints.at(0).to_string()});
+  }
+  return addresses;
+}
+
+std::vector<ServerDescription> ClusterConfig::list_servers() const {
+  std::vector<ServerDescription> servers;
+  for (const NodeEntry* node : list_nodes(NodeRole::kServer)) {
+    servers.push_back(node->describe_server());
+  }
+  return servers;
+}
+
+std::vector<std::string> ClusterConfig::list_etcd_urls() const {
+  std::vector<std::string> urls;
+  for (const NodeAddress& member : list_addresses(NodeRole::kEtcd)) {
+    urls.push_back("https://" + member.address);
+  }
+  return urls;
+}
+
+ClusterConfig parse_cluster_config(std::string_view text, const Path& source_path) {
+  const toml::table table = parse_toml(text, source_path);
+  TableReader root(table, source_path);
+  return parse_root(root);
+}
+
+NodeConfig load_node_config(const Path& path) {
+  const toml::table table = parse_toml(read_file(path), path);
+  TableReader root(table, path);
+  const auto name = root.find_string("node");
+  if (!name) {
+    root.fail("node", "required key is missing; use a node.toml from 'flowdisk config generate'");
+  }
+  NodeConfig config{.cluster = parse_root(root),
+                    .directory = std::filesystem::canonical(path).parent_path()};
+  const NodeEntry* self = config.cluster.find_node(*name);
+  if (self == nullptr) {
+    root.fail("node", "the file describes no node with this name");
+  }
+  config.self = *self;
+  for (Path* field :
+       {&config.self.state_directory, &config.self.socket_directory, &config.self.device}) {
+    if (!field->empty()) {
+      *field = (config.directory / *field).lexically_normal();
+    }
+  }
+  return config;
+}
+
+}  // namespace flowdisk

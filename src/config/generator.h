@@ -1,0 +1,33 @@
+// Generates the configuration and credentials of every node and client from the cluster file.
+#pragma once
+
+#include <string_view>
+
+#include "config/cluster_config.h"
+
+namespace flowdisk {
+
+/// The common name of every etcd member's certificate, which etcd requires on its peer links. The
+/// space keeps it distinct from all node and client names.
+inline constexpr std::string_view kEtcdMemberCommonName = "etcd member";
+
+/// The layout of the generator's output directory.
+struct ClusterDirectory {
+  Path root;
+
+  /// A copy of the cluster file.
+  Path get_cluster_file() const { return root / "cluster.toml"; }
+  Path get_authority_directory() const { return root / "authority"; }
+  Path get_node_directory(std::string_view name) const { return root / "nodes" / name; }
+  Path get_node_file(std::string_view name) const { return get_node_directory(name) / "node.toml"; }
+  Path get_client_directory(std::string_view name) const { return root / "clients" / name; }
+  /// The configuration of the client named "admin".
+  Path get_client_file() const { return root / "client.toml"; }
+};
+
+/// Keeps the authorities, keys and valid certificates that `output` already holds. Throws
+/// `Failure`; an invalid `cluster_text` changes nothing.
+ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
+                               const ClusterDirectory& output);
+
+}  // namespace flowdisk

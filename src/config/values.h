@@ -1,0 +1,44 @@
+// Parsing and formatting of the values that options and configuration files share. An error
+// message says what is expected; the caller adds the parameter and the value.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+
+namespace flowdisk {
+
+inline constexpr size_t kMaxPatternValueCount = 10'000;
+
+/// Accepts "4096", "8G", "1.5TiB" or "200 MB". Every suffix is a power of 1,024.
+Result<uint64_t> parse_size(std::string_view text);
+/// Returns at most four significant digits, such as "1.5G".
+std::string format_size(uint64_t byte_count);
+
+/// Expands "{1..3}", "{01..12}" and "{a,b}" as a shell does, and keeps "{name}".
+Result<std::vector<std::string>> expand_pattern(std::string_view pattern);
+
+/// Node and client names become certificate subjects and directory names.
+Result<> validate_node_name(std::string_view name);
+
+struct Endpoint {
+  /// A DNS name or an IP address without brackets.
+  std::string host;
+  uint16_t port = 0;
+
+  bool has_ip_address() const;
+  /// Returns "host:port" or "[host]:port".
+  std::string to_string() const;
+  std::string to_url() const { return "https://" + to_string(); }
+  /// Returns the address to bind. A DNS name gives the wildcard address, because on the named
+  /// machine itself the name often resolves to a loopback address.
+  std::string get_listen_address() const;
+};
+
+/// Accepts "host", "host:port" and "[IPv6 address]:port".
+Result<Endpoint> parse_endpoint(std::string_view text, uint16_t default_port);
+
+}  // namespace flowdisk

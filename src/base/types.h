@@ -76,6 +76,10 @@ struct Version {
 
 enum class Operation : uint8_t { kRead, kWrite, kZero, kBlockStatus };
 
+constexpr bool changes_data(Operation operation) {
+  return operation == Operation::kWrite || operation == Operation::kZero;
+}
+
 struct ByteRange {
   uint64_t offset = 0;
   uint64_t length = 0;

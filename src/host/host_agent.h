@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "placement/cluster_map.h"
+#include "replication/pool_client.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 #include "runtime/storage.h"
@@ -38,6 +39,12 @@ class HostAgent {
 /// caller then ends the process. The references outlive the agent.
 std::unique_ptr<HostAgent> start_host_agent(EventLoop& loop, Network& network,
                                             StateFile& state_file, HostConfig config,
+                                            Callback<void(const Error&)> on_fatal_error);
+
+/// Like the above, with `pool` instead of a client for `config.servers`.
+std::unique_ptr<HostAgent> start_host_agent(EventLoop& loop, Network& network,
+                                            StateFile& state_file, HostConfig config,
+                                            std::unique_ptr<PoolClient> pool,
                                             Callback<void(const Error&)> on_fatal_error);
 
 }  // namespace flowdisk

@@ -210,9 +210,7 @@ void Client::submit_request() {
     send_success(request, {});
     return;
   }
-  const bool is_write =
-      request.operation == Operation::kWrite || request.operation == Operation::kZero;
-  if (is_write && !acquire_write_permission()) {
+  if (changes_data(request.operation) && !acquire_write_permission()) {
     send_error(request, {Errno::kPermission,
                          "a newer connection has written to this disk; reconnect to write"});
     return;

@@ -7,9 +7,8 @@
 #include <concepts>
 #include <cstdint>
 #include <cstring>
-#include <utility>
 #include <string_view>
-
+#include <utility>
 
 #include "base/buffer.h"
 

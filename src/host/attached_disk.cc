@@ -1,0 +1,229 @@
+#include "host/attached_disk.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "protocol/lease.h"
+
+namespace flowdisk::host {
+namespace {
+
+constexpr Duration kOwnershipRequestInterval = 100ms;
+
+bool is_lower_limit(uint64_t new_limit, uint64_t old_limit) {
+  return new_limit != 0 && new_limit < old_limit;
+}
+
+}  // namespace
+
+AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored)
+    : context_(context),
+      stored_(std::move(stored)),
+      address_(make_export_address(context.socket_directory, get_attachment().name(),
+                                   get_attachment().disk())),
+      pipeline_(context, get_attachment().disk(), [this] { request_ownership(); }),
+      export_(context.loop, pipeline_, {get_attachment().name(), get_attachment().size_bytes()},
+              context.nbd_memory),
+      status_timer_(context.loop, [this] { report_status(); }),
+      ownership_timer_(context.loop, [this] { request_ownership(); }) {}
+
+Result<> AttachedDisk::start() {
+  if (Result<> result = export_.listen(context_.network, address_.socket_path); !result) {
+    return result;
+  }
+  pipeline_.set_policy(get_attachment().policy());
+  pipeline_.restart_limiter(std::chrono::microseconds(stored_.max_lead_us()));
+  if (!get_attachment().is_standby()) {
+    acquire_ownership();
+  }
+  report_status();
+  return {};
+}
+
+bool AttachedDisk::can_apply(const pb::Attachment& attachment) const {
+  const pb::Attachment& current = get_attachment();
+  return attachment.name() == current.name() &&
+         (attachment.attach_epoch() == current.attach_epoch() || attachment.is_standby() ||
+          current.is_standby());
+}
+
+void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
+  const pb::Attachment previous = std::exchange(*stored_.mutable_attachment(), attachment);
+  const pb::FlowPolicy& policy = attachment.policy();
+  if (is_lower_limit(policy.limit(), previous.policy().limit()) ||
+      is_lower_limit(policy.bandwidth_bytes(), previous.policy().bandwidth_bytes())) {
+    // The manager may give the difference to another disk as soon as it has the status.
+    status_timer_.start_after(pipeline_.get_limiter().compute_lead(context_.loop.now()));
+  }
+  export_.set_size(attachment.size_bytes());
+  pipeline_.set_policy(policy);
+  if (flow_) {
+    flow_->set_share(get_share());
+    apply_grant();
+  }
+  if (attachment.is_standby() && !previous.is_standby()) {
+    pending_open_.reset();
+    is_draining_ = true;
+    pipeline_.drain([this] { handle_drained(); });
+  } else if (!attachment.is_standby() && previous.is_standby()) {
+    stored_.clear_session_counter();
+    stored_.clear_is_fenced();
+    if (!is_draining_) {
+      acquire_ownership();
+    }
+  }
+  report_status();
+}
+
+void AttachedDisk::apply_grant() {
+  if (flow_ && context_.grant_per_weight) {
+    FlowGrant grant = *context_.grant_per_weight;
+    grant.surplus_units *= get_share().weight;
+    flow_->set_grant(grant);
+  }
+}
+
+pb::StoredDisk AttachedDisk::get_stored_state() const {
+  pb::StoredDisk stored = stored_;
+  stored.set_max_lead_us(pipeline_.get_lead_bound() / 1us);
+  return stored;
+}
+
+pb::AttachmentStatus AttachedDisk::make_release_status() const {
+  return make_status(pb::AttachmentStatus::RELEASED);
+}
+
+void AttachedDisk::acquire_ownership() {
+  if (stored_.is_fenced()) {
+    pipeline_.reject_requests();
+    return;
+  }
+  if (stored_.session_counter() == 0) {
+    pipeline_.restart_limiter(get_predecessor_lead());
+  }
+  stored_.set_session_counter(stored_.session_counter() + 1);
+  context_.store.save_state(pending_open_.emplace().guard([this] { open_session(); }));
+}
+
+void AttachedDisk::open_session() {
+  const pb::Attachment& attachment = get_attachment();
+  session_ = context_.pool.open_session({
+      .disk = attachment.disk(),
+      .attach_epoch = attachment.attach_epoch(),
+      .counter = stored_.session_counter(),
+      .token = attachment.token(),
+      .is_predecessor_released = attachment.is_predecessor_released() ||
+                                 stored_.exclusive_attach_epoch() == attachment.attach_epoch(),
+      .on_exclusive = [this] { handle_exclusive(); },
+      .on_fenced = [this] { handle_fenced(); },
+  });
+  flow_ = context_.dispatcher.create_flow(attachment.disk(), *session_, get_share());
+  apply_grant();
+  pipeline_.start(*flow_);
+}
+
+void AttachedDisk::handle_exclusive() {
+  const Time now = context_.loop.now();
+  const Session session = session_->get_session();
+  const Duration own_lead = pipeline_.get_limiter().compute_lead(now);
+  if (!is_draining_ && session.counter > stored_.session_counter()) {
+    // The state file was lost or rolled back, and with it the bound on the lead.
+    stored_.set_session_counter(session.counter);
+    pipeline_.restart_limiter(get_worst_lead());
+  } else if (!is_draining_ && !get_attachment().is_predecessor_released() &&
+             stored_.exclusive_attach_epoch() != session.attach_epoch) {
+    // The predecessor may have run until the fence, however long that took.
+    pipeline_.restart_limiter(std::max(own_lead, get_worst_lead() - kReadLeaseWait));
+  }
+  is_exclusive_ = true;
+  stored_.set_exclusive_attach_epoch(session.attach_epoch);
+  context_.store.save_state();
+}
+
+void AttachedDisk::handle_fenced() {
+  if (is_draining_) {
+    return;
+  }
+  spdlog::warn("disk {}: the servers refused the session under attach epoch {}",
+               get_attachment().name(), get_attachment().attach_epoch());
+  stored_.set_is_fenced(true);
+  // Another process may hold a session under the same attach epoch, so this one cannot release it.
+  stored_.clear_exclusive_attach_epoch();
+  context_.store.save_state();
+  pipeline_.reject_requests();
+  report_status();
+}
+
+void AttachedDisk::handle_drained() {
+  flow_.reset();
+  session_.reset();
+  is_exclusive_ = false;
+  is_draining_ = false;
+  if (!get_attachment().is_standby()) {
+    acquire_ownership();
+  }
+  report_status();
+  // The new owner gets one interval before this host asks for the disk again.
+  ownership_timer_.start_after(kOwnershipRequestInterval);
+}
+
+void AttachedDisk::request_ownership() {
+  if (!get_attachment().is_standby() || is_draining_ || ownership_timer_.is_pending() ||
+      !pipeline_.has_held_requests()) {
+    return;
+  }
+  pb::ControlMessage message;
+  message.mutable_ownership_request()->set_disk(get_attachment().disk());
+  context_.manager.send(message);
+  ownership_timer_.start_after(kOwnershipRequestInterval);
+}
+
+Duration AttachedDisk::get_predecessor_lead() const {
+  pb::LimiterState state;
+  if (!get_attachment().is_predecessor_released() ||
+      !state.ParseFromString(get_attachment().predecessor_limiter_state())) {
+    return get_worst_lead();
+  }
+  return std::chrono::microseconds(std::min<uint64_t>(state.lead_us(), kLedgerWindow / 1us));
+}
+
+Duration AttachedDisk::get_worst_lead() const {
+  return pipeline_.get_limiter().compute_max_lead(
+      {count_units(kMaxRequestBytes), kMaxRequestBytes});
+}
+
+FlowShare AttachedDisk::get_share() const {
+  const pb::FlowPolicy& policy = get_attachment().policy();
+  constexpr uint32_t kMaxWeight = std::numeric_limits<uint16_t>::max();
+  return {static_cast<double>(policy.reservation()),
+          static_cast<uint16_t>(std::clamp(policy.weight(), 1U, kMaxWeight))};
+}
+
+pb::AttachmentStatus AttachedDisk::make_status(pb::AttachmentStatus::State state) const {
+  pb::AttachmentStatus status;
+  status.set_disk(get_attachment().disk());
+  status.set_attach_epoch(get_attachment().attach_epoch());
+  status.set_revision(get_attachment().revision());
+  status.set_state(state);
+  status.set_nbd_uri(address_.nbd_uri);
+  if (state == pb::AttachmentStatus::STANDBY || state == pb::AttachmentStatus::RELEASED) {
+    pb::LimiterState limiter_state;
+    limiter_state.set_lead_us(pipeline_.get_limiter().compute_lead(context_.loop.now()) / 1us);
+    status.set_released_attach_epoch(stored_.exclusive_attach_epoch());
+    status.set_limiter_state(limiter_state.SerializeAsString());
+  }
+  return status;
+}
+
+void AttachedDisk::report_status() {
+  if (is_draining_ || status_timer_.is_pending()) {
+    return;
+  }
+  context_.report_status(make_status(get_attachment().is_standby() ? pb::AttachmentStatus::STANDBY
+                                     : stored_.is_fenced()         ? pb::AttachmentStatus::FENCED
+                                                           : pb::AttachmentStatus::SERVING));
+}
+
+}  // namespace flowdisk::host

@@ -1,0 +1,72 @@
+// The life cycle of one disk on this host: its export, its session and its stored state.
+#pragma once
+
+#include <memory>
+
+#include "base/lifetime.h"
+#include "host/export_address.h"
+#include "host/host_context.h"
+#include "host/request_pipeline.h"
+#include "nbd/export.h"
+
+namespace flowdisk::host {
+
+/// The destructor closes the export and the session, which leaves incomplete writes in doubt.
+class AttachedDisk {
+ public:
+  /// `stored` comes from the state file, or has only an attachment from the manager.
+  AttachedDisk(HostContext& context, pb::StoredDisk stored);
+
+  /// Opens the export, and the session unless the disk stands by. Reports the status.
+  Result<> start();
+
+  /// Returns false if `attachment` belongs to another period of ownership. The disk must then be
+  /// replaced, because its queued writes predate whatever the owners in between wrote.
+  bool can_apply(const pb::Attachment& attachment) const;
+  /// Reports the status once `attachment` is enforced.
+  void apply_attachment(const pb::Attachment& attachment);
+  /// Applies `HostContext::grant_per_weight`.
+  void apply_grant();
+
+  const pb::Attachment& get_attachment() const { return stored_.attachment(); }
+  pb::StoredDisk get_stored_state() const;
+  /// Returns the status that holds once this object is destroyed.
+  pb::AttachmentStatus make_release_status() const;
+
+  std::optional<FlowMeter::Sample> take_sample(bool was_host_stalled) {
+    return pipeline_.take_sample(was_host_stalled, is_exclusive_);
+  }
+
+ private:
+  void acquire_ownership();
+  void open_session();
+  void handle_exclusive();
+  void handle_fenced();
+  void handle_drained();
+  void request_ownership();
+  Duration get_predecessor_lead() const;
+  /// Returns the lead to assume for a predecessor that left no record.
+  Duration get_worst_lead() const;
+  FlowShare get_share() const;
+  pb::AttachmentStatus make_status(pb::AttachmentStatus::State state) const;
+  void report_status();
+
+  HostContext& context_;
+  pb::StoredDisk stored_;
+  const ExportAddress address_;
+  /// True from an order to stand by until the session is closed.
+  bool is_draining_ = false;
+  /// True while an open session is exclusive.
+  bool is_exclusive_ = false;
+  RequestPipeline pipeline_;
+  nbd::Export export_;
+  std::unique_ptr<DiskSession> session_;
+  std::unique_ptr<Flow> flow_;
+  /// Pending while a lowered limit is not yet enforced for every window.
+  Timer status_timer_;
+  Timer ownership_timer_;
+  /// Exists while a session waits for its counter to become durable.
+  std::optional<Lifetime> pending_open_;
+};
+
+}  // namespace flowdisk::host

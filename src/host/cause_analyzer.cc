@@ -1,0 +1,73 @@
+#include "host/cause_analyzer.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "qos/rate_budget.h"
+
+namespace flowdisk::host {
+namespace {
+
+/// An incident explains the windows that overlap it and the catch-up after it.
+constexpr Duration kIncidentDuration = kPolicyWindow + 2s;
+/// Per report period.
+constexpr double kBacklogDecay = 0.75;
+/// Striping spreads requests evenly, so they accumulate at a server that is slower than the rest.
+/// Such a server has this multiple of the other servers' mean backlog.
+constexpr double kSlowServerFactor = 6;
+
+}  // namespace
+
+void CauseAnalyzer::sample_pool(bool was_host_stalled, Time now) {
+  if (was_host_stalled) {
+    last_stall_time_ = now;
+  }
+  const pb::ClusterMap* map = pool_.get_map();
+  if (map == nullptr) {
+    return;
+  }
+  backlogs_.resize(map->servers_size());
+  size_t live_server_count = 0;
+  for (ServerId server = 0; server < backlogs_.size(); ++server) {
+    const ServerState& state = pool_.get_server_state(server);
+    backlogs_[server] = kBacklogDecay * backlogs_[server] + state.outstanding_units;
+    if (!map->servers(server).is_up() && state.outstanding_units == 0) {
+      continue;
+    }
+    ++live_server_count;
+    if (state.is_unresponsive || state.route == RouteKind::kNone) {
+      last_unresponsive_time_ = now;
+    } else if (state.route == RouteKind::kRedirected) {
+      last_redirect_time_ = now;
+    }
+  }
+  if (has_slow_server(live_server_count)) {
+    last_slow_server_time_ = now;
+  }
+}
+
+pb::UnmetCause CauseAnalyzer::find_cause(Time recovery_time, Time now) const {
+  const auto is_recent = [now](Time time) { return time >= now - kIncidentDuration; };
+  if (is_recent(last_stall_time_)) {
+    return pb::CAUSE_HOST_STALLED;
+  }
+  if (is_recent(recovery_time) || is_recent(last_unresponsive_time_) ||
+      is_recent(pool_.get_last_failover_time().value_or(Time::min()))) {
+    return pb::CAUSE_FAILOVER;
+  }
+  if (is_recent(last_slow_server_time_)) {
+    return pb::CAUSE_SLOW_SERVER;
+  }
+  return is_recent(last_redirect_time_) ? pb::CAUSE_COORDINATOR_CAPACITY : pb::CAUSE_OVERCOMMITTED;
+}
+
+bool CauseAnalyzer::has_slow_server(size_t live_server_count) const {
+  if (live_server_count < 2) {
+    return false;
+  }
+  const double largest = std::ranges::max(backlogs_);
+  const double others = std::accumulate(backlogs_.begin(), backlogs_.end(), 0.0) - largest;
+  return largest > kSlowServerFactor * (others + 1) / static_cast<double>(live_server_count - 1);
+}
+
+}  // namespace flowdisk::host

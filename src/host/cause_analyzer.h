@@ -1,0 +1,32 @@
+// Attributes a missed reservation to a cause, from what this host saw during the window.
+#pragma once
+
+#include <vector>
+
+#include "protocol/control.pb.h"
+#include "replication/pool_client.h"
+
+namespace flowdisk::host {
+
+class CauseAnalyzer {
+ public:
+  explicit CauseAnalyzer(const PoolClient& pool) : pool_(pool) {}
+
+  /// Call once per report period.
+  void sample_pool(bool was_host_stalled, Time now);
+  /// `recovery_time` is the latest time at which the disk waited for its session.
+  pb::UnmetCause find_cause(Time recovery_time, Time now) const;
+
+ private:
+  bool has_slow_server(size_t live_server_count) const;
+
+  const PoolClient& pool_;
+  /// By server: an exponentially decaying sum of the sampled outstanding units.
+  std::vector<double> backlogs_;
+  Time last_stall_time_ = Time::min();
+  Time last_unresponsive_time_ = Time::min();
+  Time last_redirect_time_ = Time::min();
+  Time last_slow_server_time_ = Time::min();
+};
+
+}  // namespace flowdisk::host

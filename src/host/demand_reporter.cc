@@ -1,0 +1,77 @@
+#include "host/demand_reporter.h"
+
+#include <algorithm>
+
+namespace flowdisk::host {
+namespace {
+
+constexpr Duration kReportPeriod = 250ms;
+/// Long enough for the report to show the new rate and whether the flow is throttled.
+constexpr Duration kUrgentReportDelay = 100ms;
+
+}  // namespace
+
+DemandReporter::DemandReporter(HostContext& context, const DiskTable& disks, EventOutbox& events)
+    : context_(context),
+      disks_(disks),
+      events_(events),
+      causes_(context.pool),
+      incarnation_(context.loop.generate_random()),
+      report_timer_(context.loop, [this] { send_report(); }) {
+  context.meters.request_report = [this](bool is_urgent) { request_report(is_urgent); };
+}
+
+void DemandReporter::request_report(bool is_urgent) {
+  const Duration delay = is_urgent ? kUrgentReportDelay : kReportPeriod;
+  report_time_ = std::min(report_time_, context_.loop.now() + delay);
+  report_timer_.start_no_later_than(report_time_);
+}
+
+void DemandReporter::send_report() {
+  const Time now = context_.loop.now();
+  const bool was_stalled = now - std::exchange(report_time_, Time::max()) > kOverdueTolerance;
+  causes_.sample_pool(was_stalled, now);
+  pb::ControlMessage message;
+  pb::DemandReport& report = *message.mutable_demand_report();
+  report.set_incarnation(incarnation_);
+  report.set_time_us(now.time_since_epoch() / 1us);
+  std::vector<MissedWindow> missed_windows;
+  for (const auto& [id, disk] : disks_.get_disks()) {
+    std::optional<FlowMeter::Sample> sample = disk->take_sample(was_stalled);
+    if (!sample) {
+      continue;
+    }
+    sample->report.set_disk(id);
+    if (sample->unmet_rate) {
+      const pb::UnmetCause cause = causes_.find_cause(sample->recovery_time, now);
+      sample->report.set_unmet_cause(cause);
+      missed_windows.push_back(
+          {id, disk->get_attachment().policy().reservation(), *sample->unmet_rate, cause});
+    }
+    *report.add_flows() = std::move(sample->report);
+  }
+  add_server_states(report);
+  context_.manager.send(message);
+  events_.record_windows(missed_windows);
+  if (!report.flows().empty()) {
+    request_report(/*is_urgent=*/false);
+  }
+}
+
+void DemandReporter::add_server_states(pb::DemandReport& report) const {
+  const pb::ClusterMap* map = context_.pool.get_map();
+  const ServerId server_count = map != nullptr ? map->servers_size() : 0;
+  for (ServerId server = 0; server < server_count; ++server) {
+    const ServerState& state = context_.pool.get_server_state(server);
+    report.add_server_completed_units(state.completed_units);
+    if (state.route != RouteKind::kRedirected || !map->servers(server).is_up()) {
+      continue;
+    }
+    report.add_redirected_servers(server);
+    if (std::ranges::count(report.forwarder_names(), state.forwarder_name) == 0) {
+      report.add_forwarder_names(state.forwarder_name);
+    }
+  }
+}
+
+}  // namespace flowdisk::host

@@ -1,0 +1,105 @@
+#include "host/event_outbox.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+namespace flowdisk::host {
+namespace {
+
+constexpr Duration kSummaryInterval = 5s;
+constexpr Duration kResendInterval = 2s;
+/// Changes are written to the state file at most this often.
+constexpr Duration kSaveDelay = 500ms;
+constexpr size_t kMaxReportEventCount = 1024;
+
+void merge_earlier_event(pb::UnmetEvent& event, const pb::UnmetEvent& earlier) {
+  // The wall clock may have stepped back.
+  event.set_duration_ms(event.duration_ms() +
+                        std::max<int64_t>(event.time_ms() - earlier.time_ms(), 0));
+  event.set_time_ms(std::min(event.time_ms(), earlier.time_ms()));
+  if (earlier.delivered_units() <= event.delivered_units()) {
+    event.set_delivered_units(earlier.delivered_units());
+    event.set_cause(earlier.cause());
+  }
+}
+
+}  // namespace
+
+EventOutbox::EventOutbox(HostContext& context)
+    : context_(context),
+      send_timer_(context.loop, [this] { send_events(); }),
+      save_timer_(context.loop, [this] { context_.store.save_state(); }) {}
+
+void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
+  auto previous_runs = std::exchange(runs_, {});
+  for (const MissedWindow& window : windows) {
+    pb::UnmetEvent event;
+    event.set_disk(window.disk);
+    event.set_time_ms(context_.loop.get_wall_time().time_since_epoch() / 1ms);
+    event.set_delivered_units(window.delivered_rate);
+    event.set_reservation(window.reservation);
+    event.set_cause(window.cause);
+    const auto run = previous_runs.find(window.disk);
+    const bool is_first = run == previous_runs.end();
+    if (!is_first && run->second) {
+      merge_earlier_event(event, *std::exchange(run->second, std::nullopt));
+    }
+    std::optional<pb::UnmetEvent>& summary = runs_[window.disk];
+    if (is_first || std::chrono::milliseconds(event.duration_ms()) >= kSummaryInterval) {
+      add_event(std::move(event));
+    } else {
+      summary = std::move(event);
+    }
+  }
+  for (auto& [disk, summary] : previous_runs) {
+    if (summary) {
+      add_event(std::move(*summary));
+    }
+  }
+}
+
+void EventOutbox::add_event(pb::UnmetEvent event) {
+  if (event.id() == 0) {
+    event.set_id(context_.loop.generate_random() | 1);
+  }
+  if (events_.size() >= kMaxPendingEventCount) {
+    const auto earlier =
+        std::ranges::find(events_.rbegin(), events_.rend(), event.disk(), &pb::UnmetEvent::disk);
+    if (earlier != events_.rend()) {
+      merge_earlier_event(event, *earlier);
+      events_.erase(std::prev(earlier.base()));
+    } else {
+      events_.pop_front();
+    }
+  }
+  events_.push_back(std::move(event));
+  send_timer_.start_soon();
+  save_timer_.start_no_later_than(context_.loop.now() + kSaveDelay);
+}
+
+void EventOutbox::handle_acknowledgement(const pb::EventAcknowledgement& acknowledgement) {
+  const absl::flat_hash_set<uint64_t> ids(acknowledgement.ids().begin(),
+                                          acknowledgement.ids().end());
+  const bool has_unsent_events = events_.size() > kMaxReportEventCount;
+  if (std::erase_if(events_, [&](const auto& event) { return ids.contains(event.id()); }) == 0) {
+    return;
+  }
+  save_timer_.start_no_later_than(context_.loop.now() + kSaveDelay);
+  if (has_unsent_events) {
+    send_timer_.start_soon();
+  }
+}
+
+void EventOutbox::send_events() {
+  if (events_.empty() || !context_.manager.is_connected()) {
+    return;
+  }
+  pb::ControlMessage message;
+  message.mutable_event_report()->mutable_events()->Add(
+      events_.begin(), events_.begin() + std::min(events_.size(), kMaxReportEventCount));
+  context_.manager.send(message);
+  send_timer_.start_after(kResendInterval);
+}
+
+}  // namespace flowdisk::host

@@ -1,0 +1,148 @@
+#include "host/host_agent.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "host/demand_reporter.h"
+
+namespace flowdisk {
+namespace host {
+namespace {
+
+class Agent final : public HostAgent {
+ public:
+  Agent(EventLoop& loop, Network& network, StateFile& state_file, HostConfig config,
+        std::unique_ptr<PoolClient> pool, Callback<void(const Error&)> on_fatal_error)
+      : name_(std::move(config.name)),
+        on_fatal_error_(std::move(on_fatal_error)),
+        pool_(std::move(pool)),
+        dispatcher_(create_dispatcher(loop, *pool_)),
+        manager_(create_manager_link(
+            loop, network, std::move(config.managers),
+            {.on_connected = [this] { handle_manager_connected(); },
+             .on_message = [this](const auto& message) { handle_message(message); }})),
+        store_(
+            loop, state_file, [this] { return get_state(); },
+            [this](const Error& error) { report_fatal_error(error); }),
+        context_{.loop = loop,
+                 .network = network,
+                 .pool = *pool_,
+                 .dispatcher = *dispatcher_,
+                 .manager = *manager_,
+                 .store = store_,
+                 .socket_directory = std::move(config.socket_directory)},
+        restore_timer_(loop, [this] {
+          if (const Result<> result = restore_state(); !result) {
+            report_fatal_error(result.error());
+          }
+        }) {
+    restore_timer_.start_soon();
+  }
+
+  bool is_exporting(std::string_view disk_name) const override {
+    return std::ranges::any_of(disks_.get_disks(), [disk_name](const auto& entry) {
+      return entry.second->get_attachment().name() == disk_name;
+    });
+  }
+
+  bool is_manager_connected() const override { return manager_->is_connected(); }
+
+ private:
+  Result<> restore_state() {
+    const Result<pb::HostState> state = store_.load_state();
+    if (!state) {
+      return std::unexpected(state.error());
+    }
+    if (!state->host_name().empty() && state->host_name() != name_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the host state file belongs to host {}, expected {}", state->host_name(),
+                        name_);
+    }
+    for (const pb::StoredDisk& disk : state->disks()) {
+      if (Result<> result = disks_.add_disk(disk); !result) {
+        return result;
+      }
+    }
+    for (const pb::UnmetEvent& event : state->events()) {
+      events_.add_event(event);
+    }
+    return {};
+  }
+
+  void report_fatal_error(const Error& error) {
+    store_.disable_writes();
+    on_fatal_error_(error);
+  }
+
+  pb::HostState get_state() const {
+    pb::HostState state;
+    state.set_host_name(name_);
+    for (const auto& [id, disk] : disks_.get_disks()) {
+      *state.add_disks() = disk->get_stored_state();
+    }
+    state.mutable_events()->Add(events_.get_events().begin(), events_.get_events().end());
+    return state;
+  }
+
+  void handle_manager_connected() {
+    reporter_.request_report(/*is_urgent=*/true);
+    events_.send_events();
+  }
+
+  void handle_message(const pb::ControlMessage& message) {
+    if (message.has_attachment_update()) {
+      disks_.apply_update(message.attachment_update());
+    } else if (message.has_grant_update()) {
+      apply_grant(message.grant_update());
+    } else if (message.has_event_acknowledgement()) {
+      events_.handle_acknowledgement(message.event_acknowledgement());
+    }
+  }
+
+  void apply_grant(const pb::GrantUpdate& grant) {
+    const double scale = grant.reservation_scale();
+    const double surplus = grant.surplus_per_weight();
+    if (!(scale > 0 && scale <= 1 && surplus >= 0 && std::isfinite(surplus))) {
+      return;
+    }
+    const Time expiry = context_.loop.now() + std::chrono::milliseconds(grant.validity_ms());
+    dispatcher_->set_reservation_scale(scale, expiry);
+    context_.grant_per_weight = {surplus, expiry};
+    for (const auto& [id, disk] : disks_.get_disks()) {
+      disk->apply_grant();
+    }
+  }
+
+  const std::string name_;
+  Callback<void(const Error&)> on_fatal_error_;
+  std::unique_ptr<PoolClient> pool_;
+  std::unique_ptr<Dispatcher> dispatcher_;
+  std::unique_ptr<ManagerLink> manager_;
+  StateStore store_;
+  HostContext context_;
+  DiskTable disks_{context_};
+  EventOutbox events_{context_};
+  DemandReporter reporter_{context_, disks_, events_};
+  Timer restore_timer_;
+};
+
+}  // namespace
+}  // namespace host
+
+std::unique_ptr<HostAgent> start_host_agent(EventLoop& loop, Network& network,
+                                            StateFile& state_file, HostConfig config,
+                                            std::unique_ptr<PoolClient> pool,
+                                            Callback<void(const Error&)> on_fatal_error) {
+  return std::make_unique<host::Agent>(loop, network, state_file, std::move(config),
+                                       std::move(pool), std::move(on_fatal_error));
+}
+
+std::unique_ptr<HostAgent> start_host_agent(EventLoop& loop, Network& network,
+                                            StateFile& state_file, HostConfig config,
+                                            Callback<void(const Error&)> on_fatal_error) {
+  auto pool = create_pool_client(loop, network, {config.name, config.servers, config.coordinators});
+  return start_host_agent(loop, network, state_file, std::move(config), std::move(pool),
+                          std::move(on_fatal_error));
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "dispatch/dispatcher.h"
+#include "host/flow_meter.h"
+#include "host/state_store.h"
+#include "nbd/memory_budget.h"
+#include "protocol/manager_link.h"
+
+namespace flowdisk::host {
+
+/// What the disks of one host agent share. It outlives them.
+struct HostContext {
+  EventLoop& loop;
+  Network& network;
+  PoolClient& pool;
+  Dispatcher& dispatcher;
+  ManagerLink& manager;
+  StateStore& store;
+  std::string socket_directory;
+  MeterContext meters;
+  /// Sends a status to the manager once the current state is durable.
+  Callback<void(pb::AttachmentStatus)> report_status;
+  /// The latest grant, for a weight of 1.
+  std::optional<FlowGrant> grant_per_weight;
+  nbd::MemoryPool nbd_memory{.capacity_bytes = nbd::kMaxBorrowedProcessBytes};
+};
+
+}  // namespace flowdisk::host

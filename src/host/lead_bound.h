@@ -1,0 +1,34 @@
+// A durable upper bound on a limiter's lead. The ledger is lost in a crash; the next process waits
+// for this bound instead of a whole window (journal/limiter.md).
+#pragma once
+
+#include "base/lifetime.h"
+#include "host/state_store.h"
+
+namespace flowdisk::host {
+
+class LeadBound {
+ public:
+  /// `on_raised` runs when a higher bound has become durable.
+  LeadBound(EventLoop& loop, StateStore& store, Task on_raised);
+
+  /// Returns true if the durable bound covers `lead`. Otherwise starts to raise it.
+  bool ensure_covers(Duration lead);
+  /// Returns the value to store.
+  Duration get_value() const { return value_; }
+
+ private:
+  /// Covers the limiter's burst and a request that costs 50 ms.
+  static constexpr Duration kMinimum = 150ms;
+
+  void reset_value();
+
+  StateStore& store_;
+  Task on_raised_;
+  Duration value_ = kMinimum;
+  Duration durable_value_ = kMinimum;
+  Timer reset_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk::host

@@ -1,0 +1,262 @@
+#include "host/request_pipeline.h"
+
+#include "placement/striping.h"
+
+namespace flowdisk::host {
+namespace {
+
+/// `result` is a `DiskReply::result` other than success.
+nbd::RequestError describe_failure(std::optional<IoResult> result) {
+  if (!result) {
+    return {nbd::Errno::kPermission, "a newer connection has written to this disk"};
+  }
+  switch (*result) {
+    case IoResult::kNoSpace:
+      return {nbd::Errno::kNoSpace, "the storage pool is full"};
+    case IoResult::kFenced:
+      return {nbd::Errno::kIo, "this host no longer owns the disk"};
+    default:
+      return {nbd::Errno::kIo, "every copy of the range failed its checksum"};
+  }
+}
+
+}  // namespace
+
+RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_request_held)
+    : context_(context),
+      disk_(disk),
+      on_request_held_(std::move(on_request_held)),
+      lead_bound_(context.loop, context.store, [this] { advance_timer_.start_soon(); }),
+      meter_(context.meters, context.loop.now()),
+      advance_timer_(context.loop, [this] { advance_queues(); }) {}
+
+void RequestPipeline::submit(nbd::Request request) {
+  if (mode_ == Mode::kRejecting) {
+    request.client->send_error(request, describe_failure(IoResult::kFenced));
+    return;
+  }
+  const Time now = context_.loop.now();
+  const RequestCost cost = compute_cost(request);
+  meter_.record_arrival(cost, now);
+  Queue& queue = mode_ == Mode::kServing ? waiting_ : held_;
+  queue.push_back({.request = std::move(request), .cost = cost, .arrival_time = now});
+  if (queue.size() > 1) {
+    return;
+  }
+  if (mode_ == Mode::kServing) {
+    dispatch_requests();
+  } else {
+    on_request_held_();
+  }
+}
+
+void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
+  fail_undispatched_requests(
+      [&](const nbd::Request& request) {
+        return request.client->get_id() == client_id &&
+               (!only_writes || changes_data(request.operation));
+      },
+      describe_failure(std::nullopt));
+  if (flow_ != nullptr) {
+    flow_->discard_requests(client_id, only_writes);
+  }
+}
+
+void RequestPipeline::set_policy(const pb::FlowPolicy& policy) {
+  limiter_.set_limits({policy.limit(), policy.bandwidth_bytes(), policy.reservation()},
+                      context_.loop.now());
+  meter_.set_reservation(policy.reservation());
+  advance_timer_.start_soon();
+}
+
+void RequestPipeline::restart_limiter(Duration lead) {
+  const Time now = context_.loop.now();
+  limiter_.restart(lead, now);
+  limiter_start_time_ = now + lead;
+  lead_bound_.ensure_covers(lead);
+}
+
+void RequestPipeline::start(Flow& flow) {
+  mode_ = Mode::kServing;
+  flow_ = &flow;
+  last_flow_wait_time_ = {};
+  waiting_.splice(waiting_.end(), held_);
+  advance_timer_.start_soon();
+}
+
+void RequestPipeline::drain(Task on_drained) {
+  mode_ = Mode::kHolding;
+  on_drained_ = std::move(on_drained);
+  // One request stays, so that two hosts that ask for the disk in turn both make progress.
+  if (!waiting_.empty()) {
+    held_.splice(held_.begin(), waiting_, std::next(waiting_.begin()), waiting_.end());
+  }
+  advance_timer_.start_soon();
+}
+
+void RequestPipeline::reject_requests() {
+  mode_ = Mode::kRejecting;
+  const nbd::RequestError error = describe_failure(IoResult::kFenced);
+  fail_undispatched_requests([](const nbd::Request&) { return true; }, error);
+  // The budget now belongs to the next owner.
+  while (!completed_.empty()) {
+    fail_request(completed_, completed_.begin(), error);
+  }
+}
+
+std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool was_host_stalled,
+                                                              bool is_session_exclusive) {
+  const Time now = context_.loop.now();
+  detect_overdue_requests(is_session_exclusive, now);
+  // Records the throttle of a request that has waited for the whole period.
+  dispatch_requests();
+  std::optional<FlowMeter::Sample> sample = meter_.take_sample(was_host_stalled, now);
+  if (sample) {
+    sample->recovery_time = recovery_time_;
+  }
+  if (sample && flow_ != nullptr) {
+    add_flow_statistics(sample->report, now);
+  }
+  last_sample_time_ = now;
+  return sample;
+}
+
+RequestCost RequestPipeline::compute_cost(const nbd::Request& request) const {
+  const ByteRange range = request.header.range;
+  if (request.operation == Operation::kRead || request.operation == Operation::kWrite) {
+    return {count_units(range.length), range.length};
+  }
+  // The other operations carry no data, and send one message per placement group.
+  const pb::ClusterMap* map = context_.pool.get_map();
+  if (map == nullptr) {
+    return {.units = 1};
+  }
+  return {.units = Striping(disk_, map->groups_size(), map->stripe_bytes()).count_groups(range)};
+}
+
+void RequestPipeline::advance_queues() {
+  send_replies();
+  dispatch_requests();
+  if (on_drained_ && waiting_.empty() && dispatched_.empty() && completed_.empty()) {
+    flow_ = nullptr;
+    std::exchange(on_drained_, {})();
+  }
+}
+
+bool RequestPipeline::pass_limiter(Limiter::Stage stage, const Entry& entry) {
+  if (!limiter_.is_limited()) {
+    return true;
+  }
+  const Time now = context_.loop.now();
+  const Limiter::Release release = limiter_.get_release(stage, entry.cost, entry.arrival_time, now);
+  if (release.time > now) {
+    meter_.record_throttle(release.is_bandwidth_bound ? pb::FlowReport::THROTTLE_BANDWIDTH
+                                                      : pb::FlowReport::THROTTLE_LIMIT);
+    advance_timer_.start_no_later_than(release.time);
+    return false;
+  }
+  if (stage == Limiter::Stage::kReply &&
+      !lead_bound_.ensure_covers(limiter_.compute_max_lead(entry.cost))) {
+    return false;
+  }
+  limiter_.charge(stage, entry.cost, now);
+  return true;
+}
+
+void RequestPipeline::dispatch_requests() {
+  while (!waiting_.empty() && pass_limiter(Limiter::Stage::kDispatch, waiting_.front())) {
+    const auto entry = waiting_.begin();
+    dispatched_.splice(dispatched_.end(), waiting_, entry);
+    entry->dispatch = meter_.record_dispatch(entry->cost, context_.loop.now());
+    flow_->submit({
+        .operation = entry->request.operation,
+        .range = entry->request.header.range,
+        .data = entry->request.data,
+        .client_id = entry->request.client->get_id(),
+        .on_done = [this, entry](DiskReply reply) { handle_completion(entry, std::move(reply)); },
+    });
+  }
+}
+
+void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) {
+  const bool is_success = reply.result == IoResult::kOk;
+  meter_.record_completion(entry->request.operation, entry->cost, entry->dispatch, is_success,
+                           context_.loop.now());
+  if (is_success) {
+    entry->reply = std::move(reply);
+    completed_.splice(completed_.end(), dispatched_, entry);
+    send_replies();
+  } else if (reply.result == IoResult::kFenced && mode_ == Mode::kHolding) {
+    // The drain outlasted the manager's timeout. The client has not seen a reply, so it has not
+    // let the other host write yet, and the request can run again.
+    held_.splice(held_.begin(), dispatched_, entry);
+  } else {
+    fail_request(dispatched_, entry, describe_failure(reply.result));
+  }
+  if (on_drained_) {
+    advance_timer_.start_soon();
+  }
+}
+
+void RequestPipeline::send_replies() {
+  while (!completed_.empty() && pass_limiter(Limiter::Stage::kReply, completed_.front())) {
+    Entry& entry = completed_.front();
+    const nbd::Request& request = entry.request;
+    meter_.record_departure(request.operation, entry.cost, /*is_success=*/true);
+    if (request.operation == Operation::kBlockStatus) {
+      request.client->send_block_status(request, entry.reply.allocated_ranges);
+    } else {
+      request.client->send_success(request, entry.reply.data);
+    }
+    completed_.pop_front();
+  }
+}
+
+void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry,
+                                   const nbd::RequestError& error) {
+  meter_.record_departure(entry->request.operation, entry->cost, /*is_success=*/false);
+  entry->request.client->send_error(entry->request, error);
+  queue.erase(entry);
+}
+
+void RequestPipeline::fail_undispatched_requests(
+    absl::FunctionRef<bool(const nbd::Request&)> predicate, const nbd::RequestError& error) {
+  for (Queue* queue : {&waiting_, &held_}) {
+    for (auto next = queue->begin(); next != queue->end();) {
+      if (const auto entry = next++; predicate(entry->request)) {
+        fail_request(*queue, entry, error);
+      }
+    }
+  }
+  advance_timer_.start_soon();
+}
+
+void RequestPipeline::detect_overdue_requests(bool is_session_exclusive, Time now) {
+  const auto has_waited_until = [](const Queue& queue, Time end_time) {
+    return !queue.empty() && queue.front().arrival_time + kOverdueTolerance < end_time;
+  };
+  const bool is_late = !dispatched_.empty() && dispatched_.front().dispatch.overdue_time < now;
+  const bool is_recovering = (is_late && !is_session_exclusive) || has_waited_until(held_, now) ||
+                             has_waited_until(waiting_, std::min(now, limiter_start_time_));
+  if (is_recovering) {
+    recovery_time_ = now;
+  }
+  if (is_late || is_recovering) {
+    meter_.record_overdue();
+  }
+}
+
+void RequestPipeline::add_flow_statistics(pb::FlowReport& report, Time now) {
+  const FlowStatistics statistics = flow_->get_statistics();
+  report.set_completed_device_units(statistics.completed_device_units);
+  report.set_queued_device_units(statistics.queued_device_units);
+  report.set_outstanding_device_units(statistics.outstanding_device_units);
+  report.set_grant_wait_us(statistics.grant_wait_time / 1us);
+  report.set_credit_wait_us(statistics.credit_wait_time / 1us);
+  const Duration wait_time = statistics.grant_wait_time + statistics.credit_wait_time;
+  if (2 * (wait_time - std::exchange(last_flow_wait_time_, wait_time)) > now - last_sample_time_) {
+    report.set_throttle(pb::FlowReport::THROTTLE_FAIR_SHARE);
+  }
+}
+
+}  // namespace flowdisk::host

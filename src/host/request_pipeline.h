@@ -1,0 +1,90 @@
+// Carries one disk's NBD requests through the limiter to its flow, and their replies back:
+//
+//   held (no ownership) -> waiting (limiter) -> dispatched (flow) -> completed (limiter) -> reply
+//
+// The NBD server bounds the requests of all stages together, in count and bytes.
+#pragma once
+
+#include <list>
+
+#include "host/host_context.h"
+#include "host/lead_bound.h"
+#include "nbd/client.h"
+#include "qos/limiter.h"
+
+namespace flowdisk::host {
+
+/// Holds every request until `start`.
+class RequestPipeline final : public nbd::Backend {
+ public:
+  /// `on_request_held` runs when `has_held_requests` becomes true.
+  RequestPipeline(HostContext& context, DiskId disk, Task on_request_held);
+
+  void submit(nbd::Request request) override;
+  void discard_requests(uint64_t client_id, bool only_writes) override;
+
+  void set_policy(const pb::FlowPolicy& policy);
+  /// Empties the budgets, and admits nothing for `lead`.
+  void restart_limiter(Duration lead);
+  const Limiter& get_limiter() const { return limiter_; }
+  Duration get_lead_bound() const { return lead_bound_.get_value(); }
+
+  /// Sends requests to `flow`, which must stay valid until a drain ends.
+  void start(Flow& flow);
+  /// Holds new and waiting requests. Runs `on_drained` once the others have their replies, never
+  /// inside a call from the flow.
+  void drain(Task on_drained);
+  /// Fails every request that is not dispatched, from now until `start` or `drain`.
+  void reject_requests();
+  bool has_held_requests() const { return !held_.empty(); }
+
+  /// See `FlowMeter::take_sample`.
+  std::optional<FlowMeter::Sample> take_sample(bool was_host_stalled, bool is_session_exclusive);
+
+ private:
+  enum class Mode : uint8_t { kHolding, kServing, kRejecting };
+
+  struct Entry {
+    nbd::Request request;
+    RequestCost cost;
+    Time arrival_time;
+    FlowMeter::Dispatch dispatch;
+    DiskReply reply;
+  };
+  using Queue = std::list<Entry>;
+
+  RequestCost compute_cost(const nbd::Request& request) const;
+  void advance_queues();
+  /// Charges `entry` and returns true, or arranges a later `advance_queues`.
+  bool pass_limiter(Limiter::Stage stage, const Entry& entry);
+  void dispatch_requests();
+  void handle_completion(Queue::iterator entry, DiskReply reply);
+  void send_replies();
+  void fail_request(Queue& queue, Queue::iterator entry, const nbd::RequestError& error);
+  void fail_undispatched_requests(absl::FunctionRef<bool(const nbd::Request&)> predicate,
+                                  const nbd::RequestError& error);
+  void detect_overdue_requests(bool is_session_exclusive, Time now);
+  void add_flow_statistics(pb::FlowReport& report, Time now);
+
+  HostContext& context_;
+  const DiskId disk_;
+  Task on_request_held_;
+  Mode mode_ = Mode::kHolding;
+  Flow* flow_ = nullptr;
+  Task on_drained_;
+  Queue held_;
+  Queue waiting_;
+  Queue dispatched_;
+  Queue completed_;
+  Limiter limiter_;
+  /// The end of the delay that `restart_limiter` imposed.
+  Time limiter_start_time_;
+  LeadBound lead_bound_;
+  FlowMeter meter_;
+  Time recovery_time_ = Time::min();
+  Time last_sample_time_;
+  Duration last_flow_wait_time_{};
+  Timer advance_timer_;
+};
+
+}  // namespace flowdisk::host

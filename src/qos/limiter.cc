@@ -1,0 +1,62 @@
+#include "qos/limiter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kBurst = 100ms;
+/// The ledger answers a burst with an equally long pause one window later. A flow whose
+/// reservation is near its limit can afford only this much.
+constexpr Duration kReservedBurst = 10ms;
+constexpr double kNearLimitFraction = 0.95;
+
+}  // namespace
+
+void Limiter::set_limits(const Limits& limits, Time now) {
+  const bool is_near_limit =
+      limits.units != 0 && limits.reserved_units > kNearLimitFraction * limits.units;
+  burst_ = is_near_limit ? kReservedBurst : kBurst;
+  is_limited_ = limits.units != 0 || limits.bytes != 0;
+  for (Budgets& budgets : stages_) {
+    budgets.units.set_rate(limits.units, burst_, now);
+    budgets.bytes.set_rate(limits.bytes, burst_, now);
+  }
+}
+
+void Limiter::restart(Duration lead, Time now) {
+  for (Budgets& budgets : stages_) {
+    budgets.units.restart(lead, now);
+    budgets.bytes.restart(lead, now);
+  }
+}
+
+Limiter::Release Limiter::get_release(Stage stage, RequestCost cost, Time arrival_time, Time now) {
+  Budgets& budgets = stages_[std::to_underlying(stage)];
+  const Time unit_time = budgets.units.get_release_time(cost.units, arrival_time, now);
+  const Time byte_time = budgets.bytes.get_release_time(cost.bytes, arrival_time, now);
+  return {std::max(unit_time, byte_time), byte_time > unit_time};
+}
+
+void Limiter::charge(Stage stage, RequestCost cost, Time now) {
+  Budgets& budgets = stages_[std::to_underlying(stage)];
+  budgets.units.charge(cost.units, now);
+  budgets.bytes.charge(cost.bytes, now);
+}
+
+Duration Limiter::compute_lead(Time now) const {
+  const Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
+  return std::max(budgets.units.compute_lead(now), budgets.bytes.compute_lead(now));
+}
+
+Duration Limiter::compute_max_lead(RequestCost cost) const {
+  if (!is_limited_) {
+    return Duration::zero();
+  }
+  const Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
+  return std::min(kLedgerWindow, burst_ + std::max(budgets.units.get_cost(cost.units),
+                                                   budgets.bytes.get_cost(cost.bytes)));
+}
+
+}  // namespace flowdisk

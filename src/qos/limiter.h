@@ -1,0 +1,61 @@
+// The IOPS limit and the bandwidth cap of one disk. The caller keeps the queues and the timers.
+#pragma once
+
+#include <array>
+
+#include "qos/rate_budget.h"
+
+namespace flowdisk {
+
+struct RequestCost {
+  uint64_t units = 0;
+  uint64_t bytes = 0;
+};
+
+/// Per second; 0 means none.
+struct Limits {
+  uint64_t units = 0;
+  uint64_t bytes = 0;
+  /// A reservation near the limit selects a smaller burst.
+  uint64_t reserved_units = 0;
+};
+
+class Limiter {
+ public:
+  /// A request passes both stages. The second exists because requests that a stall has held up
+  /// complete together.
+  enum class Stage : uint8_t { kDispatch, kReply };
+
+  struct Release {
+    Time time;
+    /// True if the bandwidth cap, rather than the IOPS limit, determines `time`.
+    bool is_bandwidth_bound = false;
+  };
+
+  void set_limits(const Limits& limits, Time now);
+  bool is_limited() const { return is_limited_; }
+  /// Starts empty after a predecessor whose lead (see `RateBudget`) is at most `lead`.
+  void restart(Duration lead, Time now);
+
+  /// `arrival_time` is when the client's request arrived, at either stage.
+  Release get_release(Stage stage, RequestCost cost, Time arrival_time, Time now);
+  void charge(Stage stage, RequestCost cost, Time now);
+
+  /// Returns the lead of the replies so far.
+  Duration compute_lead(Time now) const;
+  /// Returns the highest lead that replies of at most `cost` can reach.
+  Duration compute_max_lead(RequestCost cost) const;
+
+ private:
+  struct Budgets {
+    RateBudget units;
+    RateBudget bytes;
+  };
+
+  /// Indexed by `Stage`.
+  std::array<Budgets, 2> stages_;
+  Duration burst_{};
+  bool is_limited_ = false;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,66 @@
+// One limited quantity (units or bytes) at one point of a disk's request path.
+// journal/limiter.md has the derivation and the measurements.
+#pragma once
+
+#include <deque>
+
+#include "base/types.h"
+
+namespace flowdisk {
+
+/// The window of the limit and reservation promises.
+inline constexpr Duration kPolicyWindow = 5s;
+/// One window's budget is spread over this time. The excess absorbs variation in the delay between
+/// a reply and the client's timestamp, and leaves a saturating flow 99.3% of its limit.
+inline constexpr Duration kLedgerWindow = kPolicyWindow + 35ms;
+
+/// Combines three constraints:
+/// - pacing, which spreads the requests evenly;
+/// - a sliding ledger, which keeps every window within the budget exactly;
+/// - accrual, which for one window after a start or a raise admits only what the rate has earned.
+///
+/// The *lead* of a history is the most by which any suffix of it is ahead of the rate, as a time. A
+/// successor that starts empty after that delay exceeds no window that spans both histories.
+class RateBudget {
+ public:
+  /// `rate` is per second; 0 means none. Pacing keeps up to `burst` of unused time as credit.
+  void set_rate(uint64_t rate, Duration burst, Time now);
+  /// Forgets the history, and starts empty after a predecessor whose lead is at most `lead`.
+  void restart(Duration lead, Time now);
+
+  /// Returns the earliest time for `amount`, which may be before `now`. An amount above one
+  /// window's budget waits for its whole cost, which accrues no earlier than `arrival_time`.
+  Time get_release_time(uint64_t amount, Time arrival_time, Time now);
+  /// Requires that the release time has come.
+  void charge(uint64_t amount, Time now);
+
+  /// Returns the time in which the rate earns `amount`.
+  Duration get_cost(uint64_t amount) const { return convert_to_duration(get_fraction(amount)); }
+  Duration compute_lead(Time now) const;
+
+ private:
+  struct Entry {
+    Time expiry;
+    /// Of one window's budget.
+    double fraction;
+  };
+
+  static Duration convert_to_duration(double fraction) {
+    return from_seconds(fraction * to_seconds(kLedgerWindow));
+  }
+  double get_fraction(uint64_t amount) const;
+  void expire_entries(Time now);
+  void rescale_history(double ratio, Time now);
+
+  uint64_t rate_ = 0;
+  Duration burst_{};
+  Time pacing_time_;
+  /// Budget accrues from `accrual_time_`, and constrains releases until `accrual_end_`.
+  Time accrual_time_;
+  Time accrual_end_;
+  /// At most one entry per millisecond.
+  std::deque<Entry> ledger_;
+  double used_fraction_ = 0;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,83 @@
+// Decides whether one flow's latest window missed its reservation.
+//
+// A window that delivered less than the reservation is a miss only if the flow asked for more,
+// which a host can observe in two ways (journal/unmet-detection.md):
+// - a request was overdue against a dedicated device with the reserved rate; or
+// - the client kept its queue full, and would have completed more at the idle pool's latency.
+//
+// Requests count from the time at which the limiter releases them.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "base/types.h"
+
+namespace flowdisk {
+
+/// A request is overdue this long after a dedicated device would have completed it.
+inline constexpr Duration kOverdueTolerance = 100ms;
+
+/// Estimates the idle pool's latency from the fastest requests of all flows of a host.
+class IdleLatencyEstimator {
+ public:
+  void record_latency(Operation operation, Duration latency);
+  /// Returns the highest latency at which a shallow queue is itself the cause of a low rate.
+  Duration get_allowance(Operation operation, uint64_t units) const;
+
+ private:
+  /// Indexed by `Operation`. The initial values bound the estimate of a host that has only ever
+  /// seen an overloaded pool.
+  std::array<Duration, 4> minimum_latencies_{3ms, 3ms, 3ms, 3ms};
+};
+
+class UnmetDetector {
+ public:
+  explicit UnmetDetector(Time now) : current_{.start_time = now}, last_event_time_(now) {}
+
+  /// Units per second; 0 means none. A window is held to the lowest value in it.
+  void set_reservation(double reservation);
+
+  /// Returns the time after which the request is overdue.
+  Time record_dispatch(uint64_t units, Time now);
+  /// `latency_allowance` is from `IdleLatencyEstimator`.
+  void record_completion(uint64_t units, Duration latency_allowance, Time now);
+  /// Records that a request is overdue, complete or not.
+  void record_overdue() { current_.has_overdue_request = true; }
+
+  /// Ends the current interval. If the window that ends at `now` is a miss, returns its delivered
+  /// units per second. Call it a few times per second while the flow is active, and before the
+  /// first dispatch after idle time.
+  std::optional<double> evaluate_window(Time now);
+
+ private:
+  struct Interval {
+    Time start_time;
+    Time end_time;
+    double reservation = 0;
+    uint64_t completed_units = 0;
+    uint64_t max_request_units = 0;
+    uint32_t max_depth = 0;
+    /// The integral of the outstanding request count, which is the sum of the latencies.
+    Duration depth_integral{};
+    Duration latency_allowance{};
+    bool has_overdue_request = false;
+    /// In a sum: some interval had no request.
+    bool has_idle_time = false;
+  };
+
+  void advance_time(Time now);
+  Interval sum_intervals(Time now) const;
+
+  double reservation_ = 0;
+  std::deque<Interval> intervals_;
+  Interval current_;
+  Time last_event_time_;
+  /// When the dedicated device would complete the latest request.
+  Time reference_time_;
+  uint32_t depth_ = 0;
+  uint64_t outstanding_units_ = 0;
+};
+
+}  // namespace flowdisk

@@ -143,7 +143,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     using enum DeviceScheduler::MaintenanceShare;
     const MaintenanceNeed need = store_.get_maintenance_need();
     const bool is_urgent = need == MaintenanceNeed::kUrgent;
-    const bool is_log_full = is_urgent && !store_.can_accept(ExtentKind::kData);
+    const bool is_log_full =
+        (is_urgent || maintenance_.has_steps()) && !store_.can_accept(ExtentKind::kData);
     maintenance_.submit_steps(need);
     scheduler_.set_maintenance_share(is_log_full ? kAll : (is_urgent ? kHigh : kLow));
     return is_log_full;

@@ -14,6 +14,7 @@ class MaintenanceRunner {
 
   /// Submits steps up to the concurrency that `need` calls for.
   void submit_steps(MaintenanceNeed need);
+  bool has_steps() const { return step_count_ > 0; }
 
  private:
   class StepJob;

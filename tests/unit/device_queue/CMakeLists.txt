@@ -1,0 +1,3 @@
+if(TARGET flowdisk_server)
+  flowdisk_add_test(device_queue flowdisk_server flowdisk_sim_runtime)
+endif()

@@ -1,0 +1,153 @@
+#include "server/device_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "sim/runtime/device.h"
+
+namespace flowdisk {
+namespace {
+
+class CallbackJob final : public DeviceJob {
+ public:
+  CallbackJob(Callback<void(Task)> on_start, Task on_finish)
+      : on_start_(std::move(on_start)), on_finish_(std::move(on_finish)) {}
+
+  void start(Task on_done) override { on_start_(std::move(on_done)); }
+  void finish() override { on_finish_(); }
+
+ private:
+  Callback<void(Task)> on_start_;
+  Task on_finish_;
+};
+
+class DeviceQueueTest : public testing::Test {
+ protected:
+  void open_queue(double units_per_second) {
+    open_block_store(process, *storage, {}, [this](auto result) { store = std::move(*result); });
+    ASSERT_TRUE(simulation.run_until([&] { return store != nullptr; }));
+    queue = create_device_queue(process, *store, DeviceModelConfig{units_per_second});
+    bool is_measured = false;
+    queue->measure_capacity([&] { is_measured = true; });
+    ASSERT_TRUE(simulation.run_until([&] { return is_measured; }, 500ms));
+  }
+
+  void access_store(const JobTag& tag, Task on_done) {
+    if (!tag.is_write) {
+      store->probe_device(0, std::move(on_done));
+      return;
+    }
+    ASSERT_TRUE(store->can_accept(ExtentKind::kData));
+    const ByteRange range{process.generate_random() % 1800 * kUnitBytes, tag.units * kUnitBytes};
+    store->put(0, {.disk = 1, .range = range}, Buffer::allocate_zeroed(range.length));
+    store->wait_until_durable(std::move(on_done));
+  }
+
+  void start_closed_loop(const JobTag& tag, int depth) {
+    for (int index = 0; index < depth; ++index) {
+      queue->submit(tag, std::make_unique<CallbackJob>(
+                             [this, tag](Task on_done) { access_store(tag, std::move(on_done)); },
+                             [this, tag] { start_closed_loop(tag, 1); }));
+    }
+  }
+
+  double measure_client_rate() {
+    const uint64_t start_units = queue->get_statistics().client_units;
+    simulation.run_for(1s);
+    return static_cast<double>(queue->get_statistics().client_units - start_units);
+  }
+
+  Duration measure_due_latency() {
+    const Time start = process.now();
+    bool is_finished = false;
+    queue->submit({.flow = 99, .deadline = start},
+                  std::make_unique<CallbackJob>([](Task on_done) { on_done(); },
+                                                [&] { is_finished = true; }));
+    EXPECT_TRUE(simulation.run_until([&] { return is_finished; }));
+    return process.now() - start;
+  }
+
+  double get_capacity() const { return queue->get_statistics().capacity_units; }
+
+  sim::Simulation simulation;
+  sim::SimDevice device{simulation, 32 * kMiB};
+  sim::SimProcess process{simulation};
+  std::unique_ptr<Storage> storage = device.open(process);
+  std::unique_ptr<BlockStore> store;
+  std::unique_ptr<DeviceQueue> queue;
+};
+
+class DeviceQueueRateTest : public DeviceQueueTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Rates, DeviceQueueRateTest, testing::Values(200, 15'000, 75'000));
+
+TEST_P(DeviceQueueRateTest, MeasuresTheCapacityAndThenStaysIdle) {
+  open_queue(GetParam());
+  EXPECT_NEAR(get_capacity(), GetParam(), 0.005 * GetParam());
+  simulation.run_for(1s);
+  const uint64_t event_count = simulation.get_event_count();
+  simulation.run_for(60s);
+  EXPECT_EQ(simulation.get_event_count(), event_count);
+}
+
+TEST_P(DeviceQueueRateTest, KeepsTheDeviceBusyAndItsQueueShort) {
+  open_queue(GetParam());
+  start_closed_loop({.flow = 1, .units = 8}, 64);
+  start_closed_loop({.flow = 2}, 64);
+  simulation.run_for(5s);
+  EXPECT_NEAR(measure_client_rate(), GetParam(), 0.01 * GetParam() + 8);
+  EXPECT_LT(measure_due_latency(), 600us + from_seconds(10.0 / GetParam()));
+}
+
+TEST_F(DeviceQueueTest, FollowsASaturatedDeviceThatSlowsDownAndRecovers) {
+  open_queue(40'000);
+  start_closed_loop({.flow = 1}, 512);
+  for (const double speed : {0.25, 0.01, 1.0}) {
+    queue->set_model_speed(speed);
+    simulation.run_for(1s);
+    EXPECT_NEAR(get_capacity(), 40'000 * speed, 800 * speed);
+  }
+}
+
+TEST_F(DeviceQueueTest, FollowsALightlyLoadedDeviceThatSlowsDownAndRecovers) {
+  open_queue(10'000);
+  for (const double speed : {0.5, 1.0}) {
+    queue->set_model_speed(speed);
+    for (int index = 0; index < 60; ++index) {
+      measure_due_latency();
+      simulation.run_for(100ms);
+    }
+    EXPECT_NEAR(get_capacity(), 10'000 * speed, 100);
+  }
+}
+
+TEST_F(DeviceQueueTest, AProcessPauseLeavesTheCapacityUnchanged) {
+  open_queue(10'000);
+  start_closed_loop({.flow = 1}, 64);
+  process.set_paused(true);
+  simulation.run_for(3s);
+  process.set_paused(false);
+  simulation.run_for(150ms);
+  EXPECT_NEAR(get_capacity(), 10'000, 100);
+}
+
+TEST_F(DeviceQueueTest, ReportsTheAgeOfAStuckJob) {
+  open_queue(10'000);
+  device.set_stuck(true);
+  start_closed_loop({.flow = 1}, 1);
+  simulation.run_for(2s);
+  EXPECT_GE(queue->get_statistics().oldest_job_age, 2s);
+}
+
+TEST_F(DeviceQueueTest, CompactsWhileDueWritesSaturateTheDevice) {
+  open_queue(10'000);
+  start_closed_loop({.flow = 1, .deadline = process.now(), .is_write = true}, 32);
+  simulation.run_for(3s);
+  EXPECT_GT(measure_client_rate(), 2000);
+  const DeviceStatistics statistics = queue->get_statistics();
+  EXPECT_GT(statistics.background_units, 4000);
+  EXPECT_LE(statistics.client_units + statistics.background_units, 40'000);
+}
+
+}  // namespace
+}  // namespace flowdisk

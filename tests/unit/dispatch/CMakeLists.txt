@@ -1,0 +1,1 @@
+flowdisk_add_test(dispatch flowdisk_dispatch flowdisk_sim_runtime)

@@ -1,0 +1,187 @@
+#include "dispatch/dispatcher.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "qos/reservation_clock.h"
+#include "sim/runtime/process.h"
+
+namespace flowdisk {
+namespace {
+
+class RecordingSession final : public DiskSession {
+ public:
+  void submit(Fragment fragment) override { fragments.push_back(std::move(fragment)); }
+  bool is_group_ready(GroupId) const override { return true; }
+  bool is_fenced() const override { return false; }
+  bool is_idle() const override { return fragments.empty(); }
+  Session get_session() const override { return {}; }
+  uint32_t get_outstanding_units(ServerId) const override { return 0; }
+
+  void complete_oldest(IoResult result = IoResult::kOk, Buffer data = {}) {
+    Fragment fragment = std::move(fragments.front());
+    fragments.pop_front();
+    fragment.on_done(result, std::move(data));
+  }
+
+  std::deque<Fragment> fragments;
+};
+
+class FakePool final : public PoolClient {
+ public:
+  const pb::ClusterMap* get_map() const override { return has_map ? &map : nullptr; }
+  const ServerState& get_server_state(ServerId server) const override { return states[server]; }
+  std::optional<Time> get_last_failover_time() const override { return {}; }
+  void set_progress_callback(Task task) override { on_progress = std::move(task); }
+  std::unique_ptr<DiskSession> open_session(SessionOptions) override { return nullptr; }
+
+  pb::ClusterMap map =
+      *create_cluster_map(1, {4, 64 * kKiB}, {{"first", {"first:1"}}, {"second", {"second:1"}}});
+  bool has_map = true;
+  std::vector<ServerState> states{
+      2, {.route = RouteKind::kDirect, .load = {.credit_units = 64, .capacity_units = 10'000}}};
+  Task on_progress;
+};
+
+class DispatcherTest : public testing::Test {
+ protected:
+  DispatcherTest() {
+    for (pb::ServerEntry& server : *pool.map.mutable_servers()) {
+      server.set_is_up(true);
+    }
+  }
+
+  void submit_request(Operation operation, ByteRange range, uint64_t client_id = 1) {
+    flow->submit({.operation = operation,
+                  .range = range,
+                  .data = Buffer::allocate(operation == Operation::kWrite ? range.length : 0),
+                  .client_id = client_id,
+                  .on_done = [this](DiskReply reply) { replies.push_back(std::move(reply)); }});
+  }
+
+  void submit_reads(int count) {
+    for (int index = 0; index < count; ++index) {
+      submit_request(Operation::kRead, {0, kUnitBytes});
+    }
+  }
+
+  void set_outstanding_units(uint32_t units) {
+    for (ServerState& state : pool.states) {
+      state.outstanding_units = units;
+    }
+    pool.on_progress();
+  }
+
+  sim::Simulation simulation;
+  sim::SimProcess process{simulation};
+  FakePool pool;
+  RecordingSession session;
+  std::vector<DiskReply> replies;
+  std::unique_ptr<Dispatcher> dispatcher = create_dispatcher(process, pool);
+  std::unique_ptr<Flow> flow = dispatcher->create_flow(7, session, {});
+};
+
+TEST_F(DispatcherTest, SplitsAReadAtStripesAndAssemblesItInOrder) {
+  submit_request(Operation::kRead, {60 * kKiB, 16 * kKiB});
+  ASSERT_EQ(session.fragments.size(), 2);
+  std::swap(session.fragments[0], session.fragments[1]);
+  const Buffer tail = Buffer::allocate(12 * kKiB);
+  session.complete_oldest(IoResult::kOk, tail);
+  EXPECT_TRUE(replies.empty());
+  session.complete_oldest();
+  ASSERT_EQ(replies.at(0).data.size(), 2);
+  EXPECT_EQ(std::ranges::count(replies[0].data[0].span(), std::byte{0}), 4 * kKiB);
+  EXPECT_EQ(replies[0].data[1].data(), tail.data());
+  EXPECT_EQ(flow->get_statistics().completed_device_units, 3);
+}
+
+TEST_F(DispatcherTest, OneFailedFragmentFailsTheRequest) {
+  submit_request(Operation::kWrite, {0, 128 * kKiB});
+  session.complete_oldest(IoResult::kNoSpace);
+  session.complete_oldest();
+  EXPECT_EQ(replies.at(0).result, IoResult::kNoSpace);
+}
+
+TEST_F(DispatcherTest, MergesTheBlockStatusOfAllGroups) {
+  submit_request(Operation::kBlockStatus, {512, kMiB});
+  ASSERT_EQ(session.fragments.size(), 4);
+  while (!session.is_idle()) {
+    session.complete_oldest(IoResult::kOk, Buffer::copy_from(view_bytes(ByteRange{0, kGiB})));
+  }
+  EXPECT_THAT(replies.at(0).allocated_ranges, testing::ElementsAre(ByteRange{512, kMiB}));
+}
+
+TEST_F(DispatcherTest, HoldsRequestsUntilTheMapArrives) {
+  pool.has_map = false;
+  submit_reads(1);
+  EXPECT_TRUE(session.is_idle());
+  pool.has_map = true;
+  pool.on_progress();
+  EXPECT_EQ(session.fragments.size(), 1);
+}
+
+TEST_F(DispatcherTest, DiscardsOnlyTheUnsentWritesOfOneClient) {
+  set_outstanding_units(64);
+  submit_request(Operation::kWrite, {0, kMiB});
+  submit_request(Operation::kWrite, {0, 512});
+  submit_request(Operation::kRead, {0, 512});
+  submit_request(Operation::kWrite, {0, 512}, 2);
+  flow->discard_requests(1, true);
+  EXPECT_TRUE(replies.empty());
+  simulation.run_for(1ms);
+  for (int index = 0; index < 3; ++index) {
+    session.complete_oldest();
+  }
+  EXPECT_TRUE(session.is_idle());
+  EXPECT_EQ(replies.size(), 4);
+  EXPECT_EQ(std::ranges::count(replies, IoResult::kOk, &DiskReply::result), 2);
+  EXPECT_EQ(flow->get_statistics().queued_device_units, 0);
+}
+
+TEST_F(DispatcherTest, SendsOneFragmentWithoutCreditAndTheRestWithIt) {
+  set_outstanding_units(64);
+  submit_reads(5);
+  EXPECT_EQ(session.fragments.size(), 1);
+  simulation.run_for(1s);
+  set_outstanding_units(0);
+  EXPECT_EQ(session.fragments.size(), 5);
+  EXPECT_EQ(flow->get_statistics().credit_wait_time, 1s);
+}
+
+TEST_F(DispatcherTest, DueFragmentsNeedNeitherCreditNorGrant) {
+  set_outstanding_units(64);
+  flow->set_share({.reservation = 1000});
+  flow->set_grant({.surplus_units = 0, .expiry = process.now() + 10s});
+  submit_reads(2000);
+  simulation.run_for(1s - ReservationClock::kMaxCredit);
+  EXPECT_NEAR(session.fragments.size(), 1000 * kReservationMargin, 2);
+}
+
+TEST_F(DispatcherTest, EnforcesAGrantUntilItExpires) {
+  flow->set_grant({.surplus_units = 8, .expiry = process.now() + 2s});
+  submit_reads(30);
+  simulation.run_for(1s);
+  EXPECT_NEAR(session.fragments.size(), 10, 1);
+  simulation.run_for(1001ms);
+  EXPECT_EQ(session.fragments.size(), 30);
+}
+
+TEST_F(DispatcherTest, SurplusServiceDoesNotPostponeLaterDeadlines) {
+  flow->set_share({.reservation = 100});
+  for (int index = 0; index < 1000; ++index) {
+    submit_reads(1);
+    EXPECT_LT(session.fragments.at(0).deadline, process.now() + 10ms);
+    session.complete_oldest();
+  }
+}
+
+TEST_F(DispatcherTest, SteersReadsAwayFromAServerThatReservationsFill) {
+  pool.states[0].load.reserved_permille = 990;
+  flow->set_share({.reservation = 100'000});
+  submit_reads(1000);
+  EXPECT_GT(std::ranges::count(session.fragments, ServerId{1}, &Fragment::preferred_server), 950);
+}
+
+}  // namespace
+}  // namespace flowdisk

@@ -1,0 +1,100 @@
+#include "qos/device_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+namespace flowdisk {
+namespace {
+
+class DeviceSchedulerTest : public testing::Test {
+ protected:
+  QueuedJob* push_jobs(const JobTag& tag, int count = 1) {
+    for (int index = 0; index < count; ++index) {
+      jobs.emplace_back().tag = tag;
+      scheduler.push(jobs.back(), now);
+    }
+    return &jobs.back();
+  }
+
+  /// Serves 10,000 units per second and queues each served job again. Returns the units by flow.
+  std::map<DiskId, double> serve_jobs(Duration duration) {
+    std::map<DiskId, double> units;
+    for (const Time end = now + duration; now < end;) {
+      QueuedJob& job = *scheduler.pop(now, true).job;
+      units[job.tag.flow] += job.tag.units;
+      now += job.tag.units * 100us;
+      scheduler.push(job, now);
+    }
+    return units;
+  }
+
+  Time now{1h};
+  std::deque<QueuedJob> jobs;
+  DeviceScheduler scheduler;
+};
+
+TEST_F(DeviceSchedulerTest, ServesDueJobsByDeadlineBeforeSurplus) {
+  const QueuedJob* surplus = push_jobs({.flow = 1});
+  const QueuedJob* later = push_jobs({.flow = 2, .deadline = now});
+  const QueuedJob* earlier = push_jobs({.flow = 3, .deadline = now - 1ms});
+  EXPECT_EQ(scheduler.pop(now, true).job, earlier);
+  EXPECT_EQ(scheduler.pop(now, true).job, later);
+  EXPECT_EQ(scheduler.pop(now, false).job, nullptr);
+  EXPECT_EQ(scheduler.pop(now, true).job, surplus);
+  EXPECT_EQ(scheduler.get_queued_units(), 0);
+}
+
+TEST_F(DeviceSchedulerTest, AJobThatBecomesDueOvertakesItsOwnFlow) {
+  const QueuedJob* first = push_jobs({.flow = 1});
+  const QueuedJob* second = push_jobs({.flow = 1, .deadline = now + 1ms});
+  EXPECT_EQ(scheduler.pop(now + 1ms, true).job, second);
+  EXPECT_EQ(scheduler.pop(now + 1ms, true).job, first);
+  EXPECT_EQ(scheduler.pop(now + 1ms, true).job, nullptr);
+}
+
+TEST_F(DeviceSchedulerTest, SharesSurplusByWeightWhateverTheSizeOrDepth) {
+  push_jobs({.flow = 1, .units = 1}, 2);
+  push_jobs({.flow = 2, .units = 8}, 100);
+  push_jobs({.flow = 3, .weight = 2, .units = 3}, 2);
+  auto units = serve_jobs(1s);
+  EXPECT_NEAR(units[1], 2500, 16);
+  EXPECT_NEAR(units[2], 2500, 16);
+  EXPECT_NEAR(units[3], 5000, 16);
+}
+
+TEST_F(DeviceSchedulerTest, KeepsAFloorAndReportsTheLagInOverload) {
+  push_jobs({.flow = 1, .deadline = now}, 4);
+  push_jobs({.flow = 2, .units = 8});
+  EXPECT_NEAR(serve_jobs(1s)[2], 500, 16);
+  EXPECT_GT(scheduler.get_deadline_lag(), 850ms);
+}
+
+TEST_F(DeviceSchedulerTest, ServesAFlowWithATinyWeightWithinTheMaximumWait) {
+  push_jobs({.flow = 1, .weight = 60'000}, 2);
+  push_jobs({.flow = 2, .units = 8}, 2);
+  serve_jobs(1s);
+  EXPECT_EQ(serve_jobs(FairQueue::kMaxFlowWait)[2], 8);
+}
+
+TEST_F(DeviceSchedulerTest, RebuildGetsHalfOfTheSurplusWhateverTheFlowCount) {
+  push_jobs({.job_class = JobClass::kRebuild, .units = 8});
+  for (DiskId flow = 1; flow <= 100; ++flow) {
+    push_jobs({.flow = flow, .weight = 100});
+  }
+  EXPECT_NEAR(serve_jobs(1s)[0], 5000, 100);
+}
+
+TEST_F(DeviceSchedulerTest, NewFlowsDelayAnOldFlowByTheCreditBudgetAtMost) {
+  scheduler.set_capacity(10'000);
+  push_jobs({.flow = 1}, 2);
+  serve_jobs(5s);
+  for (DiskId flow = 2; flow <= 100; ++flow) {
+    push_jobs({.flow = flow}, 2);
+  }
+  EXPECT_GT(serve_jobs(150ms)[1], 0);
+}
+
+}  // namespace
+}  // namespace flowdisk

@@ -37,7 +37,8 @@ ClientConfig load_client_config(const Path& path) {
   TableReader root(table, path);
   ClientConfig config{get_urls(root, "managers"), get_urls(root, "etcd"),
                       std::filesystem::canonical(path).parent_path() /
-                          root.find_string("credentials_directory").value_or(".")};
+                          root.find_string("credentials_directory").value_or("."),
+                      root.get_boolean("plaintext_data", false)};
   root.reject_unknown_keys();
   if (config.manager_urls.empty()) {
     root.fail("managers", "expected at least one URL");
@@ -46,9 +47,9 @@ ClientConfig load_client_config(const Path& path) {
 }
 
 std::string format_client_config(const ClientConfig& config) {
-  return fmt::format("managers = {}\netcd = {}\ncredentials_directory = {}\n",
+  return fmt::format("managers = {}\netcd = {}\ncredentials_directory = {}\nplaintext_data = {}\n",
                      format_array(config.manager_urls), format_array(config.etcd_urls),
-                     quote_toml(config.credentials_directory.string()));
+                     quote_toml(config.credentials_directory.string()), config.is_data_plaintext);
 }
 
 }  // namespace flowdisk

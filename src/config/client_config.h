@@ -14,6 +14,7 @@ struct ClientConfig {
   std::vector<std::string> etcd_urls;
   /// In the file, relative to the file's directory.
   Path credentials_directory;
+  bool is_data_plaintext = false;
 };
 
 /// Throws `Failure`.

@@ -29,7 +29,7 @@ class SectionParser {
  public:
   SectionParser(TableReader& table, NodeRole role) : table_(table) {
     for (std::string& name : expand("name", table_.get_string("name"))) {
-      if (const auto valid = validate_node_name(name); !valid) {
+      if (const auto valid = validate_name(name); !valid) {
         table_.fail("name", valid.error().message);
       }
       nodes_.push_back({.role = role, .name = std::move(name)});
@@ -204,7 +204,7 @@ void parse_clients(TableReader& root, ClusterConfig& config) {
   config.clients = {{"admin", true}, {"viewer", false}};
   for (TableReader& table : root.get_tables("clients")) {
     const std::string name = table.get_string("name");
-    if (const auto valid = validate_node_name(name); !valid) {
+    if (const auto valid = validate_name(name); !valid) {
       table.fail("name", valid.error().message);
     }
     if (std::ranges::count(config.clients, name, &ClientEntry::name) > 0) {
@@ -324,7 +324,11 @@ std::vector<std::string> ClusterConfig::list_etcd_urls() const {
 ClusterConfig parse_cluster_config(std::string_view text, const Path& source_path) {
   const toml::table table = parse_toml(text, source_path);
   TableReader root(table, source_path);
-  return parse_root(root);
+  ClusterConfig config = parse_root(root);
+  if (const auto map = create_cluster_map(1, config.layout, config.list_servers()); !map) {
+    root.fail("servers", map.error().message);
+  }
+  return config;
 }
 
 NodeConfig load_node_config(const Path& path) {

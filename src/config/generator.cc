@@ -52,7 +52,8 @@ class Generator {
   }
 
   void write_client_file(const Path& path, bool is_admin, const Path& credentials_directory) const {
-    ClientConfig client{.credentials_directory = credentials_directory};
+    ClientConfig client{.credentials_directory = credentials_directory,
+                        .is_data_plaintext = config_.is_data_plaintext};
     for (const NodeEntry* manager : config_.list_nodes(NodeRole::kManager)) {
       client.manager_urls.push_back(manager->get_api_endpoint().to_url());
     }
@@ -86,9 +87,7 @@ class Generator {
 ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
                                const ClusterDirectory& output) {
   ClusterConfig config = parse_cluster_config(cluster_text, source_path);
-  if (const auto map = create_cluster_map(1, config.layout, config.list_servers()); !map) {
-    throw Failure("{}: {}", source_path.string(), map.error().message);
-  }
+
   const Path authority_directory = output.get_authority_directory();
   if (std::filesystem::exists(output.root / "nodes") &&
       !std::filesystem::exists(authority_directory)) {

@@ -130,14 +130,12 @@ std::optional<uint64_t> TableReader::find_size(const std::string& key, uint64_t 
   if (node == nullptr) {
     return std::nullopt;
   }
-  const auto size = parse_size(node->is_string() ? node->as_string()->get() : format_node(*node));
+  const auto size = parse_size(node->is_string() ? node->as_string()->get() : format_node(*node),
+                               minimum, maximum);
   if (!size) {
     fail(key, size.error().message);
   }
-  if (*size < minimum || *size > maximum) {
-    fail(key,
-         fmt::format("expected a size from {} to {}", format_size(minimum), format_size(maximum)));
-  }
+
   return *size;
 }
 

@@ -55,7 +55,7 @@ bool is_name_character(char character) {
 
 }  // namespace
 
-Result<uint64_t> parse_size(std::string_view text) {
+Result<uint64_t> parse_size(std::string_view text, uint64_t minimum, uint64_t maximum) {
   static const std::regex size(R"((\d+(?:\.\d+)?) ?(?:([KMGTP])(?:I?B|I)?|B)?)");
   const std::string normalized = absl::AsciiStrToUpper(std::string(text));
   std::smatch match;
@@ -64,8 +64,9 @@ Result<uint64_t> parse_size(std::string_view text) {
   }
   const int shift = match[2].matched ? 10 * (kSizeSuffixes.find(match.str(2)) + 1) : 0;
   const long double byte_count = std::ldexp(std::stold(match[1]), shift);
-  if (byte_count >= std::ldexp(1.0L, 63)) {
-    return make_invalid("expected less than 2^63 bytes");
+  if (byte_count < minimum || byte_count > maximum) {
+    return make_invalid("expected a size from {} to {}", format_size(minimum),
+                        format_size(maximum));
   }
   if (byte_count != std::floor(byte_count) && shift == 0) {
     return make_invalid("expected a whole number of bytes");
@@ -119,13 +120,18 @@ Result<std::vector<std::string>> expand_pattern(std::string_view pattern) {
   return results;
 }
 
-Result<> validate_node_name(std::string_view name) {
+Result<> validate_name(std::string_view name) {
   if (name.empty() || name.size() > 63 || !absl::ascii_isalnum(name.front()) ||
       !std::ranges::all_of(name, is_name_character)) {
     return make_invalid(
         "expected 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit");
   }
   return {};
+}
+
+std::string replace_control_characters(std::string text) {
+  std::ranges::replace_if(text, absl::ascii_iscntrl, ' ');
+  return text;
 }
 
 bool Endpoint::has_ip_address() const {

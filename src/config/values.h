@@ -14,15 +14,19 @@ namespace flowdisk {
 inline constexpr size_t kMaxPatternValueCount = 10'000;
 
 /// Accepts "4096", "8G", "1.5TiB" or "200 MB". Every suffix is a power of 1,024.
-Result<uint64_t> parse_size(std::string_view text);
+Result<uint64_t> parse_size(std::string_view text, uint64_t minimum = 0,
+                            uint64_t maximum = INT64_MAX);
 /// Returns at most four significant digits, such as "1.5G".
 std::string format_size(uint64_t byte_count);
 
 /// Expands "{1..3}", "{01..12}" and "{a,b}" as a shell does, and keeps "{name}".
 Result<std::vector<std::string>> expand_pattern(std::string_view pattern);
 
-/// Node and client names become certificate subjects and directory names.
-Result<> validate_node_name(std::string_view name);
+/// Names become certificate subjects, directory names and parts of URLs.
+Result<> validate_name(std::string_view name);
+
+/// Makes `text` safe to print as part of one line.
+std::string replace_control_characters(std::string text);
 
 struct Endpoint {
   /// A DNS name or an IP address without brackets.

@@ -1,0 +1,29 @@
+// Each function describes one top-level command. docs/cli.md is the reference.
+#pragma once
+
+#include "cli/command.h"
+#include "config/cluster_config.h"
+
+namespace flowdisk {
+
+Command create_api_command();
+Command create_cluster_command();
+Command create_config_command();
+Command create_disk_command();
+Command create_event_command();
+Command create_flow_command();
+Command create_metadata_command();
+Command create_node_command();
+Command create_policy_command();
+Command create_status_command();
+Command create_top_command();
+Command create_wait_command();
+
+/// The command runs a node of `role` unless one of `subcommands` is given.
+Command create_role_command(NodeRole role, std::vector<Command> subcommands = {});
+std::vector<Command> create_coordinator_subcommands();
+std::vector<Command> create_etcd_subcommands();
+std::vector<Command> create_host_subcommands();
+std::vector<Command> create_server_subcommands();
+
+}  // namespace flowdisk

@@ -1,0 +1,155 @@
+// The commands "disk" and "policy".
+#include "cli/commands.h"
+#include "cli/output.h"
+
+namespace flowdisk {
+namespace {
+
+using enum Parameter::Kind;
+
+const Parameter kSizeOption{"--size", "Size, such as 100G", kRequired};
+const Parameter kPolicyOption{"--policy", "A named policy instead of the rate options"};
+
+std::vector<Parameter> append_rate_options(std::vector<Parameter> parameters) {
+  parameters.insert(
+      parameters.end(),
+      {{"--reservation", "Guaranteed IOPS, in units of 8 KiB"},
+       {"--limit", "Maximum IOPS, in units of 8 KiB; 0 means none"},
+       {"--bandwidth", "Maximum bytes per second, such as 200M; 0 means none"},
+       {"--weight", "Share of the surplus, from 1 to 10000; 100 by default"},
+       {"--allow-overcommit", "Accept reservations past 90% of the measured capacity", kFlag},
+       kJsonFlag});
+  return parameters;
+}
+
+/// Adds the given policy options to `body` and sends it.
+void send_rates(const Arguments& arguments, const std::string& method, const std::string& path,
+                Document body = Document::object()) {
+  for (const std::string key : {"reservation", "limit", "weight"}) {
+    if (arguments.contains("--" + key)) {
+      body[key] = arguments.get_integer("--" + key);
+    }
+  }
+  if (arguments.contains("--bandwidth")) {
+    body["bandwidth"] = arguments.get_size("--bandwidth");
+  }
+  if (arguments.contains("--policy")) {
+    body["policy"] = arguments.get_name("--policy");
+  }
+  body["allow_overcommit"] = arguments.contains("--allow-overcommit");
+  print_result(arguments, ApiClient(arguments).send_request(method, path, body), "");
+}
+
+Document send_disk_action(const Arguments& arguments, const std::string& action,
+                          const Document& body) {
+  return ApiClient(arguments).send_request(
+      "POST", "/v1/disks/" + arguments.get_name() + "/" + action, body);
+}
+
+void create_disk(const Arguments& arguments) {
+  send_rates(arguments, "POST", "/v1/disks",
+             {{"name", arguments.get_name()},
+              {"size_bytes", arguments.get_size("--size", kSectorBytes, kMaxDiskBytes)}});
+}
+
+void set_disk_policy(const Arguments& arguments) {
+  send_rates(arguments, "PUT", "/v1/disks/" + arguments.get_name() + "/policy");
+}
+
+void attach_disk(const Arguments& arguments) {
+  const Document disk_export = send_disk_action(arguments, "attach",
+                                                {{"host", arguments.get_name("--host")},
+                                                 {"force", arguments.contains("--force")},
+                                                 {"migrate", arguments.contains("--migrate")}});
+  print_result(arguments, disk_export, format_value(disk_export.at("nbd_uri")) + "\n");
+}
+
+void detach_disk(const Arguments& arguments) {
+  Document body = Document::object();
+  if (arguments.contains("--host")) {
+    body["host"] = arguments.get_name("--host");
+  }
+  send_disk_action(arguments, "detach", body);
+}
+
+void resize_disk(const Arguments& arguments) {
+  send_disk_action(arguments, "resize",
+                   {{"size_bytes", arguments.get_size("--size", kSectorBytes, kMaxDiskBytes)}});
+}
+
+void create_policy(const Arguments& arguments) {
+  Document body{{"name", arguments.get_name()}};
+  if (arguments.contains("--type")) {
+    body["type"] = arguments.get_choice("--type", {"dedicated", "aggregated"});
+  }
+  send_rates(arguments, "POST", "/v1/policies", body);
+}
+
+void change_policy(const Arguments& arguments) {
+  send_rates(arguments, "PUT", "/v1/policies/" + arguments.get_name());
+}
+
+Columns append_rate_columns(Columns columns) {
+  columns.insert(columns.end(), {{"RESERVATION", "reservation", format_optional_rate},
+                                 {"LIMIT", "limit", format_optional_rate},
+                                 {"BANDWIDTH", "bandwidth", format_optional_bandwidth},
+                                 {"WEIGHT", "weight"},
+                                 {"STATE", "policy_state"}});
+  return columns;
+}
+
+}  // namespace
+
+Command create_disk_command() {
+  const Columns columns = append_rate_columns({{"NAME", "name"},
+                                               {"SIZE", "size_bytes", format_bytes},
+                                               {"HOST", "host"},
+                                               {"POLICY", "policy"}});
+  Columns details = columns;
+  details.insert(details.end(), {{"STANDBY HOST", "standby_host"}, {"NBD URI", "nbd_uri"}});
+  return {.name = "disk",
+          .description = "Manage disks",
+          .subcommands = {
+              {"create", "Create a thin disk",
+               append_rate_options({kNameParameter, kSizeOption, kPolicyOption}), create_disk},
+              {"set-policy", "Change the rates; omitted ones keep their values",
+               append_rate_options({kNameParameter, kPolicyOption}), set_disk_policy},
+              {"attach",
+               "Export a disk on a host and print its NBD URI",
+               {kNameParameter,
+                {"--host", "The host's name", kRequired},
+                {"--force", "Fence the host that has the disk now", kFlag},
+                {"--migrate", "Keep the current export too, for a live migration", kFlag},
+                kJsonFlag},
+               attach_disk},
+              {"detach",
+               "End a disk's exports",
+               {kNameParameter, {"--host", "End this host's export only, after a live migration"}},
+               detach_disk},
+              {"resize", "Grow a disk", {kNameParameter, kSizeOption}, resize_disk},
+              create_delete_command("delete", "Delete a detached disk and its data", "/v1/disks"),
+              create_show_command("/v1/disks", details),
+              create_list_command("/v1/disks", columns),
+          }};
+}
+
+Command create_policy_command() {
+  const Columns columns =
+      append_rate_columns({{"NAME", "name"}, {"TYPE", "type"}, {"DISKS", "disk_count"}});
+  const Parameter type{
+      "--type",
+      "dedicated (default): the rates apply to each disk; aggregated: the disks share them"};
+  return {
+      .name = "policy",
+      .description = "Manage named policies",
+      .subcommands = {
+          {"create", "Create a policy", append_rate_options({kNameParameter, type}), create_policy},
+          {"set", "Change the rates; omitted ones keep their values",
+           append_rate_options({kNameParameter}), change_policy},
+          create_delete_command("delete", "Delete a policy that no disk uses", "/v1/policies"),
+          create_show_command("/v1/policies", columns),
+          create_list_command("/v1/policies", columns),
+      }};
+}
+
+}  // namespace flowdisk

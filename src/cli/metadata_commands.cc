@@ -1,0 +1,203 @@
+// Backup and restore of the metadata. They talk to etcd directly, with an admin's credentials.
+#include "cli/api_client.h"
+#include "cli/backup_file.h"
+#include "cli/commands.h"
+#include "config/certificate_authority.h"
+#include "config/failure.h"
+#include "linux/socket_network.h"
+#include "manager/metadata_restore.h"
+#include "metadata/etcd_store.h"
+#include "protocol/channel.h"
+#include "protocol/client.pb.h"
+#include "protocol/metadata_keys.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kRequestTimeout = 10s;
+/// Below etcd's default --max-request-bytes.
+constexpr size_t kMaxTransactionBytes = 512 * kKiB;
+
+/// Blocking access to etcd and to the servers.
+class AdminSession {
+ public:
+  explicit AdminSession(const Arguments& arguments)
+      : config_(load_client_config(get_client_config_path(arguments))),
+        loop_(get_or_throw(create_linux_loop())) {
+    if (config_.etcd_urls.empty()) {
+      throw Failure("'{}': expected the configuration of an admin, which lists etcd",
+                    get_client_config_path(arguments).string());
+    }
+    const CredentialPaths credentials(config_.credentials_directory);
+    metadata_ = get_or_throw(create_etcd_store(
+        *loop_, {config_.etcd_urls, credentials.get_etcd_files(), kRequestTimeout}));
+    network_ = get_or_throw(create_socket_network(
+        *loop_,
+        {.tls = credentials.get_cluster_files(), .is_data_encrypted = !config_.is_data_plaintext}));
+  }
+
+  /// Returns the entries of one revision.
+  std::vector<MetadataEntry> read_entries() {
+    Result<std::vector<MetadataEntry>> entries;
+    // Each attempt uses the next member.
+    for (size_t attempt = 0; attempt < config_.etcd_urls.size(); ++attempt) {
+      metadata_->read({std::string(kMetadataPrefix), std::string(kMetadataPrefixEnd)},
+                      store_and_stop(entries));
+      loop_->run();
+      if (entries) {
+        break;
+      }
+    }
+    return get_or_throw(std::move(entries));
+  }
+
+  /// Fails if one of the keys exists.
+  void create_entries(std::span<const MetadataEntry> entries) {
+    while (!entries.empty()) {
+      MetadataTransaction transaction;
+      for (size_t byte_count = 0; !entries.empty() && byte_count < kMaxTransactionBytes &&
+                                  transaction.mutations.size() < kMaxTransactionOperations;
+           entries = entries.subspan(1)) {
+        transaction.conditions.push_back({entries.front().key, 0});
+        transaction.mutations.push_back({entries.front().key, entries.front().value});
+        byte_count += entries.front().value.size();
+      }
+      Result<int64_t> revision;
+      metadata_->commit(std::move(transaction), store_and_stop(revision));
+      loop_->run();
+      if (!revision) {
+        throw Failure("the restore is incomplete; erase etcd and repeat it: {}",
+                      revision.error().message);
+      }
+    }
+  }
+
+  /// The result has the epoch 0 if the server has no map.
+  Result<pb::ClusterMap> fetch_map(const std::string& name, const std::string& address) {
+    Result<pb::ClusterMap> map = make_error(ErrorCode::kUnavailable, "no answer from {}", address);
+    const auto handle_frame = [&](Frame& frame) -> Result<> {
+      pb::ClientMessage reply;
+      if (frame.type == MessageType::kClient && frame.parse(reply) && reply.has_map_reply()) {
+        store_and_stop(map)(reply.map_reply().map());
+      }
+      return {};
+    };
+    Channel channel(
+        network_->connect(address, {.peer = {Role::kServer, name}}),
+        {handle_frame, [&](const Error& error) { store_and_stop(map)(std::unexpected(error)); }});
+    pb::ClientMessage request;
+    request.mutable_map_request();
+    channel.send(MessageType::kClient, request);
+    Timer timeout(*loop_, [this] { loop_->stop(); });
+    timeout.start_after(kRequestTimeout);
+    loop_->run();
+    return map;
+  }
+
+ private:
+  template <typename Value>
+  Callback<void(Value)> store_and_stop(Value& destination) {
+    return [this, &destination](Value value) {
+      destination = std::move(value);
+      loop_->stop();
+    };
+  }
+
+  ClientConfig config_;
+  std::unique_ptr<LinuxLoop> loop_;
+  std::unique_ptr<MetadataStore> metadata_;
+  std::unique_ptr<Network> network_;
+};
+
+pb::ClusterMap fetch_map_on_any_path(AdminSession& session, const pb::ServerEntry& server) {
+  std::string problem;
+  for (const std::string& address : server.addresses()) {
+    auto map = session.fetch_map(server.name(), address);
+    if (map) {
+      return std::move(*map);
+    }
+    problem = map.error().message;
+  }
+  throw Failure(
+      "server '{0}' must run during a restore, unless it is lost for good (--lost-server {0}): {1}",
+      server.name(), problem);
+}
+
+/// Asks every server of the newest map, which may be newer than `newest` and have other servers.
+std::vector<pb::ClusterMap> collect_server_maps(AdminSession& session, pb::ClusterMap newest,
+                                                const std::vector<std::string>& lost_servers) {
+  std::vector<pb::ClusterMap> maps;
+  std::map<int, Failure> failures;
+  for (int index = 0; index < newest.servers_size(); ++index) {
+    const pb::ServerEntry& server = newest.servers(index);
+    if (server.mode() == pb::ServerEntry::REMOVED ||
+        std::ranges::count(lost_servers, server.name()) > 0) {
+      continue;
+    }
+    try {
+      pb::ClusterMap map = fetch_map_on_any_path(session, server);
+      if (map.epoch() > newest.epoch()) {
+        newest = map;
+      }
+      if (map.epoch() > 0) {
+        maps.push_back(std::move(map));
+      }
+    } catch (const Failure& failure) {
+      failures.emplace(index, failure);
+    }
+  }
+  for (const auto& [index, failure] : failures) {
+    if (index >= newest.servers_size() ||
+        newest.servers(index).mode() != pb::ServerEntry::REMOVED) {
+      throw failure;
+    }
+  }
+  return maps;
+}
+
+pb::ClusterMap extract_map(const std::vector<MetadataEntry>& entries) {
+  const auto entry = std::ranges::find(entries, kMapKey, &MetadataEntry::key);
+  if (entry == entries.end()) {
+    throw Failure("the metadata has no cluster map");
+  }
+  return get_or_throw(parse_cluster_map(entry->value));
+}
+
+void back_up_metadata(const Arguments& arguments) {
+  const std::vector<MetadataEntry> entries = AdminSession(arguments).read_entries();
+  const Epoch epoch = extract_map(entries).epoch();
+  save_backup_file(arguments.get_string("FILE"), entries);
+  fmt::print("Saved {} keys at map epoch {}\n", entries.size(), epoch);
+}
+
+void restore_metadata(const Arguments& arguments) {
+  std::vector<MetadataEntry> backup = load_backup_file(arguments.get_string("FILE"));
+  AdminSession session(arguments);
+  if (const size_t key_count = session.read_entries().size(); key_count > 0) {
+    throw Failure("etcd holds {} keys; a restore requires an empty etcd and stopped managers",
+                  key_count);
+  }
+  const auto maps =
+      collect_server_maps(session, extract_map(backup), arguments.get_strings("--lost-server"));
+  const auto entries =
+      get_or_throw(prepare_restore(std::move(backup), maps, std::chrono::system_clock::now()));
+  session.create_entries(entries);
+  fmt::print("Restored {} keys at map epoch {}\n", entries.size(), extract_map(entries).epoch());
+}
+
+}  // namespace
+
+Command create_metadata_command() {
+  const Parameter file{"FILE", "The backup file", Parameter::Kind::kRequired};
+  const Parameter lost_server{"--lost-server", "A server whose store will never return",
+                              Parameter::Kind::kList};
+  return {
+      .name = "metadata",
+      .description = "Back up and restore the disks' definitions, the policies and the cluster map",
+      .subcommands = {
+          {"backup", "Save a consistent copy", {file}, back_up_metadata},
+          {"restore", "Load a backup into an empty etcd", {file, lost_server}, restore_metadata},
+      }};
+}
+
+}  // namespace flowdisk

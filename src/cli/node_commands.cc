@@ -1,0 +1,96 @@
+// The commands that configure and run nodes.
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "config/generator.h"
+#include "node/etcd_member.h"
+#include "node/node_process.h"
+
+namespace flowdisk {
+namespace {
+
+NodeConfig load_config_of_role(const Arguments& arguments, NodeRole role) {
+  NodeConfig config = load_node_config(arguments.get_string("--config"));
+  if (config.self.role != role) {
+    arguments.fail("--config", fmt::format("expected the role {}, but node '{}' has the role {}",
+                                           get_role_name(role), config.self.name,
+                                           get_role_name(config.self.role)));
+  }
+  return config;
+}
+
+void generate_configuration(const Arguments& arguments) {
+  const Path path = arguments.get_string("FILE");
+  const ClusterDirectory output{arguments.get_string("--output")};
+  const ClusterConfig cluster = generate_cluster(read_file(path), path, output);
+  fmt::print("{} node directories are in {}\nThe client configuration is {}\n",
+             cluster.nodes.size(), output.get_node_directory("").string(),
+             output.get_client_file().string());
+}
+
+void check_configuration(const Arguments& arguments) {
+  const Path path = arguments.get_string("FILE");
+  const ClusterConfig cluster = parse_cluster_config(read_file(path), path);
+  Document nodes = Document::array();
+  for (const NodeEntry& node : cluster.nodes) {
+    nodes.push_back({{"name", node.name},
+                     {"role", get_role_name(node.role)},
+                     {"addresses", node.describe_server().addresses},
+                     {"failure_domain", node.failure_domain},
+                     {"device", node.device.string()},
+                     {"size_bytes", node.device_size ? Document(*node.device_size) : Document()}});
+  }
+  const Columns columns{{"NAME", "name"},
+                        {"ROLE", "role"},
+                        {"ADDRESSES", "addresses"},
+                        {"DOMAIN", "failure_domain"},
+                        {"DEVICE", "device"}};
+  print_result(arguments, nodes, format_table(nodes, columns));
+}
+
+}  // namespace
+
+Command create_config_command() {
+  const Parameter file{"FILE", "The cluster file", Parameter::Kind::kRequired};
+  const Parameter output{"--output", "Output directory; existing keys in it are kept",
+                         Parameter::Kind::kRequired};
+  return {
+      .name = "config",
+      .description = "Prepare a deployment from a cluster file",
+      .subcommands = {
+          {"check", "Validate the file and list its nodes", {file, kJsonFlag}, check_configuration},
+          {"generate",
+           "Write the configuration and credentials of every node and client",
+           {file, output},
+           generate_configuration},
+      }};
+}
+
+Command create_node_command() {
+  return {"node",
+          "Run the node that --config selects, whatever its role",
+          {},
+          [](const Arguments& arguments) {
+            run_node(load_node_config(arguments.get_string("--config")));
+          }};
+}
+
+Command create_role_command(NodeRole role, std::vector<Command> subcommands) {
+  return {
+      .name = std::string(get_role_name(role)),
+      .description = fmt::format("Run the {} node that --config selects{}", get_role_name(role),
+                                 subcommands.empty() ? "" : ", or a subcommand"),
+      .run = [role](const Arguments& arguments) { run_node(load_config_of_role(arguments, role)); },
+      .subcommands = std::move(subcommands)};
+}
+
+std::vector<Command> create_etcd_subcommands() {
+  const auto allow_bootstrap = [](const Arguments& arguments) {
+    allow_etcd_bootstrap(load_config_of_role(arguments, NodeRole::kEtcd));
+  };
+  return {{"bootstrap",
+           "Let this member's next start create a new, empty etcd cluster",
+           {},
+           allow_bootstrap}};
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,81 @@
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "config/generator.h"
+
+namespace flowdisk {
+namespace {
+
+using enum Parameter::Kind;
+
+void add_server(const Arguments& arguments) {
+  const Path path =
+      arguments.contains("--cluster-file")
+          ? Path(arguments.get_string("--cluster-file"))
+          : ClusterDirectory{get_client_config_path(arguments).parent_path()}.get_cluster_file();
+  const ClusterConfig cluster = parse_cluster_config(read_file(path), path);
+  const NodeEntry* node = cluster.find_node(arguments.get_name());
+  if (node == nullptr || node->role != NodeRole::kServer) {
+    arguments.fail("NAME", fmt::format("'{}' describes no server with this name", path.string()));
+  }
+  const ServerDescription server = node->describe_server();
+  Document body{{"name", server.name}, {"addresses", server.addresses}};
+  if (!server.failure_domain.empty()) {
+    body["failure_domain"] = server.failure_domain;
+  }
+  ApiClient(arguments).send_request("POST", "/v1/servers", body);
+}
+
+void drain_server(const Arguments& arguments) {
+  const std::string path = "/v1/servers/" + arguments.get_name();
+  ApiClient client(arguments);
+  Document server = client.send_request(
+      "POST", path + "/drain", {{"allow_overcommit", arguments.contains("--allow-overcommit")}});
+  while (arguments.contains("--wait") && server.at("mode") != "drained") {
+    std::this_thread::sleep_for(1s);
+    server = client.get_resource(path);
+    const Document rebuild = client.get_resource("/v1/status").at("rebuild");
+    fmt::print("{} holds {} groups{}\n", arguments.get_name(),
+               format_value(server.at("group_count")),
+               rebuild.is_null() ? "" : "; " + format_rebuild(rebuild));
+    std::fflush(stdout);
+  }
+}
+
+}  // namespace
+
+std::vector<Command> create_server_subcommands() {
+  const Columns columns{{"NAME", "name"},
+                        {"DOMAIN", "failure_domain"},
+                        {"STATE", "state"},
+                        {"MODE", "mode"},
+                        {"CAN STOP", "can_stop"},
+                        {"GROUPS", "group_count"},
+                        {"UNITS/S", "device_iops"},
+                        {"CAPACITY", "capacity_device_iops"},
+                        {"USED", "used_bytes", format_bytes},
+                        {"SIZE", "capacity_bytes", format_bytes},
+                        {"REBUILD", "rebuild", format_rebuild},
+                        {"PROBLEM", "problem"}};
+  Columns details = columns;
+  details.insert(details.end(), {{"ADDRESSES", "addresses"},
+                                 {"CORRUPT", "corrupt_extents"},
+                                 {"REPAIRED", "repaired_extents"}});
+  return {
+      create_list_command("/v1/servers", columns),
+      create_show_command("/v1/servers", details),
+      {"add",
+       "Add a server of the cluster file to the pool",
+       {kNameParameter,
+        {"--cluster-file", "By default, cluster.toml beside the client configuration"}},
+       add_server},
+      {"drain",
+       "Move every group off a server",
+       {kNameParameter,
+        {"--wait", "Print the progress until the server is empty", kFlag},
+        {"--allow-overcommit", "Drain although the reservations no longer fit", kFlag}},
+       drain_server},
+      create_delete_command("remove", "Remove a drained server from the pool", "/v1/servers"),
+  };
+}
+
+}  // namespace flowdisk

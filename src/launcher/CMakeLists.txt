@@ -1,0 +1,1 @@
+flowdisk_add_library(launcher flowdisk_node)

@@ -1,0 +1,2 @@
+flowdisk_add_library(node flowdisk_api flowdisk_config flowdisk_coordinator flowdisk_host
+                     flowdisk_manager flowdisk_metadata flowdisk_server)

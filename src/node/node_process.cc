@@ -1,0 +1,215 @@
+#include "node/node_process.h"
+
+#include <openssl/rand.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <set>
+
+#include "api/api_server.h"
+#include "config/certificate_authority.h"
+#include "config/failure.h"
+#include "coordinator/coordinator.h"
+#include "host/host_agent.h"
+#include "linux/file_storage.h"
+#include "linux/path_fault_network.h"
+#include "linux/socket_network.h"
+#include "linux/state_file.h"
+#include "manager/manager.h"
+#include "metadata/etcd_store.h"
+#include "node/etcd_member.h"
+#include "node/injected_faults.h"
+#include "server/storage_server.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr int kSecretBytes = 32;
+
+std::string generate_secret() {
+  std::string secret(kSecretBytes, '\0');
+  FLOWDISK_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(secret.data()), kSecretBytes) == 1);
+  return secret;
+}
+
+std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role) {
+  std::vector<std::string> names;
+  for (const NodeEntry* node : cluster.list_nodes(role)) {
+    names.push_back(node->name);
+  }
+  return names;
+}
+
+class NodeProcess {
+ public:
+  explicit NodeProcess(const NodeConfig& config)
+      : config_(config),
+        cluster_(config.cluster),
+        self_(config.self),
+        credentials_(config.directory) {
+    LoopConfig loop_config;
+    if (self_.poll_microseconds) {
+      loop_config.poll_duration = *self_.poll_microseconds * 1us;
+    }
+    loop_ = get_or_throw(create_linux_loop(loop_config));
+    for (const int signal_number : {SIGTERM, SIGINT}) {
+      loop_->handle_signal(signal_number, [this] { loop_->stop(); });
+    }
+    NetworkConfig network_config{.tls = credentials_.get_cluster_files(),
+                                 .is_data_encrypted = !cluster_.is_data_plaintext,
+                                 .unix_socket_mode = self_.has_group_access ? 0660U : 0600U};
+    if (self_.io_thread_count) {
+      network_config.io_thread_count = *self_.io_thread_count;
+    }
+    network_ = get_or_throw(create_socket_network(*loop_, network_config));
+  }
+
+  void run_server() {
+    create_directory_tree(self_.device.parent_path());
+    const auto storage =
+        get_or_throw(open_file_storage(*loop_, self_.device, self_.device_size.value_or(0)));
+    const auto metadata = connect_metadata();
+    // Two host names with one port share the wildcard address.
+    std::set<std::string> addresses;
+    for (const Endpoint& endpoint : self_.endpoints) {
+      addresses.insert(endpoint.get_listen_address());
+    }
+    const auto server =
+        start_storage_server(*loop_, *network_, *storage, *metadata,
+                             {.name = self_.name,
+                              .listen_addresses = {addresses.begin(), addresses.end()},
+                              .managers = cluster_.list_addresses(NodeRole::kManager),
+                              .device_model = self_.device_model,
+                              .scrub_period = cluster_.scrub_period,
+                              .read_lease = cluster_.read_lease},
+                             [this](const Error& error) { stop_with_error(error); });
+    run_loop([&](const InjectedFaults& faults) {
+      if (self_.device_model) {
+        server->set_model_speed(faults.device_speed);
+      }
+    });
+  }
+
+  void run_host() {
+    create_directory_tree(self_.state_directory);
+    create_socket_directory();
+    const auto state_file =
+        get_or_throw(open_state_file(*loop_, self_.state_directory / "host.state"));
+    const auto fault_network =
+        cluster_.is_test_cluster ? create_path_fault_network(*loop_, *network_) : nullptr;
+    const auto agent =
+        start_host_agent(*loop_, fault_network ? *fault_network : *network_, *state_file,
+                         {.name = self_.name,
+                          .socket_directory = self_.socket_directory,
+                          .managers = cluster_.list_addresses(NodeRole::kManager),
+                          .servers = cluster_.list_servers(),
+                          .coordinators = cluster_.list_addresses(NodeRole::kCoordinator)},
+                         [this](const Error& error) { stop_with_error(error); });
+    run_loop([&](const InjectedFaults& faults) {
+      if (faults.cut_paths.empty()) {
+        fault_network->restore_paths();
+      }
+      for (const auto& [path, fault] : faults.cut_paths) {
+        fault_network->cut_path(path, fault);
+      }
+    });
+  }
+
+  void run_coordinator() {
+    const auto metadata = connect_metadata();
+    const auto coordinator = get_or_throw(
+        start_coordinator(*loop_, *network_, *metadata,
+                          {.listen_address = self_.endpoints.front().get_listen_address(),
+                           .servers = cluster_.list_servers(),
+                           .managers = cluster_.list_addresses(NodeRole::kManager)}));
+    run_loop();
+  }
+
+  void run_manager() {
+    const auto metadata = connect_metadata();
+    const auto manager = get_or_throw(
+        start_manager(*loop_, *network_, *metadata,
+                      {.name = self_.name,
+                       .listen_address = self_.endpoints.front().get_listen_address(),
+                       .api_url = self_.get_api_endpoint().to_url(),
+                       .servers = cluster_.list_servers(),
+                       .layout = cluster_.layout,
+                       .initial_secret = generate_secret(),
+                       .host_names = list_names(cluster_, NodeRole::kHost),
+                       .coordinator_names = list_names(cluster_, NodeRole::kCoordinator),
+                       .report_delay = cluster_.report_delay,
+                       .is_granting = cluster_.is_granting}));
+    const auto api_server = get_or_throw(
+        start_api_server({.listen_address = self_.get_api_endpoint().get_listen_address(),
+                          .tls = credentials_.get_cluster_files()},
+                         *manager, [this](Task task) { loop_->post(std::move(task)); }));
+    run_loop();
+  }
+
+ private:
+  using FaultHandler = std::function<void(const InjectedFaults&)>;
+
+  std::unique_ptr<MetadataStore> connect_metadata() {
+    return get_or_throw(create_etcd_store(
+        *loop_, {.endpoints = cluster_.list_etcd_urls(), .tls = credentials_.get_etcd_files()}));
+  }
+
+  void create_socket_directory() {
+    create_directory_tree(self_.socket_directory,
+                          std::filesystem::perms(self_.has_group_access ? 0750 : 0700));
+  }
+
+  void stop_with_error(const Error& error) {
+    fatal_error_ = error;
+    loop_->stop();
+  }
+
+  /// Calls `apply_faults` in a test cluster only.
+  void run_loop(const FaultHandler& apply_faults = [](const InjectedFaults&) {}) {
+    std::unique_ptr<Listener> control_listener;
+    if (cluster_.is_test_cluster) {
+      create_socket_directory();
+      apply_faults(load_injected_faults(config_));
+      control_listener = get_or_throw(network_->listen_unix(
+          get_control_socket_path(config_),
+          [&](std::unique_ptr<Connection>) { apply_faults(load_injected_faults(config_)); }));
+    }
+    spdlog::info("started as {}", get_role_name(self_.role));
+    loop_->run();
+    if (fatal_error_) {
+      throw Failure("{}: {}", self_.name, fatal_error_->message);
+    }
+    spdlog::info("stopping");
+  }
+
+  const NodeConfig& config_;
+  const ClusterConfig& cluster_;
+  const NodeEntry& self_;
+  const CredentialPaths credentials_;
+  std::unique_ptr<LinuxLoop> loop_;
+  std::unique_ptr<Network> network_;
+  std::optional<Error> fatal_error_;
+};
+
+}  // namespace
+
+void run_node(const NodeConfig& config) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(config.self.name));
+  spdlog::cfg::load_env_levels();
+  switch (config.self.role) {
+    case NodeRole::kEtcd:
+      execute_etcd_member(config);
+    case NodeRole::kManager:
+      return NodeProcess(config).run_manager();
+    case NodeRole::kServer:
+      return NodeProcess(config).run_server();
+    case NodeRole::kCoordinator:
+      return NodeProcess(config).run_coordinator();
+    case NodeRole::kHost:
+      return NodeProcess(config).run_host();
+  }
+}
+
+}  // namespace flowdisk

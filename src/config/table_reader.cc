@@ -16,9 +16,26 @@ std::string format_node(const toml::node& node) {
   return stream.str();
 }
 
+/// toml++ limits the nesting of values, but recurses without a limit on a dotted key.
+void check_key_depth(std::string_view text, const Path& source_path) {
+  constexpr size_t kMaxDotsPerLine = 1024;
+  size_t line_number = 1;
+  size_t dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > kMaxDotsPerLine) {
+      throw Failure("{}:{}: expected at most {} dots in a line", source_path.string(), line_number,
+                    kMaxDotsPerLine);
+    }
+  }
+}
+
 }  // namespace
 
 toml::table parse_toml(std::string_view text, const Path& source_path) {
+  check_key_depth(text, source_path);
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {

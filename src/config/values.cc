@@ -14,6 +14,7 @@
 namespace flowdisk {
 namespace {
 
+constexpr size_t kMaxPatternBytes = 8192;
 constexpr std::string_view kSizeSuffixes = "KMGTP";
 
 template <typename... Arguments>
@@ -88,6 +89,9 @@ std::string format_size(uint64_t byte_count) {
 }
 
 Result<std::vector<std::string>> expand_pattern(std::string_view pattern) {
+  if (pattern.size() > kMaxPatternBytes) {
+    return make_invalid("expected at most {} bytes", kMaxPatternBytes);
+  }
   std::vector<std::string> results{""};
   while (!pattern.empty()) {
     std::vector<std::string> alternatives;

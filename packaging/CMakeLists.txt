@@ -1,0 +1,18 @@
+install(TARGETS flowdisk)
+install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/flowdisk)
+install(DIRECTORY examples prometheus DESTINATION share/flowdisk)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "flowdisk maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "clustered store for VM disks with guaranteed I/O rates")
+set(CPACK_PACKAGE_DESCRIPTION "Serves replicated disks over NBD, each with a reservation and a limit.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+include(CPack)

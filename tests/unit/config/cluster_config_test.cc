@@ -1,0 +1,87 @@
+#include "config/cluster_config.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "config/failure.h"
+
+namespace flowdisk {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kClusterText = R"(io_threads = 1
+[[etcd]]
+name = "etcd"
+address = "control"
+[[managers]]
+name = "manager"
+address = "control"
+[[hosts]]
+name = "host-{1..2}"
+[[servers]]
+name = "server-{1..3}"
+address = ["a{1..3}", "b{4..6}:9000"]
+failure_domain = "rack-{x,y,z}"
+size = "1G"
+io_threads = 2
+)";
+
+std::string get_failure_after_edit(const char* original, const std::string& replacement) {
+  try {
+    parse_cluster_config(absl::StrReplaceAll(kClusterText, {{original, replacement}}), "c.toml");
+  } catch (const Failure& failure) {
+    return failure.what();
+  }
+  return "no failure";
+}
+
+TEST(ClusterConfig, PairsEachNameWithItsValues) {
+  const ClusterConfig config = parse_cluster_config(kClusterText, "c.toml");
+  const NodeEntry& server = *config.find_node("server-2");
+  EXPECT_THAT(server.describe_server().addresses, ElementsAre("a2:7400", "b5:9000"));
+  EXPECT_EQ(server.failure_domain, "rack-y");
+  EXPECT_EQ(server.device, "/var/lib/flowdisk/server-2/device");
+  EXPECT_EQ(server.io_thread_count, 2);
+  EXPECT_EQ(config.find_node("host-2")->io_thread_count, 1);
+}
+
+TEST(ClusterConfig, DefaultsAreSafe) {
+  const ClusterConfig config = parse_cluster_config(kClusterText, "c.toml");
+  EXPECT_FALSE(config.is_data_plaintext);
+  EXPECT_FALSE(config.is_test_cluster);
+  EXPECT_FALSE(config.find_node("host-1")->has_group_access);
+  EXPECT_FALSE(config.find_node("server-1")->device_model);
+}
+
+TEST(ClusterConfig, AcceptsAByteOrderMarkAndCrLf) {
+  const std::string text = "\xEF\xBB\xBF" + absl::StrReplaceAll(kClusterText, {{"\n", "\r\n"}});
+  EXPECT_EQ(parse_cluster_config(text, "c.toml").nodes.size(), 7U);
+}
+
+TEST(ClusterConfig, ErrorsNameTheLineKeyAndValue) {
+  EXPECT_THAT(get_failure_after_edit("1G", "1X"), HasSubstr(R"(c.toml:14: servers.size = "1X")"));
+  EXPECT_THAT(get_failure_after_edit("size", "sise"),
+              HasSubstr(R"(servers.sise = "1G": unknown key)"));
+  EXPECT_THAT(get_failure_after_edit("= 2", "= -2"),
+              HasSubstr("c.toml:15: servers.io_threads = -2"));
+  EXPECT_THAT(get_failure_after_edit("[[hosts]]", "[[host]]"), HasSubstr("host: unknown key"));
+  EXPECT_THAT(get_failure_after_edit("\"1G\"", "1G"), HasSubstr("c.toml:14:"));
+}
+
+TEST(ClusterConfig, RejectsInconsistentNodes) {
+  EXPECT_THAT(get_failure_after_edit("b{4..6}", "b{4..5}"), HasSubstr("expands to 2 values"));
+  EXPECT_THAT(get_failure_after_edit("b{4..6}", "b"), HasSubstr("which 'server-1' already uses"));
+  EXPECT_THAT(get_failure_after_edit("host-{1..2}", "manager"), HasSubstr("two nodes are named"));
+  EXPECT_THAT(get_failure_after_edit("host-{1..2}", "../x"), HasSubstr(R"(hosts.name = "../x")"));
+}
+
+TEST(ClusterConfig, RejectsDeepNesting) {
+  EXPECT_THAT(get_failure_after_edit("\"1G\"", std::string(kMiB, '[')), HasSubstr("c.toml:14:"));
+  const std::string dotted_key = absl::StrReplaceAll(std::string(kMiB, 'a'), {{"a", "a."}}) + "a";
+  EXPECT_THAT(get_failure_after_edit("size", dotted_key), HasSubstr("c.toml:14:"));
+}
+
+}  // namespace
+}  // namespace flowdisk

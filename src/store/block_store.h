@@ -141,7 +141,8 @@ class BlockStore {
 };
 
 /// Recovers the store on `storage`, or formats `storage` if it is blank. Refuses storage that holds
-/// anything else. The smallest supported size is 16 MiB. `loop` and `storage` outlive the store.
+/// anything else. Fails with `ErrorCode::kCorrupt` if metadata in the log is corrupt. The smallest
+/// supported size is 16 MiB. `loop` and `storage` outlive the store.
 void open_block_store(EventLoop& loop, Storage& storage, BlockStore::Observer observer,
                       Callback<void(Result<std::unique_ptr<BlockStore>>)> on_open);
 

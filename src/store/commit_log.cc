@@ -5,6 +5,8 @@ namespace {
 
 constexpr uint64_t kLabelChunkBytes = 16 * kKiB;
 constexpr uint64_t kMaxUnrequestedBytes = 128 * kKiB;
+/// Long enough that a seal rarely delays a commit.
+constexpr Duration kSealDelay = 50ms;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ CommitLog::CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, 
       on_failure_(std::move(on_failure)),
       write_timer_(loop, [this] { write_next_commit(); }),
       ready_timer_(loop, [this] { run_ready_tasks(); }),
+      seal_timer_(loop, [this] { seal_if_idle(); }),
       failure_timer_(loop, [this] {
         if (auto report = std::move(on_failure_)) {
           report(Error(*failure_));
@@ -162,8 +165,32 @@ void CommitLog::finish_commit() {
   commits_.pop_front();
   if (requested_sequence_ > durable_sequence_) {
     write_timer_.start_soon();
+  } else if (!seal_timer_.is_pending()) {
+    start_seal_timer();
   }
   run_ready_tasks();
+}
+
+void CommitLog::start_seal_timer() {
+  idle_sequence_ = durable_sequence_;
+  seal_timer_.start_after(kSealDelay);
+}
+
+// Without a seal, recovery cannot distinguish corruption of the last commit from a torn write.
+void CommitLog::seal_if_idle() {
+  if (has_failed() || requested_sequence_ > durable_sequence_) {
+    return;
+  }
+  if (idle_sequence_ != durable_sequence_) {
+    return start_seal_timer();
+  }
+  is_writing_ = true;
+  const LogPosition tail = commits_.front().header.position;
+  storage_.write_durably(tail.offset, encode_seal(superblock_.salt, tail),
+                         continue_on_success([this] {
+                           is_writing_ = false;
+                           write_next_commit();
+                         }));
 }
 
 void CommitLog::run_ready_tasks() {

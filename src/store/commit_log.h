@@ -82,6 +82,8 @@ class CommitLog {
   void reserve_room(uint64_t data_bytes, uint64_t record_bytes);
   void write_next_commit();
   void finish_commit();
+  void start_seal_timer();
+  void seal_if_idle();
   void run_ready_tasks();
   void write_superblock(uint64_t slot, Task on_done);
   CompletionCallback continue_on_success(Task on_success);
@@ -97,11 +99,14 @@ class CommitLog {
   /// The commits after `durable_sequence_`. Only the last one accepts appends.
   std::deque<Commit> commits_;
   bool is_writing_ = false;
+  /// `durable_sequence_` when `seal_timer_` started.
+  uint64_t idle_sequence_ = 0;
   std::vector<Task> ready_tasks_;
   std::optional<Error> failure_;
   Callback<void(const Error&)> on_failure_;
   Timer write_timer_;
   Timer ready_timer_;
+  Timer seal_timer_;
   Timer failure_timer_;
   Lifetime lifetime_;
 };

@@ -129,6 +129,11 @@ Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buff
   return commit;
 }
 
+Buffer encode_seal(uint64_t salt, LogPosition position) {
+  return encode_commit({.salt = salt, .position = position, .next_offset = position.offset}, {},
+                       {});
+}
+
 std::optional<CommitHeader> decode_commit_header(ByteSpan page, uint64_t offset,
                                                  const Superblock& superblock) {
   const auto header = load_value<CommitHeader>(page);

@@ -92,6 +92,10 @@ struct CommitHeader {
   uint64_t next_offset = 0;
   uint32_t data_bytes = 0;
   uint32_t record_bytes = 0;
+
+  /// A seal is a header without records at the end of the log. It proves that the previous commit
+  /// was durable, and the next commit overwrites it.
+  bool is_seal() const { return record_bytes == 0; }
 };
 
 inline constexpr uint64_t kInlineRecordBytes = kPageBytes - sizeof(CommitHeader);
@@ -104,6 +108,7 @@ constexpr uint64_t get_commit_bytes(uint64_t data_bytes, uint64_t record_bytes) 
 
 /// Fills in the checksums and `record_bytes` of `header`.
 Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buffer> data);
+Buffer encode_seal(uint64_t salt, LogPosition position);
 /// Returns the header in `page` if this store wrote it at `offset`.
 std::optional<CommitHeader> decode_commit_header(ByteSpan page, uint64_t offset,
                                                  const Superblock& superblock);

@@ -8,8 +8,6 @@ namespace {
 /// Covers the signatures of partition tables, LVM and the common file systems.
 constexpr uint64_t kBlankCheckBytes = 128 * kKiB;
 constexpr size_t kProbeBatchCount = 64;
-/// How far above the highest known segment a lost part of the log is looked for.
-constexpr SegmentId kProbeMarginSegments = 8;
 
 /// Pending storage operations own the recovery.
 class Recovery : public std::enable_shared_from_this<Recovery> {
@@ -118,10 +116,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     while (!has_ended && window_range_.overlaps({cursor_.offset, 1})) {
       const std::optional<CommitHeader> header = decode_header_in_window(cursor_.offset);
       has_ended = !header || header->position.sequence != cursor_.sequence;
+      if (!has_ended && last_commit_) {
+        durable_commits.push_back(*std::exchange(last_commit_, std::nullopt));
+      }
+      has_ended = has_ended || header->is_seal();
       if (!has_ended) {
-        if (last_commit_) {
-          durable_commits.push_back(*last_commit_);
-        }
         last_commit_ = {*header,
                         window_.slice(cursor_.offset - window_range_.offset,
                                       get_commit_bytes(header->data_bytes, header->record_bytes))};
@@ -205,11 +204,6 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         return result;
       }
     }
-    SegmentId segment_limit = state_->get_segments().get_high_water_mark();
-    for (const LogSegment& log_segment : log_.segments) {
-      segment_limit = std::max(segment_limit, log_segment.segment + 1);
-    }
-    probe_limit_ = std::min(geometry_.segment_count, segment_limit + kProbeMarginSegments);
     probe_segments();
     return {};
   }
@@ -226,7 +220,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   void probe_segments() {
-    for (; next_probe_ < probe_limit_ && probe_count_ < kProbeBatchCount; ++next_probe_) {
+    for (; next_probe_ < geometry_.segment_count && probe_count_ < kProbeBatchCount;
+         ++next_probe_) {
       const uint64_t offset = geometry_.get_start(next_probe_);
       const Buffer page = Buffer::allocate(kPageBytes, kStorageAlignment);
       ++probe_count_;
@@ -241,13 +236,14 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                     }));
     }
     if (probe_count_ == 0) {
-      erase_torn_commit();
+      seal_log();
     }
   }
 
-  /// Otherwise a torn rewrite of the same offset could supply the sectors that it lacks.
-  void erase_torn_commit() {
-    storage_.write_durably(log_.tail.offset, Buffer::allocate_zeroed(kPageBytes, kStorageAlignment),
+  /// The seal also erases the header of a torn commit, which a torn rewrite of the same offset
+  /// could otherwise complete.
+  void seal_log() {
+    storage_.write_durably(log_.tail.offset, encode_seal(log_.superblock.salt, log_.tail),
                            continue_with([this] {
                              repair_superblocks(0);
                              return Result<>();
@@ -282,7 +278,6 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   LogPosition cursor_;
   std::optional<Commit> last_commit_;
   SegmentId next_probe_ = 1;
-  SegmentId probe_limit_ = 0;
   size_t probe_count_ = 0;
 };
 

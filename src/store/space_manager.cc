@@ -14,13 +14,17 @@ constexpr uint64_t kOverheadSegments = 1 + kReservedSegments + 1 + 3;
 constexpr double kCapacityShare = 0.80;
 constexpr double kMaxUsedShare = 0.875;
 constexpr double kMaxVictimShare = 0.92;
-/// With plenty of free space, compaction only keeps a sparse file small, so it takes cheap victims.
-constexpr double kCheapVictimShare = 0.4;
+/// With plenty of free space, compaction only keeps a sparse file small, so it takes victims that
+/// cost at most 2% of the device time that filled them.
+constexpr double kCheapVictimShare = 0.01;
 constexpr uint64_t kToleratedGarbageBytes = 192 * kMiB;
-/// The log between checkpoints is this many times a checkpoint's size. That bounds both the replay
-/// and the checkpoints' share of the writes.
-constexpr uint64_t kLogBytesPerCheckpointByte = 8;
-constexpr uint64_t kMinCheckpointIntervalBytes = 64 * kMiB;
+/// The log between checkpoints, as a multiple of a checkpoint's size. The preferred ratio makes
+/// checkpoints 1.6% of the writes. It applies while the interval is at most
+/// `kMaxPreferredIntervalBytes`, which bounds the replay.
+constexpr uint64_t kPreferredIntervalRatio = 64;
+constexpr uint64_t kMinIntervalRatio = 12;
+constexpr uint64_t kMinPreferredIntervalBytes = 64 * kMiB;
+constexpr uint64_t kMaxPreferredIntervalBytes = kGiB;
 
 uint64_t scale_bytes(uint64_t byte_count, double share) {
   return static_cast<uint64_t>(static_cast<double>(byte_count) * share);
@@ -70,8 +74,11 @@ uint64_t SpaceManager::get_checkpoint_interval() const {
   const uint64_t typical_checkpoint_bytes =
       state_.get_max_checkpoint_bytes() -
       state_.get_index().get_entry_count() * sizeof(RecordHeader);
-  return std::max(kLogBytesPerCheckpointByte * typical_checkpoint_bytes,
-                  std::min(kMinCheckpointIntervalBytes, storage_bytes_ / 16));
+  const uint64_t preferred_bytes =
+      std::clamp(kPreferredIntervalRatio * typical_checkpoint_bytes, kMinPreferredIntervalBytes,
+                 kMaxPreferredIntervalBytes);
+  return std::max(kMinIntervalRatio * typical_checkpoint_bytes,
+                  std::min(preferred_bytes, storage_bytes_ / 16));
 }
 
 uint64_t SpaceManager::get_victim_generation() const {
@@ -103,7 +110,7 @@ MaintenanceNeed SpaceManager::get_maintenance_need() const {
     return MaintenanceNeed::kNone;
   }
   const bool is_urgent = get_spare_segments() <= urgent_segments_ ||
-                         log_.get_bytes_since_checkpoint() >= 2 * get_checkpoint_interval();
+                         log_.get_bytes_since_checkpoint() >= get_checkpoint_interval() * 3 / 2;
   return is_urgent ? MaintenanceNeed::kUrgent : MaintenanceNeed::kBackground;
 }
 

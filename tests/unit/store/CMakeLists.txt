@@ -1,0 +1,1 @@
+flowdisk_add_test(store flowdisk_store flowdisk_sim_runtime)

@@ -1,0 +1,343 @@
+// Random operations, maintenance and crashes, compared with a per-sector reference model.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "unit/store/simulated_store.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr GroupId kGroupCount = 2;
+constexpr DiskId kDiskCount = 3;
+constexpr uint64_t kDiskSectors = 3072;
+
+struct ModelSector {
+  std::optional<ExtentKind> kind;
+  Version version;
+  bool is_in_doubt = false;
+
+  bool operator==(const ModelSector&) const = default;
+};
+
+uint64_t get_tag(Version version, uint64_t offset) {
+  return version.sequence * kDiskSectors + offset / kSectorBytes;
+}
+
+struct Model {
+  std::vector<ModelSector> sectors{kGroupCount * kDiskCount * kDiskSectors};
+  std::map<DiskId, Session> fences;
+  std::string label;
+
+  std::span<ModelSector> get_sectors(GroupId group, DiskId disk,
+                                     ByteRange range = {0, kDiskSectors* kSectorBytes}) {
+    return std::span(sectors).subspan(
+        (group * kDiskCount + disk - 1) * kDiskSectors + range.offset / kSectorBytes,
+        range.length / kSectorBytes);
+  }
+  void put(GroupId group, const Extent& extent) {
+    std::ranges::fill(get_sectors(group, extent.disk, extent.range),
+                      ModelSector{extent.kind, extent.version, extent.is_in_doubt});
+  }
+  bool operator==(const Model&) const = default;
+};
+
+void verify_contents(std::span<const ModelSector> sectors, ByteRange range,
+                     const Result<Buffer>& contents) {
+  ASSERT_EQ(contents.has_value(),
+            std::ranges::count(sectors, std::optional(ExtentKind::kLost), &ModelSector::kind) == 0);
+  if (!contents) {
+    return;
+  }
+  const Buffer actual = contents->empty() ? Buffer::allocate_zeroed(range.length) : *contents;
+  ASSERT_EQ(actual.size(), range.length);
+  for (uint64_t offset = 0; offset < range.length; offset += kSectorBytes) {
+    const ModelSector& sector = sectors[offset / kSectorBytes];
+    const Buffer expected =
+        sector.kind == ExtentKind::kData
+            ? make_tagged_data(get_tag(sector.version, range.offset + offset), kSectorBytes)
+            : Buffer::allocate_zeroed(kSectorBytes);
+    ASSERT_EQ(std::memcmp(actual.data() + offset, expected.data(), kSectorBytes), 0)
+        << "offset " << range.offset + offset;
+  }
+}
+
+class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore {
+ protected:
+  CrashModelTest() : SimulatedStore(16 * kMiB, GetParam()) {}
+  void SetUp() override { ASSERT_TRUE(reopen()); }
+
+  /// Returns early if the device fails.
+  void run_operations(uint64_t operation_count) {
+    const uint64_t max_sectors = uint64_t{1} << random_.generate_between(3, 7);
+    const auto threshold =
+        random_.generate_bool(0.5) ? MaintenanceNeed::kUrgent : MaintenanceNeed::kBackground;
+    for (; operation_count > 0 && failures.empty(); --operation_count) {
+      run_operation(max_sectors);
+      store->wait_until_durable([this, count = required_count_] { acknowledge(count); });
+      start_maintenance(threshold, random_.generate_below(6));
+      if (random_.generate_bool(0.3)) {
+        simulation.run_for(random_.generate_bool(0.01) ? 50ms
+                                                       : random_.generate_duration({0us, 100us}));
+      }
+    }
+  }
+
+  void crash_randomly() {
+    crash(random_.generate_bool(0.7) ? sim::CrashKind::kPowerLoss : sim::CrashKind::kProcessExit);
+  }
+
+  /// The recovered state must be a prefix of the mutations that includes the acknowledged ones.
+  void verify_recovered_prefix() {
+    const Model recovered = load_model();
+    while (recovered != durable_model_) {
+      ASSERT_FALSE(pending_mutations_.empty()) << "the recovered state is not a valid prefix";
+      acknowledge(durable_count_ + 1);
+    }
+    pending_mutations_.clear();
+    required_count_ = durable_count_;
+    model_ = recovered;
+  }
+
+  /// With `may_be_corrupt`, a read may fail, but only after a corruption report.
+  void verify_all_data(bool may_be_corrupt) {
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      for (const Extent& extent : list_extents(group)) {
+        if (extent.kind != ExtentKind::kData) {
+          continue;
+        }
+        const Result<Buffer> contents = read(group, extent.disk, extent.range);
+        if (contents || !may_be_corrupt || corrupt_ranges.empty()) {
+          verify_contents(model_.get_sectors(group, extent.disk, extent.range), extent.range,
+                          contents);
+        }
+      }
+    }
+  }
+
+  void verify_metadata() {
+    ASSERT_TRUE(load_model() == model_);
+    Model remaining = model_;
+    for (DiskId disk = 1; disk <= kDiskCount; ++disk) {
+      for (const auto& [group, range] : store->list_in_doubt(disk, {UINT32_MAX, 0, 0})) {
+        for (ModelSector& sector : remaining.get_sectors(group, disk, range)) {
+          ASSERT_TRUE(std::exchange(sector.is_in_doubt, false));
+        }
+      }
+    }
+    ASSERT_TRUE(std::ranges::none_of(remaining.sectors, &ModelSector::is_in_doubt));
+  }
+
+ private:
+  using Mutation = std::function<void(Model&)>;
+
+  Model load_model() {
+    Model model{.label = store->get_label()};
+    store->visit_fences([&](DiskId disk, Session session) { model.fences[disk] = session; });
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      uint64_t data_bytes = 0;
+      for (const Extent& extent : list_extents(group)) {
+        model.put(group, extent);
+        data_bytes += extent.kind == ExtentKind::kData ? extent.range.length : 0;
+      }
+      EXPECT_EQ(store->get_group_bytes(group), data_bytes);
+    }
+    return model;
+  }
+
+  void record_mutation(Mutation mutation, bool is_required = true) {
+    mutation(model_);
+    pending_mutations_.push_back(std::move(mutation));
+    if (is_required) {
+      required_count_ = durable_count_ + pending_mutations_.size();
+    }
+  }
+
+  void acknowledge(uint64_t mutation_count) {
+    for (; durable_count_ < mutation_count; ++durable_count_) {
+      pending_mutations_.front()(durable_model_);
+      pending_mutations_.pop_front();
+    }
+  }
+
+  ByteRange generate_range(uint64_t max_sectors) {
+    const uint64_t sector_count = random_.generate_between(1, max_sectors);
+    return {random_.generate_between(0, kDiskSectors - sector_count) * kSectorBytes,
+            sector_count * kSectorBytes};
+  }
+
+  void run_operation(uint64_t max_sectors) {
+    const GroupId group = random_.generate_below(kGroupCount);
+    const DiskId disk = random_.generate_between(1, kDiskCount);
+    const uint64_t removal_sectors = random_.generate_bool(0.05) ? kDiskSectors : max_sectors;
+    const uint64_t choice = random_.generate_below(1000);
+    if (choice < 700) {
+      put_extent(group, disk, generate_range(max_sectors), ExtentKind::kData);
+    } else if (choice < 720) {
+      put_extent(group, disk, generate_range(removal_sectors), ExtentKind::kZero);
+    } else if (choice < 723) {
+      put_extent(group, disk, generate_range(max_sectors), ExtentKind::kLost);
+    } else if (choice < 740) {
+      erase_range(group, disk, generate_range(removal_sectors));
+    } else if (choice < 760) {
+      advance_watermark(disk);
+    } else if (choice < 765) {
+      raise_fence(disk);
+    } else if (choice < 768) {
+      set_label();
+    } else if (choice < 769 && random_.generate_bool(0.3)) {
+      random_.generate_bool(0.5) ? drop_group(group) : drop_disk(disk);
+    } else {
+      start_read(group, disk, generate_range(kMaxFragmentBytes / kSectorBytes));
+    }
+  }
+
+  void put_extent(GroupId group, DiskId disk, ByteRange range, ExtentKind kind) {
+    if (!make_room(kind)) {
+      const SpaceUsage usage = store->get_space_usage();
+      ASSERT_TRUE(usage.used_bytes > usage.capacity_bytes || has_device_failed());
+      return;
+    }
+    const Extent extent{
+        disk, range, {sessions_[disk], ++sequence_}, kind, random_.generate_bool(0.8)};
+    store->put(group, extent,
+               kind == ExtentKind::kData
+                   ? make_tagged_data(get_tag(extent.version, range.offset), range.length)
+                   : Buffer());
+    record_mutation([=](Model& model) { model.put(group, extent); });
+  }
+
+  void erase_range(GroupId group, DiskId disk, ByteRange range) {
+    ASSERT_TRUE(make_room(ExtentKind::kZero) || has_device_failed());
+    store->erase(group, disk, range);
+    record_mutation([=](Model& model) {
+      std::ranges::fill(model.get_sectors(group, disk, range), ModelSector());
+    });
+  }
+
+  bool has_device_failed() {
+    simulation.run_for(1ms);
+    return !failures.empty();
+  }
+
+  void advance_watermark(DiskId disk) {
+    const Version watermark{sessions_[disk],
+                            sequence_ - std::min(sequence_, random_.generate_below(20))};
+    store->advance_watermark(disk, watermark);
+    record_mutation(
+        [=](Model& model) {
+          for (GroupId group = 0; group < kGroupCount; ++group) {
+            for (ModelSector& sector : model.get_sectors(group, disk)) {
+              sector.is_in_doubt &=
+                  sector.version.session != watermark.session || sector.version >= watermark;
+            }
+          }
+        },
+        false);
+  }
+
+  void raise_fence(DiskId disk) {
+    ++sessions_[disk].counter;
+    store->raise_fence(disk, sessions_[disk]);
+    record_mutation(
+        [disk, session = sessions_[disk]](Model& model) { model.fences[disk] = session; });
+  }
+
+  void set_label() {
+    std::string label(random_.generate_below(40 * kKiB), static_cast<char>(random_.generate()));
+    store->set_label(label);
+    record_mutation([label = std::move(label)](Model& model) { model.label = label; });
+  }
+
+  void drop_group(GroupId group) {
+    store->drop_group(group);
+    record_mutation([=](Model& model) {
+      for (DiskId disk = 1; disk <= kDiskCount; ++disk) {
+        std::ranges::fill(model.get_sectors(group, disk), ModelSector());
+      }
+    });
+  }
+
+  void drop_disk(DiskId disk) {
+    store->drop_disk(disk);
+    record_mutation([=](Model& model) {
+      model.fences.erase(disk);
+      for (GroupId group = 0; group < kGroupCount; ++group) {
+        std::ranges::fill(model.get_sectors(group, disk), ModelSector());
+      }
+    });
+  }
+
+  void start_read(GroupId group, DiskId disk, ByteRange range) {
+    const std::span<ModelSector> sectors = model_.get_sectors(group, disk, range);
+    store->read(
+        group, disk, range,
+        [range, expected = std::vector(sectors.begin(), sectors.end())](
+            const Result<Buffer>& contents) { verify_contents(expected, range, contents); });
+  }
+
+  sim::Random& random_ = simulation.get_random();
+  Model model_;
+  /// The state after the first `durable_count_` mutations. `pending_mutations_` are the others.
+  Model durable_model_;
+  std::deque<Mutation> pending_mutations_;
+  uint64_t durable_count_ = 0;
+  /// The mutations that `wait_until_durable` covers: all but the trailing watermarks.
+  uint64_t required_count_ = 0;
+  std::map<DiskId, Session> sessions_;
+  uint64_t sequence_ = 0;
+};
+
+TEST_P(CrashModelTest, RecoversAPrefixWithEveryAcknowledgedMutation) {
+  sim::Random& random = simulation.get_random();
+  for (int crash_count = 0; crash_count < 20 && !HasFailure(); ++crash_count) {
+    run_operations(random.generate_below(random.generate_bool(0.3) ? 10 : 2000));
+    verify_metadata();
+    ASSERT_TRUE(failures.empty()) << failures[0].message;
+    if (random.generate_bool(0.2)) {
+      device.fail_next_sync();
+      run_operations(1000);
+      ASSERT_EQ(failures.size(), 1U);
+    }
+    crash_randomly();
+    while (random.generate_bool(0.4)) {
+      start_open();
+      simulation.run_for(random.generate_duration({0us, 600us}));
+      crash_randomly();
+    }
+    const Result<> result = reopen();
+    ASSERT_TRUE(result) << result.error().message;
+    ASSERT_NO_FATAL_FAILURE(verify_recovered_prefix());
+    verify_all_data(false);
+  }
+}
+
+TEST_P(CrashModelTest, BitRotIsReportedOrHarmless) {
+  sim::Random& random = simulation.get_random();
+  run_operations(3000);
+  simulation.run_for(1s);
+  ASSERT_TRUE(reopen());
+  ASSERT_NO_FATAL_FAILURE(verify_recovered_prefix());
+  const sim::DeviceImage image = device.get_durable_image();
+  const std::vector<uint64_t> page_offsets = device.list_page_offsets();
+  for (int trial = 0; trial < 10; ++trial) {
+    crash();
+    device.restore_image(image);
+    for (uint64_t count = random.generate_between(1, 30); count > 0; --count) {
+      device.flip_bit(random.choose_element(page_offsets) + random.generate_below(128));
+    }
+    if (const Result<> result = reopen(); !result) {
+      ASSERT_EQ(result.error().code, ErrorCode::kCorrupt) << result.error().message;
+      continue;
+    }
+    verify_metadata();
+    verify_all_data(true);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CrashModelTest, testing::Range(1, 41));
+
+}  // namespace
+}  // namespace flowdisk

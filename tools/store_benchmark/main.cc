@@ -1,0 +1,303 @@
+// Measures the block store alone on a file: fill, sustained overwrite, restart and verified reads.
+#include <malloc.h>
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <ctime>
+#include <filesystem>
+#include <numeric>
+#include <random>
+
+#include "linux/file_storage.h"
+#include "store/block_store.h"
+#include "store_benchmark/copy_on_write_store.h"
+#include "store_benchmark/counting_storage.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr uint64_t kDiskCount = 32;
+constexpr uint64_t kGroupCount = 64;
+constexpr uint64_t kStripeBytes = 256 * kKiB;
+constexpr Session kSession{1, 1, 1};
+
+struct Options {
+  std::string path;
+  std::string design = "log";
+  uint64_t storage_bytes = 4 * kGiB;
+  uint64_t data_bytes = 0;
+  double fill_share = 0.8;
+  uint64_t block_bytes = kUnitBytes;
+  uint64_t depth = 64;
+  double skew = 1;
+  double warmup_passes = 2;
+  double measured_passes = 1;
+};
+
+template <typename Value>
+Value get_or_throw(Result<Value> result) {
+  if (!result) {
+    throw std::runtime_error(result.error().message);
+  }
+  return std::move(*result);
+}
+
+uint64_t get_heap_bytes() {
+  const struct mallinfo2 heap = mallinfo2();
+  return heap.arena + heap.hblkhd;
+}
+
+template <typename Store>
+class Benchmark {
+ public:
+  explicit Benchmark(Options options)
+      : options_(std::move(options)),
+        loop_(get_or_throw(create_linux_loop())),
+        file_(get_or_throw(open_file_storage(*loop_, options_.path, options_.storage_bytes))),
+        storage_(*file_) {
+    std::filesystem::remove(options_.path);
+  }
+
+  void run() {
+    open_store();
+    fill_store();
+    const auto overwrite = [this](Task on_done) { put_block(choose_block(), std::move(on_done)); };
+    const uint64_t measured_count = options_.measured_passes * sequences_.size();
+    run_phase("warm-up", options_.warmup_passes * sequences_.size(), Options().depth, overwrite);
+    run_phase("overwrite", measured_count, options_.depth, overwrite);
+    storage_.drop_next_superblock_write([this] { remaining_count_ = 0; });
+    run_phase("to checkpoint", UINT64_MAX, Options().depth, overwrite);
+    restart_store();
+    run_phase("read", measured_count, options_.depth, [this](Task on_done) {
+      verify_block(random_() % sequences_.size(), std::move(on_done));
+    });
+  }
+
+ private:
+  struct Address {
+    GroupId group;
+    DiskId disk;
+    ByteRange range;
+  };
+
+  Address get_address(uint64_t block) const {
+    const DiskId disk = block % kDiskCount + 1;
+    const uint64_t offset = block / kDiskCount * options_.block_bytes;
+    const uint64_t stripe = offset / kStripeBytes;
+    return {static_cast<GroupId>((disk + stripe) % kGroupCount),
+            disk,
+            {stripe / kGroupCount * kStripeBytes + offset % kStripeBytes, options_.block_bytes}};
+  }
+
+  uint64_t choose_block() {
+    return std::pow(std::uniform_real_distribution()(random_), options_.skew) * sequences_.size();
+  }
+
+  void open_store() {
+    if constexpr (std::is_same_v<Store, store::CopyOnWriteStore>) {
+      store::recover_store(*loop_, storage_, [this](Result<store::RecoveredStore> recovered) {
+        store_ = std::make_unique<Store>(*loop_, storage_, get_or_throw(std::move(recovered)),
+                                         options_.design == "cow-single-sync");
+        loop_->stop();
+      });
+    } else {
+      open_block_store(
+          *loop_, storage_,
+          {.on_failure = [](const Error& error) { throw std::runtime_error(error.message); }},
+          [this](Result<std::unique_ptr<BlockStore>> store) {
+            store_ = get_or_throw(std::move(store));
+            loop_->stop();
+          });
+    }
+    loop_->run();
+  }
+
+  void fill_store() {
+    const uint64_t data_bytes =
+        options_.data_bytes > 0 ? options_.data_bytes
+                                : options_.fill_share * store_->get_space_usage().capacity_bytes;
+    sequences_.resize(std::max<uint64_t>(1, data_bytes / options_.block_bytes));
+    std::vector<uint64_t> blocks(sequences_.size());
+    std::iota(blocks.begin(), blocks.end(), 0);
+    std::ranges::shuffle(blocks, random_);
+    latencies_.reserve(blocks.size());
+    const uint64_t heap_bytes = get_heap_bytes();
+    run_phase("fill", blocks.size(), Options().depth,
+              [&](Task on_done) { put_block(blocks[remaining_count_], std::move(on_done)); });
+    const double index_bytes = get_heap_bytes() - heap_bytes;
+    const SpaceUsage usage = store_->get_space_usage();
+    fmt::print("stored        {:.2f} GiB: {:.1f}% of the capacity, {:.1f}% of the file\n",
+               static_cast<double>(data_bytes) / kGiB,
+               100.0 * usage.used_bytes / usage.capacity_bytes,
+               100.0 * data_bytes / options_.storage_bytes);
+    fmt::print("heap growth   {:.1f} bytes per block, {:.2f} GiB per TiB\n",
+               index_bytes / blocks.size(), index_bytes / data_bytes * kTiB / kGiB);
+  }
+
+  void restart_store() {
+    store_.reset();
+    step_count_ = 0;
+    // A new process has to fault in the memory of its index.
+    malloc_trim(0);
+    const uint64_t read_bytes = storage_.get_counters().read_bytes;
+    const Time start = std::chrono::steady_clock::now();
+    open_store();
+    fmt::print("restart       {:.2f} s, {} MiB read\n",
+               to_seconds(std::chrono::steady_clock::now() - start),
+               (storage_.get_counters().read_bytes - read_bytes) / kMiB);
+  }
+
+  /// Every sector of a block starts with the sequence of its last write.
+  void put_block(uint64_t block, Task on_done) {
+    const auto [group, disk, range] = get_address(block);
+    const uint64_t sequence = sequences_[block] = ++last_sequence_;
+    const Buffer data = Buffer::allocate_zeroed(range.length);
+    for (uint64_t offset = 0; offset < range.length; offset += kSectorBytes) {
+      std::memcpy(data.data() + offset, &sequence, sizeof(sequence));
+    }
+    store_->advance_watermark(disk, {kSession, sequence + 1 - pending_count_});
+    store_->put(group, {disk, range, {kSession, sequence}, ExtentKind::kData, true}, data);
+    store_->wait_until_durable(std::move(on_done));
+  }
+
+  void verify_block(uint64_t block, Task on_done) {
+    const auto [group, disk, range] = get_address(block);
+    store_->read(group, disk, range,
+                 [this, block, on_done = std::move(on_done)](Result<Buffer> result) mutable {
+                   const Buffer data = get_or_throw(std::move(result));
+                   FLOWDISK_CHECK(data.size() == options_.block_bytes);
+                   for (uint64_t offset = 0; offset < data.size(); offset += kSectorBytes) {
+                     FLOWDISK_CHECK(std::memcmp(data.data() + offset, &sequences_[block],
+                                                sizeof(uint64_t)) == 0);
+                   }
+                   on_done();
+                 });
+  }
+
+  void run_phase(std::string_view name, uint64_t request_count, uint64_t depth,
+                 Callback<void(Task)> start_request) {
+    if (request_count == 0) {
+      return;
+    }
+    remaining_count_ = request_count;
+    depth_ = depth;
+    start_request_ = std::move(start_request);
+    latencies_.clear();
+    const StorageCounters before = storage_.get_counters();
+    const std::clock_t cpu_start = std::clock();
+    const Time start = std::chrono::steady_clock::now();
+    loop_->post([this] { start_work(); });
+    loop_->run();
+    const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
+    const double cpu_seconds = static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
+    const StorageCounters& after = storage_.get_counters();
+    const double count = latencies_.size();
+    const double request_bytes = count * options_.block_bytes;
+    std::ranges::sort(latencies_);
+    fmt::print(
+        "{:13} {:7.0f} IOPS, CPU {:5.2f} us, p50 {:5} us, p99 {:5} us, device operations {:.2f}, "
+        "amplification: write {:.2f}, read {:.2f}\n",
+        name, count / seconds, 1e6 * cpu_seconds / count, latencies_[latencies_.size() / 2] / 1us,
+        latencies_[latencies_.size() * 99 / 100] / 1us,
+        (after.operation_count - before.operation_count) / count,
+        (after.written_bytes - before.written_bytes) / request_bytes,
+        (after.read_bytes - before.read_bytes) / request_bytes);
+  }
+
+  void start_work() {
+    while (remaining_count_ > 0 && pending_count_ < depth_ &&
+           store_->can_accept(ExtentKind::kData)) {
+      --remaining_count_;
+      ++pending_count_;
+      start_request_([this, start = loop_->now()] {
+        latencies_.push_back(loop_->now() - start);
+        if (--pending_count_ == 0 && remaining_count_ == 0) {
+          loop_->stop();
+        }
+        start_work();
+      });
+    }
+    while (step_count_ < get_max_step_count()) {
+      ++step_count_;
+      store_->run_maintenance_step([this](MaintenanceCost) {
+        --step_count_;
+        start_work();
+      });
+    }
+    if (remaining_count_ > 0 && pending_count_ == 0 && step_count_ == 0) {
+      throw std::runtime_error("the store is full: lower --fill or --data");
+    }
+  }
+
+  int get_max_step_count() const {
+    const MaintenanceNeed need = store_->get_maintenance_need();
+    return need == MaintenanceNeed::kUrgent ? 4 : need == MaintenanceNeed::kBackground ? 1 : 0;
+  }
+
+  const Options options_;
+  std::unique_ptr<LinuxLoop> loop_;
+  std::unique_ptr<Storage> file_;
+  CountingStorage storage_;
+  std::unique_ptr<Store> store_;
+  std::mt19937_64 random_{std::random_device()()};
+  /// The sequence of each block's last write.
+  std::vector<uint64_t> sequences_;
+  uint64_t last_sequence_ = 0;
+  int step_count_ = 0;
+
+  // The current phase.
+  Callback<void(Task)> start_request_;
+  uint64_t depth_ = 0;
+  uint64_t remaining_count_ = 0;
+  uint64_t pending_count_ = 0;
+  std::vector<Duration> latencies_;
+};
+
+int run_program(int argument_count, char** arguments) {
+  Options options;
+  CLI::App app("Measures the block store on a temporary file.");
+  app.option_defaults()->always_capture_default();
+  const CLI::AsSizeValue as_size(false);
+  app.add_option("file", options.path, "The file to create")
+      ->required()
+      ->check(CLI::NonexistentPath);
+  app.add_option("--design", options.design)
+      ->check(CLI::IsMember({"log", "cow", "cow-single-sync"}));
+  app.add_option("--size", options.storage_bytes, "Size of the file")->transform(as_size);
+  app.add_option("--fill", options.fill_share, "Live data as a share of the store's capacity")
+      ->check(CLI::Range(0.0, 1.1));
+  app.add_option("--data", options.data_bytes, "Live data")->transform(as_size)->excludes("--fill");
+  app.add_option("--block", options.block_bytes, "Request size")
+      ->transform(as_size)
+      ->check(CLI::IsMember({512, 1024, 2048, 4096, 8192, 16384, 32768, 65536}));
+  app.add_option("--depth", options.depth, "Requests in flight in the overwrite and read phases")
+      ->check(CLI::Range(1, 4096));
+  app.add_option("--skew", options.skew,
+                 "The busiest share s of the blocks gets s^(1/skew) of the writes")
+      ->check(CLI::Range(1.0, 100.0));
+  app.add_option("--warmup-passes", options.warmup_passes,
+                 "Unmeasured overwrites, in multiples of the live data")
+      ->check(CLI::Range(0.0, 1000.0));
+  app.add_option("--passes", options.measured_passes,
+                 "Measured requests, in multiples of the live data")
+      ->check(CLI::Range(0.0, 1000.0));
+  CLI11_PARSE(app, argument_count, arguments);
+  if (options.design == "log") {
+    Benchmark<BlockStore>(options).run();
+  } else {
+    Benchmark<store::CopyOnWriteStore>(options).run();
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace flowdisk
+
+int main(int argument_count, char** arguments) {
+  try {
+    return flowdisk::run_program(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "flowdisk-store-benchmark: %s\n", error.what());
+    return 1;
+  }
+}

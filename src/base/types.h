@@ -65,10 +65,12 @@ struct Session {
   auto operator<=>(const Session&) const = default;
 };
 
+inline constexpr uint64_t kMaxSequence = (uint64_t{1} << 48) - 1;
+
 /// Orders the writes to one disk. The default value is older than every write.
 struct Version {
   Session session;
-  /// Starts at 1 in each session and stays below 2^48.
+  /// From 1 to `kMaxSequence` in each session.
   uint64_t sequence = 0;
 
   auto operator<=>(const Version&) const = default;
@@ -78,6 +80,15 @@ enum class Operation : uint8_t { kRead, kWrite, kZero, kBlockStatus };
 
 constexpr bool changes_data(Operation operation) {
   return operation == Operation::kWrite || operation == Operation::kZero;
+}
+
+constexpr bool has_data(Operation operation) {
+  return operation == Operation::kRead || operation == Operation::kWrite;
+}
+
+/// Returns the cost of a fragment on each server that it uses.
+constexpr uint32_t count_device_units(Operation operation, uint64_t length) {
+  return has_data(operation) ? static_cast<uint32_t>(count_units(length)) : 1;
 }
 
 struct ByteRange {

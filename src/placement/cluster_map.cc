@@ -127,6 +127,16 @@ Result<pb::ClusterMap> parse_cluster_map(std::string_view serialized) {
   return map;
 }
 
+std::vector<ServerDescription> describe_servers(const pb::ClusterMap& map) {
+  std::vector<ServerDescription> servers;
+  for (const pb::ServerEntry& entry : map.servers()) {
+    servers.push_back({entry.name(),
+                       {entry.addresses().begin(), entry.addresses().end()},
+                       entry.failure_domain()});
+  }
+  return servers;
+}
+
 std::optional<ServerId> find_server(const pb::ClusterMap& map, std::string_view name) {
   for (int server = 0; server < map.servers_size(); ++server) {
     const pb::ServerEntry& entry = map.servers(server);
@@ -160,6 +170,10 @@ bool has_live_full_copy(const pb::ClusterMap& map, const pb::Group& group) {
 
 bool is_home_server(const pb::Group& group, ServerId server) {
   return std::ranges::count(group.home_servers(), server) > 0;
+}
+
+bool is_former_member(const pb::Group& group, ServerId server) {
+  return group.has_former_member() && group.former_member().server() == server;
 }
 
 const pb::Member* find_successor(const pb::Group& group) {

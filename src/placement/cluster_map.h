@@ -42,6 +42,12 @@ Result<> append_server(pb::ClusterMap& map, const ServerDescription& server);
 Result<> validate_cluster_map(const pb::ClusterMap& map);
 Result<pb::ClusterMap> parse_cluster_map(std::string_view serialized);
 
+/// Indexed by server, so removed servers are included.
+std::vector<ServerDescription> describe_servers(const pb::ClusterMap& map);
+/// Returns a value that changes when the server goes up or down, or restarts.
+inline std::pair<bool, uint64_t> get_process_state(const pb::ServerEntry& entry) {
+  return {entry.is_up(), entry.incarnation()};
+}
 /// Ignores removed servers.
 std::optional<ServerId> find_server(const pb::ClusterMap& map, std::string_view name);
 /// Returns null if `server` is not a member.
@@ -55,6 +61,7 @@ inline bool is_full_copy(const pb::Member& member) {
 }
 bool has_live_full_copy(const pb::ClusterMap& map, const pb::Group& group);
 bool is_home_server(const pb::Group& group, ServerId server);
+bool is_former_member(const pb::Group& group, ServerId server);
 /// Returns the member that holds every write acknowledged since the former member left, or null.
 const pb::Member* find_successor(const pb::Group& group);
 

@@ -13,10 +13,6 @@ pb::Member* find_mutable_member(pb::Group& group, ServerId server) {
   return const_cast<pb::Member*>(find_member(group, server));
 }
 
-bool is_former_member(const pb::Group& group, ServerId server) {
-  return group.has_former_member() && group.former_member().server() == server;
-}
-
 Result<ServerId> resolve_server(const pb::ClusterMap& map, std::string_view name) {
   if (const std::optional<ServerId> server = find_server(map, name)) {
     return *server;

@@ -45,11 +45,8 @@ struct Fragment {
   Callback<void(IoResult, Buffer)> on_done;
 };
 
-/// Returns the cost of a fragment on each server that it uses.
-constexpr uint32_t count_device_units(Operation operation, uint64_t length) {
-  const bool has_data = operation == Operation::kRead || operation == Operation::kWrite;
-  return has_data ? static_cast<uint32_t>(count_units(length)) : 1;
-}
+/// Returns the ranges in the result of a block status.
+std::vector<ByteRange> decode_block_status(const Buffer& data);
 
 struct SessionOptions {
   DiskId disk = 0;

@@ -1,0 +1,117 @@
+#include "coordinator/coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <list>
+
+#include "forwarding/forwarder.h"
+#include "protocol/manager_link.h"
+#include "protocol/metadata_keys.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kMapPollInterval = 2s;
+constexpr Duration kReportInterval = 250ms;
+
+class RelayCoordinator final : public Coordinator {
+ public:
+  RelayCoordinator(EventLoop& loop, Network& network, MetadataStore& metadata,
+                   CoordinatorConfig config)
+      : loop_(loop),
+        metadata_(metadata),
+        servers_(std::move(config.servers)),
+        forwarder_(loop, network),
+        manager_(create_manager_link(loop, network, std::move(config.managers), {})),
+        listener_(network.listen(config.listen_address, LinkKind::kData,
+                                 std::bind_front(&RelayCoordinator::accept_connection, this))) {
+    map_timer_.start_soon();
+    report_timer_.start_soon();
+  }
+
+  const Result<std::unique_ptr<Listener>>& get_listener() const { return listener_; }
+  uint64_t get_forwarded_units() const override { return forwarder_.get_forwarded_units(); }
+
+ private:
+  /// A connection whose first message has not arrived.
+  struct NewConnection {
+    std::unique_ptr<Channel> channel;
+    std::optional<Timer> timeout;
+  };
+
+  void accept_connection(std::unique_ptr<Connection> accepted) {
+    const auto connection = new_connections_.emplace(new_connections_.end());
+    Channel::Callbacks callbacks;
+    callbacks.on_frame = [this, connection](Frame& frame) -> Result<> {
+      pb::ClientMessage message;
+      if (connection->channel->get_peer().role != Role::kHost ||
+          frame.type != MessageType::kClient || !frame.parse(message) ||
+          !message.has_forward_request()) {
+        return make_error(ErrorCode::kPermissionDenied, "expected a host's forward request");
+      }
+      Result<> started =
+          forwarder_.start_relay(connection->channel, message.forward_request(), servers_);
+      if (started) {
+        new_connections_.erase(connection);
+      }
+      return started;
+    };
+    callbacks.on_closed = [this, connection](const Error& error) {
+      spdlog::warn("closed the connection from {}: {}", connection->channel->get_peer().name,
+                   error.message);
+      new_connections_.erase(connection);
+    };
+    connection->channel = std::make_unique<Channel>(std::move(accepted), std::move(callbacks));
+    connection->timeout.emplace(loop_, [this, connection] { new_connections_.erase(connection); });
+    connection->timeout->start_after(kDataLinkSilenceTimeout);
+  }
+
+  void poll_map() {
+    metadata_.read(
+        {.start_key = std::string(kMapKey)},
+        lifetime_.guard([this](const Result<std::vector<MetadataEntry>>& entries) {
+          map_timer_.start_after(kMapPollInterval);
+          if (!entries || entries->empty()) {
+            return;
+          }
+          if (const Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value)) {
+            servers_ = describe_servers(*map);
+          } else {
+            spdlog::error("{}", map.error().message);
+          }
+        }));
+  }
+
+  void send_report() {
+    report_timer_.start_after(kReportInterval);
+    pb::ControlMessage message;
+    message.mutable_coordinator_report()->set_forwarded_units(forwarder_.get_forwarded_units());
+    message.mutable_coordinator_report()->set_connection_count(forwarder_.get_relay_count());
+    manager_->send(message);
+  }
+
+  EventLoop& loop_;
+  MetadataStore& metadata_;
+  std::vector<ServerDescription> servers_;
+  Forwarder forwarder_;
+  std::unique_ptr<ManagerLink> manager_;
+  std::list<NewConnection> new_connections_;
+  Result<std::unique_ptr<Listener>> listener_;
+  Timer map_timer_{loop_, [this] { poll_map(); }};
+  Timer report_timer_{loop_, [this] { send_report(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Coordinator>> start_coordinator(EventLoop& loop, Network& network,
+                                                       MetadataStore& metadata,
+                                                       CoordinatorConfig config) {
+  auto coordinator = std::make_unique<RelayCoordinator>(loop, network, metadata, std::move(config));
+  if (!coordinator->get_listener()) {
+    return std::unexpected(coordinator->get_listener().error());
+  }
+  return coordinator;
+}
+
+}  // namespace flowdisk

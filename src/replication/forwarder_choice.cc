@@ -1,0 +1,39 @@
+#include "replication/forwarder_choice.h"
+
+#include <algorithm>
+
+namespace flowdisk {
+namespace {
+
+constexpr size_t kServerAttemptCount = 2;
+
+}  // namespace
+
+std::optional<RouteTarget> select_forwarder(const PoolClientConfig& config, const PoolView& pool,
+                                            ServerId server, size_t attempt) {
+  std::vector<ServerId> reachable_servers;
+  for (ServerId other = 0; pool.map && other < static_cast<ServerId>(pool.map->servers_size());
+       ++other) {
+    if (other != server && pool.links[other]->get_state().route == RouteKind::kDirect) {
+      reachable_servers.push_back(other);
+    }
+  }
+  const size_t count = config.coordinators.size();
+  const size_t cycle_length = count + std::min(reachable_servers.size(), kServerAttemptCount);
+  if (cycle_length == 0) {
+    return std::nullopt;
+  }
+  if (const size_t rank = attempt % cycle_length; rank < count) {
+    const uint64_t key =
+        uint64_t{compute_crc32c(std::as_bytes(std::span(config.host_name)))} + server;
+    const size_t distance = rank == 0 ? 0 : 1 + (key / count + rank) % (count - 1);
+    const NodeAddress& coordinator = config.coordinators[(key + distance) % count];
+    return RouteTarget{{Role::kCoordinator, coordinator.name}, coordinator.address};
+  }
+  const pb::ServerEntry& entry =
+      pool.map->servers(reachable_servers[pool.loop.generate_random() % reachable_servers.size()]);
+  const auto path = static_cast<uint32_t>(pool.loop.generate_random() % entry.addresses_size());
+  return RouteTarget{{Role::kServer, entry.name()}, entry.addresses(path), path};
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,42 @@
+// Settles the ranges that an earlier session left in doubt: reads each from a complete member and
+// writes it to all members under the new session.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "replication/replicator.h"
+
+namespace flowdisk {
+
+class InDoubtRepair {
+ public:
+  /// `on_repaired` may run inside `repair_group`.
+  InDoubtRepair(EventLoop& loop, Replicator& replicator, Callback<void(GroupId)> on_repaired)
+      : loop_(loop), replicator_(replicator), on_repaired_(std::move(on_repaired)) {}
+
+  /// `ranges` are disjoint.
+  void repair_group(GroupId group, const std::vector<ByteRange>& ranges);
+
+ private:
+  struct Step {
+    Operation operation;
+    Striping::Location location;
+    Buffer data;
+  };
+
+  void add_step(Operation operation, GroupId group, ByteRange range, Buffer data = {});
+  void add_reads(GroupId group, ByteRange range, uint64_t read_bytes);
+  void start_steps();
+  void finish_step(Operation operation, Striping::Location location, IoResult result, Buffer data);
+
+  EventLoop& loop_;
+  Replicator& replicator_;
+  Callback<void(GroupId)> on_repaired_;
+  std::deque<Step> steps_;
+  /// The queued and running steps of each group.
+  std::map<GroupId, size_t> step_counts_;
+  int running_count_ = 0;
+};
+
+}  // namespace flowdisk

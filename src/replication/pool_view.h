@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replication/server_link.h"
+
+namespace flowdisk {
+
+/// What the sessions of one host share.
+struct PoolView {
+  EventLoop& loop;
+  std::optional<pb::ClusterMap> map;
+  /// Indexed by server. Covers every server of `map`.
+  std::vector<std::unique_ptr<ServerLink>> links;
+  /// Runs when a session owes the servers a watermark.
+  Task on_watermark_owed;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,163 @@
+#include "replication/replicated_session.h"
+
+#include <algorithm>
+
+#include "base/safety_rule.h"
+#include "protocol/lease.h"
+
+namespace flowdisk {
+
+ReplicatedSession::ReplicatedSession(PoolView& pool, SessionOptions options,
+                                     Callback<void(ReplicatedSession*)> on_destroy)
+    : pool_(pool),
+      options_(std::move(options)),
+      on_destroy_(std::move(on_destroy)),
+      session_{options_.attach_epoch, options_.counter,
+               static_cast<uint32_t>(pool.loop.generate_random())} {
+  if (pool_.map) {
+    open_groups();
+  }
+}
+
+void ReplicatedSession::submit(Fragment fragment) {
+  const GroupId group = fragment.location.group;
+  if (is_fenced_) {
+    fail_fragment(std::move(fragment), IoResult::kFenced);
+  } else if (!is_group_ready(group)) {
+    waiting_fragments_[group].push_back(std::move(fragment));
+  } else if (fragment.operation == Operation::kWrite && is_group_full(group)) {
+    fail_fragment(std::move(fragment), IoResult::kNoSpace);
+  } else {
+    has_sent_fragment_ = true;
+    replicator_->submit(std::move(fragment));
+  }
+}
+
+bool ReplicatedSession::is_idle() const {
+  return waiting_fragments_.empty() && failed_fragments_.empty() &&
+         (!replicator_ || replicator_->is_idle());
+}
+
+void ReplicatedSession::handle_map() {
+  if (!replicator_) {
+    open_groups();
+    return;
+  }
+  if (opener_) {
+    opener_->handle_map();
+  }
+  replicator_->handle_map();
+}
+
+void ReplicatedSession::open_groups() {
+  ready_groups_.assign(pool_.map->groups_size(), false);
+  fenced_groups_.clear();
+  exclusive_group_count_ = 0;
+  replicator_.emplace(
+      pool_, options_.disk, session_,
+      Replicator::Callbacks{.on_fenced = [this] { lose_disk(); },
+                            .on_not_open = [this](ServerId server) { opener_->reopen(server); }});
+  repair_.emplace(pool_.loop, *replicator_,
+                  [this](GroupId group) { handle_group_repaired(group); });
+  opener_.emplace(
+      pool_, options_.disk, session_, options_.token,
+      SessionOpener::Callbacks{
+          .on_group_fenced = std::bind_front(&ReplicatedSession::handle_group_fenced, this),
+          .on_refused = [this](Session fence) { handle_refusal(fence); },
+          .on_opened = [this](ServerId server) { replicator_->owe_watermark(server); }});
+}
+
+void ReplicatedSession::handle_refusal(Session fence) {
+  // Only a session that is still starting may take the disk from another process of this host.
+  const bool is_starting = open_timer_.is_pending() ||
+                           (!has_sent_fragment_ &&
+                            exclusive_group_count_ + fenced_groups_.size() < ready_groups_.size());
+  if (is_fenced_ || !is_starting || fence.attach_epoch != session_.attach_epoch) {
+    lose_disk();
+    return;
+  }
+  session_.counter = std::max(session_.counter, fence.counter + 1);
+  ready_groups_.clear();
+  open_timer_.start_soon();
+}
+
+void ReplicatedSession::handle_group_fenced(GroupId group,
+                                            const std::vector<ByteRange>& in_doubt_ranges) {
+  const bool must_wait =
+      !options_.is_predecessor_released && is_enforced(SafetyRule::kWaitForLeases);
+  fenced_groups_.push_back(
+      {group, must_wait ? pool_.loop.now() + kReadLeaseWait : Time{}, in_doubt_ranges});
+  lease_timer_.start_no_later_than(fenced_groups_.front().lease_expiry);
+}
+
+void ReplicatedSession::repair_exclusive_groups() {
+  if (is_fenced_ || open_timer_.is_pending()) {
+    return;
+  }
+  for (; !fenced_groups_.empty(); fenced_groups_.pop_front()) {
+    const FencedGroup& fenced = fenced_groups_.front();
+    if (fenced.lease_expiry > pool_.loop.now()) {
+      lease_timer_.start_at(fenced.lease_expiry);
+      return;
+    }
+    ++exclusive_group_count_;
+    repair_->repair_group(fenced.group, fenced.in_doubt_ranges);
+  }
+  if (exclusive_group_count_ == ready_groups_.size() && options_.on_exclusive) {
+    std::exchange(options_.on_exclusive, nullptr)();
+  }
+}
+
+void ReplicatedSession::handle_group_repaired(GroupId group) {
+  if (open_timer_.is_pending()) {
+    return;
+  }
+  ready_groups_[group] = true;
+  if (auto waiting = waiting_fragments_.extract(group)) {
+    for (Fragment& fragment : waiting.mapped()) {
+      submit(std::move(fragment));
+    }
+  }
+  if (options_.on_group_ready) {
+    ready_timer_.start_soon();
+  }
+}
+
+bool ReplicatedSession::is_group_full(GroupId group) const {
+  return std::ranges::any_of(pool_.map->groups(group).members(), [&](const pb::Member& member) {
+    return pool_.links[member.server()]->get_state().is_full;
+  });
+}
+
+void ReplicatedSession::fail_fragment(Fragment fragment, IoResult result) {
+  failed_fragments_.emplace_back(std::move(fragment), result);
+  failure_timer_.start_soon();
+}
+
+void ReplicatedSession::lose_disk() {
+  is_fenced_ = true;
+  open_timer_.cancel();
+  failure_timer_.start_soon();
+  for (Fragment& fragment : replicator_->abandon_fragments()) {
+    fail_fragment(std::move(fragment), IoResult::kFenced);
+  }
+  for (auto& [group, fragments] : std::exchange(waiting_fragments_, {})) {
+    for (Fragment& fragment : fragments) {
+      fail_fragment(std::move(fragment), IoResult::kFenced);
+    }
+  }
+}
+
+void ReplicatedSession::deliver_failures() {
+  if (is_fenced_) {
+    opener_.reset();
+  }
+  for (auto& [fragment, result] : std::exchange(failed_fragments_, {})) {
+    fragment.on_done(result, {});
+  }
+  if (is_fenced_ && failed_fragments_.empty() && options_.on_fenced) {
+    std::exchange(options_.on_fenced, nullptr)();
+  }
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,74 @@
+// The life cycle of a session. Each group is fenced, waits for the earlier owners' read leases, is
+// repaired, and then serves the client's fragments.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "replication/in_doubt_repair.h"
+#include "replication/session_opener.h"
+
+namespace flowdisk {
+
+class ReplicatedSession final : public DiskSession {
+ public:
+  /// `on_destroy` runs at the start of the destructor.
+  ReplicatedSession(PoolView& pool, SessionOptions options,
+                    Callback<void(ReplicatedSession*)> on_destroy);
+  ~ReplicatedSession() override { on_destroy_(this); }
+
+  void submit(Fragment fragment) override;
+  bool is_group_ready(GroupId group) const override {
+    return group < ready_groups_.size() && ready_groups_[group];
+  }
+  bool is_fenced() const override { return is_fenced_; }
+  bool is_idle() const override;
+  Session get_session() const override { return session_; }
+  uint32_t get_outstanding_units(ServerId server) const override {
+    return replicator_ ? replicator_->get_outstanding_units(server) : 0;
+  }
+
+  void handle_map();
+  /// Returns null before the map is known.
+  Replicator* get_replicator() { return replicator_ ? &*replicator_ : nullptr; }
+
+ private:
+  struct FencedGroup {
+    GroupId group;
+    Time lease_expiry;
+    std::vector<ByteRange> in_doubt_ranges;
+  };
+
+  void open_groups();
+  void handle_refusal(Session fence);
+  void handle_group_fenced(GroupId group, const std::vector<ByteRange>& in_doubt_ranges);
+  void repair_exclusive_groups();
+  void handle_group_repaired(GroupId group);
+  bool is_group_full(GroupId group) const;
+  void fail_fragment(Fragment fragment, IoResult result);
+  void lose_disk();
+  void deliver_failures();
+
+  PoolView& pool_;
+  SessionOptions options_;
+  Callback<void(ReplicatedSession*)> on_destroy_;
+  Session session_;
+  std::optional<Replicator> replicator_;
+  std::optional<InDoubtRepair> repair_;
+  std::optional<SessionOpener> opener_;
+  /// In order of `lease_expiry`.
+  std::deque<FencedGroup> fenced_groups_;
+  size_t exclusive_group_count_ = 0;
+  std::vector<bool> ready_groups_;
+  std::map<GroupId, std::vector<Fragment>> waiting_fragments_;
+  std::vector<std::pair<Fragment, IoResult>> failed_fragments_;
+  bool has_sent_fragment_ = false;
+  bool is_fenced_ = false;
+  Timer open_timer_{pool_.loop, [this] { open_groups(); }};
+  Timer lease_timer_{pool_.loop, [this] { repair_exclusive_groups(); }};
+  Timer ready_timer_{pool_.loop, [this] { options_.on_group_ready(); }};
+  Timer failure_timer_{pool_.loop, [this] { deliver_failures(); }};
+};
+
+}  // namespace flowdisk

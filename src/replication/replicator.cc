@@ -1,0 +1,305 @@
+#include "replication/replicator.h"
+
+#include <algorithm>
+
+#include "base/safety_rule.h"
+#include "protocol/session_codec.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 100ms;
+/// Gives two servers about 1.5 s to repair each other before a read fails.
+constexpr int kMaxCorruptionCount = 20;
+
+uint32_t count_fragment_units(const Fragment& fragment) {
+  return count_device_units(fragment.operation, fragment.location.range.length);
+}
+
+bool can_accept_writes(const pb::ClusterMap& map, const pb::Group& group) {
+  return (group.members_size() >= 2 || !is_enforced(SafetyRule::kTwoMembers)) &&
+         has_live_full_copy(map, group);
+}
+
+}  // namespace
+
+Replicator::Replicator(PoolView& pool, DiskId disk, Session session, Callbacks callbacks)
+    : pool_(pool),
+      disk_(disk),
+      session_(session),
+      callbacks_(std::move(callbacks)),
+      group_write_counts_(pool.map->groups_size()),
+      servers_(pool.links.size()) {}
+
+Replicator::~Replicator() { abandon_fragments(); }
+
+void Replicator::submit(Fragment fragment, bool is_repair) {
+  if (!changes_data(fragment.operation)) {
+    start_transfer(reads_.insert(reads_.end(), {std::move(fragment)}));
+    return;
+  }
+  const bool is_sparse = fragment.operation == Operation::kZero && !is_repair &&
+                         (!has_overlapping_write(fragment.location, next_sequence_) ||
+                          !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
+  ++group_write_counts_[fragment.location.group];
+  Payload payload = Payload::create(std::move(fragment.data));
+  start_transfer(
+      writes_.insert(writes_.end(), {.fragment = std::move(fragment),
+                                     .payload = std::move(payload),
+                                     .sequence = next_sequence_++,
+                                     .flags = is_sparse ? kIoFlagSparseZero : uint8_t{0}}));
+}
+
+std::vector<Fragment> Replicator::abandon_fragments() {
+  // The watermark must never pass an abandoned write.
+  next_sequence_ = get_watermark();
+  std::vector<Fragment> fragments;
+  for (TransferList* transfers : {&writes_, &reads_, &held_reads_}) {
+    for (Transfer& transfer : *transfers) {
+      cancel_attempts(transfer);
+      fragments.push_back(std::move(transfer.fragment));
+    }
+    transfers->clear();
+  }
+  return fragments;
+}
+
+void Replicator::handle_map() {
+  servers_.resize(pool_.links.size());
+  for (TransferList* transfers : {&writes_, &reads_}) {
+    for (auto transfer = transfers->begin(); transfer != transfers->end(); ++transfer) {
+      if (transfer->attempts.empty() || transfer->group_epoch != get_group(*transfer).epoch()) {
+        transfer->failure_count = 0;
+        start_transfer(transfer);
+      }
+    }
+  }
+  reroute_reads();
+}
+
+void Replicator::reroute_reads() {
+  const auto is_reachable = [&](ServerId server) {
+    return pool_.links[server]->get_state().route != RouteKind::kNone;
+  };
+  for (auto read = reads_.begin(); read != reads_.end(); ++read) {
+    if (!read->attempts.empty() && !is_reachable(read->attempts[0].server)) {
+      if (const std::optional<ServerId> server = choose_read_server(*read);
+          server && is_reachable(*server)) {
+        start_transfer(read);
+      }
+    }
+  }
+}
+
+void Replicator::owe_watermark(ServerId server) {
+  if (next_sequence_ > 1 && !std::exchange(servers_[server].is_owed_watermark, true)) {
+    pool_.on_watermark_owed();
+  }
+}
+
+void Replicator::collect_watermark(ServerId server, pb::Ping& ping) {
+  if (!std::exchange(servers_[server].is_owed_watermark, false)) {
+    return;
+  }
+  pb::Watermark& watermark = *ping.add_watermarks();
+  watermark.set_disk(disk_);
+  encode_session(session_, watermark.mutable_session());
+  watermark.set_sequence(get_watermark());
+  if (!writes_.empty()) {
+    owe_watermark(server);
+  }
+}
+
+void Replicator::start_transfer(TransferHandle transfer) {
+  const pb::Group& group = get_group(*transfer);
+  cancel_attempts(*transfer);
+  const auto earlier_attempts = std::exchange(transfer->attempts, {});
+  transfer->group_epoch = group.epoch();
+  if (!changes_data(transfer->fragment.operation)) {
+    if (const std::optional<ServerId> server = choose_read_server(*transfer)) {
+      transfer->attempts.push_back({*server});
+    }
+  } else if (can_accept_writes(*pool_.map, group)) {
+    for (const pb::Member& member : group.members()) {
+      transfer->attempts.push_back({member.server()});
+    }
+    if (!is_enforced(SafetyRule::kResendInNewEpoch) &&
+        std::ranges::any_of(earlier_attempts, &Attempt::has_succeeded)) {
+      transfer->attempts.resize(1);
+    }
+  }
+  send_attempts(transfer);
+}
+
+void Replicator::send_attempts(TransferHandle transfer) {
+  transfer->retry_time.reset();
+  const Fragment& fragment = transfer->fragment;
+  const IoRequest request{.disk = disk_,
+                          .group_epoch = transfer->group_epoch,
+                          .offset = fragment.location.range.offset,
+                          .length = fragment.location.range.length,
+                          .sequence = transfer->sequence,
+                          .watermark = get_watermark(),
+                          .session = session_,
+                          .group = fragment.location.group,
+                          .weight = fragment.weight,
+                          .operation = fragment.operation,
+                          .flags = transfer->flags};
+  for (Attempt& attempt : transfer->attempts) {
+    if (attempt.call != 0 || attempt.has_succeeded) {
+      continue;
+    }
+    const ServerId server = attempt.server;
+    servers_[server].outstanding_units += count_fragment_units(fragment);
+    if (changes_data(fragment.operation)) {
+      owe_watermark(server);
+    }
+    attempt.call =
+        pool_.links[server]->send_io({request, transfer->payload, fragment.deadline,
+                                      [this, transfer, server](IoStatus status, Buffer data) {
+                                        handle_reply(transfer, server, status, std::move(data));
+                                      }});
+  }
+}
+
+void Replicator::cancel_attempts(Transfer& transfer) {
+  for (Attempt& attempt : transfer.attempts) {
+    if (attempt.call != 0) {
+      pool_.links[attempt.server]->cancel_call(std::exchange(attempt.call, 0));
+      servers_[attempt.server].outstanding_units -= count_fragment_units(transfer.fragment);
+    }
+  }
+}
+
+std::optional<ServerId> Replicator::choose_read_server(const Transfer& transfer) const {
+  std::optional<ServerId> best;
+  int best_score = -1;
+  for (const pb::Member& member : get_group(transfer).members()) {
+    const ServerId server = member.server();
+    if (member.state() != pb::Member::COMPLETE || !pool_.map->servers(server).is_up()) {
+      continue;
+    }
+    const bool is_reachable = pool_.links[server]->get_state().route != RouteKind::kNone;
+    const bool is_preferred = transfer.refusing_server
+                                  ? server != transfer.refusing_server
+                                  : server == transfer.fragment.preferred_server;
+    if (const int score = (is_reachable ? 2 : 0) + (is_preferred ? 1 : 0); score > best_score) {
+      best = server;
+      best_score = score;
+    }
+  }
+  return best;
+}
+
+void Replicator::handle_reply(TransferHandle transfer, ServerId server, IoStatus status,
+                              Buffer data) {
+  Attempt& attempt = *std::ranges::find(transfer->attempts, server, &Attempt::server);
+  attempt.call = 0;
+  attempt.has_succeeded = status == IoStatus::kOk;
+  servers_[server].outstanding_units -= count_fragment_units(transfer->fragment);
+  if (status != IoStatus::kOk) {
+    handle_refusal(transfer, server, status);
+  } else if (!changes_data(transfer->fragment.operation)) {
+    complete_read(transfer, std::move(data));
+  } else if (std::ranges::all_of(transfer->attempts, &Attempt::has_succeeded)) {
+    complete_write(transfer);
+  }
+}
+
+void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStatus status) {
+  if (status == IoStatus::kFenced) {
+    callbacks_.on_fenced();
+    return;
+  }
+  if (status == IoStatus::kNotOpen) {
+    callbacks_.on_not_open(server);
+  }
+  // Only alternating servers count: while one copy is down or unreachable, the read waits for it.
+  const bool is_other_server = std::exchange(transfer->refusing_server, server) != server;
+  transfer->corruption_count =
+      status == IoStatus::kCorrupt && is_other_server ? transfer->corruption_count + 1 : 0;
+  if (transfer->corruption_count == kMaxCorruptionCount &&
+      !changes_data(transfer->fragment.operation)) {
+    auto on_done = std::move(transfer->fragment.on_done);
+    reads_.erase(transfer);
+    on_done(IoResult::kDataLost, {});
+    return;
+  }
+  if (!transfer->retry_time) {
+    const int doublings = std::min(transfer->failure_count++, 8);
+    transfer->retry_time =
+        pool_.loop.now() + std::min(kMaxRetryDelay, kMinRetryDelay * (1 << doublings));
+    retry_timer_.start_no_later_than(*transfer->retry_time);
+  }
+}
+
+void Replicator::retry_transfers() {
+  const Time now = pool_.loop.now();
+  for (TransferList* transfers : {&writes_, &reads_}) {
+    for (auto transfer = transfers->begin(); transfer != transfers->end(); ++transfer) {
+      if (!transfer->retry_time) {
+        continue;
+      }
+      if (*transfer->retry_time > now) {
+        retry_timer_.start_no_later_than(*transfer->retry_time);
+      } else if (transfers == &writes_) {
+        send_attempts(transfer);
+      } else {
+        start_transfer(transfer);
+      }
+    }
+  }
+}
+
+void Replicator::complete_read(TransferHandle transfer, Buffer data) {
+  // The data may be that of a write with one copy, which a failure could still undo.
+  if (has_overlapping_write(transfer->fragment.location, next_sequence_) &&
+      is_enforced(SafetyRule::kHoldReads)) {
+    transfer->sequence = next_sequence_ - 1;
+    transfer->payload.data = std::move(data);
+    held_reads_.splice(held_reads_.end(), reads_, transfer);
+    return;
+  }
+  auto on_done = std::move(transfer->fragment.on_done);
+  reads_.erase(transfer);
+  on_done(IoResult::kOk, std::move(data));
+}
+
+void Replicator::complete_write(TransferHandle transfer) {
+  const GroupId group = transfer->fragment.location.group;
+  --group_write_counts_[group];
+  transfer->payload = {};
+  TransferList completed;
+  completed.splice(completed.end(), writes_, transfer);
+  for (auto next = held_reads_.begin(); next != held_reads_.end();) {
+    const auto read = next++;
+    if (read->fragment.location.group == group &&
+        !has_overlapping_write(read->fragment.location, read->sequence)) {
+      completed.splice(completed.end(), held_reads_, read);
+    }
+  }
+  for (Transfer& entry : completed) {
+    entry.fragment.on_done(IoResult::kOk, std::move(entry.payload.data));
+  }
+}
+
+bool Replicator::has_overlapping_write(const Striping::Location& location,
+                                       uint64_t max_sequence) const {
+  return group_write_counts_[location.group] > 0 &&
+         std::ranges::any_of(writes_, [&](const Transfer& write) {
+           const Striping::Location& other = write.fragment.location;
+           return write.sequence <= max_sequence && other.group == location.group &&
+                  other.range.overlaps(location.range);
+         });
+}
+
+uint64_t Replicator::get_watermark() const {
+  return writes_.empty() ? next_sequence_ : writes_.front().sequence;
+}
+
+const pb::Group& Replicator::get_group(const Transfer& transfer) const {
+  return pool_.map->groups(transfer.fragment.location.group);
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,100 @@
+// Executes the fragments of one session on groups that it has fenced: a write on every member of
+// one group epoch, a read on one complete member. It retries until the fragment succeeds.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <list>
+#include <vector>
+
+#include "replication/pool_view.h"
+
+namespace flowdisk {
+
+class Replicator {
+ public:
+  /// Neither may destroy the replicator.
+  struct Callbacks {
+    Task on_fenced;
+    Callback<void(ServerId)> on_not_open;
+  };
+
+  Replicator(PoolView& pool, DiskId disk, Session session, Callbacks callbacks);
+  ~Replicator();
+
+  /// With `is_repair`, a zero leaves a tombstone over its whole range on every member.
+  void submit(Fragment fragment, bool is_repair = false);
+  /// Stops and returns the incomplete fragments. The replicator is unusable afterwards.
+  std::vector<Fragment> abandon_fragments();
+  bool is_idle() const { return writes_.empty() && reads_.empty() && held_reads_.empty(); }
+  uint32_t get_outstanding_units(ServerId server) const {
+    return servers_[server].outstanding_units;
+  }
+
+  void handle_map();
+  /// Moves reads away from the servers that no route reaches.
+  void reroute_reads();
+  /// Records that `server` may hold in-doubt extents of this session.
+  void owe_watermark(ServerId server);
+  /// Adds the watermark to `ping` if `server` is owed one.
+  void collect_watermark(ServerId server, pb::Ping& ping);
+
+ private:
+  struct Attempt {
+    ServerId server = 0;
+    /// 0 unless a reply is awaited.
+    ServerLink::CallId call = 0;
+    bool has_succeeded = false;
+  };
+  struct Transfer {
+    Fragment fragment;
+    Payload payload;
+    /// Of a write. For a held read: the highest sequence that it waits for.
+    uint64_t sequence = 0;
+    uint8_t flags = 0;
+    Epoch group_epoch = 0;
+    /// Empty while the group is unavailable.
+    absl::InlinedVector<Attempt, 3> attempts;
+    std::optional<Time> retry_time;
+    /// The server of the latest refusal.
+    std::optional<ServerId> refusing_server;
+    int failure_count = 0;
+    int corruption_count = 0;
+  };
+  using TransferList = std::list<Transfer>;
+  using TransferHandle = TransferList::iterator;
+  struct ServerUsage {
+    uint32_t outstanding_units = 0;
+    bool is_owed_watermark = false;
+  };
+
+  /// Chooses the servers anew and sends.
+  void start_transfer(TransferHandle transfer);
+  void send_attempts(TransferHandle transfer);
+  void cancel_attempts(Transfer& transfer);
+  std::optional<ServerId> choose_read_server(const Transfer& transfer) const;
+  void handle_reply(TransferHandle transfer, ServerId server, IoStatus status, Buffer data);
+  void handle_refusal(TransferHandle transfer, ServerId server, IoStatus status);
+  void retry_transfers();
+  void complete_read(TransferHandle transfer, Buffer data);
+  void complete_write(TransferHandle transfer);
+  bool has_overlapping_write(const Striping::Location& location, uint64_t max_sequence) const;
+  uint64_t get_watermark() const;
+  const pb::Group& get_group(const Transfer& transfer) const;
+
+  PoolView& pool_;
+  const DiskId disk_;
+  const Session session_;
+  Callbacks callbacks_;
+  /// In sequence order.
+  TransferList writes_;
+  TransferList reads_;
+  /// Answered reads that may have seen an unacknowledged write.
+  TransferList held_reads_;
+  uint64_t next_sequence_ = 1;
+  std::vector<uint32_t> group_write_counts_;
+  std::vector<ServerUsage> servers_;
+  Timer retry_timer_{pool_.loop, [this] { retry_transfers(); }};
+};
+
+}  // namespace flowdisk

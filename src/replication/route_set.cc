@@ -1,0 +1,268 @@
+#include "replication/route_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/client.pb.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kBusyCheckInterval = 50ms;
+constexpr Duration kIdleCheckInterval = 2s;
+/// A request may wait long in the device queue, so only an unanswered ping condemns a route.
+constexpr Duration kPingDelay = 100ms;
+constexpr Duration kMinPingTimeout = 200ms;
+constexpr Duration kMaxPingTimeout = 1s;
+constexpr Duration kCloseTimeout = 3s;
+constexpr Duration kMinReconnectDelay = 20ms;
+constexpr Duration kMaxReconnectDelay = 1s;
+/// Lets a server that has just started finish the TLS handshakes of all hosts.
+constexpr Duration kConnectGracePeriod = 1s;
+/// A refusal usually means a crash, which an eviction resolves and a forwarder does not.
+constexpr Duration kRefusalGracePeriod = 300ms;
+/// The time that a forwarder gets before the next one is tried beside it.
+constexpr Duration kRedirectInterval = 400ms;
+constexpr Duration kMinFailbackDelay = 1s;
+constexpr Duration kFailbackJitter = 3s;
+/// Consecutive requests share a path, so that they share a system call.
+constexpr uint64_t kRequestsPerPath = 32;
+
+Duration compute_reconnect_delay(int failure_count) {
+  return std::min(kMaxReconnectDelay, kMinReconnectDelay * (1 << std::min(failure_count, 8)));
+}
+
+/// Aligned times let the checks of all servers share one wake-up.
+Time round_up(Time time, Duration interval) {
+  return time + interval - time.time_since_epoch() % interval;
+}
+
+}  // namespace
+
+RouteSet::RouteSet(EventLoop& loop, Network& network, ServerId server, Callbacks callbacks)
+    : loop_(loop), network_(network), server_(server), callbacks_(std::move(callbacks)) {}
+
+void RouteSet::set_server(ServerDescription description, bool is_up) {
+  const bool has_moved =
+      description.name != description_.name || description.addresses != description_.addresses;
+  description_ = std::move(description);
+  is_up_ = is_up;
+  for (Route& route : routes_) {
+    if (has_moved && route.channel) {
+      close_route(route);
+    }
+    if (!route.channel) {
+      route.ready_time = {};
+    }
+  }
+  if (has_moved) {
+    earliest_redirect_time_ = loop_.now() + kConnectGracePeriod;
+  }
+  redirect_attempt_count_ = 0;
+  redirect_failure_count_ = 0;
+  check_timer_.start_soon();
+}
+
+Route* RouteSet::get_best_route() {
+  const std::span<Route> direct_routes = get_direct_routes();
+  Route* recovering = nullptr;
+  for (size_t step = 0; step < direct_routes.size(); ++step) {
+    Route& route =
+        direct_routes[(assigned_count_ / kRequestsPerPath + step) % direct_routes.size()];
+    if (route.is_responsive()) {
+      if (route.ready_time == Time{}) {
+        return &route;
+      }
+      recovering = &route;
+    }
+  }
+  const std::span<Route> redirected_routes = get_redirected_routes();
+  const auto redirected = std::ranges::find_if(redirected_routes, &Route::is_responsive);
+  return redirected != redirected_routes.end() ? &*redirected : recovering;
+}
+
+Route* RouteSet::assign_request() {
+  Route* route = get_best_route();
+  ++assigned_count_;
+  if (route != nullptr && route->request_count++ == 0) {
+    route->activity_time = loop_.now();
+    if (!is_checking_often_) {
+      schedule_check(route->activity_time);
+    }
+  }
+  return route;
+}
+
+void RouteSet::check_routes() {
+  const Time now = loop_.now();
+  probe_routes(now);
+  for (uint32_t path = 0; path < description_.addresses.size(); ++path) {
+    Route& route = routes_[path];
+    if (route.ready_time <= now) {
+      route.ready_time = {};
+      if (!route.channel) {
+        open_route(route, {{Role::kServer, description_.name}, description_.addresses[path], path});
+        send_ping(route);
+      }
+    }
+  }
+  maintain_redirects(now);
+  callbacks_.on_routes_changed();
+  schedule_check(now);
+}
+
+void RouteSet::probe_routes(Time now) {
+  const bool was_paused = now - check_time_ > kMinPingTimeout;
+  const Duration ping_timeout = std::clamp(3 * round_trip_, kMinPingTimeout, kMaxPingTimeout);
+  // All routes are pinged together, so that a failed one has a proven alternative.
+  const bool has_overdue_request = std::ranges::any_of(routes_, [&](const Route& route) {
+    return route.request_count > 0 && now - route.activity_time >= kPingDelay;
+  });
+  for (Route& route : routes_) {
+    if (!route.channel) {
+      continue;
+    }
+    if (!route.ping_time) {
+      if (now - route.activity_time >=
+          (has_overdue_request ? kPingDelay : kIdleCheckInterval * 3 / 4)) {
+        send_ping(route);
+      }
+    } else if (was_paused) {
+      // The reply may be waiting in the socket.
+      route.ping_time = now;
+    } else if (now - *route.ping_time > kCloseTimeout) {
+      handle_closed(route, ErrorCode::kUnavailable);
+    } else if (now - *route.ping_time >= ping_timeout) {
+      route.is_silent = true;
+    }
+  }
+  if (get_best_route() != nullptr) {
+    for (const Route& route : routes_) {
+      if (route.is_silent && route.request_count > 0) {
+        callbacks_.on_route_failed(route);
+      }
+    }
+  }
+}
+
+void RouteSet::maintain_redirects(Time now) {
+  const std::span<Route> redirected_routes = get_redirected_routes();
+  if (const Route* best = get_best_route(); best != nullptr || !is_up_) {
+    for (Route& route : redirected_routes) {
+      if (&route != best && route.channel && route.request_count == 0) {
+        close_route(route);
+      }
+    }
+    redirect_failure_count_ = 0;
+    if (best == nullptr || best->forwarder_name.empty()) {
+      redirect_attempt_count_ = 0;
+    }
+    return;
+  }
+  const auto route =
+      std::ranges::find_if(redirected_routes, [](const Route& slot) { return !slot.channel; });
+  const bool is_reconnecting = std::ranges::any_of(get_direct_routes(), [](const Route& direct) {
+    return direct.channel && !direct.is_silent && direct.failure_count == 0;
+  });
+  if (route == redirected_routes.end() || is_reconnecting || now < earliest_redirect_time_) {
+    return;
+  }
+  earliest_redirect_time_ = now + kRedirectInterval;
+  if (const auto forwarder = callbacks_.choose_forwarder(redirect_attempt_count_++)) {
+    open_route(*route, *forwarder);
+    route->forwarder_name = forwarder->identity.name;
+    pb::ClientMessage message;
+    message.mutable_forward_request()->set_server(server_);
+    message.mutable_forward_request()->set_path(loop_.generate_random() % kMaxPathCount);
+    route->channel->send(MessageType::kClient, message);
+    send_ping(*route);
+  }
+}
+
+void RouteSet::schedule_check(Time now) {
+  is_checking_often_ =
+      (is_up_ && get_best_route() == nullptr) ||
+      std::ranges::any_of(routes_, [](const Route& route) { return route.request_count > 0; });
+  const bool is_probing = std::ranges::any_of(
+      routes_, [](const Route& route) { return route.ping_time && !route.is_silent; });
+  check_time_ =
+      round_up(now, is_checking_often_ || is_probing ? kBusyCheckInterval : kIdleCheckInterval);
+  for (const Route& route : get_direct_routes()) {
+    if (route.ready_time != Time{}) {
+      check_time_ = std::min(check_time_, std::max(now, route.ready_time));
+    }
+  }
+  check_timer_.start_no_later_than(check_time_);
+}
+
+void RouteSet::open_route(Route& route, const RouteTarget& address) {
+  route.channel = std::make_unique<Channel>(
+      network_.connect(address.address, {.peer = address.identity, .path = address.path}),
+      Channel::Callbacks{
+          .on_frame = [this, &route](Frame& frame) { return handle_frame(route, frame); },
+          .on_closed =
+              [this, &route, name = address.identity.name](const Error& error) {
+                if (route.failure_count == 0) {
+                  spdlog::warn("connection to {} failed: {}", name, error.message);
+                }
+                handle_closed(route, error.code);
+              }});
+}
+
+void RouteSet::send_ping(Route& route) {
+  pb::ClientMessage message;
+  message.mutable_ping();
+  route.channel->send(MessageType::kClient, message);
+  route.ping_time = loop_.now();
+}
+
+Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
+  route.activity_time = loop_.now();
+  if (route.ping_time && route.has_answered) {
+    round_trip_ = std::max(round_trip_ / 2,
+                           std::min(route.activity_time - *route.ping_time, kMaxPingTimeout / 2));
+  }
+  route.ping_time.reset();
+  if (!route.is_responsive()) {
+    if (route.forwarder_name.empty() && get_best_route() != nullptr &&
+        (route.is_silent || route.failure_count > 0)) {
+      route.ready_time =
+          route.activity_time + kMinFailbackDelay + loop_.generate_jitter(kFailbackJitter);
+    }
+    route.has_answered = true;
+    route.is_silent = false;
+    route.failure_count = 0;
+    check_timer_.start_soon();
+  }
+  return callbacks_.on_frame(frame);
+}
+
+void RouteSet::handle_closed(Route& route, ErrorCode cause) {
+  const Time now = loop_.now();
+  const int failure_count = route.has_answered ? 0 : route.failure_count + 1;
+  const bool is_direct = route.forwarder_name.empty();
+  const bool has_waited = route.is_silent;
+  close_route(route);
+  route.failure_count = failure_count;
+  if (!is_direct) {
+    earliest_redirect_time_ = now + compute_reconnect_delay(redirect_failure_count_++);
+  } else if (failure_count > 0 && !has_waited) {
+    const Duration delay = compute_reconnect_delay(failure_count);
+    route.ready_time = now + delay / 2 + loop_.generate_jitter(delay / 2);
+    if (cause == ErrorCode::kConnectionRefused && failure_count == 1) {
+      earliest_redirect_time_ = std::max(earliest_redirect_time_, now + kRefusalGracePeriod);
+    }
+  }
+  check_timer_.start_soon();
+}
+
+void RouteSet::close_route(Route& route) {
+  const bool has_requests = route.request_count > 0;
+  route = {.request_count = route.request_count};
+  if (has_requests) {
+    callbacks_.on_route_failed(route);
+  }
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,98 @@
+// The connections from a host to one server: one per direct path, and through forwarders while no
+// direct path answers. Detects failed routes and chooses the route of each request.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "protocol/channel.h"
+#include "replication/pool_client.h"
+
+namespace flowdisk {
+
+struct Route {
+  /// Null while closed.
+  std::unique_ptr<Channel> channel;
+  /// Empty for a direct path.
+  std::string forwarder_name;
+  bool has_answered = false;
+  /// A ping has gone unanswered for the path timeout.
+  bool is_silent = false;
+  /// The requests that wait for a reply on this route. The owner of the set maintains it.
+  uint32_t request_count = 0;
+  /// The time of the latest frame, or of the first request after none was outstanding.
+  Time activity_time;
+  /// The send time of a ping after which no frame has arrived.
+  std::optional<Time> ping_time;
+  /// While closed: when to connect. While open: when to prefer it to a forwarder.
+  Time ready_time;
+  int failure_count = 0;
+
+  bool is_responsive() const { return has_answered && !is_silent; }
+};
+
+struct RouteTarget {
+  Identity identity;
+  std::string address;
+  std::optional<uint32_t> path;
+};
+
+class RouteSet {
+ public:
+  struct Callbacks {
+    Callback<Result<>(Frame&)> on_frame;
+    /// The requests on `route` must be sent again.
+    Callback<void(const Route& route)> on_route_failed;
+    /// The result of `get_best_route` may have changed.
+    Task on_routes_changed;
+    /// Returns the forwarder to use in the given attempt, counted from 0, if there is any.
+    Callback<std::optional<RouteTarget>(size_t attempt)> choose_forwarder;
+  };
+
+  RouteSet(EventLoop& loop, Network& network, ServerId server, Callbacks callbacks);
+
+  /// Called at first, and whenever the server's process or state in the map has changed.
+  void set_server(ServerDescription description, bool is_up);
+  /// Returns null if no route is responsive.
+  Route* get_best_route();
+  /// Like `get_best_route`, and counts one more request on the route.
+  Route* assign_request();
+
+ private:
+  static constexpr size_t kMaxRedirectCount = 3;
+
+  void check_routes();
+  void probe_routes(Time now);
+  void maintain_redirects(Time now);
+  void schedule_check(Time now);
+  void open_route(Route& route, const RouteTarget& address);
+  void send_ping(Route& route);
+  Result<> handle_frame(Route& route, Frame& frame);
+  void handle_closed(Route& route, ErrorCode cause);
+  void close_route(Route& route);
+
+  std::span<Route> get_direct_routes() {
+    return std::span(routes_).first(description_.addresses.size());
+  }
+  std::span<Route> get_redirected_routes() { return std::span(routes_).subspan(kMaxPathCount); }
+
+  EventLoop& loop_;
+  Network& network_;
+  const ServerId server_;
+  Callbacks callbacks_;
+  ServerDescription description_;
+  bool is_up_ = true;
+  std::array<Route, kMaxPathCount + kMaxRedirectCount> routes_;
+  uint64_t assigned_count_ = loop_.generate_random();
+  /// A decaying maximum of the recent ping round trips.
+  Duration round_trip_{};
+  size_t redirect_attempt_count_ = 0;
+  int redirect_failure_count_ = 0;
+  Time earliest_redirect_time_;
+  Time check_time_;
+  bool is_checking_often_ = false;
+  Timer check_timer_{loop_, [this] { check_routes(); }};
+};
+
+}  // namespace flowdisk

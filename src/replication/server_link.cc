@@ -1,0 +1,186 @@
+#include "replication/server_link.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace flowdisk {
+namespace {
+
+int32_t encode_deadline(std::optional<Time> deadline, const EventLoop& loop) {
+  if (!deadline) {
+    return kNoDeadline;
+  }
+  const int64_t delay_us = (*deadline - loop.now()) / 1us;
+  return static_cast<int32_t>(std::clamp<int64_t>(delay_us, -kNoDeadline, kNoDeadline - 1));
+}
+
+bool is_valid_reply_data(const IoRequest& request, const Buffer& data) {
+  if (request.operation != Operation::kBlockStatus) {
+    return data.empty() || (request.operation == Operation::kRead && data.size() == request.length);
+  }
+  uint64_t offset = request.offset;
+  const uint64_t end = request.offset + request.length;
+  return data.size() % sizeof(ByteRange) == 0 &&
+         std::ranges::all_of(decode_block_status(data), [&](ByteRange range) {
+           return range.offset >= std::exchange(offset, range.end()) &&
+                  range.offset < range.end() && range.end() <= end &&
+                  (range.offset | range.length) % kSectorBytes == 0;
+         });
+}
+
+}  // namespace
+
+ServerLink::ServerLink(EventLoop& loop, Network& network, ServerId server, Observer& observer)
+    : loop_(loop),
+      server_(server),
+      observer_(observer),
+      routes_(
+          loop, network, server,
+          {.on_frame = [this](Frame& frame) { return handle_frame(frame); },
+           .on_route_failed = [this](const Route& route) { unassign_calls(route); },
+           .on_routes_changed = [this] { handle_routes_changed(); },
+           .choose_forwarder =
+               [this](size_t attempt) { return observer_.choose_forwarder(server_, attempt); }}) {}
+
+ServerLink::CallId ServerLink::send_io(IoCall call) {
+  call.request.request_id = next_id_;
+  const uint32_t units = count_device_units(call.request.operation, call.request.length);
+  return add_call({std::move(call), units});
+}
+
+ServerLink::CallId ServerLink::send_open(pb::OpenRequest request, OpenCallback on_reply) {
+  auto call = std::make_unique<OpenCall>();
+  request.set_request_id(next_id_);
+  *call->request.mutable_open_request() = std::move(request);
+  call->on_reply = std::move(on_reply);
+  return add_call({std::move(call)});
+}
+
+void ServerLink::send_message(const pb::ClientMessage& message) {
+  if (const Route* route = routes_.get_best_route()) {
+    route->channel->send(MessageType::kClient, message);
+  }
+}
+
+ServerLink::CallId ServerLink::add_call(Call call) {
+  state_.outstanding_units += call.units;
+  transmit_call(call);
+  calls_.emplace(next_id_, std::move(call));
+  return next_id_++;
+}
+
+ServerLink::Call ServerLink::remove_call(CallTable::iterator entry) {
+  Call call = std::move(entry->second);
+  calls_.erase(entry);
+  state_.outstanding_units -= call.units;
+  if (call.route != nullptr) {
+    --call.route->request_count;
+  }
+  return call;
+}
+
+void ServerLink::transmit_call(Call& call) {
+  call.route = routes_.assign_request();
+  if (call.route == nullptr) {
+    has_unsent_calls_ = true;
+  } else if (IoCall* io = std::get_if<IoCall>(&call.body)) {
+    io->request.deadline_delay_us = encode_deadline(io->deadline, loop_);
+    call.route->channel->send(MessageType::kIoRequest, view_bytes(io->request), io->payload);
+  } else {
+    call.route->channel->send(MessageType::kClient, std::get<1>(call.body)->request);
+  }
+}
+
+void ServerLink::unassign_calls(const Route& route) {
+  for (auto& [id, call] : calls_) {
+    if (call.route == &route) {
+      --std::exchange(call.route, nullptr)->request_count;
+    }
+  }
+  has_unsent_calls_ = true;
+  observer_.handle_route_failure();
+}
+
+void ServerLink::handle_routes_changed() {
+  const Route* best = routes_.get_best_route();
+  if (best != nullptr && std::exchange(has_unsent_calls_, false)) {
+    std::vector<CallId> ids;
+    for (const auto& [id, call] : calls_) {
+      if (call.route == nullptr) {
+        ids.push_back(id);
+      }
+    }
+    std::ranges::sort(ids);
+    for (const CallId id : ids) {
+      transmit_call(calls_.at(id));
+    }
+  }
+  state_.forwarder_name = best != nullptr ? best->forwarder_name : "";
+  state_.is_unresponsive = best == nullptr && !calls_.empty();
+  if (best == nullptr && state_.outstanding_units > 0) {
+    observer_.handle_route_failure();
+  }
+  const RouteKind kind = best == nullptr                ? RouteKind::kNone
+                         : best->forwarder_name.empty() ? RouteKind::kDirect
+                                                        : RouteKind::kRedirected;
+  if (std::exchange(state_.route, kind) != kind) {
+    observer_.handle_route_change();
+  }
+}
+
+Result<> ServerLink::handle_frame(Frame& frame) {
+  if (const auto reply = frame.decode<IoReply>(); reply && frame.type == MessageType::kIoReply) {
+    return handle_io_reply(*reply, std::move(frame.payload.data));
+  }
+  pb::ClientMessage message;
+  if (frame.type != MessageType::kClient || !frame.parse(message)) {
+    return make_error(ErrorCode::kCorrupt, "malformed frame of type {}",
+                      std::to_underlying(frame.type));
+  }
+  if (message.has_map_reply()) {
+    return observer_.handle_map_reply(message.map_reply());
+  }
+  if (message.has_notice()) {
+    state_.is_full = message.notice().is_full();
+    observer_.handle_reply(server_, message.notice().map_epoch());
+  } else if (message.has_open_reply()) {
+    handle_open_reply(*message.mutable_open_reply());
+  }
+  return {};
+}
+
+Result<> ServerLink::handle_io_reply(const IoReply& reply, Buffer data) {
+  state_.load = reply.load;
+  state_.is_full = reply.is_full != 0;
+  observer_.handle_reply(server_, reply.map_epoch);
+  const auto entry = calls_.find(reply.request_id);
+  if (entry == calls_.end()) {
+    return {};
+  }
+  const IoCall* io = std::get_if<IoCall>(&entry->second.body);
+  if (io == nullptr || !is_valid_reply_data(io->request, data)) {
+    return make_error(ErrorCode::kCorrupt, "reply with {} bytes does not match request {}",
+                      data.size(), reply.request_id);
+  }
+  Call call = remove_call(entry);
+  state_.completed_units += reply.status == IoStatus::kOk ? call.units : 0;
+  std::get<IoCall>(call.body).on_reply(reply.status, std::move(data));
+  return {};
+}
+
+void ServerLink::handle_open_reply(pb::OpenReply& reply) {
+  observer_.handle_reply(server_, reply.map_epoch());
+  const auto entry = calls_.find(reply.request_id());
+  if (entry == calls_.end() || std::holds_alternative<IoCall>(entry->second.body)) {
+    return;
+  }
+  auto& earlier_ranges = *std::get<1>(entry->second.body)->partial_reply.mutable_in_doubt_ranges();
+  if (reply.status() == pb::OpenReply::PARTIAL) {
+    earlier_ranges.MergeFrom(reply.in_doubt_ranges());
+    return;
+  }
+  reply.mutable_in_doubt_ranges()->MergeFrom(earlier_ranges);
+  std::get<1>(remove_call(entry).body)->on_reply(reply);
+}
+
+}  // namespace flowdisk

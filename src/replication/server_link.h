@@ -1,0 +1,89 @@
+// Requests from a host to one server. Each is sent again, on whichever route works, until it is
+// answered or cancelled. No callback runs inside a call.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <variant>
+
+#include "protocol/client.pb.h"
+#include "replication/route_set.h"
+
+namespace flowdisk {
+
+class ServerLink {
+ public:
+  /// Never 0.
+  using CallId = uint64_t;
+
+  struct IoCall {
+    IoRequest request;
+    Payload payload;
+    std::optional<Time> deadline;
+    Callback<void(IoStatus, Buffer)> on_reply;
+  };
+  using OpenCallback = Callback<void(const pb::OpenReply&)>;
+
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    /// The server answered a request or a ping.
+    virtual void handle_reply(ServerId server, Epoch map_epoch) = 0;
+    virtual Result<> handle_map_reply(const pb::MapReply& reply) = 0;
+    /// `ServerState::route` has changed.
+    virtual void handle_route_change() = 0;
+    /// Requests were outstanding on a route that failed.
+    virtual void handle_route_failure() = 0;
+    virtual std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) = 0;
+  };
+
+  ServerLink(EventLoop& loop, Network& network, ServerId server, Observer& observer);
+
+  void set_server(ServerDescription description, bool is_up) {
+    routes_.set_server(std::move(description), is_up);
+  }
+  const ServerState& get_state() const { return state_; }
+
+  CallId send_io(IoCall call);
+  /// The reply has all in-doubt ranges, however many messages carried them.
+  CallId send_open(pb::OpenRequest request, OpenCallback on_reply);
+  /// The server may still execute the request. `id` must be unanswered.
+  void cancel_call(CallId id) { remove_call(calls_.find(id)); }
+  /// Sends once, if a route is responsive.
+  void send_message(const pb::ClientMessage& message);
+
+ private:
+  struct OpenCall {
+    pb::ClientMessage request;
+    pb::OpenReply partial_reply;
+    OpenCallback on_reply;
+  };
+  struct Call {
+    std::variant<IoCall, std::unique_ptr<OpenCall>> body;
+    uint32_t units = 0;
+    /// Null while unsent.
+    Route* route = nullptr;
+  };
+  using CallTable = absl::flat_hash_map<CallId, Call>;
+
+  CallId add_call(Call call);
+  Call remove_call(CallTable::iterator entry);
+  void transmit_call(Call& call);
+  void unassign_calls(const Route& route);
+  void handle_routes_changed();
+  Result<> handle_frame(Frame& frame);
+  Result<> handle_io_reply(const IoReply& reply, Buffer data);
+  void handle_open_reply(pb::OpenReply& reply);
+
+  EventLoop& loop_;
+  const ServerId server_;
+  Observer& observer_;
+  RouteSet routes_;
+  ServerState state_;
+  CallTable calls_;
+  CallId next_id_ = 1;
+  bool has_unsent_calls_ = false;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,124 @@
+#include "replication/session_opener.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/safety_rule.h"
+#include "protocol/session_codec.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kOpenInterval = 50ms;
+
+std::vector<ByteRange> merge_ranges(std::vector<ByteRange> ranges) {
+  std::ranges::sort(ranges);
+  std::vector<ByteRange> merged;
+  for (const ByteRange range : ranges) {
+    if (!merged.empty() && range.offset <= merged.back().end()) {
+      merged.back().length = std::max(merged.back().end(), range.end()) - merged.back().offset;
+    } else {
+      merged.push_back(range);
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+SessionOpener::SessionOpener(PoolView& pool, DiskId disk, Session session, const std::string& token,
+                             Callbacks callbacks)
+    : pool_(pool), callbacks_(std::move(callbacks)), unfenced_groups_(pool.map->groups_size()) {
+  request_.set_disk(disk);
+  encode_session(session, request_.mutable_session());
+  request_.set_token(token);
+  std::iota(unfenced_groups_.begin(), unfenced_groups_.end(), 0);
+  review_timer_.start_soon();
+}
+
+SessionOpener::~SessionOpener() {
+  for (ServerId server = 0; server < servers_.size(); ++server) {
+    if (servers_[server].call != 0) {
+      pool_.links[server]->cancel_call(servers_[server].call);
+    }
+  }
+}
+
+void SessionOpener::reopen(ServerId server) {
+  if (server < servers_.size()) {
+    servers_[server].incarnation.reset();
+  }
+  review_timer_.start_soon();
+}
+
+void SessionOpener::review() {
+  servers_.resize(pool_.map->servers_size());
+  for (ServerId server = 0; server < servers_.size(); ++server) {
+    if (servers_[server].incarnation != pool_.map->servers(server).incarnation()) {
+      send_open(server);
+    }
+  }
+  std::erase_if(unfenced_groups_, [this](GroupId group) { return check_group(group); });
+}
+
+bool SessionOpener::check_group(GroupId index) {
+  const pb::Group& group = pool_.map->groups(index);
+  int fenced_count = 0;
+  for (const pb::Member& member : group.members()) {
+    // A reply counts only if the server had this group epoch when it listed its ranges.
+    const Epoch reply_epoch = servers_[member.server()].reply_epoch;
+    if (reply_epoch < group.epoch()) {
+      send_open(member.server());
+    } else if (reply_epoch <= pool_.map->epoch()) {
+      ++fenced_count;
+    }
+  }
+  if (fenced_count < (is_enforced(SafetyRule::kFenceAllMembers) ? group.members_size() : 1)) {
+    return false;
+  }
+  std::vector<ByteRange> ranges;
+  for (const pb::Member& member : group.members()) {
+    while (auto entry = servers_[member.server()].in_doubt_ranges.extract(index)) {
+      ranges.push_back(entry.mapped());
+    }
+  }
+  callbacks_.on_group_fenced(index, merge_ranges(std::move(ranges)));
+  return true;
+}
+
+void SessionOpener::send_open(ServerId server) {
+  ServerProgress& progress = servers_[server];
+  const pb::ServerEntry& entry = pool_.map->servers(server);
+  if (progress.call != 0 || !entry.is_up()) {
+    return;
+  }
+  if (pool_.loop.now() < progress.earliest_send_time) {
+    review_timer_.start_no_later_than(progress.earliest_send_time);
+    return;
+  }
+  progress.earliest_send_time = pool_.loop.now() + kOpenInterval;
+  progress.call = pool_.links[server]->send_open(
+      request_, std::bind_front(&SessionOpener::handle_reply, this, server, entry.incarnation()));
+}
+
+void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
+                                 const pb::OpenReply& reply) {
+  ServerProgress& progress = servers_[server];
+  progress.call = 0;
+  review_timer_.start_soon();
+  if (reply.status() == pb::OpenReply::FENCED) {
+    callbacks_.on_refused(decode_session(reply.fence()));
+  } else if (reply.status() == pb::OpenReply::OK) {
+    progress.incarnation = incarnation;
+    progress.reply_epoch = reply.map_epoch();
+    progress.in_doubt_ranges.clear();
+    for (const pb::InDoubtRange& range : reply.in_doubt_ranges()) {
+      if (std::ranges::binary_search(unfenced_groups_, range.group())) {
+        progress.in_doubt_ranges.emplace(range.group(), ByteRange{range.offset(), range.length()});
+      }
+    }
+    callbacks_.on_opened(server);
+  }
+}
+
+}  // namespace flowdisk

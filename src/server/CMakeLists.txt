@@ -1,0 +1,1 @@
+flowdisk_add_library(server flowdisk_forwarding flowdisk_qos flowdisk_store)

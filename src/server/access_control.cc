@@ -1,0 +1,124 @@
+#include "server/access_control.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/safety_rule.h"
+#include "protocol/attachment_token.h"
+#include "protocol/metadata_keys.h"
+#include "protocol/session_codec.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kLoadRetryDelay = 100ms;
+constexpr size_t kRevocationPageSize = 1024;
+/// The minimum attach epoch of a deleted disk.
+constexpr uint32_t kDeletedEpoch = std::numeric_limits<uint32_t>::max();
+
+}  // namespace
+
+AccessControl::AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store)
+    : metadata_(metadata),
+      store_(store),
+      next_revocation_key_(kRevocationPrefix),
+      poll_timer_(loop, [this] { poll(); }) {
+  poll_timer_.start_soon();
+}
+
+Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::string& host_name) {
+  const DiskId disk = request.disk();
+  const Session session = decode_session(request.session());
+  if (!verify_attachment_token(request.token(), secret_, disk, session.attach_epoch, host_name)) {
+    return make_error(ErrorCode::kPermissionDenied, "the attachment token is invalid");
+  }
+  const auto minimum = minimum_attach_epochs_.find(disk);
+  const Session fence = store_.get_fence(disk);
+  if (is_enforced(SafetyRule::kCheckFence)) {
+    if (minimum != minimum_attach_epochs_.end() && session.attach_epoch < minimum->second) {
+      return make_error(ErrorCode::kPermissionDenied, "attach epoch {} is revoked",
+                        session.attach_epoch);
+    }
+    if (session != fence && std::pair(session.attach_epoch, session.counter) <=
+                                std::pair(fence.attach_epoch, fence.counter)) {
+      return make_error(ErrorCode::kConflict, "session {}.{} owns the disk", fence.attach_epoch,
+                        fence.counter);
+    }
+  }
+  store_.raise_fence(disk, session);
+  owners_[disk] = {session.attach_epoch, host_name};
+  return {};
+}
+
+IoStatus AccessControl::check_session(DiskId disk, Session session,
+                                      const std::string& host_name) const {
+  const Session fence = store_.get_fence(disk);
+  if (session < fence && is_enforced(SafetyRule::kCheckFence)) {
+    return IoStatus::kFenced;
+  }
+  const auto owner = owners_.find(disk);
+  const bool is_open = owner != owners_.end() && session <= fence &&
+                       owner->second.attach_epoch == session.attach_epoch &&
+                       owner->second.host_name == host_name;
+  return is_open ? IoStatus::kOk : IoStatus::kNotOpen;
+}
+
+bool AccessControl::is_deleted(DiskId disk) const {
+  const auto minimum = minimum_attach_epochs_.find(disk);
+  return minimum != minimum_attach_epochs_.end() && minimum->second == kDeletedEpoch;
+}
+
+void AccessControl::poll() {
+  if (!secret_.empty()) {
+    read_revocations();
+    return;
+  }
+  metadata_.read({.start_key = std::string(kSecretKey)},
+                 lifetime_.guard([this](Result<std::vector<MetadataEntry>> entries) {
+                   if (entries && !entries->empty()) {
+                     secret_ = std::move(entries->front().value);
+                   }
+                   poll_timer_.start_after(secret_.empty() ? kLoadRetryDelay : Duration::zero());
+                 }));
+}
+
+void AccessControl::read_revocations() {
+  metadata_.read({next_revocation_key_, std::string(kRevocationPrefixEnd), kRevocationPageSize},
+                 lifetime_.guard([this](const Result<std::vector<MetadataEntry>>& entries) {
+                   if (!entries) {
+                     poll_timer_.start_after(is_loaded_ ? kPollInterval : kLoadRetryDelay);
+                     return;
+                   }
+                   for (const MetadataEntry& entry : *entries) {
+                     if (pb::Revocation revocation; revocation.ParseFromString(entry.value)) {
+                       apply_revocation(revocation);
+                     } else {
+                       spdlog::error("ignoring the malformed revocation at key {}", entry.key);
+                     }
+                     next_revocation_key_ = entry.key + '\0';
+                   }
+                   const bool has_more = entries->size() == kRevocationPageSize;
+                   is_loaded_ = is_loaded_ || !has_more;
+                   poll_timer_.start_after(has_more ? Duration::zero() : kPollInterval);
+                 }));
+}
+
+void AccessControl::apply_revocation(const pb::Revocation& revocation) {
+  const DiskId disk = revocation.disk();
+  uint32_t& minimum = minimum_attach_epochs_[disk];
+  minimum = std::max(minimum,
+                     revocation.is_deleted() ? kDeletedEpoch : revocation.minimum_attach_epoch());
+  if (const auto owner = owners_.find(disk);
+      owner != owners_.end() && owner->second.attach_epoch < minimum) {
+    owners_.erase(owner);
+  }
+  // A disk has no extent without a fence.
+  if (revocation.is_deleted() && store_.get_fence(disk) != Session{}) {
+    store_.drop_disk(disk);
+  }
+}
+
+}  // namespace flowdisk

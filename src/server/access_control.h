@@ -1,0 +1,51 @@
+// Decides which host may use which disk: attachment tokens, revocations and fences.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "base/lifetime.h"
+#include "protocol/client.pb.h"
+#include "protocol/frame.h"
+#include "runtime/event_loop.h"
+#include "runtime/metadata_store.h"
+#include "store/block_store.h"
+
+namespace flowdisk {
+
+class AccessControl {
+ public:
+  AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store);
+
+  /// Returns true once the secret and all revocations have been read. `open_session` requires that.
+  bool is_loaded() const { return is_loaded_; }
+  /// Raises the disk's fence and authorizes the session on this process. Fails with
+  /// `ErrorCode::kConflict` if another session owns the disk.
+  Result<> open_session(const pb::OpenRequest& request, const std::string& host_name);
+  /// Returns `kOk`, `kNotOpen` or `kFenced`.
+  IoStatus check_session(DiskId disk, Session session, const std::string& host_name) const;
+  bool is_deleted(DiskId disk) const;
+
+ private:
+  struct Owner {
+    uint32_t attach_epoch = 0;
+    std::string host_name;
+  };
+
+  void poll();
+  void read_revocations();
+  void apply_revocation(const pb::Revocation& revocation);
+
+  MetadataStore& metadata_;
+  BlockStore& store_;
+  std::string secret_;
+  std::string next_revocation_key_;
+  bool is_loaded_ = false;
+  absl::flat_hash_map<DiskId, Owner> owners_;
+  absl::flat_hash_map<DiskId, uint32_t> minimum_attach_epochs_;
+  Timer poll_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,129 @@
+#include "server/connection_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/session_service.h"
+#include "server/sync_source.h"
+
+namespace flowdisk {
+
+ConnectionTable::ConnectionTable(const ServerContext& context, Network& network, IoService& io,
+                                 PeerMonitor& monitor)
+    : context_(context), io_(io), monitor_(monitor), forwarder_(context.loop, network) {
+  sweep_timer_.start_after(kDataLinkSilenceTimeout);
+}
+
+ConnectionTable::~ConnectionTable() {
+  while (!connections_.empty()) {
+    close_connection(connections_.begin()->first);
+  }
+}
+
+void ConnectionTable::add_connection(std::unique_ptr<Connection> accepted) {
+  const uint64_t id = next_id_++;
+  const auto connection = std::make_shared<InboundConnection>();
+  const Identity peer = accepted->get_peer();
+  if (peer.role == Role::kHost) {
+    connection->host_name = peer.name;
+  }
+  // `close_connection` breaks the reference cycle through the channel's callbacks.
+  Channel::Callbacks callbacks;
+  callbacks.on_frame = [this, id, connection](Frame& frame) {
+    return handle_frame(id, connection, frame);
+  };
+  callbacks.on_closed = [this, id, name = peer.name](const Error& error) {
+    if (error.code != ErrorCode::kUnavailable) {
+      spdlog::warn("closed the connection from {}: {}", name, error.message);
+    }
+    close_connection(id);
+  };
+  callbacks.on_drained = [connection] { connection->update_backpressure(); };
+  connection->channel = std::make_unique<Channel>(std::move(accepted), std::move(callbacks));
+  connections_.emplace(id, connection);
+}
+
+void ConnectionTable::notify_hosts() {
+  const pb::ClientMessage notice = create_notice(context_);
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->host_name.empty()) {
+      connection->send(MessageType::kClient, notice);
+    }
+  }
+}
+
+Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& connection,
+                                       Frame& frame) {
+  connection->has_received_since_sweep = true;
+  if (frame.type == MessageType::kIoRequest && !connection->host_name.empty()) {
+    return io_.handle_request(connection, frame);
+  }
+  if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
+    return handle_client_message(id, connection, message);
+  }
+  if (pb::PeerMessage message; frame.type == MessageType::kPeer &&
+                               connection->channel->get_peer().role == Role::kServer &&
+                               connection->host_name.empty() && frame.parse(message)) {
+    return handle_peer_message(connection, message);
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "frame of type {} is malformed or not allowed from this peer",
+                    std::to_underlying(frame.type));
+}
+
+Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnection& connection,
+                                                const pb::ClientMessage& message) {
+  const Role role = connection->channel->get_peer().role;
+  if (message.has_forward_request() && role == Role::kHost) {
+    Result<> started = forwarder_.start_relay(connection->channel, message.forward_request(),
+                                              describe_servers(context_.maps.get_map()));
+    if (started) {
+      close_connection(id);
+    }
+    return started;
+  }
+  // Once the name is set, every frame comes from that host, which cannot change it.
+  if (!message.forwarded_host().empty() && connection->host_name.empty() &&
+      (role == Role::kCoordinator || role == Role::kServer)) {
+    connection->host_name = message.forwarded_host();
+    return {};
+  }
+  return answer_client_message(context_, connection, message);
+}
+
+Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection,
+                                              pb::PeerMessage& message) {
+  if (message.has_heartbeat()) {
+    // The sender is unknown until this server has the map that added it.
+    if (const auto sender =
+            find_server(context_.maps.get_map(), connection->channel->get_peer().name)) {
+      pb::PeerMessage reply;
+      *reply.mutable_heartbeat_reply() = monitor_.answer_heartbeat(*sender, message.heartbeat());
+      connection->send(MessageType::kPeer, reply);
+    }
+    return {};
+  }
+  if (message.has_map()) {
+    Result<> valid = validate_cluster_map(message.map());
+    if (valid) {
+      context_.maps.offer_map(std::move(*message.mutable_map()));
+    }
+    return valid;
+  }
+  return answer_sync_request(context_, connection, message.sync_request());
+}
+
+void ConnectionTable::close_connection(uint64_t id) {
+  connections_.extract(id).mapped()->channel.reset();
+}
+
+void ConnectionTable::close_silent_connections() {
+  for (auto entry = connections_.begin(); entry != connections_.end();) {
+    const auto& [id, connection] = *entry++;
+    if (!std::exchange(connection->has_received_since_sweep, false)) {
+      close_connection(id);
+    }
+  }
+  sweep_timer_.start_after(kDataLinkSilenceTimeout);
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,41 @@
+// Owns the accepted connections, and routes each frame to the service that its sender may use.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "forwarding/forwarder.h"
+#include "server/io_service.h"
+
+namespace flowdisk {
+
+class ConnectionTable {
+ public:
+  ConnectionTable(const ServerContext& context, Network& network, IoService& io,
+                  PeerMonitor& monitor);
+  ~ConnectionTable();
+
+  void add_connection(std::unique_ptr<Connection> accepted);
+  /// Tells every host the map epoch, and whether the store is full.
+  void notify_hosts();
+
+ private:
+  using SharedConnection = std::shared_ptr<InboundConnection>;
+
+  Result<> handle_frame(uint64_t id, const SharedConnection& connection, Frame& frame);
+  Result<> handle_client_message(uint64_t id, const SharedConnection& connection,
+                                 const pb::ClientMessage& message);
+  Result<> handle_peer_message(const SharedConnection& connection, pb::PeerMessage& message);
+  void close_connection(uint64_t id);
+  void close_silent_connections();
+
+  const ServerContext context_;
+  IoService& io_;
+  PeerMonitor& monitor_;
+  Forwarder forwarder_;
+  std::map<uint64_t, SharedConnection> connections_;
+  uint64_t next_id_ = 0;
+  Timer sweep_timer_{context_.loop, [this] { close_silent_connections(); }};
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,42 @@
+// Conditional replacement of stored ranges, and their comparison between servers.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <limits>
+
+#include "protocol/peer.pb.h"
+#include "store/block_store.h"
+
+namespace flowdisk {
+
+inline constexpr ExtentKey kLastExtentKey{std::numeric_limits<DiskId>::max(), kMaxDiskBytes};
+
+using RangeList = absl::InlinedVector<ByteRange, 2>;
+/// A never-written range is passed as a `kZero` extent with the default version.
+using ExtentPredicate = absl::FunctionRef<bool(const Extent&)>;
+
+/// Returns true if `range` is sector-aligned, not empty and inside the largest disk.
+bool is_valid_range(ByteRange range);
+/// Returns true if `incoming` is newer than `local`, or restores its lost data.
+bool is_newer_extent(const Extent& incoming, const Extent& local);
+
+/// Returns the maximal parts of `range` whose stored extents satisfy `predicate`.
+RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range,
+                        ExtentPredicate predicate);
+/// Stores `extent` over the stored extents that satisfy `should_replace`. Returns false, and
+/// changes nothing, if the store has no room.
+bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const Buffer& data,
+                  ExtentPredicate should_replace);
+
+/// The digest of an interval is the sum of these values. It does not depend on how a store has
+/// split its extents.
+uint64_t compute_extent_digest(const Extent& extent);
+
+void encode_extent(const Extent& extent, pb::Extent* message);
+Extent decode_extent(const pb::Extent& message);
+bool is_valid_extent(const pb::Extent& message);
+void encode_key(ExtentKey key, pb::ExtentKey* message);
+ExtentKey decode_key(const pb::ExtentKey& message);
+
+}  // namespace flowdisk

@@ -1,0 +1,219 @@
+#include "server/group_sync.h"
+
+#include <spdlog/spdlog.h>
+
+#include <vector>
+
+#include "base/safety_rule.h"
+#include "server/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr size_t kPageExtents = 512;
+constexpr uint64_t kMaxOutstandingUnits = 64;
+constexpr Duration kPageRetryDelay = 100ms;
+/// The source has this many attempts to repair a lost extent before the loss is copied.
+constexpr int kRepairAttemptCount = 20;
+constexpr int kMaxPageFailureCount = 30;
+/// A substitute stops copying at this share of its capacity, so that a rebuild causes no ENOSPC.
+constexpr double kMaxSubstituteUsage = 0.9;
+
+}  // namespace
+
+GroupSync::GroupSync(const ServerContext& context, PeerLinks& links, SyncPlan plan,
+                     std::shared_ptr<const FenceSnapshot> fences, Callbacks callbacks)
+    : context_(context),
+      links_(links),
+      plan_(plan),
+      fences_(std::move(fences)),
+      callbacks_(std::move(callbacks)),
+      copier_(context, links, plan.source, std::bind_front(&GroupSync::should_replace, this)) {
+  scan_timer_.start_soon();
+}
+
+void GroupSync::scan_page() {
+  size_t extent_count = 0;
+  uint64_t digest = 0;
+  uint64_t local_bytes = 0;
+  ExtentKey end = kLastExtentKey;
+  context_.store.visit_extents(
+      plan_.source.group, page_start_, kLastExtentKey, [&](const Extent& extent) {
+        if (extent_count++ == kPageExtents) {
+          end = {extent.disk, extent.range.offset};
+          return false;
+        }
+        digest += compute_extent_digest(extent);
+        local_bytes += extent.kind == ExtentKind::kData ? extent.range.length : 0;
+        return true;
+      });
+  pb::SyncRequest request;
+  pb::ScanRequest& scan = *request.mutable_scan();
+  encode_group_epoch(plan_.source, scan.mutable_group());
+  encode_key(page_start_, scan.mutable_start());
+  encode_key(end, scan.mutable_end());
+  scan.set_digest(digest);
+  links_.send_sync_request(
+      plan_.source.server, std::move(request),
+      lifetime_.guard([this, local_bytes](const pb::SyncReply& reply, const Buffer&) {
+        page_end_ = decode_key(reply.end());
+        has_page_failed_ = reply.status() == pb::SyncReply::UNAVAILABLE || page_end_ <= page_start_;
+        if (reply.status() == pb::SyncReply::EQUAL) {
+          callbacks_.on_progress(0, local_bytes);
+        } else if (!has_page_failed_ && !compare_page(reply)) {
+          finish(false);
+          return;
+        }
+        continue_page();
+      }));
+}
+
+bool GroupSync::compare_page(const pb::SyncReply& reply) {
+  ExtentKey position = page_start_;
+  for (const pb::Extent& message : reply.extents()) {
+    const Extent extent = decode_extent(message);
+    if (!is_valid_extent(message) || !compare_gap(position, {extent.disk, extent.range.offset}) ||
+        !compare_extent(extent)) {
+      return false;
+    }
+    position = {extent.disk, extent.range.end()};
+  }
+  return compare_gap(position, page_end_);
+}
+
+bool GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
+  if (start >= end) {
+    return true;
+  }
+  std::vector<Extent> extents;
+  context_.store.visit_extents(plan_.source.group, start, end, [&](const Extent& local) {
+    extents.push_back(local);
+    return true;
+  });
+  for (const Extent& local : extents) {
+    if (is_unsafe_to_keep(local)) {
+      return false;
+    }
+    if (!should_replace({.kind = ExtentKind::kZero}, local)) {
+      continue;
+    }
+    if (context_.store.can_accept(ExtentKind::kZero)) {
+      context_.store.erase(plan_.source.group, local.disk, local.range);
+    } else {
+      has_page_failed_ = true;
+    }
+  }
+  return true;
+}
+
+bool GroupSync::compare_extent(const Extent& incoming) {
+  if (context_.access.is_deleted(incoming.disk)) {
+    return true;
+  }
+  bool is_safe = true;
+  const RangeList ranges = select_ranges(
+      context_.store, plan_.source.group, incoming.disk, incoming.range, [&](const Extent& local) {
+        is_safe = is_safe && (local.version <= incoming.version || !is_unsafe_to_keep(local));
+        return should_replace(incoming, local);
+      });
+  if (incoming.kind != ExtentKind::kData) {
+    const bool awaits_repair =
+        incoming.kind == ExtentKind::kLost && page_failure_count_ < kRepairAttemptCount;
+    if (!ranges.empty() && (awaits_repair || !copier_.store_extent(incoming, {}))) {
+      has_page_failed_ = true;
+    }
+    return is_safe;
+  }
+  uint64_t equal_bytes = incoming.range.length;
+  for (const ByteRange range : ranges) {
+    equal_bytes -= range.length;
+    DiskRange* last = missing_ranges_.empty() ? nullptr : &missing_ranges_.back();
+    if (last != nullptr && last->disk == incoming.disk && last->range.end() == range.offset &&
+        last->range.length + range.length <= kMaxFragmentBytes) {
+      last->range.length += range.length;
+    } else {
+      missing_ranges_.push_back({incoming.disk, range});
+    }
+  }
+  callbacks_.on_progress(0, equal_bytes);
+  return is_safe;
+}
+
+void GroupSync::continue_page() {
+  while (!missing_ranges_.empty() && outstanding_units_ < kMaxOutstandingUnits) {
+    if (!has_room()) {
+      finish(false);
+      return;
+    }
+    const auto [disk, range] = missing_ranges_.front();
+    missing_ranges_.pop_front();
+    outstanding_units_ += count_units(range.length);
+    copier_.copy_range(disk, range, [this, length = range.length](bool is_copied) {
+      outstanding_units_ -= count_units(length);
+      if (is_copied) {
+        callbacks_.on_progress(length, length);
+      } else {
+        has_page_failed_ = true;
+      }
+      continue_page();
+    });
+  }
+  if (outstanding_units_ == 0) {
+    finish_page();
+  }
+}
+
+void GroupSync::finish_page() {
+  page_failure_count_ = has_page_failed_ ? page_failure_count_ + 1 : 0;
+  if (page_failure_count_ == kMaxPageFailureCount) {
+    finish(false);
+  } else if (has_page_failed_) {
+    scan_timer_.start_after(kPageRetryDelay);
+  } else if (page_end_ == kLastExtentKey) {
+    context_.store.wait_until_durable(lifetime_.guard([this] { finish(true); }));
+  } else {
+    page_start_ = page_end_;
+    scan_timer_.start_soon();
+  }
+}
+
+void GroupSync::finish(bool is_complete) {
+  std::exchange(callbacks_.on_done, nullptr)(is_complete);
+}
+
+bool GroupSync::is_superseded(const Extent& local) const {
+  const auto fence = fences_->find(local.disk);
+  return fence != fences_->end() && local.version.session < fence->second;
+}
+
+bool GroupSync::should_replace(const Extent& incoming, const Extent& local) const {
+  // A newer extent of the current session stays: its host retries it until every member has it, or
+  // the next owner finds it in doubt here.
+  return is_newer_extent(incoming, local) ||
+         (plan_.mode == SyncMode::kAuthoritative && local.version > incoming.version &&
+          is_superseded(local) && is_enforced(SafetyRule::kReplaceSuperseded));
+}
+
+bool GroupSync::is_unsafe_to_keep(const Extent& local) const {
+  // A later owner may have read the older contents from the member that is now down.
+  const bool is_unsafe = plan_.mode == SyncMode::kSuccessorMerge && local.is_in_doubt &&
+                         is_superseded(local) && is_enforced(SafetyRule::kRefuseUnsafeMerge);
+  if (is_unsafe) {
+    spdlog::warn(
+        "group {} waits for its complete member: disk {:x} has an in-doubt write of an earlier "
+        "owner",
+        plan_.source.group, local.disk);
+  }
+  return is_unsafe;
+}
+
+bool GroupSync::has_room() const {
+  const SpaceUsage usage = context_.store.get_space_usage();
+  return static_cast<double>(usage.used_bytes) <
+             kMaxSubstituteUsage * static_cast<double>(usage.capacity_bytes) ||
+         plan_.mode != SyncMode::kAuthoritative ||
+         is_home_server(context_.maps.get_map().groups(plan_.source.group),
+                        context_.maps.get_own_id());
+}
+
+}  // namespace flowdisk

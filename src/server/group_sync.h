@@ -1,0 +1,84 @@
+// Brings this server's copy of one group up to date with one source, within one group epoch. Pages
+// with equal digests cost one round trip, so a repeated or resumed synchronization is cheap.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+
+#include "server/range_copier.h"
+
+namespace flowdisk {
+
+enum class SyncMode : uint8_t {
+  /// The source is complete. Its state, absence included, replaces that of superseded sessions.
+  kAuthoritative,
+  /// Both copies restarted, and either may have been rolled back. The newer version wins.
+  kMerge,
+  /// This server is the former member and the source its successor. The newer version wins.
+  kSuccessorMerge,
+};
+
+struct SyncPlan {
+  CopySource source;
+  SyncMode mode = SyncMode::kAuthoritative;
+
+  bool operator==(const SyncPlan&) const = default;
+};
+
+/// The source's fences at a time after this server joined the group. A lower session is superseded.
+using FenceSnapshot = absl::flat_hash_map<DiskId, Session>;
+
+class GroupSync {
+ public:
+  struct Callbacks {
+    /// Reports the bytes that were copied, and those that were copied or found equal.
+    Callback<void(uint64_t copied_bytes, uint64_t settled_bytes)> on_progress;
+    /// Gets true if the copy is complete and durable, and false if it cannot become so now. May
+    /// destroy the synchronization.
+    Callback<void(bool)> on_done;
+  };
+
+  GroupSync(const ServerContext& context, PeerLinks& links, SyncPlan plan,
+            std::shared_ptr<const FenceSnapshot> fences, Callbacks callbacks);
+
+ private:
+  struct DiskRange {
+    DiskId disk;
+    ByteRange range;
+  };
+
+  void scan_page();
+  /// Returns false if the merge is unsafe or the reply is malformed.
+  bool compare_page(const pb::SyncReply& reply);
+  /// Handles [`start`, `end`), where the source has no extent. Returns false if the merge is
+  /// unsafe.
+  bool compare_gap(ExtentKey start, ExtentKey end);
+  bool compare_extent(const Extent& incoming);
+  void continue_page();
+  void finish_page();
+  void finish(bool is_complete);
+
+  bool is_superseded(const Extent& local) const;
+  bool should_replace(const Extent& incoming, const Extent& local) const;
+  bool is_unsafe_to_keep(const Extent& local) const;
+  bool has_room() const;
+
+  const ServerContext context_;
+  PeerLinks& links_;
+  const SyncPlan plan_;
+  const std::shared_ptr<const FenceSnapshot> fences_;
+  Callbacks callbacks_;
+  RangeCopier copier_;
+  ExtentKey page_start_;
+  ExtentKey page_end_;
+  std::deque<DiskRange> missing_ranges_;
+  uint64_t outstanding_units_ = 0;
+  bool has_page_failed_ = false;
+  int page_failure_count_ = 0;
+  Timer scan_timer_{context_.loop, [this] { scan_page(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

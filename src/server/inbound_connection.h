@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "protocol/channel.h"
+
+namespace flowdisk {
+
+/// An accepted connection. Its incomplete requests share it, so it outlives its channel.
+class InboundConnection {
+ public:
+  /// Null after the close.
+  std::unique_ptr<Channel> channel;
+  /// The authenticated host at the other end, or behind the forwarder there. Otherwise empty.
+  std::string host_name;
+  bool has_received_since_sweep = true;
+
+  template <typename Body>
+  void send(MessageType type, const Body& body, const Payload& payload = {}) {
+    if (channel) {
+      channel->send(type, body, payload);
+      update_backpressure();
+    }
+  }
+
+  /// Stops reading while the incomplete requests and unsent replies are at their bounds.
+  void update_backpressure() {
+    if (!channel) {
+      return;
+    }
+    const bool has_room = request_count_ < kMaxRequestCount &&
+                          request_bytes_ + channel->get_queued_bytes() < kMaxBytes;
+    if (std::exchange(is_reading_, has_room) != has_room) {
+      channel->set_reading(has_room);
+    }
+  }
+
+ private:
+  friend class RequestPermit;
+
+  static constexpr size_t kMaxRequestCount = 2048;
+  static constexpr size_t kMaxBytes = 16 * kMiB;
+
+  size_t request_count_ = 0;
+  size_t request_bytes_ = 0;
+  bool is_reading_ = true;
+};
+
+/// Counts one incomplete request against the bounds of its connection.
+class RequestPermit {
+ public:
+  RequestPermit(std::shared_ptr<InboundConnection> connection, size_t byte_count)
+      : connection_(std::move(connection)), byte_count_(byte_count) {
+    ++connection_->request_count_;
+    connection_->request_bytes_ += byte_count_;
+    connection_->update_backpressure();
+  }
+  RequestPermit(RequestPermit&&) = default;
+  RequestPermit& operator=(RequestPermit&&) = delete;
+  ~RequestPermit() {
+    if (connection_) {
+      --connection_->request_count_;
+      connection_->request_bytes_ -= byte_count_;
+      connection_->update_backpressure();
+    }
+  }
+
+  InboundConnection& get_connection() const { return *connection_; }
+
+ private:
+  std::shared_ptr<InboundConnection> connection_;
+  size_t byte_count_;
+};
+
+}  // namespace flowdisk

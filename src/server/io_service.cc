@@ -1,0 +1,236 @@
+#include "server/io_service.h"
+
+#include "base/safety_rule.h"
+#include "server/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+Result<> validate_request(const IoRequest& request, size_t data_bytes, GroupId group_count) {
+  const bool is_valid =
+      request.operation <= Operation::kBlockStatus && request.group < group_count &&
+      request.weight > 0 && is_valid_range({request.offset, request.length}) &&
+      (!has_data(request.operation) || request.length <= kMaxFragmentBytes) &&
+      data_bytes == (request.operation == Operation::kWrite ? request.length : 0) &&
+      changes_data(request.operation) == (request.sequence > 0) &&
+      std::max(request.sequence, request.watermark) <= kMaxSequence;
+  if (!is_valid) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid I/O request: operation {}, group {}, offset {}, length {}, "
+                      "data_bytes {}, sequence {}, weight {}",
+                      std::to_underlying(request.operation), request.group, request.offset,
+                      request.length, data_bytes, request.sequence, request.weight);
+  }
+  return {};
+}
+
+}  // namespace
+
+class IoService::Job final : public DeviceJob {
+ public:
+  Job(IoService& service, const std::shared_ptr<InboundConnection>& connection,
+      const IoRequest& request, Buffer data)
+      : service_(service),
+        store_(service.context_.store),
+        permit_(connection, has_data(request.operation) ? request.length : 0),
+        request_(request),
+        arrival_time_(service.context_.loop.now()),
+        data_(std::move(data)) {}
+
+  /// Returns false if the request is refused. `finish` then sends the cause.
+  bool check() {
+    status_ = service_.check_request(request_, permit_.get_connection().host_name);
+    return status_ == IoStatus::kOk;
+  }
+
+  bool check_lease() {
+    return changes_data(request_.operation) ||
+           service_.monitor_.check_read_lease(
+               service_.context_.maps.get_map().groups(request_.group), arrival_time_);
+  }
+
+  JobTag create_tag() const {
+    JobTag tag{.flow = request_.disk,
+               .weight = request_.weight,
+               .units = count_device_units(request_.operation, request_.length),
+               .is_write = changes_data(request_.operation)};
+    if (request_.deadline_delay_us != kNoDeadline) {
+      tag.deadline = arrival_time_ + std::chrono::microseconds(request_.deadline_delay_us);
+    }
+    return tag;
+  }
+
+  bool is_cancelled() const override { return !permit_.get_connection().channel; }
+
+  void start(Task on_done) override {
+    on_done_ = std::move(on_done);
+    // A fence or a map may have passed while the job was queued.
+    if (is_enforced(SafetyRule::kCheckAtAppend) && !check()) {
+      complete();
+    } else if (request_.operation == Operation::kRead) {
+      read_data();
+    } else if (request_.operation == Operation::kBlockStatus) {
+      read_block_status();
+    } else {
+      write_extent();
+    }
+  }
+
+  void finish() override {
+    const IoReply reply{.request_id = request_.request_id,
+                        .map_epoch = service_.context_.maps.get_map().epoch(),
+                        .load = service_.context_.device.get_load(),
+                        .status = status_,
+                        .is_full = is_full(store_)};
+    permit_.get_connection().send(MessageType::kIoReply, view_bytes(reply), result_);
+  }
+
+ private:
+  ByteRange get_range() const { return {request_.offset, request_.length}; }
+
+  /// May destroy this job.
+  void complete() { std::exchange(on_done_, nullptr)(); }
+
+  RangeList list_allocated_ranges() const {
+    return select_ranges(store_, request_.group, request_.disk, get_range(),
+                         [](const Extent& extent) { return extent.kind != ExtentKind::kZero; });
+  }
+
+  void read_data() {
+    store_.read(request_.group, request_.disk, get_range(), [this](Result<Buffer> data) {
+      if (data) {
+        result_ = Payload::create(std::move(*data));
+      } else {
+        status_ = IoStatus::kCorrupt;
+        service_.repairs_.add_range(request_.group, request_.disk, get_range());
+      }
+      complete();
+    });
+  }
+
+  void read_block_status() {
+    constexpr size_t kMaxRangeCount = kMaxFragmentBytes / sizeof(ByteRange);
+    RangeList ranges = list_allocated_ranges();
+    if (ranges.size() > kMaxRangeCount) {
+      ranges.resize(kMaxRangeCount);
+      ranges.back().length = get_range().end() - ranges.back().offset;
+    }
+    result_ = Payload::create(Buffer::copy_from(std::as_bytes(std::span(ranges))));
+    complete();
+  }
+
+  void write_extent() {
+    Extent extent{
+        .disk = request_.disk,
+        .range = get_range(),
+        .version = {request_.session, request_.sequence},
+        .kind = request_.operation == Operation::kWrite ? ExtentKind::kData : ExtentKind::kZero,
+        .is_in_doubt = true};
+    if (extent.kind == ExtentKind::kZero && can_omit_tombstone()) {
+      const RangeList ranges = list_allocated_ranges();
+      extent.range = ranges.empty() ? ByteRange{}
+                                    : ByteRange{ranges.front().offset,
+                                                ranges.back().end() - ranges.front().offset};
+    }
+    store_.advance_watermark(request_.disk, {request_.session, request_.watermark});
+    bool has_stored = false;
+    const auto should_replace = [&](const Extent& local) {
+      const bool is_replaced =
+          is_newer_extent(extent, local) || !is_enforced(SafetyRule::kCompareVersions);
+      has_stored = has_stored || is_replaced;
+      return is_replaced;
+    };
+    if (extent.range.length > 0 &&
+        !merge_extent(store_, request_.group, extent, data_, should_replace)) {
+      status_ = IoStatus::kRetryLater;
+    }
+    data_ = {};
+    if (status_ != IoStatus::kOk ||
+        !is_enforced(has_stored ? SafetyRule::kReplyAfterDurable
+                                : SafetyRule::kReplyToDuplicateAfterDurable)) {
+      complete();
+      return;
+    }
+    store_.wait_until_durable([this] {
+      service_.monitor_.record_durable_write();
+      complete();
+    });
+  }
+
+  /// On any other member, backfill could still bring older data into the range.
+  bool can_omit_tombstone() const {
+    const pb::Member* member = service_.context_.maps.find_own_member(request_.group);
+    return (request_.flags & kIoFlagSparseZero) != 0 && member != nullptr &&
+           member->state() == pb::Member::COMPLETE;
+  }
+
+  IoService& service_;
+  BlockStore& store_;
+  RequestPermit permit_;
+  const IoRequest request_;
+  const Time arrival_time_;
+  Buffer data_;
+  IoStatus status_ = IoStatus::kOk;
+  Payload result_;
+  Task on_done_;
+};
+
+IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
+                     RepairQueue& repairs)
+    : context_(context), monitor_(monitor), planner_(planner), repairs_(repairs) {}
+
+IoService::~IoService() = default;
+
+Result<> IoService::handle_request(const std::shared_ptr<InboundConnection>& connection,
+                                   Frame& frame) {
+  const std::optional<IoRequest> request = frame.decode<IoRequest>();
+  if (!request) {
+    return make_error(ErrorCode::kCorrupt, "I/O request has {} bytes, expected {}",
+                      frame.body.size(), sizeof(IoRequest));
+  }
+  Result<> valid =
+      validate_request(*request, frame.payload.data.size(), context_.maps.get_map().groups_size());
+  if (valid) {
+    admit_job(std::make_unique<Job>(*this, connection, *request, std::move(frame.payload.data)));
+  }
+  return valid;
+}
+
+void IoService::resume_reads() {
+  for (std::unique_ptr<Job>& job : std::exchange(reads_without_lease_, {})) {
+    if (!job->is_cancelled()) {
+      admit_job(std::move(job));
+    }
+  }
+}
+
+void IoService::admit_job(std::unique_ptr<Job> job) {
+  if (!job->check()) {
+    job->finish();
+  } else if (!job->check_lease()) {
+    reads_without_lease_.push_back(std::move(job));
+  } else {
+    const JobTag tag = job->create_tag();
+    context_.device.submit(tag, std::move(job));
+  }
+}
+
+IoStatus IoService::check_request(const IoRequest& request, const std::string& host_name) const {
+  if (const IoStatus status =
+          context_.access.check_session(request.disk, request.session, host_name);
+      status != IoStatus::kOk) {
+    return status;
+  }
+  const pb::Member* member = context_.maps.find_own_member(request.group);
+  if (member == nullptr ||
+      (context_.maps.get_map().groups(request.group).epoch() != request.group_epoch &&
+       is_enforced(SafetyRule::kCheckGroupEpoch))) {
+    return IoStatus::kWrongEpoch;
+  }
+  const bool is_ready =
+      member->state() == pb::Member::COMPLETE ||
+      (changes_data(request.operation) && planner_.has_copied_fences(request.group));
+  return is_ready ? IoStatus::kOk : IoStatus::kRetryLater;
+}
+
+}  // namespace flowdisk

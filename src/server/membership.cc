@@ -1,0 +1,179 @@
+#include "server/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace flowdisk {
+namespace {
+
+/// Lets hosts and peers connect before writes depend on the server. Doubles with each eviction.
+constexpr Duration kRejoinDelay = 2s;
+constexpr uint32_t kMaxRejoinDoublings = 6;
+/// A server that has been up for this long has its evictions forgotten.
+constexpr Duration kEvictionMemory = 120s;
+/// A suspicion that the other servers do not share leads to an eviction after this long. By then a
+/// majority has evicted this server, if it is the isolated one.
+constexpr Duration kUnsharedSuspicionTimeout = 2s;
+/// A server whose own device is this late does not judge other devices.
+constexpr Duration kHealthyJobAge = 500ms;
+/// Bounds the age of a rollback that the map cannot detect.
+constexpr Duration kPositionRefreshInterval = 15s;
+constexpr Duration kProposalInterval = 20ms;
+constexpr Duration kRefusedJoinDelay = 2s;
+
+}  // namespace
+
+Membership::Membership(const ServerContext& context, const PeerMonitor& monitor,
+                       uint64_t recovered_position)
+    : context_(context), monitor_(monitor), recovered_position_(recovered_position) {}
+
+void Membership::review() {
+  const bool is_up = context_.maps.is_up();
+  if (std::exchange(was_up_, is_up) != is_up) {
+    stable_since_ = context_.loop.now();
+    spdlog::info(
+        "this server is {} in map epoch {}",
+        is_up ? "up" : fmt::format("down ({})", context_.maps.get_own_entry().down_reason()),
+        context_.maps.get_map().epoch());
+  }
+  if (!is_up && !monitor_.get_device_problem().empty()) {
+    stable_since_ = context_.loop.now();
+    // A server that is down has no traffic that would show a recovery.
+    if (!std::exchange(is_measuring_, true)) {
+      context_.device.measure_capacity(lifetime_.guard([this] { is_measuring_ = false; }));
+    }
+  }
+  if (is_proposing_ || !(is_up ? !list_evictions().empty() || should_refresh() : should_join())) {
+    return;
+  }
+  is_proposing_ = true;
+  context_.maps.propose([this] { return compute_next_map(); },
+                        [this] {
+                          is_proposing_ = false;
+                          refresh_time_ = context_.loop.now();
+                          earliest_review_time_ =
+                              std::max(earliest_review_time_, refresh_time_ + kProposalInterval);
+                          request_review();
+                        });
+}
+
+std::optional<pb::ClusterMap> Membership::compute_next_map() {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  if (!context_.maps.is_up()) {
+    if (!should_join()) {
+      return std::nullopt;
+    }
+    Result<pb::ClusterMap> next =
+        join_server(map, {context_.maps.get_own_id(), context_.store.get_store_id(),
+                          context_.maps.get_incarnation(), recovered_position_});
+    if (!next) {
+      spdlog::error("cannot join the pool: {}", next.error().message);
+      earliest_review_time_ = context_.loop.now() + kRefusedJoinDelay;
+      return std::nullopt;
+    }
+    return std::move(*next);
+  }
+  const std::vector<Eviction> evictions = list_evictions();
+  if (evictions.empty()) {
+    return should_refresh() ? compute_refresh() : std::nullopt;
+  }
+  for (const Eviction& eviction : evictions) {
+    spdlog::warn("proposing to evict {}: {}", map.servers(eviction.server).name(), eviction.reason);
+  }
+  pb::ClusterMap next = evict_servers(map, evictions);
+  monitor_.record_positions(next);
+  return next;
+}
+
+bool Membership::should_join() const {
+  const pb::ServerEntry& entry = context_.maps.get_own_entry();
+  if (!context_.access.is_loaded() || was_up_) {
+    return false;
+  }
+  if (entry.is_up()) {
+    return true;
+  }
+  const uint32_t doublings = std::clamp(entry.eviction_count(), 1U, kMaxRejoinDoublings + 1) - 1;
+  const bool has_waited = context_.loop.now() - stable_since_ >= kRejoinDelay * (1 << doublings);
+  const bool reaches_all = std::ranges::all_of(
+      list_up_peers(), [&](ServerId peer) { return monitor_.is_responsive(peer); });
+  if (is_needed_by_a_group()) {
+    // A slow device is better than none.
+    return has_waited ||
+           (reaches_all && context_.device.get_statistics().oldest_job_age < kHealthyJobAge);
+  }
+  return has_waited && reaches_all;
+}
+
+bool Membership::is_needed_by_a_group() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const ServerId own_id = context_.maps.get_own_id();
+  return std::ranges::any_of(map.groups(), [&](const pb::Group& group) {
+    return has_live_full_copy(map, group)
+               ? group.members_size() < 2
+               : find_member(group, own_id) != nullptr || is_former_member(group, own_id);
+  });
+}
+
+std::vector<ServerId> Membership::list_up_peers() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  std::vector<ServerId> peers;
+  for (ServerId server = 0; server < static_cast<ServerId>(map.servers_size()); ++server) {
+    if (server != context_.maps.get_own_id() && map.servers(server).is_up()) {
+      peers.push_back(server);
+    }
+  }
+  return peers;
+}
+
+std::vector<Eviction> Membership::list_evictions() const {
+  const std::vector<ServerId> peers = list_up_peers();
+  const auto has_device_problem = [&](ServerId peer) {
+    return !monitor_.get_peer(peer).reply.device_problem().empty();
+  };
+  const auto up_count = std::ssize(peers) + 1;
+  const auto voter_count =
+      1 + std::ranges::count_if(peers, [&](ServerId peer) { return monitor_.is_responsive(peer); });
+  // A stall that most devices share is not cured by evicting some of them.
+  const bool can_judge_devices = context_.device.get_statistics().oldest_job_age < kHealthyJobAge &&
+                                 2 * std::ranges::count_if(peers, has_device_problem) < up_count;
+  std::vector<Eviction> evictions;
+  for (const ServerId server : peers) {
+    if (monitor_.is_suspected(server)) {
+      const auto vote_count =
+          1 + std::ranges::count_if(peers, [&](ServerId peer) {
+            return monitor_.is_responsive(peer) &&
+                   std::ranges::count(monitor_.get_peer(peer).suspects, server) > 0;
+          });
+      const bool is_agreed = 2 * voter_count >= up_count && 2 * vote_count > voter_count;
+      if (is_agreed || monitor_.get_suspicion_age(server) > kUnsharedSuspicionTimeout) {
+        evictions.push_back(
+            {server, fmt::format("does not answer {}", context_.maps.get_own_entry().name())});
+      }
+    } else if (can_judge_devices && has_device_problem(server)) {
+      evictions.push_back({server, monitor_.get_peer(server).reply.device_problem()});
+    }
+  }
+  return evictions;
+}
+
+bool Membership::should_refresh() const {
+  return context_.loop.now() - refresh_time_ >= kPositionRefreshInterval;
+}
+
+std::optional<pb::ClusterMap> Membership::compute_refresh() const {
+  const ServerId own_id = context_.maps.get_own_id();
+  pb::ClusterMap next = advance_epoch(context_.maps.get_map());
+  const std::vector<ServerId> peers = list_up_peers();
+  const bool has_new_positions = monitor_.record_positions(next);
+  if (next.servers(own_id).eviction_count() > 0 &&
+      context_.loop.now() - stable_since_ > kEvictionMemory) {
+    next.mutable_servers(own_id)->set_eviction_count(0);
+    return next;
+  }
+  const bool is_lowest = peers.empty() || own_id < peers.front();
+  return has_new_positions && is_lowest ? std::optional(std::move(next)) : std::nullopt;
+}
+
+}  // namespace flowdisk

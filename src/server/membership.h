@@ -1,0 +1,45 @@
+// Decides when this server joins the pool and when it evicts another. Safety never depends on these
+// decisions, only on the compare-and-swap that commits them.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "placement/map_transitions.h"
+#include "server/peer_monitor.h"
+
+namespace flowdisk {
+
+class Membership {
+ public:
+  /// `recovered_position` is the store's durable position before this process wrote to it.
+  Membership(const ServerContext& context, const PeerMonitor& monitor, uint64_t recovered_position);
+
+  /// Schedules a decision.
+  void request_review() { review_timer_.start_no_later_than(earliest_review_time_); }
+
+ private:
+  void review();
+  std::optional<pb::ClusterMap> compute_next_map();
+  bool should_join() const;
+  bool is_needed_by_a_group() const;
+  std::vector<Eviction> list_evictions() const;
+  bool should_refresh() const;
+  std::optional<pb::ClusterMap> compute_refresh() const;
+  std::vector<ServerId> list_up_peers() const;
+
+  const ServerContext context_;
+  const PeerMonitor& monitor_;
+  const uint64_t recovered_position_;
+  bool is_proposing_ = false;
+  bool is_measuring_ = false;
+  bool was_up_ = false;
+  /// When this process last went up or down, or was down with a problem.
+  Time stable_since_ = context_.loop.now();
+  Time refresh_time_ = context_.loop.now();
+  Time earliest_review_time_;
+  Timer review_timer_{context_.loop, [this] { review(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,164 @@
+#include "server/peer_links.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kSilenceTimeout = 2s;
+/// Paths whose latest frames are closer together than this are equally good.
+constexpr Duration kActivityTolerance = 400ms;
+
+}  // namespace
+
+PeerLinks::PeerLinks(const ServerContext& context, Network& network, Callbacks callbacks)
+    : context_(context), network_(network), callbacks_(std::move(callbacks)) {}
+
+void PeerLinks::broadcast_heartbeat(const pb::PeerMessage& message) {
+  const auto server_count = static_cast<size_t>(context_.maps.get_map().servers_size());
+  links_.resize(std::max(links_.size(), server_count));
+  // Silence is measured up to the previous broadcast, so a pause of this process closes nothing.
+  const Time previous_time = std::exchange(broadcast_time_, context_.loop.now());
+  for (ServerId server = 0; server < server_count; ++server) {
+    const pb::ServerEntry& entry = context_.maps.get_map().servers(server);
+    if (server == context_.maps.get_own_id() || entry.mode() == pb::ServerEntry::REMOVED) {
+      continue;
+    }
+    for (int path = 0; path < entry.addresses_size(); ++path) {
+      Link& link = links_[server][path];
+      if (link.channel && previous_time - link.activity_time > kSilenceTimeout) {
+        close_link(link);
+      }
+      if (!link.channel) {
+        connect(server, path);
+      }
+      link.channel->send(MessageType::kPeer, message);
+    }
+  }
+}
+
+void PeerLinks::send(ServerId server, const pb::PeerMessage& message) {
+  if (Link* link = choose_link(server)) {
+    link->channel->send(MessageType::kPeer, message);
+  }
+}
+
+void PeerLinks::broadcast_map() {
+  pb::PeerMessage message;
+  *message.mutable_map() = context_.maps.get_map();
+  const std::string body = message.SerializeAsString();
+  for (ServerId server = 0; server < links_.size(); ++server) {
+    if (Link* link = choose_link(server)) {
+      link->channel->send(MessageType::kPeer, std::as_bytes(std::span(body)));
+    }
+  }
+}
+
+void PeerLinks::send_sync_request(ServerId server, pb::SyncRequest request, SyncCallback on_reply) {
+  Link* link = choose_link(server);
+  request.set_id(next_call_id_++);
+  calls_.emplace(request.id(), SyncCall{link, std::move(on_reply)});
+  if (link == nullptr) {
+    failure_timer_.start_soon();
+    return;
+  }
+  pb::PeerMessage message;
+  *message.mutable_sync_request() = std::move(request);
+  link->channel->send(MessageType::kPeer, message);
+}
+
+PeerLinks::Link* PeerLinks::choose_link(ServerId server) {
+  if (server >= links_.size()) {
+    return nullptr;
+  }
+  Link* best = nullptr;
+  for (size_t step = 0; step < kMaxPathCount; ++step) {
+    // Half of the server pairs prefer each path.
+    Link& link = links_[server][(server + context_.maps.get_own_id() + step) % kMaxPathCount];
+    if (link.channel &&
+        (best == nullptr || std::pair(link.has_answered, link.activity_time - kActivityTolerance) >
+                                std::pair(best->has_answered, best->activity_time))) {
+      best = &link;
+    }
+  }
+  return best;
+}
+
+void PeerLinks::connect(ServerId server, uint32_t path) {
+  const pb::ServerEntry& entry = context_.maps.get_map().servers(server);
+  Link& link = links_[server][path];
+  link.activity_time = context_.loop.now();
+  link.channel = std::make_unique<Channel>(
+      network_.connect(entry.addresses(path),
+                       {.peer = {Role::kServer, entry.name()}, .path = path}),
+      Channel::Callbacks{
+          .on_frame = [this, server,
+                       &link](Frame& frame) { return handle_frame(server, link, frame); },
+          .on_closed = [this, server,
+                        path](const Error& error) { handle_closed(server, path, error); }});
+}
+
+Result<> PeerLinks::handle_frame(ServerId server, Link& link, Frame& frame) {
+  pb::PeerMessage message;
+  if (frame.type != MessageType::kPeer || !frame.parse(message)) {
+    return make_error(ErrorCode::kCorrupt, "server {} sent a malformed peer message", server);
+  }
+  link.has_answered = true;
+  link.activity_time = context_.loop.now();
+  if (message.has_heartbeat_reply()) {
+    pb::PeerHeartbeatReply& reply = *message.mutable_heartbeat_reply();
+    if (reply.has_map()) {
+      if (Result<> valid = validate_cluster_map(reply.map()); !valid) {
+        return valid;
+      }
+      context_.maps.offer_map(std::move(*reply.mutable_map()));
+      reply.clear_map();
+    }
+    callbacks_.on_heartbeat_reply(server, reply);
+  } else if (auto call = calls_.extract(message.sync_reply().id())) {
+    call.mapped().on_reply(std::move(*message.mutable_sync_reply()), std::move(frame.payload.data));
+  }
+  return {};
+}
+
+void PeerLinks::handle_closed(ServerId server, uint32_t path, const Error& error) {
+  const bool is_refused = error.code == ErrorCode::kConnectionRefused;
+  const bool had_answered = links_[server][path].has_answered;
+  close_link(links_[server][path]);
+  if (had_answered) {
+    // A refusal then reveals a crash long before the heartbeat timeout.
+    connect(server, path);
+  } else if (is_refused && std::ranges::none_of(links_[server], &Link::has_answered)) {
+    callbacks_.on_refused(server);
+  }
+}
+
+void PeerLinks::close_link(Link& link) {
+  link = {};
+  for (auto& [id, call] : calls_) {
+    if (call.link == &link) {
+      call.link = nullptr;
+      failure_timer_.start_soon();
+    }
+  }
+}
+
+void PeerLinks::fail_unlinked_calls() {
+  std::vector<SyncCallback> callbacks;
+  for (auto call = calls_.begin(); call != calls_.end();) {
+    if (call->second.link == nullptr) {
+      callbacks.push_back(std::move(call->second.on_reply));
+      call = calls_.erase(call);
+    } else {
+      ++call;
+    }
+  }
+  pb::SyncReply reply;
+  reply.set_status(pb::SyncReply::UNAVAILABLE);
+  for (SyncCallback& on_reply : callbacks) {
+    on_reply(reply, {});
+  }
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,66 @@
+// The server's outgoing connections to the other servers, one per path.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <deque>
+#include <memory>
+
+#include "protocol/channel.h"
+#include "protocol/peer.pb.h"
+#include "server/server_context.h"
+
+namespace flowdisk {
+
+class PeerLinks {
+ public:
+  struct Callbacks {
+    Callback<void(ServerId, const pb::PeerHeartbeatReply&)> on_heartbeat_reply;
+    /// The peer's machine refused a connection, and no other path is connected.
+    Callback<void(ServerId)> on_refused;
+  };
+  /// Gets `pb::SyncReply::UNAVAILABLE` if the connection fails. Never runs inside a call.
+  using SyncCallback = Callback<void(pb::SyncReply, Buffer)>;
+
+  PeerLinks(const ServerContext& context, Network& network, Callbacks callbacks);
+
+  /// Sends on every path to every server, after it has replaced the failed and silent connections.
+  void broadcast_heartbeat(const pb::PeerMessage& message);
+  /// Sends on one path, if there is a connection.
+  void send(ServerId server, const pb::PeerMessage& message);
+  void broadcast_map();
+  void send_sync_request(ServerId server, pb::SyncRequest request, SyncCallback on_reply);
+
+ private:
+  struct Link {
+    std::unique_ptr<Channel> channel;
+    bool has_answered = false;
+    /// The time of the latest frame, or of the connection attempt.
+    Time activity_time;
+  };
+  struct SyncCall {
+    /// Null once the call has no connection.
+    const Link* link;
+    SyncCallback on_reply;
+  };
+
+  Link* choose_link(ServerId server);
+  void connect(ServerId server, uint32_t path);
+  Result<> handle_frame(ServerId server, Link& link, Frame& frame);
+  void handle_closed(ServerId server, uint32_t path, const Error& error);
+  void close_link(Link& link);
+  void fail_unlinked_calls();
+
+  const ServerContext context_;
+  Network& network_;
+  Callbacks callbacks_;
+  /// Indexed by server. A deque keeps references valid as the pool grows.
+  std::deque<std::array<Link, kMaxPathCount>> links_;
+  absl::btree_map<uint64_t, SyncCall> calls_;
+  uint64_t next_call_id_ = 1;
+  Time broadcast_time_;
+  Timer failure_timer_{context_.loop, [this] { fail_unlinked_calls(); }};
+};
+
+}  // namespace flowdisk

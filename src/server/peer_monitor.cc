@@ -1,0 +1,210 @@
+#include "server/peer_monitor.h"
+
+#include <algorithm>
+
+#include "base/safety_rule.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kRoundInterval = 250ms;
+/// Below `kReadLease`, so that reads continue through the eviction of a silent partner.
+constexpr Duration kHeartbeatTimeout = 1500ms;
+/// For the servers that are up in the first map: after a power loss they start at different times.
+constexpr Duration kStartTimeout = 6s;
+/// For a server of a new pool.
+constexpr Duration kFirstStartTimeout = 20s;
+constexpr Duration kStuckDeviceTimeout = 1500ms;
+/// A device this much slower than both its own peak and the median peer counts as failed.
+constexpr double kSlowDeviceFactor = 10;
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(const ServerContext& context, Network& network, Duration read_lease,
+                         Callbacks callbacks)
+    : context_(context),
+      read_lease_(read_lease),
+      callbacks_(std::move(callbacks)),
+      links_(context, network,
+             {.on_heartbeat_reply = std::bind_front(&PeerMonitor::handle_reply, this),
+              .on_refused = std::bind_front(&PeerMonitor::handle_process_exit, this)}) {
+  handle_map();
+}
+
+bool PeerMonitor::is_suspected(ServerId server) const {
+  return server != context_.maps.get_own_id() && context_.maps.get_map().servers(server).is_up() &&
+         peers_[server].suspicion_time <= round_time_;
+}
+
+bool PeerMonitor::is_responsive(ServerId server) const {
+  return peers_[server].reply_time > round_time_ - kHeartbeatTimeout;
+}
+
+bool PeerMonitor::check_read_lease(const pb::Group& group, Time time) {
+  bool is_valid = true;
+  for (const pb::Member& member : group.members()) {
+    Peer& peer = peers_[member.server()];
+    if (member.server() != context_.maps.get_own_id() &&
+        peer.confirmation_time < time - read_lease_) {
+      is_valid = false;
+      // One extra heartbeat per peer is in flight at most.
+      if (peer.request_time <= peer.confirmation_time) {
+        peer.needs_confirmation = true;
+        confirmation_timer_.start_soon();
+      }
+    }
+  }
+  return is_valid || !is_enforced(SafetyRule::kReadLease);
+}
+
+bool PeerMonitor::record_positions(pb::ClusterMap& map) const {
+  bool has_grown = false;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    pb::ServerEntry& entry = *map.mutable_servers(server);
+    const pb::PeerHeartbeatReply& reply = peers_[server].reply;
+    const bool is_self = server == context_.maps.get_own_id();
+    const uint64_t incarnation = is_self ? context_.maps.get_incarnation() : reply.incarnation();
+    const uint64_t position = is_self ? written_position_ : reply.durable_position();
+    if (incarnation == entry.incarnation() && position > entry.durable_position()) {
+      entry.set_durable_position(position);
+      has_grown = true;
+    }
+  }
+  return has_grown;
+}
+
+pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
+                                                     const pb::PeerHeartbeat& heartbeat) {
+  if (!std::ranges::equal(peers_[sender].suspects, heartbeat.suspects())) {
+    peers_[sender].suspects.assign(heartbeat.suspects().begin(), heartbeat.suspects().end());
+    callbacks_.on_health_update();
+  }
+  const pb::ClusterMap& map = context_.maps.get_map();
+  pb::PeerHeartbeatReply reply;
+  reply.set_send_time_ns(heartbeat.send_time_ns());
+  reply.set_map_epoch(map.epoch());
+  reply.set_incarnation(context_.maps.get_incarnation());
+  reply.set_durable_position(written_position_);
+  reply.set_capacity_units(context_.device.get_statistics().capacity_units);
+  reply.set_device_problem(device_problem_);
+  if (heartbeat.map_epoch() < map.epoch()) {
+    *reply.mutable_map() = map;
+  }
+  return reply;
+}
+
+void PeerMonitor::handle_map() {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  peers_.resize(map.servers_size());
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    Peer& peer = peers_[server];
+    const auto process = get_process_state(entry);
+    if (peer.process == process) {
+      continue;
+    }
+    // Until this server is up, a change may be an old one that it had missed.
+    const bool has_just_joined = peer.process && context_.maps.is_up();
+    const Duration timeout = entry.store_id() == 0 ? kFirstStartTimeout
+                             : has_just_joined     ? kHeartbeatTimeout
+                                                   : kStartTimeout;
+    if (peer.reply.incarnation() != entry.incarnation()) {
+      peer = {};
+    }
+    peer.process = process;
+    peer.reply.clear_device_problem();
+    peer.suspicion_time = context_.loop.now() + timeout;
+    round_timer_.start_soon();
+  }
+}
+
+void PeerMonitor::send_heartbeats() {
+  const Time now = context_.loop.now();
+  // The time for which this process did not run is not the peers' silence.
+  if (const Duration delay = now - round_time_ - kRoundInterval; delay > kRoundInterval) {
+    for (Peer& peer : peers_) {
+      peer.suspicion_time = std::max(
+          peer.suspicion_time, std::min(peer.suspicion_time + delay, now + kHeartbeatTimeout));
+    }
+  }
+  round_time_ = now;
+  round_timer_.start_after(kRoundInterval);
+  device_problem_ = diagnose_device();
+  links_.broadcast_heartbeat(create_heartbeat());
+  callbacks_.on_health_update();
+}
+
+void PeerMonitor::request_confirmations() {
+  const Time now = context_.loop.now();
+  const pb::PeerMessage heartbeat = create_heartbeat();
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (std::exchange(peers_[server].needs_confirmation, false)) {
+      peers_[server].request_time = now;
+      links_.send(server, heartbeat);
+    }
+  }
+}
+
+pb::PeerMessage PeerMonitor::create_heartbeat() const {
+  pb::PeerMessage message;
+  pb::PeerHeartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_send_time_ns(context_.loop.now().time_since_epoch().count());
+  heartbeat.set_map_epoch(context_.maps.get_map().epoch());
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (is_suspected(server)) {
+      heartbeat.add_suspects(server);
+    }
+  }
+  return message;
+}
+
+void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply) {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  if (reply.incarnation() != map.servers(server).incarnation()) {
+    handle_process_exit(server);
+    return;
+  }
+  Peer& peer = peers_[server];
+  peer.reply = reply;
+  peer.reply_time = context_.loop.now();
+  peer.suspicion_time = peer.reply_time + kHeartbeatTimeout;
+  if (!reply.device_problem().empty()) {
+    callbacks_.on_health_update();
+  }
+  const Time send_time{Duration(reply.send_time_ns())};
+  if (reply.map_epoch() <= map.epoch() && send_time > peer.confirmation_time) {
+    peer.confirmation_time = send_time;
+    callbacks_.on_confirmation();
+  }
+}
+
+void PeerMonitor::handle_process_exit(ServerId server) {
+  // A process that never answered may be starting, and gets its whole timeout.
+  if (is_responsive(server)) {
+    peers_[server].reply_time = Time::min();
+    peers_[server].suspicion_time = context_.loop.now();
+    round_timer_.start_soon();
+  }
+}
+
+std::string PeerMonitor::diagnose_device() const {
+  const DeviceStatistics device = context_.device.get_statistics();
+  if (device.oldest_job_age > kStuckDeviceTimeout) {
+    return fmt::format("a device request has been incomplete for {:.1f} s",
+                       to_seconds(device.oldest_job_age));
+  }
+  const double threshold = device.capacity_units * kSlowDeviceFactor;
+  int balance = 0;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (is_responsive(server)) {
+      balance += peers_[server].reply.capacity_units() > threshold ? 1 : -1;
+    }
+  }
+  if (balance > 0 && device.peak_capacity_units > threshold) {
+    return fmt::format("the device slowed from {:.0f} to {:.0f} units/s",
+                       device.peak_capacity_units, device.capacity_units);
+  }
+  return {};
+}
+
+}  // namespace flowdisk

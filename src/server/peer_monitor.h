@@ -1,0 +1,86 @@
+// Heartbeats: what this server knows about the health of its peers, and its read leases.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "server/peer_links.h"
+
+namespace flowdisk {
+
+struct PeerState {
+  /// The latest reply of the process that the map names.
+  pb::PeerHeartbeatReply reply;
+  /// The peer is suspected from this time on, unless it answers first.
+  Time suspicion_time;
+  Time reply_time = Time::min();
+  /// The send time of the latest heartbeat after which the peer had no newer map than this server.
+  Time confirmation_time = Time::min();
+  /// The servers that the peer suspects.
+  std::vector<ServerId> suspects;
+};
+
+class PeerMonitor {
+ public:
+  struct Callbacks {
+    /// Runs with every round of heartbeats, and when a suspicion arises.
+    Task on_health_update;
+    Task on_confirmation;
+  };
+
+  PeerMonitor(const ServerContext& context, Network& network, Duration read_lease,
+              Callbacks callbacks);
+
+  PeerLinks& get_links() { return links_; }
+  const PeerState& get_peer(ServerId server) const { return peers_[server]; }
+  /// Returns true for another server that is up in the map, but silent or crashed.
+  bool is_suspected(ServerId server) const;
+  Duration get_suspicion_age(ServerId server) const {
+    return round_time_ - peers_[server].suspicion_time;
+  }
+  /// Returns true if the process that the map names has answered within the heartbeat timeout.
+  bool is_responsive(ServerId server) const;
+  /// Returns an empty string while this server's device is healthy.
+  const std::string& get_device_problem() const { return device_problem_; }
+
+  /// Returns true if no later owner can have written to `group` before `time`. Otherwise asks the
+  /// other members for a confirmation.
+  bool check_read_lease(const pb::Group& group, Time time);
+  /// Records that the store's durable position now covers a host's write.
+  void record_durable_write() { written_position_ = context_.store.get_durable_position(); }
+  /// Copies the known durable positions into `map`. Returns true if one has grown.
+  bool record_positions(pb::ClusterMap& map) const;
+
+  pb::PeerHeartbeatReply answer_heartbeat(ServerId sender, const pb::PeerHeartbeat& heartbeat);
+  void handle_map();
+
+ private:
+  struct Peer : PeerState {
+    /// From the map.
+    std::optional<std::pair<bool, uint64_t>> process;
+    bool needs_confirmation = false;
+    /// The send time of the latest heartbeat that a read asked for.
+    Time request_time = Time::min();
+  };
+
+  void send_heartbeats();
+  void request_confirmations();
+  pb::PeerMessage create_heartbeat() const;
+  void handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply);
+  void handle_process_exit(ServerId server);
+  std::string diagnose_device() const;
+
+  const ServerContext context_;
+  const Duration read_lease_;
+  Callbacks callbacks_;
+  PeerLinks links_;
+  std::deque<Peer> peers_;
+  uint64_t written_position_ = 0;
+  std::string device_problem_;
+  Time round_time_ = context_.loop.now();
+  Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};
+  Timer confirmation_timer_{context_.loop, [this] { request_confirmations(); }};
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,82 @@
+#include "server/range_copier.h"
+
+#include <algorithm>
+
+#include "base/safety_rule.h"
+#include "server/callback_job.h"
+#include "server/extent_merge.h"
+
+namespace flowdisk {
+
+void encode_group_epoch(const CopySource& source, pb::GroupEpoch* message) {
+  message->set_group(source.group);
+  message->set_epoch(source.group_epoch);
+}
+
+RangeCopier::RangeCopier(const ServerContext& context, PeerLinks& links, CopySource source,
+                         ReplacementRule should_replace)
+    : context_(context),
+      links_(links),
+      source_(source),
+      should_replace_(std::move(should_replace)) {}
+
+void RangeCopier::copy_range(DiskId disk, ByteRange range, Callback<void(bool)> on_done) {
+  pb::SyncRequest request;
+  pb::FetchRequest& fetch = *request.mutable_fetch();
+  encode_group_epoch(source_, fetch.mutable_group());
+  fetch.set_disk(disk);
+  fetch.set_offset(range.offset);
+  fetch.set_length(range.length);
+  fetch.set_is_urgent(source_.is_urgent);
+  auto on_reply = [this, disk, range, on_done = std::move(on_done)](pb::SyncReply reply,
+                                                                    Buffer data) mutable {
+    if (reply.status() != pb::SyncReply::OK) {
+      on_done(false);
+      return;
+    }
+    auto store = [this, disk, range, reply = std::move(reply),
+                  data = std::move(data)](Callback<void(bool)> on_stored) {
+      const bool is_stored = store_reply(disk, range, reply, data);
+      context_.store.wait_until_durable(std::bind_front(std::move(on_stored), is_stored));
+    };
+    context_.device.submit(
+        {.job_class = source_.is_urgent ? JobClass::kRebuild : JobClass::kRebalance,
+         .units = count_device_units(Operation::kWrite, range.length),
+         .is_write = true},
+        std::make_unique<CallbackJob<bool>>(lifetime_.get_token(), std::move(store),
+                                            std::move(on_done)));
+  };
+  links_.send_sync_request(source_.server, std::move(request),
+                           lifetime_.guard(std::move(on_reply)));
+}
+
+bool RangeCopier::store_reply(DiskId disk, ByteRange range, const pb::SyncReply& reply,
+                              const Buffer& data) {
+  return std::ranges::all_of(reply.extents(), [&](const pb::Extent& message) {
+    const Extent extent = decode_extent(message);
+    if (!is_valid_extent(message) || extent.disk != disk || extent.range.offset < range.offset ||
+        extent.range.end() > range.end()) {
+      return false;
+    }
+    if (extent.kind != ExtentKind::kData) {
+      return store_extent(extent, {});
+    }
+    return data.size() == range.length &&
+           store_extent(extent,
+                        data.slice(extent.range.offset - range.offset, extent.range.length));
+  });
+}
+
+bool RangeCopier::store_extent(Extent extent, const Buffer& data) {
+  if (context_.access.is_deleted(extent.disk)) {
+    return true;
+  }
+  extent.is_in_doubt = extent.is_in_doubt && is_enforced(SafetyRule::kCopyInDoubt);
+  if (is_enforced(SafetyRule::kCopyFences)) {
+    context_.store.raise_fence(extent.disk, extent.version.session);
+  }
+  return merge_extent(context_.store, source_.group, extent, data,
+                      [&](const Extent& local) { return should_replace_(extent, local); });
+}
+
+}  // namespace flowdisk

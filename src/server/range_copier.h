@@ -1,0 +1,45 @@
+// Copies ranges of one group from another server, through the device queues of both.
+#pragma once
+
+#include "server/peer_links.h"
+
+namespace flowdisk {
+
+struct CopySource {
+  GroupId group = 0;
+  Epoch group_epoch = 0;
+  ServerId server = 0;
+  /// Schedules the copy as `JobClass::kRebuild`.
+  bool is_urgent = false;
+
+  bool operator==(const CopySource&) const = default;
+};
+
+void encode_group_epoch(const CopySource& source, pb::GroupEpoch* message);
+
+/// The destructor cancels the incomplete copies.
+class RangeCopier {
+ public:
+  /// Evaluated at the log append.
+  using ReplacementRule = Callback<bool(const Extent& incoming, const Extent& local) const>;
+
+  RangeCopier(const ServerContext& context, PeerLinks& links, CopySource source,
+              ReplacementRule should_replace);
+
+  /// `range` has at most `kMaxFragmentBytes`. `on_done` gets true once the copy is durable, and may
+  /// destroy the copier.
+  void copy_range(DiskId disk, ByteRange range, Callback<void(bool)> on_done);
+  /// Applies one of the source's extents. Returns false if the store has no room.
+  bool store_extent(Extent extent, const Buffer& data);
+
+ private:
+  bool store_reply(DiskId disk, ByteRange range, const pb::SyncReply& reply, const Buffer& data);
+
+  const ServerContext context_;
+  PeerLinks& links_;
+  const CopySource source_;
+  const ReplacementRule should_replace_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,95 @@
+#include "server/repair_queue.h"
+
+#include <algorithm>
+
+#include "server/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr size_t kMaxQueuedCount = 4096;
+constexpr int kMaxRunningCount = 8;
+constexpr Duration kRetryDelayPerAttempt = 50ms;
+constexpr Duration kMaxRetryDelay = 5s;
+
+/// Any member may be the source, because one version has the same contents everywhere.
+bool is_intact_copy(const Extent& incoming, const Extent& local) {
+  return incoming.version == local.version && is_newer_extent(incoming, local);
+}
+
+RangeList list_lost_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range) {
+  return select_ranges(store, group, disk, range,
+                       [](const Extent& extent) { return extent.kind == ExtentKind::kLost; });
+}
+
+}  // namespace
+
+void RepairQueue::add_range(GroupId group, DiskId disk, ByteRange range) {
+  if (repairs_.size() < kMaxQueuedCount) {
+    repairs_[{group, disk, range}].retry_time = {};
+    start_timer_.start_soon();
+  }
+}
+
+void RepairQueue::start_repairs() {
+  for (auto entry = repairs_.begin();
+       entry != repairs_.end() && running_count_ < kMaxRunningCount;) {
+    Repair& repair = entry->second;
+    if (!repair.copier && repair.retry_time <= context_.loop.now() &&
+        !start_repair(entry->first, repair)) {
+      entry = repairs_.erase(entry);
+      continue;
+    }
+    if (!repair.copier) {
+      start_timer_.start_no_later_than(repair.retry_time);
+    }
+    ++entry;
+  }
+}
+
+bool RepairQueue::start_repair(const Location& location, Repair& repair) {
+  const auto [group, disk, range] = location;
+  const RangeList lost_ranges = list_lost_ranges(context_.store, group, disk, range);
+  if (lost_ranges.empty()) {
+    return false;
+  }
+  ++repair.attempt_count;
+  repair.retry_time =
+      context_.loop.now() + std::min(kMaxRetryDelay, kRetryDelayPerAttempt * repair.attempt_count);
+  const pb::Group& entry = context_.maps.get_map().groups(group);
+  std::vector<ServerId> sources;
+  for (const pb::Member& member : entry.members()) {
+    if (member.server() != context_.maps.get_own_id()) {
+      sources.push_back(member.server());
+    }
+  }
+  if (sources.empty()) {
+    return true;
+  }
+  // A random part, so that one that is lost everywhere does not block the others.
+  ByteRange part = lost_ranges[context_.loop.generate_random() % lost_ranges.size()];
+  if (repair.attempt_count > std::ssize(sources)) {
+    part = {
+        part.offset + context_.loop.generate_random() % (part.length / kSectorBytes) * kSectorBytes,
+        kSectorBytes};
+  }
+  part.length = std::min(part.length, kMaxFragmentBytes);
+  ++running_count_;
+  repair.copier = std::make_unique<RangeCopier>(
+      context_, links_,
+      CopySource{group, entry.epoch(), sources[repair.attempt_count % sources.size()], true},
+      is_intact_copy);
+  repair.copier->copy_range(disk, part, [this, &repair, group, disk, part](bool) {
+    --running_count_;
+    if (list_lost_ranges(context_.store, group, disk, part).empty()) {
+      ++repaired_count_;
+      repair.attempt_count = 0;
+      repair.retry_time = {};
+    }
+    repair.copier.reset();
+    start_timer_.start_soon();
+  });
+  return true;
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "runtime/event_loop.h"
+#include "server/access_control.h"
+#include "server/device_queue.h"
+#include "server/map_keeper.h"
+#include "store/block_store.h"
+
+namespace flowdisk {
+
+/// What every service of a server uses. It exists once the store is open and the map is known.
+struct ServerContext {
+  EventLoop& loop;
+  BlockStore& store;
+  DeviceQueue& device;
+  MapKeeper& maps;
+  AccessControl& access;
+};
+
+}  // namespace flowdisk

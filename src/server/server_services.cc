@@ -1,0 +1,72 @@
+#include "server/server_services.h"
+
+#include <spdlog/spdlog.h>
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kReportInterval = 250ms;
+
+}  // namespace
+
+ServerServices::ServerServices(const ServerContext& context, Network& network,
+                               const ServerConfig& config, uint64_t recovered_position)
+    : context_(context),
+      monitor_(context, network, config.read_lease,
+               {.on_health_update = [this] { membership_.request_review(); },
+                .on_confirmation = [this] { io_.resume_reads(); }}),
+      membership_(context, monitor_, recovered_position),
+      planner_(context, monitor_),
+      repairs_(context, monitor_.get_links()),
+      scrubber_(context, repairs_, config.scrub_period),
+      io_(context, monitor_, planner_, repairs_),
+      connections_(context, network, io_, monitor_),
+      manager_(create_manager_link(context.loop, network, config.managers,
+                                   {.on_connected = [this] { report_timer_.start_soon(); }})) {
+  report_timer_.start_soon();
+}
+
+void ServerServices::handle_map(bool has_server_changed) {
+  monitor_.handle_map();
+  planner_.handle_map();
+  io_.resume_reads();
+  membership_.request_review();
+  // Hosts learn of other changes from their next reply.
+  if (has_server_changed) {
+    connections_.notify_hosts();
+  }
+}
+
+void ServerServices::handle_corruption(GroupId group, DiskId disk, ByteRange range) {
+  spdlog::error("checksum mismatch in group {}, disk {:x}, offset {}, length {}", group, disk,
+                range.offset, range.length);
+  ++corrupt_extent_count_;
+  repairs_.add_range(group, disk, range);
+}
+
+void ServerServices::send_report() {
+  report_timer_.start_after(kReportInterval);
+  if (std::exchange(was_full_, is_full(context_.store)) != is_full(context_.store)) {
+    connections_.notify_hosts();
+  }
+  const DeviceStatistics device = context_.device.get_statistics();
+  const SpaceUsage space = context_.store.get_space_usage();
+  pb::ControlMessage message;
+  pb::ServerReport& report = *message.mutable_server_report();
+  report.set_server(context_.maps.get_own_id());
+  report.set_capacity_units(device.capacity_units);
+  report.set_client_units(device.client_units);
+  report.set_background_units(device.background_units);
+  report.set_used_bytes(space.used_bytes);
+  report.set_capacity_bytes(space.capacity_bytes);
+  report.set_map_epoch(context_.maps.get_map().epoch());
+  report.set_backfill_copied_bytes(planner_.get_copied_bytes());
+  report.set_backfill_remaining_bytes(planner_.estimate_remaining_bytes());
+  report.set_scrubbed_bytes(scrubber_.get_scrubbed_bytes());
+  report.set_corrupt_extent_count(corrupt_extent_count_);
+  report.set_repaired_extent_count(repairs_.get_repaired_count());
+  report.set_device_problem(monitor_.get_device_problem());
+  manager_->send(message);
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,43 @@
+// Connects the services of a server whose store is open and whose map is known.
+#pragma once
+
+#include <memory>
+
+#include "protocol/manager_link.h"
+#include "server/connection_table.h"
+#include "server/membership.h"
+#include "server/scrubber.h"
+#include "server/storage_server.h"
+
+namespace flowdisk {
+
+class ServerServices {
+ public:
+  ServerServices(const ServerContext& context, Network& network, const ServerConfig& config,
+                 uint64_t recovered_position);
+
+  void add_connection(std::unique_ptr<Connection> connection) {
+    connections_.add_connection(std::move(connection));
+  }
+  void handle_map(bool has_server_changed);
+  void broadcast_map() { monitor_.get_links().broadcast_map(); }
+  void handle_corruption(GroupId group, DiskId disk, ByteRange range);
+
+ private:
+  void send_report();
+
+  const ServerContext context_;
+  PeerMonitor monitor_;
+  Membership membership_;
+  SyncPlanner planner_;
+  RepairQueue repairs_;
+  Scrubber scrubber_;
+  IoService io_;
+  ConnectionTable connections_;
+  std::unique_ptr<ManagerLink> manager_;
+  uint64_t corrupt_extent_count_ = 0;
+  bool was_full_ = false;
+  Timer report_timer_{context_.loop, [this] { send_report(); }};
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,126 @@
+#include "server/storage_server.h"
+
+#include "server/server_services.h"
+
+namespace flowdisk {
+namespace {
+
+/// Runs the start-up sequence: recover the store, measure the device, learn the map, and only then
+/// listen. Until then, peers see a refused connection.
+class StagedStorageServer final : public StorageServer {
+ public:
+  StagedStorageServer(EventLoop& loop, Network& network, Storage& storage, MetadataStore& metadata,
+                      ServerConfig config, Callback<void(const Error&)> on_fatal_error)
+      : loop_(loop),
+        network_(network),
+        metadata_(metadata),
+        config_(std::move(config)),
+        on_fatal_error_(std::move(on_fatal_error)) {
+    FLOWDISK_CHECK(config_.read_lease <= kReadLease);
+    BlockStore::Observer observer;
+    observer.on_failure = lifetime_.guard([this](const Error& error) { fail(error); });
+    observer.on_corruption = lifetime_.guard([this](GroupId group, DiskId disk, ByteRange range) {
+      if (services_) {
+        services_->handle_corruption(group, disk, range);
+      }
+    });
+    open_block_store(loop, storage, std::move(observer),
+                     lifetime_.guard(std::bind_front(&StagedStorageServer::handle_store, this)));
+  }
+
+  bool is_serving() const override { return services_ && maps_->is_up(); }
+  const BlockStore* get_store() const override { return store_.get(); }
+
+  void set_model_speed(double speed) override {
+    model_speed_ = speed;
+    if (device_) {
+      device_->set_model_speed(speed);
+    }
+  }
+
+ private:
+  void handle_store(Result<std::unique_ptr<BlockStore>> store) {
+    if (!store) {
+      fail(store.error());
+      return;
+    }
+    store_ = std::move(*store);
+    recovered_position_ = store_->get_durable_position();
+    device_ = create_device_queue(loop_, *store_, config_.device_model);
+    device_->set_model_speed(model_speed_);
+    access_.emplace(loop_, metadata_, *store_);
+    maps_.emplace(
+        loop_, metadata_, *store_, config_.name,
+        MapKeeper::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
+                             .on_committed = [this] { services_->broadcast_map(); },
+                             .on_fatal_error = [this](const Error& error) { fail(error); }});
+    device_->measure_capacity([this] {
+      is_measured_ = true;
+      start_services_if_ready();
+    });
+  }
+
+  void handle_map(bool has_server_changed) {
+    if (services_) {
+      services_->handle_map(has_server_changed);
+    } else {
+      start_services_if_ready();
+    }
+  }
+
+  void start_services_if_ready() {
+    if (!is_measured_ || !maps_->has_map()) {
+      return;
+    }
+    services_.emplace(ServerContext{loop_, *store_, *device_, *maps_, *access_}, network_, config_,
+                      recovered_position_);
+    for (const std::string& address : config_.listen_addresses) {
+      Result<std::unique_ptr<Listener>> listener = network_.listen(
+          address, LinkKind::kData, std::bind_front(&ServerServices::add_connection, &*services_));
+      if (!listener) {
+        fail(listener.error());
+        return;
+      }
+      listeners_.push_back(std::move(*listener));
+    }
+  }
+
+  /// Reports the first error, outside the call stack that found it.
+  void fail(const Error& error) {
+    if (!fatal_error_) {
+      fatal_error_ = error;
+      failure_timer_.start_soon();
+    }
+  }
+
+  EventLoop& loop_;
+  Network& network_;
+  MetadataStore& metadata_;
+  const ServerConfig config_;
+  Callback<void(const Error&)> on_fatal_error_;
+  std::optional<Error> fatal_error_;
+  double model_speed_ = 1;
+  uint64_t recovered_position_ = 0;
+  bool is_measured_ = false;
+  std::unique_ptr<BlockStore> store_;
+  std::unique_ptr<DeviceQueue> device_;
+  std::optional<AccessControl> access_;
+  std::optional<MapKeeper> maps_;
+  std::optional<ServerServices> services_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  Timer failure_timer_{loop_,
+                       [this] { std::exchange(on_fatal_error_, nullptr)(Error(*fatal_error_)); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<StorageServer> start_storage_server(EventLoop& loop, Network& network,
+                                                    Storage& storage, MetadataStore& metadata,
+                                                    ServerConfig config,
+                                                    Callback<void(const Error&)> on_fatal_error) {
+  return std::make_unique<StagedStorageServer>(loop, network, storage, metadata, std::move(config),
+                                               std::move(on_fatal_error));
+}
+
+}  // namespace flowdisk

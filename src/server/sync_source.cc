@@ -1,0 +1,137 @@
+#include "server/sync_source.h"
+
+#include "base/safety_rule.h"
+#include "protocol/session_codec.h"
+#include "server/callback_job.h"
+#include "server/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+/// Twice the requester's page, so that a page that this store has split more finely still fits.
+constexpr size_t kMaxScanExtents = 1024;
+
+struct FetchOutcome {
+  pb::SyncReply reply;
+  Buffer data;
+};
+
+/// In the requester's group epoch, every write that this server accepts also goes to the requester.
+bool can_serve(const ServerContext& context, const pb::GroupEpoch& group) {
+  return context.maps.find_own_member(group.group()) != nullptr &&
+         (context.maps.get_map().groups(group.group()).epoch() == group.epoch() ||
+          !is_enforced(SafetyRule::kCheckSourceEpoch));
+}
+
+void send_reply(const RequestPermit& permit, uint64_t id, pb::SyncReply reply, Buffer data = {}) {
+  reply.set_id(id);
+  pb::PeerMessage message;
+  *message.mutable_sync_reply() = std::move(reply);
+  permit.get_connection().send(MessageType::kPeer, message, Payload::create(std::move(data)));
+}
+
+pb::SyncReply list_fences(const ServerContext& context, const pb::FenceRequest& request) {
+  pb::SyncReply reply;
+  for (const pb::GroupEpoch& group : request.groups()) {
+    if (can_serve(context, group)) {
+      *reply.add_groups() = group;
+      reply.add_group_bytes(context.store.get_group_bytes(group.group()));
+    }
+  }
+  if (!reply.groups().empty()) {
+    context.store.visit_fences([&](DiskId disk, Session session) {
+      pb::Fence& fence = *reply.add_fences();
+      fence.set_disk(disk);
+      encode_session(session, fence.mutable_session());
+    });
+  }
+  return reply;
+}
+
+pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& request) {
+  pb::SyncReply reply;
+  if (!can_serve(context, request.group())) {
+    reply.set_status(pb::SyncReply::UNAVAILABLE);
+    return reply;
+  }
+  std::vector<Extent> extents;
+  uint64_t digest = 0;
+  const ExtentKey requested_end = decode_key(request.end());
+  ExtentKey end = requested_end;
+  context.store.visit_extents(request.group().group(), decode_key(request.start()), requested_end,
+                              [&](const Extent& extent) {
+                                if (extents.size() == kMaxScanExtents) {
+                                  end = {extent.disk, extent.range.offset};
+                                  return false;
+                                }
+                                extents.push_back(extent);
+                                digest += compute_extent_digest(extent);
+                                return true;
+                              });
+  encode_key(end, reply.mutable_end());
+  if (end == requested_end && digest == request.digest()) {
+    reply.set_status(pb::SyncReply::EQUAL);
+    return reply;
+  }
+  for (const Extent& extent : extents) {
+    encode_extent(extent, reply.add_extents());
+  }
+  return reply;
+}
+
+void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
+                 Callback<void(FetchOutcome)> on_done) {
+  pb::SyncReply reply;
+  if (!can_serve(context, request.group())) {
+    reply.set_status(pb::SyncReply::UNAVAILABLE);
+    on_done({std::move(reply)});
+    return;
+  }
+  const GroupId group = request.group().group();
+  const ByteRange range{request.offset(), request.length()};
+  context.store.visit_extents(group, {request.disk(), range.offset}, {request.disk(), range.end()},
+                              [&](const Extent& extent) {
+                                encode_extent(extent, reply.add_extents());
+                                return true;
+                              });
+  context.store.read(
+      group, request.disk(), range,
+      [reply = std::move(reply), on_done = std::move(on_done)](const Result<Buffer>& data) mutable {
+        reply.set_status(data ? pb::SyncReply::OK : pb::SyncReply::CORRUPT);
+        on_done({std::move(reply), data.value_or(Buffer())});
+      });
+}
+
+}  // namespace
+
+Result<> answer_sync_request(const ServerContext& context,
+                             const std::shared_ptr<InboundConnection>& connection,
+                             const pb::SyncRequest& request) {
+  if (request.has_fences() || (request.has_scan() && decode_key(request.scan().start()) <
+                                                         decode_key(request.scan().end()))) {
+    context.store.wait_until_durable(
+        [permit = RequestPermit(connection, kMaxFragmentBytes), id = request.id(),
+         reply = request.has_fences() ? list_fences(context, request.fences())
+                                      : scan_extents(context, request.scan())]() mutable {
+          send_reply(permit, id, std::move(reply));
+        });
+    return {};
+  }
+  const pb::FetchRequest& fetch = request.fetch();
+  if (!is_valid_range({fetch.offset(), fetch.length()}) || fetch.length() > kMaxFragmentBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "sync request {} has an invalid range",
+                      request.id());
+  }
+  context.device.submit({.job_class = fetch.is_urgent() ? JobClass::kRebuild : JobClass::kRebalance,
+                         .units = count_device_units(Operation::kRead, fetch.length())},
+                        std::make_unique<CallbackJob<FetchOutcome>>(
+                            connection, std::bind_front(fetch_range, context, fetch),
+                            [permit = RequestPermit(connection, fetch.length()),
+                             id = request.id()](FetchOutcome outcome) {
+                              send_reply(permit, id, std::move(outcome.reply),
+                                         std::move(outcome.data));
+                            }));
+  return {};
+}
+
+}  // namespace flowdisk

@@ -1,8 +1,9 @@
 // The nodes of a `SimCluster`.
 #include "sim/cluster/cluster.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
-#include <stdexcept>
 
 #include "protocol/metadata_keys.h"
 
@@ -23,6 +24,19 @@ ServerDescription describe_server(size_t index) {
   return {name, {name + ":7000", name + ":7001"}};
 }
 
+/// For example "@7 0C 2B former 1": the group epoch, then each member's server and state.
+std::string describe_group(const pb::ClusterMap& map, const pb::Group& group) {
+  std::string text = fmt::format("@{}", group.epoch());
+  for (const pb::Member& member : group.members()) {
+    text += fmt::format(" {}{}{}", member.server(), pb::Member::State_Name(member.state()).front(),
+                        map.servers(member.server()).is_up() ? "" : "(down)");
+  }
+  if (group.has_former_member()) {
+    text += fmt::format(" former {}", group.former_member().server());
+  }
+  return text;
+}
+
 }  // namespace
 
 SimCluster::SimCluster(ClusterOptions options)
@@ -34,7 +48,7 @@ SimCluster::SimCluster(ClusterOptions options)
   metadata_.set_commit_observer([this](const MetadataTransaction& transaction) {
     for (const auto& mutation : transaction.mutations) {
       if (mutation.key == kMapKey && mutation.value) {
-        map_ = parse_cluster_map(*mutation.value).value();
+        adopt_map(*mutation.value);
       }
     }
   });
@@ -48,6 +62,22 @@ SimCluster::SimCluster(ClusterOptions options)
 SimCluster::~SimCluster() {
   for (const auto& node : nodes_) {
     node->crash();
+  }
+}
+
+void SimCluster::adopt_map(std::string_view serialized) {
+  const pb::ClusterMap previous = std::exchange(map_, parse_cluster_map(serialized).value());
+  if (spdlog::should_log(spdlog::level::info)) {
+    std::string changes;
+    for (int index = 0; index < map_.groups_size(); ++index) {
+      if (map_.groups(index).revision() == map_.epoch()) {
+        changes += fmt::format(" [{}{}]", index, describe_group(map_, map_.groups(index)));
+      }
+    }
+    spdlog::info("map {} is committed:{}", map_.epoch(), changes);
+  }
+  if (on_map_change) {
+    on_map_change(previous);
   }
 }
 
@@ -112,14 +142,10 @@ ServerNode& SimCluster::create_server(const ServerDescription& description) {
   return server;
 }
 
-ServerNode& SimCluster::add_server() {
+ServerNode& SimCluster::add_server(Duration timeout) {
   const ServerDescription description = describe_server(servers_.size());
-  const ApiResult result = call_api(
-      "POST", "/v1/servers", {{"name", description.name}, {"addresses", description.addresses}});
-  if (result.status != 201) {
-    throw std::runtime_error(
-        fmt::format("cannot add server '{}': {}", description.name, result.body.dump()));
-  }
+  call_api(
+      "POST", "/v1/servers", {{"name", description.name}, {"addresses", description.addresses}}, timeout);
   return create_server(description);
 }
 

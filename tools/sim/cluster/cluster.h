@@ -67,7 +67,7 @@ struct ApiResult {
 class SimCluster {
  public:
   /// Starts every node and runs until the pool is ready. Nodes are named "server-0", "host-0",
-  /// "coordinator-0" and "manager-0". Every set-up step throws `std::runtime_error` on failure.
+  /// "coordinator-0" and "manager-0".
   explicit SimCluster(ClusterOptions options = {});
   ~SimCluster();
 
@@ -96,8 +96,9 @@ class SimCluster {
   const std::vector<std::unique_ptr<Node>>& get_nodes() { return nodes_; }
   /// Returns null unless a manager that is not paused leads.
   ManagerNode* find_leader();
-  /// Starts a new server and adds it to the pool through the API.
-  ServerNode& add_server();
+  /// Starts a new server and adds it to the pool through the API. If that call fails, the server
+  /// never serves.
+  ServerNode& add_server(Duration timeout = 60s);
 
   /// Silently drops the direct traffic between a host and all servers, on `path` or on both.
   /// `get_network().heal_all()` restores it.
@@ -115,7 +116,7 @@ class SimCluster {
   ApiResult call_api(const std::string& method, const std::string& target,
                      const nlohmann::json& body = {}, Duration timeout = 60s);
 
-  /// Creates and attaches a disk, and connects a client.
+  /// Creates and attaches a disk, and connects a client. Throws if the API refuses.
   SimDisk& add_disk(DiskOptions options = {});
   /// Attaches `disk` by force and connects a new client. The previous client continues as deposed.
   /// Returns false if the API does not confirm the attachment within `timeout`.
@@ -138,7 +139,11 @@ class SimCluster {
   /// Calls `stop_workloads`, then describes the violations of P1 to P5.
   std::vector<std::string> finish_and_list_violations();
 
+  /// Optional. Runs after each commit of a map.
+  Callback<void(const pb::ClusterMap& previous)> on_map_change;
+
  private:
+  void adopt_map(std::string_view serialized);
   void create_nodes();
   ServerNode& create_server(const ServerDescription& description);
   template <typename NodeType, typename... Arguments>

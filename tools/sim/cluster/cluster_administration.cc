@@ -99,7 +99,9 @@ bool SimCluster::attach_disk(SimDisk& disk, size_t host, Duration timeout) {
   const ApiResult result = call_api("POST", fmt::format("/v1/disks/{}/attach", disk.get_name()),
                                     {{"host", config.name}, {"force", true}}, timeout);
   if (result.status == 200) {
-    disk.connect_client(config.name, result.body.at("nbd_uri"));
+    const std::pair<std::string, std::string> uri_parts =
+        absl::StrSplit(result.body.at("nbd_uri").get<std::string>(), "socket=");
+    disk.connect_client(config.name, uri_parts.second);
   }
   return result.status == 200;
 }

@@ -4,14 +4,11 @@
 
 namespace flowdisk::sim {
 
-DiskClient& SimDisk::connect_client(const std::string& host, const std::string& nbd_uri) {
-  constexpr std::string_view kSocketParameter = "socket=";
-  const size_t position = nbd_uri.find(kSocketParameter);
-  FLOWDISK_CHECK(position != std::string::npos);
+DiskClient& SimDisk::connect_client(const std::string& host, const std::string& socket_path) {
   history_.record.info.host = host;
   queue_depth_ = 0;
   return *clients_.emplace_back(std::make_unique<DiskClient>(
-      environment_, history_, nbd_uri.substr(position + kSocketParameter.size()), clients_.size()));
+      environment_, history_, socket_path, clients_.size()));
 }
 
 void SimDisk::close_clients(const std::string& socket_directory) {
@@ -22,7 +19,7 @@ void SimDisk::close_clients(const std::string& socket_directory) {
   }
 }
 
-void SimDisk::start_workload(WorkloadOptions options) {
+Workload& SimDisk::start_workload(WorkloadOptions options) {
   if (options.range.length == 0) {
     options.range = {0, size_bytes_};
   }
@@ -31,7 +28,7 @@ void SimDisk::start_workload(WorkloadOptions options) {
   queue_depth_ += options.queue_depth;
   info.queue_depth = queue_depth_;
   get_client().set_queue_depth(queue_depth_);
-  workloads_.push_back(
+  return *workloads_.emplace_back(
       std::make_unique<Workload>(environment_.process, get_client(), std::move(options)));
 }
 

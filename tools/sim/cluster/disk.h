@@ -19,7 +19,7 @@ class SimDisk {
         history_(environment.process.get_simulation(), info) {}
 
   /// Adds the client of a new attachment. Earlier clients and their workloads continue.
-  DiskClient& connect_client(const std::string& host, const std::string& nbd_uri);
+  DiskClient& connect_client(const std::string& host, const std::string& socket_path);
   /// Closes every client whose socket is in `socket_directory`.
   void close_clients(const std::string& socket_directory);
   bool has_client() const { return !clients_.empty(); }
@@ -27,7 +27,7 @@ class SimDisk {
   DiskClient& get_client() const { return *clients_.at(clients_.size() - 1); }
 
   /// Adds a workload to `get_client()`, whose queue depth becomes the sum over its workloads.
-  void start_workload(WorkloadOptions options);
+  Workload& start_workload(WorkloadOptions options);
   /// Ends every workload and cancels the requests that wait in the clients.
   void stop_workloads();
 

@@ -1,6 +1,8 @@
 // Everything that the clients of one disk sent and got back.
 #pragma once
 
+#include <optional>
+
 #include "base/buffer.h"
 #include "check/record.h"
 #include "check/stamp.h"
@@ -10,6 +12,20 @@ namespace flowdisk::sim {
 
 /// The first eight bytes of every sector that a simulated client writes.
 inline constexpr uint64_t kStampRunId = 0x9d5f31c7a84be267;
+
+/// The start of a sector that `check::SectorStamper` has filled. Unique to one write and sector.
+struct StampHeader {
+  uint64_t run_id;
+  uint64_t value;
+  uint64_t disk_key;
+  uint64_t sector;
+};
+
+inline std::optional<StampHeader> decode_stamp_header(const std::byte* sector) {
+  StampHeader header;
+  std::memcpy(&header, sector, sizeof(header));
+  return header.run_id == kStampRunId ? std::optional(header) : std::nullopt;
+}
 
 /// The successful requests that completed in a period.
 struct Measurement {

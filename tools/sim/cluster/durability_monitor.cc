@@ -1,18 +1,16 @@
 #include "sim/cluster/durability_monitor.h"
 
 #include <algorithm>
-#include <array>
 
 namespace flowdisk::sim {
 namespace {
 
 constexpr size_t kMaxViolationCount = 4;
 
-/// Returns 0 unless `sector` starts with the header of a stamp, which is unique.
+/// Returns 0 unless `sector` starts with the header of a stamp.
 uint64_t hash_stamp(const std::byte* sector) {
-  std::array<uint64_t, 4> header;
-  std::memcpy(header.data(), sector, sizeof(header));
-  return header[0] == kStampRunId ? mix_bits(mix_bits(header[1] + header[2]) + header[3]) : 0;
+  const std::optional<StampHeader> header = decode_stamp_header(sector);
+  return header ? mix_bits(mix_bits(header->value + header->disk_key) + header->sector) : 0;
 }
 
 /// A server need not store a sector that a concurrent mutation has already superseded.

@@ -17,14 +17,18 @@ Workload::Workload(SimProcess& process, DiskClient& client, WorkloadOptions opti
       from_seconds(options_.rate > 0 ? random_.generate_fraction() / options_.rate : 0));
 }
 
+void Workload::submit_batch(uint64_t request_count) {
+  for (; request_count > 0; --request_count) {
+    submit_request({});
+  }
+}
+
 void Workload::handle_timer() {
   if (wait_for_on_time()) {
     return;
   }
   if (options_.rate > 0) {
-    for (uint32_t count = 0; count < options_.batch_size; ++count) {
-      submit_request({});
-    }
+    submit_batch(options_.batch_size);
     const double factor = options_.is_poisson ? -std::log(1 - random_.generate_fraction()) : 1;
     timer_.start_after(from_seconds(factor * options_.batch_size / options_.rate));
     return;
@@ -53,7 +57,7 @@ void Workload::submit_request(DiskClient::ReplyCallback on_reply) {
   const check::RequestType type = choose_type();
   ByteRange range;
   if (type != check::RequestType::kFlush) {
-    range.length = std::min(choose_length(), options_.range.length);
+    range.length = std::min(random_.choose_weighted(options_.sizes).bytes, options_.range.length);
     range.offset = options_.range.offset + choose_offset(range.length);
   }
   client_.submit_request(type, range, std::move(on_reply));
@@ -72,8 +76,6 @@ check::RequestType Workload::choose_type() {
   }
   return kRead;
 }
-
-uint64_t Workload::choose_length() { return random_.choose_weighted(options_.sizes).bytes; }
 
 uint64_t Workload::choose_offset(uint64_t length) {
   const uint64_t last_offset = options_.range.length - length;

@@ -43,13 +43,15 @@ class Workload {
   /// `options.range` must not be empty.
   Workload(SimProcess& process, DiskClient& client, WorkloadOptions options);
 
+  /// Submits `request_count` requests now, in addition to the regular arrivals.
+  void submit_batch(uint64_t request_count);
+
  private:
   void handle_timer();
   /// Returns true, and starts the timer, if arrivals are switched off now.
   bool wait_for_on_time();
   void submit_request(DiskClient::ReplyCallback on_reply);
   check::RequestType choose_type();
-  uint64_t choose_length();
   uint64_t choose_offset(uint64_t length);
 
   SimProcess& process_;

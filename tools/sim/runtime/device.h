@@ -44,7 +44,7 @@ class SimDevice {
   void lose_power() { resolve_unsynced_writes(next_sequence_, true); }
   /// The next `sync` or `write_durably` fails, and the writes that it covers are lost, kept or
   /// torn.
-  void fail_next_sync() { fails_next_sync_ = true; }
+  void fail_next_sync(bool fails = true) { fails_next_sync_ = fails; }
   /// While set, every operation fails with `ErrorCode::kIo`.
   void set_failing(bool is_failing) { is_failing_ = is_failing; }
   /// While set, no operation completes.

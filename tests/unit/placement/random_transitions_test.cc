@@ -1,0 +1,175 @@
+// Applies random transitions to a map and to a model of the writes that each store holds.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <bitset>
+
+#include "placement/map_delta.h"
+#include "placement/map_transitions.h"
+#include "sim/runtime/random.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr size_t kStepCount = 120;
+constexpr uint32_t kGroupCount = 6;
+
+/// Bit `n` stands for the write of step `n`.
+using WriteSet = std::bitset<kStepCount>;
+
+ServerDescription describe_server(size_t index) {
+  return {fmt::format("server-{}", index), {fmt::format("server-{}:1", index)}};
+}
+
+class PoolModel {
+ public:
+  explicit PoolModel(uint64_t seed) : random_(seed), stores_(random_.generate_between(3, 5)) {
+    std::vector<ServerDescription> servers(stores_.size());
+    std::ranges::generate(servers, [index = 0]() mutable { return describe_server(index++); });
+    map_ = create_cluster_map(1, {.group_count = kGroupCount}, servers).value();
+    for (ServerId server = 0; server < stores_.size(); ++server) {
+      join(server);
+    }
+  }
+
+  void apply_random_transition() {
+    const auto server = static_cast<ServerId>(random_.generate_below(stores_.size()));
+    const uint64_t choice = random_.generate_below(100);
+    if (choice < 20) {
+      adopt_map(evict_servers(map_, std::array{Eviction{server, "test"}}));
+    } else if (choice < 50) {
+      stores_[server].incarnation += random_.generate_below(2);
+      join(server);
+    } else if (choice < 92) {
+      synchronize(server, 0.7);
+    } else if (choice < 96 && summarize_groups(map_).degraded_count == 0) {
+      stores_[server] = {stores_[server].id + 1, stores_[server].incarnation + 1};
+      join(server);
+    } else if (choice == 96 && stores_.size() < 7) {
+      stores_.emplace_back();
+      adopt_map(add_server(map_, describe_server(stores_.size() - 1)));
+    } else if (choice == 97) {
+      adopt_map(drain_server(map_, describe_server(server).name));
+    } else if (choice == 98) {
+      adopt_map(remove_server(map_, describe_server(server).name));
+    }
+  }
+
+  /// Acknowledges one write in each group that can take it.
+  void write_groups(size_t step) {
+    for (GroupId index = 0; index < kGroupCount; ++index) {
+      const auto& members = map_.groups(index).members();
+      if (members.size() >= 2 &&
+          std::ranges::all_of(members, [&](const auto& member) { return is_up(member); })) {
+        acknowledged_[index].set(step);
+        for (const pb::Member& member : members) {
+          stores_[member.server()].writes[index].set(step);
+        }
+      }
+    }
+  }
+
+  void expect_convergence() {
+    for (int round = 0; round < 4; ++round) {
+      for (ServerId server = 0; server < stores_.size(); ++server) {
+        join(server);
+        synchronize(server, 1);
+      }
+    }
+    for (const pb::Group& group : map_.groups()) {
+      EXPECT_EQ(count_live_copies(map_, group), 2);
+      for (const pb::Member& member : group.members()) {
+        EXPECT_TRUE(is_home_server(group, member.server())) << group.DebugString();
+      }
+    }
+  }
+
+ private:
+  struct Store {
+    uint64_t id = 1;
+    uint64_t incarnation = 1;
+    std::array<WriteSet, kGroupCount> writes;
+  };
+
+  bool is_up(const pb::Member& member) const { return map_.servers(member.server()).is_up(); }
+
+  void join(ServerId server) {
+    adopt_map(join_server(map_, {server, stores_[server].id, stores_[server].incarnation}));
+  }
+
+  const pb::Member* find_source(const pb::Group& group, ServerId server) const {
+    for (const pb::Member& member : group.members()) {
+      if (member.server() != server && is_full_copy(member) && is_up(member)) {
+        return &member;
+      }
+    }
+    const pb::Member* successor = find_successor(group);
+    const bool can_merge =
+        successor != nullptr && is_up(*successor) && group.former_member().server() == server;
+    return can_merge ? successor : nullptr;
+  }
+
+  void synchronize(ServerId server, double probability) {
+    std::vector<Promotion> promotions;
+    for (GroupId index = 0; index < kGroupCount; ++index) {
+      const pb::Group& group = map_.groups(index);
+      const pb::Member* member = find_member(group, server);
+      const pb::Member* source = find_source(group, server);
+      if (member != nullptr && is_up(*member) && source != nullptr &&
+          random_.generate_bool(probability)) {
+        stores_[server].writes[index] |= stores_[source->server()].writes[index];
+        promotions.push_back({index, group.epoch()});
+      }
+    }
+    adopt_map(promote_members(map_, server, promotions));
+  }
+
+  void adopt_map(const Result<pb::ClusterMap>& next) {
+    if (!next) {
+      return;
+    }
+    ASSERT_TRUE(validate_cluster_map(*next));
+    EXPECT_EQ(next->epoch(), map_.epoch() + 1);
+    EXPECT_EQ(decode_map_reply(encode_map_reply(*next, map_.epoch()), &map_)->SerializeAsString(),
+              next->SerializeAsString());
+    for (GroupId index = 0; index < kGroupCount; ++index) {
+      check_group(index, map_.groups(index), next->groups(index));
+    }
+    map_ = *next;
+  }
+
+  void check_group(GroupId index, const pb::Group& previous, const pb::Group& group) const {
+    EXPECT_TRUE(std::ranges::any_of(group.members(), is_full_copy));
+    EXPECT_GE(group.epoch(), previous.epoch());
+    EXPECT_NE(group.home_servers(0), group.home_servers(1));
+    for (ServerId server = 0; server < stores_.size(); ++server) {
+      const pb::Member* member = find_member(group, server);
+      if ((member == nullptr) != (find_member(previous, server) == nullptr)) {
+        EXPECT_GT(group.epoch(), previous.epoch());
+      }
+      if (member != nullptr && is_full_copy(*member)) {
+        EXPECT_EQ(stores_[server].writes[index], acknowledged_[index]) << group.DebugString();
+      }
+    }
+  }
+
+  sim::Random random_;
+  std::vector<Store> stores_;
+  pb::ClusterMap map_;
+  std::array<WriteSet, kGroupCount> acknowledged_;
+};
+
+TEST(RandomTransitions, FullCopiesHoldEveryWriteAndGroupsReturnToTheirHomeServers) {
+  for (uint64_t seed = 0; seed < 500 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    PoolModel model(seed);
+    for (size_t step = 0; step < kStepCount && !HasFailure(); ++step) {
+      model.apply_random_transition();
+      model.write_groups(step);
+    }
+    model.expect_convergence();
+  }
+}
+
+}  // namespace
+}  // namespace flowdisk

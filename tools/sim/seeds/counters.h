@@ -1,0 +1,84 @@
+// What a run exercised. A sweep prints the totals, which show that every fault really occurs.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+namespace flowdisk::sim {
+
+enum class Counter : uint8_t {
+  kServerCrash,
+  kServerPause,
+  kPoolPowerLoss,
+  kHostCrash,
+  kOtherCrash,
+  kOtherPause,
+  kLinkPartition,
+  kClusterPartition,
+  kPathLoss,
+  kConnectionReset,
+  kDelayAndDuplication,
+  kReorderedFrames,
+  kDroppedRequests,
+  kMetadataOutage,
+  kMetadataTimeouts,
+  kStuckDevice,
+  kSlowDevice,
+  kFailedSync,
+  kBitRot,
+  kEmptyDevice,
+  kOldDevice,
+  kClientReconnect,
+  kForcedAttach,
+  kAddedServer,
+  kDrainedServer,
+  kRequests,
+  kNoSpaceErrors,
+  kUnreadableErrors,
+  kMapChanges,
+  kMerges,
+};
+
+inline constexpr auto kCounterNames = std::to_array<std::string_view>({
+    "server crashes",
+    "server pauses",
+    "power losses of the pool",
+    "host crashes",
+    "coordinator and manager crashes",
+    "pauses of any node",
+    "link partitions",
+    "cluster partitions",
+    "path losses",
+    "connection resets",
+    "periods of delay and duplication",
+    "periods of reordered frames",
+    "periods of dropped requests",
+    "etcd outages",
+    "periods of etcd timeouts",
+    "stuck devices",
+    "slow devices",
+    "failed syncs",
+    "flipped bits",
+    "empty devices",
+    "old device images",
+    "NBD reconnects",
+    "forced attachments",
+    "added servers",
+    "drained servers",
+    "requests",
+    "writes refused by a full pool",
+    "reads that failed after bit rot and a second fault",
+    "map changes",
+    "groups merged without a complete member",
+});
+static_assert(kCounterNames.size() == std::to_underlying(Counter::kMerges) + 1);
+
+struct Counters {
+  std::array<uint64_t, kCounterNames.size()> values{};
+
+  uint64_t& operator[](Counter counter) { return values[std::to_underlying(counter)]; }
+};
+
+}  // namespace flowdisk::sim

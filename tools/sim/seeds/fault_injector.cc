@@ -1,0 +1,174 @@
+// The schedule of a `FaultInjector`, and its process faults.
+#include "sim/seeds/fault_injector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+namespace flowdisk::sim {
+
+FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Counters& counters)
+    : cluster_(cluster),
+      guests_(guests),
+      counters_(counters),
+      process_(cluster.get_simulation(), "fault"),
+      random_(process_.generate_random()),
+      max_interval_(choose_duration(600ms, 4s)),
+      burst_timer_(process_, [this] { start_bursts(); }),
+      fault_timer_(process_, [this] { inject_fault(); }) {
+  using enum Counter;
+  const std::vector<FaultKind> all_kinds{
+      {kServerCrash, &FaultInjector::crash_server, 8},
+      {kServerPause, &FaultInjector::pause_server, 3},
+      {kPoolPowerLoss, &FaultInjector::cut_pool_power, 0.7},
+      {kHostCrash, &FaultInjector::crash_host, 4},
+      {kOtherCrash, &FaultInjector::crash_coordinator_or_manager, 1},
+      {kOtherPause, &FaultInjector::pause_any_node, 2},
+      {kClientReconnect, &FaultInjector::reconnect_client, 1},
+      {kLinkPartition, &FaultInjector::partition_link, 3},
+      {kClusterPartition, &FaultInjector::partition_cluster, 3},
+      {kPathLoss, &FaultInjector::cut_paths, 2},
+      {kConnectionReset, &FaultInjector::reset_connections, 1},
+      {kDelayAndDuplication, &FaultInjector::delay_and_duplicate, 1},
+      {kReorderedFrames, &FaultInjector::reorder_frames, 2},
+      {kDroppedRequests, &FaultInjector::drop_requests, 1},
+      {kMetadataOutage, &FaultInjector::stop_metadata, 1},
+      {kMetadataTimeouts, &FaultInjector::time_out_metadata, 1},
+      {kStuckDevice, &FaultInjector::block_device, 2},
+      {kSlowDevice, &FaultInjector::slow_device, 1},
+      {kFailedSync, &FaultInjector::fail_sync, 1},
+      {kBitRot, &FaultInjector::flip_bit, 1},
+      {kEmptyDevice, &FaultInjector::wipe_device, 2},
+      {kOldDevice, &FaultInjector::restore_old_image, 3},
+  };
+  while (kinds_.empty()) {
+    std::ranges::copy_if(all_kinds, std::back_inserter(kinds_),
+                         [this](const FaultKind&) { return random_.generate_bool(0.5); });
+  }
+  burst_timer_.start_after(random_.generate_duration({0s, max_interval_}));
+}
+
+void FaultInjector::handle_map_change() {
+  if (burst_timer_.is_pending() && random_.generate_bool(0.1)) {
+    burst_timer_.start_no_later_than(process_.now() + choose_duration(100us, 300ms));
+  }
+}
+
+void FaultInjector::heal_faults() {
+  spdlog::info("healing every fault");
+  burst_timer_.cancel();
+  fault_timer_.cancel();
+  undo_faults();
+  for (const auto& node : cluster_.get_nodes()) {
+    node->start();
+  }
+}
+
+/// Puts requests in flight for the fault to hit, which costs less than a high steady rate.
+void FaultInjector::start_bursts() {
+  for (Guest& guest : guests_) {
+    guest.submit_burst();
+  }
+  const ClusterOptions& options = cluster_.get_options();
+  fault_timer_.start_after(random_.generate_duration(
+      {0s, 3 * (options.network.latency.maximum + options.device.write_latency.maximum)}));
+}
+
+void FaultInjector::inject_fault() {
+  is_verifying_image_ = is_verifying_image_ && !cluster_.is_fully_replicated();
+  if (!is_verifying_image_) {
+    const FaultKind& kind = random_.choose_weighted(kinds_);
+    counters_[kind.counter] += (this->*kind.inject)() ? 1 : 0;
+  }
+  burst_timer_.start_after(random_.generate_bool(0.25)
+                               ? choose_duration(10us, 100ms)
+                               : random_.generate_duration({0s, max_interval_}));
+}
+
+bool FaultInjector::schedule_undo(const std::string& description, Task undo) {
+  const Duration duration = random_.generate_bool(0.5) ? choose_duration(1ms, 2s)
+                                                       : random_.generate_duration({1s, 8s});
+  spdlog::info("{} for {:.3f} s", description, to_seconds(duration));
+  undo_tasks_.emplace(next_undo_id_, std::move(undo));
+  process_.schedule_after(duration, [this, description, id = next_undo_id_++] {
+    if (auto entry = undo_tasks_.extract(id)) {
+      spdlog::info("ended: {}", description);
+      entry.mapped()();
+    }
+  });
+  return true;
+}
+
+void FaultInjector::undo_faults() {
+  for (auto& [id, undo] : std::exchange(undo_tasks_, {})) {
+    undo();
+  }
+}
+
+Duration FaultInjector::choose_duration(Duration minimum, Duration maximum) {
+  return from_seconds(to_seconds(minimum) * std::pow(to_seconds(maximum) / to_seconds(minimum),
+                                                     random_.generate_fraction()));
+}
+
+CrashKind FaultInjector::choose_crash_kind() {
+  return random_.generate_bool(0.5) ? CrashKind::kPowerLoss : CrashKind::kProcessExit;
+}
+
+bool FaultInjector::crash_node(Node& node) {
+  if (!node.is_running()) {
+    return false;
+  }
+  const CrashKind kind = choose_crash_kind();
+  node.crash(kind);
+  return schedule_undo(
+      node.get_name() + (kind == CrashKind::kPowerLoss ? " has no power" : " is killed"),
+      [&node] { node.start(); });
+}
+
+bool FaultInjector::pause_node(Node& node) {
+  if (!node.is_running() || node.is_paused()) {
+    return false;
+  }
+  node.set_paused(true);
+  return schedule_undo(node.get_name() + " is paused", [&node] { node.set_paused(false); });
+}
+
+bool FaultInjector::cut_pool_power() {
+  for (ServerNode* server : cluster_.get_servers()) {
+    server->crash(CrashKind::kPowerLoss);
+    schedule_undo(server->get_name() + " has no power", [server] { server->start(); });
+  }
+  return true;
+}
+
+bool FaultInjector::crash_host() {
+  HostNode& host = *random_.choose_element(cluster_.get_hosts());
+  if (!crash_node(host)) {
+    return false;
+  }
+  if (random_.generate_bool(0.1)) {
+    spdlog::info("{} loses its state file", host.get_name());
+    host.state_file.contents.clear();
+  }
+  for (Guest& guest : guests_) {
+    if (guest.is_running_on(host) && random_.generate_bool(0.7)) {
+      guest.reboot();
+    }
+  }
+  return true;
+}
+
+bool FaultInjector::crash_coordinator_or_manager() {
+  return random_.generate_bool(0.5)
+             ? crash_node(*random_.choose_element(cluster_.get_coordinators()))
+             : crash_node(*random_.choose_element(cluster_.get_managers()));
+}
+
+bool FaultInjector::reconnect_client() {
+  SimDisk& disk = random_.choose_element(guests_).get_disk();
+  spdlog::info("the client of {} reconnects", disk.get_name());
+  disk.get_client().reconnect();
+  return true;
+}
+
+}  // namespace flowdisk::sim

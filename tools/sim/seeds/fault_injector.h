@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "sim/cluster/cluster.h"
+#include "sim/cluster/stored_data.h"
+#include "sim/seeds/counters.h"
+#include "sim/seeds/guest.h"
+
+namespace flowdisk::sim {
+
+/// Injects overlapping random faults, each with its own duration, until `heal_faults`. Each run
+/// uses a random subset of the kinds, so that rare combinations occur often in some runs.
+class FaultInjector {
+ public:
+  FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Counters& counters);
+
+  /// May bring the next fault forward, into the recovery that the map change starts.
+  void handle_map_change();
+  /// Ends every fault, starts every node and injects no more.
+  void heal_faults();
+  /// Returns the sectors in which one copy got a flipped bit.
+  const std::vector<StoredSector>& get_corrupted_sectors() const { return corrupted_sectors_; }
+
+ private:
+  struct FaultKind {
+    Counter counter;
+    /// Returns false if the fault is not possible now.
+    bool (FaultInjector::*inject)();
+    double weight;
+  };
+
+  void start_bursts();
+  void inject_fault();
+  /// Logs the fault and runs `undo` after a random time.
+  bool schedule_undo(const std::string& description, Task undo);
+  void undo_faults();
+  /// Returns a duration whose logarithm is uniformly distributed.
+  Duration choose_duration(Duration minimum, Duration maximum);
+  CrashKind choose_crash_kind();
+  ServerNode& choose_server() { return *random_.choose_element(cluster_.get_servers()); }
+  Node& choose_node() { return *random_.choose_element(cluster_.get_nodes()); }
+  /// Returns a server whose stored data may be destroyed, because all of it has an intact copy.
+  ServerNode* choose_redundant_server();
+  bool crash_node(Node& node);
+  bool pause_node(Node& node);
+  bool block_links(const std::string& description, const std::vector<LinkFilter>& links);
+
+  bool crash_server() { return crash_node(choose_server()); }
+  bool pause_server() { return pause_node(choose_server()); }
+  bool pause_any_node() { return pause_node(choose_node()); }
+  bool cut_pool_power();
+  bool crash_host();
+  bool crash_coordinator_or_manager();
+  bool reconnect_client();
+
+  bool partition_link();
+  bool partition_cluster();
+  bool cut_paths();
+  bool reset_connections();
+  bool delay_and_duplicate();
+  bool reorder_frames();
+  bool drop_requests();
+  bool stop_metadata();
+  bool time_out_metadata();
+
+  bool block_device();
+  bool slow_device();
+  bool fail_sync();
+  bool flip_bit();
+  bool wipe_device();
+  bool restore_old_image();
+
+  SimCluster& cluster_;
+  std::vector<Guest>& guests_;
+  Counters& counters_;
+  SimProcess process_;
+  Random random_;
+  std::vector<FaultKind> kinds_;
+  Duration max_interval_;
+  Timer burst_timer_;
+  Timer fault_timer_;
+  absl::btree_map<uint64_t, Task> undo_tasks_;
+  uint64_t next_undo_id_ = 0;
+
+  std::vector<StoredSector> corrupted_sectors_;
+  /// The only server with flipped bits, which may be undetected until the run ends.
+  ServerNode* corrupted_server_ = nullptr;
+  ServerNode* imaged_server_ = nullptr;
+  DeviceImage old_image_;
+  /// No fault starts until the server with an old image has verified its copies.
+  bool is_verifying_image_ = false;
+};
+
+}  // namespace flowdisk::sim

@@ -1,0 +1,236 @@
+#include "sim/seeds/seed_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "check/limits.h"
+#include "check/stalls.h"
+#include "sim/cluster/stored_data.h"
+#include "sim/seeds/fault_injector.h"
+
+namespace flowdisk::sim {
+namespace {
+
+constexpr Duration kFaultPeriod = 20s;
+constexpr Duration kProgressTimeout = from_seconds(check::kMaxStallSeconds);
+constexpr Duration kReplicationTimeout = 600s;
+constexpr uint64_t kDeviceBytes = 16 * kMiB;
+
+ClusterOptions choose_cluster(Random& random) {
+  const auto choose_count = [&](uint32_t minimum, uint32_t maximum) {
+    return static_cast<uint32_t>(random.generate_between(minimum, maximum));
+  };
+  const auto choose_latency = [&] {
+    return DurationRange{20us, 100us * (1 << random.generate_below(7))};
+  };
+  ClusterOptions options{
+      .seed = random.generate(),
+      .server_count = choose_count(3, 5),
+      .host_count = 2,
+      .coordinator_count = choose_count(1, 2),
+      .manager_count = choose_count(1, 2),
+      .layout = {.group_count = choose_count(2, 10), .stripe_bytes = 8192U << choose_count(0, 4)},
+      .device_bytes = kDeviceBytes,
+      .server = {.device_model = DeviceModelConfig{.units_per_second = 500.0 * choose_count(1, 4)}},
+      .device = {choose_latency(), choose_latency(), choose_latency()},
+      .network = {.latency = choose_latency()},
+      .metadata = {.latency = choose_latency()},
+      .max_clock_drift = random.generate_bool(0.5) ? 0.04 : 0};
+  if (random.generate_bool(0.3)) {
+    options.server.scrub_period = 10s;
+  }
+  if (random.generate_bool(0.1)) {
+    options.server.read_lease = 0s;
+  }
+  return options;
+}
+
+class SeedRun {
+ public:
+  explicit SeedRun(uint64_t seed) : random_(seed), cluster_(choose_cluster(random_)) {
+    for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
+      guests_.emplace_back(cluster_, random_.generate());
+    }
+  }
+
+  SeedResult execute() {
+    if (random_.generate_bool(0.02)) {
+      fill_pool();
+    }
+    FaultInjector injector(cluster_, guests_, result_.counters);
+    cluster_.on_map_change = [&](const pb::ClusterMap& previous) {
+      count_map_change(previous);
+      injector.handle_map_change();
+    };
+    administer_cluster();
+    injector.heal_faults();
+    if (check_progress()) {
+      check_final_contents();
+    }
+    std::ranges::move(cluster_.list_safety_violations(), std::back_inserter(result_.violations));
+    for (const Guest& guest : guests_) {
+      check_replies(guest.get_disk().get_record(), injector.get_corrupted_sectors());
+    }
+    check_fatal_errors();
+    cluster_.on_map_change = nullptr;
+    result_.trace_hash = cluster_.get_simulation().get_trace_hash();
+    return std::move(result_);
+  }
+
+ private:
+  bool expect(bool condition, std::string violation) {
+    if (!condition) {
+      spdlog::error("violation: {}", violation);
+      result_.violations.push_back(std::move(violation));
+    }
+    return condition;
+  }
+
+  void fill_pool() {
+    filler_ = &cluster_.add_disk(
+        {.name = "filler", .size_bytes = kDeviceBytes * cluster_.get_servers().size()});
+    expect(!filler_->write_range({0, filler_->get_size()}), "a full pool accepted every write");
+  }
+
+  /// Runs the fault period, with administrative operations at random times.
+  void administer_cluster() {
+    Simulation& simulation = cluster_.get_simulation();
+    const Time end_time = simulation.now() + kFaultPeriod;
+    const double attach_probability = random_.generate_bool(0.6) ? 0.25 : 0;
+    const double resize_probability = random_.generate_bool(0.25) ? 0.1 : 0;
+    Counters& counters = result_.counters;
+    while (simulation.now() < end_time) {
+      cluster_.run_for(random_.generate_duration({0s, 2s}));
+      Guest& guest = random_.choose_element(guests_);
+      if (guest.is_moving() || random_.generate_bool(attach_probability)) {
+        counters[Counter::kForcedAttach] += guest.is_moving() ? 0 : 1;
+        guest.move_to_other_host(2s);
+      } else if (counters[Counter::kAddedServer] == 0 &&
+                 random_.generate_bool(resize_probability)) {
+        cluster_.add_server(1s);
+        ++counters[Counter::kAddedServer];
+      } else if (random_.generate_bool(resize_probability)) {
+        const std::string& name = random_.choose_element(cluster_.get_servers())->get_name();
+        const ApiResult drained =
+            cluster_.call_api("POST", fmt::format("/v1/servers/{}/drain", name),
+                              {{"allow_overcommit", true}}, 1s);
+        counters[Counter::kDrainedServer] += drained.status == 200 ? 1 : 0;
+      }
+    }
+  }
+
+  void count_map_change(const pb::ClusterMap& previous) {
+    const pb::ClusterMap& map = cluster_.get_map();
+    ++result_.counters[Counter::kMapChanges];
+    for (int index = 0; index < map.groups_size(); ++index) {
+      const auto is_promoted = [&](const pb::Member& member) {
+        const pb::Member* before = find_member(previous.groups(index), member.server());
+        return is_full_copy(member) && before != nullptr && !is_full_copy(*before);
+      };
+      if (!has_live_full_copy(previous, previous.groups(index)) &&
+          std::ranges::any_of(map.groups(index).members(), is_promoted)) {
+        ++result_.counters[Counter::kMerges];
+      }
+    }
+  }
+
+  bool check_progress() {
+    const Time heal_time = cluster_.get_simulation().now();
+    for (const Guest& guest : guests_) {
+      guest.get_disk().stop_workloads();
+    }
+    const auto has_progressed = [&](const Guest& guest) {
+      return guest.is_moving() || guest.get_disk().get_client().is_idle();
+    };
+    cluster_.wait_until([&] { return std::ranges::all_of(guests_, has_progressed); });
+    result_.recovery_time = cluster_.get_simulation().now() - heal_time;
+    return expect(result_.recovery_time <= kProgressTimeout,
+                  fmt::format("requests were still pending {:.1f} s after healing",
+                              to_seconds(result_.recovery_time)));
+  }
+
+  void check_final_contents() {
+    for (Guest& guest : guests_) {
+      const bool is_attached = cluster_.wait_until([&] {
+        if (guest.is_moving()) {
+          guest.move_to_other_host(2s);
+          guest.get_disk().stop_workloads();
+        }
+        return !guest.is_moving();
+      });
+      expect(is_attached, "an attachment did not complete after healing");
+    }
+    if (filler_ != nullptr) {
+      expect(filler_->get_client().execute_request(check::RequestType::kTrim,
+                                                   {0, filler_->get_size()}),
+             "a trim of the full pool failed");
+    }
+    if (!expect(cluster_.wait_until_replicated(kReplicationTimeout),
+                "a group did not return to two complete members")) {
+      return;
+    }
+    for (const Guest& guest : guests_) {
+      SimDisk& disk = guest.get_disk();
+      if (disk.read_range({0, disk.get_size()})) {
+        read_every_copy(cluster_, disk);
+      }
+      disk.write_range({0, kUnitBytes});
+      expect(disk.get_client().is_idle(), "a request to the healed pool got no reply");
+    }
+  }
+
+  void check_replies(const check::DiskRecord& record,
+                     const std::vector<StoredSector>& corrupted_sectors) {
+    result_.counters[Counter::kRequests] += record.requests.size();
+    for (const check::Request& request : record.requests) {
+      if (request.outcome != check::Outcome::kError || request.is_deposed) {
+        continue;
+      }
+      // One checksum covers up to `kUnitBytes` around the flipped bit.
+      const auto is_in_request = [&](const StoredSector& sector) {
+        return sector.disk_offset + kUnitBytes > request.offset &&
+               sector.disk_offset < request.offset + request.length + kUnitBytes;
+      };
+      if (request.error_number == ENOSPC && filler_ != nullptr) {
+        ++result_.counters[Counter::kNoSpaceErrors];
+      } else if (request.error_number == EIO && request.type == check::RequestType::kRead &&
+                 std::ranges::any_of(corrupted_sectors, is_in_request)) {
+        ++result_.counters[Counter::kUnreadableErrors];
+      } else {
+        expect(false, fmt::format("{}: the request {}+{} failed with errno {} at {:.6f}",
+                                  record.info.name, request.offset, request.length,
+                                  request.error_number, to_seconds(request.completed)));
+        break;
+      }
+    }
+    // A host measures the window with its own clock.
+    const check::LimitResult limits = check::check_limits(record);
+    expect(limits.exceeded_count == 0 || cluster_.get_options().max_clock_drift > 0,
+           fmt::format("{}: a window exceeds the limit by a factor {:.3f} at {:.3f}",
+                       record.info.name, limits.peak_ratio, limits.peak_time));
+  }
+
+  /// Only an injected I/O error may end a process.
+  void check_fatal_errors() {
+    for (const auto& node : cluster_.get_nodes()) {
+      for (const Error& error : node->get_fatal_errors()) {
+        expect(error.code == ErrorCode::kIo,
+               fmt::format("{} ended: {}", node->get_name(), error.message));
+      }
+    }
+  }
+
+  Random random_;
+  SimCluster cluster_;
+  std::vector<Guest> guests_;
+  SimDisk* filler_ = nullptr;
+  SeedResult result_;
+};
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed) { return SeedRun(seed).execute(); }
+
+}  // namespace flowdisk::sim

@@ -1,0 +1,24 @@
+// One run: a random cluster and workload, overlapping random faults, healing and every check.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "sim/seeds/counters.h"
+
+namespace flowdisk::sim {
+
+struct SeedResult {
+  /// Empty if the run passed.
+  std::vector<std::string> violations;
+  Counters counters;
+  /// From healing until every request had its reply.
+  Duration recovery_time{};
+  /// Equal for equal runs.
+  uint64_t trace_hash = 0;
+};
+
+SeedResult run_seed(uint64_t seed);
+
+}  // namespace flowdisk::sim

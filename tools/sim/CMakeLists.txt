@@ -1,4 +1,3 @@
 add_subdirectory(runtime)
-if(TARGET flowdisk_check)
-  add_subdirectory(cluster)
-endif()
+add_subdirectory(cluster)
+add_subdirectory(seeds)

@@ -1,0 +1,78 @@
+// Bit rot: reads use the other copy, and reads and the scrub repair the damaged one.
+#include <gmock/gmock.h>
+
+#include "sim/cluster/stored_data.h"
+#include "simulation/storm_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+constexpr ByteRange kWholeDisk{0, 3 * kMiB};
+
+class Corruption : public testing::Test {
+ protected:
+  void start_cluster(Duration scrub_period) {
+    ClusterOptions options{.server_count = 3};
+    options.server.scrub_period = scrub_period;
+    cluster.emplace(options);
+    disk = &cluster->add_disk({.size_bytes = kWholeDisk.length});
+    ASSERT_TRUE(disk->write_range(kWholeDisk));
+  }
+
+  /// Corrupts the server's copy of each sector whose offset is a multiple of `interval_bytes`.
+  void corrupt_server(ServerId server, uint64_t interval_bytes = 50 * kKiB) {
+    SimDevice& device = cluster->get_server(server).device;
+    for (const StoredSector& sector : list_stored_sectors(device)) {
+      if (sector.disk_offset % interval_bytes == 0) {
+        corrupt_sector(device, sector);
+      }
+    }
+  }
+
+  std::optional<SimCluster> cluster;
+  SimDisk* disk = nullptr;
+};
+
+TEST_F(Corruption, AReadReturnsTheOtherCopyAndTheDamagedCopyIsRepaired) {
+  start_cluster(1000h);
+  corrupt_server(0);
+  EXPECT_TRUE(disk->read_range(kWholeDisk));
+  EXPECT_GT(read_every_copy(*cluster, *disk), 0);
+  cluster->run_for(5s);
+  expect_intact_copies(*cluster);
+}
+
+TEST_F(Corruption, TheScrubRepairsDataThatNobodyReads) {
+  start_cluster(30s);
+  for (ServerId server = 0; server < 3; ++server) {
+    corrupt_server(server);
+    cluster->run_for(90s);
+  }
+  expect_intact_copies(*cluster);
+}
+
+TEST_F(Corruption, AReadFailsIfBothCopiesAreDamagedUntilTheRangeIsRewritten) {
+  start_cluster(1000h);
+  for (ServerId server = 0; server < 3; ++server) {
+    corrupt_server(server, kWholeDisk.length);
+  }
+  EXPECT_FALSE(disk->read_range({0, kUnitBytes}));
+  EXPECT_EQ(disk->get_record().requests.back().error_number, EIO);
+  EXPECT_TRUE(disk->read_range({kUnitBytes, kWholeDisk.length - kUnitBytes}));
+  EXPECT_TRUE(disk->write_range({0, kUnitBytes}));
+  expect_intact_copies(*cluster);
+}
+
+TEST_F(Corruption, AReturningServerRepairsWhatWasDamagedOnTheOnlyOtherCopy) {
+  start_cluster(30s);
+  cluster->get_server(1).crash();
+  corrupt_server(0);
+  ASSERT_TRUE(cluster->wait_until_replicated());
+  cluster->get_server(1).start();
+  cluster->run_for(90s);
+  EXPECT_TRUE(disk->read_range(kWholeDisk));
+  expect_intact_copies(*cluster);
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -1,0 +1,130 @@
+// One fault under a storm: every promise holds, and the longest stall meets its goal.
+#include <gmock/gmock.h>
+
+#include "simulation/storm_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+struct FailoverCase {
+  const char* name;
+  Duration max_stall;
+  void (*inject_fault)(SimCluster&);
+};
+
+void PrintTo(const FailoverCase& value, std::ostream* stream) { *stream << value.name; }
+
+void kill_managers(SimCluster& cluster) {
+  for (ManagerNode* manager : cluster.get_managers()) {
+    manager->crash();
+  }
+}
+
+Duration drop_io_request(const Identity& /*peer*/, const Frame& frame) {
+  return frame.type == MessageType::kIoRequest ? kDropFrame : kDeliverFrame;
+}
+
+constexpr FailoverCase kCases[] = {
+    {"ServerCrash", 1s, [](SimCluster& cluster) { cluster.get_server(1).crash(); }},
+    {"ServerRestart", 1s, [](SimCluster& cluster) { cluster.get_server(1).restart(); }},
+    {"FailedSync", 1s, [](SimCluster& cluster) { cluster.get_server(1).device.fail_next_sync(); }},
+    {"SilentPath", 1s, [](SimCluster& cluster) { cluster.cut_direct_paths(0, 0); }},
+    {"ResetPath", 1s,
+     [](SimCluster& cluster) {
+       cluster.cut_direct_paths(0, 1);
+       cluster.get_network().reset_connections({"host-0", "", 1});
+     }},
+    {"BothPaths", 1s, [](SimCluster& cluster) { cluster.cut_direct_paths(0); }},
+    {"WholeNetwork", 1s,
+     [](SimCluster& cluster) { cluster.get_network().block_both_ways({.path = 0}); }},
+    {"ServerPowerLoss", 2500ms,
+     [](SimCluster& cluster) { cluster.get_server(1).crash(CrashKind::kPowerLoss); }},
+    {"ServerPause", 2500ms, [](SimCluster& cluster) { cluster.get_server(1).set_paused(true); }},
+    {"ServerPartition", 2500ms,
+     [](SimCluster& cluster) { cluster.get_network().block_both_ways({"server-1"}); }},
+    {"ServerCannotSend", 2500ms,
+     [](SimCluster& cluster) { cluster.get_network().block_one_way({"server-1"}); }},
+    {"ServerCannotReceive", 2500ms,
+     [](SimCluster& cluster) { cluster.get_network().block_one_way({"", "server-1"}); }},
+    {"StuckDevice", 2500ms,
+     [](SimCluster& cluster) { cluster.get_server(1).device.set_stuck(true); }},
+    {"HundredfoldSlowerDevice", 10s,
+     [](SimCluster& cluster) { cluster.get_server(1).get_role().set_model_speed(0.01); }},
+    {"ServerDropsRequests", 10s,
+     [](SimCluster& cluster) { cluster.get_server(1).frame_filter = drop_io_request; }},
+    {"ServerDropsDirectRequestsOfOneHost", 10s,
+     [](SimCluster& cluster) {
+       cluster.get_server(1).frame_filter = [](const Identity& peer, const Frame& frame) {
+         return peer.name == "host-0" ? drop_io_request(peer, frame) : kDeliverFrame;
+       };
+     }},
+    {"OnlyOtherServersReachTheServer", 10s,
+     [](SimCluster& cluster) {
+       for (const char* machine : {"host-0", "coordinator-0", "coordinator-1"}) {
+         cluster.get_network().block_both_ways({machine, "server-1"});
+       }
+     }},
+};
+
+class SlowFailover : public testing::TestWithParam<std::tuple<FailoverCase, bool>> {};
+
+TEST_P(SlowFailover, KeepsEveryPromise) {
+  const auto& [failover, has_manager] = GetParam();
+  StormCluster cluster;
+  if (!has_manager) {
+    kill_managers(cluster);
+  }
+  cluster.run_for(1s);
+  failover.inject_fault(cluster);
+  cluster.record_failover(failover.name);
+  cluster.run_for(18s);
+  cluster.expect_promises_held(failover.max_stall);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowFailover,
+                         testing::Combine(testing::ValuesIn(kCases), testing::Bool()),
+                         [](const auto& case_info) {
+                           return std::string(std::get<0>(case_info.param).name) +
+                                  (std::get<1>(case_info.param) ? "" : "WithoutManager");
+                         });
+
+TEST(SlowFailureDetection, EvictsNoServerInTenSaturatedMinutesWithSchedulingDelays) {
+  StormCluster cluster({}, 150);
+  Random random(1);
+  int eviction_count = 0;
+  cluster.on_map_change = [&](const pb::ClusterMap&) {
+    eviction_count += count_down_servers(cluster.get_map());
+  };
+  while (cluster.get_seconds() < 600) {
+    Node& node = *random.choose_element(cluster.get_nodes());
+    node.set_paused(true);
+    cluster.run_for(random.generate_duration({1ms, 400ms}));
+    node.set_paused(false);
+    cluster.run_for(random.generate_duration({50ms, 1s}));
+  }
+  EXPECT_EQ(eviction_count, 0);
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
+TEST(SlowFailureDetection, ReadmitsAFlappingServerLessAndLessOften) {
+  constexpr int kFlapCount = 40;
+  StormCluster cluster({}, 300);
+  int eviction_count = 0;
+  cluster.on_map_change = [&](const pb::ClusterMap& previous) {
+    eviction_count += count_down_servers(cluster.get_map()) > count_down_servers(previous) ? 1 : 0;
+  };
+  for (int flap = 0; flap < kFlapCount; ++flap) {
+    cluster.get_server(1).set_paused(true);
+    cluster.record_failover("server-1 pauses");
+    cluster.run_for(2500ms);
+    cluster.get_server(1).set_paused(false);
+    cluster.run_for(2500ms);
+  }
+  fmt::print("{} evictions in {} pauses\n", eviction_count, kFlapCount);
+  EXPECT_LE(eviction_count, kFlapCount / 4);
+  cluster.expect_promises_held(2500ms);
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_server(1).is_serving(); }, 600s));
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

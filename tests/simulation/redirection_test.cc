@@ -1,0 +1,70 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "simulation/storm_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+/// Runs the cluster and returns the units that each coordinator forwarded meanwhile.
+std::vector<double> measure_forwarded_units(SimCluster& cluster, Duration duration) {
+  const auto read_counters = [&] {
+    std::vector<double> units;
+    for (const CoordinatorNode* node : cluster.get_coordinators()) {
+      units.push_back(node->is_running() ? node->get_role().get_forwarded_units() : 0);
+    }
+    return units;
+  };
+  std::vector<double> units = read_counters();
+  cluster.run_for(duration);
+  std::ranges::transform(read_counters(), units, units.begin(), std::minus());
+  return units;
+}
+
+double sum_units(const std::vector<double>& units) {
+  return std::reduce(units.begin(), units.end());
+}
+
+void redirect_hosts(SimCluster& cluster, size_t host_count) {
+  for (size_t host = 1; host <= host_count; ++host) {
+    cluster.cut_direct_paths(host);
+  }
+  cluster.record_failover("hosts lose their direct paths");
+}
+
+TEST(SlowRedirection, SpreadsOverCoordinatorsSurvivesTheBusiestAndFailsBack) {
+  StormCluster cluster({.server_count = 8, .host_count = 40, .coordinator_count = 4}, 500);
+  redirect_hosts(cluster, 4);
+  cluster.run_for(2s);
+  const std::vector<double> units = measure_forwarded_units(cluster, 4s);
+  const auto busiest = std::ranges::max_element(units);
+  const double ratio = *busiest / (sum_units(units) / 4);
+  fmt::print("the busiest coordinator carries {:.3f} times the mean\n", ratio);
+  EXPECT_LE(ratio, 1.25);
+
+  cluster.get_coordinator(busiest - units.begin()).crash();
+  cluster.record_failover("the busiest coordinator crashes");
+  cluster.run_for(11s);
+  cluster.get_network().heal_all();
+  cluster.run_for(15s);
+  EXPECT_EQ(sum_units(measure_forwarded_units(cluster, 1s)), 0);
+  cluster.expect_promises_held(1s);
+}
+
+TEST(SlowRedirection, SurvivesTheLossOfAServerACoordinatorAndTheLeaderAtOnce) {
+  StormCluster cluster(
+      {.server_count = 6, .host_count = 41, .coordinator_count = 3, .manager_count = 3}, 700);
+  redirect_hosts(cluster, 40);
+  cluster.run_for(3s);
+  cluster.get_server(0).crash(CrashKind::kPowerLoss);
+  cluster.get_coordinator(0).crash(CrashKind::kPowerLoss);
+  cluster.find_leader()->crash(CrashKind::kPowerLoss);
+  cluster.record_failover("one machine with three roles loses power");
+  cluster.run_for(18s);
+  cluster.expect_promises_held(2500ms);
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

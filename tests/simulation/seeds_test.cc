@@ -1,0 +1,39 @@
+// The fixed set of random fault runs. `flowdisk-sim --seed N` repeats one with its log.
+#include <gmock/gmock.h>
+
+#include "sim/seeds/seed_run.h"
+
+namespace flowdisk::sim {
+namespace {
+
+constexpr uint64_t kSeedsPerTest = 50;
+
+void expect_seeds_pass(uint64_t first_seed, uint64_t seed_count) {
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    EXPECT_THAT(run_seed(seed).violations, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
+class SlowSeeds : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SlowSeeds, Pass) { expect_seeds_pass(GetParam(), kSeedsPerTest); }
+
+INSTANTIATE_TEST_SUITE_P(, SlowSeeds, testing::Range<uint64_t>(100, 600, kSeedsPerTest));
+
+TEST(Seeds, Pass) { expect_seeds_pass(1, 20); }
+
+TEST(Seeds, ASeedReproducesItsRunAndAnotherSeedDoesNot) {
+  std::vector<uint64_t> trace_hashes;
+  for (uint64_t seed = 21; seed < 31; ++seed) {
+    const uint64_t trace_hash = run_seed(seed).trace_hash;
+    EXPECT_THAT(trace_hashes, testing::Not(testing::Contains(trace_hash)));
+    trace_hashes.push_back(trace_hash);
+  }
+  // The heap addresses, and with them the order of hash tables, differ from the first runs.
+  for (uint64_t seed = 21; seed < 31; ++seed) {
+    EXPECT_EQ(run_seed(seed).trace_hash, trace_hashes[seed - 21]) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -58,6 +58,8 @@ enum class SafetyRule : uint8_t {
   kRefuseUnsafeMerge,
 };
 
+inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kRefuseUnsafeMerge) + 1;
+
 /// Bit `n` removes the rule with value `n`.
 inline thread_local uint64_t removed_safety_rules = 0;
 

@@ -191,7 +191,8 @@ TEST(SlowRebuild, AddsDrainsAndRemovesServersWithoutReducingRedundancy) {
   };
   cluster.add_server();
   ASSERT_TRUE(wait_for_return(cluster, 4));
-  EXPECT_NEAR(count_memberships(cluster.get_map(), 4), 2.0 * cluster.get_map().groups_size() / 5, 1);
+  EXPECT_NEAR(count_memberships(cluster.get_map(), 4), 2.0 * cluster.get_map().groups_size() / 5,
+              1);
 
   ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-0/drain").status, 200);
   ASSERT_TRUE(cluster.wait_until([&] { return count_memberships(cluster.get_map(), 0) == 0; }));

@@ -144,8 +144,8 @@ ServerNode& SimCluster::create_server(const ServerDescription& description) {
 
 ServerNode& SimCluster::add_server(Duration timeout) {
   const ServerDescription description = describe_server(servers_.size());
-  call_api(
-      "POST", "/v1/servers", {{"name", description.name}, {"addresses", description.addresses}}, timeout);
+  call_api("POST", "/v1/servers",
+           {{"name", description.name}, {"addresses", description.addresses}}, timeout);
   return create_server(description);
 }
 

@@ -13,23 +13,25 @@ namespace {
 void append_service_violations(const check::CheckPlan& plan, const check::DiskRecord& record,
                                std::vector<std::string>& violations) {
   const std::string& name = record.info.name;
-  const check::StallResult stalls = check::check_stalls(plan, record);
+  const auto stalls = check::find_stalls(record);
+  const check::Period longest = check::check_stalls(plan, record.info, stalls).longest_stall;
   if (stalls.error_count > 0) {
     violations.push_back(fmt::format("{}: {} requests failed, the first with errno {} at {:.3f}",
                                      name, stalls.error_count, stalls.first_error_number,
                                      stalls.first_error_time));
   }
-  if (stalls.longest_stall.get_length() > check::kMaxStallSeconds || stalls.unanswered_count > 0) {
+  if (longest.get_length() > check::kMaxStallSeconds || stalls.unanswered_count > 0) {
     violations.push_back(fmt::format("{}: stalled from {:.3f} to {:.3f}; {} requests have no reply",
-                                     name, stalls.longest_stall.start, stalls.longest_stall.end,
-                                     stalls.unanswered_count));
+                                     name, longest.start, longest.end, stalls.unanswered_count));
   }
   if (const check::LimitResult limits = check::check_limits(record); limits.exceeded_count > 0) {
     violations.push_back(
         fmt::format("{}: {} windows exceed the limit, by a factor {:.4f} at {:.3f}", name,
                     limits.exceeded_count, limits.peak_ratio, limits.peak_time));
   }
-  if (const auto windows = check::check_reservation(plan, record); windows.missed_count > 0) {
+  const auto windows =
+      check::check_reservation(plan, record.info, check::score_windows(plan, record));
+  if (windows.missed_count > 0) {
     violations.push_back(
         fmt::format("{}: {} of {} windows miss the reservation, with a share of {:.4f} at {:.3f}",
                     name, windows.missed_count, windows.window_count, windows.lowest_ratio,
@@ -65,8 +67,9 @@ bool SimCluster::stop_workloads(Duration timeout) {
 double SimCluster::get_longest_stall() {
   double seconds = 0;
   for (const auto& disk : disks_) {
-    seconds = std::max(
-        seconds, check::check_stalls(get_plan(), disk->get_record()).longest_stall.get_length());
+    const check::DiskRecord& record = disk->get_record();
+    const auto stalls = check::check_stalls(get_plan(), record.info, check::find_stalls(record));
+    seconds = std::max(seconds, stalls.longest_stall.get_length());
   }
   return seconds;
 }

@@ -7,8 +7,8 @@ namespace flowdisk::sim {
 DiskClient& SimDisk::connect_client(const std::string& host, const std::string& socket_path) {
   history_.record.info.host = host;
   queue_depth_ = 0;
-  return *clients_.emplace_back(std::make_unique<DiskClient>(
-      environment_, history_, socket_path, clients_.size()));
+  return *clients_.emplace_back(
+      std::make_unique<DiskClient>(environment_, history_, socket_path, clients_.size()));
 }
 
 void SimDisk::close_clients(const std::string& socket_directory) {

@@ -86,8 +86,8 @@ void FaultInjector::inject_fault() {
 }
 
 bool FaultInjector::schedule_undo(const std::string& description, Task undo) {
-  const Duration duration = random_.generate_bool(0.5) ? choose_duration(1ms, 2s)
-                                                       : random_.generate_duration({1s, 8s});
+  const Duration duration =
+      random_.generate_bool(0.5) ? choose_duration(1ms, 2s) : random_.generate_duration({1s, 8s});
   spdlog::info("{} for {:.3f} s", description, to_seconds(duration));
   undo_tasks_.emplace(next_undo_id_, std::move(undo));
   process_.schedule_after(duration, [this, description, id = next_undo_id_++] {

@@ -22,7 +22,8 @@ WorkloadOptions choose_workload(Random& random) {
           .trim_share = zero_share,
           .zero_share = zero_share,
           .flush_share = 0.01,
-          .sizes = {{512, 3}, {1536, 3}, {4 * kKiB, 6}, {8 * kKiB, 4}, {20 * kKiB, 1}, {72 * kKiB, 0.2}},
+          .sizes =
+              {{512, 3}, {1536, 3}, {4 * kKiB, 6}, {8 * kKiB, 4}, {20 * kKiB, 1}, {72 * kKiB, 0.2}},
           .alignment = random.generate_bool(0.5) ? kSectorBytes : 4 * kKiB};
 }
 

@@ -113,9 +113,8 @@ class SeedRun {
         ++counters[Counter::kAddedServer];
       } else if (random_.generate_bool(resize_probability)) {
         const std::string& name = random_.choose_element(cluster_.get_servers())->get_name();
-        const ApiResult drained =
-            cluster_.call_api("POST", fmt::format("/v1/servers/{}/drain", name),
-                              {{"allow_overcommit", true}}, 1s);
+        const ApiResult drained = cluster_.call_api(
+            "POST", fmt::format("/v1/servers/{}/drain", name), {{"allow_overcommit", true}}, 1s);
         counters[Counter::kDrainedServer] += drained.status == 200 ? 1 : 0;
       }
     }

@@ -1,4 +1,4 @@
-// The HTTPS front end of the manager: REST API, metrics and dashboard. It runs on its own threads.
+// The HTTPS front end of the manager: REST API, metrics and dashboard. It runs on its own thread.
 #pragma once
 
 #include <functional>
@@ -17,7 +17,7 @@ struct ApiServerConfig {
   TlsFiles tls;
 };
 
-/// The destructor fails the requests in progress and joins the threads. It does not need the
+/// The destructor fails the requests in progress and joins the thread. It does not need the
 /// event loop to run.
 class ApiServer {
  public:

@@ -21,6 +21,12 @@ paths:
       responses:
         "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/status/history:
+    get:
+      summary: Show the pool's load over the last five minutes of this leader.
+      responses:
+        "200": {description: The samples from the oldest., content: {application/json: {schema: {$ref: "#/components/schemas/PoolHistory"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/disks:
     get:
       summary: List disks by name.
@@ -222,6 +228,13 @@ paths:
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/FlowPage"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/flows/{name}/history:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      summary: Show an attached disk's rate over the last five minutes of this leader.
+      responses:
+        "200": {description: The samples from the oldest., content: {application/json: {schema: {$ref: "#/components/schemas/FlowHistory"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
       summary: List the latest 10,000 events in the order in which they were stored.
@@ -329,7 +342,7 @@ components:
           additionalProperties: false
           required: [code, message]
           properties:
-            code: {type: string, enum: [invalid_argument, unauthenticated, permission_denied, not_found, method_not_allowed, conflict, too_large, not_leader, overloaded, outcome_unknown, internal]}
+            code: {type: string, enum: [invalid_argument, permission_denied, not_found, method_not_allowed, conflict, too_large, not_leader, overloaded, outcome_unknown, internal]}
             message: {type: string}
             leader_url: {type: string}
     Manager:
@@ -380,6 +393,23 @@ components:
           additionalProperties: false
           required: [ok, idle, unmet, unknown]
           properties: {ok: {type: integer}, idle: {type: integer}, unmet: {type: integer}, unknown: {type: integer}}
+    PoolHistory:
+      type: object
+      additionalProperties: false
+      required: [interval_seconds, capacity_device_iops, device_iops, background_device_iops]
+      properties:
+        interval_seconds: {type: number}
+        capacity_device_iops: {type: array, items: {type: number}}
+        device_iops: {type: array, items: {type: number}}
+        background_device_iops: {type: array, items: {type: number}}
+    FlowHistory:
+      type: object
+      additionalProperties: false
+      required: [flow, interval_seconds, iops]
+      properties:
+        flow: {$ref: "#/components/schemas/Flow"}
+        interval_seconds: {type: number}
+        iops: {type: array, items: {type: number}}
     Rebuild:
       type: object
       nullable: true

@@ -43,3 +43,11 @@ std::unexpected<Error> make_error(ErrorCode code, fmt::format_string<Arguments..
 
 #define FLOWDISK_CHECK(condition) \
   ((condition) ? void() : ::flowdisk::abort_on_failed_check(#condition, __FILE__, __LINE__))
+
+/// Returns the error of the `Result` that `expression` yields, if it has one.
+#define FLOWDISK_RETURN_IF_ERROR(expression)                          \
+  do {                                                                \
+    if (const auto& checked_result = (expression); !checked_result) { \
+      return std::unexpected(checked_result.error());                 \
+    }                                                                 \
+  } while (false)

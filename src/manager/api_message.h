@@ -3,6 +3,7 @@
 
 #include <map>
 #include <string>
+#include <string_view>
 
 #include "base/types.h"
 #include "runtime/network.h"
@@ -28,6 +29,12 @@ struct ApiResponse {
   std::string body;
   std::string content_type = "application/json";
 };
+
+/// `leader_url` is omitted if it is empty.
+ApiResponse make_error_response(int status, std::string_view code, std::string_view message,
+                                std::string_view leader_url = {});
+
+inline constexpr size_t kMaxApiBodyBytes = 8 * kMiB;
 
 using ApiCallback = Callback<void(ApiResponse)>;
 

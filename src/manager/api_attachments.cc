@@ -1,0 +1,262 @@
+// Attaching and detaching disks.
+#include "manager/api_handlers.h"
+
+namespace flowdisk {
+namespace {
+
+/// Covers a host's search for a new leader.
+constexpr Duration kHostConnectionTimeout = 3s;
+constexpr Duration kExportTimeout = 20s;
+/// `AttachmentFeed` ends a release sooner than this.
+constexpr Duration kDetachTimeout = 5s;
+
+struct AttachRequest {
+  std::string disk_name;
+  std::string host;
+  bool is_forced = false;
+  bool is_migration = false;
+  /// Set by the plan: the owner that a forced attachment fences.
+  std::string fenced_host;
+};
+
+bool has_failed(const pb::AttachmentStatus* status, const pb::DiskRecord& disk) {
+  return status != nullptr && status->attach_epoch() == disk.attach_epoch() &&
+         (status->state() == pb::AttachmentStatus::FAILED ||
+          status->state() == pb::AttachmentStatus::FENCED);
+}
+
+/// Waits for the hosts' connections, commits the attachments and waits for the exports.
+class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
+ public:
+  /// `reply` receives an array of exports.
+  AttachOperation(LeaderState& state, std::vector<AttachRequest> requests, ReplyCallback reply)
+      : state_(state), requests_(std::move(requests)), reply_(std::move(reply)) {}
+
+  void start() {
+    const auto is_settled = [this](const AttachRequest& request) {
+      return state_.peers.is_connected(Role::kHost, request.host) || !is_known_host(request.host);
+    };
+    state_.feed.wait_until([=, this] { return std::ranges::all_of(requests_, is_settled); },
+                           kHostConnectionTimeout,
+                           [self = shared_from_this()](bool) { self->commit_attachments(); });
+  }
+
+ private:
+  bool is_known_host(const std::string& host) const {
+    return state_.flows.get_hosts().contains(host) ||
+           std::ranges::count(state_.config.host_names, host) > 0;
+  }
+
+  void commit_attachments() {
+    state_.writer.submit(
+        [this](CatalogChange& change) -> Result<> {
+          for (AttachRequest& request : requests_) {
+            FLOWDISK_RETURN_IF_ERROR(plan_attachment(request, change));
+          }
+          return {};
+        },
+        [self = shared_from_this()](const Result<>& result) { self->handle_committed(result); });
+  }
+
+  Result<> plan_attachment(AttachRequest& request, CatalogChange& change) const {
+    const auto stored = resolve_disk(state_.catalog, request.disk_name);
+    FLOWDISK_RETURN_IF_ERROR(stored);
+    if (!is_known_host(request.host)) {
+      return make_error(ErrorCode::kNotFound, "host {} does not exist", quote_text(request.host));
+    }
+    if (!state_.peers.is_connected(Role::kHost, request.host)) {
+      return make_error(ErrorCode::kConflict, "host {} is not connected to the manager",
+                        quote_text(request.host));
+    }
+    pb::DiskRecord disk = **stored;
+    if (disk.host().empty()) {
+      assign_owner(disk, request.host);
+      change.put_disk(std::move(disk));
+    } else if (disk.host() == request.host) {
+      if (has_failed(state_.feed.find_status(disk, request.host), disk)) {
+        assign_owner(disk, request.host);
+        change.put_disk(std::move(disk));
+      }
+    } else if (request.is_forced) {
+      request.fenced_host = disk.host();
+      assign_owner(disk, request.host);
+      change.put_disk_and_revoke(disk, disk.attach_epoch());
+    } else if (!request.is_migration) {
+      return make_error(ErrorCode::kConflict,
+                        "disk {} is attached to host {}; detach it, or use force (--force) or "
+                        "migrate (--migrate)",
+                        quote_text(disk.name()), quote_text(disk.host()));
+    } else if (disk.standby_host().empty()) {
+      disk.set_standby_host(request.host);
+      change.put_disk(std::move(disk));
+    } else if (disk.standby_host() != request.host) {
+      return make_error(ErrorCode::kConflict, "disk {} is migrating between hosts {} and {}",
+                        quote_text(disk.name()), quote_text(disk.host()),
+                        quote_text(disk.standby_host()));
+    }
+    return {};
+  }
+
+  void handle_committed(const Result<>& result) {
+    if (!result) {
+      reply_(std::unexpected(result.error()));
+      return;
+    }
+    for (const AttachRequest& request : requests_) {
+      if (!request.fenced_host.empty()) {
+        state_.events.add_event(pb::EventRecord::DISK_FORCE_ATTACHED, request.host,
+                                fmt::format("disk {} was forced from host {} to host {}",
+                                            request.disk_name, request.fenced_host, request.host),
+                                request.disk_name);
+      }
+    }
+    state_.feed.wait_until([this] { return collect_exports(); }, kExportTimeout,
+                           [self = shared_from_this()](bool) { self->send_reply(); });
+  }
+
+  /// Returns the NBD URI, or `ErrorCode::kUnavailable` while the host has yet to confirm.
+  Result<std::string> find_export(const AttachRequest& request) const {
+    const pb::DiskRecord* disk = state_.catalog.find_disk(request.disk_name);
+    const auto fail = [&](ErrorCode code, std::string_view problem) {
+      return make_error(code, "disk {} was attached to host {}, but {}",
+                        quote_text(request.disk_name), quote_text(request.host), problem);
+    };
+    if (disk == nullptr || (disk->host() != request.host && disk->standby_host() != request.host)) {
+      return fail(ErrorCode::kConflict, "another request detached it");
+    }
+    const pb::AttachmentStatus* status = state_.feed.find_status(*disk, request.host);
+    if (has_failed(status, *disk)) {
+      return fail(ErrorCode::kIo, status->state() == pb::AttachmentStatus::FENCED
+                                      ? "the servers refused its session"
+                                      : "the export failed: " + status->error());
+    }
+    if (status != nullptr && (!disk->standby_host().empty() || state_.feed.is_serving(*disk))) {
+      return status->nbd_uri();
+    }
+    return fail(ErrorCode::kUnavailable,
+                disk->is_awaiting_share()
+                    ? "disks on silent hosts hold the whole limit of its aggregated policy"
+                    : "the host has not confirmed the export");
+  }
+
+  /// Returns true once every export is confirmed or one has failed.
+  bool collect_exports() {
+    while (exports_.size() < requests_.size()) {
+      const AttachRequest& request = requests_[exports_.size()];
+      const Result<std::string> uri = find_export(request);
+      if (!uri) {
+        return uri.error().code != ErrorCode::kUnavailable;
+      }
+      exports_.push_back({{"disk", request.disk_name}, {"host", request.host}, {"nbd_uri", *uri}});
+    }
+    return true;
+  }
+
+  void send_reply() {
+    if (exports_.size() == requests_.size()) {
+      reply_(Json(std::move(exports_)));
+    } else {
+      reply_(std::unexpected(find_export(requests_[exports_.size()]).error()));
+    }
+  }
+
+  LeaderState& state_;
+  std::vector<AttachRequest> requests_;
+  ReplyCallback reply_;
+  Json::array_t exports_;
+};
+
+Result<AttachRequest> parse_request(const ApiCall& call) {
+  FieldReader fields(call.input);
+  fields.require_fields({"host"});
+  AttachRequest request{call.name, fields.read_name("host"), fields.read_flag("force"),
+                        fields.read_flag("migrate")};
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  if (request.is_forced && request.is_migration) {
+    return make_error(ErrorCode::kInvalidArgument, "force and migrate exclude each other");
+  }
+  return request;
+}
+
+Result<std::vector<AttachRequest>> parse_bulk_requests(const Json& input) {
+  FieldReader fields(input);
+  fields.require_fields({"attachments"});
+  const std::span<const Json> entries = fields.read_array("attachments", kMaxBulkEntryCount);
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  std::vector<AttachRequest> requests;
+  std::set<std::string> disk_names;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    FieldReader entry(entries[index]);
+    entry.require_fields({"disk", "host"});
+    requests.push_back(
+        {entry.read_name("disk"), entry.read_name("host"), entry.read_flag("force")});
+    if (!disk_names.insert(requests.back().disk_name).second) {
+      entry.add_result(make_error(ErrorCode::kInvalidArgument, "disk {} is listed twice",
+                                  quote_text(requests.back().disk_name)));
+    }
+    if (const Result<> valid = entry.finish(); !valid) {
+      return locate_error(valid.error(), "attachments", index);
+    }
+  }
+  return requests;
+}
+
+Result<> plan_detachment(const ApiCall& call, CatalogChange& change) {
+  FieldReader fields(call.input);
+  const std::string host = fields.read_name("host");
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  const auto stored = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(stored);
+  pb::DiskRecord disk = **stored;
+  if (disk.host().empty()) {
+    return {};
+  }
+  if (!host.empty() && host != disk.host() && host != disk.standby_host()) {
+    return make_error(ErrorCode::kConflict, "disk {} is attached to host {}, not to host {}",
+                      quote_text(disk.name()), quote_text(disk.host()), quote_text(host));
+  }
+  if (host.empty() || disk.standby_host().empty()) {
+    disk.set_previous_host(disk.host());
+    disk.clear_host();
+  } else if (host == disk.host()) {
+    assign_owner(disk, disk.standby_host());
+  }
+  disk.clear_standby_host();
+  change.put_disk_and_revoke(disk, disk.attach_epoch() + (disk.host().empty() ? 1 : 0));
+  return {};
+}
+
+}  // namespace
+
+void attach_disk(const ApiCall& call, ReplyCallback reply) {
+  const Result<AttachRequest> request = parse_request(call);
+  if (!request) {
+    return reply(std::unexpected(request.error()));
+  }
+  auto on_done = [reply = std::move(reply)](const Result<Json>& exports) mutable {
+    reply(exports ? Result<Json>(exports->front()) : exports);
+  };
+  std::make_shared<AttachOperation>(call.state, std::vector{*request}, std::move(on_done))->start();
+}
+
+void attach_disks(const ApiCall& call, ReplyCallback reply) {
+  auto requests = parse_bulk_requests(call.input);
+  if (!requests) {
+    return reply(std::unexpected(requests.error()));
+  }
+  auto on_done = [reply = std::move(reply)](Result<Json> exports) mutable {
+    reply(exports ? Result<Json>(Json{{"items", std::move(*exports)}}) : exports);
+  };
+  std::make_shared<AttachOperation>(call.state, std::move(*requests), std::move(on_done))->start();
+}
+
+void detach_disk(const ApiCall& call, ReplyCallback reply) {
+  const auto is_released = [&call] {
+    const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+    return disk == nullptr || !call.state.feed.is_release_pending(disk->id());
+  };
+  commit_and_reply(call, plan_detachment, show_disk,
+                   delay_reply(call, is_released, kDetachTimeout, std::move(reply)));
+}
+
+}  // namespace flowdisk

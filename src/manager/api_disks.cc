@@ -1,0 +1,235 @@
+// Creation, policy, size and deletion of disks.
+#include "manager/admission.h"
+#include "manager/api_handlers.h"
+#include "manager/policy_input.h"
+
+namespace flowdisk {
+namespace {
+
+/// Keeps the catalog far below etcd's default quota of 2 GiB.
+constexpr size_t kMaxDiskCount = 1'000'000;
+/// How long a resize waits for the disk's host, so that the caller can grow the guest next.
+constexpr Duration kResizeTimeout = 3s;
+
+Json describe_disk(const LeaderState& state, const pb::DiskRecord& disk) {
+  const pb::AttachmentStatus* status = state.feed.find_status(disk, disk.host());
+  Json item =
+      describe_rates(state.catalog.get_configured_rates(disk), state.feed.is_policy_enforced(disk));
+  item["name"] = disk.name();
+  item["id"] = fmt::format("{:016x}", disk.id());
+  item["size_bytes"] = disk.size_bytes();
+  item["policy"] = make_nullable(disk.policy_name());
+  item["host"] = make_nullable(disk.host());
+  item["standby_host"] = make_nullable(disk.standby_host());
+  item["attach_epoch"] = disk.attach_epoch();
+  item["nbd_uri"] = make_nullable(status != nullptr ? status->nbd_uri() : "");
+  return item;
+}
+
+uint64_t read_size(FieldReader& fields) {
+  fields.require_fields({"size_bytes"});
+  const uint64_t size = fields.read_integer("size_bytes", kSectorBytes, kMaxDiskBytes).value_or(0);
+  if (size % kSectorBytes != 0) {
+    fields.add_result(make_error(ErrorCode::kInvalidArgument,
+                                 "size_bytes must be a multiple of {}, got {}", kSectorBytes,
+                                 size));
+  }
+  return size;
+}
+
+/// Adds disks to one change, and checks the rules that depend on all of them together.
+class DiskPlanner {
+ public:
+  DiskPlanner(LeaderState& state, CatalogChange& change, bool allows_overcommit = false)
+      : state_(state), change_(change), allows_overcommit_(allows_overcommit) {}
+
+  Result<> plan_creation(const Json& input) {
+    FieldReader fields(input);
+    fields.require_fields({"name"});
+    pb::DiskRecord disk;
+    disk.set_name(fields.read_name("name"));
+    disk.set_size_bytes(read_size(fields));
+    while (disk.id() == 0 || state_.catalog.find_disk(disk.id()) != nullptr) {
+      disk.set_id(state_.loop.generate_random());
+    }
+    if (state_.catalog.find_disk(disk.name()) != nullptr ||
+        !new_names_.insert(disk.name()).second) {
+      fields.add_result(
+          make_error(ErrorCode::kConflict, "disk {} already exists", quote_text(disk.name())));
+    }
+    if (state_.catalog.get_disks().size() + new_names_.size() > kMaxDiskCount) {
+      fields.add_result(
+          make_error(ErrorCode::kConflict, "the pool has its maximum of {} disks", kMaxDiskCount));
+    }
+    return plan_policy(std::move(disk), fields);
+  }
+
+  /// Reads the remaining `fields`.
+  Result<> plan_policy(pb::DiskRecord disk, FieldReader& fields) {
+    const RateChange rate_change(fields);
+    const std::string policy_name = fields.read_name("policy");
+    const bool allows_overcommit = fields.read_flag("allow_overcommit") || allows_overcommit_;
+    FLOWDISK_RETURN_IF_ERROR(fields.finish());
+    if (!policy_name.empty() && !rate_change.is_empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "policy {} excludes reservation, limit, bandwidth and weight",
+                        quote_text(policy_name));
+    }
+    const uint64_t old_reservation = state_.catalog.get_dedicated_reservation(disk);
+    if (!policy_name.empty()) {
+      FLOWDISK_RETURN_IF_ERROR(assign_named_policy(disk, policy_name));
+    } else if (!rate_change.is_empty() || disk.revision() == 0) {
+      FLOWDISK_RETURN_IF_ERROR(assign_own_rates(disk, rate_change));
+    }
+    const uint64_t new_reservation = state_.catalog.get_dedicated_reservation(disk);
+    added_reservation_ += static_cast<int64_t>(new_reservation - old_reservation);
+    if (new_reservation > old_reservation && !allows_overcommit) {
+      FLOWDISK_RETURN_IF_ERROR(admit_reservation(state_, added_reservation_));
+    }
+    change_.put_disk(std::move(disk));
+    return {};
+  }
+
+ private:
+  Result<> assign_own_rates(pb::DiskRecord& disk, const RateChange& rate_change) {
+    auto rates = rate_change.apply_to(state_.catalog.get_configured_rates(disk));
+    FLOWDISK_RETURN_IF_ERROR(rates);
+    *disk.mutable_rates() = std::move(*rates);
+    disk.clear_policy_name();
+    reset_share(disk, false);
+    return {};
+  }
+
+  Result<> assign_named_policy(pb::DiskRecord& disk, const std::string& name) {
+    if (disk.policy_name() == name) {
+      return {};
+    }
+    const auto policy = resolve_policy(state_.catalog, name);
+    FLOWDISK_RETURN_IF_ERROR(policy);
+    // The host keeps enforcing these until the disk has a share of an aggregated policy.
+    *disk.mutable_rates() = pb::FlowPolicy(state_.catalog.get_enforced_rates(disk));
+    disk.set_policy_name(name);
+    reset_share(disk, (*policy)->is_aggregated());
+    return check_share_sizes(
+        **policy, state_.catalog.get_policy_disks(name).size() + ++new_member_counts_[name]);
+  }
+
+  void reset_share(pb::DiskRecord& disk, bool is_aggregated) const {
+    disk.clear_share_ceiling();
+    disk.set_policy_revision(is_aggregated ? 0 : change_.get_revision());
+    disk.set_is_awaiting_share(is_aggregated && (disk.host().empty() || disk.is_awaiting_share()));
+  }
+
+  LeaderState& state_;
+  CatalogChange& change_;
+  const bool allows_overcommit_;
+  std::set<std::string> new_names_;
+  NameMap<size_t> new_member_counts_;
+  int64_t added_reservation_ = 0;
+};
+
+Result<> plan_creation(const ApiCall& call, CatalogChange& change) {
+  return DiskPlanner(call.state, change).plan_creation(call.input);
+}
+
+Result<> plan_bulk_creation(const ApiCall& call, CatalogChange& change) {
+  FieldReader fields(call.input);
+  fields.require_fields({"disks"});
+  const std::span<const Json> entries = fields.read_array("disks", kMaxBulkEntryCount);
+  DiskPlanner planner(call.state, change, fields.read_flag("allow_overcommit"));
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (const Result<> planned = planner.plan_creation(entries[index]); !planned) {
+      return locate_error(planned.error(), "disks", index);
+    }
+  }
+  return {};
+}
+
+Result<Json> describe_bulk_creation(const ApiCall& call) {
+  return Json{{"created_count", call.input.at("disks").size()}};
+}
+
+Result<> plan_policy_change(const ApiCall& call, CatalogChange& change) {
+  const auto disk = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(disk);
+  FieldReader fields(call.input);
+  return DiskPlanner(call.state, change).plan_policy(**disk, fields);
+}
+
+Result<> plan_resize(const ApiCall& call, CatalogChange& change) {
+  FieldReader fields(call.input);
+  const uint64_t size = read_size(fields);
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  const auto stored = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(stored);
+  pb::DiskRecord disk = **stored;
+  if (size < disk.size_bytes()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "size_bytes {} is below the current size {}; a disk cannot shrink", size,
+                      disk.size_bytes());
+  }
+  disk.set_size_bytes(size);
+  change.put_disk(std::move(disk));
+  return {};
+}
+
+Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
+  const auto disk = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(disk);
+  if (!(*disk)->host().empty()) {
+    return make_error(ErrorCode::kConflict, "disk {} is attached to host {}; detach it first",
+                      quote_text(call.name), quote_text((*disk)->host()));
+  }
+  change.delete_disk(**disk);
+  return {};
+}
+
+}  // namespace
+
+Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name) {
+  if (const pb::DiskRecord* disk = catalog.find_disk(name)) {
+    return disk;
+  }
+  return make_error(ErrorCode::kNotFound, "disk {} does not exist", quote_text(name));
+}
+
+Result<Json> list_disks(const ApiCall& call) {
+  return list_by_name(call, call.state.catalog.get_disks(), [&](const auto&, const auto& disk) {
+    return describe_disk(call.state, disk);
+  });
+}
+
+Result<Json> show_disk(const ApiCall& call) {
+  const auto disk = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(disk);
+  return describe_disk(call.state, **disk);
+}
+
+void create_disk(const ApiCall& call, ReplyCallback reply) {
+  commit_and_reply(call, plan_creation, show_created<show_disk>, std::move(reply));
+}
+
+void create_disks(const ApiCall& call, ReplyCallback reply) {
+  commit_and_reply(call, plan_bulk_creation, describe_bulk_creation, std::move(reply));
+}
+
+void set_disk_policy(const ApiCall& call, ReplyCallback reply) {
+  commit_and_reply(call, plan_policy_change, show_disk, std::move(reply));
+}
+
+void resize_disk(const ApiCall& call, ReplyCallback reply) {
+  const auto is_applied = [&call] {
+    const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+    return disk == nullptr || !call.state.peers.is_connected(Role::kHost, disk->host()) ||
+           call.state.feed.is_serving(*disk, disk->revision());
+  };
+  commit_and_reply(call, plan_resize, show_disk,
+                   delay_reply(call, is_applied, kResizeTimeout, std::move(reply)));
+}
+
+void delete_disk(const ApiCall& call, ReplyCallback reply) {
+  commit_and_reply(call, plan_deletion, describe_nothing, std::move(reply));
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,152 @@
+// The listings of flows and events.
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+
+#include "manager/api_handlers.h"
+#include "manager/flow_status.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr std::string_view kFlowOrders[] = {"name", "attention"};
+constexpr std::string_view kEventOrders[] = {"oldest", "newest"};
+/// Indexed by `pb::EventRecord::Type`.
+constexpr std::array<std::string_view, pb::EventRecord::Type_ARRAYSIZE> kEventTypes = {
+    "reservation_unmet", "server_down", "server_up", "leader_elected", "disk_force_attached"};
+
+struct FlowRow {
+  FlowRow(const LeaderState& state, const pb::DiskRecord& record)
+      : disk(&record),
+        flow(state.flows.find_flow(record.id())),
+        status(get_flow_status(state, record, *flow)),
+        iops(status.has_rates() ? flow->iops : 0) {}
+
+  const pb::DiskRecord* disk;
+  const FlowActivity* flow;
+  FlowStatus status;
+  double iops;
+};
+
+Json describe_flow(const LeaderState& state, const FlowRow& row) {
+  const bool is_redirected = !row.flow->host->forwarder_names.empty();
+  Json item = describe_rates(state.catalog.get_enforced_rates(*row.disk),
+                             state.feed.is_policy_enforced(*row.disk));
+  item["disk"] = row.disk->name();
+  item["host"] = row.disk->host();
+  item["status"] = row.status.get_state_name();
+  item["reason"] = row.status.reason;
+  item["path"] = is_redirected ? "redirected" : "direct";
+  item["iops"] = round_rate(row.iops);
+  item["device_iops"] = row.status.has_rates() ? round_rate(row.flow->device_iops) : 0;
+  item["bytes_per_second"] = row.status.has_rates() ? round_rate(row.flow->bytes_per_second) : 0;
+  item["policy"] = make_nullable(row.disk->policy_name());
+  return item;
+}
+
+Json describe_event(uint64_t sequence, const pb::EventRecord& event) {
+  Json item = {
+      {"sequence", sequence},
+      {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(event.time_ms()),
+                                absl::UTCTimeZone())},
+      {"type", kEventTypes[event.type()]},
+      {"disk", make_nullable(event.disk_name())},
+      {"node", event.node_name()},
+      {"message", event.message()}};
+  if (event.has_unmet()) {
+    const pb::UnmetEvent& unmet = event.unmet();
+    item["cause"] = get_cause_name(unmet.cause());
+    item["delivered_iops"] = round_rate(unmet.delivered_units());
+    item["reservation"] = unmet.reservation();
+    item["duration_seconds"] = unmet.duration_ms() / 1000.0;
+    item["message"] =
+        fmt::format("disk {} got {:.0f} of its {} reserved IOPS: {}", event.disk_name(),
+                    unmet.delivered_units(), unmet.reservation(), get_cause_name(unmet.cause()));
+  }
+  return item;
+}
+
+}  // namespace
+
+Result<Json> list_flows(const ApiCall& call) {
+  FieldReader query(call.input);
+  Page page(query);
+  const bool is_by_attention = query.read_choice("order", kFlowOrders) == "attention";
+  const std::string state_name = query.read_choice("status", kFlowStateNames);
+  const std::string host = query.read_text("host");
+  const std::string search = query.read_text("search");
+  FLOWDISK_RETURN_IF_ERROR(query.finish());
+
+  std::vector<FlowRow> rows;
+  const NameMap<pb::DiskRecord>& disks = call.state.catalog.get_disks();
+  for (auto entry = disks.upper_bound(page.get_after());
+       entry != disks.end() && (is_by_attention || rows.size() <= page.get_limit()); ++entry) {
+    const auto& [name, disk] = *entry;
+    if (!disk.host().empty() && (host.empty() || disk.host() == host) && name.contains(search)) {
+      const FlowRow row(call.state, disk);
+      if (state_name.empty() || row.status.get_state_name() == state_name) {
+        rows.push_back(row);
+      }
+    }
+  }
+  if (is_by_attention) {
+    const auto page_end = rows.begin() + std::min(rows.size(), page.get_limit());
+    std::ranges::partial_sort(rows, page_end, {}, [](const FlowRow& row) {
+      return std::tuple(row.status.state, -row.iops, std::string_view(row.disk->name()));
+    });
+    rows.erase(page_end, rows.end());
+  }
+  for (const FlowRow& row : rows) {
+    page.add_item(row.disk->name(), describe_flow(call.state, row));
+  }
+  return page.finish();
+}
+
+Result<Json> show_flow_history(const ApiCall& call) {
+  const auto disk = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(disk);
+  if ((*disk)->host().empty()) {
+    return make_error(ErrorCode::kNotFound, "disk {} is not attached", quote_text(call.name));
+  }
+  Json::array_t samples;
+  for (const float iops : call.state.history.list_flow_samples((*disk)->id())) {
+    samples.emplace_back(round_rate(iops));
+  }
+  return Json{{"flow", describe_flow(call.state, FlowRow(call.state, **disk))},
+              {"interval_seconds", to_seconds(kHistoryInterval)},
+              {"iops", std::move(samples)}};
+}
+
+Result<Json> list_events(const ApiCall& call) {
+  FieldReader query(call.input);
+  Page page(query);
+  const bool is_newest_first = query.read_choice("order", kEventOrders) == "newest";
+  const std::string disk_name = query.read_text("disk");
+  const std::string type = query.read_choice("type", kEventTypes);
+  FLOWDISK_RETURN_IF_ERROR(query.finish());
+  uint64_t after = is_newest_first ? UINT64_MAX : 0;
+  if (!page.get_after().empty() && !absl::SimpleAtoi(page.get_after(), &after)) {
+    return make_error(ErrorCode::kInvalidArgument, "after must be an event's sequence, got {}",
+                      quote_text(page.get_after()));
+  }
+  const auto add_events = [&](auto entry, auto end) {
+    for (; entry != end; ++entry) {
+      const auto& [sequence, event] = *entry;
+      // A later version may have stored a type that this one does not know.
+      const bool matches = pb::EventRecord::Type_IsValid(event.type()) &&
+                           (type.empty() || kEventTypes[event.type()] == type) &&
+                           (disk_name.empty() || event.disk_name() == disk_name);
+      if (matches && !page.add_item(std::to_string(sequence), describe_event(sequence, event))) {
+        return;
+      }
+    }
+  };
+  const auto& events = call.state.events.get_events();
+  if (is_newest_first) {
+    add_events(std::reverse_iterator(events.lower_bound(after)), events.rend());
+  } else {
+    add_events(events.upper_bound(after), events.end());
+  }
+  return page.finish();
+}
+
+}  // namespace flowdisk

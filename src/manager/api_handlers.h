@@ -1,0 +1,50 @@
+// One handler for each operation of src/api/openapi.yaml.
+#pragma once
+
+#include "manager/api_call.h"
+
+namespace flowdisk {
+
+// api_disks.cc
+Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name);
+Result<Json> list_disks(const ApiCall& call);
+Result<Json> show_disk(const ApiCall& call);
+void create_disk(const ApiCall& call, ReplyCallback reply);
+void create_disks(const ApiCall& call, ReplyCallback reply);
+void set_disk_policy(const ApiCall& call, ReplyCallback reply);
+void resize_disk(const ApiCall& call, ReplyCallback reply);
+void delete_disk(const ApiCall& call, ReplyCallback reply);
+
+// api_attachments.cc
+void attach_disk(const ApiCall& call, ReplyCallback reply);
+void attach_disks(const ApiCall& call, ReplyCallback reply);
+void detach_disk(const ApiCall& call, ReplyCallback reply);
+
+// api_policies.cc
+Json describe_rates(const pb::FlowPolicy& rates, bool is_enforced);
+Result<Json> list_policies(const ApiCall& call);
+Result<Json> show_policy(const ApiCall& call);
+void create_policy(const ApiCall& call, ReplyCallback reply);
+void update_policy(const ApiCall& call, ReplyCallback reply);
+void delete_policy(const ApiCall& call, ReplyCallback reply);
+
+// api_servers.cc
+Json describe_rebuild(const std::optional<RebuildProgress>& rebuild);
+Result<Json> list_servers(const ApiCall& call);
+Result<Json> show_server(const ApiCall& call);
+void create_server(const ApiCall& call, ReplyCallback reply);
+void start_server_drain(const ApiCall& call, ReplyCallback reply);
+void delete_server(const ApiCall& call, ReplyCallback reply);
+
+// api_flows.cc
+Result<Json> list_flows(const ApiCall& call);
+Result<Json> show_flow_history(const ApiCall& call);
+Result<Json> list_events(const ApiCall& call);
+
+// api_status.cc
+Result<Json> show_status(const ApiCall& call);
+Result<Json> show_pool_history(const ApiCall& call);
+Result<Json> list_hosts(const ApiCall& call);
+Result<Json> list_coordinators(const ApiCall& call);
+
+}  // namespace flowdisk

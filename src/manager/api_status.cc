@@ -1,0 +1,88 @@
+// The pool's status, and the listings of hosts and coordinators.
+#include "manager/admission.h"
+#include "manager/api_handlers.h"
+#include "manager/pool_status.h"
+
+namespace flowdisk {
+
+Result<Json> show_status(const ApiCall& call) {
+  const LeaderState& state = call.state;
+  const PoolStatus status = collect_pool_status(state);
+  Json flow_counts;
+  for (size_t index = 0; index < kFlowStateNames.size(); ++index) {
+    flow_counts[kFlowStateNames[index]] = status.flow_counts[index];
+  }
+  const char* available_health = status.problems.empty() ? "ok" : "degraded";
+  return Json{{"health", status.groups.unavailable_count > 0 ? "unavailable" : available_health},
+              {"problems", status.problems},
+              {"ready", status.is_ready},
+              {"leader", state.config.name},
+              {"leader_epoch", state.epoch},
+              {"map_epoch", state.pool.get_map().epoch()},
+              {"capacity_device_iops", round_rate(status.load.capacity)},
+              {"capacity_iops", round_rate(status.capacity_iops)},
+              {"reserved_iops", status.reserved_iops},
+              {"reserved_device_iops", round_rate(status.reserved_device_iops)},
+              {"device_iops", round_rate(status.load.client_load)},
+              {"iops", round_rate(status.iops)},
+              {"reservation_scale", state.grants.get_reservation_scale()},
+              {"survives_server_loss", can_survive_server_loss(state)},
+              {"used_bytes", status.used_bytes},
+              {"capacity_bytes", status.capacity_bytes},
+              {"group_count", state.pool.get_map().groups_size()},
+              {"degraded_groups", status.groups.degraded_count},
+              {"unavailable_groups", status.groups.unavailable_count},
+              {"moving_groups", status.groups.moving_count},
+              {"rebuild", describe_rebuild(state.pool.get_rebuild())},
+              {"server_count", status.server_count},
+              {"servers_up", status.up_server_count},
+              {"host_count", status.host_count},
+              {"hosts_connected", status.connected_host_count},
+              {"hosts_redirected", status.redirected_host_count},
+              {"coordinator_count", status.coordinator_count},
+              {"coordinators_connected", status.connected_coordinator_count},
+              {"disk_count", state.catalog.get_disks().size()},
+              {"flows", std::move(flow_counts)}};
+}
+
+Result<Json> show_pool_history(const ApiCall& call) {
+  const auto list_samples = [&](double PoolSample::* field) {
+    Json::array_t values;
+    for (const PoolSample& sample : call.state.history.get_pool_samples()) {
+      values.emplace_back(round_rate(sample.*field));
+    }
+    return values;
+  };
+  return Json{{"interval_seconds", to_seconds(kHistoryInterval)},
+              {"capacity_device_iops", list_samples(&PoolSample::capacity)},
+              {"device_iops", list_samples(&PoolSample::client_load)},
+              {"background_device_iops", list_samples(&PoolSample::background_load)}};
+}
+
+Result<Json> list_hosts(const ApiCall& call) {
+  return list_by_name(
+      call, collect_hosts(call.state), [](const std::string& name, const HostStatus& host) {
+        return Json{
+            {"name", name},
+            {"connected", host.is_connected},
+            {"disk_count", host.disk_count},
+            {"path", host.forwarder_names.empty() ? "direct" : "redirected"},
+            {"forwarders", Json::array_t(host.forwarder_names.begin(), host.forwarder_names.end())},
+            {"iops", round_rate(host.iops)}};
+      });
+}
+
+Result<Json> list_coordinators(const ApiCall& call) {
+  return list_by_name(call, collect_coordinators(call.state),
+                      [](const std::string& name, const CoordinatorStatus& coordinator) {
+                        const auto& [report, forwarded_rate] = coordinator.activity;
+                        return Json{{"name", name},
+                                    {"connected", coordinator.is_connected},
+                                    {"forwarded_units", report.forwarded_units()},
+                                    {"device_iops", round_rate(forwarded_rate.get_rate())},
+                                    {"capacity_device_iops", round_rate(report.capacity_units())},
+                                    {"connection_count", report.connection_count()}};
+                      });
+}
+
+}  // namespace flowdisk

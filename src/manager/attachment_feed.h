@@ -1,0 +1,73 @@
+// Tells each host its attachments, and tracks what the hosts have acknowledged.
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "manager/catalog.h"
+#include "manager/peer_table.h"
+
+namespace flowdisk {
+
+class AttachmentFeed {
+ public:
+  AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers, std::string secret);
+
+  void handle_host_connected(const std::string& host);
+  /// Ignores statuses of disks that are not, and were not last, attached to `host`.
+  void handle_report(const std::string& host, const pb::AttachmentStatusReport& report);
+
+  /// Returns the latest status from the disk's host or standby host, or null.
+  const pb::AttachmentStatus* find_status(const pb::DiskRecord& disk,
+                                          const std::string& host) const;
+  /// Returns true if the owner serves the disk with `revision` or a later one.
+  bool is_serving(const pb::DiskRecord& disk, uint64_t revision = 0) const;
+  /// Returns true if no host can be enforcing an earlier policy.
+  bool is_policy_enforced(const pb::DiskRecord& disk) const;
+  /// Returns true while the previous owner has yet to confirm its release, for a bounded time.
+  bool is_release_pending(DiskId disk) const;
+  /// Returns true if the last host of the detached `disk` has confirmed its release.
+  bool is_released(const pb::DiskRecord& disk) const;
+
+  /// Calls `on_done(true)` once `condition` holds, or `on_done(false)` after `timeout`. The
+  /// condition is evaluated after each status and periodically. The caller bounds the waits.
+  void wait_until(Callback<bool()> condition, Duration timeout, Callback<void(bool)> on_done);
+
+ private:
+  struct DiskState {
+    /// At most the two hosts of the record.
+    NameMap<pb::AttachmentStatus> statuses;
+    /// The host that is expected to release the disk, and until when.
+    std::string releasing_host;
+    Time release_deadline;
+    uint32_t released_attach_epoch = 0;
+    std::string limiter_state;
+  };
+  struct Waiter {
+    Callback<bool()> condition;
+    Time deadline;
+    Callback<void(bool)> on_done;
+  };
+
+  void handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after);
+  void handle_status(const std::string& host, const pb::AttachmentStatus& status);
+  void end_release(DiskId disk);
+  void mark_changed(const std::string& host, DiskId disk);
+  void add_attachment(pb::AttachmentUpdate& update, const pb::DiskRecord& disk,
+                      const std::string& host) const;
+  void flush_changes();
+  void run_waiters();
+
+  EventLoop& loop_;
+  const Catalog& catalog_;
+  PeerTable& peers_;
+  const std::string secret_;
+  absl::flat_hash_map<DiskId, DiskState> states_;
+  NameMap<DiskIdSet> changed_disks_;
+  std::set<std::pair<Time, DiskId>> release_deadlines_;
+  std::list<Waiter> waiters_;
+  Timer flush_timer_{loop_, [this] { flush_changes(); }};
+  Timer waiter_timer_{loop_, [this] { run_waiters(); }};
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,84 @@
+// The leader's copy of the committed disks and policies.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "protocol/catalog.pb.h"
+#include "runtime/metadata_store.h"
+
+namespace flowdisk {
+
+using Mutation = MetadataTransaction::Mutation;
+template <typename Value>
+using NameMap = std::map<std::string, Value, std::less<>>;
+using DiskIdSet = std::set<DiskId>;
+
+class Catalog {
+ public:
+  /// Runs after a disk or its named policy has changed. One of the two may be null.
+  using Observer = Callback<void(const pb::DiskRecord* before, const pb::DiskRecord* after)>;
+
+  /// Applies a committed mutation, or an entry that was read. Ignores other keys.
+  Result<> apply_mutation(const Mutation& mutation);
+  /// Calls `observer` for each existing disk, and then for each change.
+  void add_observer(Observer observer);
+
+  const NameMap<pb::DiskRecord>& get_disks() const { return disks_; }
+  const NameMap<pb::PolicyRecord>& get_policies() const { return policies_; }
+  /// These return null if there is no such record.
+  const pb::DiskRecord* find_disk(std::string_view name) const;
+  const pb::DiskRecord* find_disk(DiskId id) const;
+  const pb::PolicyRecord* find_policy(std::string_view name) const;
+
+  /// The disks that each host owns or stands by for. Has no empty sets.
+  const NameMap<DiskIdSet>& get_disks_by_host() const { return disks_by_host_; }
+  const DiskIdSet& get_host_disks(std::string_view host) const;
+  const DiskIdSet& get_policy_disks(std::string_view policy_name) const;
+
+  bool is_aggregated(const pb::DiskRecord& disk) const;
+  /// Returns what the disk's host enforces.
+  const pb::FlowPolicy& get_enforced_rates(const pb::DiskRecord& disk) const;
+  /// Returns the disk's own or named policy.
+  const pb::FlowPolicy& get_configured_rates(const pb::DiskRecord& disk) const;
+  /// Returns the revision of the disk together with its dedicated policy.
+  uint64_t get_attachment_revision(const pb::DiskRecord& disk) const;
+  /// Returns the first attachment revision with the current policy, or `UINT64_MAX` if none has it.
+  uint64_t get_policy_revision(const pb::DiskRecord& disk) const;
+
+  /// Returns the disk's part of `get_total_reservation`, which is 0 under an aggregated policy.
+  uint64_t get_dedicated_reservation(const pb::DiskRecord& disk) const;
+  /// Includes detached disks, and each aggregated policy once.
+  uint64_t get_total_reservation() const;
+
+ private:
+  Result<> apply_disk(std::string_view name, const std::optional<std::string>& value);
+  Result<> apply_policy(std::string_view name, const std::optional<std::string>& value);
+  void update_indexes(const pb::DiskRecord& disk, bool is_added);
+  void notify_observers(const pb::DiskRecord* before, const pb::DiskRecord* after);
+
+  NameMap<pb::DiskRecord> disks_;
+  NameMap<pb::PolicyRecord> policies_;
+  absl::flat_hash_map<DiskId, const pb::DiskRecord*> disks_by_id_;
+  NameMap<DiskIdSet> disks_by_host_;
+  NameMap<DiskIdSet> disks_by_policy_;
+  /// Of the disks without a named policy.
+  uint64_t own_reservation_ = 0;
+  std::vector<Observer> observers_;
+};
+
+Mutation make_put(const pb::DiskRecord& disk);
+Mutation make_put(const pb::PolicyRecord& policy);
+
+/// Returns null if `map` has no such key.
+template <typename Map, typename Key>
+auto* find_value(Map& map, const Key& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : &entry->second;
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,104 @@
+#include "manager/catalog_writer.h"
+
+#include "manager/catalog_keys.h"
+#include "protocol/cluster_map.pb.h"
+#include "protocol/metadata_keys.h"
+
+namespace flowdisk {
+
+std::vector<Mutation>& CatalogChange::get_open_transaction() {
+  // The record, its new revocation and the deletion of its previous one.
+  constexpr size_t kMaxDiskMutations = 3;
+  if (transactions_.empty() ||
+      transactions_.back().size() + kMaxDiskMutations > kMaxLeaderMutations) {
+    transactions_.emplace_back();
+  }
+  return transactions_.back();
+}
+
+uint64_t CatalogChange::add_revocation(std::vector<Mutation>& mutations, const pb::DiskRecord& disk,
+                                       uint32_t minimum_attach_epoch, bool is_deleted) {
+  pb::Revocation revocation;
+  revocation.set_disk(disk.id());
+  revocation.set_minimum_attach_epoch(minimum_attach_epoch);
+  revocation.set_is_deleted(is_deleted);
+  const uint64_t sequence = leadership_.allocate_revision();
+  mutations.push_back({make_key(kRevocationPrefix, sequence), revocation.SerializeAsString()});
+  if (disk.revocation_sequence() != 0) {
+    mutations.push_back({make_key(kRevocationPrefix, disk.revocation_sequence()), std::nullopt});
+  }
+  return sequence;
+}
+
+void CatalogChange::put_disk(pb::DiskRecord disk) {
+  disk.set_revision(revision_);
+  get_open_transaction().push_back(make_put(disk));
+}
+
+void CatalogChange::put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  disk.set_revocation_sequence(add_revocation(mutations, disk, minimum_attach_epoch, false));
+  disk.set_revision(revision_);
+  mutations.push_back(make_put(disk));
+}
+
+void CatalogChange::delete_disk(const pb::DiskRecord& disk) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  // A disk that was never attached has neither data nor tokens.
+  if (disk.attach_epoch() != 0) {
+    add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
+  }
+  mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
+}
+
+void CatalogChange::put_policy(pb::PolicyRecord policy) {
+  policy.set_revision(revision_);
+  get_open_transaction().push_back(make_put(policy));
+}
+
+void CatalogChange::delete_policy(const std::string& name) {
+  get_open_transaction().push_back({make_key(kPolicyPrefix, name), std::nullopt});
+}
+
+void CatalogWriter::submit(Planner plan, Callback<void(Result<>)> on_done) {
+  operations_.push_back({std::move(plan), std::move(on_done)});
+  if (operations_.size() == 1) {
+    start_timer_.start_soon();
+  }
+}
+
+void CatalogWriter::start_next() {
+  CatalogChange change(leadership_);
+  if (Result<> planned = operations_.front().plan(change); !planned) {
+    finish_operation(std::move(planned));
+    return;
+  }
+  transactions_ = std::move(change.transactions_);
+  commit_next_transaction();
+}
+
+void CatalogWriter::commit_next_transaction() {
+  if (transactions_.empty()) {
+    finish_operation({});
+    return;
+  }
+  leadership_.commit({.mutations = transactions_.front()}, [this](const Result<int64_t>& revision) {
+    FLOWDISK_CHECK(revision.has_value());
+    for (const Mutation& mutation : transactions_.front()) {
+      FLOWDISK_CHECK(catalog_.apply_mutation(mutation).has_value());
+    }
+    transactions_.pop_front();
+    commit_next_transaction();
+  });
+}
+
+void CatalogWriter::finish_operation(Result<> result) {
+  auto on_done = std::move(operations_.front().on_done);
+  operations_.pop_front();
+  if (!operations_.empty()) {
+    start_timer_.start_soon();
+  }
+  on_done(std::move(result));
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,73 @@
+// Runs changes to the catalog one at a time, each against the committed result of the previous.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "manager/catalog.h"
+#include "manager/leadership.h"
+
+namespace flowdisk {
+
+/// The mutations of one operation. Each disk's are atomic; a large change spans transactions.
+class CatalogChange {
+ public:
+  explicit CatalogChange(Leadership& leadership)
+      : leadership_(leadership), revision_(leadership.allocate_revision()) {}
+
+  /// The revision of the records that this change writes.
+  uint64_t get_revision() const { return revision_; }
+
+  void put_disk(pb::DiskRecord disk);
+  /// Also makes the servers refuse every attach epoch below `minimum_attach_epoch`.
+  void put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch);
+  /// Also makes the servers drop the data.
+  void delete_disk(const pb::DiskRecord& disk);
+  void put_policy(pb::PolicyRecord policy);
+  void delete_policy(const std::string& name);
+
+ private:
+  friend class CatalogWriter;
+
+  /// Returns a transaction with room for one disk's mutations.
+  std::vector<Mutation>& get_open_transaction();
+  /// Returns the sequence of the new revocation, which replaces the disk's previous one.
+  uint64_t add_revocation(std::vector<Mutation>& mutations, const pb::DiskRecord& disk,
+                          uint32_t minimum_attach_epoch, bool is_deleted);
+
+  Leadership& leadership_;
+  uint64_t revision_;
+  std::deque<std::vector<Mutation>> transactions_;
+};
+
+class CatalogWriter {
+ public:
+  /// Fills the change, or fails and changes nothing.
+  using Planner = Callback<Result<>(CatalogChange&)>;
+
+  CatalogWriter(EventLoop& loop, Leadership& leadership, Catalog& catalog)
+      : leadership_(leadership), catalog_(catalog), start_timer_(loop, [this] { start_next(); }) {}
+
+  /// Calls `on_done` after the catalog has changed, never inside this call. The caller bounds the
+  /// number of operations in progress.
+  void submit(Planner plan, Callback<void(Result<>)> on_done);
+
+ private:
+  struct PendingOperation {
+    Planner plan;
+    Callback<void(Result<>)> on_done;
+  };
+
+  void start_next();
+  void commit_next_transaction();
+  void finish_operation(Result<> result);
+
+  Leadership& leadership_;
+  Catalog& catalog_;
+  std::deque<PendingOperation> operations_;
+  /// What remains of the first operation.
+  std::deque<std::vector<Mutation>> transactions_;
+  Timer start_timer_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,117 @@
+#include "manager/event_log.h"
+
+#include "manager/catalog_keys.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr size_t kMaxQueuedEventCount = 4096;
+/// Each new event may displace an old one.
+constexpr size_t kMaxBatchEventCount = kMaxLeaderMutations / 2;
+
+}  // namespace
+
+EventLog::EventLog(EventLoop& loop, Leadership& leadership, const Catalog& catalog,
+                   PeerTable& peers, std::map<uint64_t, pb::EventRecord> events)
+    : loop_(loop),
+      leadership_(leadership),
+      catalog_(catalog),
+      peers_(peers),
+      events_(std::move(events)),
+      next_sequence_(events_.empty() ? 1 : events_.rbegin()->first + 1) {
+  for (const auto& [sequence, event] : events_) {
+    if (event.has_unmet()) {
+      unmet_ids_[event.unmet().id()] = true;
+    }
+  }
+}
+
+void EventLog::add_event(pb::EventRecord::Type type, const std::string& node_name,
+                         std::string message, const std::string& disk_name) {
+  if (queue_.size() >= kMaxEventCount) {
+    return;
+  }
+  pb::EventRecord& event = queue_.emplace_back();
+  event.set_type(type);
+  event.set_time_ms(loop_.get_wall_time().time_since_epoch() / 1ms);
+  event.set_node_name(node_name);
+  event.set_disk_name(disk_name);
+  event.set_message(std::move(message));
+  commit_batch();
+}
+
+void EventLog::handle_report(const std::string& host, const pb::EventReport& report) {
+  pb::ControlMessage reply;
+  for (const pb::UnmetEvent& unmet : report.events()) {
+    const pb::DiskRecord* disk = catalog_.find_disk(unmet.disk());
+    const bool is_own = disk != nullptr && (host == disk->host() || host == disk->standby_host() ||
+                                            host == disk->previous_host());
+    const bool* is_durable = find_value(unmet_ids_, unmet.id());
+    if (!is_own || (is_durable != nullptr && *is_durable)) {
+      reply.mutable_event_acknowledgement()->add_ids(unmet.id());
+    } else if (is_durable == nullptr && queue_.size() < kMaxQueuedEventCount) {
+      unmet_ids_[unmet.id()] = false;
+      pb::EventRecord& event = queue_.emplace_back();
+      event.set_type(pb::EventRecord::RESERVATION_UNMET);
+      event.set_time_ms(unmet.time_ms());
+      event.set_node_name(host);
+      event.set_disk_name(disk->name());
+      *event.mutable_unmet() = unmet;
+      // Unknown fields would let a host choose the size of the transaction.
+      event.mutable_unmet()->DiscardUnknownFields();
+    }
+  }
+  if (reply.has_event_acknowledgement()) {
+    peers_.send_to_host(host, reply);
+  }
+  commit_batch();
+}
+
+void EventLog::commit_batch() {
+  if (is_committing_ || queue_.empty()) {
+    return;
+  }
+  const size_t added_count = std::min(queue_.size(), kMaxBatchEventCount);
+  const size_t removed_count = std::min(
+      added_count, std::max(events_.size() + added_count, kMaxEventCount) - kMaxEventCount);
+  MetadataTransaction transaction;
+  for (size_t index = 0; index < added_count; ++index) {
+    transaction.mutations.push_back(
+        {make_key(kEventPrefix, next_sequence_ + index), queue_[index].SerializeAsString()});
+  }
+  auto oldest = events_.begin();
+  for (size_t index = 0; index < removed_count; ++index, ++oldest) {
+    transaction.mutations.push_back({make_key(kEventPrefix, oldest->first), std::nullopt});
+  }
+  is_committing_ = true;
+  leadership_.commit(std::move(transaction), [=, this](const Result<int64_t>& revision) {
+    FLOWDISK_CHECK(revision.has_value());
+    handle_committed(added_count, removed_count);
+  });
+}
+
+void EventLog::handle_committed(size_t added_count, size_t removed_count) {
+  for (size_t index = 0; index < removed_count; ++index) {
+    if (const pb::EventRecord& oldest = events_.begin()->second; oldest.has_unmet()) {
+      unmet_ids_.erase(oldest.unmet().id());
+    }
+    events_.erase(events_.begin());
+  }
+  NameMap<pb::ControlMessage> replies;
+  for (size_t index = 0; index < added_count; ++index) {
+    const pb::EventRecord& event = events_[next_sequence_++] = std::move(queue_.front());
+    queue_.pop_front();
+    if (event.has_unmet()) {
+      ++unmet_count_;
+      unmet_ids_[event.unmet().id()] = true;
+      replies[event.node_name()].mutable_event_acknowledgement()->add_ids(event.unmet().id());
+    }
+  }
+  for (const auto& [host, reply] : replies) {
+    peers_.send_to_host(host, reply);
+  }
+  is_committing_ = false;
+  commit_batch();
+}
+
+}  // namespace flowdisk

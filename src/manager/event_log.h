@@ -1,0 +1,49 @@
+// The durable list of the latest events.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "manager/catalog.h"
+#include "manager/leadership.h"
+#include "manager/peer_table.h"
+
+namespace flowdisk {
+
+inline constexpr size_t kMaxEventCount = 10'000;
+
+class EventLog {
+ public:
+  EventLog(EventLoop& loop, Leadership& leadership, const Catalog& catalog, PeerTable& peers,
+           std::map<uint64_t, pb::EventRecord> events);
+
+  /// Adds an event that the manager itself has observed.
+  void add_event(pb::EventRecord::Type type, const std::string& node_name, std::string message,
+                 const std::string& disk_name = {});
+  /// Acknowledges each event once it is durable. Events beyond the queue's bound stay with the
+  /// host.
+  void handle_report(const std::string& host, const pb::EventReport& report);
+
+  /// The durable events, by sequence number.
+  const std::map<uint64_t, pb::EventRecord>& get_events() const { return events_; }
+  /// Counts the unmet events that this leader has stored.
+  uint64_t get_unmet_count() const { return unmet_count_; }
+
+ private:
+  void commit_batch();
+  void handle_committed(size_t added_count, size_t removed_count);
+
+  EventLoop& loop_;
+  Leadership& leadership_;
+  const Catalog& catalog_;
+  PeerTable& peers_;
+  std::map<uint64_t, pb::EventRecord> events_;
+  std::deque<pb::EventRecord> queue_;
+  /// The identifiers of the unmet events in `events_` and `queue_`, and whether each is durable.
+  absl::flat_hash_map<uint64_t, bool> unmet_ids_;
+  uint64_t next_sequence_;
+  uint64_t unmet_count_ = 0;
+  bool is_committing_ = false;
+};
+
+}  // namespace flowdisk

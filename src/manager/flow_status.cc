@@ -1,0 +1,53 @@
+#include "manager/flow_status.h"
+
+namespace flowdisk {
+namespace {
+
+std::string_view get_throttle_name(pb::FlowReport::Throttle throttle) {
+  switch (throttle) {
+    case pb::FlowReport::THROTTLE_LIMIT:
+      return "limit";
+    case pb::FlowReport::THROTTLE_BANDWIDTH:
+      return "bandwidth";
+    case pb::FlowReport::THROTTLE_FAIR_SHARE:
+      return "fair_share";
+    default:
+      return "none";
+  }
+}
+
+}  // namespace
+
+std::string_view get_cause_name(pb::UnmetCause cause) {
+  switch (cause) {
+    case pb::CAUSE_OVERCOMMITTED:
+      return "overcommitted";
+    case pb::CAUSE_SLOW_SERVER:
+      return "slow_server";
+    case pb::CAUSE_FAILOVER:
+      return "failover";
+    case pb::CAUSE_COORDINATOR_CAPACITY:
+      return "coordinator_capacity";
+    case pb::CAUSE_HOST_STALLED:
+      return "host_stalled";
+    default:
+      return "none";
+  }
+}
+
+FlowStatus get_flow_status(const LeaderState& state, const pb::DiskRecord& disk,
+                           const FlowActivity& flow) {
+  if (!state.flows.is_current(*flow.host)) {
+    return {FlowState::kUnknown, "host_silent"};
+  }
+  if (flow.is_active() && flow.unmet_cause != pb::CAUSE_NONE) {
+    return {FlowState::kUnmet, get_cause_name(flow.unmet_cause)};
+  }
+  if (!state.feed.is_serving(disk)) {
+    return {FlowState::kUnknown, "not_serving"};
+  }
+  return flow.is_active() ? FlowStatus{FlowState::kOk, get_throttle_name(flow.throttle)}
+                          : FlowStatus{FlowState::kIdle};
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,30 @@
+// The state of one flow, as status, listings and metrics show it.
+#pragma once
+
+#include <array>
+
+#include "manager/leader_state.h"
+
+namespace flowdisk {
+
+/// In the order in which flows need attention.
+enum class FlowState : uint8_t { kUnmet, kUnknown, kOk, kIdle };
+/// Indexed by `FlowState`.
+inline constexpr std::array<std::string_view, 4> kFlowStateNames = {"unmet", "unknown", "ok",
+                                                                    "idle"};
+
+struct FlowStatus {
+  FlowState state = FlowState::kUnknown;
+  std::string_view reason = "none";
+
+  /// Returns true if the flow's reported rates are current.
+  bool has_rates() const { return state == FlowState::kOk || state == FlowState::kUnmet; }
+  std::string_view get_state_name() const { return kFlowStateNames[std::to_underlying(state)]; }
+};
+
+/// `disk` is attached, and `flow` is its flow.
+FlowStatus get_flow_status(const LeaderState& state, const pb::DiskRecord& disk,
+                           const FlowActivity& flow);
+std::string_view get_cause_name(pb::UnmetCause cause);
+
+}  // namespace flowdisk

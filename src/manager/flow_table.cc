@@ -1,0 +1,192 @@
+#include "manager/flow_table.h"
+
+#include <algorithm>
+
+#include "manager/rate_meter.h"
+#include "placement/cluster_map.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kReportInterval = 250ms;
+constexpr Duration kReportTimeout = 1500ms;
+constexpr Duration kRateTimeConstant = 700ms;
+constexpr Duration kServerShareTimeConstant = 2s;
+constexpr size_t kMaxDelayedReportCount = 100'000;
+constexpr size_t kMaxForwarderCount = 64;
+constexpr size_t kMaxForwarderNameBytes = 64;
+
+/// The period that one report covers.
+struct ReportPeriod {
+  double seconds;
+  double sample_weight;
+};
+
+/// Updates `flow` and returns its demand.
+FlowDemand apply_flow_report(FlowActivity& flow, const pb::FlowReport& report,
+                             const ReportPeriod& period) {
+  const HostActivity& host = *flow.host;
+  // The counters of a connection's first report may hold any amount of earlier traffic. Those of a
+  // flow that appears later hold earlier traffic too, unless it was reported before.
+  const bool has_baseline = flow.report_index >= host.first_report_index;
+  const auto take_increase = [&](uint64_t& counter, uint64_t value) {
+    const uint64_t increase = get_increase(std::exchange(counter, value), value);
+    return has_baseline ? increase : 0;
+  };
+  const uint64_t units =
+      take_increase(flow.unit_counter, report.read_units() + report.write_units());
+  const uint64_t device_units =
+      take_increase(flow.device_unit_counter, report.completed_device_units());
+  const uint64_t bytes = take_increase(flow.byte_counter, report.completed_bytes());
+  const uint64_t wait_us =
+      take_increase(flow.wait_counter_us, report.grant_wait_us() + report.credit_wait_us());
+
+  const bool continues = flow.report_index + 1 == host.report_index && flow.iops > 0;
+  const double weight = continues ? period.sample_weight : 1;
+  const double device_rate = device_units / period.seconds;
+  flow.iops += weight * (units / period.seconds - flow.iops);
+  flow.device_iops += weight * (device_rate - flow.device_iops);
+  flow.bytes_per_second += weight * (bytes / period.seconds - flow.bytes_per_second);
+  if (flow.iops > 0) {
+    flow.unit_cost = std::clamp(flow.device_iops / flow.iops, 1.0, 2.0);
+  }
+  flow.total_units += units;
+  flow.report_index = host.report_index;
+  flow.throttle = report.throttle();
+  flow.unmet_cause = report.unmet_cause();
+
+  const bool is_throttled = report.throttle() == pb::FlowReport::THROTTLE_FAIR_SHARE ||
+                            wait_us > period.seconds * 1e6 / 2;
+  const double limit = flow.limit > 0 ? flow.limit * flow.unit_cost : kUnboundedDemand;
+  return {.reservation = flow.reservation * flow.unit_cost,
+          .demand = std::min(estimate_demand(device_rate, is_throttled), limit),
+          .weight = flow.weight};
+}
+
+void apply_routes(HostActivity& host, const pb::DemandReport& report, Duration interval) {
+  const size_t server_count =
+      std::min<size_t>(report.server_completed_units_size(), kMaxServerCount);
+  host.server_counters.resize(server_count);
+  host.server_units.resize(server_count);
+  const double decay = 1 - get_sample_weight(interval, kServerShareTimeConstant);
+  for (size_t server = 0; server < server_count; ++server) {
+    const uint64_t count = report.server_completed_units(static_cast<int>(server));
+    const uint64_t increase =
+        get_increase(std::exchange(host.server_counters[server], count), count);
+    host.server_units[server] = host.report_index == host.first_report_index
+                                    ? 0
+                                    : host.server_units[server] * decay + increase;
+  }
+  host.redirected_servers.clear();
+  for (const uint32_t server : report.redirected_servers()) {
+    if (host.redirected_servers.size() < server_count && server < server_count) {
+      host.redirected_servers.push_back(server);
+    }
+  }
+  host.forwarder_names.clear();
+  for (const std::string& name : report.forwarder_names()) {
+    if (host.forwarder_names.size() < kMaxForwarderCount && name.size() <= kMaxForwarderNameBytes) {
+      host.forwarder_names.push_back(name);
+    }
+  }
+}
+
+}  // namespace
+
+FlowTable::FlowTable(EventLoop& loop, Catalog& catalog, Duration report_delay)
+    : loop_(loop), catalog_(catalog), report_delay_(report_delay) {
+  catalog.add_observer([this](auto* before, auto* after) { handle_disk_changed(before, after); });
+}
+
+void FlowTable::handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after) {
+  if (after == nullptr || after->host().empty()) {
+    flows_.erase((after != nullptr ? after : before)->id());
+    return;
+  }
+  FlowActivity& flow = flows_[after->id()];
+  if (const HostActivity* host = &hosts_[after->host()]; flow.host != host) {
+    flow = {.host = host, .total_units = flow.total_units};
+  }
+  const pb::FlowPolicy& rates = catalog_.get_enforced_rates(*after);
+  flow.reservation = static_cast<double>(rates.reservation());
+  flow.limit = static_cast<double>(rates.limit());
+  flow.weight = rates.weight();
+}
+
+void FlowTable::reset_host(const std::string& host) {
+  HostActivity& activity = hosts_[host];
+  activity.first_report_index = ++activity.report_index + 1;
+  activity.demands.clear();
+}
+
+void FlowTable::handle_report(const std::string& host, const pb::DemandReport& report) {
+  if (report_delay_ == Duration::zero()) {
+    apply_report(hosts_[host], report);
+  } else if (delayed_reports_.size() < kMaxDelayedReportCount) {
+    delayed_reports_.push_back({loop_.now() + report_delay_, host, report});
+    delay_timer_.start_no_later_than(delayed_reports_.front().due_time);
+  }
+}
+
+void FlowTable::apply_delayed_reports() {
+  for (; !delayed_reports_.empty(); delayed_reports_.pop_front()) {
+    const DelayedReport& delayed = delayed_reports_.front();
+    if (delayed.due_time > loop_.now()) {
+      delay_timer_.start_at(delayed.due_time);
+      return;
+    }
+    apply_report(hosts_[delayed.host], delayed.report);
+  }
+}
+
+void FlowTable::apply_report(HostActivity& host, const pb::DemandReport& report) {
+  ++host.report_index;
+  if (report.incarnation() != std::exchange(host.incarnation, report.incarnation())) {
+    host.first_report_index = host.report_index;
+  }
+  const uint64_t elapsed_us = report.time_us() - std::exchange(host.host_time_us, report.time_us());
+  // An idle host sends nothing, so its next report covers at most one interval of traffic.
+  const Duration max_interval = host.demands.empty() ? kReportInterval : Duration(1h);
+  const Duration interval = from_seconds(
+      std::clamp(static_cast<double>(elapsed_us) / 1e6, 0.001, to_seconds(max_interval)));
+  const ReportPeriod period{to_seconds(interval), get_sample_weight(interval, kRateTimeConstant)};
+
+  host.report_time = loop_.now();
+  host.demands.clear();
+  host.iops = host.reserved_iops = host.reserved_device_iops = 0;
+  for (const pb::FlowReport& flow_report : report.flows()) {
+    FlowActivity* flow = find_value(flows_, flow_report.disk());
+    if (flow == nullptr || flow->host != &host || flow->is_active()) {
+      continue;
+    }
+    host.demands.push_back(apply_flow_report(*flow, flow_report, period));
+    host.iops += flow->iops;
+    if (flow->iops > 0) {
+      host.reserved_iops += flow->reservation;
+      host.reserved_device_iops += host.demands.back().reservation;
+    }
+  }
+  apply_routes(host, report, interval);
+}
+
+bool FlowTable::is_current(const HostActivity& host) const {
+  return host.has_reported() &&
+         (host.demands.empty() || loop_.now() < host.report_time + kReportTimeout);
+}
+
+double FlowTable::get_reserved_unit_cost() const {
+  double policy_units = 0;
+  double device_units = 0;
+  for (const auto& [name, host] : hosts_) {
+    if (is_current(host)) {
+      policy_units += host.reserved_iops;
+      device_units += host.reserved_device_iops;
+    }
+  }
+  if (policy_units > 0) {
+    reserved_unit_cost_ = device_units / policy_units;
+  }
+  return reserved_unit_cost_;
+}
+
+}  // namespace flowdisk

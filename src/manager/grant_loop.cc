@@ -1,0 +1,129 @@
+#include "manager/grant_loop.h"
+
+#include <numeric>
+
+namespace flowdisk {
+namespace {
+
+/// With the hosts' 250 ms between reports, this keeps a reaction under 500 ms.
+constexpr Duration kAllocationInterval = 125ms;
+constexpr Duration kGrantValidity = 2s;
+constexpr Duration kGrantRefreshInterval = 500ms;
+/// A smaller relative change of a grant waits for the refresh.
+constexpr double kGrantTolerance = 0.02;
+/// The weight, in device units, of the even spread that a host's measured shares start from.
+constexpr double kPriorUnits = 64;
+
+bool is_close(double value, double reference) {
+  return std::abs(value - reference) <= kGrantTolerance * reference;
+}
+
+/// A live server that has not reported counts as an average one, or a new leader would take the
+/// missing capacity for an overload. Returns nothing while no server has reported.
+std::vector<double> estimate_server_capacities(const PoolMonitor& pool) {
+  const pb::ClusterMap& map = pool.get_map();
+  std::vector<double> capacities(map.servers_size());
+  size_t measured_count = 0;
+  for (int server = 0; server < map.servers_size(); ++server) {
+    capacities[server] = pool.get_capacity(server);
+    measured_count += capacities[server] > 0 ? 1 : 0;
+  }
+  if (measured_count == 0) {
+    return {};
+  }
+  const double mean = std::accumulate(capacities.begin(), capacities.end(), 0.0) / measured_count;
+  for (int server = 0; server < map.servers_size(); ++server) {
+    if (capacities[server] == 0 && map.servers(server).is_up()) {
+      capacities[server] = mean;
+    }
+  }
+  return capacities;
+}
+
+}  // namespace
+
+GrantLoop::GrantLoop(EventLoop& loop, const FlowTable& flows, const PoolMonitor& pool,
+                     PeerTable& peers, uint64_t leader_epoch)
+    : loop_(loop), flows_(flows), pool_(pool), peers_(peers), leader_epoch_(leader_epoch) {}
+
+void GrantLoop::handle_demand_changed() { timer_.start_no_later_than(next_allocation_time_); }
+
+std::vector<ResourceShare> GrantLoop::compute_shares(
+    const HostActivity& host, std::span<const double> capacities,
+    const NameMap<uint32_t>& coordinator_indexes) const {
+  const size_t server_count = pool_.get_map().servers_size();
+  std::vector<ResourceShare> shares;
+  shares.reserve(server_count + host.forwarder_names.size());
+  double total_units = 0;
+  double redirected_units = 0;
+  for (uint32_t server = 0; server < server_count; ++server) {
+    if (capacities[server] == 0) {
+      continue;
+    }
+    const double units = kPriorUnits / static_cast<double>(server_count) +
+                         (server < host.server_units.size() ? host.server_units[server] : 0);
+    shares.push_back({server, units});
+    total_units += units;
+    if (std::ranges::find(host.redirected_servers, server) != host.redirected_servers.end()) {
+      redirected_units += units;
+    }
+  }
+  for (const std::string& name : host.forwarder_names) {
+    if (const uint32_t* index = find_value(coordinator_indexes, name)) {
+      shares.push_back({*index, redirected_units / host.forwarder_names.size()});
+    }
+  }
+  for (ResourceShare& share : shares) {
+    share.fraction /= total_units;
+  }
+  return shares;
+}
+
+void GrantLoop::allocate() {
+  next_allocation_time_ = loop_.now() + kAllocationInterval;
+  const pb::ClusterMap& map = pool_.get_map();
+  std::vector<double> capacities = estimate_server_capacities(pool_);
+  if (capacities.empty()) {
+    return;
+  }
+  NameMap<uint32_t> coordinator_indexes;
+  for (const auto& [name, coordinator] : pool_.get_coordinators()) {
+    coordinator_indexes[name] = static_cast<uint32_t>(capacities.size());
+    capacities.push_back(coordinator.report.capacity_units());
+  }
+
+  std::vector<const std::string*> host_names;
+  std::vector<HostDemand> demands;
+  for (const auto& [name, host] : flows_.get_hosts()) {
+    if (!host.demands.empty() && flows_.is_current(host)) {
+      host_names.push_back(&name);
+      demands.push_back({host.demands, compute_shares(host, capacities, coordinator_indexes)});
+    }
+  }
+  const Allocation allocation = allocate_rates(capacities, map.servers_size(), demands);
+  reservation_scale_ = allocation.reservation_scale;
+  for (size_t index = 0; index < host_names.size(); ++index) {
+    send_grant(*host_names[index], allocation.hosts[index].surplus_per_weight);
+  }
+  if (!demands.empty()) {
+    timer_.start_at(next_allocation_time_);
+  }
+}
+
+void GrantLoop::send_grant(const std::string& host, double surplus_per_weight) {
+  SentGrant& sent = sent_grants_[host];
+  if (loop_.now() < sent.refresh_time && is_close(surplus_per_weight, sent.surplus_per_weight) &&
+      is_close(reservation_scale_, sent.reservation_scale)) {
+    return;
+  }
+  sent = {surplus_per_weight, reservation_scale_, loop_.now() + kGrantRefreshInterval};
+  pb::ControlMessage message;
+  pb::GrantUpdate& grant = *message.mutable_grant_update();
+  grant.set_leader_epoch(leader_epoch_);
+  grant.set_validity_ms(kGrantValidity / 1ms);
+  grant.set_reservation_scale(reservation_scale_);
+  grant.set_surplus_per_weight(surplus_per_weight);
+  peers_.send_to_host(host, message);
+}
+
+}  // namespace flowdisk

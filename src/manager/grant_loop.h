@@ -1,0 +1,46 @@
+// Feeds the reported demand to the allocator and sends each host its grant.
+#pragma once
+
+#include "manager/flow_table.h"
+#include "manager/peer_table.h"
+#include "manager/pool_monitor.h"
+
+namespace flowdisk {
+
+class GrantLoop {
+ public:
+  GrantLoop(EventLoop& loop, const FlowTable& flows, const PoolMonitor& pool, PeerTable& peers,
+            uint64_t leader_epoch);
+
+  /// Schedules an allocation. Without reports the loop is idle.
+  void handle_demand_changed();
+  /// The host has lost any grant that was in flight.
+  void handle_host_connected(const std::string& host) { sent_grants_.erase(host); }
+  /// Below 1 in overload.
+  double get_reservation_scale() const { return reservation_scale_; }
+
+ private:
+  struct SentGrant {
+    double surplus_per_weight = 0;
+    double reservation_scale = 0;
+    Time refresh_time;
+  };
+
+  void allocate();
+  std::vector<ResourceShare> compute_shares(const HostActivity& host,
+                                            std::span<const double> capacities,
+                                            const NameMap<uint32_t>& coordinator_indexes) const;
+  void send_grant(const std::string& host, double surplus_per_weight);
+
+  EventLoop& loop_;
+  const FlowTable& flows_;
+  const PoolMonitor& pool_;
+  PeerTable& peers_;
+  const uint64_t leader_epoch_;
+  double reservation_scale_ = 1;
+  Time next_allocation_time_;
+  NameMap<SentGrant> sent_grants_;
+  Timer timer_{loop_, [this] { allocate(); }};
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,68 @@
+#include "manager/leader_state.h"
+
+namespace flowdisk {
+
+LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& leadership,
+                         const ManagerConfig& config, StoredState stored)
+    : loop(loop),
+      config(config),
+      epoch(leadership.get_leader().epoch()),
+      start_time(loop.now()),
+      catalog(std::move(stored.catalog)),
+      writer(loop, leadership, catalog),
+      peers(loop, epoch,
+            {.on_connected = std::bind_front(&LeaderState::handle_connected, this),
+             .on_disconnected = std::bind_front(&LeaderState::handle_disconnected, this),
+             .on_message = std::bind_front(&LeaderState::handle_message, this)}),
+      events(loop, leadership, catalog, peers, std::move(stored.events)),
+      pool(loop, metadata, leadership, events, std::move(stored.map)),
+      flows(loop, catalog, config.report_delay),
+      feed(loop, catalog, peers, std::move(stored.secret)),
+      grants(loop, flows, pool, peers, epoch),
+      shares(loop, catalog, writer, peers, feed, flows),
+      migrations(loop, catalog, writer, peers, feed),
+      history(loop, flows, pool) {
+  events.add_event(pb::EventRecord::LEADER_ELECTED, config.name,
+                   fmt::format("manager {} leads with epoch {}", config.name, epoch));
+}
+
+void LeaderState::handle_connected(const Identity& peer) {
+  if (peer.role == Role::kHost) {
+    flows.reset_host(peer.name);
+    grants.handle_host_connected(peer.name);
+    feed.handle_host_connected(peer.name);
+  }
+}
+
+void LeaderState::handle_disconnected(const Identity& peer) {
+  if (peer.role == Role::kHost) {
+    flows.reset_host(peer.name);
+  }
+}
+
+Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMessage& message) {
+  const bool is_host = peer.role == Role::kHost;
+  if (is_host && message.has_demand_report()) {
+    flows.handle_report(peer.name, message.demand_report());
+    if (config.is_granting) {
+      grants.handle_demand_changed();
+    }
+  } else if (is_host && message.has_attachment_status_report()) {
+    feed.handle_report(peer.name, message.attachment_status_report());
+  } else if (is_host && message.has_event_report()) {
+    events.handle_report(peer.name, message.event_report());
+  } else if (is_host && message.has_ownership_request()) {
+    migrations.handle_request(peer.name, message.ownership_request().disk());
+  } else if (peer.role == Role::kServer && message.has_server_report()) {
+    pool.handle_report(peer.name, message.server_report());
+  } else if (peer.role == Role::kCoordinator && message.has_coordinator_report()) {
+    pool.handle_report(peer.name, message.coordinator_report());
+  } else if (message.body_case() != pb::ControlMessage::BODY_NOT_SET) {
+    // A message of a later version has no known body and is ignored.
+    return make_error(ErrorCode::kPermissionDenied, "its role may not send control message {}",
+                      static_cast<int>(message.body_case()));
+  }
+  return {};
+}
+
+}  // namespace flowdisk

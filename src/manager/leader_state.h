@@ -1,0 +1,44 @@
+// Everything that a manager holds while it leads. A change of leader discards it.
+#pragma once
+
+#include "manager/attachment_feed.h"
+#include "manager/catalog_writer.h"
+#include "manager/event_log.h"
+#include "manager/flow_table.h"
+#include "manager/grant_loop.h"
+#include "manager/ownership.h"
+#include "manager/pool_monitor.h"
+#include "manager/rate_history.h"
+#include "manager/share_balancer.h"
+#include "manager/state_loader.h"
+
+namespace flowdisk {
+
+struct LeaderState {
+  LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& leadership,
+              const ManagerConfig& config, StoredState stored);
+
+  EventLoop& loop;
+  const ManagerConfig& config;
+  const uint32_t epoch;
+  const Time start_time;
+
+  Catalog catalog;
+  CatalogWriter writer;
+  PeerTable peers;
+  EventLog events;
+  PoolMonitor pool;
+  FlowTable flows;
+  AttachmentFeed feed;
+  GrantLoop grants;
+  ShareBalancer shares;
+  MigrationArbiter migrations;
+  RateHistory history;
+
+ private:
+  void handle_connected(const Identity& peer);
+  void handle_disconnected(const Identity& peer);
+  Result<> handle_message(const Identity& peer, const pb::ControlMessage& message);
+};
+
+}  // namespace flowdisk

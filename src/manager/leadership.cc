@@ -1,0 +1,196 @@
+#include "manager/leadership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <limits>
+
+#include "manager/catalog_keys.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kRenewalInterval = 400ms;
+constexpr Duration kPollInterval = 150ms;
+constexpr Duration kRetryDelay = 50ms;
+/// Outlasts an election among the etcd members, which need not cost the manager its state.
+constexpr Duration kStepDownTimeout = 5s;
+
+}  // namespace
+
+Leadership::Leadership(EventLoop& loop, MetadataStore& metadata, std::string name,
+                       std::string api_url, Callbacks callbacks)
+    : loop_(loop),
+      metadata_(metadata),
+      name_(std::move(name)),
+      api_url_(std::move(api_url)),
+      callbacks_(std::move(callbacks)) {
+  timer_.start_soon();
+}
+
+bool Leadership::has_lease() const {
+  return is_leader_ && loop_.now() < confirmed_time_ + kElectionTimeout * 9 / 10;
+}
+
+std::string Leadership::get_live_leader_name() const {
+  const bool is_live = unchanged_since_ && loop_.now() < *unchanged_since_ + kElectionTimeout / 2;
+  return is_live && record_.name() != name_ ? record_.name() : "";
+}
+
+uint64_t Leadership::allocate_revision() {
+  FLOWDISK_CHECK(revision_counter_ < std::numeric_limits<uint32_t>::max());
+  return make_revision(record_.epoch(), ++revision_counter_);
+}
+
+void Leadership::commit(MetadataTransaction transaction, CommitCallback on_done) {
+  FLOWDISK_CHECK(is_leader_ && transaction.mutations.size() <= kMaxLeaderMutations);
+  commits_.push_back({std::move(transaction), std::move(on_done)});
+  if (!commit_start_time_) {
+    timer_.start_soon();
+  }
+}
+
+void Leadership::handle_timer() {
+  if (!is_leader_) {
+    read_record([this](const Result<MetadataEntry>& entry) { handle_observation(entry); });
+  } else if (!commit_start_time_) {
+    start_next_commit();
+  } else if (loop_.now() > confirmed_time_ + kStepDownTimeout) {
+    step_down("etcd does not answer");
+  } else {
+    send_commit();
+  }
+}
+
+void Leadership::read_record(Callback<void(Result<MetadataEntry>)> on_done) {
+  metadata_.read({.start_key = std::string(kLeaderKey)},
+                 lifetime_.guard([on_done = std::move(on_done)](
+                                     Result<std::vector<MetadataEntry>> entries) mutable {
+                   if (!entries) {
+                     on_done(std::unexpected(entries.error()));
+                   } else {
+                     on_done(entries->empty() ? MetadataEntry{} : std::move(entries->front()));
+                   }
+                 }));
+}
+
+void Leadership::handle_observation(const Result<MetadataEntry>& entry) {
+  timer_.start_after(kPollInterval + loop_.generate_jitter(kPollInterval));
+  if (!entry) {
+    // The leader could not write either.
+    unchanged_since_.reset();
+    return;
+  }
+  const bool is_new = entry->revision != record_revision_;
+  record_revision_ = entry->revision;
+  if (!record_.ParseFromString(entry->value) || record_.format_version() > kCatalogFormatVersion) {
+    if (is_new) {
+      spdlog::error("{}: cannot lead: {} is corrupt or has a format_version above {}", name_,
+                    kLeaderKey, kCatalogFormatVersion);
+    }
+    return;
+  }
+  if (is_new || !unchanged_since_) {
+    unchanged_since_ = loop_.now();
+  }
+  // A record with this manager's name was written by this process or by one that has ended.
+  if (record_.name().empty() || record_.name() == name_ ||
+      loop_.now() >= *unchanged_since_ + kElectionTimeout) {
+    timer_.cancel();
+    run_for_election();
+  }
+}
+
+void Leadership::run_for_election() {
+  pb::LeaderRecord record;
+  record.set_format_version(kCatalogFormatVersion);
+  record.set_name(name_);
+  record.set_api_url(api_url_);
+  record.set_epoch(record_.epoch() + 1);
+  record.set_nonce(loop_.generate_random());
+  const std::string key(kLeaderKey);
+  metadata_.commit(
+      {.conditions = {{key, record_revision_}}, .mutations = {{key, record.SerializeAsString()}}},
+      lifetime_.guard([this, record, start_time = loop_.now()](const Result<int64_t>& revision) {
+        if (!revision) {
+          timer_.start_after(kRetryDelay);
+          return;
+        }
+        record_ = record;
+        record_revision_ = *revision;
+        is_leader_ = true;
+        revision_counter_ = 0;
+        confirmed_time_ = start_time;
+        timer_.start_at(confirmed_time_ + kRenewalInterval);
+        spdlog::info("{}: leads with epoch {}", name_, record_.epoch());
+        callbacks_.on_elected();
+      }));
+}
+
+void Leadership::start_next_commit() {
+  if (revision_counter_ > std::numeric_limits<uint32_t>::max() / 2) {
+    step_down("the revisions of this epoch are used up");
+    return;
+  }
+  if (commits_.empty()) {
+    commits_.push_back({{}, [](const Result<int64_t>&) {}});
+  }
+  record_.set_commit_count(record_.commit_count() + 1);
+  MetadataTransaction& transaction = commits_.front().transaction;
+  transaction.conditions.push_back({std::string(kLeaderKey), record_revision_});
+  transaction.mutations.push_back({std::string(kLeaderKey), record_.SerializeAsString()});
+  commit_start_time_ = loop_.now();
+  send_commit();
+}
+
+void Leadership::send_commit() {
+  metadata_.commit(commits_.front().transaction, lifetime_.guard([this](Result<int64_t> revision) {
+    if (revision) {
+      finish_commit(std::move(revision));
+    } else if (revision.error().code == ErrorCode::kConflict) {
+      resolve_conflict();
+    } else {
+      timer_.start_after(kRetryDelay);
+    }
+  }));
+}
+
+void Leadership::resolve_conflict() {
+  read_record([this](const Result<MetadataEntry>& entry) {
+    if (!entry) {
+      timer_.start_after(kRetryDelay);
+    } else if (entry->value == commits_.front().transaction.mutations.back().value) {
+      // An earlier attempt was applied.
+      finish_commit(entry->revision);
+    } else if (entry->revision == record_revision_) {
+      // Revisions never return, so the condition stays false for delayed attempts too.
+      finish_commit(make_error(ErrorCode::kConflict, "the key was changed concurrently"));
+    } else {
+      step_down("another manager was elected");
+    }
+  });
+}
+
+void Leadership::finish_commit(Result<int64_t> revision) {
+  if (revision) {
+    record_revision_ = *revision;
+    confirmed_time_ = *commit_start_time_;
+  }
+  CommitCallback on_done = std::move(commits_.front().on_done);
+  commits_.pop_front();
+  commit_start_time_.reset();
+  timer_.start_at(commits_.empty() ? confirmed_time_ + kRenewalInterval : Time{});
+  on_done(std::move(revision));
+}
+
+void Leadership::step_down(std::string_view reason) {
+  spdlog::warn("{}: no longer leads: {}", name_, reason);
+  is_leader_ = false;
+  commits_.clear();
+  commit_start_time_.reset();
+  unchanged_since_.reset();
+  record_.Clear();
+  timer_.start_soon();
+  callbacks_.on_deposed();
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,90 @@
+// Leader election and the leader's writes, both by compare-and-swap on one key.
+//
+// Every transaction of the leader is conditional on the leader record and rewrites it. This one
+// chain is the heartbeat that followers watch, fences a deposed leader, and lets a transaction with
+// an unknown outcome be repeated without applying twice. No write depends on a clock.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "base/lifetime.h"
+#include "protocol/catalog.pb.h"
+#include "runtime/event_loop.h"
+#include "runtime/metadata_store.h"
+
+namespace flowdisk {
+
+/// A follower takes over once it has seen the same leader record for this long.
+inline constexpr Duration kElectionTimeout = 2s;
+/// One operation of each transaction is the leader record's.
+inline constexpr size_t kMaxLeaderMutations = kMaxTransactionOperations - 1;
+
+class Leadership {
+ public:
+  struct Callbacks {
+    Task on_elected;
+    /// The callbacks of unfinished commits are dropped. Their outcome is unknown.
+    Task on_deposed;
+  };
+  /// The only error is `ErrorCode::kConflict`: a condition of the caller was false.
+  using CommitCallback = Callback<void(Result<int64_t>)>;
+
+  Leadership(EventLoop& loop, MetadataStore& metadata, std::string name, std::string api_url,
+             Callbacks callbacks);
+
+  /// Returns true while no follower can have taken over, if clock rates differ by under 10%.
+  bool has_lease() const;
+  /// The latest record seen. Its name is empty if there is none.
+  const pb::LeaderRecord& get_leader() const { return record_; }
+  /// Follower: returns the leader's name, or an empty one if it has missed renewals. A peer that
+  /// followed a hint to a silent leader would wait for a whole connection timeout.
+  std::string get_live_leader_name() const;
+
+  /// Leader only. Transactions commit in order. Callers keep at most one each in progress.
+  void commit(MetadataTransaction transaction, CommitCallback on_done);
+  /// Leader only. Returns a value above every earlier one of any leader.
+  uint64_t allocate_revision();
+
+ private:
+  struct PendingCommit {
+    MetadataTransaction transaction;
+    CommitCallback on_done;
+  };
+
+  void handle_timer();
+  void read_record(Callback<void(Result<MetadataEntry>)> on_done);
+  void handle_observation(const Result<MetadataEntry>& entry);
+  void run_for_election();
+  void start_next_commit();
+  void send_commit();
+  void resolve_conflict();
+  void finish_commit(Result<int64_t> revision);
+  void step_down(std::string_view reason);
+
+  EventLoop& loop_;
+  MetadataStore& metadata_;
+  const std::string name_;
+  const std::string api_url_;
+  Callbacks callbacks_;
+
+  pb::LeaderRecord record_;
+  int64_t record_revision_ = 0;
+  /// Follower: since when reads have succeeded and returned `record_revision_`.
+  std::optional<Time> unchanged_since_;
+
+  bool is_leader_ = false;
+  uint32_t revision_counter_ = 0;
+  /// When the latest applied transaction was first sent.
+  Time confirmed_time_;
+  std::deque<PendingCommit> commits_;
+  /// Set while the first of `commits_` is in progress.
+  std::optional<Time> commit_start_time_;
+
+  /// At most one request to `metadata_` is outstanding, and the timer is pending only without one.
+  Timer timer_{loop_, [this] { handle_timer(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,165 @@
+#include "manager/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include "manager/admission.h"
+#include "manager/pool_status.h"
+
+namespace flowdisk {
+namespace {
+
+/// Bounds the time for which a scrape occupies the event loop. Unmet flows are always exported.
+constexpr size_t kMaxExportedFlowCount = 20'000;
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class MetricSet {
+ public:
+  /// A name that ends with "_total" is a counter's; any other is a gauge's.
+  void add_sample(std::string_view name, std::string_view help, double value, Labels labels = {}) {
+    const auto [entry, is_new] = family_indexes_.emplace(name, families_.size());
+    if (is_new) {
+      families_.push_back({.name = fmt::format("flowdisk_{}", name),
+                           .help = std::string(help),
+                           .type = name.ends_with("_total") ? prometheus::MetricType::Counter
+                                                            : prometheus::MetricType::Gauge});
+    }
+    prometheus::ClientMetric& metric = families_[entry->second].metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = value;
+  }
+
+  std::string serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+  std::map<std::string_view, size_t> family_indexes_;
+};
+
+void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
+  const PoolStatus status = collect_pool_status(state);
+  metrics.add_sample("leader_epoch", "Grows with each change of leader.", state.epoch);
+  metrics.add_sample("map_epoch", "Version of the cluster map.", state.pool.get_map().epoch());
+  metrics.add_sample("capacity_device_iops",
+                     "Measured device units per second of the live servers.", status.load.capacity);
+  metrics.add_sample("capacity_iops", "Capacity in policy units at the reserved flows' mix.",
+                     status.capacity_iops);
+  metrics.add_sample("reserved_iops", "Sum of all reservations.", status.reserved_iops);
+  metrics.add_sample("reservation_scale", "Fraction of each reservation that is scheduled.",
+                     state.grants.get_reservation_scale());
+  metrics.add_sample("survives_server_loss",
+                     "1 if the reservations fit without the fastest server.",
+                     can_survive_server_loss(state));
+  metrics.add_sample("disks", "Number of disks.", state.catalog.get_disks().size());
+  metrics.add_sample("degraded_groups", "Groups with fewer than two complete copies.",
+                     status.groups.degraded_count);
+  metrics.add_sample("unavailable_groups", "Groups whose I/O waits.",
+                     status.groups.unavailable_count);
+  metrics.add_sample("moving_groups", "Groups in a planned move.", status.groups.moving_count);
+  metrics.add_sample("unmet_events_total", "Unmet reservation events that this leader has stored.",
+                     state.events.get_unmet_count());
+  for (size_t index = 0; index < kFlowStateNames.size(); ++index) {
+    metrics.add_sample("flows", "Number of flows by status.", status.flow_counts[index],
+                       {{"status", std::string(kFlowStateNames[index])}});
+  }
+  const RebuildProgress rebuild = state.pool.get_rebuild().value_or(RebuildProgress());
+  metrics.add_sample("rebuild_remaining_bytes", "Bytes left to copy for rebuilds and drains.",
+                     rebuild.remaining_bytes);
+  if (const std::optional<double> seconds = rebuild.estimate_seconds_left()) {
+    metrics.add_sample("rebuild_remaining_seconds", "Estimated time left to copy.", *seconds);
+  }
+}
+
+void add_server_metrics(MetricSet& metrics, const LeaderState& state) {
+  for (const auto& [name, server] : index_servers(state.pool.get_map())) {
+    const Labels labels = {{"server", name}};
+    metrics.add_sample("server_up", "1 if the cluster map has the server up.",
+                       state.pool.get_map().servers(server).is_up(), labels);
+    const auto& report = state.pool.get_server(server).report;
+    if (!report) {
+      continue;
+    }
+    metrics.add_sample("server_capacity_device_iops", "Measured device units per second.",
+                       state.pool.get_capacity(server), labels);
+    metrics.add_sample("server_client_units_total", "Device units of client requests.",
+                       report->client_units(), labels);
+    metrics.add_sample("server_background_units_total",
+                       "Device units of rebuild, scrub and compaction.", report->background_units(),
+                       labels);
+    metrics.add_sample("server_used_bytes", "Stored bytes.", report->used_bytes(), labels);
+    metrics.add_sample("server_capacity_bytes", "Usable bytes.", report->capacity_bytes(), labels);
+    metrics.add_sample("server_scrubbed_bytes_total", "Bytes that scrub has verified.",
+                       report->scrubbed_bytes(), labels);
+    metrics.add_sample("server_corrupt_extents_total", "Extents that failed their checksum.",
+                       report->corrupt_extent_count(), labels);
+    metrics.add_sample("server_repaired_extents_total", "Extents repaired from the other copy.",
+                       report->repaired_extent_count(), labels);
+  }
+}
+
+void add_client_metrics(MetricSet& metrics, const LeaderState& state) {
+  for (const auto& [name, host] : collect_hosts(state)) {
+    const Labels labels = {{"host", name}};
+    metrics.add_sample("host_connected", "1 if the host is connected to the leader.",
+                       host.is_connected, labels);
+    metrics.add_sample("host_redirected", "1 if another node forwards the host's I/O.",
+                       !host.forwarder_names.empty(), labels);
+    metrics.add_sample("host_iops", "Policy units per second of the host's flows.", host.iops,
+                       labels);
+  }
+  for (const auto& [name, coordinator] : collect_coordinators(state)) {
+    const Labels labels = {{"coordinator", name}};
+    metrics.add_sample("coordinator_connected", "1 if the coordinator is connected to the leader.",
+                       coordinator.is_connected, labels);
+    if (coordinator.is_connected) {
+      metrics.add_sample("coordinator_forwarded_units_total", "Forwarded device units.",
+                         coordinator.activity.report.forwarded_units(), labels);
+    }
+  }
+}
+
+void add_flow_metrics(MetricSet& metrics, const LeaderState& state) {
+  size_t exported_count = 0;
+  for (const auto& [name, disk] : state.catalog.get_disks()) {
+    const FlowActivity* flow = state.flows.find_flow(disk.id());
+    if (flow == nullptr || (flow->reservation == 0 && flow->limit == 0)) {
+      continue;
+    }
+    const FlowStatus status = get_flow_status(state, disk, *flow);
+    if (status.state == FlowState::kUnmet) {
+      metrics.add_sample(
+          "flow_unmet", "Present while the flow misses its reservation.", 1,
+          {{"disk", name}, {"host", disk.host()}, {"cause", std::string(status.reason)}});
+    }
+    if (++exported_count > kMaxExportedFlowCount) {
+      continue;
+    }
+    const Labels labels = {{"disk", name}};
+    metrics.add_sample("flow_units_total", "Policy units of completed requests.", flow->total_units,
+                       labels);
+    if (flow->reservation > 0) {
+      metrics.add_sample("flow_reservation_iops", "The flow's reservation.", flow->reservation,
+                         labels);
+    }
+    if (flow->limit > 0) {
+      metrics.add_sample("flow_limit_iops", "The flow's limit.", flow->limit, labels);
+    }
+  }
+}
+
+}  // namespace
+
+std::string render_metrics(const LeaderState* state) {
+  MetricSet metrics;
+  metrics.add_sample("manager_leader", "1 if this manager leads.", state != nullptr);
+  if (state != nullptr) {
+    add_pool_metrics(metrics, *state);
+    add_server_metrics(metrics, *state);
+    add_client_metrics(metrics, *state);
+    add_flow_metrics(metrics, *state);
+  }
+  return metrics.serialize();
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,33 @@
+// Moves the ownership of a disk between hosts.
+#pragma once
+
+#include "manager/attachment_feed.h"
+#include "manager/catalog_writer.h"
+
+namespace flowdisk {
+
+/// Makes `host` the owner under a new attach epoch, and ends any migration.
+void assign_owner(pb::DiskRecord& disk, std::string host);
+
+/// During a live migration, gives the disk to whichever of its two hosts has a request waiting.
+class MigrationArbiter {
+ public:
+  MigrationArbiter(EventLoop& loop, Catalog& catalog, CatalogWriter& writer, const PeerTable& peers,
+                   const AttachmentFeed& feed);
+
+  /// Ignores a request that cannot be granted yet. The host repeats it.
+  void handle_request(const std::string& host, DiskId disk);
+
+ private:
+  bool can_transfer(const pb::DiskRecord* disk, const std::string& host) const;
+
+  EventLoop& loop_;
+  const Catalog& catalog_;
+  CatalogWriter& writer_;
+  const PeerTable& peers_;
+  const AttachmentFeed& feed_;
+  /// By migrating disk: the earliest time of its next transfer.
+  std::map<DiskId, Time> next_transfer_times_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,107 @@
+#include "manager/peer_table.h"
+
+#include <google/protobuf/arena.h>
+#include <spdlog/spdlog.h>
+
+#include "protocol/manager_link.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = 8 * kMiB;
+constexpr size_t kArenaBlockBytes = 256 * kKiB;
+
+}  // namespace
+
+PeerTable::PeerTable(EventLoop& loop, uint64_t leader_epoch, Callbacks callbacks)
+    : leader_epoch_(leader_epoch),
+      callbacks_(std::move(callbacks)),
+      arena_block_(kArenaBlockBytes),
+      tick_timer_(loop, [this] { handle_tick(); }) {
+  for (const Role role : {Role::kHost, Role::kServer, Role::kCoordinator}) {
+    peers_[role];
+  }
+  tick_timer_.start_after(kHeartbeatInterval);
+}
+
+void PeerTable::add_peer(std::unique_ptr<Connection> connection) {
+  const Identity identity = connection->get_peer();
+  Peer& peer = peers_.at(identity.role)[identity.name] = {};
+  peer.channel = std::make_unique<Channel>(
+      std::move(connection),
+      Channel::Callbacks{
+          .on_frame = [this, identity,
+                       &peer](Frame& frame) { return handle_frame(identity, peer, frame); },
+          .on_closed =
+              [this, identity](const Error& error) {
+                spdlog::info("{} disconnected: {}", identity.name, error.message);
+                callbacks_.on_disconnected(identity);
+                peers_.at(identity.role).erase(identity.name);
+              }});
+  pb::ControlMessage message;
+  message.mutable_greeting()->set_is_leader(true);
+  message.mutable_greeting()->set_leader_epoch(leader_epoch_);
+  send(peer, message);
+  callbacks_.on_connected(identity);
+}
+
+bool PeerTable::is_connected(Role role, std::string_view name) const {
+  return peers_.at(role).contains(name);
+}
+
+std::vector<std::string> PeerTable::list_names(Role role) const {
+  std::vector<std::string> names;
+  for (const auto& [name, peer] : peers_.at(role)) {
+    names.push_back(name);
+  }
+  return names;
+}
+
+void PeerTable::send_to_host(std::string_view name, const pb::ControlMessage& message) {
+  if (Peer* peer = find_value(peers_.at(Role::kHost), name)) {
+    send(*peer, message);
+  }
+}
+
+void PeerTable::send(Peer& peer, const pb::ControlMessage& message) {
+  peer.is_overflowed |= peer.channel->get_queued_bytes() > kMaxQueuedBytes;
+  if (!peer.is_overflowed) {
+    peer.channel->send(MessageType::kControl, message);
+    peer.has_sent_since_tick = true;
+  }
+}
+
+Result<> PeerTable::handle_frame(const Identity& identity, Peer& peer, const Frame& frame) {
+  google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
+  auto& message = *google::protobuf::Arena::CreateMessage<pb::ControlMessage>(&arena);
+  if (frame.type != MessageType::kControl || !frame.parse(message)) {
+    return make_error(ErrorCode::kCorrupt, "malformed control message");
+  }
+  peer.silent_tick_count = 0;
+  return message.has_heartbeat() ? Result<>() : callbacks_.on_message(identity, message);
+}
+
+void PeerTable::handle_tick() {
+  pb::ControlMessage heartbeat;
+  heartbeat.mutable_heartbeat();
+  for (auto& [role, peers] : peers_) {
+    for (auto entry = peers.begin(); entry != peers.end();) {
+      Peer& peer = entry->second;
+      if (peer.is_overflowed ||
+          ++peer.silent_tick_count > kControlSilenceTimeout / kHeartbeatInterval) {
+        spdlog::info("{} disconnected: it is silent or does not read", entry->first);
+        callbacks_.on_disconnected({role, entry->first});
+        entry = peers.erase(entry);
+        continue;
+      }
+      if (!peer.has_sent_since_tick) {
+        send(peer, heartbeat);
+      }
+      peer.has_sent_since_tick = false;
+      ++entry;
+    }
+  }
+  tick_timer_.start_after(kHeartbeatInterval);
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,53 @@
+// The leader's control connections: at most one for each host, server and coordinator.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "manager/catalog.h"
+#include "protocol/channel.h"
+#include "runtime/event_loop.h"
+
+namespace flowdisk {
+
+class PeerTable {
+ public:
+  struct Callbacks {
+    /// Also runs when a connection replaces an older one.
+    Callback<void(const Identity&)> on_connected;
+    Callback<void(const Identity&)> on_disconnected;
+    /// An error closes the connection.
+    Callback<Result<>(const Identity&, const pb::ControlMessage&)> on_message;
+  };
+
+  PeerTable(EventLoop& loop, uint64_t leader_epoch, Callbacks callbacks);
+
+  /// Greets the peer, whose role is that of a host, server or coordinator.
+  void add_peer(std::unique_ptr<Connection> connection);
+  bool is_connected(Role role, std::string_view name) const;
+  std::vector<std::string> list_names(Role role) const;
+  /// Drops `message` if the host is not connected. A host that does not read is disconnected, and
+  /// gets the whole state when it returns.
+  void send_to_host(std::string_view name, const pb::ControlMessage& message);
+
+ private:
+  struct Peer {
+    std::unique_ptr<Channel> channel;
+    bool has_sent_since_tick = false;
+    bool is_overflowed = false;
+    int silent_tick_count = 0;
+  };
+
+  static void send(Peer& peer, const pb::ControlMessage& message);
+  Result<> handle_frame(const Identity& identity, Peer& peer, const Frame& frame);
+  void handle_tick();
+
+  const uint64_t leader_epoch_;
+  Callbacks callbacks_;
+  std::map<Role, NameMap<Peer>> peers_;
+  /// Reused, so that parsing a report allocates nothing.
+  std::vector<char> arena_block_;
+  Timer tick_timer_;
+};
+
+}  // namespace flowdisk

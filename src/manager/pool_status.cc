@@ -1,0 +1,151 @@
+#include "manager/pool_status.h"
+
+#include "manager/admission.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr double kNearlyFullFraction = 0.9;
+
+/// Returns true if every server that holds data or should do so is healthy.
+bool add_servers(const LeaderState& state, PoolStatus& status) {
+  const pb::ClusterMap& map = state.pool.get_map();
+  bool are_healthy = true;
+  for (const auto& [name, server] : index_servers(map)) {
+    const pb::ServerEntry& entry = map.servers(server);
+    ++status.server_count;
+    status.up_server_count += entry.is_up() ? 1 : 0;
+    const std::string problem = find_server_problem(state, server);
+    if (!problem.empty() &&
+        (entry.mode() == pb::ServerEntry::ACTIVE || count_memberships(map, server) > 0)) {
+      status.problems.push_back(fmt::format("server {}: {}", name, problem));
+      are_healthy = false;
+    }
+    if (const auto& report = state.pool.get_server(server).report; report && entry.is_up()) {
+      status.used_bytes += report->used_bytes();
+      status.capacity_bytes += report->capacity_bytes();
+      if (report->used_bytes() > kNearlyFullFraction * report->capacity_bytes()) {
+        status.problems.push_back(fmt::format("server {}: {} of {} bytes are used", name,
+                                              report->used_bytes(), report->capacity_bytes()));
+      }
+    }
+  }
+  return are_healthy;
+}
+
+void add_clients(const LeaderState& state, PoolStatus& status) {
+  for (const auto& [name, host] : collect_hosts(state)) {
+    ++status.host_count;
+    status.connected_host_count += host.is_connected ? 1 : 0;
+    status.redirected_host_count += host.forwarder_names.empty() ? 0 : 1;
+    status.iops += host.iops;
+  }
+  for (const auto& [name, coordinator] : collect_coordinators(state)) {
+    ++status.coordinator_count;
+    status.connected_coordinator_count += coordinator.is_connected ? 1 : 0;
+  }
+  for (const auto& [disk, flow] : state.flows.get_flows()) {
+    const FlowStatus flow_status = get_flow_status(state, *state.catalog.find_disk(disk), flow);
+    ++status.flow_counts[std::to_underlying(flow_status.state)];
+  }
+}
+
+void add_counted_problems(PoolStatus& status) {
+  const std::pair<size_t, std::string_view> counted_problems[] = {
+      {status.groups.unavailable_count, "unavailable groups"},
+      {status.groups.degraded_count, "groups with fewer than two complete copies"},
+      {status.flow_counts[std::to_underlying(FlowState::kUnmet)], "unmet reservations"},
+      {status.flow_counts[std::to_underlying(FlowState::kUnknown)], "flows in an unknown state"},
+      {status.host_count - status.connected_host_count, "disconnected hosts"},
+      {status.redirected_host_count, "redirected hosts"},
+      {status.coordinator_count - status.connected_coordinator_count, "disconnected coordinators"},
+  };
+  for (const auto& [count, description] : counted_problems) {
+    if (count > 0) {
+      status.problems.push_back(fmt::format("{}: {}", description, count));
+    }
+  }
+}
+
+}  // namespace
+
+NameMap<ServerId> index_servers(const pb::ClusterMap& map) {
+  NameMap<ServerId> servers;
+  for (int server = 0; server < map.servers_size(); ++server) {
+    if (map.servers(server).mode() != pb::ServerEntry::REMOVED) {
+      servers[map.servers(server).name()] = server;
+    }
+  }
+  return servers;
+}
+
+NameMap<HostStatus> collect_hosts(const LeaderState& state) {
+  NameMap<HostStatus> hosts;
+  for (const std::string& name : state.config.host_names) {
+    hosts[name];
+  }
+  for (const auto& [name, disks] : state.catalog.get_disks_by_host()) {
+    hosts[name].disk_count = disks.size();
+  }
+  for (const std::string& name : state.peers.list_names(Role::kHost)) {
+    HostStatus& host = hosts[name];
+    host.is_connected = true;
+    if (const HostActivity& activity = state.flows.get_hosts().at(name);
+        state.flows.is_current(activity)) {
+      host.iops = activity.iops;
+      host.forwarder_names = activity.forwarder_names;
+    }
+  }
+  return hosts;
+}
+
+NameMap<CoordinatorStatus> collect_coordinators(const LeaderState& state) {
+  NameMap<CoordinatorStatus> coordinators;
+  for (const std::string& name : state.config.coordinator_names) {
+    coordinators[name];
+  }
+  for (const std::string& name : state.peers.list_names(Role::kCoordinator)) {
+    const CoordinatorActivity* activity = find_value(state.pool.get_coordinators(), name);
+    coordinators[name] = {true, activity != nullptr ? *activity : CoordinatorActivity()};
+  }
+  return coordinators;
+}
+
+std::string find_server_problem(const LeaderState& state, ServerId server) {
+  const pb::ServerEntry& entry = state.pool.get_map().servers(server);
+  if (!entry.is_up()) {
+    return fmt::format("down ({})", entry.down_reason());
+  }
+  if (entry.store_id() == 0) {
+    return "has not joined yet";
+  }
+  if (!state.peers.is_connected(Role::kServer, entry.name())) {
+    return "is not connected to the manager";
+  }
+  if (state.pool.get_capacity(server) == 0) {
+    return "has not measured its capacity yet";
+  }
+  return state.pool.get_server(server).report->device_problem();
+}
+
+PoolStatus collect_pool_status(const LeaderState& state) {
+  PoolStatus status{.load = measure_pool(state.pool),
+                    .groups = summarize_groups(state.pool.get_map()),
+                    .reserved_iops = state.catalog.get_total_reservation()};
+  status.capacity_iops = convert_to_policy_iops(state, status.load.capacity);
+  status.reserved_device_iops = status.reserved_iops * state.flows.get_reserved_unit_cost();
+  const bool are_servers_healthy = add_servers(state, status);
+  add_clients(state, status);
+  add_counted_problems(status);
+  if (state.pool.is_measured() &&
+      !check_reservations_fit(state, status.reserved_iops, status.load.capacity)) {
+    status.problems.push_back(fmt::format("overcommitted: {} IOPS are reserved of {:.0f}",
+                                          status.reserved_iops, status.capacity_iops));
+  }
+  status.is_ready = are_servers_healthy && status.groups.degraded_count == 0 &&
+                    status.connected_host_count == status.host_count &&
+                    status.connected_coordinator_count == status.coordinator_count;
+  return status;
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,126 @@
+#include "manager/state_loader.h"
+
+#include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
+
+#include "manager/catalog_keys.h"
+#include "protocol/metadata_keys.h"
+
+namespace flowdisk {
+namespace {
+
+/// A page must arrive within the etcd client's request timeout on a busy machine.
+constexpr size_t kPageEntryCount = 2000;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kErrorDelay = 5s;
+
+MetadataRange make_prefix_range(std::string_view prefix) {
+  std::string end_key(prefix);
+  ++end_key.back();
+  return {std::string(prefix), std::move(end_key), kPageEntryCount};
+}
+
+std::vector<MetadataRange> list_ranges() {
+  return {make_prefix_range(kEventPrefix),
+          make_prefix_range(kDiskPrefix),
+          make_prefix_range(kPolicyPrefix),
+          {.start_key = std::string(kSecretKey)},
+          {.start_key = std::string(kMapKey)}};
+}
+
+}  // namespace
+
+StateLoader::StateLoader(EventLoop& loop, MetadataStore& metadata, Leadership& leadership,
+                         const ManagerConfig& config, Callback<void(StoredState)> on_loaded)
+    : loop_(loop),
+      metadata_(metadata),
+      leadership_(leadership),
+      config_(config),
+      on_loaded_(std::move(on_loaded)),
+      ranges_(list_ranges()) {
+  read_page();
+}
+
+void StateLoader::read_page() {
+  metadata_.read(ranges_.back(),
+                 lifetime_.guard([this](const auto& entries) { handle_page(entries); }));
+}
+
+void StateLoader::handle_page(const Result<std::vector<MetadataEntry>>& entries) {
+  if (!entries) {
+    retry_timer_.start_after(kRetryDelay);
+    return;
+  }
+  for (const MetadataEntry& entry : *entries) {
+    if (const Result<> loaded = load_entry(entry); !loaded) {
+      restart_after_error(loaded.error());
+      return;
+    }
+  }
+  if (entries->size() == kPageEntryCount) {
+    ranges_.back().start_key = entries->back().key + '\0';
+  } else {
+    ranges_.pop_back();
+  }
+  if (!ranges_.empty()) {
+    read_page();
+  } else if (state_.map.servers().empty()) {
+    create_pool();
+  } else {
+    auto on_loaded = std::move(on_loaded_);
+    on_loaded(std::move(state_));
+  }
+}
+
+Result<> StateLoader::load_entry(const MetadataEntry& entry) {
+  if (entry.key == kMapKey) {
+    Result<pb::ClusterMap> map = parse_cluster_map(entry.value);
+    if (!map) {
+      return std::unexpected(map.error());
+    }
+    state_.map = std::move(*map);
+  } else if (entry.key == kSecretKey) {
+    state_.secret = entry.value;
+  } else if (entry.key.starts_with(kEventPrefix)) {
+    uint64_t sequence = 0;
+    if (!absl::SimpleAtoi(entry.key.substr(kEventPrefix.size()), &sequence) ||
+        !state_.events[sequence].ParseFromString(entry.value)) {
+      return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry.key);
+    }
+  }
+  return state_.catalog.apply_mutation({entry.key, entry.value});
+}
+
+void StateLoader::create_pool() {
+  if (!state_.secret.empty() || !state_.catalog.get_disks().empty()) {
+    restart_after_error({ErrorCode::kCorrupt,
+                         fmt::format("{} is missing from a store that is not empty; a restore may "
+                                     "have been interrupted",
+                                     kMapKey)});
+    return;
+  }
+  const Result<pb::ClusterMap> map =
+      create_cluster_map(loop_.generate_random() | 1, config_.layout, config_.servers);
+  if (!map) {
+    restart_after_error(map.error());
+    return;
+  }
+  const std::string map_key(kMapKey);
+  leadership_.commit({.conditions = {{map_key, 0}},
+                      .mutations = {{map_key, map->SerializeAsString()},
+                                    {std::string(kSecretKey), config_.initial_secret}}},
+                     [this](const Result<int64_t>&) {
+                       ranges_ = list_ranges();
+                       state_ = {};
+                       read_page();
+                     });
+}
+
+void StateLoader::restart_after_error(const Error& error) {
+  spdlog::error("{}: cannot load the pool: {}", config_.name, error.message);
+  ranges_ = list_ranges();
+  state_ = {};
+  retry_timer_.start_after(kErrorDelay);
+}
+
+}  // namespace flowdisk

@@ -1,31 +1,37 @@
 #include "qos/rate_budget.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flowdisk {
 namespace {
 
 /// A whole budget, with room for floating-point rounding.
 constexpr double kFullFraction = 1 + 1e-11;
+constexpr int kHistoryStepCount = 1000;
 
 }  // namespace
 
 void RateBudget::set_rate(uint64_t rate, Duration burst, Time now) {
   burst_ = burst;
-  if (rate_ == 0) {
+  const uint64_t previous_rate = std::exchange(rate_, rate);
+  if (previous_rate == 0 || rate == 0) {
     restart(Duration::zero(), now);
-  } else if (rate > rate_) {
-    rescale_history(static_cast<double>(rate_) / static_cast<double>(rate), now);
+  } else if (rate > previous_rate) {
+    const double ratio = static_cast<double>(previous_rate) / static_cast<double>(rate);
+    pacing_time_ = now + from_seconds(to_seconds(pacing_time_ - now) * ratio);
+    fill_history(ratio, Duration::zero(), now);
   }
-  // After a decrease the history keeps its fractions, so the flow slows down without a pause.
-  rate_ = rate;
+  // After a decrease the ledger keeps its fractions, so the flow slows down without a pause.
 }
 
 void RateBudget::restart(Duration lead, Time now) {
   ledger_.clear();
   used_fraction_ = 0;
-  pacing_time_ = accrual_time_ = now + lead;
-  accrual_end_ = now + kLedgerWindow;
+  pacing_time_ = now + lead;
+  if (rate_ != 0) {
+    fill_history(0, lead, now);
+  }
 }
 
 Time RateBudget::get_release_time(uint64_t amount, Time arrival_time, Time now) {
@@ -35,9 +41,8 @@ Time RateBudget::get_release_time(uint64_t amount, Time arrival_time, Time now) 
   }
   expire_entries(now);
   const Duration cost = convert_to_duration(fraction);
-  Time release_time = fraction > kFullFraction
-                          ? std::max(pacing_time_, arrival_time) + cost
-                          : std::max(pacing_time_, std::min(accrual_time_ + cost, accrual_end_));
+  Time release_time =
+      fraction > kFullFraction ? std::max(pacing_time_, arrival_time) + cost : pacing_time_;
   double excess = used_fraction_ + fraction - kFullFraction;
   for (auto entry = ledger_.begin(); excess > 0 && entry != ledger_.end(); ++entry) {
     excess -= entry->fraction;
@@ -57,20 +62,11 @@ void RateBudget::charge(uint64_t amount, Time now) {
   } else {
     pacing_time_ = std::max(pacing_time_, now - burst_) + convert_to_duration(fraction);
   }
-  accrual_time_ = std::min(now, accrual_time_ + convert_to_duration(fraction));
-  const Time expiry = std::chrono::ceil<std::chrono::milliseconds>(now + kLedgerWindow);
-  if (ledger_.empty() || ledger_.back().expiry != expiry) {
-    ledger_.push_back({expiry, 0});
-  }
-  ledger_.back().fraction += fraction;
-  used_fraction_ += fraction;
+  append_entry(now + kLedgerWindow, fraction);
 }
 
 Duration RateBudget::compute_lead(Time now) const {
-  if (rate_ == 0) {
-    return Duration::zero();
-  }
-  Duration lead = std::max(Duration::zero(), accrual_time_ - now);
+  Duration lead{};
   double suffix_fraction = used_fraction_;
   for (const Entry& entry : ledger_) {
     const Duration age = now - (entry.expiry - kLedgerWindow);
@@ -96,22 +92,27 @@ void RateBudget::expire_entries(Time now) {
   }
 }
 
-void RateBudget::rescale_history(double ratio, Time now) {
-  // Credit and debt keep their amounts. The higher rate must not apply to the past, in which other
-  // members of an aggregated policy may have used it.
+void RateBudget::append_entry(Time expiry, double fraction) {
+  expiry = std::chrono::ceil<std::chrono::milliseconds>(expiry);
+  if (ledger_.empty() || ledger_.back().expiry != expiry) {
+    ledger_.push_back({expiry, 0});
+  }
+  ledger_.back().fraction += fraction;
+  used_fraction_ += fraction;
+}
+
+void RateBudget::fill_history(double owned_fraction, Duration lead, Time now) {
   expire_entries(now);
-  const auto scale = [ratio](Duration time) { return from_seconds(to_seconds(time) * ratio); };
-  Duration credit = convert_to_duration(1 - used_fraction_);
-  if (now < accrual_end_) {
-    credit = std::min(credit, std::max(Duration::zero(), now - accrual_time_));
+  std::deque<Entry> entries = std::exchange(ledger_, {});
+  used_fraction_ = 0;
+  for (int step = 1; step <= kHistoryStepCount; ++step) {
+    const Time expiry = std::chrono::ceil<std::chrono::milliseconds>(
+        now + std::min(lead + kLedgerWindow * step / kHistoryStepCount, kLedgerWindow));
+    for (; !entries.empty() && entries.front().expiry <= expiry; entries.pop_front()) {
+      append_entry(entries.front().expiry, entries.front().fraction * owned_fraction);
+    }
+    append_entry(expiry, (1 - owned_fraction) / kHistoryStepCount);
   }
-  accrual_time_ = now - scale(credit - compute_lead(now));
-  accrual_end_ = now + kLedgerWindow;
-  pacing_time_ = now + scale(pacing_time_ - now);
-  for (Entry& entry : ledger_) {
-    entry.fraction *= ratio;
-  }
-  used_fraction_ *= ratio;
 }
 
 }  // namespace flowdisk

@@ -14,10 +14,9 @@ inline constexpr Duration kPolicyWindow = 5s;
 /// a reply and the client's timestamp, and leaves a saturating flow 99.3% of its limit.
 inline constexpr Duration kLedgerWindow = kPolicyWindow + 35ms;
 
-/// Combines three constraints:
-/// - pacing, which spreads the requests evenly;
-/// - a sliding ledger, which keeps every window within the budget exactly;
-/// - accrual, which for one window after a start or a raise admits only what the rate has earned.
+/// Pacing spreads the requests evenly, and a sliding ledger keeps every window within the budget
+/// exactly. After a start or a raise, the ledger counts the part of the past window that the disk
+/// did not own as used: a predecessor, or another disk of an aggregated policy, may have used it.
 ///
 /// The *lead* of a history is the most by which any suffix of it is ahead of the rate, as a time. A
 /// successor that starts empty after that delay exceeds no window that spans both histories.
@@ -50,14 +49,14 @@ class RateBudget {
   }
   double get_fraction(uint64_t amount) const;
   void expire_entries(Time now);
-  void rescale_history(double ratio, Time now);
+  void append_entry(Time expiry, double fraction);
+  /// Scales the ledger to `owned_fraction` of the budget, and spreads the rest evenly over the
+  /// window that ends `lead` after `now`.
+  void fill_history(double owned_fraction, Duration lead, Time now);
 
   uint64_t rate_ = 0;
   Duration burst_{};
   Time pacing_time_;
-  /// Budget accrues from `accrual_time_`, and constrains releases until `accrual_end_`.
-  Time accrual_time_;
-  Time accrual_end_;
   /// At most one entry per millisecond.
   std::deque<Entry> ledger_;
   double used_fraction_ = 0;

@@ -10,8 +10,9 @@ namespace {
 
 /// A reservation that equals the limit is met within 1%.
 constexpr double kMetFraction = 0.99;
-/// A client whose mean depth reaches this fraction of its maximum replaces each completed request
-/// at once. The depth of a paced client varies much more.
+/// A client that replaces each completed request at once returns to the same maximum depth in most
+/// intervals, and its mean depth is at least this fraction of it. A paced client's depth varies
+/// more.
 constexpr double kFullQueueFraction = 0.85;
 /// The ratio of the idle pool's typical latency to its minimum.
 constexpr int kTypicalLatencyFactor = 2;
@@ -32,7 +33,8 @@ Duration IdleLatencyEstimator::get_allowance(Operation operation, uint64_t units
 
 void UnmetDetector::set_reservation(double reservation) {
   reservation_ = reservation;
-  current_.reservation = std::min(current_.reservation, reservation);
+  current_.reservation =
+      current_.max_depth == 0 ? reservation : std::min(current_.reservation, reservation);
 }
 
 Time UnmetDetector::record_dispatch(uint64_t units, Time now) {
@@ -74,11 +76,13 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
       kMetFraction * window.reservation * seconds) {
     return std::nullopt;
   }
+  const size_t peak_count = std::ranges::count(intervals_, window.max_depth, &Interval::max_depth);
   const bool is_queue_full =
+      !window.has_idle_time && 2 * peak_count >= intervals_.size() &&
       to_seconds(window.depth_integral) >= kFullQueueFraction * window.max_depth * seconds;
   const bool is_pool_slow =
       window.completed_units > 0 && window.depth_integral > window.latency_allowance;
-  if (!window.has_overdue_request && !(is_queue_full && is_pool_slow && !window.has_idle_time)) {
+  if (!window.has_overdue_request && !(is_queue_full && is_pool_slow)) {
     return std::nullopt;
   }
   return static_cast<double>(window.completed_units) / seconds;

@@ -1,0 +1,1 @@
+flowdisk_add_test(host flowdisk_host flowdisk_sim_runtime)

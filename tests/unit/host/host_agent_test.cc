@@ -1,0 +1,340 @@
+#include "host/host_agent.h"
+
+#include <gmock/gmock.h>
+
+#include <cerrno>
+#include <map>
+
+#include "host/export_address.h"
+#include "protocol/channel.h"
+#include "protocol/manager_link.h"
+#include "sim/runtime/file.h"
+#include "unit/host/fake_pool.h"
+#include "unit/nbd/raw_client.h"
+
+namespace flowdisk::host {
+namespace {
+
+using nbd::Command;
+using nbd::RawClient;
+using nbd::SimpleReply;
+using testing::HasSubstr;
+
+/// Accepts one host and records what it sends.
+struct FakeManager {
+  FakeManager(EventLoop& loop, Network& network)
+      : listener(*network.listen("manager:1", LinkKind::kControl,
+                                 [this](auto connection) { accept_host(std::move(connection)); })),
+        heartbeat_timer(loop, [this] {
+          pb::ControlMessage message;
+          message.mutable_heartbeat();
+          send_message(message);
+        }) {}
+
+  void accept_host(std::unique_ptr<Connection> connection) {
+    channel = std::make_unique<Channel>(
+        std::move(connection),
+        Channel::Callbacks{.on_frame = [this](Frame& frame) { return record_frame(frame); },
+                           .on_closed = [](const Error&) {}});
+    pb::ControlMessage message;
+    message.mutable_greeting()->set_is_leader(true);
+    send_message(message);
+  }
+
+  void send_message(const pb::ControlMessage& message) {
+    channel->send(MessageType::kControl, message);
+    heartbeat_timer.start_after(kHeartbeatInterval);
+  }
+
+  Result<> record_frame(const Frame& frame) {
+    pb::ControlMessage message;
+    EXPECT_TRUE(frame.parse(message));
+    for (const pb::AttachmentStatus& entry : message.attachment_status_report().statuses()) {
+      status = entry;
+    }
+    for (const pb::UnmetEvent& event : message.event_report().events()) {
+      events[event.id()] = event;
+    }
+    if (message.has_demand_report()) {
+      reports.push_back(message.demand_report());
+    }
+    is_ownership_requested |= message.has_ownership_request();
+    return {};
+  }
+
+  std::unique_ptr<Listener> listener;
+  std::unique_ptr<Channel> channel;
+  Timer heartbeat_timer;
+  pb::AttachmentStatus status;
+  std::map<uint64_t, pb::UnmetEvent> events;
+  std::vector<pb::DemandReport> reports;
+  bool is_ownership_requested = false;
+};
+
+class HostAgentTest : public testing::Test {
+ protected:
+  HostAgentTest() {
+    attachment.set_disk(7);
+    attachment.set_name("disk");
+    attachment.set_size_bytes(kGiB);
+    attachment.set_attach_epoch(1);
+    attachment.set_is_predecessor_released(true);
+    manager.emplace(peer_process, *peer_network);
+    restart_agent();
+  }
+
+  void restart_agent() {
+    if (process) {
+      process->crash();
+    }
+    agent.reset();
+    open_file.reset();
+    interface.reset();
+    interface = network.attach(process.emplace(simulation, "host"), {Role::kHost, "host"});
+    open_file = file.open(*process);
+    agent = start_host_agent(*process, *interface, *open_file, config,
+                             std::make_unique<FakePool>(*process, pool),
+                             [this](const Error& error) { fatal_error = error.message; });
+    simulation.run_for(20ms);
+  }
+
+  /// Sends a complete update with `attachment`, or with no disk.
+  void send_update(bool is_attached = true) {
+    pb::ControlMessage message;
+    message.mutable_attachment_update()->set_is_complete(true);
+    attachment.set_revision(attachment.revision() + 1);
+    if (is_attached) {
+      *message.mutable_attachment_update()->add_attachments() = attachment;
+    }
+    manager->send_message(message);
+    simulation.run_for(20ms);
+  }
+
+  void move_ownership(bool is_standby) {
+    attachment.set_attach_epoch(attachment.attach_epoch() + 1);
+    attachment.set_is_standby(is_standby);
+    send_update();
+  }
+
+  RawClient& connect_client() {
+    RawClient& client =
+        clients.emplace_back(simulation, peer_network->connect_unix("/run/disk.sock"));
+    EXPECT_EQ(client.negotiate_export(), attachment.size_bytes());
+    return client;
+  }
+
+  RawClient& connect_and_write(ByteRange range = {0, 512}) {
+    RawClient& client = connect_client();
+    client.send_request(Command::kWrite, 1, range);
+    simulation.run_for(10ms);
+    return client;
+  }
+
+  sim::Simulation simulation;
+  sim::SimNetwork network{simulation};
+  sim::SimProcess peer_process{simulation, "manager"};
+  std::unique_ptr<sim::SimNetworkInterface> peer_network =
+      network.attach(peer_process, {Role::kManager, "manager"});
+  std::optional<FakeManager> manager;
+  std::deque<RawClient> clients;
+  FakePoolState pool;
+  sim::SimFile file;
+  HostConfig config{"host", "/run", {{"manager", "manager:1"}}};
+  std::optional<sim::SimProcess> process;
+  std::unique_ptr<Network> interface;
+  std::unique_ptr<StateFile> open_file;
+  std::unique_ptr<HostAgent> agent;
+  std::string fatal_error;
+  pb::Attachment attachment;
+};
+
+TEST_F(HostAgentTest, RestartsWithoutAManagerUnderTheNextSessionCounter) {
+  attachment.set_is_predecessor_released(false);
+  send_update();
+  EXPECT_EQ(manager->status.nbd_uri(), "nbd+unix:///disk?socket=/run/disk.sock");
+  EXPECT_FALSE(pool.is_predecessor_released);
+  manager.reset();
+  restart_agent();
+  EXPECT_EQ(pool.session, (Session{1, 2}));
+  EXPECT_TRUE(pool.is_predecessor_released);
+  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, 0}));
+}
+
+TEST_F(HostAgentTest, OpensNoSessionAndSendsNoStatusBeforeTheStateIsDurable) {
+  file.save_latency = {1s, 1001ms};
+  send_update();
+  EXPECT_FALSE(pool.has_session);
+  EXPECT_EQ(manager->status.revision(), 0);
+  simulation.run_for(3s);
+  EXPECT_TRUE(pool.has_session);
+  EXPECT_EQ(manager->status.revision(), 1);
+}
+
+TEST_F(HostAgentTest, ChargesALargeRequestAcrossTwoRestarts) {
+  attachment.mutable_policy()->set_limit(100);
+  send_update();
+  simulation.run_for(6s);
+  EXPECT_EQ(connect_and_write({0, 2 * kMiB}).receive_reply(10ms), (SimpleReply{1, 0}));
+  restart_agent();
+  restart_agent();
+  RawClient& client = connect_and_write();
+  EXPECT_EQ(client.receive_reply(2500ms), std::nullopt);
+  EXPECT_EQ(client.receive_reply(2s), (SimpleReply{1, 0}));
+  simulation.run_for(15s);
+  restart_agent();
+  EXPECT_EQ(connect_and_write().receive_reply(200ms), (SimpleReply{1, 0}));
+}
+
+TEST_F(HostAgentTest, FencedDiskFailsRequestsAndStaysFencedAfterARestart) {
+  send_update();
+  pool.is_fencing = true;
+  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, EIO}));
+  EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::FENCED);
+  pool.is_fencing = false;
+  restart_agent();
+  send_update();
+  EXPECT_FALSE(pool.has_session);
+  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, EIO}));
+}
+
+TEST_F(HostAgentTest, ReleasesADiskThatACompleteUpdateOmits) {
+  send_update();
+  const RawClient& client = connect_client();
+  send_update(/*is_attached=*/false);
+  EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::RELEASED);
+  EXPECT_EQ(manager->status.released_attach_epoch(), 1);
+  EXPECT_TRUE(client.is_closed);
+  restart_agent();
+  EXPECT_FALSE(agent->is_exporting("disk"));
+}
+
+TEST_F(HostAgentTest, DropsTheQueuedWritesOfAnEarlierAttachment) {
+  attachment.mutable_policy()->set_limit(1);
+  send_update();
+  const RawClient& client = connect_and_write();
+  move_ownership(/*is_standby=*/false);
+  simulation.run_for(10s);
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_EQ(pool.submitted_fragment_count, 0);
+}
+
+TEST_F(HostAgentTest, DiscardsAThrottledWriteOfAnOlderConnection) {
+  attachment.mutable_policy()->set_limit(1);
+  send_update();
+  RawClient& old_client = connect_and_write();
+  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, 0}));
+  EXPECT_EQ(old_client.receive_reply(), (SimpleReply{1, EPERM}));
+  EXPECT_EQ(pool.submitted_fragment_count, 1);
+}
+
+TEST_F(HostAgentTest, GrowsTheExportUnderAnOpenConnection) {
+  send_update();
+  RawClient& client = connect_and_write({kGiB, 512});
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, ENOSPC}));
+  attachment.set_size_bytes(2 * kGiB);
+  send_update();
+  client.send_request(Command::kWrite, 2, {kGiB, 512});
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{2, 0}));
+  connect_client();
+}
+
+TEST_F(HostAgentTest, StandbyExportHoldsARequestUntilItOwnsTheDisk) {
+  move_ownership(/*is_standby=*/true);
+  connect_client();
+  EXPECT_FALSE(manager->is_ownership_requested);
+  RawClient& client = connect_and_write();
+  EXPECT_EQ(client.receive_reply(1s), std::nullopt);
+  EXPECT_TRUE(manager->is_ownership_requested);
+  EXPECT_FALSE(pool.has_session);
+  move_ownership(/*is_standby=*/false);
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
+}
+
+TEST_F(HostAgentTest, OwnerCompletesItsRequestsBeforeItStandsBy) {
+  send_update();
+  pool.is_stalled = true;
+  RawClient& client = connect_and_write();
+  move_ownership(/*is_standby=*/true);
+  EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::SERVING);
+  pool.is_stalled = false;
+  simulation.run_for(20ms);
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
+  EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::STANDBY);
+  EXPECT_EQ(manager->status.released_attach_epoch(), 1);
+  EXPECT_FALSE(pool.has_session);
+}
+
+TEST_F(HostAgentTest, RetriesARequestThatIsFencedDuringAHandover) {
+  send_update();
+  pool.is_stalled = true;
+  RawClient& client = connect_and_write();
+  move_ownership(/*is_standby=*/true);
+  pool.is_fencing = true;
+  EXPECT_EQ(client.receive_reply(1s), std::nullopt);
+  EXPECT_TRUE(manager->is_ownership_requested);
+  pool.is_fencing = pool.is_stalled = false;
+  move_ownership(/*is_standby=*/false);
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
+}
+
+TEST_F(HostAgentTest, ReportsDemandOnlyWhileAFlowIsActive) {
+  send_update();
+  connect_and_write({0, 64 * kKiB});
+  simulation.run_for(5s);
+  ASSERT_EQ(manager->reports.size(), 2);
+  EXPECT_EQ(manager->reports[0].flows().at(0).write_units(), 8);
+  EXPECT_EQ(manager->reports[0].flows().at(0).completed_device_units(), 16);
+  EXPECT_TRUE(manager->reports[1].flows().empty());
+}
+
+TEST_F(HostAgentTest, KeepsUnmetEventsThroughARestartUntilTheyAreAcknowledged) {
+  attachment.mutable_policy()->set_reservation(100);
+  send_update();
+  manager.reset();
+  pool.is_stalled = true;
+  connect_and_write();
+  simulation.run_for(2s);
+  restart_agent();
+  manager.emplace(peer_process, *peer_network);
+  simulation.run_for(2s);
+  ASSERT_EQ(manager->events.size(), 1);
+  const pb::UnmetEvent event = std::exchange(manager->events, {}).begin()->second;
+  EXPECT_EQ(event.disk(), 7);
+  EXPECT_EQ(event.reservation(), 100);
+  simulation.run_for(3s);
+  EXPECT_EQ(manager->events.erase(event.id()), 1);
+  pb::ControlMessage message;
+  message.mutable_event_acknowledgement()->add_ids(event.id());
+  manager->send_message(message);
+  simulation.run_for(5s);
+  EXPECT_TRUE(manager->events.empty());
+}
+
+TEST_F(HostAgentTest, RefusesACorruptStateFileAndLeavesItUnchanged) {
+  send_update();
+  file.contents[file.contents.size() / 2] ^= 1;
+  const std::string expected_contents = file.contents;
+  restart_agent();
+  send_update();
+  EXPECT_THAT(fatal_error, HasSubstr("corrupt"));
+  EXPECT_EQ(file.contents, expected_contents);
+}
+
+TEST_F(HostAgentTest, RefusesTheStateFileOfAnotherHost) {
+  send_update();
+  config.name = "clone";
+  restart_agent();
+  EXPECT_THAT(fatal_error, HasSubstr("belongs to host host, expected clone"));
+  EXPECT_FALSE(agent->is_exporting("disk"));
+}
+
+TEST(ExportAddress, KeepsTheSocketInItsDirectoryAndEncodesTheUri) {
+  const ExportAddress address = make_export_address("/a b&c", "../x", 0xab);
+  EXPECT_EQ(address.socket_path, "/a b&c/_00000000000000ab.sock");
+  EXPECT_THAT(address.nbd_uri, testing::EndsWith("?socket=/a%20b%26c/_00000000000000ab.sock"));
+  EXPECT_EQ(make_export_address("/run", std::string(100, 'x'), 1).socket_path,
+            "/run/_0000000000000001.sock");
+}
+
+}  // namespace
+}  // namespace flowdisk::host

@@ -1,0 +1,1 @@
+flowdisk_add_test(limiter flowdisk_qos flowdisk_sim_runtime)

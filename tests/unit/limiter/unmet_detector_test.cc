@@ -1,0 +1,125 @@
+#include "qos/unmet_detector.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/runtime/simulation.h"
+
+namespace flowdisk {
+namespace {
+
+/// A flow that reserves 2,000 units per second, on a pool with an idle latency of 0.25 ms.
+class UnmetDetectorTest : public testing::Test {
+ protected:
+  UnmetDetectorTest() { detector.set_reservation(2000); }
+
+  void submit_request(Task on_done) {
+    const Time overdue_time = detector.record_dispatch(1, simulation.now());
+    pool_free_time = std::max(pool_free_time, simulation.now()) + service_time;
+    const Duration jitter =
+        latency * static_cast<int>(simulation.get_random().generate() % 50) / 100;
+    simulation.schedule_at(pool_free_time + latency + jitter,
+                           [this, overdue_time, on_done = std::move(on_done)]() mutable {
+                             if (simulation.now() > overdue_time) {
+                               detector.record_overdue();
+                             }
+                             detector.record_completion(1, 1ms, simulation.now());
+                             on_done();
+                           });
+  }
+
+  void start_closed_loop(int depth) {
+    for (int index = 0; index < depth; ++index) {
+      submit_request([this] { simulation.schedule_after(50us, [this] { start_closed_loop(1); }); });
+    }
+  }
+
+  void start_open_loop(double rate) {
+    submit_request([] {});
+    simulation.schedule_after(from_seconds(1 / rate), [this, rate] { start_open_loop(rate); });
+  }
+
+  /// Evaluates four windows per second.
+  int count_missed_windows(std::chrono::seconds duration) {
+    int missed_count = 0;
+    for (int index = 0; index < duration / 250ms; ++index) {
+      simulation.run_for(250ms);
+      unmet_rate = detector.evaluate_window(simulation.now());
+      missed_count += unmet_rate ? 1 : 0;
+    }
+    return missed_count;
+  }
+
+  sim::Simulation simulation;
+  UnmetDetector detector{simulation.now()};
+  Duration latency = 250us;
+  Duration service_time{};
+  Time pool_free_time;
+  std::optional<double> unmet_rate;
+};
+
+TEST_F(UnmetDetectorTest, PacedFlowThatGetsItsRateIsMetAtAnyLatency) {
+  start_open_loop(1700);
+  for (const Duration value : {1ms, 3ms, 10ms, 30ms, 60ms}) {
+    latency = value;
+    EXPECT_EQ(count_missed_windows(10s), 0) << "latency " << value / 1ms << " ms";
+  }
+}
+
+TEST_F(UnmetDetectorTest, ShallowQueueOnAnIdlePoolIsMet) {
+  latency = 700us;
+  start_closed_loop(1);
+  EXPECT_EQ(count_missed_windows(10s), 0);
+}
+
+TEST_F(UnmetDetectorTest, DeepQueueAtItsReservationIsMet) {
+  service_time = 500us;
+  start_closed_loop(1024);
+  EXPECT_EQ(count_missed_windows(30s), 0);
+}
+
+TEST_F(UnmetDetectorTest, ShallowQueueOnASlowPoolIsUnmet) {
+  latency = 2ms;
+  start_closed_loop(4);
+  EXPECT_GE(count_missed_windows(10s), 20);
+  EXPECT_NEAR(unmet_rate.value_or(0), 1570, 30);
+}
+
+TEST_F(UnmetDetectorTest, DeepQueueTwoPercentShortIsUnmet) {
+  service_time = 510us;
+  start_closed_loop(64);
+  EXPECT_GE(count_missed_windows(10s), 20);
+}
+
+TEST_F(UnmetDetectorTest, PacedFlowThatFallsBehindIsUnmetWithinTwoSeconds) {
+  service_time = 1100us;
+  start_open_loop(1000);
+  EXPECT_GT(count_missed_windows(2s), 0);
+}
+
+TEST_F(UnmetDetectorTest, StallIsUnmetWhileTheWindowContainsIt) {
+  start_open_loop(1000);
+  EXPECT_EQ(count_missed_windows(6s), 0);
+  pool_free_time = simulation.now() + 900ms;
+  EXPECT_NEAR(count_missed_windows(10s), 20, 1);
+  EXPECT_EQ(unmet_rate, std::nullopt);
+}
+
+TEST_F(UnmetDetectorTest, StallIsMetIfTheWindowStillDeliversTheReservation) {
+  service_time = 200us;
+  start_closed_loop(16);
+  count_missed_windows(6s);
+  pool_free_time = simulation.now() + 1s;
+  EXPECT_EQ(count_missed_windows(10s), 0);
+}
+
+TEST_F(UnmetDetectorTest, RaisedReservationDoesNotApplyToThePast) {
+  service_time = 490us;
+  start_closed_loop(64);
+  count_missed_windows(6s);
+  detector.set_reservation(4000);
+  service_time = 245us;
+  EXPECT_EQ(count_missed_windows(10s), 0);
+}
+
+}  // namespace
+}  // namespace flowdisk

@@ -1,0 +1,1 @@
+flowdisk_add_test(nbd flowdisk_nbd flowdisk_sim_runtime)

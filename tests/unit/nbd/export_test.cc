@@ -1,0 +1,226 @@
+#include "nbd/export.h"
+
+#include <gmock/gmock.h>
+
+#include <cerrno>
+#include <deque>
+
+#include "unit/nbd/raw_client.h"
+
+namespace flowdisk::nbd {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+constexpr uint64_t kExportBytes = 1 * kGiB;
+
+struct RecordingBackend final : Backend {
+  void submit(Request request) override { requests.push_back(std::move(request)); }
+  void discard_requests(uint64_t client_id, bool only_writes) override {
+    discards.emplace_back(client_id, only_writes);
+  }
+
+  void complete_requests() {
+    for (const Request& request : std::exchange(requests, {})) {
+      std::vector<Buffer> data;
+      if (request.operation == Operation::kRead) {
+        data.push_back(Buffer::allocate_zeroed(request.header.range.length));
+      }
+      request.client->send_success(request, data);
+    }
+  }
+
+  std::vector<Request> requests;
+  std::vector<std::pair<uint64_t, bool>> discards;
+};
+
+class ExportTest : public testing::Test {
+ protected:
+  ExportTest() { EXPECT_TRUE(server.listen(*interface, "/disk.sock")); }
+
+  RawClient& connect_client() {
+    return clients.emplace_back(simulation, interface->connect_unix("/disk.sock"));
+  }
+
+  RawClient& connect_negotiated_client() {
+    RawClient& client = connect_client();
+    EXPECT_EQ(client.negotiate_export(), kExportBytes);
+    return client;
+  }
+
+  /// Returns the type of the option's final reply.
+  static OptionReply execute_option(RawClient& client, Option option, const Encoder& data) {
+    client.send_option(option, data);
+    while (true) {
+      const std::vector<std::byte> header = client.receive_bytes(20);
+      Decoder decoder(header);
+      EXPECT_EQ(decoder.read<uint64_t>(), kOptionReplyMagic);
+      EXPECT_EQ(Option{decoder.read<uint32_t>()}, option);
+      const OptionReply type{decoder.read<uint32_t>()};
+      client.receive_bytes(decoder.read<uint32_t>());
+      if (type != OptionReply::kInfo) {
+        return type;
+      }
+    }
+  }
+
+  sim::Simulation simulation;
+  sim::SimNetwork network{simulation};
+  sim::SimProcess process{simulation};
+  std::unique_ptr<sim::SimNetworkInterface> interface = network.attach(process, {});
+  RecordingBackend backend;
+  MemoryPool memory{.capacity_bytes = kMaxBorrowedProcessBytes};
+  Export server{process, backend, {"disk", kExportBytes}, memory};
+  std::deque<RawClient> clients;
+};
+
+TEST_F(ExportTest, ContinuesTheHandshakeAfterRefusedOptions) {
+  RawClient& client = connect_client();
+  client.exchange_greeting();
+  const auto encode_name = [](std::string_view name) {
+    return Encoder(static_cast<uint32_t>(name.size()), name, uint16_t{0});
+  };
+  EXPECT_EQ(execute_option(client, Option{99}, Encoder(1U)), OptionReply::kErrorUnsupported);
+  EXPECT_EQ(execute_option(client, Option::kList, Encoder(1U)), OptionReply::kErrorInvalid);
+  EXPECT_EQ(execute_option(client, Option::kGo, Encoder(~0U)), OptionReply::kErrorInvalid);
+  EXPECT_EQ(execute_option(client, Option::kSetMetaContext, Encoder(0U, 0U)),
+            OptionReply::kErrorInvalid);
+  EXPECT_EQ(execute_option(client, Option::kGo, encode_name("other")), OptionReply::kErrorUnknown);
+  EXPECT_EQ(execute_option(client, Option::kGo, encode_name("disk")), OptionReply::kAck);
+  client.send_request(Command::kFlush, 1, {});
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
+}
+
+TEST_F(ExportTest, RefusesInvalidRequestsAndKeepsTheConnection) {
+  struct Case {
+    Command command;
+    ByteRange range;
+    uint32_t expected_error = EINVAL;
+    uint16_t flags = 0;
+  };
+  RawClient& client = connect_negotiated_client();
+  uint64_t cookie = 0;
+  for (const Case& input : std::initializer_list<Case>{
+           {Command::kRead, {1, 512}},
+           {Command::kWrite, {0, 100}},
+           {Command::kTrim, {0, 0}},
+           {Command::kRead, {kExportBytes, 512}},
+           {Command::kRead, {~uint64_t{511}, 1024}},
+           {Command::kWrite, {kExportBytes, 512}, ENOSPC},
+           {Command::kWriteZeroes, {512, kExportBytes}, ENOSPC},
+           {Command::kWrite, {0, kMaxRequestBytes + 512}},
+           {Command::kBlockStatus, {0, 512}},
+           {Command::kRead, {0, 512}, EINVAL, kCommandNoHole},
+           {Command{77}, {0, 512}},
+       }) {
+    client.send_request(input.command, ++cookie, input.range, input.flags);
+    EXPECT_EQ(client.receive_reply(), (SimpleReply{cookie, input.expected_error})) << cookie;
+  }
+  EXPECT_TRUE(backend.requests.empty());
+}
+
+TEST_F(ExportTest, ClosesTheConnectionAfterAWrongMagicNumber) {
+  RawClient& client = connect_negotiated_client();
+  client.connection->send(Buffer::allocate_zeroed(kRequestHeaderBytes));
+  simulation.run_for(1s);
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_EQ(server.get_connection_count(), 0);
+}
+
+TEST_F(ExportTest, FirstWriteOfANewerConnectionRevokesTheOlderOne) {
+  RawClient& old_client = connect_negotiated_client();
+  old_client.send_request(Command::kWrite, 1, {0, 512});
+  connect_negotiated_client().send_request(Command::kWrite, 1, {0, 512});
+  simulation.run_for(1s);
+  EXPECT_THAT(backend.discards, ElementsAre(Pair(1, true)));
+  old_client.send_request(Command::kTrim, 2, {0, 512});
+  EXPECT_EQ(old_client.receive_reply(), (SimpleReply{2, EPERM}));
+  EXPECT_EQ(backend.requests.size(), 2);
+}
+
+TEST_F(ExportTest, NewerReaderDoesNotRevokeTheWriter) {
+  RawClient& writer = connect_negotiated_client();
+  RawClient& reader = connect_negotiated_client();
+  reader.send_request(Command::kRead, 1, {0, 512});
+  reader.send_request(Command::kFlush, 2, {});
+  simulation.run_for(1s);
+  writer.send_request(Command::kWrite, 1, {0, 512});
+  simulation.run_for(1s);
+  EXPECT_EQ(backend.requests.size(), 2);
+  EXPECT_TRUE(backend.discards.empty());
+}
+
+TEST_F(ExportTest, AnswersEarlierRequestsBeforeADisconnect) {
+  RawClient& client = connect_negotiated_client();
+  client.send_request(Command::kWrite, 1, {0, 512});
+  client.send_request(Command::kDisconnect, 2, {});
+  simulation.run_for(1s);
+  backend.complete_requests();
+  simulation.run_for(1s);
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_TRUE(backend.discards.empty());
+}
+
+TEST_F(ExportTest, BoundsTheRequestCount) {
+  RawClient& client = connect_negotiated_client();
+  for (uint64_t cookie = 0; cookie < kMaxConnectionRequestCount + 10; ++cookie) {
+    client.send_request(Command::kTrim, cookie, {0, 512});
+  }
+  simulation.run_for(1s);
+  EXPECT_EQ(backend.requests.size(), kMaxConnectionRequestCount);
+  backend.complete_requests();
+  simulation.run_for(1s);
+  EXPECT_EQ(backend.requests.size(), 10);
+}
+
+TEST_F(ExportTest, BoundsTheMemoryOfAClientThatDoesNotRead) {
+  RawClient& client = connect_negotiated_client();
+  client.connection->set_reading(false);
+  for (uint64_t cookie = 0; cookie < 100; ++cookie) {
+    client.send_request(Command::kRead, cookie, {0, 4 * kMiB});
+  }
+  for (int round = 0; round < 5; ++round) {
+    simulation.run_for(1s);
+    backend.complete_requests();
+  }
+  EXPECT_GT(memory.borrowed_bytes, 0);
+  EXPECT_LE(memory.borrowed_bytes, kMaxConnectionBytes);
+  client.connection.reset();
+  simulation.run_for(1s);
+  EXPECT_EQ(memory.borrowed_bytes, 0);
+}
+
+TEST_F(ExportTest, AdmitsRequestsWhileOtherExportsHoldTheProcessPool) {
+  memory.borrowed_bytes = memory.capacity_bytes;
+  connect_negotiated_client().send_request(Command::kRead, 1, {0, kMaxRequestBytes});
+  simulation.run_for(1s);
+  EXPECT_EQ(backend.requests.size(), 1);
+}
+
+TEST_F(ExportTest, EvictsAnUnfinishedHandshakeAtTheConnectionLimit) {
+  for (size_t index = 0; index < kMaxExportConnectionCount; ++index) {
+    connect_client().exchange_greeting();
+  }
+  connect_negotiated_client();
+  EXPECT_EQ(server.get_connection_count(), kMaxExportConnectionCount);
+  EXPECT_TRUE(clients.front().is_closed);
+}
+
+TEST(BlockStatus, MergesAdjacentRangesAndClipsToTheRequest) {
+  const std::vector<ByteRange> allocated{{1024, 512}, {1536, 512}, {3584, 4096}};
+  const auto list_lengths = [&](uint16_t flags) {
+    std::vector<std::pair<uint32_t, bool>> lengths;
+    for (const Extent& extent : list_extents({.flags = flags, .range = {512, 3584}}, allocated)) {
+      lengths.emplace_back(extent.length, extent.is_allocated);
+    }
+    return lengths;
+  };
+  EXPECT_THAT(list_lengths(0),
+              ElementsAre(Pair(512, false), Pair(1024, true), Pair(1536, false), Pair(512, true)));
+  EXPECT_THAT(list_lengths(kCommandRequestOne), ElementsAre(Pair(512, false)));
+}
+
+}  // namespace
+}  // namespace flowdisk::nbd

@@ -65,6 +65,12 @@ std::string describe_request(const Request* request) {
                      request->connection, request->owner);
 }
 
+bool must_precede(const Request& in_doubt_write, const Request& other) {
+  return other.outcome == Outcome::kSuccess &&
+         (other.owner > in_doubt_write.owner ||
+          (other.is_mutation() && other.connection > in_doubt_write.connection));
+}
+
 /// Checks the accesses to one sector. An instance is reused to keep its allocations.
 class RegisterChecker {
  public:
@@ -83,7 +89,9 @@ class RegisterChecker {
     if (auto violation = add_data_reads(reads)) {
       return violation;
     }
-    bound_in_doubt_writes(mutations, reads);
+    if (auto violation = bound_in_doubt_writes(mutations, reads)) {
+      return violation;
+    }
     sort_clusters();
     if (auto violation = add_zero_reads(reads)) {
       return violation;
@@ -105,16 +113,12 @@ class RegisterChecker {
       if (read.value == kZeroValue && zeroing_indexes_.size() > 1) {
         continue;
       }
-      if (read.value == kZeroValue || read.value == kEarlierRunValue) {
-        clusters_[0].add_read(*read.request);
-        continue;
-      }
-      const auto cluster = std::ranges::lower_bound(clusters_, read.value, {}, &Cluster::value);
-      if (cluster == clusters_.end() || cluster->value != read.value ||
-          cluster->mutation->type != RequestType::kWrite) {
+      Cluster* cluster = find_cluster(read.value);
+      if (cluster == nullptr ||
+          (cluster->mutation != nullptr && cluster->mutation->type != RequestType::kWrite)) {
         return Violation{true, describe_request(read.request) + " returned corrupt data"};
       }
-      if (cluster->mutation->issued > read.request->completed) {
+      if (cluster->mutation != nullptr && cluster->mutation->issued > read.request->completed) {
         return Violation{false,
                          fmt::format("{} returned the later {}", describe_request(read.request),
                                      describe_request(cluster->mutation))};
@@ -126,8 +130,8 @@ class RegisterChecker {
 
   /// An unacknowledged write that a read returned must have taken effect before any access by a
   /// later owner, and before any write on a later connection.
-  void bound_in_doubt_writes(const std::vector<Access>& mutations,
-                             const std::vector<Access>& reads) {
+  std::optional<Violation> bound_in_doubt_writes(const std::vector<Access>& mutations,
+                                                 const std::vector<Access>& reads) {
     for (Cluster& cluster : clusters_) {
       if (get_acknowledgement_time(cluster.mutation) != kNever ||
           cluster.earliest_completion == kNever) {
@@ -135,16 +139,33 @@ class RegisterChecker {
       }
       for (const auto* accesses : {&mutations, &reads}) {
         for (const Access& access : *accesses) {
-          const Request& later = *access.request;
-          const bool is_barrier =
-              later.owner > cluster.mutation->owner ||
-              (later.is_mutation() && later.connection > cluster.mutation->connection);
-          if (is_barrier && later.outcome == Outcome::kSuccess) {
-            cluster.earliest_completion = std::min(cluster.earliest_completion, later.completed);
+          if (!must_precede(*cluster.mutation, *access.request)) {
+            continue;
+          }
+          cluster.earliest_completion =
+              std::min(cluster.earliest_completion, access.request->completed);
+          const Cluster* successor = find_cluster(access.value);
+          if (successor != nullptr && successor != &cluster &&
+              successor->earliest_completion < cluster.latest_issue) {
+            return Violation{
+                access.request->is_mutation(),
+                fmt::format("{} took effect after {}", describe_request(cluster.mutation),
+                            describe_request(access.request))};
           }
         }
       }
     }
+    return std::nullopt;
+  }
+
+  /// Returns null if no cluster or more than one can have `value`.
+  Cluster* find_cluster(SectorValue value) {
+    if (value == kZeroValue && zeroing_indexes_.size() > 1) {
+      return nullptr;
+    }
+    value = value == kEarlierRunValue ? kZeroValue : value;
+    const auto cluster = std::ranges::lower_bound(clusters_, value, {}, &Cluster::value);
+    return cluster != clusters_.end() && cluster->value == value ? &*cluster : nullptr;
   }
 
   void sort_clusters() {

@@ -1,0 +1,122 @@
+#include "load/flowdisk_command.h"
+
+#include <absl/strings/ascii.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <span>
+
+#include "config/failure.h"
+#include "linux/file_descriptor.h"
+
+namespace flowdisk::load {
+namespace {
+
+constexpr size_t kMaxBulkCount = 10'000;
+
+template <typename Visit>
+void visit_batches(std::span<DiskPlan> disks, Visit visit) {
+  for (size_t first = 0; first < disks.size(); first += kMaxBulkCount) {
+    visit(disks.subspan(first, std::min(kMaxBulkCount, disks.size() - first)));
+  }
+}
+
+std::string read_memory_file(const FileDescriptor& file) {
+  std::string contents(lseek(file.get(), 0, SEEK_END), '\0');
+  FLOWDISK_CHECK(pread(file.get(), contents.data(), contents.size(), 0) == std::ssize(contents));
+  return contents;
+}
+
+}  // namespace
+
+std::string run_flowdisk(const Arguments& arguments, std::string_view input) {
+  Arguments words = {std::filesystem::canonical("/proc/self/exe").replace_filename("flowdisk")};
+  words.insert(words.end(), arguments.begin(), arguments.end());
+  std::vector<char*> pointers;
+  for (std::string& word : words) {
+    pointers.push_back(word.data());
+  }
+  pointers.push_back(nullptr);
+
+  std::vector<FileDescriptor> streams;
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  for (const int target : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    streams.emplace_back(memfd_create("stream", MFD_CLOEXEC));
+    posix_spawn_file_actions_adddup2(&actions, streams.back().get(), target);
+  }
+  FLOWDISK_CHECK(pwrite(streams[STDIN_FILENO].get(), input.data(), input.size(), 0) ==
+                 std::ssize(input));
+  pid_t pid = 0;
+  errno = posix_spawn(&pid, pointers[0], &actions, nullptr, pointers.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  int status = 0;
+  if (errno != 0 || waitpid(pid, &status, 0) != pid) {
+    throw Failure("program '{}': {}", words[0], describe_errno());
+  }
+  if (status != 0) {
+    std::string message = read_memory_file(streams[STDERR_FILENO]);
+    absl::StripAsciiWhitespace(&message);
+    throw Failure("'flowdisk {} {}' failed: {}", words.at(1), words.at(2), message);
+  }
+  return read_memory_file(streams[STDOUT_FILENO]);
+}
+
+std::string Administrator::run_command(Arguments arguments, std::string_view input) const {
+  arguments.push_back("--config=" + client_config_.string());
+  return run_flowdisk(arguments, input);
+}
+
+Json Administrator::get_resource(const std::string& path) const {
+  return Json::parse(run_command({"api", "GET", path}));
+}
+
+Json Administrator::list_events() const {
+  Json events = Json::array();
+  for (std::string cursor; true;) {
+    const Json page = get_resource("/v1/events?limit=5000" + cursor);
+    events.insert(events.end(), page.at("items").begin(), page.at("items").end());
+    if (page.at("next").is_null()) {
+      return events;
+    }
+    cursor = "&after=" + page.at("next").get<std::string>();
+  }
+}
+
+Json Administrator::post_request(const std::string& path, const Json& body) const {
+  return Json::parse(run_command({"api", "POST", path, "--data=-"}, body.dump()));
+}
+
+void Administrator::provision_disks(std::vector<DiskPlan>& disks) const {
+  visit_batches(disks, [&](std::span<DiskPlan> batch) {
+    Json entries = Json::array();
+    for (const DiskPlan& disk : batch) {
+      entries.push_back({{"name", disk.info.name},
+                         {"size_bytes", disk.group->size_bytes},
+                         {"reservation", disk.group->provisioned_reservation},
+                         {"limit", disk.info.limit},
+                         {"bandwidth", disk.info.bandwidth},
+                         {"weight", disk.info.weight}});
+    }
+    // Before any I/O, admission does not know the read/write mix that the scenario is sized for.
+    post_request("/v1/bulk/create", {{"disks", entries}, {"allow_overcommit", true}});
+  });
+  attach_disks(disks, false);
+}
+
+void Administrator::attach_disks(std::vector<DiskPlan>& disks, bool is_forced) const {
+  visit_batches(disks, [&](std::span<DiskPlan> batch) {
+    Json entries = Json::array();
+    for (const DiskPlan& disk : batch) {
+      entries.push_back({{"disk", disk.info.name}, {"host", disk.info.host}, {"force", is_forced}});
+    }
+    const Json exports = post_request("/v1/bulk/attach", {{"attachments", entries}}).at("items");
+    for (size_t index = 0; index < batch.size(); ++index) {
+      batch[index].nbd_uri = exports.at(index).at("nbd_uri");
+    }
+  });
+}
+
+}  // namespace flowdisk::load

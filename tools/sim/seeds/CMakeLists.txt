@@ -1,6 +1,4 @@
 find_package(CLI11 REQUIRED)
 flowdisk_add_library(sim_seeds flowdisk_sim_cluster)
-if(TARGET flowdisk_coordinator AND TARGET flowdisk_host AND TARGET flowdisk_manager)
 add_executable(flowdisk-sim main.cc)
 target_link_libraries(flowdisk-sim PRIVATE flowdisk_sim_seeds CLI11::CLI11)
-endif()

@@ -108,8 +108,16 @@ void LocalCluster::regenerate() const {
 void LocalCluster::start_nodes(std::span<const LocalNode> nodes) const {
   claim_directory(socket_root_);
   signal_nodes(nodes, SIGCONT, ProcessState::kRunning);
-  std::ranges::for_each(nodes, &LocalNode::spawn);
-  std::ranges::for_each(nodes, &LocalNode::wait_until_started);
+  // A host that started before the servers listen would begin with redirected paths.
+  std::vector<LocalNode> hosts;
+  std::vector<LocalNode> others;
+  for (const LocalNode& node : nodes) {
+    (node.get_role() == NodeRole::kHost ? hosts : others).push_back(node);
+  }
+  for (const auto* stage : {&others, &hosts}) {
+    std::ranges::for_each(*stage, &LocalNode::spawn);
+    std::ranges::for_each(*stage, &LocalNode::wait_until_started);
+  }
 }
 
 void LocalCluster::shut_down() const {

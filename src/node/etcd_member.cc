@@ -101,7 +101,8 @@ std::vector<std::string> list_options(const NodeConfig& config) {
       "--auto-compaction-retention=1000",
       "--quota-backend-bytes=8589934592",
       "--logger=zap",
-      "--log-level=warn",
+      // The JSON gateway logs a warning for every request.
+      "--log-level=error",
       // The common name identifies a peer. Its source address may be any of its machine's.
       "--peer-cert-allowed-cn=" + std::string(kEtcdMemberCommonName),
       "--experimental-peer-skip-client-san-verification",

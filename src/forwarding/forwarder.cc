@@ -44,8 +44,15 @@ Channel::Callbacks Forwarder::create_callbacks(uint64_t id, Endpoint& endpoint,
     if (const auto request = frame.decode<IoRequest>();
         request && frame.type == MessageType::kIoRequest) {
       forwarded_units_ += count_device_units(request->operation, request->length);
+      ++endpoint.request_count;
     }
-    opposite.channel->send(frame.type, frame.body, frame.payload);
+    if (pb::ClientMessage message;
+        frame.type == MessageType::kClient && frame.parse(message) && message.has_audit()) {
+      message.mutable_audit()->set_forwarded_count(endpoint.request_count);
+      opposite.channel->send(frame.type, message);
+    } else {
+      opposite.channel->send(frame.type, frame.body, frame.payload);
+    }
     if (opposite.channel->get_queued_bytes() > kMaxQueuedBytes &&
         !std::exchange(endpoint.is_paused, true)) {
       endpoint.channel->set_reading(false);

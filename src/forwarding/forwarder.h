@@ -32,6 +32,8 @@ class Forwarder {
  private:
   struct Endpoint {
     std::unique_ptr<Channel> channel;
+    /// The I/O requests that this endpoint has received.
+    uint64_t request_count = 0;
     bool is_paused = false;
     bool has_received_since_sweep = true;
   };

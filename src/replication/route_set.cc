@@ -18,6 +18,10 @@ constexpr Duration kMaxPingTimeout = 1s;
 constexpr Duration kCloseTimeout = 3s;
 constexpr Duration kMinReconnectDelay = 20ms;
 constexpr Duration kMaxReconnectDelay = 1s;
+/// A path that damages or drops frames stays closed this long, so that forwarders are tried.
+constexpr Duration kFaultyRouteDelay = 3s;
+/// Larger than a jumbo frame.
+constexpr uint64_t kTestWriteBytes = 16 * kKiB;
 /// Lets a server that has just started finish the TLS handshakes of all hosts.
 constexpr Duration kConnectGracePeriod = 1s;
 /// A refusal usually means a crash, which an eviction resolves and a forwarder does not.
@@ -31,6 +35,15 @@ constexpr uint64_t kRequestsPerPath = 32;
 
 Duration compute_reconnect_delay(int failure_count) {
   return std::min(kMaxReconnectDelay, kMinReconnectDelay * (1 << std::min(failure_count, 8)));
+}
+
+/// A path may carry pings and still drop requests or large packets. The server refuses this write,
+/// because no session is open on disk 0.
+void send_test_write(Channel& channel) {
+  const IoRequest request{
+      .length = kTestWriteBytes, .sequence = 1, .weight = 1, .operation = Operation::kWrite};
+  channel.send(MessageType::kIoRequest, view_bytes(request),
+               Payload::create(Buffer::allocate_zeroed(kTestWriteBytes)));
 }
 
 /// Aligned times let the checks of all servers share one wake-up.
@@ -211,13 +224,20 @@ void RouteSet::open_route(Route& route, const RouteTarget& address) {
 }
 
 void RouteSet::send_ping(Route& route) {
-  pb::ClientMessage message;
-  message.mutable_ping();
-  route.channel->send(MessageType::kClient, message);
+  if (route.is_suspect) {
+    send_test_write(*route.channel);
+  } else {
+    pb::ClientMessage message;
+    message.mutable_ping();
+    route.channel->send(MessageType::kClient, message);
+  }
   route.ping_time = loop_.now();
 }
 
 Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
+  if (route.is_suspect && frame.type != MessageType::kIoReply) {
+    return callbacks_.on_frame(route, frame);
+  }
   route.activity_time = loop_.now();
   if (route.ping_time && route.has_answered) {
     round_trip_ = std::max(round_trip_ / 2,
@@ -232,10 +252,11 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
     }
     route.has_answered = true;
     route.is_silent = false;
+    route.is_suspect = false;
     route.failure_count = 0;
     check_timer_.start_soon();
   }
-  return callbacks_.on_frame(frame);
+  return callbacks_.on_frame(route, frame);
 }
 
 void RouteSet::handle_closed(Route& route, ErrorCode cause) {
@@ -243,10 +264,16 @@ void RouteSet::handle_closed(Route& route, ErrorCode cause) {
   const int failure_count = route.has_answered ? 0 : route.failure_count + 1;
   const bool is_direct = route.forwarder_name.empty();
   const bool has_waited = route.is_silent;
+  const bool is_suspect =
+      route.is_suspect || (route.has_answered && (has_waited || cause == ErrorCode::kCorrupt));
   close_route(route);
   route.failure_count = failure_count;
+  route.is_suspect = is_direct && is_suspect;
   if (!is_direct) {
     earliest_redirect_time_ = now + compute_reconnect_delay(redirect_failure_count_++);
+  } else if (cause == ErrorCode::kCorrupt) {
+    route.ready_time = now + kFaultyRouteDelay;
+    ++route.failure_count;
   } else if (failure_count > 0 && !has_waited) {
     const Duration delay = compute_reconnect_delay(failure_count);
     route.ready_time = now + delay / 2 + loop_.generate_jitter(delay / 2);

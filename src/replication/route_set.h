@@ -19,6 +19,8 @@ struct Route {
   bool has_answered = false;
   /// A ping has gone unanswered for the path timeout.
   bool is_silent = false;
+  /// An earlier connection failed after it had answered, so this one must answer a test write.
+  bool is_suspect = false;
   /// The requests that wait for a reply on this route. The owner of the set maintains it.
   uint32_t request_count = 0;
   /// The time of the latest frame, or of the first request after none was outstanding.
@@ -41,7 +43,8 @@ struct RouteTarget {
 class RouteSet {
  public:
   struct Callbacks {
-    Callback<Result<>(Frame&)> on_frame;
+    /// `ErrorCode::kCorrupt` closes the route and keeps it closed for a while.
+    Callback<Result<>(const Route&, Frame&)> on_frame;
     /// The requests on `route` must be sent again.
     Callback<void(const Route& route)> on_route_failed;
     /// The result of `get_best_route` may have changed.

@@ -6,6 +6,8 @@
 namespace flowdisk {
 namespace {
 
+constexpr Duration kAuditInterval = 250ms;
+
 int32_t encode_deadline(std::optional<Time> deadline, const EventLoop& loop) {
   if (!deadline) {
     return kNoDeadline;
@@ -36,7 +38,7 @@ ServerLink::ServerLink(EventLoop& loop, Network& network, ServerId server, Obser
       observer_(observer),
       routes_(
           loop, network, server,
-          {.on_frame = [this](Frame& frame) { return handle_frame(frame); },
+          {.on_frame = std::bind_front(&ServerLink::handle_frame, this),
            .on_route_failed = [this](const Route& route) { unassign_calls(route); },
            .on_routes_changed = [this] { handle_routes_changed(); },
            .choose_forwarder =
@@ -81,6 +83,10 @@ ServerLink::Call ServerLink::remove_call(CallTable::iterator entry) {
 
 void ServerLink::transmit_call(Call& call) {
   call.route = routes_.assign_request();
+  call.transmission_index = transmission_count_++;
+  if (!audit_timer_.is_pending()) {
+    audit_timer_.start_after(kAuditInterval);
+  }
   if (call.route == nullptr) {
     has_unsent_calls_ = true;
   } else if (IoCall* io = std::get_if<IoCall>(&call.body)) {
@@ -128,7 +134,39 @@ void ServerLink::handle_routes_changed() {
   }
 }
 
-Result<> ServerLink::handle_frame(Frame& frame) {
+/// A request may wait long in the device queue, so its age alone is no reason to send it again.
+void ServerLink::send_audits() {
+  const Call* oldest = nullptr;
+  for (const auto& [id, call] : calls_) {
+    if (call.route != nullptr &&
+        (oldest == nullptr || call.transmission_index < oldest->transmission_index)) {
+      oldest = &call;
+    }
+  }
+  if (oldest == nullptr) {
+    return;
+  }
+  if (oldest->transmission_index < std::exchange(audited_count_, transmission_count_)) {
+    pb::ClientMessage message;
+    message.mutable_audit()->set_transmission_count(transmission_count_);
+    oldest->route->channel->send(MessageType::kClient, message);
+  }
+  audit_timer_.start_after(kAuditInterval);
+}
+
+Result<> ServerLink::check_audit(const Route& route, const pb::RequestAudit& audit) const {
+  const uint64_t unanswered_count = std::ranges::count_if(calls_, [&](const auto& entry) {
+    return entry.second.route == &route &&
+           entry.second.transmission_index < audit.transmission_count();
+  });
+  if (unanswered_count > audit.incomplete_count()) {
+    return make_error(ErrorCode::kCorrupt, "{} requests are unanswered, but the server holds {}",
+                      unanswered_count, audit.incomplete_count());
+  }
+  return {};
+}
+
+Result<> ServerLink::handle_frame(const Route& route, Frame& frame) {
   if (const auto reply = frame.decode<IoReply>(); reply && frame.type == MessageType::kIoReply) {
     return handle_io_reply(*reply, std::move(frame.payload.data));
   }
@@ -139,6 +177,9 @@ Result<> ServerLink::handle_frame(Frame& frame) {
   }
   if (message.has_map_reply()) {
     return observer_.handle_map_reply(message.map_reply());
+  }
+  if (message.has_audit()) {
+    return check_audit(route, message.audit());
   }
   if (message.has_notice()) {
     state_.is_full = message.notice().is_full();

@@ -64,6 +64,8 @@ class ServerLink {
     uint32_t units = 0;
     /// Null while unsent.
     Route* route = nullptr;
+    /// `transmission_count_` before the latest transmission.
+    uint64_t transmission_index = 0;
   };
   using CallTable = absl::flat_hash_map<CallId, Call>;
 
@@ -72,7 +74,9 @@ class ServerLink {
   void transmit_call(Call& call);
   void unassign_calls(const Route& route);
   void handle_routes_changed();
-  Result<> handle_frame(Frame& frame);
+  Result<> handle_frame(const Route& route, Frame& frame);
+  void send_audits();
+  Result<> check_audit(const Route& route, const pb::RequestAudit& audit) const;
   Result<> handle_io_reply(const IoReply& reply, Buffer data);
   void handle_open_reply(pb::OpenReply& reply);
 
@@ -84,6 +88,10 @@ class ServerLink {
   CallTable calls_;
   CallId next_id_ = 1;
   bool has_unsent_calls_ = false;
+  uint64_t transmission_count_ = 0;
+  /// `transmission_count_` at the previous run of `send_audits`.
+  uint64_t audited_count_ = 0;
+  Timer audit_timer_{loop_, [this] { send_audits(); }};
 };
 
 }  // namespace flowdisk

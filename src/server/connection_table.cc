@@ -87,7 +87,22 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     connection->host_name = message.forwarded_host();
     return {};
   }
+  if (message.has_audit() && !connection->host_name.empty()) {
+    answer_audit(*connection, message);
+    return {};
+  }
   return answer_client_message(context_, connection, message);
+}
+
+void ConnectionTable::answer_audit(InboundConnection& connection, pb::ClientMessage message) {
+  // Only a forwarder's count is trusted, so that no host can have a server evicted.
+  if (connection.channel->get_peer().role != Role::kHost &&
+      message.audit().forwarded_count() >
+          connection.io_reply_count + connection.get_incomplete_count()) {
+    monitor_.record_dropped_request();
+  }
+  message.mutable_audit()->set_incomplete_count(connection.get_incomplete_count());
+  connection.send(MessageType::kClient, message);
 }
 
 Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection,

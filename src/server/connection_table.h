@@ -25,6 +25,7 @@ class ConnectionTable {
   Result<> handle_frame(uint64_t id, const SharedConnection& connection, Frame& frame);
   Result<> handle_client_message(uint64_t id, const SharedConnection& connection,
                                  const pb::ClientMessage& message);
+  void answer_audit(InboundConnection& connection, pb::ClientMessage message);
   Result<> handle_peer_message(const SharedConnection& connection, pb::PeerMessage& message);
   void close_connection(uint64_t id);
   void close_silent_connections();

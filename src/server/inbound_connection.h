@@ -15,6 +15,9 @@ class InboundConnection {
   /// The authenticated host at the other end, or behind the forwarder there. Otherwise empty.
   std::string host_name;
   bool has_received_since_sweep = true;
+  uint64_t io_reply_count = 0;
+
+  size_t get_incomplete_count() const { return request_count_; }
 
   template <typename Body>
   void send(MessageType type, const Body& body, const Payload& payload = {}) {

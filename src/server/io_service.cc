@@ -82,6 +82,7 @@ class IoService::Job final : public DeviceJob {
                         .load = service_.context_.device.get_load(),
                         .status = status_,
                         .is_full = is_full(store_)};
+    ++permit_.get_connection().io_reply_count;
     permit_.get_connection().send(MessageType::kIoReply, view_bytes(reply), result_);
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "placement/map_transitions.h"
 
 namespace flowdisk {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kStartTimeout = 6s;
 /// For a server of a new pool.
 constexpr Duration kFirstStartTimeout = 20s;
 constexpr Duration kStuckDeviceTimeout = 1500ms;
+/// Only traffic can show that a server no longer drops requests, and each trial stalls the hosts.
+constexpr Duration kDroppedRequestMemory = 60s;
 /// A device this much slower than both its own peak and the median peer counts as failed.
 constexpr double kSlowDeviceFactor = 10;
 
@@ -187,11 +190,21 @@ void PeerMonitor::handle_process_exit(ServerId server) {
   }
 }
 
+bool PeerMonitor::is_replaceable() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const Eviction eviction{context_.maps.get_own_id()};
+  return summarize_groups(evict_servers(map, {&eviction, 1})).unavailable_count <=
+         summarize_groups(map).unavailable_count;
+}
+
 std::string PeerMonitor::diagnose_device() const {
   const DeviceStatistics device = context_.device.get_statistics();
   if (device.oldest_job_age > kStuckDeviceTimeout) {
     return fmt::format("a device request has been incomplete for {:.1f} s",
                        to_seconds(device.oldest_job_age));
+  }
+  if (drop_time_ > round_time_ - kDroppedRequestMemory && is_replaceable()) {
+    return "the server dropped requests";
   }
   const double threshold = device.capacity_units * kSlowDeviceFactor;
   int balance = 0;
@@ -200,7 +213,7 @@ std::string PeerMonitor::diagnose_device() const {
       balance += peers_[server].reply.capacity_units() > threshold ? 1 : -1;
     }
   }
-  if (balance > 0 && device.peak_capacity_units > threshold) {
+  if (balance > 0 && device.peak_capacity_units > threshold && is_replaceable()) {
     return fmt::format("the device slowed from {:.0f} to {:.0f} units/s",
                        device.peak_capacity_units, device.capacity_units);
   }

@@ -44,6 +44,9 @@ class PeerMonitor {
   /// Returns an empty string while this server's device is healthy.
   const std::string& get_device_problem() const { return device_problem_; }
 
+  /// Reports that a request reached this server's connection and vanished.
+  void record_dropped_request() { drop_time_ = context_.loop.now(); }
+
   /// Returns true if no later owner can have written to `group` before `time`. Otherwise asks the
   /// other members for a confirmation.
   bool check_read_lease(const pb::Group& group, Time time);
@@ -70,6 +73,8 @@ class PeerMonitor {
   void handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply);
   void handle_process_exit(ServerId server);
   std::string diagnose_device() const;
+  /// Returns true if no group would become unavailable without this server.
+  bool is_replaceable() const;
 
   const ServerContext context_;
   const Duration read_lease_;
@@ -78,6 +83,7 @@ class PeerMonitor {
   std::deque<Peer> peers_;
   uint64_t written_position_ = 0;
   std::string device_problem_;
+  Time drop_time_ = Time::min();
   Time round_time_ = context_.loop.now();
   Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};
   Timer confirmation_timer_{context_.loop, [this] { request_confirmations(); }};

@@ -35,3 +35,5 @@ foreach(component_list IN LISTS component_lists test_lists)
   get_filename_component(component_directory ${component_list} DIRECTORY)
   add_subdirectory(${component_directory})
 endforeach()
+
+add_subdirectory(packaging)

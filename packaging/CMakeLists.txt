@@ -1,7 +1,7 @@
 install(TARGETS flowdisk)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/flowdisk)
-install(DIRECTORY examples prometheus DESTINATION share/flowdisk)
+install(DIRECTORY examples DESTINATION share/flowdisk)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "flowdisk maintainers")

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kReadTimeout = 10s;
 constexpr Duration kChangeTimeout = 180s;
+/// Applies while every manager refuses the connection, so that no election is in progress.
+constexpr Duration kRefusalTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
 
 /// Returns the member "error" of a refusal, or an equivalent for any other failure.
@@ -74,7 +76,8 @@ HttpsResponse ApiClient::send_once(const std::string& method, const std::string&
 
 Result<std::string> ApiClient::try_request(const std::string& method, const std::string& target,
                                            const std::string& body) {
-  const Time deadline = std::chrono::steady_clock::now() + leader_timeout_;
+  const Time start = std::chrono::steady_clock::now();
+  Duration timeout = std::min(kRefusalTimeout, leader_timeout_);
   for (size_t attempt = 1;; ++attempt) {
     const std::string& url = urls_[url_index_];
     HttpsResponse response = send_once(method, url + target, body);
@@ -91,9 +94,12 @@ Result<std::string> ApiClient::try_request(const std::string& method, const std:
     if (!has_no_response && error.at("code") != "not_leader" && error.at("code") != "overloaded") {
       return make_error(ErrorCode::kInvalidArgument, "{}", message);
     }
+    if (!has_no_response || response.has_timed_out) {
+      timeout = leader_timeout_;
+    }
     url_index_ = (url_index_ + 1) % urls_.size();
     if (attempt % urls_.size() == 0) {
-      if (std::chrono::steady_clock::now() >= deadline) {
+      if (std::chrono::steady_clock::now() - start >= timeout) {
         return make_error(ErrorCode::kUnavailable, "no leading manager answered; {}: {}", url,
                           message);
       }

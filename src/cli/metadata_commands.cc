@@ -111,12 +111,17 @@ class AdminSession {
 
 pb::ClusterMap fetch_map_on_any_path(AdminSession& session, const pb::ServerEntry& server) {
   std::string problem;
-  for (const std::string& address : server.addresses()) {
-    auto map = session.fetch_map(server.name(), address);
+  // A server that has just started refuses connections until it has recovered its store.
+  const Time deadline = std::chrono::steady_clock::now() + kRequestTimeout;
+  const int path_count = server.addresses_size();
+  for (int attempt = 0; attempt < path_count || std::chrono::steady_clock::now() < deadline;
+       ++attempt) {
+    auto map = session.fetch_map(server.name(), server.addresses(attempt % path_count));
     if (map) {
       return std::move(*map);
     }
     problem = map.error().message;
+    std::this_thread::sleep_for(100ms);
   }
   throw Failure(
       "server '{0}' must run during a restore, unless it is lost for good (--lost-server {0}): {1}",

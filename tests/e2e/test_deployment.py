@@ -1,0 +1,130 @@
+"""The Debian package, and the steps of docs/deployment.md on one machine."""
+
+import random
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from local_cluster import BUILD_DIRECTORY, REPOSITORY, Cluster, run_flowdisk
+from verified_workload import verify_contents, write_random_contents
+
+CLUSTER_TEMPLATE = """
+state_directory = "ROOT/state/{name}"
+socket_directory = "ROOT/{name}"
+socket_group_access = true
+etcd = { name = "etcd", address = "ADDRESS" }
+managers = { name = "manager", address = "ADDRESS" }
+servers = { name = "server-{1..2}", address = "ADDRESS:740{1..2}", size = "1G" }
+hosts = { name = "host-0" }
+"""
+
+
+@pytest.fixture(scope="module")
+def package_root(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("package")
+    cpack_config = BUILD_DIRECTORY / "CPackConfig.cmake"
+    subprocess.run(["cpack", "--config", cpack_config, "-B", directory], check=True)
+    (package,) = directory.glob("flowdisk_*.deb")
+    subprocess.run(["dpkg-deb", "--extract", package, directory / "root"], check=True)
+    return directory / "root"
+
+
+class Deployment(Cluster):
+    """Nodes that run as child processes, without the launcher and the device model."""
+
+    def __init__(self, root, program):
+        super().__init__(root / "pool", program)
+        self.root = root
+        self.processes = []
+        address = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+        text = CLUSTER_TEMPLATE.replace("ROOT", str(root)).replace("ADDRESS", address)
+        (root / "cluster.toml").write_text(text)
+        self.generate_configuration()
+
+    def generate_configuration(self):
+        self.run("config", "generate", self.root / "cluster.toml", output=self.directory)
+
+    def get_node_config(self, name):
+        return self.directory / "nodes" / name / "node.toml"
+
+    def start_nodes(self):
+        for path in self.directory.glob("nodes/*/node.toml"):
+            command = [self.program, "node", "--config", path]
+            self.processes.append(subprocess.Popen(command, cwd="/"))
+        self.run("wait", timeout=120)
+
+    def stop_nodes(self):
+        for process in self.processes:
+            process.terminate()
+        while self.processes:
+            self.processes.pop().wait()
+
+
+@pytest.fixture
+def deployment(package_root):
+    # pytest's own directories are too deep for Unix sockets.
+    with tempfile.TemporaryDirectory() as root:
+        deployment = Deployment(Path(root), package_root / "usr/bin/flowdisk")
+        yield deployment
+        deployment.stop_nodes()
+
+
+def test_packaged_program_serves_a_disk_across_a_change_of_authority(deployment):
+    deployment.run("etcd", "bootstrap", config=deployment.get_node_config("etcd"))
+    deployment.start_nodes()
+    uri = deployment.create_attached_disk("payments", reservation=100)
+    contents = write_random_contents(uri)
+    # There is no socket for fault controls.
+    (socket_path,) = (deployment.root / "host-0").iterdir()
+    assert socket_path.stat().st_mode & 0o777 == 0o660
+
+    deployment.stop_nodes()
+    shutil.rmtree(deployment.directory)
+    deployment.generate_configuration()
+    deployment.start_nodes()
+    verify_contents(uri, contents)
+
+
+def test_server_refuses_a_device_with_other_data(deployment):
+    device = deployment.root / "state/server-1/device"
+    device.parent.mkdir(parents=True)
+    contents = bytes(1024) + random.randbytes((64 << 20) - 1024)
+    device.write_bytes(contents)
+    result = deployment.run("server", config=deployment.get_node_config("server-1"), check=False)
+    assert result.returncode == 1 and "neither blank nor a flowdisk store" in result.stderr
+    is_unchanged = device.read_bytes() == contents
+    assert is_unchanged
+
+
+def test_misuse_of_a_deployment_is_refused(deployment):
+    def get_error(*arguments, **options):
+        return deployment.run(*arguments, check=False, **options).stderr
+
+    assert "has the role host" in get_error("server", config=deployment.get_node_config("host-0"))
+    assert "etcd bootstrap" in get_error("etcd", config=deployment.get_node_config("etcd"))
+    assert "'cluster up'" in get_error("cluster", "wipe", "server-1", dir=deployment.directory)
+    assert "'cluster up'" in get_error("cluster", "up", dir=deployment.directory)
+
+
+def test_generating_again_changes_no_file(deployment):
+    def read_files():
+        return {path: path.read_bytes() for path in deployment.directory.rglob("*.*")}
+
+    original_files = read_files()
+    deployment.generate_configuration()
+    assert read_files() == original_files
+
+
+def test_documented_cluster_files_are_valid(tmp_path):
+    document = (REPOSITORY / "docs/deployment.md").read_text()
+    examples = re.findall(r"```toml\n(.*?)```", document, re.DOTALL)
+    assert (REPOSITORY / "packaging/examples/cluster.toml").read_text() in examples
+    node_counts = []
+    for example in examples:
+        (tmp_path / "cluster.toml").write_text(example)
+        table = run_flowdisk("config", "check", tmp_path / "cluster.toml").stdout
+        node_counts.append(len(table.splitlines()) - 1)
+    assert node_counts == [55, 1000]

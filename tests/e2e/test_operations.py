@@ -1,0 +1,124 @@
+"""The procedures of docs/operations.md, under verified load."""
+
+import json
+import tomllib
+
+from local_cluster import wait_until
+from verified_workload import VerifiedWorkload, verify_contents, write_random_contents
+
+
+def get_server(cluster, name):
+    return cluster.run_json("server", "show", name)
+
+
+def wait_until_balanced(cluster):
+    def is_balanced():
+        status = cluster.get_status()
+        return status["ready"] and status["moving_groups"] == 0
+
+    wait_until(is_balanced, "no group is degraded or moving")
+
+
+def kill_servers(cluster, *names, action="kill"):
+    cluster.control(action, *names)
+    for name in names:
+        wait_until(lambda: get_server(cluster, name)["state"] == "down", f"{name} is down")
+
+
+def test_add_drain_and_remove_servers(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, etcd=1)
+    cluster_file = cluster.directory / "cluster.toml"
+    address = tomllib.loads(cluster_file.read_text())["etcd"][0]["address"].split(":")[0]
+    with VerifiedWorkload(cluster.create_attached_disk("data", reservation=500)):
+        with cluster_file.open("a") as output:
+            output.write('[[servers]]\nname = "new-{0..1}"\nsize = "1G"\n')
+            output.write(f'address = "{address}:2900{{0..1}}"\n')
+        cluster.control("up")
+        for name in ("new-0", "new-1"):
+            cluster.run("server", "add", name)
+            wait_until(lambda: get_server(cluster, name)["group_count"] > 0, f"{name} has groups")
+        for name in ("server-0", "server-1"):
+            assert cluster.run("server", "remove", name, check=False).returncode == 1
+            assert "holds 0 groups" in cluster.run("server", "drain", name, wait=True).stdout
+            cluster.run("server", "remove", name)
+            cluster.control("wipe", name)
+        assert [item["name"] for item in cluster.run_json("server", "list")] == ["new-0", "new-1"]
+        assert cluster.run("server", "drain", "new-0", check=False).returncode == 1
+        wait_until_balanced(cluster)
+
+
+def test_loss_of_a_failure_domain_keeps_all_data_available(start_cluster):
+    cluster = start_cluster(servers=6, failure_domains=3, managers=1, etcd=1)
+    with VerifiedWorkload(cluster.create_attached_disk("data")):
+        servers = cluster.run_json("server", "list")
+        names = [item["name"] for item in servers if item["failure_domain"] == "domain-0"]
+        assert len(names) == 2
+        kill_servers(cluster, *names, action="wipe")
+
+
+def test_rolling_restart_keeps_io_running(start_cluster):
+    cluster = start_cluster(servers=3, managers=2, coordinators=1)
+    with VerifiedWorkload(cluster.create_attached_disk("data")) as workload:
+        for role in ("etcd", "manager", "coordinator", "server"):
+            for name in cluster.list_node_names(role):
+                if role == "server":
+                    kill_servers(cluster, name, action="stop")
+                else:
+                    cluster.control("stop", name)
+                workload.wait_for_progress()
+                cluster.control("start", name)
+                cluster.run("wait")
+    cluster.control("stop", "host-0")
+    cluster.control("start", "host-0")
+    verify_contents(cluster.attach_disk("data"), workload.expected)
+
+
+def test_wiped_etcd_members_rejoin_with_the_metadata(start_cluster):
+    cluster = start_cluster(servers=2, managers=1)
+    cluster.run("disk", "create", "before", size="1G")
+    cluster.control("wipe", "etcd-0")
+    cluster.control("start", "etcd-0")
+    # From here on, a quorum needs the wiped member.
+    cluster.control("kill", "etcd-1", "manager-0")
+    cluster.control("start", "manager-0")
+    cluster.run("wait")
+    cluster.run("disk", "create", "after", size="1G")
+    assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["after", "before"]
+
+
+def test_restore_of_an_old_backup_keeps_newer_writes(start_cluster, tmp_path):
+    cluster = start_cluster(servers=3, managers=1, etcd=1)
+    uri = cluster.create_attached_disk("data", reservation=300, limit=50000)
+    write_random_contents(uri)
+    backup_path = tmp_path / "backup.json"
+    cluster.run("metadata", "backup", backup_path)
+    assert backup_path.stat().st_mode & 0o077 == 0
+
+    def expect_refusal(path, message):
+        assert message in cluster.run("metadata", "restore", path, check=False).stderr
+
+    expect_refusal(backup_path, "requires an empty etcd")
+    # The backup's map lists server-0 as complete, although it misses these writes.
+    kill_servers(cluster, "server-0")
+    contents = write_random_contents(uri)
+
+    cluster.control("stop", "manager-0")
+    cluster.control("wipe", "etcd-0")
+    cluster.run("etcd", "bootstrap", config=cluster.directory / "nodes/etcd-0/node.toml")
+    cluster.control("start", "etcd-0")
+    damaged = json.loads(backup_path.read_text())
+    del damaged["entries"][0]
+    (tmp_path / "damaged.json").write_text(json.dumps(damaged))
+    expect_refusal(tmp_path / "damaged.json", "checksum")
+    expect_refusal(backup_path, "--lost-server server-0")
+    cluster.control("start", "server-0")
+    cluster.run("metadata", "restore", backup_path)
+    cluster.control("start", "manager-0")
+
+    cluster.run("wait")
+    disk = cluster.run_json("disk", "show", "data")
+    assert (disk["host"], disk["reservation"], disk["limit"]) == ("host-0", 300, 50000)
+    verify_contents(cluster.attach_disk("data"), contents)
+    wait_until_balanced(cluster)
+    kill_servers(cluster, "server-1")
+    verify_contents(cluster.attach_disk("data", "host-1", force=True), contents)

@@ -5,16 +5,13 @@
 namespace flowdisk::store {
 
 void BlockBatch::add(const IndexedEntry& source) {
-  const ByteRange block = source.entry.get_block();
-  const uint64_t begin = block.offset / kPageBytes * kPageBytes;
-  const uint64_t end = round_up(block.end(), kPageBytes);
-  // A segment starts with a commit header, so a run never spans two segments.
-  if (runs_.empty() || begin < runs_.back().device_range.offset ||
-      begin > runs_.back().device_range.end()) {
-    runs_.push_back({.device_range = {begin, 0}});
+  const ByteRange pages = expand_to_pages(source.entry.get_block());
+  if (runs_.empty() || pages.offset < runs_.back().device_range.offset ||
+      pages.offset > runs_.back().device_range.end()) {
+    runs_.push_back({.device_range = {pages.offset, 0}});
   }
   ByteRange& run = runs_.back().device_range;
-  const uint64_t added_bytes = std::max(end, run.end()) - run.end();
+  const uint64_t added_bytes = std::max(pages.end(), run.end()) - run.end();
   run.length += added_bytes;
   device_bytes_ += added_bytes;
   parts_.push_back({source, runs_.size() - 1});
@@ -50,9 +47,9 @@ Buffer BlockBatch::assemble(ByteRange range) const {
   return contents;
 }
 
-void BlockIo::write(const IndexedEntry& target, const Buffer& data) {
+void BlockIo::write(const IndexedEntry& target, const Buffer& data, Placement placement) {
   constexpr size_t kMaxBlockCount = kMaxFragmentBytes / kUnitBytes + 1;
-  const uint64_t device_offset = log_.append_data(data, kMaxBlockCount * sizeof(Entry));
+  log_.reserve_room(data.size(), sizeof(RecordHeader) + kMaxBlockCount * sizeof(Entry));
   absl::InlinedVector<Entry, kMaxBlockCount> entries;
   Entry entry = target.entry;
   for (size_t offset = 0; offset < data.size(); offset += entry.get_data_bytes()) {
@@ -61,10 +58,11 @@ void BlockIo::write(const IndexedEntry& target, const Buffer& data) {
     const uint64_t max_sectors =
         kMaxBlockSectors - (data.size() > kUnitBytes ? entry.sector % kMaxBlockSectors : 0);
     const size_t block_bytes = std::min(data.size() - offset, max_sectors * kSectorBytes);
-    entry.set_block(device_offset + offset, data.span().subspan(offset, block_bytes));
+    entry.set_block(log_.append_block(data.slice(offset, block_bytes), placement),
+                    data.span().subspan(offset, block_bytes));
     entries.push_back(entry);
   }
-  write_entries(target, entries);
+  write_entries(RecordType::kNewBlocks, target, entries);
 }
 
 void BlockIo::write_marker(const IndexedEntry& target, EntryKind kind, uint64_t sector_count) {
@@ -73,26 +71,25 @@ void BlockIo::write_marker(const IndexedEntry& target, EntryKind kind, uint64_t 
                     .is_in_doubt = target.entry.is_in_doubt,
                     .sequence = target.entry.sequence,
                     .location_or_length = sector_count};
-  write_entries(target, {&entry, 1});
+  write_entries(RecordType::kEntries, target, {&entry, 1});
 }
 
-void BlockIo::write_entries(const IndexedEntry& target, std::span<const Entry> entries) {
-  const RecordHeader header{.type = RecordType::kEntries,
-                            .disk = target.disk,
-                            .group = target.group,
-                            .session = target.session};
+void BlockIo::write_entries(RecordType type, const IndexedEntry& target,
+                            std::span<const Entry> entries) {
+  const RecordHeader header{
+      .type = type, .disk = target.disk, .group = target.group, .session = target.session};
   log_.append_record(header, std::as_bytes(entries));
   state_.apply(header, std::as_bytes(entries));
 }
 
-SegmentId BlockIo::get_segment(const BlockBatch::Run& run) const {
-  return log_.get_superblock().geometry.get_segment(run.device_range.offset);
+SegmentId BlockIo::get_segment(const BlockBatch::Part& part) const {
+  return log_.get_superblock().geometry.get_segment(part.source.entry.get_data_offset());
 }
 
 void BlockIo::read(BlockBatch batch, uint64_t sequence, ReadCallback on_done) {
-  for (const BlockBatch::Run& run : batch.runs_) {
-    state_.get_segments().pin(get_segment(run));
-    sequence = std::max(sequence, log_.find_pending_commit(run.device_range.offset));
+  for (const BlockBatch::Part& part : batch.parts_) {
+    state_.get_segments().pin(get_segment(part));
+    sequence = std::max(sequence, log_.find_pending_commit(part.source.entry.get_data_offset()));
   }
   auto read = std::make_shared<Read>(std::move(batch), std::move(on_done));
   if (sequence > log_.get_durable_sequence()) {
@@ -141,8 +138,8 @@ void BlockIo::finish_read(Read& read) {
   if (token.expired()) {
     return;
   }
-  for (const BlockBatch::Run& run : read.batch.runs_) {
-    state_.get_segments().unpin(get_segment(run));
+  for (const BlockBatch::Part& part : read.batch.parts_) {
+    state_.get_segments().unpin(get_segment(part));
   }
   read.on_done(std::move(read.result), read.batch);
 }

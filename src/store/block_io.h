@@ -55,7 +55,7 @@ class BlockIo {
       : storage_(storage), state_(state), log_(log), on_corruption_(std::move(on_corruption)) {}
 
   /// Appends `data` to the log, and assigns it to the sectors that start at `target`.
-  void write(const IndexedEntry& target, const Buffer& data);
+  void write(const IndexedEntry& target, const Buffer& data, Placement placement);
   /// Appends and applies an entry without data that covers `sector_count` sectors from `target`.
   void write_marker(const IndexedEntry& target, EntryKind kind, uint64_t sector_count);
 
@@ -79,8 +79,8 @@ class BlockIo {
   void start_read(const std::shared_ptr<Read>& read);
   void finish_read(Read& read);
   void mark_lost(const IndexedEntry& source, std::vector<IndexedEntry>& lost_entries);
-  void write_entries(const IndexedEntry& target, std::span<const Entry> entries);
-  SegmentId get_segment(const BlockBatch::Run& run) const;
+  void write_entries(RecordType type, const IndexedEntry& target, std::span<const Entry> entries);
+  SegmentId get_segment(const BlockBatch::Part& part) const;
 
   Storage& storage_;
   StoreState& state_;

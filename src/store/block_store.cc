@@ -68,7 +68,7 @@ class LogStructuredStore final : public BlockStore {
     check_range(extent.range);
     FLOWDISK_CHECK(data.size() == extent.range.length && data.size() <= kMaxFragmentBytes);
     if (!data.empty()) {
-      block_io_.write(target, data);
+      block_io_.write(target, data, space_.choose_placement());
       last_mutation_sequence_ = log_.flush();
     }
   }

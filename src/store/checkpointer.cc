@@ -8,12 +8,18 @@ constexpr size_t kMaxRecordEntries = 1024;
 
 }  // namespace
 
+Checkpointer::Checkpointer(StoreState& state, CommitLog& log)
+    : state_(state), log_(log), cursor_(state.get_checkpoint_cursor()) {
+  if (cursor_.start.sequence > log.get_superblock().replay_start.sequence) {
+    phase_ = Phase::kEntries;
+  }
+}
+
 void Checkpointer::run_step(Callback<void(MaintenanceCost)> on_done) {
   uint64_t byte_count = 0;
   if (phase_ == Phase::kIdle) {
-    start_ = log_.start_new_commit();
+    cursor_ = {.start = log_.start_new_commit()};
     next_fence_ = 0;
-    next_key_ = {};
     log_.append_label(state_.get_label());
     byte_count += state_.get_label().size();
     phase_ = Phase::kFences;
@@ -31,11 +37,12 @@ void Checkpointer::run_step(Callback<void(MaintenanceCost)> on_done) {
     });
     return;
   }
-  log_.publish_checkpoint(start_, [this, write_units, on_done = std::move(on_done)]() mutable {
-    phase_ = Phase::kIdle;
-    ++completed_count_;
-    on_done({.write_units = write_units + kSuperblockCount});
-  });
+  log_.publish_checkpoint(cursor_.start,
+                          [this, write_units, on_done = std::move(on_done)]() mutable {
+                            phase_ = Phase::kIdle;
+                            ++completed_count_;
+                            on_done({.write_units = write_units + kSuperblockCount});
+                          });
 }
 
 uint64_t Checkpointer::append_fences() {
@@ -66,7 +73,7 @@ uint64_t Checkpointer::append_entries() {
     }
   };
   phase_ = Phase::kPublishing;
-  state_.get_index().visit(next_key_, kIndexEnd, [&](const IndexedEntry& visited) {
+  state_.get_index().visit(cursor_.next_key, kIndexEnd, [&](const IndexedEntry& visited) {
     if (visited.group != header.group || visited.disk != header.disk ||
         visited.session != header.session || entries.size() == kMaxRecordEntries) {
       append_record();
@@ -75,14 +82,17 @@ uint64_t Checkpointer::append_entries() {
       header.session = visited.session;
     }
     if (byte_count >= kStepBytes) {
-      next_key_ = visited.get_start_key();
       phase_ = Phase::kEntries;
       return false;
     }
     entries.push_back(visited.entry);
+    cursor_.next_key = visited.get_end_key();
     return true;
   });
   append_record();
+  const auto [group, disk, sector] = cursor_.next_key;
+  log_.append_record({.type = RecordType::kCheckpointProgress, .disk = disk, .group = group},
+                     view_bytes(CheckpointProgress{cursor_.start, sector}));
   return byte_count;
 }
 

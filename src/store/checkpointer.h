@@ -11,7 +11,9 @@ namespace flowdisk::store {
 /// as of its position in the log, so it needs no snapshot and no separate recovery path.
 class Checkpointer {
  public:
-  Checkpointer(StoreState& state, CommitLog& log) : state_(state), log_(log) {}
+  /// Resumes the checkpoint that a crash interrupted. Restarting it would let repeated crashes
+  /// exhaust the free segments.
+  Checkpointer(StoreState& state, CommitLog& log);
 
   bool is_active() const { return phase_ != Phase::kIdle; }
   bool can_step() const { return phase_ != Phase::kPublishing; }
@@ -29,9 +31,8 @@ class Checkpointer {
   StoreState& state_;
   CommitLog& log_;
   Phase phase_ = Phase::kIdle;
-  LogPosition start_;
+  CheckpointCursor cursor_;
   DiskId next_fence_ = 0;
-  IndexKey next_key_;
   uint64_t completed_count_ = 0;
 };
 

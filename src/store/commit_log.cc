@@ -7,6 +7,9 @@ constexpr uint64_t kLabelChunkBytes = 16 * kKiB;
 constexpr uint64_t kMaxUnrequestedBytes = 128 * kKiB;
 /// Long enough that a seal rarely delays a commit.
 constexpr Duration kSealDelay = 50ms;
+/// A few parallel durable writes save the round trip of a separate sync. More of them would each
+/// flush the device's cache.
+constexpr size_t kMaxRunsWithoutSync = 2;
 
 }  // namespace
 
@@ -16,7 +19,8 @@ CommitLog::CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, 
       segments_(segments),
       superblock_(state.superblock),
       log_segments_(std::move(state.segments)),
-      bytes_since_checkpoint_(state.bytes_since_checkpoint),
+      page_allocator_(segments),
+      size_since_checkpoint_(state.size_since_checkpoint),
       durable_sequence_(state.tail.sequence - 1),
       on_failure_(std::move(on_failure)),
       write_timer_(loop, [this] { write_next_commit(); }),
@@ -34,6 +38,7 @@ CommitLog::CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, 
 }
 
 void CommitLog::open_commit(LogPosition position) {
+  segments_.set_open_sequence(position.sequence);
   commits_.push_back({.header = {.salt = superblock_.salt, .position = position}});
 }
 
@@ -57,7 +62,10 @@ LogPosition CommitLog::start_new_commit() {
     }
   }
   commit.header.next_offset = next.offset;
-  bytes_since_checkpoint_ += commit.get_bytes();
+  for (const SegmentId segment : commit.run_segments) {
+    segments_.unpin(segment);
+  }
+  size_since_checkpoint_.add_commit(commit.get_bytes(), commit.records.size());
   requested_sequence_ = position.sequence;
   write_timer_.start_soon();
   open_commit(next);
@@ -67,21 +75,39 @@ LogPosition CommitLog::start_new_commit() {
 void CommitLog::reserve_room(uint64_t data_bytes, uint64_t record_bytes) {
   FLOWDISK_CHECK(get_commit_bytes(data_bytes, record_bytes) <= kMinCommitRoomBytes);
   const Commit& commit = commits_.back();
-  const uint64_t room =
-      std::min(kMaxCommitBytes, superblock_.geometry.get_room(commit.header.position.offset));
-  if (get_commit_bytes(commit.header.data_bytes + data_bytes,
-                       commit.records.size() + record_bytes) > room) {
+  const uint64_t commit_bytes =
+      get_commit_bytes(commit.header.data_bytes + data_bytes, commit.records.size() + record_bytes);
+  if (commit_bytes > superblock_.geometry.get_room(commit.header.position.offset) ||
+      commit_bytes + commit.run_bytes > kMaxCommitBytes) {
     start_new_commit();
   }
 }
 
-uint64_t CommitLog::append_data(const Buffer& data, size_t payload_bytes) {
-  reserve_room(data.size(), sizeof(RecordHeader) + payload_bytes);
+uint64_t CommitLog::append_block(Buffer block, Placement placement) {
   Commit& commit = commits_.back();
-  const uint64_t offset = commit.header.position.offset + kPageBytes + commit.header.data_bytes;
-  commit.header.data_bytes += data.size();
-  commit.data.push_back(data);
-  return offset;
+  std::optional<uint64_t> offset;
+  if (placement == Placement::kOutOfLine && block.size() % kPageBytes == 0) {
+    offset = page_allocator_.allocate_pages(block.size());
+  }
+  if (!offset) {
+    offset = commit.header.position.offset + kPageBytes + commit.header.data_bytes;
+    commit.header.data_bytes += block.size();
+    commit.data.push_back(std::move(block));
+    return *offset;
+  }
+  const SegmentId segment = superblock_.geometry.get_segment(*offset);
+  const bool is_new_segment = commit.runs.empty() || commit.run_segments.back() != segment;
+  if (is_new_segment) {
+    segments_.pin(segment);
+    commit.run_segments.push_back(segment);
+  }
+  if (is_new_segment || commit.runs.back().device_range.end() != *offset) {
+    commit.runs.push_back({.device_range = {*offset, 0}});
+  }
+  commit.run_bytes += block.size();
+  commit.runs.back().device_range.length += block.size();
+  commit.runs.back().blocks.push_back(std::move(block));
+  return *offset;
 }
 
 void CommitLog::append_record(RecordHeader header, ByteSpan payload) {
@@ -131,8 +157,12 @@ void CommitLog::wait_for_backlog(Task task) {
 }
 
 uint64_t CommitLog::find_pending_commit(uint64_t device_offset) const {
+  const SegmentId segment = superblock_.geometry.get_segment(device_offset);
+  const auto contains_offset = [&](ByteRange range) { return range.overlaps({device_offset, 1}); };
   for (const Commit& commit : commits_) {
-    if (device_offset - commit.header.position.offset < kPageBytes + commit.header.data_bytes) {
+    if (contains_offset({commit.header.position.offset, kPageBytes + commit.header.data_bytes}) ||
+        (std::ranges::count(commit.run_segments, segment) > 0 &&
+         std::ranges::any_of(commit.runs, contains_offset, &Run::device_range))) {
       return commit.header.position.sequence;
     }
   }
@@ -152,10 +182,34 @@ void CommitLog::write_next_commit() {
   }
   is_writing_ = true;
   Commit& commit = commits_.front();
-  storage_.write_durably(commit.header.position.offset,
-                         encode_commit(commit.header, commit.records, commit.data),
-                         continue_on_success([this] { finish_commit(); }));
-  commit.data.clear();
+  write_part(commit.header.position.offset,
+             encode_commit(commit.header, commit.records, std::exchange(commit.data, {})));
+  if (commit.runs.empty()) {
+    return;
+  }
+  const Buffer pages = Buffer::allocate(commit.run_bytes, kStorageAlignment);
+  size_t offset = 0;
+  for (Run& run : commit.runs) {
+    copy_buffers(std::exchange(run.blocks, {}), pages.data() + offset);
+    write_part(run.device_range.offset, pages.slice(offset, run.device_range.length));
+    offset += run.device_range.length;
+  }
+}
+
+void CommitLog::write_part(uint64_t offset, Buffer bytes) {
+  ++pending_part_count_;
+  if (commits_.front().runs.size() <= kMaxRunsWithoutSync) {
+    return storage_.write_durably(offset, std::move(bytes), continue_on_success([this] {
+                                    if (--pending_part_count_ == 0) {
+                                      finish_commit();
+                                    }
+                                  }));
+  }
+  storage_.write(offset, std::move(bytes), continue_on_success([this] {
+                   if (--pending_part_count_ == 0) {
+                     storage_.sync(continue_on_success([this] { finish_commit(); }));
+                   }
+                 }));
 }
 
 void CommitLog::finish_commit() {
@@ -206,7 +260,7 @@ void CommitLog::run_ready_tasks() {
 void CommitLog::publish_checkpoint(LogPosition start, Task on_done) {
   superblock_.replay_start = start;
   superblock_.checkpoint_end_sequence = start_new_commit().sequence - 1;
-  bytes_since_checkpoint_ = 0;
+  size_since_checkpoint_ = {};
   Task release_old_log = [this, on_done = std::move(on_done)]() mutable {
     while (log_segments_.size() > 1 &&
            log_segments_[1].first_sequence <= superblock_.replay_start.sequence) {

@@ -1,6 +1,8 @@
 // Batches records and data into commits, and writes the commits one at a time.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 #include <optional>
 #include <string_view>
@@ -10,6 +12,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/storage.h"
 #include "store/format.h"
+#include "store/page_allocator.h"
 #include "store/segment_table.h"
 
 namespace flowdisk::store {
@@ -20,6 +23,16 @@ struct LogSegment {
   uint64_t first_sequence = 0;
 };
 
+struct LogSize {
+  uint64_t total_bytes = 0;
+  uint64_t record_bytes = 0;
+
+  void add_commit(uint64_t commit_bytes, uint64_t commit_record_bytes) {
+    total_bytes += commit_bytes;
+    record_bytes += commit_record_bytes;
+  }
+};
+
 /// What recovery learned about the log.
 struct LogState {
   Superblock superblock;
@@ -27,7 +40,14 @@ struct LogState {
   LogPosition tail;
   /// In log order. The last one contains `tail`.
   std::deque<LogSegment> segments;
-  uint64_t bytes_since_checkpoint = 0;
+  LogSize size_since_checkpoint;
+};
+
+enum class Placement : uint8_t {
+  /// In the commit itself, which then takes one device write.
+  kInline,
+  /// In unreferenced pages of old segments where possible, which uses no free segment.
+  kOutOfLine,
 };
 
 /// A commit is written only after the previous one is durable. So only the last commit can be
@@ -37,9 +57,12 @@ class CommitLog {
   CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, LogState state,
             Callback<void(const Error&)> on_failure);
 
-  /// Makes room in one commit for `data` and a record with `payload_bytes`, which the caller
-  /// appends next. Returns the device offset of `data`.
-  uint64_t append_data(const Buffer& data, size_t payload_bytes);
+  /// Ensures that the next `data_bytes` of blocks and `record_bytes` of records go into one commit.
+  void reserve_room(uint64_t data_bytes, uint64_t record_bytes);
+  /// Returns the device offset of `block`. Requires `reserve_room`.
+  uint64_t append_block(Buffer block, Placement placement);
+  /// Afterwards, out-of-line blocks go only to segments that are not pinned.
+  void release_allocation_segment() { page_allocator_.release_segment(); }
   /// The record is written when its commit fills up, or when a later call asks for it.
   void append_record(RecordHeader header, ByteSpan payload);
   void append_label(std::string_view label);
@@ -60,7 +83,7 @@ class CommitLog {
   LogPosition start_new_commit();
   /// Makes the checkpoint that began at `start` and ends here the start of the log.
   void publish_checkpoint(LogPosition start, Task on_done);
-  uint64_t get_bytes_since_checkpoint() const { return bytes_since_checkpoint_; }
+  LogSize get_size_since_checkpoint() const { return size_since_checkpoint_; }
   const std::deque<LogSegment>& get_log_segments() const { return log_segments_; }
   const Superblock& get_superblock() const { return superblock_; }
 
@@ -69,18 +92,28 @@ class CommitLog {
   bool has_failed() const { return failure_.has_value(); }
 
  private:
+  /// Adjacent out-of-line blocks in one segment.
+  struct Run {
+    ByteRange device_range;
+    absl::InlinedVector<Buffer, 4> blocks;
+  };
   struct Commit {
     CommitHeader header;
     std::vector<std::byte> records;
     std::vector<Buffer> data;
+    std::vector<Run> runs;
+    uint64_t run_bytes = 0;
+    /// The segments of `runs`. They are pinned until the next commit has its offset.
+    absl::InlinedVector<SegmentId, 2> run_segments;
     std::vector<Task> waiters;
 
     uint64_t get_bytes() const { return get_commit_bytes(header.data_bytes, records.size()); }
   };
 
   void open_commit(LogPosition position);
-  void reserve_room(uint64_t data_bytes, uint64_t record_bytes);
   void write_next_commit();
+  /// The commit finishes when all of these writes are durable.
+  void write_part(uint64_t offset, Buffer bytes);
   void finish_commit();
   void start_seal_timer();
   void seal_if_idle();
@@ -92,13 +125,15 @@ class CommitLog {
   SegmentTable& segments_;
   Superblock superblock_;
   std::deque<LogSegment> log_segments_;
-  uint64_t bytes_since_checkpoint_;
+  PageAllocator page_allocator_;
+  LogSize size_since_checkpoint_;
   uint64_t durable_sequence_;
   /// Commits up to this one are written as soon as possible.
   uint64_t requested_sequence_ = 0;
   /// The commits after `durable_sequence_`. Only the last one accepts appends.
   std::deque<Commit> commits_;
   bool is_writing_ = false;
+  size_t pending_part_count_ = 0;
   /// `durable_sequence_` when `seal_timer_` started.
   uint64_t idle_sequence_ = 0;
   std::vector<Task> ready_tasks_;

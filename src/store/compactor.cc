@@ -15,7 +15,10 @@ constexpr uint64_t kMaxStepBytes = 256 * kKiB;
 
 }  // namespace
 
-bool Compactor::start_round(uint64_t max_live_bytes) {
+bool Compactor::start_round(uint64_t max_live_bytes, Placement placement) {
+  placement_ = placement;
+  // A victim must not gain entries after the scan.
+  log_.release_allocation_segment();
   SegmentTable& segments = state_.get_segments();
   std::vector<bool> is_in_log(segments.get_high_water_mark());
   for (const LogSegment& log_segment : log_.get_log_segments()) {
@@ -136,7 +139,7 @@ uint64_t Compactor::move_blocks(const BlockBatch& batch) {
   }
   uint64_t moved_bytes = 0;
   for (const auto& [target, data] : moves) {
-    block_io_.write(target, data);
+    block_io_.write(target, data, placement_);
     moved_bytes += data.size();
   }
   return moved_bytes;

@@ -1,4 +1,4 @@
-// Frees segments by moving their live blocks to the end of the log.
+// Frees segments by rewriting their live blocks.
 #pragma once
 
 #include <deque>
@@ -20,7 +20,7 @@ class Compactor {
 
   /// Starts a round over segments with at most `max_live_bytes`. Returns false if there is none.
   /// Requires `!is_active()`.
-  bool start_round(uint64_t max_live_bytes);
+  bool start_round(uint64_t max_live_bytes, Placement placement);
   bool is_active() const { return !victims_.empty() || read_count_ > 0; }
   bool can_step() const { return !victims_.empty() && read_count_ < kMaxReadCount; }
   void run_step(Callback<void(MaintenanceCost)> on_done);
@@ -55,6 +55,7 @@ class Compactor {
   /// During the scan: the victim for each segment, or null.
   std::vector<Victim*> victims_by_segment_;
   IndexKey next_key_;
+  Placement placement_ = Placement::kInline;
   size_t read_count_ = 0;
 };
 

@@ -5,10 +5,10 @@
 namespace flowdisk::store {
 namespace {
 
-constexpr size_t kMaxLeafEntries = 128;
+constexpr size_t kMaxLeafEntries = 256;
 /// Leaves grow by a constant, since doubling would waste a quarter of the index.
 constexpr size_t kLeafGrowthEntries = 8;
-constexpr size_t kLeavesPerRelease = 512;
+constexpr size_t kLeavesPerRelease = 256;
 
 /// Returns the first entry that ends after `sector`.
 template <typename Entries>

@@ -33,6 +33,7 @@ bool is_valid_entry(const Entry& entry, const Geometry& geometry) {
 bool is_valid_payload(RecordType type, ByteSpan payload, const Geometry& geometry) {
   switch (type) {
     case RecordType::kEntries:
+    case RecordType::kNewBlocks:
       for (; payload.size() >= sizeof(Entry); payload = payload.subspan(sizeof(Entry))) {
         if (!is_valid_entry(load_value<Entry>(payload), geometry)) {
           return false;
@@ -43,6 +44,9 @@ bool is_valid_payload(RecordType type, ByteSpan payload, const Geometry& geometr
     case RecordType::kDropDisk:
     case RecordType::kFence:
       return payload.empty();
+    case RecordType::kCheckpointProgress:
+      return payload.size() == sizeof(CheckpointProgress) &&
+             load_value<CheckpointProgress>(payload).next_sector <= kSectorLimit;
     case RecordType::kWatermark:
       return payload.size() == sizeof(uint64_t);
     case RecordType::kLabelChunk: {
@@ -110,6 +114,14 @@ Result<Superblock> decode_superblock(ByteSpan page) {
   return superblock;
 }
 
+std::byte* copy_buffers(std::span<const Buffer> buffers, std::byte* destination) {
+  for (const Buffer& buffer : buffers) {
+    std::memcpy(destination, buffer.data(), buffer.size());
+    destination += buffer.size();
+  }
+  return destination;
+}
+
 Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buffer> data) {
   header.record_bytes = records.size();
   header.records_checksum = compute_crc32c(records);
@@ -120,10 +132,7 @@ Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buff
   std::byte* cursor = std::ranges::copy(view_bytes(header), commit.data()).out;
   cursor = std::ranges::copy(records.first(inline_bytes), cursor).out;
   cursor = std::fill_n(cursor, kInlineRecordBytes - inline_bytes, std::byte{});
-  for (const Buffer& part : data) {
-    std::memcpy(cursor, part.data(), part.size());
-    cursor += part.size();
-  }
+  cursor = copy_buffers(data, cursor);
   cursor = std::ranges::copy(records.subspan(inline_bytes), cursor).out;
   std::fill(cursor, commit.data() + commit.size(), std::byte{});
   return commit;
@@ -140,7 +149,7 @@ std::optional<CommitHeader> decode_commit_header(ByteSpan page, uint64_t offset,
   if (header.salt != superblock.salt || header.position.offset != offset ||
       header.checksum != compute_header_checksum(header) ||
       get_commit_bytes(header.data_bytes, header.record_bytes) >
-          superblock.geometry.get_room(offset) ||
+          std::min(kMaxCommitBytes, superblock.geometry.get_room(offset)) ||
       !superblock.geometry.is_commit_offset(header.next_offset)) {
     return std::nullopt;
   }

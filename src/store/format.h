@@ -35,6 +35,11 @@ constexpr uint64_t round_up(uint64_t value, uint64_t multiple) {
   return (value + multiple - 1) / multiple * multiple;
 }
 
+inline ByteRange expand_to_pages(ByteRange range) {
+  const uint64_t offset = range.offset / kPageBytes * kPageBytes;
+  return {offset, round_up(range.end(), kPageBytes) - offset};
+}
+
 /// Returns the `Value` that starts `offset` bytes into `bytes`.
 template <typename Value>
 Value load_value(ByteSpan bytes, size_t offset = 0) {
@@ -82,8 +87,8 @@ struct Superblock {
 Buffer encode_superblock(Superblock superblock);
 Result<Superblock> decode_superblock(ByteSpan page);
 
-/// A commit is this header and the first records in one page, the data, the remaining records, and
-/// zeros up to a page boundary.
+/// A commit is this header and the first records in one page, the inline blocks, the remaining
+/// records, and zeros up to a page boundary.
 struct CommitHeader {
   uint64_t salt = 0;
   uint32_t checksum = 0;
@@ -106,6 +111,8 @@ constexpr uint64_t get_commit_bytes(uint64_t data_bytes, uint64_t record_bytes) 
       kPageBytes);
 }
 
+/// Copies `buffers` to consecutive bytes from `destination`, and returns the end of the copy.
+std::byte* copy_buffers(std::span<const Buffer> buffers, std::byte* destination);
 /// Fills in the checksums and `record_bytes` of `header`.
 Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buffer> data);
 Buffer encode_seal(uint64_t salt, LogPosition position);
@@ -179,6 +186,10 @@ enum class RecordType : uint32_t {
   kWatermark,
   /// Payload: `LabelChunkHeader`, then the chunk.
   kLabelChunk,
+  /// Like `kEntries`, and the commit that holds this record wrote the entries' blocks.
+  kNewBlocks,
+  /// Payload: `CheckpointProgress`.
+  kCheckpointProgress,
 };
 
 struct RecordHeader {
@@ -187,6 +198,13 @@ struct RecordHeader {
   DiskId disk = 0;
   GroupId group = 0;
   Session session;
+};
+
+/// The checkpoint that began at `start` has restated everything below `next_sector` of the record's
+/// group and disk.
+struct CheckpointProgress {
+  LogPosition start;
+  uint64_t next_sector = 0;
 };
 
 struct LabelChunkHeader {

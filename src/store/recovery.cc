@@ -7,7 +7,7 @@ namespace {
 
 /// Covers the signatures of partition tables, LVM and the common file systems.
 constexpr uint64_t kBlankCheckBytes = 128 * kKiB;
-constexpr size_t kProbeBatchCount = 64;
+constexpr size_t kMaxRunningCheckCount = 64;
 
 /// Pending storage operations own the recovery.
 class Recovery : public std::enable_shared_from_this<Recovery> {
@@ -34,6 +34,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   struct Commit {
     CommitHeader header;
     Buffer bytes;
+  };
+  struct Check {
+    ByteRange device_range;
+    Callback<Result<>(ByteSpan)> inspect;
   };
 
   CompletionCallback continue_with(Step step) {
@@ -135,7 +139,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         return result;
       }
     }
-    return has_ended ? finish_replay() : Result<>();
+    return has_ended ? verify_last_commit() : Result<>();
   }
 
   Result<> apply_commit(const Commit& commit) {
@@ -155,40 +159,65 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       state_->get_index().release_detached();
     }
     if (position.sequence > log_.superblock.checkpoint_end_sequence) {
-      log_.bytes_since_checkpoint += commit.bytes.size();
+      log_.size_since_checkpoint.add_commit(commit.bytes.size(), commit.header.record_bytes);
     }
     advance_tail({position.sequence + 1, commit.header.next_offset});
     return {};
   }
 
-  bool is_torn(const Commit& commit) const {
-    const std::optional<Buffer> records = extract_records(commit.header, commit.bytes.span());
-    if (!records) {
-      return true;
+  /// Discards `last_commit_` if it is torn.
+  Result<> verify_last_commit() {
+    if (!last_commit_ ||
+        last_commit_->header.position.sequence <= log_.superblock.checkpoint_end_sequence) {
+      return finish_replay();
     }
-    const ByteRange stored{commit.header.position.offset, commit.bytes.size()};
-    bool has_mismatch = false;
+    const std::optional<Buffer> records =
+        extract_records(last_commit_->header, last_commit_->bytes.span());
+    if (!records) {
+      last_commit_.reset();
+      return finish_replay();
+    }
     // `apply_commit` reports a malformed record.
     std::ignore = visit_records(
         records->span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
-          for (size_t offset = 0; header.type == RecordType::kEntries && offset < payload.size();
+          for (size_t offset = 0; header.type == RecordType::kNewBlocks && offset < payload.size();
                offset += sizeof(Entry)) {
-            const auto entry = load_value<Entry>(payload, offset);
-            const ByteRange block = entry.get_block();
-            if (entry.has_data() && block.offset >= stored.offset && block.end() <= stored.end()) {
-              has_mismatch |=
-                  entry.get_checksum() != compute_crc32c(commit.bytes.span().subspan(
-                                              block.offset - stored.offset, block.length));
-            }
+            add_block_check(load_value<Entry>(payload, offset));
           }
         });
-    return has_mismatch;
+    after_checks_ = [this] { return finish_replay(); };
+    return run_checks();
+  }
+
+  void add_block_check(const Entry& entry) {
+    checks_.push_back({entry.get_block(), [this, entry](ByteSpan block) {
+                         if (compute_crc32c(block) != entry.get_checksum()) {
+                           last_commit_.reset();
+                         }
+                         return Result<>();
+                       }});
+  }
+
+  /// Reads and inspects the ranges of `checks_`, then runs `after_checks_`.
+  Result<> run_checks() {
+    for (; !checks_.empty() && running_check_count_ < kMaxRunningCheckCount; checks_.pop_front()) {
+      const ByteRange page_range = expand_to_pages(checks_.front().device_range);
+      const Buffer pages = Buffer::allocate(page_range.length, kStorageAlignment);
+      ++running_check_count_;
+      storage_.read(page_range.offset, pages,
+                    continue_with([this, pages, check = std::move(checks_.front())]() mutable {
+                      --running_check_count_;
+                      const Result<> result = check.inspect(pages.span().subspan(
+                          check.device_range.offset % kPageBytes, check.device_range.length));
+                      return result ? run_checks() : result;
+                    }));
+    }
+    return running_check_count_ == 0 ? std::exchange(after_checks_, nullptr)() : Result<>();
   }
 
   Result<> finish_replay() {
     const uint64_t checkpoint_end = log_.superblock.checkpoint_end_sequence;
-    if (last_commit_ &&
-        (last_commit_->header.position.sequence <= checkpoint_end || !is_torn(*last_commit_))) {
+    if (last_commit_) {
       if (Result<> result = apply_commit(*last_commit_); !result) {
         return result;
       }
@@ -204,8 +233,18 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         return result;
       }
     }
-    probe_segments();
-    return {};
+    for (SegmentId segment = 1; segment < geometry_.segment_count; ++segment) {
+      const uint64_t offset = geometry_.get_start(segment);
+      checks_.push_back({{offset, kPageBytes}, [this, offset](ByteSpan page) {
+                           return reject_later_commit(
+                               decode_commit_header(page, offset, log_.superblock));
+                         }});
+    }
+    after_checks_ = [this] {
+      seal_log();
+      return Result<>();
+    };
+    return run_checks();
   }
 
   /// A commit after the end of the replay means that corruption, not a crash, ended it.
@@ -217,27 +256,6 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                         header->position.offset);
     }
     return {};
-  }
-
-  void probe_segments() {
-    for (; next_probe_ < geometry_.segment_count && probe_count_ < kProbeBatchCount;
-         ++next_probe_) {
-      const uint64_t offset = geometry_.get_start(next_probe_);
-      const Buffer page = Buffer::allocate(kPageBytes, kStorageAlignment);
-      ++probe_count_;
-      storage_.read(offset, page, continue_with([this, offset, page] {
-                      --probe_count_;
-                      Result<> result = reject_later_commit(
-                          decode_commit_header(page.span(), offset, log_.superblock));
-                      if (result) {
-                        probe_segments();
-                      }
-                      return result;
-                    }));
-    }
-    if (probe_count_ == 0) {
-      seal_log();
-    }
   }
 
   /// The seal also erases the header of a torn commit, which a torn rewrite of the same offset
@@ -277,8 +295,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   /// The position of the next header to decode.
   LogPosition cursor_;
   std::optional<Commit> last_commit_;
-  SegmentId next_probe_ = 1;
-  size_t probe_count_ = 0;
+  std::deque<Check> checks_;
+  size_t running_check_count_ = 0;
+  Step after_checks_;
 };
 
 }  // namespace

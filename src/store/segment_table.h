@@ -21,7 +21,8 @@ class SegmentTable {
   void add_entry(const Entry& entry);
   void remove_entry(const Entry& entry);
 
-  /// Device reads and the part of the log that recovery would replay pin their segments.
+  /// Device reads, compaction, page allocation and the part of the log that recovery would replay
+  /// pin their segments.
   void pin(SegmentId segment) { ++acquire(segment).pin_count; }
   void unpin(SegmentId segment);
 
@@ -38,21 +39,40 @@ class SegmentTable {
   /// Returns the cumulative live bytes that `remove_entry` has released.
   uint64_t get_released_bytes() const { return released_bytes_; }
 
+  /// The commit that accepts appends.
+  uint64_t get_open_sequence() const { return open_sequence_; }
+  void set_open_sequence(uint64_t sequence) { open_sequence_ = sequence; }
+  /// Records that the open commit writes out-of-line blocks to `segment`. Recovery may verify them
+  /// until the next commit is durable, so that commit must not overwrite them either.
+  void mark_written(SegmentId segment) { segments_[segment].reuse_sequence = open_sequence_ + 2; }
+  /// Returns true if `segment` is occupied and the open commit may overwrite its unreferenced
+  /// pages.
+  bool can_reuse_pages(SegmentId segment) const;
+  /// Returns device ranges in ascending order. Requires `can_reuse_pages(segment)`.
+  std::vector<ByteRange> list_unreferenced_pages(SegmentId segment) const;
+
  private:
   struct Segment {
     uint64_t live_bytes = 0;
     uint64_t pin_count = 0;
+    /// The first commit that may overwrite the pages that are unreferenced now.
+    uint64_t reuse_sequence = 0;
+    /// Four bits for each page: the entries whose block overlaps it. A count that has reached its
+    /// maximum stays there. Empty while `live_bytes` is 0.
+    std::vector<uint8_t> reference_counts;
 
     bool is_free() const { return live_bytes == 0 && pin_count == 0; }
   };
 
   Segment& acquire(SegmentId segment);
+  void add_references(ByteRange block, int increment);
   void release_if_free(SegmentId segment);
 
   Geometry geometry_;
   std::vector<Segment> segments_{Segment{.pin_count = 1}};
   absl::btree_set<SegmentId> free_segments_;
   uint64_t released_bytes_ = 0;
+  uint64_t open_sequence_ = 0;
 };
 
 }  // namespace flowdisk::store

@@ -26,6 +26,9 @@ constexpr uint64_t kMinIntervalRatio = 12;
 constexpr uint64_t kMinPreferredIntervalBytes = 64 * kMiB;
 constexpr uint64_t kMaxPreferredIntervalBytes = kGiB;
 
+/// Applying a record to the index takes about as long as reading this multiple of its size.
+constexpr uint64_t kRecordReplayWeight = 16;
+
 uint64_t scale_bytes(uint64_t byte_count, double share) {
   return static_cast<uint64_t>(static_cast<double>(byte_count) * share);
 }
@@ -81,6 +84,17 @@ uint64_t SpaceManager::get_checkpoint_interval() const {
                   std::min(preferred_bytes, storage_bytes_ / 16));
 }
 
+uint64_t SpaceManager::get_replay_cost() const {
+  const LogSize size = log_.get_size_since_checkpoint();
+  return size.total_bytes + kRecordReplayWeight * size.record_bytes;
+}
+
+Placement SpaceManager::choose_placement() const {
+  // The segments above the compaction threshold last the records for one checkpoint interval.
+  const int64_t threshold = 3 * urgent_segments_ + get_checkpoint_interval() / segment_bytes_;
+  return get_spare_segments() > threshold ? Placement::kInline : Placement::kOutOfLine;
+}
+
 uint64_t SpaceManager::get_victim_generation() const {
   const uint64_t released_step = get_spare_segments() > 0 ? segment_bytes_ : 1;
   return 2 * (checkpointer_.get_completed_count() +
@@ -99,8 +113,9 @@ bool SpaceManager::can_step_checkpoint() const {
   }
   // Without victims, the garbage is in the segments that only a checkpoint releases.
   const bool is_log_in_the_way = is_space_low() && !compactor_.is_active() && !should_start_round();
-  return log_.get_bytes_since_checkpoint() >=
-         (is_log_in_the_way ? segment_payload_bytes_ : get_checkpoint_interval());
+  return get_replay_cost() >= get_checkpoint_interval() ||
+         (is_log_in_the_way &&
+          log_.get_size_since_checkpoint().total_bytes >= segment_payload_bytes_);
 }
 
 MaintenanceNeed SpaceManager::get_maintenance_need() const {
@@ -110,7 +125,7 @@ MaintenanceNeed SpaceManager::get_maintenance_need() const {
     return MaintenanceNeed::kNone;
   }
   const bool is_urgent = get_spare_segments() <= urgent_segments_ ||
-                         log_.get_bytes_since_checkpoint() >= get_checkpoint_interval() * 3 / 2;
+                         get_replay_cost() >= get_checkpoint_interval() * 3 / 2;
   return is_urgent ? MaintenanceNeed::kUrgent : MaintenanceNeed::kBackground;
 }
 
@@ -119,8 +134,9 @@ void SpaceManager::run_maintenance_step(Callback<void(MaintenanceCost)> on_done)
     state_.get_index().release_detached();
   } else {
     if (should_start_round() &&
-        !compactor_.start_round(scale_bytes(
-            segment_payload_bytes_, is_space_low() ? kMaxVictimShare : kCheapVictimShare))) {
+        !compactor_.start_round(scale_bytes(segment_payload_bytes_,
+                                            is_space_low() ? kMaxVictimShare : kCheapVictimShare),
+                                choose_placement())) {
       exhausted_generation_ = get_victim_generation();
     }
     was_last_step_checkpoint_ =

@@ -1,4 +1,4 @@
-// Space accounting, and the policy for when to checkpoint and compact.
+// Space accounting, and the policy for block placement, checkpoints and compaction.
 #pragma once
 
 #include "store/block_store.h"
@@ -13,6 +13,7 @@ class SpaceManager {
 
   SpaceUsage get_space_usage() const;
   bool can_accept(ExtentKind kind) const;
+  Placement choose_placement() const;
   MaintenanceNeed get_maintenance_need() const;
   void run_maintenance_step(Callback<void(MaintenanceCost)> on_done);
 
@@ -22,6 +23,9 @@ class SpaceManager {
   bool is_space_low() const { return get_spare_segments() <= 2 * urgent_segments_; }
   bool has_excess_garbage() const;
   uint64_t get_checkpoint_interval() const;
+  /// Returns the time that replaying the log since the checkpoint takes, in bytes of sequential
+  /// reads.
+  uint64_t get_replay_cost() const;
   bool can_step_checkpoint() const;
   bool should_start_round() const;
   /// Changes whenever a search for victims could have a new result.

@@ -8,6 +8,7 @@ namespace flowdisk::store {
 void StoreState::apply(const RecordHeader& header, ByteSpan payload) {
   switch (header.type) {
     case RecordType::kEntries:
+    case RecordType::kNewBlocks:
       return apply_entries(header, payload);
     case RecordType::kDropGroup:
       return index_.drop_group(header.group);
@@ -22,6 +23,11 @@ void StoreState::apply(const RecordHeader& header, ByteSpan payload) {
       return;
     case RecordType::kLabelChunk:
       return apply_label_chunk(payload);
+    case RecordType::kCheckpointProgress: {
+      const auto progress = load_value<CheckpointProgress>(payload);
+      checkpoint_cursor_ = {progress.start, {header.group, header.disk, progress.next_sector}};
+      return;
+    }
   }
 }
 

@@ -15,6 +15,11 @@
 
 namespace flowdisk::store {
 
+struct CheckpointCursor {
+  LogPosition start;
+  IndexKey next_key;
+};
+
 class StoreState {
  public:
   explicit StoreState(Geometry geometry) : segments_(geometry), index_(segments_) {}
@@ -31,6 +36,8 @@ class StoreState {
   const absl::btree_map<DiskId, Session>& get_fences() const { return fences_; }
   const std::string& get_label() const { return label_; }
   void set_label(std::string label) { label_ = std::move(label); }
+  /// Returns the progress of the last replayed checkpoint.
+  const CheckpointCursor& get_checkpoint_cursor() const { return checkpoint_cursor_; }
   /// Returns sorted, disjoint ranges.
   std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const;
   /// Returns an upper bound on the record bytes of a checkpoint.
@@ -58,6 +65,7 @@ class StoreState {
   absl::flat_hash_map<DiskId, absl::btree_set<DoubtHint>> doubt_hints_;
   std::string label_;
   std::string partial_label_;
+  CheckpointCursor checkpoint_cursor_;
 };
 
 }  // namespace flowdisk::store

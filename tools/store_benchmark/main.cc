@@ -10,7 +10,6 @@
 
 #include "linux/file_storage.h"
 #include "store/block_store.h"
-#include "store_benchmark/copy_on_write_store.h"
 #include "store_benchmark/counting_storage.h"
 
 namespace flowdisk {
@@ -23,7 +22,6 @@ constexpr Session kSession{1, 1, 1};
 
 struct Options {
   std::string path;
-  std::string design = "log";
   uint64_t storage_bytes = 4 * kGiB;
   uint64_t data_bytes = 0;
   double fill_share = 0.8;
@@ -47,7 +45,6 @@ uint64_t get_heap_bytes() {
   return heap.arena + heap.hblkhd;
 }
 
-template <typename Store>
 class Benchmark {
  public:
   explicit Benchmark(Options options)
@@ -94,21 +91,13 @@ class Benchmark {
   }
 
   void open_store() {
-    if constexpr (std::is_same_v<Store, store::CopyOnWriteStore>) {
-      store::recover_store(*loop_, storage_, [this](Result<store::RecoveredStore> recovered) {
-        store_ = std::make_unique<Store>(*loop_, storage_, get_or_throw(std::move(recovered)),
-                                         options_.design == "cow-single-sync");
-        loop_->stop();
-      });
-    } else {
-      open_block_store(
-          *loop_, storage_,
-          {.on_failure = [](const Error& error) { throw std::runtime_error(error.message); }},
-          [this](Result<std::unique_ptr<BlockStore>> store) {
-            store_ = get_or_throw(std::move(store));
-            loop_->stop();
-          });
-    }
+    open_block_store(
+        *loop_, storage_,
+        {.on_failure = [](const Error& error) { throw std::runtime_error(error.message); }},
+        [this](Result<std::unique_ptr<BlockStore>> store) {
+          store_ = get_or_throw(std::move(store));
+          loop_->stop();
+        });
     loop_->run();
   }
 
@@ -238,7 +227,7 @@ class Benchmark {
   std::unique_ptr<LinuxLoop> loop_;
   std::unique_ptr<Storage> file_;
   CountingStorage storage_;
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<BlockStore> store_;
   std::mt19937_64 random_{std::random_device()()};
   /// The sequence of each block's last write.
   std::vector<uint64_t> sequences_;
@@ -261,8 +250,6 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("file", options.path, "The file to create")
       ->required()
       ->check(CLI::NonexistentPath);
-  app.add_option("--design", options.design)
-      ->check(CLI::IsMember({"log", "cow", "cow-single-sync"}));
   app.add_option("--size", options.storage_bytes, "Size of the file")->transform(as_size);
   app.add_option("--fill", options.fill_share, "Live data as a share of the store's capacity")
       ->check(CLI::Range(0.0, 1.1));
@@ -282,11 +269,7 @@ int run_program(int argument_count, char** arguments) {
                  "Measured requests, in multiples of the live data")
       ->check(CLI::Range(0.0, 1000.0));
   CLI11_PARSE(app, argument_count, arguments);
-  if (options.design == "log") {
-    Benchmark<BlockStore>(options).run();
-  } else {
-    Benchmark<store::CopyOnWriteStore>(options).run();
-  }
+  Benchmark(options).run();
   return 0;
 }
 

@@ -87,6 +87,21 @@ TEST_F(BlockStoreTest, EveryExtentMayHaveItsOwnSession) {
   }
 }
 
+TEST_F(BlockStoreTest, AlignedOverwritesAtCapacityNeedLittleCompaction) {
+  const uint64_t block_count = store->get_space_usage().capacity_bytes / kUnitBytes;
+  uint64_t read_bytes = 0;
+  for (uint64_t count = 0; count < 10 * block_count; ++count) {
+    if (count == 9 * block_count) {
+      read_bytes = device.get_counters().read_bytes;
+    }
+    finish_maintenance();
+    put_data({simulation.get_random().generate_below(block_count) * kUnitBytes, kUnitBytes},
+             count + 1);
+    wait_until_durable();
+  }
+  EXPECT_LT(device.get_counters().read_bytes - read_bytes, block_count * kUnitBytes / 4);
+}
+
 class FullStoreTest : public StoreFixture, public testing::WithParamInterface<uint64_t> {
  protected:
   using StoreFixture::StoreFixture;

@@ -1,4 +1,5 @@
 // Random operations, maintenance and crashes, compared with a per-sector reference model.
+// --gtest_random_seed=N selects another set of seeds.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 namespace flowdisk {
 namespace {
 
+constexpr int kSeedCount = 40;
 constexpr GroupId kGroupCount = 2;
 constexpr DiskId kDiskCount = 3;
 constexpr uint64_t kDiskSectors = 3072;
@@ -66,7 +68,8 @@ void verify_contents(std::span<const ModelSector> sectors, ByteRange range,
 
 class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore {
  protected:
-  CrashModelTest() : SimulatedStore(16 * kMiB, GetParam()) {}
+  CrashModelTest()
+      : SimulatedStore(16 * kMiB, GTEST_FLAG_GET(random_seed) * kSeedCount + GetParam()) {}
   void SetUp() override { ASSERT_TRUE(reopen()); }
 
   /// Returns early if the device fails.
@@ -163,9 +166,12 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
   }
 
   ByteRange generate_range(uint64_t max_sectors) {
-    const uint64_t sector_count = random_.generate_between(1, max_sectors);
-    return {random_.generate_between(0, kDiskSectors - sector_count) * kSectorBytes,
-            sector_count * kSectorBytes};
+    const uint64_t alignment =
+        random_.generate_bool(aligned_share_) ? kStorageAlignment : kSectorBytes;
+    const uint64_t count = random_.generate_between(1, max_sectors * kSectorBytes / alignment);
+    return {
+        random_.generate_between(0, kDiskSectors * kSectorBytes / alignment - count) * alignment,
+        count * alignment};
   }
 
   void run_operation(uint64_t max_sectors) {
@@ -279,6 +285,7 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
   }
 
   sim::Random& random_ = simulation.get_random();
+  const double aligned_share_ = GetParam() % 4 / 3.0;
   Model model_;
   /// The state after the first `durable_count_` mutations. `pending_mutations_` are the others.
   Model durable_model_;
@@ -337,7 +344,7 @@ TEST_P(CrashModelTest, BitRotIsReportedOrHarmless) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CrashModelTest, testing::Range(1, 41));
+INSTANTIATE_TEST_SUITE_P(Seeds, CrashModelTest, testing::Range(0, kSeedCount));
 
 }  // namespace
 }  // namespace flowdisk

@@ -5,60 +5,98 @@
 namespace flowdisk {
 namespace {
 
-/// How far a flow's start tag may stay behind the leading flow's, in units per weight.
-constexpr double kMaxTagLag = 256;
+/// How far a flow may stay behind the leading flow and still catch up.
+constexpr double kMaxCreditUnits = 64;
 /// A write that has waited for one server may use this multiple of the credit of the others. It
 /// would otherwise need credit on two servers at one instant, and lose every turn to reads.
 constexpr uint32_t kOverdraftFactor = 2;
 
+/// The target is above the servers', so that a server's own bottleneck is divided by that server,
+/// which sees all flows.
+constexpr CongestionLimiter::Options kCongestionOptions{.target_delay = 3ms, .quantile = 0.5};
+/// One surplus fragment leaves per interval even if due fragments alone congest the route.
+constexpr Duration kFloorInterval = 20ms;
+
 }  // namespace
 
-bool CreditGate::try_acquire(Waiter& waiter, std::span<const ServerId> servers,
-                             double units_per_weight) {
-  const bool is_resumed = resumed_waiter_ == &waiter;
-  resumed_waiter_ = nullptr;
-  waiter.start_tag = std::max(waiter.start_tag, virtual_time_ - kMaxTagLag);
-  for (const ServerId server : servers) {
-    if (server >= waiters_.size()) {
-      waiters_.resize(server + 1);
-    }
-    const bool may_send = is_resumed ? has_credit(server, kOverdraftFactor)
-                                     : has_credit(server, 1) && waiters_[server].empty();
-    if (!may_send) {
-      waiter.awaited_server = server;
-      waiters_[server].emplace(std::pair(waiter.start_tag, waiter.id), &waiter);
-      ++waiter_count_;
-      return false;
-    }
+CreditGate::CreditGate(EventLoop& loop, const PoolClient& pool)
+    : loop_(loop),
+      pool_(pool),
+      congestion_limiter_(kCongestionOptions),
+      congestion_timer_(loop, [this] { resume_waiters(); }) {}
+
+bool CreditGate::try_acquire(Waiter& waiter, std::span<const ServerId> servers, double units,
+                             double weight, Time now) {
+  const bool is_resumed = std::exchange(resumed_waiter_, nullptr) == &waiter;
+  waiter.start_tag = std::max(waiter.start_tag, virtual_time_ - kMaxCreditUnits / weight);
+  waiter.queue = find_blocking_queue(servers, is_resumed, now);
+  if (waiter.queue != nullptr) {
+    waiter.queue->emplace(std::pair(waiter.start_tag, waiter.id), &waiter);
+    ++waiter_count_;
+    return false;
   }
   virtual_time_ = std::max(virtual_time_, waiter.start_tag);
-  waiter.start_tag += units_per_weight;
+  waiter.start_tag += units / weight;
+  last_acquire_time_ = now;
   return true;
 }
 
 void CreditGate::cancel_wait(Waiter& waiter) {
-  if (waiter.awaited_server) {
-    waiters_[*waiter.awaited_server].erase({waiter.start_tag, waiter.id});
-    waiter.awaited_server.reset();
+  if (waiter.queue != nullptr) {
+    std::exchange(waiter.queue, nullptr)->erase({waiter.start_tag, waiter.id});
     --waiter_count_;
   }
 }
 
 void CreditGate::resume_waiters() {
-  for (ServerId server = 0; waiter_count_ > 0 && server < waiters_.size(); ++server) {
-    while (!waiters_[server].empty() && has_credit(server, 1)) {
-      Waiter& waiter = *waiters_[server].begin()->second;
-      cancel_wait(waiter);
-      resumed_waiter_ = &waiter;
-      waiter.on_credit();
-      resumed_waiter_ = nullptr;
+  for (ServerId server = 0; waiter_count_ > 0 && server < server_waiters_.size(); ++server) {
+    while (!server_waiters_[server].empty() && has_credit(server, 1)) {
+      resume_first_waiter(server_waiters_[server]);
     }
   }
+  while (!congestion_waiters_.empty() && check_congestion(loop_.now())) {
+    resume_first_waiter(congestion_waiters_);
+  }
+}
+
+CreditGate::WaitQueue* CreditGate::find_blocking_queue(std::span<const ServerId> servers,
+                                                       bool is_resumed, Time now) {
+  if (!check_congestion(now) || (!is_resumed && !congestion_waiters_.empty())) {
+    return &congestion_waiters_;
+  }
+  for (const ServerId server : servers) {
+    if (server >= server_waiters_.size()) {
+      server_waiters_.resize(server + 1);
+    }
+    WaitQueue& queue = server_waiters_[server];
+    if (is_resumed ? !has_credit(server, kOverdraftFactor)
+                   : !has_credit(server, 1) || !queue.empty()) {
+      return &queue;
+    }
+  }
+  return nullptr;
 }
 
 bool CreditGate::has_credit(ServerId server, uint32_t overdraft_factor) const {
   const ServerState& state = pool_.get_server_state(server);
   return state.outstanding_units < uint64_t{overdraft_factor} * state.load.credit_units;
+}
+
+bool CreditGate::check_congestion(Time now) {
+  const Time ready_time =
+      std::min(congestion_limiter_.get_ready_time(now), last_acquire_time_ + kFloorInterval);
+  if (ready_time > now) {
+    congestion_timer_.start_no_later_than(std::max(ready_time, now + CongestionLimiter::kMinWait));
+  }
+  return ready_time <= now;
+}
+
+void CreditGate::resume_first_waiter(WaitQueue& queue) {
+  Waiter& waiter = *queue.begin()->second;
+  cancel_wait(waiter);
+  resumed_waiter_ = &waiter;
+  waiter.on_credit();
+  resumed_waiter_ = nullptr;
 }
 
 }  // namespace flowdisk

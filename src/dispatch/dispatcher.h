@@ -39,6 +39,7 @@ struct DiskRequest {
 struct FlowShare {
   /// Policy units per second.
   double reservation = 0;
+  /// At least 1.
   uint16_t weight = 1;
 };
 

@@ -153,12 +153,12 @@ ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(const SentFragment& sen
     return WaitReason::kGrant;
   }
   // A flow's only outstanding fragment needs no credit, so every flow has a turn at some server.
-  if (statistics_.outstanding_device_units > 0) {
-    const double units_per_weight = sent.device_units / std::max<double>(1, share_.weight);
-    if (statistics_.outstanding_device_units >= get_window_units() ||
-        !context_.credit_gate.try_acquire(credit_waiter_, sent.servers, units_per_weight)) {
-      return WaitReason::kCredit;
-    }
+  const uint64_t outstanding_units = statistics_.outstanding_device_units;
+  const std::span servers(sent.servers.data(), outstanding_units > 0 ? sent.servers.size() : 0);
+  if (outstanding_units >= get_window_units() ||
+      !context_.credit_gate.try_acquire(credit_waiter_, servers, sent.device_units, share_.weight,
+                                        now)) {
+    return WaitReason::kCredit;
   }
   grant_.charge(sent.device_units);
   return WaitReason::kNone;
@@ -188,6 +188,7 @@ void ScheduledFlow::send_fragment(RequestQueue& queue, Fragment fragment, SentFr
   statistics_.queued_device_units += request.estimate_unsent_device_units();
   statistics_.outstanding_device_units += sent.device_units;
   queue.start_tag += sent.device_units;
+  context_.credit_gate.get_congestion_limiter().charge(sent.device_units);
   if (!request.has_unsent_fragments()) {
     sent_requests_.splice(sent_requests_.end(), queue.requests, sent.request);
   }
@@ -216,8 +217,9 @@ void ScheduledFlow::complete_fragment(uint32_t slot, IoResult result, Buffer dat
     recent_units_ =
         (recent_units_ + sent.device_units) / (1 + to_seconds(elapsed) / to_seconds(kWindowTime));
     for (const ServerId server : sent.servers) {
-      context_.deadline_lag.record_value(
-          now, context_.pool.get_server_state(server).load.deadline_lag_ms * 1ms);
+      const ServerState& state = context_.pool.get_server_state(server);
+      context_.deadline_lag.record_value(now, state.load.deadline_lag_ms * 1ms);
+      context_.credit_gate.get_congestion_limiter().record_delay(now, state.transit_delay);
     }
   }
   settle_charges(sent, now);

@@ -22,7 +22,7 @@ class ScheduledFlow;
 struct DispatchContext {
   EventLoop& loop;
   PoolClient& pool;
-  CreditGate credit_gate{pool};
+  CreditGate credit_gate{loop, pool};
   /// The `ServerLoad::deadline_lag_ms` of recent replies.
   RecentMaximum deadline_lag{250ms};
   double reservation_scale = 1;

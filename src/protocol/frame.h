@@ -40,6 +40,7 @@ struct FrameHeader {
 };
 
 inline constexpr int32_t kNoDeadline = std::numeric_limits<int32_t>::max();
+inline constexpr uint32_t kNoTransitDelay = std::numeric_limits<uint32_t>::max();
 
 /// The range holds no unacknowledged earlier write, so a complete member need not store a
 /// tombstone over sectors that already read as zeros.
@@ -60,6 +61,9 @@ struct IoRequest {
   GroupId group;
   /// The reservation deadline relative to the send time, or `kNoDeadline`.
   int32_t deadline_delay_us;
+  /// The queueing delay that a recent request met outside the server, or `kNoTransitDelay`.
+  uint32_t transit_delay_us;
+  uint32_t reserved;
   uint16_t weight;
   Operation operation;
   uint8_t flags;
@@ -93,6 +97,8 @@ struct ServerLoad {
 struct IoReply {
   uint64_t request_id;
   Epoch map_epoch;
+  /// The time from the request's arrival at the server to this reply.
+  uint64_t residence_ns;
   ServerLoad load;
   IoStatus status;
   /// Non-zero if hosts must refuse new writes to this server with ENOSPC.

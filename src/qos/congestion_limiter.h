@@ -19,6 +19,9 @@ class CongestionLimiter {
     double quantile = 0.5;
   };
 
+  /// Callers wait at least this long, so that a high rate does not cost a wake-up per fragment.
+  static constexpr Duration kMinWait = 250us;
+
   explicit CongestionLimiter(Options options) : options_(options) {}
 
   void record_delay(Time now, Duration delay);

@@ -5,7 +5,7 @@
 namespace flowdisk {
 namespace {
 
-constexpr double kMaxCreditPerWeight = 256;
+constexpr double kMaxCreditUnits = 256;
 constexpr size_t kMaxIdleFlowCount = 65'536;
 
 }  // namespace
@@ -48,8 +48,8 @@ void FairQueue::erase(QueuedJob& job) {
 void FairQueue::activate_flow(FlowState& flow, Time now) {
   flow.weight = std::max(1U, flow.jobs.back().tag.weight);
   active_weight_ += flow.weight;
-  const double credit =
-      std::min(kMaxCreditPerWeight, credit_budget_units_ / static_cast<double>(active_weight_));
+  const double credit = std::min(kMaxCreditUnits / flow.weight,
+                                 credit_budget_units_ / static_cast<double>(active_weight_));
   flow.start_tag = std::max(flow.start_tag, virtual_time_ - credit);
   flow.wait_start = now;
   flows_by_tag_.emplace(std::pair(flow.start_tag, flow.id), &flow);

@@ -13,6 +13,7 @@ enum class JobClass : uint8_t {
   kRebuild,
   /// Planned moves.
   kRebalance,
+  /// This class and the next use no network.
   kScrub,
   /// Compaction and checkpoints.
   kMaintenance,
@@ -27,6 +28,8 @@ struct JobTag {
   std::optional<Time> deadline;
   uint32_t units = 1;
   bool is_write = false;
+  /// The queueing delay that the sender recently saw between itself and this server.
+  std::optional<Duration> transit_delay;
 };
 
 }  // namespace flowdisk

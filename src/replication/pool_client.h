@@ -97,6 +97,8 @@ struct ServerState {
   bool is_full = false;
   /// From the latest reply.
   ServerLoad load{.credit_units = 64};
+  /// The queueing delay that the latest answered request met outside the server.
+  Duration transit_delay{};
   /// Device units of this host's requests that the server has not answered.
   uint32_t outstanding_units = 0;
   /// Cumulative device units that the server has completed for this host.

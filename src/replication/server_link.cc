@@ -90,6 +90,9 @@ void ServerLink::transmit_call(Call& call) {
   if (call.route == nullptr) {
     has_unsent_calls_ = true;
   } else if (IoCall* io = std::get_if<IoCall>(&call.body)) {
+    call.send_time = loop_.now();
+    const std::optional<Duration> delay = transit_meter_.take_report(call.send_time);
+    io->request.transit_delay_us = delay ? static_cast<uint32_t>(*delay / 1us) : kNoTransitDelay;
     io->request.deadline_delay_us = encode_deadline(io->deadline, loop_);
     call.route->channel->send(MessageType::kIoRequest, view_bytes(io->request), io->payload);
   } else {
@@ -130,6 +133,7 @@ void ServerLink::handle_routes_changed() {
                          : best->forwarder_name.empty() ? RouteKind::kDirect
                                                         : RouteKind::kRedirected;
   if (std::exchange(state_.route, kind) != kind) {
+    transit_meter_ = {};
     observer_.handle_route_change();
   }
 }
@@ -204,6 +208,10 @@ Result<> ServerLink::handle_io_reply(const IoReply& reply, Buffer data) {
                       data.size(), reply.request_id);
   }
   Call call = remove_call(entry);
+  const Time now = loop_.now();
+  const Duration round_trip = now - call.send_time;
+  const Duration residence(std::min<uint64_t>(reply.residence_ns, round_trip.count()));
+  state_.transit_delay = transit_meter_.record_transit(now, round_trip - residence);
   state_.completed_units += reply.status == IoStatus::kOk ? call.units : 0;
   std::get<IoCall>(call.body).on_reply(reply.status, std::move(data));
   return {};

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "protocol/client.pb.h"
+#include "qos/transit_meter.h"
 #include "replication/route_set.h"
 
 namespace flowdisk {
@@ -66,6 +67,7 @@ class ServerLink {
     Route* route = nullptr;
     /// `transmission_count_` before the latest transmission.
     uint64_t transmission_index = 0;
+    Time send_time;
   };
   using CallTable = absl::flat_hash_map<CallId, Call>;
 
@@ -85,6 +87,7 @@ class ServerLink {
   Observer& observer_;
   RouteSet routes_;
   ServerState state_;
+  TransitMeter transit_meter_;
   CallTable calls_;
   CallId next_id_ = 1;
   bool has_unsent_calls_ = false;

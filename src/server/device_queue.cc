@@ -7,6 +7,7 @@
 
 #include "base/lifetime.h"
 #include "qos/capacity_estimator.h"
+#include "qos/congestion_limiter.h"
 #include "qos/device_scheduler.h"
 #include "qos/inflight_window.h"
 #include "server/load_tracker.h"
@@ -28,6 +29,9 @@ constexpr InflightWindow::Options kModelWindowOptions{
 constexpr Duration kMaxModelCatchUp = 100ms;
 /// A saturated model delivers its completions in batches, like interrupt coalescing.
 constexpr Duration kModelCoalescingTime = 50us;
+
+/// A bottleneck of this server delays nearly all hosts. Each host handles its own bottlenecks.
+constexpr CongestionLimiter::Options kCongestionOptions{.target_delay = 1ms, .quantile = 0.25};
 
 constexpr uint32_t kInitialProbeDepth = 4;
 
@@ -58,6 +62,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) override {
     Entry& entry = allocate_entry(tag, std::move(job));
     scheduler_.push(entry, entry.arrival_time);
+    if (tag.transit_delay) {
+      congestion_limiter_.record_delay(entry.arrival_time, *tag.transit_delay);
+    }
     batch_timer_.start_soon();
   }
 
@@ -156,7 +163,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       for (; !is_log_full && !held_writes_.empty(); held_writes_.pop_front()) {
         scheduler_.push(*held_writes_.front(), now);
       }
-      const auto [job, reason] = scheduler_.pop(now, has_room(false));
+      const bool allows_surplus = has_room(false) && congestion_limiter_.get_ready_time(now) <= now;
+      const auto [job, reason] = scheduler_.pop(now, allows_surplus);
       if (job == nullptr) {
         start_probe_jobs(now);
         return;
@@ -188,6 +196,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     const JobTag& tag = entry.tag;
     if (reason == Reason::kDue) {
       load_tracker_.record_due_units(tag.units);
+    }
+    if (!entry.is_probe && tag.job_class <= JobClass::kRebalance) {
+      congestion_limiter_.charge(tag.units);
     }
     entry.pending_stage_count = model_ ? 2 : 1;
     entry.store_slot = {now, tag.units, tag.is_write, reason != Reason::kSurplus};
@@ -251,8 +262,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   void update_capacity(Time now, uint64_t completed_units) {
     const bool was_probing = estimator_.is_probing();
-    estimator_.record_progress(now, completed_units,
-                               was_probing || scheduler_.get_queued_units() > 0);
+    estimator_.record_progress(
+        now, completed_units,
+        was_probing || scheduler_.get_queued_units() > 0 || congestion_limiter_.is_congested(now));
     const double capacity = estimator_.get_capacity();
     const double peak_capacity = estimator_.get_peak_capacity();
     statistics_.capacity_units = capacity;
@@ -277,6 +289,10 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       const Duration min_delay = scheduler_.get_queued_units() > 0 ? kModelCoalescingTime : 0ns;
       wake_timer_.start_no_later_than(std::max(model_completions_.top().time, now + min_delay));
     }
+    if (const Time ready_time = congestion_limiter_.get_ready_time(now);
+        ready_time > now && scheduler_.get_queued_units() > 0) {
+      wake_timer_.start_no_later_than(std::max(ready_time, now + CongestionLimiter::kMinWait));
+    }
     if (const auto deadline = scheduler_.get_next_deadline(); deadline && has_room(true)) {
       // Completions usually come sooner. The timer matters only while the surplus jobs stall.
       wake_timer_.start_no_later_than(*deadline + 1ms);
@@ -294,6 +310,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   /// In the order of their start.
   boost::intrusive::list<QueuedJob> started_entries_;
   std::deque<Entry*> completed_entries_;
+  CongestionLimiter congestion_limiter_{kCongestionOptions};
   InflightWindow store_window_{kStoreWindowOptions};
 
   std::optional<DeviceModel> model_;

@@ -57,6 +57,9 @@ class IoService::Job final : public DeviceJob {
     if (request_.deadline_delay_us != kNoDeadline) {
       tag.deadline = arrival_time_ + std::chrono::microseconds(request_.deadline_delay_us);
     }
+    if (request_.transit_delay_us != kNoTransitDelay) {
+      tag.transit_delay = std::chrono::microseconds(request_.transit_delay_us);
+    }
     return tag;
   }
 
@@ -77,8 +80,10 @@ class IoService::Job final : public DeviceJob {
   }
 
   void finish() override {
+    const Duration residence = service_.context_.loop.now() - arrival_time_;
     const IoReply reply{.request_id = request_.request_id,
                         .map_epoch = service_.context_.maps.get_map().epoch(),
+                        .residence_ns = static_cast<uint64_t>(residence.count()),
                         .load = service_.context_.device.get_load(),
                         .status = status_,
                         .is_full = is_full(store_)};

@@ -125,7 +125,7 @@ std::optional<int64_t> TableReader::find_integer(const std::string& key, int64_t
   if (!value || *value < minimum || *value > maximum) {
     fail(key, fmt::format("expected an integer from {} to {}", minimum, maximum));
   }
-  return *value;
+  return value;
 }
 
 double TableReader::get_number(const std::string& key, double default_value, double minimum,

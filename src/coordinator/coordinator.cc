@@ -75,7 +75,9 @@ class RelayCoordinator final : public Coordinator {
             return;
           }
           if (const Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value)) {
-            servers_ = describe_servers(*map);
+            if (has_joined_server(*map)) {
+              servers_ = describe_servers(*map);
+            }
           } else {
             spdlog::error("{}", map.error().message);
           }

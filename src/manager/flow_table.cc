@@ -93,8 +93,9 @@ void apply_routes(HostActivity& host, const pb::DemandReport& report, Duration i
 
 }  // namespace
 
-FlowTable::FlowTable(EventLoop& loop, Catalog& catalog, Duration report_delay)
-    : loop_(loop), catalog_(catalog), report_delay_(report_delay) {
+FlowTable::FlowTable(EventLoop& loop, Leadership& leadership, Catalog& catalog,
+                     Duration report_delay)
+    : loop_(loop), leadership_(leadership), catalog_(catalog), report_delay_(report_delay) {
   catalog.add_observer([this](auto* before, auto* after) { handle_disk_changed(before, after); });
 }
 
@@ -167,6 +168,7 @@ void FlowTable::apply_report(HostActivity& host, const pb::DemandReport& report)
     }
   }
   apply_routes(host, report, interval);
+  unit_cost_timer_.start_no_later_than(host.report_time + kReportInterval);
 }
 
 bool FlowTable::is_current(const HostActivity& host) const {
@@ -174,7 +176,7 @@ bool FlowTable::is_current(const HostActivity& host) const {
          (host.demands.empty() || loop_.now() < host.report_time + kReportTimeout);
 }
 
-double FlowTable::get_reserved_unit_cost() const {
+void FlowTable::update_reserved_unit_cost() {
   double policy_units = 0;
   double device_units = 0;
   for (const auto& [name, host] : hosts_) {
@@ -184,9 +186,8 @@ double FlowTable::get_reserved_unit_cost() const {
     }
   }
   if (policy_units > 0) {
-    reserved_unit_cost_ = device_units / policy_units;
+    leadership_.set_reserved_unit_cost(device_units / policy_units);
   }
-  return reserved_unit_cost_;
 }
 
 }  // namespace flowdisk

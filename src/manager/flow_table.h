@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "manager/catalog.h"
+#include "manager/leadership.h"
 #include "qos/allocator.h"
 #include "runtime/event_loop.h"
 
@@ -66,7 +67,7 @@ struct FlowActivity {
 class FlowTable {
  public:
   /// Reports take effect after `report_delay`.
-  FlowTable(EventLoop& loop, Catalog& catalog, Duration report_delay);
+  FlowTable(EventLoop& loop, Leadership& leadership, Catalog& catalog, Duration report_delay);
 
   /// Called when a connection starts or ends: the flows are unknown until the next report.
   void reset_host(const std::string& host);
@@ -81,7 +82,9 @@ class FlowTable {
   bool is_current(const HostActivity& host) const;
   /// Returns the device units per policy unit of the reserved flows: of the active ones, or of
   /// those that were active last, or 1.
-  double get_reserved_unit_cost() const;
+  double get_reserved_unit_cost() const {
+    return std::max(1.0, leadership_.get_leader().reserved_unit_cost());
+  }
 
  private:
   struct DelayedReport {
@@ -93,15 +96,17 @@ class FlowTable {
   void handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after);
   void apply_report(HostActivity& host, const pb::DemandReport& report);
   void apply_delayed_reports();
+  void update_reserved_unit_cost();
 
   EventLoop& loop_;
+  Leadership& leadership_;
   const Catalog& catalog_;
   const Duration report_delay_;
   /// Entries are never removed: flows point to them.
   NameMap<HostActivity> hosts_;
   absl::flat_hash_map<DiskId, FlowActivity> flows_;
-  mutable double reserved_unit_cost_ = 1;
   std::deque<DelayedReport> delayed_reports_;
+  Timer unit_cost_timer_{loop_, [this] { update_reserved_unit_cost(); }};
   Timer delay_timer_{loop_, [this] { apply_delayed_reports(); }};
 };
 

@@ -16,7 +16,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
              .on_message = std::bind_front(&LeaderState::handle_message, this)}),
       events(loop, leadership, catalog, peers, std::move(stored.events)),
       pool(loop, metadata, leadership, events, std::move(stored.map)),
-      flows(loop, catalog, config.report_delay),
+      flows(loop, leadership, catalog, config.report_delay),
       feed(loop, catalog, peers, std::move(stored.secret)),
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows),

@@ -101,7 +101,7 @@ void Leadership::handle_observation(const Result<MetadataEntry>& entry) {
 }
 
 void Leadership::run_for_election() {
-  pb::LeaderRecord record;
+  pb::LeaderRecord record = record_;
   record.set_format_version(kCatalogFormatVersion);
   record.set_name(name_);
   record.set_api_url(api_url_);

@@ -59,7 +59,8 @@ class PolicyManager final : public Manager {
     if (role != Role::kHost && role != Role::kServer && role != Role::kCoordinator) {
       return;
     }
-    if (is_leader()) {
+    // After the loss of etcd's data, the empty catalog would make the hosts close every export.
+    if (is_leader() && (role != Role::kHost || has_joined_server(state_->pool.get_map()))) {
       state_->peers.add_peer(std::move(connection));
     } else {
       redirect_peer(std::move(connection));

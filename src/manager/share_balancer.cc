@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "manager/share_division.h"
+#include "qos/reservation_clock.h"
 
 namespace flowdisk {
 namespace {
@@ -14,9 +16,11 @@ constexpr Duration kStepInterval = 50ms;
 /// By then the servers have read the revocation, and the host's read lease has ended.
 constexpr Duration kShareExpiryDelay = 10s;
 /// Lets an unthrottled disk vary its rate without waiting for a new share.
-constexpr double kDemandHeadroom = 1.25;
+constexpr double kLimitHeadroom = 1.25;
+/// An idle disk keeps this fraction of an even share of a limit, with which to show new demand.
+constexpr double kIdleShareFraction = 0.05;
 /// A smaller decrease for lower demand is not worth a step.
-constexpr double kShareTolerance = 0.1;
+constexpr double kShareTolerance = 0.03;
 
 enum Rate : uint8_t { kLimit, kBandwidth, kReservation, kRateCount };
 using Rates = std::array<uint64_t, kRateCount>;
@@ -51,13 +55,15 @@ struct ShareBalancer::Member {
 
   /// Sets `next[rate]` of each member. Skips decreases by less than the fraction `tolerance`.
   static void divide_rate(std::span<Member> members, Rate rate, uint64_t total, double tolerance) {
+    const double min_demand =
+        rate == kReservation ? 0 : kIdleShareFraction * total / members.size();
     uint64_t available = total;
     std::vector<double> demands;
     for (const Member& member : members) {
       if (member.is_frozen) {
         available -= std::min(available, member.ceiling[rate]);
       } else {
-        demands.push_back(member.demand[rate]);
+        demands.push_back(std::max(member.demand[rate], min_demand));
       }
     }
     const std::vector<uint64_t> targets = divide_by_demand(available, demands);
@@ -131,13 +137,16 @@ ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
   }
   const FlowActivity* flow = flows_.find_flow(disk.id());
   if (flow != nullptr && flow->is_active()) {
-    const auto estimate = [](double rate, bool is_throttled) {
-      return estimate_demand(kDemandHeadroom * rate, is_throttled);
-    };
-    const bool is_throttled = flow->throttle != pb::FlowReport::THROTTLE_NONE;
-    const bool is_limited = is_throttled && flow->throttle != pb::FlowReport::THROTTLE_FAIR_SHARE;
-    member.demand = {estimate(flow->iops, is_limited), estimate(flow->bytes_per_second, is_limited),
-                     estimate(flow->iops, is_throttled || flow->unmet_cause != pb::CAUSE_NONE)};
+    const bool is_limited = flow->throttle == pb::FlowReport::THROTTLE_LIMIT ||
+                            flow->throttle == pb::FlowReport::THROTTLE_BANDWIDTH;
+    // Requests beyond the reservation may wait in the servers, which no throttle shows.
+    const bool exceeds_reservation = flow->throttle != pb::FlowReport::THROTTLE_NONE ||
+                                     flow->unmet_cause != pb::CAUSE_NONE ||
+                                     flow->iops > flow->reservation;
+    member.demand = {
+        estimate_demand(kLimitHeadroom * flow->iops, is_limited),
+        estimate_demand(kLimitHeadroom * flow->bytes_per_second, is_limited),
+        estimate_demand(std::ceil(kReservationMargin * flow->iops), exceeds_reservation)};
   }
   return member;
 }

@@ -4,12 +4,6 @@
 #include <numeric>
 
 namespace flowdisk {
-namespace {
-
-/// An idle disk keeps an even share divided by this, so idle disks withhold under 5% of a limit.
-constexpr uint64_t kIdleShareDivisor = 20;
-
-}  // namespace
 
 std::vector<uint64_t> divide_by_demand(uint64_t total, std::span<const double> demands) {
   const size_t count = demands.size();
@@ -20,11 +14,10 @@ std::vector<uint64_t> divide_by_demand(uint64_t total, std::span<const double> d
   std::vector<size_t> order(count);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, [&](size_t index) { return std::pair(demands[index], index); });
-  const uint64_t idle_share = std::max<uint64_t>(1, total / count / kIdleShareDivisor);
   uint64_t remainder = total;
   for (size_t rank = 0; rank < count; ++rank) {
     const uint64_t even_share = remainder / (count - rank);
-    const double demand = std::max(demands[order[rank]], static_cast<double>(idle_share));
+    const double demand = std::max(demands[order[rank]], 1.0);
     shares[order[rank]] = static_cast<uint64_t>(std::min(demand, static_cast<double>(even_share)));
     remainder -= shares[order[rank]];
   }

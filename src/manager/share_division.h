@@ -10,8 +10,8 @@ namespace flowdisk {
 /// Stands for a share without a limit. Above every valid rate.
 inline constexpr uint64_t kUnlimitedShare = uint64_t{1} << 52;
 
-/// Returns max-min fair shares of `total`. Each is at least 1 if `total` allows that, an idle disk
-/// keeps a small share with which to show new demand, and what nobody demands is spread evenly.
+/// Returns max-min fair shares of `total`. Each is at least 1 if `total` allows that, and what
+/// nobody demands is spread evenly.
 std::vector<uint64_t> divide_by_demand(uint64_t total, std::span<const double> demands);
 
 struct LimitShare {

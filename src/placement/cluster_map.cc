@@ -137,6 +137,11 @@ std::vector<ServerDescription> describe_servers(const pb::ClusterMap& map) {
   return servers;
 }
 
+bool has_joined_server(const pb::ClusterMap& map) {
+  return std::ranges::any_of(map.servers(),
+                             [](const auto& entry) { return entry.store_id() != 0; });
+}
+
 std::optional<ServerId> find_server(const pb::ClusterMap& map, std::string_view name) {
   for (int server = 0; server < map.servers_size(); ++server) {
     const pb::ServerEntry& entry = map.servers(server);

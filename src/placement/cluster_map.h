@@ -48,6 +48,9 @@ std::vector<ServerDescription> describe_servers(const pb::ClusterMap& map);
 inline std::pair<bool, uint64_t> get_process_state(const pb::ServerEntry& entry) {
   return {entry.is_up(), entry.incarnation()};
 }
+/// Returns false for a new pool. A manager also creates one after the loss of etcd's data, while
+/// the other nodes still serve the real pool.
+bool has_joined_server(const pb::ClusterMap& map);
 /// Ignores removed servers.
 std::optional<ServerId> find_server(const pb::ClusterMap& map, std::string_view name);
 /// Returns null if `server` is not a member.

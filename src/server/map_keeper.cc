@@ -1,5 +1,7 @@
 #include "server/map_keeper.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "protocol/metadata_keys.h"
@@ -47,6 +49,10 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
         {ErrorCode::kConflict, fmt::format("server '{}' {}", server_name_, cause)});
   };
   if (map_ && map.pool_id() != map_->pool_id()) {
+    if (is_up() && !has_joined_server(map)) {
+      spdlog::error("etcd holds the new pool {:x}; restore the metadata", map.pool_id());
+      return;
+    }
     fail(fmt::format("has a store of pool {:x}, but the cluster is pool {:x}", map_->pool_id(),
                      map.pool_id()));
     return;

@@ -1,0 +1,1 @@
+flowdisk_add_test(manager flowdisk_sim_cluster flowdisk_synthetic_hosts)

@@ -1,45 +1,82 @@
 #include "linux/socket_connection.h"
 
 #include <poll.h>
-#include <sys/socket.h>
 
-#include <cerrno>
-
-#include "base/lifetime.h"
 #include "linux/ring.h"
-#include "linux/send_queue.h"
-#include "linux/socket_address.h"
 
 namespace flowdisk {
 namespace {
 
-constexpr size_t kBatchBytes = TransferBuffers::kBatchBytes;
-constexpr size_t kMaxVectorCount = 256;
+enum class TransferState : uint8_t { kIdle, kScheduled, kRunning };
 
-class SocketConnection final : public Connection {
+/// The state of a connection. Its scheduled and running transfers keep it alive. I/O threads touch
+/// only the transport and the result of their own transfer.
+class Stream final : public std::enable_shared_from_this<Stream> {
  public:
-  SocketConnection(LinuxLoop& loop, TransferBuffers& buffers, EstablishedSocket socket)
-      : loop_(loop), buffers_(buffers), socket_(std::move(socket)) {
-    read_watch_.start_repeating(socket_.descriptor.get(), POLLIN | POLLRDHUP);
+  Stream(Ring& ring, TransferExecutor& executor, EstablishedSocket socket)
+      : executor_(executor),
+        transport_(std::in_place, std::move(socket)),
+        read_watch_(ring, [this](uint32_t events) { handle_readable(events); }),
+        write_watch_(ring, [this](uint32_t) { schedule_send(); }) {
+    read_watch_.start_repeating(transport_->get_descriptor(), POLLIN | POLLRDHUP);
   }
 
-  void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
-  void send(ByteSpan bytes) override { enqueue(bytes); }
-  void send(Buffer buffer) override { enqueue(std::move(buffer)); }
+  void set_handler(ConnectionHandler& handler) { handler_ = &handler; }
+  size_t get_queued_bytes() const { return queue_.get_size() + transport_bytes_; }
 
-  size_t get_queued_bytes() const override {
-    return queue_.get_size() + unsent_ciphertext_.get_size();
-  }
-
-  void set_reading(bool is_enabled) override {
+  void set_reading(bool is_enabled) {
     is_reading_ = is_enabled;
     schedule_receive();
   }
 
-  const Identity& get_peer() const override { return socket_.peer; }
+  template <typename Bytes>
+  void enqueue(Bytes bytes) {
+    if (!is_closed_ && !bytes.empty()) {
+      queue_.append(std::move(bytes));
+      schedule_send();
+    }
+  }
+
+  void close() {
+    is_closed_ = true;
+    read_watch_.cancel();
+    write_watch_.cancel();
+    queue_ = {};
+    transport_bytes_ = 0;
+    if (receive_state_ != TransferState::kRunning && send_state_ != TransferState::kRunning) {
+      transport_.reset();
+    }
+  }
 
  private:
-  bool is_open() const { return socket_.descriptor.is_open(); }
+  struct Receiver final : Transfer {
+    explicit Receiver(Stream& owner) : stream(owner) {}
+    bool prepare() override { return stream.prepare_receive(); }
+    bool may_block() const override { return stream.is_tls_in_use(stream.send_state_); }
+    void run(TransferBuffers& buffers, bool is_offloaded) override {
+      result = stream.transport_->receive(buffers, is_offloaded);
+    }
+    void finish() override { stream.finish_receive(); }
+
+    Stream& stream;
+    /// Stays set if reading was disabled while an I/O thread ran the transfer.
+    std::optional<Result<ReceivedBytes>> result;
+  };
+
+  struct Sender final : Transfer {
+    explicit Sender(Stream& owner) : stream(owner) {}
+    bool prepare() override { return stream.prepare_send(); }
+    bool may_block() const override { return stream.is_tls_in_use(stream.receive_state_); }
+    void run(TransferBuffers& buffers, bool) override { result = stream.transport_->send(buffers); }
+    void finish() override { stream.finish_send(result); }
+
+    Stream& stream;
+    Result<bool> result;
+  };
+
+  bool is_tls_in_use(TransferState state) const {
+    return state == TransferState::kRunning && transport_->is_encrypted();
+  }
 
   void handle_readable(uint32_t events) {
     is_readable_ = true;
@@ -48,151 +85,87 @@ class SocketConnection final : public Connection {
   }
 
   void schedule_receive() {
-    if (is_readable_ && is_reading_ && !std::exchange(is_receive_scheduled_, true)) {
-      loop_.add_receive_task(lifetime_.guard([this] { receive(); }));
+    if (is_readable_ && is_reading_ && !is_closed_ && receive_state_ == TransferState::kIdle) {
+      receive_state_ = TransferState::kScheduled;
+      executor_.schedule_receive({shared_from_this(), &receiver_});
     }
   }
 
-  void receive() {
-    is_receive_scheduled_ = false;
-    if (!is_reading_ || !is_open()) {
+  bool prepare_receive() {
+    if (is_closed_ || !is_reading_ || receiver_.result) {
+      finish_receive();
+      return false;
+    }
+    receive_state_ = TransferState::kRunning;
+    is_readable_ = false;
+    return true;
+  }
+
+  void finish_receive() {
+    receive_state_ = TransferState::kIdle;
+    if (is_closed_) {
+      close();
       return;
     }
-    std::byte* const input = socket_.tls ? buffers_.ciphertext.data() : buffers_.plaintext.data();
-    const ssize_t size = recv(socket_.descriptor.get(), input, kBatchBytes, 0);
-    if (size < 0 && errno == EAGAIN) {
-      is_readable_ = false;
+    if (!is_reading_) {
+      is_readable_ = true;
       return;
     }
-    if (size <= 0) {
-      close(size < 0 ? make_socket_error(errno, "cannot receive from", socket_.address)
-                     : Error{ErrorCode::kUnavailable,
-                             fmt::format("'{}' closed the connection", socket_.address)});
+    const Result<ReceivedBytes> received = *std::exchange(receiver_.result, std::nullopt);
+    if (!received) {
+      fail(received.error());
       return;
     }
     // A short read has drained the socket, but no further wake-up follows the end of the stream.
-    is_readable_ = size == kBatchBytes || is_peer_done_;
+    is_readable_ |= received->may_have_more || is_peer_done_;
     schedule_receive();
-    const Result<size_t> plaintext_size =
-        socket_.tls ? socket_.tls->decrypt(ByteSpan(input, size), buffers_.plaintext)
-                    : Result<size_t>(size);
-    if (!plaintext_size) {
-      close(plaintext_size.error());
-    } else if (*plaintext_size > 0) {
-      get_handler().handle_data(ByteSpan(buffers_.plaintext).first(*plaintext_size));
+    if (!received->plaintext.empty()) {
+      get_handler().handle_data(received->plaintext);
     }
   }
 
-  template <typename Bytes>
-  void enqueue(Bytes bytes) {
-    if (is_open() && !bytes.empty()) {
-      queue_.append(std::move(bytes));
-      schedule_flush();
+  void schedule_send() {
+    if (send_state_ == TransferState::kIdle && !write_watch_.is_pending()) {
+      send_state_ = TransferState::kScheduled;
+      executor_.schedule_send({shared_from_this(), &sender_});
     }
   }
 
-  void schedule_flush() {
-    if (!is_flush_scheduled_ && !write_watch_.is_pending()) {
-      is_flush_scheduled_ = true;
-      loop_.add_flush_task(lifetime_.guard([this] { flush(); }));
+  bool prepare_send() {
+    if (is_closed_) {
+      return false;
     }
+    send_state_ = TransferState::kRunning;
+    transport_->refill_from(queue_);
+    transport_bytes_ = transport_->get_unsent_bytes();
+    return true;
   }
 
-  void flush() {
-    is_flush_scheduled_ = false;
-    if (!is_open()) {
+  void finish_send(const Result<bool>& is_writable) {
+    send_state_ = TransferState::kIdle;
+    if (is_closed_) {
+      close();
       return;
     }
-    const Result<> result = !socket_.tls                    ? write_queue(queue_)
-                            : unsent_ciphertext_.is_empty() ? write_encrypted_batch()
-                                                            : write_queue(unsent_ciphertext_);
-    if (!result && is_reading_ && has_unread_bytes()) {
+    transport_bytes_ = transport_->get_unsent_bytes();
+    if (!is_writable && is_reading_) {
       // The peer's last bytes may say why it closed. The receive path reports the end after them.
-      queue_ = {};
-      unsent_ciphertext_ = {};
+      // The repeated send reports it if reading is disabled before then.
       handle_readable(POLLERR);
-    } else if (!result) {
-      close(result.error());
+      schedule_send();
+    } else if (!is_writable) {
+      fail(is_writable.error());
+    } else if (!*is_writable) {
+      write_watch_.start_once(transport_->get_descriptor(), POLLOUT);
     } else if (get_queued_bytes() > 0) {
-      schedule_flush();
+      schedule_send();
     } else {
       get_handler().handle_drained();
     }
   }
 
-  bool has_unread_bytes() const {
-    std::byte byte{};
-    return recv(socket_.descriptor.get(), &byte, 1, MSG_PEEK) > 0;
-  }
-
-  Result<> write_queue(SendQueue& queue) {
-    std::array<iovec, kMaxVectorCount> vectors;
-    const Result<size_t> size = write_vectors(queue.peek(vectors, kBatchBytes));
-    if (!size) {
-      return std::unexpected(size.error());
-    }
-    queue.consume(*size);
-    return {};
-  }
-
-  Result<> write_encrypted_batch() {
-    size_t batch_size = 0;
-    while (!queue_.is_empty() && batch_size < kBatchBytes) {
-      const ByteSpan record = gather_record();
-      const Result<size_t> size =
-          socket_.tls->encrypt(record, std::span(buffers_.ciphertext).subspan(batch_size));
-      if (!size) {
-        return std::unexpected(size.error());
-      }
-      queue_.consume(record.size());
-      batch_size += *size;
-    }
-    iovec vector{buffers_.ciphertext.data(), batch_size};
-    const Result<size_t> size = write_vectors({&vector, 1});
-    if (!size) {
-      return std::unexpected(size.error());
-    }
-    unsent_ciphertext_.append(ByteSpan(buffers_.ciphertext).subspan(*size, batch_size - *size));
-    return {};
-  }
-
-  /// Returns the plaintext of the next record as contiguous bytes.
-  ByteSpan gather_record() {
-    std::array<iovec, kMaxVectorCount> storage;
-    const std::span<iovec> vectors = queue_.peek(storage, TlsStream::kMaxRecordBytes);
-    if (vectors.size() == 1) {
-      return {static_cast<const std::byte*>(vectors[0].iov_base), vectors[0].iov_len};
-    }
-    size_t size = 0;
-    for (const iovec& vector : vectors) {
-      std::memcpy(buffers_.plaintext.data() + size, vector.iov_base, vector.iov_len);
-      size += vector.iov_len;
-    }
-    return ByteSpan(buffers_.plaintext).first(size);
-  }
-
-  /// Returns the number of bytes that the socket accepted.
-  Result<size_t> write_vectors(std::span<iovec> vectors) {
-    msghdr message{};
-    message.msg_iov = vectors.data();
-    message.msg_iovlen = vectors.size();
-    const ssize_t size = sendmsg(socket_.descriptor.get(), &message, MSG_NOSIGNAL);
-    if (size >= 0) {
-      return size;
-    }
-    if (errno != EAGAIN) {
-      return std::unexpected(make_socket_error(errno, "cannot send to", socket_.address));
-    }
-    write_watch_.start_once(socket_.descriptor.get(), POLLOUT);
-    return 0;
-  }
-
-  void close(const Error& error) {
-    read_watch_.cancel();
-    write_watch_.cancel();
-    socket_.descriptor = {};
-    queue_ = {};
-    unsent_ciphertext_ = {};
+  void fail(const Error& error) {
+    close();
     get_handler().handle_closed(error);
   }
 
@@ -201,28 +174,47 @@ class SocketConnection final : public Connection {
     return *handler_;
   }
 
-  LinuxLoop& loop_;
-  TransferBuffers& buffers_;
-  EstablishedSocket socket_;
+  TransferExecutor& executor_;
+  std::optional<SocketTransport> transport_;
   ConnectionHandler* handler_ = nullptr;
-  ReadinessWatch read_watch_{loop_.get_ring(),
-                             [this](uint32_t events) { handle_readable(events); }};
-  ReadinessWatch write_watch_{loop_.get_ring(), [this](uint32_t) { schedule_flush(); }};
+  ReadinessWatch read_watch_;
+  ReadinessWatch write_watch_;
+  Receiver receiver_{*this};
+  Sender sender_{*this};
   SendQueue queue_;
-  SendQueue unsent_ciphertext_;
+  /// The transport's unsent bytes before or after its last send.
+  size_t transport_bytes_ = 0;
+  TransferState receive_state_ = TransferState::kIdle;
+  TransferState send_state_ = TransferState::kIdle;
+  bool is_closed_ = false;
   bool is_reading_ = true;
   bool is_readable_ = false;
   bool is_peer_done_ = false;
-  bool is_receive_scheduled_ = false;
-  bool is_flush_scheduled_ = false;
-  Lifetime lifetime_;
+};
+
+class SocketConnection final : public Connection {
+ public:
+  SocketConnection(Ring& ring, TransferExecutor& executor, EstablishedSocket socket)
+      : peer_(socket.peer), stream_(std::make_shared<Stream>(ring, executor, std::move(socket))) {}
+  ~SocketConnection() override { stream_->close(); }
+
+  void set_handler(ConnectionHandler& handler) override { stream_->set_handler(handler); }
+  void send(ByteSpan bytes) override { stream_->enqueue(bytes); }
+  void send(Buffer buffer) override { stream_->enqueue(std::move(buffer)); }
+  size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  void set_reading(bool is_enabled) override { stream_->set_reading(is_enabled); }
+  const Identity& get_peer() const override { return peer_; }
+
+ private:
+  const Identity peer_;
+  const std::shared_ptr<Stream> stream_;
 };
 
 }  // namespace
 
-std::unique_ptr<Connection> create_socket_connection(LinuxLoop& loop, TransferBuffers& buffers,
+std::unique_ptr<Connection> create_socket_connection(LinuxLoop& loop, TransferExecutor& executor,
                                                      EstablishedSocket socket) {
-  return std::make_unique<SocketConnection>(loop, buffers, std::move(socket));
+  return std::make_unique<SocketConnection>(loop.get_ring(), executor, std::move(socket));
 }
 
 }  // namespace flowdisk

@@ -1,5 +1,7 @@
 #include "linux/socket_network.h"
 
+#include <sched.h>
+
 #include "linux/network_context.h"
 #include "linux/outgoing_connection.h"
 #include "linux/socket_listener.h"
@@ -7,18 +9,22 @@
 namespace flowdisk {
 namespace {
 
+/// The loop's thread cannot keep more I/O threads busy.
+constexpr int kMaxDefaultIoThreadCount = 7;
+
 class SocketNetwork final : public Network {
  public:
   SocketNetwork(LinuxLoop& loop, NetworkConfig config, SslContextPointer tls)
       : config_(std::move(config)),
         tls_(std::move(tls)),
+        executor_(loop, config_.io_thread_count, config_.offload_threshold),
         handshake_thread_(loop, "tls-handshake"),
         resolver_thread_(loop, "resolver"),
         context_{loop,
                  {loop, *tls_, handshake_thread_, config_.handshake_timeout},
                  resolver_thread_,
                  [this](EstablishedSocket socket) {
-                   return create_socket_connection(context_.loop, *buffers_, std::move(socket));
+                   return create_socket_connection(context_.loop, executor_, std::move(socket));
                  }} {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address, LinkKind kind,
@@ -43,13 +49,19 @@ class SocketNetwork final : public Network {
 
   const NetworkConfig config_;
   SslContextPointer tls_;
-  std::unique_ptr<TransferBuffers> buffers_ = std::make_unique_for_overwrite<TransferBuffers>();
+  TransferExecutor executor_;
   BackgroundThread handshake_thread_;
   BackgroundThread resolver_thread_;
   NetworkContext context_;
 };
 
 }  // namespace
+
+uint32_t get_default_io_thread_count() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  return std::clamp(CPU_COUNT(&cores) - 1, 0, kMaxDefaultIoThreadCount);
+}
 
 Result<std::unique_ptr<Network>> create_socket_network(LinuxLoop& loop,
                                                        const NetworkConfig& config) {

@@ -11,6 +11,9 @@
 
 namespace flowdisk {
 
+/// Returns the number of cores that this thread may use besides its own, up to 7.
+uint32_t get_default_io_thread_count();
+
 struct NetworkConfig {
   TlsFiles tls;
   /// False makes data links continue unencrypted after the TLS handshake, which still
@@ -21,7 +24,10 @@ struct NetworkConfig {
   /// Bounds the TLS handshake, from the moment that TCP is established.
   Duration handshake_timeout = 10s;
   /// Threads for socket system calls and encryption. With 0, the loop's thread does that work.
-  uint32_t io_thread_count = 0;
+  uint32_t io_thread_count = get_default_io_thread_count();
+  /// The receives or sends of one loop iteration go to the I/O threads if they are expected to take
+  /// at least this long. See journal/io-threads.md.
+  Duration offload_threshold = 60us;
 };
 
 /// Addresses are "host:port" or "[ipv6]:port". The network outlives its connections and listeners.

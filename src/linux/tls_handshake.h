@@ -8,7 +8,7 @@
 
 #include "linux/background_thread.h"
 #include "linux/ring.h"
-#include "linux/socket_connection.h"
+#include "linux/socket_transport.h"
 
 namespace flowdisk {
 

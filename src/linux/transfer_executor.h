@@ -1,0 +1,82 @@
+// Runs socket transfers: small batches on the loop's thread, which adds no latency, and large
+// batches on I/O threads. Batches grow with the load. See journal/io-threads.md.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "linux/linux_loop.h"
+#include "linux/socket_transport.h"
+
+namespace flowdisk {
+
+/// One direction of a connection. It is scheduled again only after `finish`, or after `prepare` has
+/// returned false.
+class Transfer {
+ public:
+  virtual ~Transfer() = default;
+
+  /// Runs on the loop's thread. Returns false to skip `run` and `finish`.
+  virtual bool prepare() = 0;
+  /// Returns true if `run` could wait for a lock that an I/O thread holds.
+  virtual bool may_block() const = 0;
+  /// Runs on any thread. Unless `is_offloaded`, `buffers` stay unchanged until `finish`.
+  virtual void run(TransferBuffers& buffers, bool is_offloaded) = 0;
+  /// Runs on the loop's thread.
+  virtual void finish() = 0;
+
+ private:
+  friend class TransferExecutor;
+
+  /// The duration of the previous `run`.
+  Duration expected_duration_{};
+};
+
+class TransferExecutor {
+ public:
+  /// Threads start when they are first needed. With `max_thread_count` 0, nothing is offloaded.
+  TransferExecutor(LinuxLoop& loop, uint32_t max_thread_count, Duration offload_threshold);
+  ~TransferExecutor();
+
+  void schedule_receive(std::shared_ptr<Transfer> transfer);
+  void schedule_send(std::shared_ptr<Transfer> transfer);
+
+ private:
+  using Batch = std::vector<std::shared_ptr<Transfer>>;
+
+  void run_batch(Batch& scheduled);
+  void run_transfer(Transfer& transfer, TransferBuffers& buffers, bool is_offloaded) const;
+  void offload_transfers(Batch& transfers);
+  /// Wakes or starts one thread if the running threads are too few for the queue. Releases `lock`.
+  void wake_thread_if_needed(std::unique_lock<std::mutex>& lock);
+  /// Waits for transfers. Returns none when the executor is stopping.
+  Batch take_transfers();
+  void run_thread();
+
+  LinuxLoop& loop_;
+  const uint32_t max_thread_count_;
+  const Duration offload_threshold_;
+  std::unique_ptr<TransferBuffers> buffers_ = std::make_unique_for_overwrite<TransferBuffers>();
+  Batch receives_;
+  Batch sends_;
+  Batch current_batch_;
+  Batch offloaded_batch_;
+  Lifetime lifetime_;
+
+  std::mutex mutex_;
+  std::condition_variable wake_condition_;
+  std::deque<std::shared_ptr<Transfer>> queue_;
+  Duration queued_duration_{};
+  /// Includes the threads that have been woken and do not run yet.
+  uint32_t running_thread_count_ = 0;
+  uint32_t pending_wake_count_ = 0;
+  bool is_stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace flowdisk

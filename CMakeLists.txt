@@ -29,7 +29,8 @@ file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLi
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   enable_testing()
-  file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt tests/unit/*/CMakeLists.txt)
+  file(GLOB test_lists CONFIGURE_DEPENDS benchmarks/CMakeLists.txt tests/*/CMakeLists.txt
+       tests/unit/*/CMakeLists.txt)
 endif()
 foreach(component_list IN LISTS component_lists test_lists)
   get_filename_component(component_directory ${component_list} DIRECTORY)

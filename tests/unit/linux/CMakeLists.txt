@@ -1,0 +1,1 @@
+flowdisk_add_test(linux flowdisk_linux flowdisk_config)

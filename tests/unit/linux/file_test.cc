@@ -1,0 +1,85 @@
+#include "linux/file_storage.h"
+#include "linux/state_file.h"
+#include "unit/linux/loop_fixture.h"
+
+namespace flowdisk {
+namespace {
+
+using FileTest = LoopFixture;
+
+TEST_F(FileTest, StorageKeepsSizeAndDataAcrossReopening) {
+  const Buffer written = Buffer::allocate(64 * kKiB, kStorageAlignment);
+  std::generate_n(written.data(), written.size(),
+                  [&] { return std::byte(loop->generate_random()); });
+  auto storage = open_file_storage(*loop, get_path("device"), kMiB).value();
+  EXPECT_TRUE(await_result([&](auto done) { storage->write(4096, written.slice(0, 8192), done); }));
+  EXPECT_TRUE(await_result([&](auto done) { storage->sync(done); }));
+  EXPECT_TRUE(await_result(
+      [&](auto done) { storage->write_durably(12288, written.slice(8192, 56 * kKiB), done); }));
+  storage.reset();
+
+  storage = open_file_storage(*loop, get_path("device"), 2 * kMiB).value();
+  EXPECT_EQ(storage->get_size(), kMiB);
+  const Buffer actual = Buffer::allocate_zeroed(written.size(), kStorageAlignment);
+  EXPECT_TRUE(await_result([&](auto done) { storage->read(4096, actual, done); }));
+  EXPECT_TRUE(std::ranges::equal(actual.span(), written.span()));
+}
+
+TEST_F(FileTest, StorageCompletesMoreOperationsThanTheRingHolds) {
+  constexpr int kReadCount = 10'000;
+  const auto storage = open_file_storage(*loop, get_path("device"), kMiB).value();
+  int success_count = 0;
+  for (int index = 0; index < kReadCount; ++index) {
+    storage->read(0, Buffer::allocate(4096, kStorageAlignment),
+                  [&](const Result<>& result) { success_count += result.has_value(); });
+  }
+  run_until([&] { return success_count == kReadCount; });
+}
+
+TEST_F(FileTest, ReadOfTruncatedStorageFails) {
+  const auto storage = open_file_storage(*loop, get_path("device"), kMiB).value();
+  std::filesystem::resize_file(get_path("device"), 4096);
+  const Result<> result = await_result(
+      [&](auto done) { storage->read(0, Buffer::allocate(8192, kStorageAlignment), done); });
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kIo);
+}
+
+TEST_F(FileTest, DestroyedStorageRunsNoCallback) {
+  bool has_run = false;
+  open_file_storage(*loop, get_path("device"), kMiB)
+      .value()
+      ->write_durably(0, Buffer::allocate_zeroed(kMiB, kStorageAlignment),
+                      [&](const Result<>&) { has_run = true; });
+  run_for(50ms);
+  EXPECT_FALSE(has_run);
+}
+
+TEST_F(FileTest, StorageRefusesMissingLockedAndDirectoryPaths) {
+  EXPECT_EQ(open_file_storage(*loop, get_path("device"), 0).error().code, ErrorCode::kNotFound);
+  const auto storage = open_file_storage(*loop, get_path("device"), kMiB).value();
+  EXPECT_EQ(open_file_storage(*loop, get_path("device"), 0).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(open_file_storage(*loop, directory, kMiB).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(FileTest, StateFileHasOneHolderAndKeepsTheLastContents) {
+  auto file = open_state_file(*loop, get_path("state")).value();
+  EXPECT_EQ(file->load().value(), "");
+  EXPECT_EQ(open_state_file(*loop, get_path("state")).error().code, ErrorCode::kConflict);
+  const std::string contents(100'000, '\0');
+  EXPECT_TRUE(await_result([&](auto done) { file->save(contents + "longer", done); }));
+  EXPECT_TRUE(await_result([&](auto done) { file->save(contents, done); }));
+  file.reset();
+  EXPECT_EQ(open_state_file(*loop, get_path("state")).value()->load().value(), contents);
+}
+
+TEST_F(FileTest, FailedSaveKeepsThePreviousContents) {
+  const auto file = open_state_file(*loop, get_path("state")).value();
+  EXPECT_TRUE(await_result([&](auto done) { file->save("first", done); }));
+  std::filesystem::create_directory(get_path("state.new"));
+  EXPECT_FALSE(await_result([&](auto done) { file->save("second", done); }));
+  EXPECT_EQ(file->load().value(), "first");
+}
+
+}  // namespace
+}  // namespace flowdisk

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+
+#include "linux/socket_network.h"
+#include "unit/linux/loop_fixture.h"
+
+namespace flowdisk {
+
+/// Owns a connection and records its events.
+struct RecordedConnection final : ConnectionHandler {
+  explicit RecordedConnection(std::unique_ptr<Connection> owned) : connection(std::move(owned)) {
+    connection->set_handler(*this);
+  }
+
+  void send_text(std::string_view text) const { connection->send(std::as_bytes(std::span(text))); }
+
+  void handle_connected() override { is_connected = true; }
+  void handle_drained() override { ++drain_count; }
+
+  void handle_data(ByteSpan bytes) override {
+    received.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (on_data) {
+      on_data();
+    }
+  }
+
+  void handle_closed(const Error& reason) override {
+    EXPECT_FALSE(error.has_value());
+    error = reason;
+  }
+
+  std::unique_ptr<Connection> connection;
+  Task on_data;
+  bool is_connected = false;
+  int drain_count = 0;
+  std::string received;
+  std::optional<Error> error;
+};
+
+/// A server that listens on `address`, and a host.
+class NetworkFixture : public LoopFixture {
+ protected:
+  void start_networks(LinkKind kind = LinkKind::kData) {
+    server_network = create_socket_network(*loop, server_config).value();
+    host_network = create_socket_network(*loop, host_config).value();
+    options.kind = kind;
+    listener = server_network->listen(address, kind, make_accept_callback()).value();
+  }
+
+  Network::AcceptCallback make_accept_callback() {
+    return [this](auto connection) { accepted.emplace_back(std::move(connection)); };
+  }
+
+  Error wait_for_close(const RecordedConnection& connection) {
+    run_until([&] { return connection.error.has_value(); });
+    return *connection.error;
+  }
+
+  NetworkConfig server_config{.tls = issue_certificate("server", "server-0")};
+  NetworkConfig host_config{.tls = issue_certificate("host", "host-0")};
+  ConnectOptions options{.peer = {Role::kServer, "server-0"}};
+  const std::string address = reserve_address();
+  std::unique_ptr<Network> server_network;
+  std::unique_ptr<Network> host_network;
+  std::unique_ptr<Listener> listener;
+  std::deque<RecordedConnection> accepted;
+};
+
+}  // namespace flowdisk

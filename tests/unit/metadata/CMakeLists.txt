@@ -1,0 +1,1 @@
+flowdisk_add_test(metadata flowdisk_metadata flowdisk_config)

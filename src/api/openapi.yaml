@@ -296,6 +296,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/servers/{name}/abandon:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Remove a down server whose data is gone for good, so that its groups stop waiting for it.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {accept_data_loss: {type: boolean, description: Required if the other servers may lack acknowledged writes.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/hosts:
     get:
       summary: List hosts by name.

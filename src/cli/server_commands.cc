@@ -41,6 +41,12 @@ void drain_server(const Arguments& arguments) {
   }
 }
 
+void abandon_server(const Arguments& arguments) {
+  ApiClient(arguments).send_request(
+      "POST", "/v1/servers/" + arguments.get_name() + "/abandon",
+      {{"accept_data_loss", arguments.contains("--accept-data-loss")}});
+}
+
 }  // namespace
 
 std::vector<Command> create_server_subcommands() {
@@ -74,6 +80,11 @@ std::vector<Command> create_server_subcommands() {
         {"--wait", "Print the progress until the server is empty", kFlag},
         {"--allow-overcommit", "Drain although the reservations no longer fit", kFlag}},
        drain_server},
+      {"abandon",
+       "Remove a down server whose data is gone for good",
+       {kNameParameter,
+        {"--accept-data-loss", "Continue although acknowledged writes may be lost", kFlag}},
+       abandon_server},
       create_delete_command("remove", "Remove a drained server from the pool", "/v1/servers"),
   };
 }

@@ -116,6 +116,7 @@ void AttachedDisk::open_session() {
       .token = attachment.token(),
       .is_predecessor_released = attachment.is_predecessor_released() ||
                                  stored_.exclusive_attach_epoch() == attachment.attach_epoch(),
+      .on_counter_raised = [this] { handle_lost_state(); },
       .on_exclusive = [this] { handle_exclusive(); },
       .on_fenced = [this] { handle_fenced(); },
   });
@@ -124,16 +125,21 @@ void AttachedDisk::open_session() {
   pipeline_.start(*flow_);
 }
 
+/// The state file was lost or rolled back, and with it the bound on the lead.
+void AttachedDisk::handle_lost_state() {
+  if (!is_draining_) {
+    stored_.set_session_counter(session_->get_session().counter);
+    pipeline_.restart_limiter(get_worst_lead());
+    context_.store.save_state([] {});
+  }
+}
+
 void AttachedDisk::handle_exclusive() {
   const Time now = context_.loop.now();
   const Session session = session_->get_session();
   const Duration own_lead = pipeline_.get_limiter().compute_lead(now);
-  if (!is_draining_ && session.counter > stored_.session_counter()) {
-    // The state file was lost or rolled back, and with it the bound on the lead.
-    stored_.set_session_counter(session.counter);
-    pipeline_.restart_limiter(get_worst_lead());
-  } else if (!is_draining_ && !get_attachment().is_predecessor_released() &&
-             stored_.exclusive_attach_epoch() != session.attach_epoch) {
+  if (!is_draining_ && !get_attachment().is_predecessor_released() &&
+      stored_.exclusive_attach_epoch() != session.attach_epoch) {
     // The predecessor may have run until the fence, however long that took.
     pipeline_.restart_limiter(std::max(own_lead, get_worst_lead() - kReadLeaseWait));
   }

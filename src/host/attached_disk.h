@@ -40,6 +40,7 @@ class AttachedDisk {
  private:
   void acquire_ownership();
   void open_session();
+  void handle_lost_state();
   void handle_exclusive();
   void handle_fenced();
   void handle_drained();

@@ -110,6 +110,7 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"POST", "/v1/servers", nullptr, create_server, 201},
     {"DELETE", "/v1/servers/{name}", nullptr, delete_server},
     {"POST", "/v1/servers/{name}/drain", nullptr, start_server_drain},
+    {"POST", "/v1/servers/{name}/abandon", nullptr, declare_server_lost},
 };
 
 struct ApiRouter::PendingChange {

@@ -127,6 +127,13 @@ Result<pb::ClusterMap> plan_removal(const ApiCall& call, const pb::ClusterMap& m
   return remove_server(map, call.name);
 }
 
+Result<pb::ClusterMap> plan_abandonment(const ApiCall& call, const pb::ClusterMap& map) {
+  FieldReader fields(call.input);
+  const bool accepts_data_loss = fields.read_flag("accept_data_loss");
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  return abandon_server(map, call.name, accepts_data_loss);
+}
+
 void change_map_and_reply(const ApiCall& call,
                           Result<pb::ClusterMap> (*plan)(const ApiCall&, const pb::ClusterMap&),
                           Result<Json> (*describe)(const ApiCall&), ReplyCallback reply) {
@@ -167,6 +174,10 @@ void create_server(const ApiCall& call, ReplyCallback reply) {
 
 void start_server_drain(const ApiCall& call, ReplyCallback reply) {
   change_map_and_reply(call, plan_drain, show_server, std::move(reply));
+}
+
+void declare_server_lost(const ApiCall& call, ReplyCallback reply) {
+  change_map_and_reply(call, plan_abandonment, describe_nothing, std::move(reply));
 }
 
 void delete_server(const ApiCall& call, ReplyCallback reply) {

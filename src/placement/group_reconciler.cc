@@ -127,8 +127,7 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
   for (int index = 0; index < next.groups_size(); ++index) {
     pb::Group& group = *next.mutable_groups(index);
     const pb::Group& previous_group = previous.groups(index);
-    if (find_successor(group) == nullptr ||
-        std::ranges::count_if(group.members(), is_full_copy) >= 2) {
+    if (std::ranges::count_if(group.members(), is_full_copy) >= 2) {
       group.clear_former_member();
     }
     if (list_members(group) != list_members(previous_group)) {

@@ -37,13 +37,46 @@ Result<> restart_member(pb::Group& group, ServerId server, bool is_store_stale, 
     if (std::ranges::none_of(group.members(), is_full_copy)) {
       return make_error(ErrorCode::kConflict,
                         "the store is empty or older than the one that holds the last full copy "
-                        "of a group; restore that store, or start the group's previous member");
+                        "of a group; restore that store, start the group's previous member, or "
+                        "abandon this server");
     }
   } else if (member->state() == pb::Member::COMPLETE &&
              is_enforced(SafetyRule::kVerifyAfterRestart)) {
     member->set_state(pb::Member::UNVERIFIED);
   }
   return {};
+}
+
+/// Makes the former member and the longest-standing other member the group's full copies.
+void replace_last_copy(const pb::ClusterMap& map, pb::Group& group) {
+  std::vector<ServerId> servers;
+  if (group.has_former_member()) {
+    servers.push_back(group.former_member().server());
+  }
+  const pb::Member* oldest = nullptr;
+  for (const pb::Member& member : group.members()) {
+    if (!is_former_member(group, member.server()) &&
+        (oldest == nullptr || member.join_epoch() < oldest->join_epoch())) {
+      oldest = &member;
+    }
+  }
+  if (oldest != nullptr || servers.empty()) {
+    servers.push_back(oldest != nullptr ? oldest->server() : group.home_servers(0));
+  }
+  group.clear_members();
+  group.clear_former_member();
+  for (const ServerId server : servers) {
+    pb::Member& member = *group.add_members();
+    member.set_server(server);
+    member.set_state(pb::Member::UNVERIFIED);
+    member.set_join_epoch(map.epoch());
+  }
+}
+
+void mark_removed(pb::ServerEntry& entry) {
+  entry.set_mode(pb::ServerEntry::REMOVED);
+  entry.set_is_up(false);
+  entry.set_down_reason("removed");
 }
 
 }  // namespace
@@ -96,10 +129,50 @@ Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view
         "server '{}' still holds data of {} groups; drain it and wait for the rebuild", name,
         needed_count);
   }
-  pb::ServerEntry& entry = *next->mutable_servers(server);
-  entry.set_mode(pb::ServerEntry::REMOVED);
-  entry.set_is_up(false);
-  entry.set_down_reason("removed");
+  mark_removed(*next->mutable_servers(server));
+  reconcile_groups(map, *next);
+  return next;
+}
+
+Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_view name,
+                                      bool accepts_data_loss) {
+  Result<pb::ClusterMap> next = drain_server(map, name);
+  if (!next) {
+    return next;
+  }
+  const ServerId server = *find_server(map, name);
+  if (map.servers(server).is_up()) {
+    return make_error(ErrorCode::kConflict, "server '{}' is up; drain it instead", name);
+  }
+  for (pb::Group& group : *next->mutable_groups()) {
+    auto& members = *group.mutable_members();
+    if (const auto member = std::ranges::find(members, server, &pb::Member::server);
+        member != members.end()) {
+      members.erase(member);
+    }
+    if (is_former_member(group, server)) {
+      group.clear_former_member();
+    }
+    if (std::ranges::any_of(members, is_full_copy)) {
+      continue;
+    }
+    if (!accepts_data_loss && find_successor(group) == nullptr) {
+      return make_error(ErrorCode::kConflict,
+                        "server '{}' may hold the only copy of acknowledged writes; abandoning it "
+                        "requires accept_data_loss",
+                        name);
+    }
+    replace_last_copy(*next, group);
+    for (const pb::Member& member : members) {
+      if (const pb::ServerEntry& entry = map.servers(member.server()); !entry.is_up()) {
+        return make_error(ErrorCode::kConflict,
+                          "server '{}' is down and may hold data of server '{}'; start it or "
+                          "abandon it first",
+                          entry.name(), name);
+      }
+    }
+  }
+  mark_removed(*next->mutable_servers(server));
   reconcile_groups(map, *next);
   return next;
 }

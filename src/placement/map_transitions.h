@@ -14,6 +14,12 @@ Result<pb::ClusterMap> add_server(const pb::ClusterMap& map, const ServerDescrip
 Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view name);
 /// Fails while the server is a member of a group, or a degraded group may still need its data.
 Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view name);
+/// Removes a down server whose data is gone for good. Each group for which it was the last full
+/// copy continues with the union of the best two other copies, which must be up. Unless they are
+/// the former member and its successor, they may lack acknowledged writes, which requires
+/// `accepts_data_loss`.
+Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_view name,
+                                      bool accepts_data_loss);
 
 struct JoinRequest {
   ServerId server = 0;

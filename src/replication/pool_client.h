@@ -59,6 +59,8 @@ struct SessionOptions {
   /// own `on_exclusive`, or an earlier session under this attach epoch reached `on_exclusive`.
   /// Otherwise I/O starts `kReadLeaseWait` after the fence.
   bool is_predecessor_released = false;
+  /// Optional: the session has moved above `counter`, and the next one must start above it.
+  Task on_counter_raised;
   /// Optional: every group is fenced and every earlier owner's lease has expired.
   Task on_exclusive;
   /// Optional: `is_group_ready` has become true for some group.

@@ -6,6 +6,12 @@
 #include "protocol/lease.h"
 
 namespace flowdisk {
+namespace {
+
+/// The sessions of a crash loop may have reached only servers that are unreachable now.
+constexpr uint32_t kCounterGap = 1024;
+
+}  // namespace
 
 ReplicatedSession::ReplicatedSession(PoolView& pool, SessionOptions options,
                                      Callback<void(ReplicatedSession*)> on_destroy)
@@ -76,9 +82,12 @@ void ReplicatedSession::handle_refusal(Session fence) {
     lose_disk();
     return;
   }
-  session_.counter = std::max(session_.counter, fence.counter + 1);
+  session_.counter = std::max(session_.counter, fence.counter + kCounterGap);
   ready_groups_.clear();
   open_timer_.start_soon();
+  if (options_.on_counter_raised) {
+    options_.on_counter_raised();
+  }
 }
 
 void ReplicatedSession::handle_group_fenced(GroupId group,

@@ -113,7 +113,9 @@ bool GroupSync::compare_extent(const Extent& incoming) {
   bool is_safe = true;
   const RangeList ranges = select_ranges(
       context_.store, plan_.source.group, incoming.disk, incoming.range, [&](const Extent& local) {
-        is_safe = is_safe && (local.version <= incoming.version || !is_unsafe_to_keep(local));
+        is_safe =
+            is_safe && (local.version == incoming.version ||
+                        !is_unsafe_to_keep(local.version > incoming.version ? local : incoming));
         return should_replace(incoming, local);
       });
   if (incoming.kind != ExtentKind::kData) {
@@ -194,15 +196,17 @@ bool GroupSync::should_replace(const Extent& incoming, const Extent& local) cons
           is_superseded(local) && is_enforced(SafetyRule::kReplaceSuperseded));
 }
 
-bool GroupSync::is_unsafe_to_keep(const Extent& local) const {
-  // A later owner may have read the older contents from the member that is now down.
-  const bool is_unsafe = plan_.mode == SyncMode::kSuccessorMerge && local.is_in_doubt &&
-                         is_superseded(local) && is_enforced(SafetyRule::kRefuseUnsafeMerge);
+bool GroupSync::is_unsafe_to_keep(const Extent& extent) const {
+  // A later owner may have read the older contents from the member that is now down. The successor
+  // can hold such a write too, from an earlier membership, and may lack that owner's fence.
+  const bool is_unsafe = plan_.mode == SyncMode::kSuccessorMerge && extent.is_in_doubt &&
+                         extent.version.session < context_.store.get_fence(extent.disk) &&
+                         is_enforced(SafetyRule::kRefuseUnsafeMerge);
   if (is_unsafe) {
     spdlog::warn(
         "group {} waits for its complete member: disk {:x} has an in-doubt write of an earlier "
         "owner",
-        plan_.source.group, local.disk);
+        plan_.source.group, extent.disk);
   }
   return is_unsafe;
 }

@@ -112,7 +112,8 @@ bool Membership::is_needed_by_a_group() const {
   return std::ranges::any_of(map.groups(), [&](const pb::Group& group) {
     return has_live_full_copy(map, group)
                ? group.members_size() < 2
-               : find_member(group, own_id) != nullptr || is_former_member(group, own_id);
+               : find_member(group, own_id) != nullptr ||
+                     (is_former_member(group, own_id) && find_successor(group) != nullptr);
   });
 }
 

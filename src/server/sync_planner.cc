@@ -79,6 +79,10 @@ void SyncPlanner::handle_map() {
   const auto group_count = static_cast<GroupId>(context_.maps.get_map().groups_size());
   for (GroupId group = 0; group < group_count; ++group) {
     const pb::Member* member = context_.maps.find_own_member(group);
+    if (!is_enforced(SafetyRule::kCheckPromotionEpoch) && entries_.contains(group) &&
+        entries_.at(group).is_synchronized) {
+      continue;
+    }
     if (member != nullptr && member->state() != pb::Member::COMPLETE) {
       update_entry(group, *member);
     } else {
@@ -97,8 +101,7 @@ void SyncPlanner::update_entry(GroupId group, const pb::Member& member) {
     entry = {.join_epoch = member.join_epoch()};
   }
   const std::optional<SyncPlan> plan = choose_plan(context_.maps.get_map(), group, member);
-  if (plan == entry.plan ||
-      (entry.is_synchronized && !is_enforced(SafetyRule::kCheckPromotionEpoch))) {
+  if (plan == entry.plan) {
     return;
   }
   if (!plan || !entry.plan || plan->source.server != entry.plan->source.server ||

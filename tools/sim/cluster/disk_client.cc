@@ -117,7 +117,8 @@ void DiskClient::send_queued_requests() {
     queued_.pop_front();
     in_flight_.emplace(index, std::move(on_reply));
     check::Request& request = get_request(index);
-    request.issued = environment_.process.get_simulation().get_elapsed();
+    // The time of the flush, which orders the request after a reply that arrived now.
+    request.issued = environment_.process.get_simulation().get_elapsed() + 1ns;
     request.connection = connection_number_;
     request.owner = owner_;
     connection_->send_request(

@@ -1,10 +1,35 @@
 #include "sim/cluster/frame_filter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <vector>
 
+#include "protocol/peer.pb.h"
+
 namespace flowdisk::sim {
 namespace {
+
+/// Omits heartbeats, pings and maps.
+void log_frame(const Identity& peer, const Frame& frame) {
+  if (const auto request = frame.decode<IoRequest>(); frame.type == MessageType::kIoRequest) {
+    spdlog::debug(
+        "from {}: request {} operation {} disk {:x} group {}@{} range {}+{} version {}.{}.{}",
+        peer.name, request->request_id, std::to_underlying(request->operation), request->disk,
+        request->group, request->group_epoch, request->offset, request->length,
+        request->session.attach_epoch, request->session.counter, request->sequence);
+  } else if (const auto reply = frame.decode<IoReply>(); frame.type == MessageType::kIoReply) {
+    spdlog::debug("from {}: reply {} status {}", peer.name, reply->request_id,
+                  std::to_underlying(reply->status));
+  } else if (pb::ClientMessage client; frame.type == MessageType::kClient && frame.parse(client)) {
+    if (client.has_open_reply()) {
+      spdlog::debug("from {}: {}", peer.name, client.ShortDebugString());
+    }
+  } else if (pb::PeerMessage message; frame.type == MessageType::kPeer && frame.parse(message) &&
+                                      (message.has_sync_request() || message.has_sync_reply())) {
+    spdlog::debug("from {}: {}", peer.name, message.ShortDebugString());
+  }
+}
 
 class FilteredConnection final : public Connection, private ConnectionHandler {
  public:
@@ -64,6 +89,9 @@ class FilteredConnection final : public Connection, private ConnectionHandler {
   void filter_frame(ByteSpan bytes) {
     const FrameHeader header = decode_header(bytes);
     const Frame frame{header.type, bytes.subspan(sizeof(header), header.body_bytes)};
+    if (spdlog::should_log(spdlog::level::debug)) {
+      log_frame(get_peer(), frame);
+    }
     const Duration delay = filter_ ? filter_(get_peer(), frame) : kDeliverFrame;
     if (delay == kDeliverFrame) {
       handler_->handle_data(bytes);

@@ -59,14 +59,23 @@ bool FaultInjector::flip_bit() {
   return true;
 }
 
-bool FaultInjector::wipe_device() {
-  ServerNode* server = choose_redundant_server();
-  if (server == nullptr || !crash_node(*server)) {
+bool FaultInjector::replace_device(ServerNode& server, const DeviceImage& image) {
+  if (!server.is_serving()) {
     return false;
   }
-  spdlog::info("{} gets an empty device", server->get_name());
-  server->device.wipe();
+  crash_node(server);
+  spdlog::info("{} gets {}", server.get_name(),
+               image.empty() ? "an empty device" : "an old device image");
+  const ServerId id = find_server(cluster_.get_map(), server.get_name()).value();
+  removed_devices_.push_back(
+      {id, cluster_.get_map().servers(id).incarnation(), server.device.get_durable_image()});
+  server.device.restore_image(image);
   return true;
+}
+
+bool FaultInjector::wipe_device() {
+  ServerNode* server = choose_redundant_server();
+  return server != nullptr && replace_device(*server, {});
 }
 
 bool FaultInjector::restore_old_image() {
@@ -75,14 +84,33 @@ bool FaultInjector::restore_old_image() {
     old_image_ = imaged_server_->device.get_durable_image();
     return false;
   }
-  if (!undo_tasks_.empty() || corrupted_server_ != nullptr || !cluster_.is_fully_replicated() ||
-      !crash_node(*imaged_server_)) {
+  if (corrupted_server_ != nullptr || !cluster_.is_fully_replicated()) {
     return false;
   }
-  spdlog::info("{} gets an old device image", imaged_server_->get_name());
-  std::exchange(imaged_server_, nullptr)->device.restore_image(std::exchange(old_image_, {}));
-  is_verifying_image_ = true;
-  return true;
+  undo_faults();
+  is_verifying_image_ = replace_device(*std::exchange(imaged_server_, nullptr), old_image_);
+  return is_verifying_image_;
+}
+
+void FaultInjector::return_last_copies() {
+  const pb::ClusterMap& map = cluster_.get_map();
+  std::erase_if(removed_devices_, [&](const RemovedDevice& device) {
+    const auto has_only_this_copy = [&](const pb::Group& group) {
+      return std::ranges::all_of(group.members(), [&](const pb::Member& member) {
+        return member.server() == device.server || !is_full_copy(member);
+      });
+    };
+    if (map.servers(device.server).incarnation() != device.incarnation ||
+        std::ranges::none_of(map.groups(), has_only_this_copy)) {
+      return false;
+    }
+    ServerNode& server = cluster_.get_server(device.server);
+    spdlog::info("{} gets its original device back", server.get_name());
+    server.crash();
+    server.device.restore_image(device.image);
+    server.start();
+    return true;
+  });
 }
 
 }  // namespace flowdisk::sim

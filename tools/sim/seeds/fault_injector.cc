@@ -49,7 +49,9 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
 }
 
 void FaultInjector::handle_map_change() {
-  if (burst_timer_.is_pending() && random_.generate_bool(0.1)) {
+  if (is_healed_) {
+    process_.schedule_after(0s, [this] { return_last_copies(); });
+  } else if (burst_timer_.is_pending() && random_.generate_bool(0.1)) {
     burst_timer_.start_no_later_than(process_.now() + choose_duration(100us, 300ms));
   }
 }
@@ -62,6 +64,8 @@ void FaultInjector::heal_faults() {
   for (const auto& node : cluster_.get_nodes()) {
     node->start();
   }
+  is_healed_ = true;
+  return_last_copies();
 }
 
 /// Puts requests in flight for the fault to hit, which costs less than a high steady rate.

@@ -33,6 +33,13 @@ class FaultInjector {
     double weight;
   };
 
+  struct RemovedDevice {
+    ServerId server;
+    /// Of the last process that used the device.
+    uint64_t incarnation;
+    DeviceImage image;
+  };
+
   void start_bursts();
   void inject_fault();
   /// Logs the fault and runs `undo` after a random time.
@@ -45,6 +52,7 @@ class FaultInjector {
   Node& choose_node() { return *random_.choose_element(cluster_.get_nodes()); }
   /// Returns a server whose stored data may be destroyed, because all of it has an intact copy.
   ServerNode* choose_redundant_server();
+  bool replace_device(ServerNode& server, const DeviceImage& image);
   bool crash_node(Node& node);
   bool pause_node(Node& node);
   bool block_links(const std::string& description, const std::vector<LinkFilter>& links);
@@ -73,6 +81,8 @@ class FaultInjector {
   bool flip_bit();
   bool wipe_device();
   bool restore_old_image();
+  /// If a wiped server's partner was evicted first, the pool waits for the original device.
+  void return_last_copies();
 
   SimCluster& cluster_;
   std::vector<Guest>& guests_;
@@ -85,10 +95,12 @@ class FaultInjector {
   Timer fault_timer_;
   absl::btree_map<uint64_t, Task> undo_tasks_;
   uint64_t next_undo_id_ = 0;
+  bool is_healed_ = false;
 
   std::vector<StoredSector> corrupted_sectors_;
   /// The only server with flipped bits, which may be undetected until the run ends.
   ServerNode* corrupted_server_ = nullptr;
+  std::vector<RemovedDevice> removed_devices_;
   ServerNode* imaged_server_ = nullptr;
   DeviceImage old_image_;
   /// No fault starts until the server with an old image has verified its copies.

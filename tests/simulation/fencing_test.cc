@@ -1,0 +1,75 @@
+// Old writes and old owners that reappear.
+#include <gmock/gmock.h>
+
+#include "simulation/single_group_cluster.h"
+#include "simulation/storm_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+/// The parameters: a coordinator holds the write; a server restarts before the release.
+class HeldWrite : public testing::TestWithParam<std::tuple<bool, bool>> {};
+
+TEST_P(HeldWrite, NeverOverwritesTheWritesOfALaterConnection) {
+  const auto [is_held_in_coordinator, restarts_server] = GetParam();
+  SingleGroupCluster cluster;
+  const auto pause_coordinators = [&](bool is_paused) {
+    for (CoordinatorNode* coordinator : cluster.get_coordinators()) {
+      coordinator->set_paused(is_paused);
+    }
+  };
+  cluster.cut_direct_paths(0);
+  if (is_held_in_coordinator) {
+    ASSERT_TRUE(cluster.write_block());
+    pause_coordinators(true);
+  }
+  cluster.start_write();
+  if (is_held_in_coordinator) {
+    cluster.get_network().heal_all();
+  }
+  cluster.disk.get_client().reconnect();
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.disk.get_client().is_idle(); }));
+  ASSERT_TRUE(cluster.write_block());
+  if (restarts_server) {
+    cluster.get_server(1).restart();
+    cluster.run_for(500ms);
+  }
+  pause_coordinators(false);
+  EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, HeldWrite, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST(Fencing, APausedHostCompletesNoNewRequestAfterItsDisksMoved) {
+  StormCluster cluster({}, 500);
+  cluster.get_host(0).set_paused(true);
+  cluster.record_failover("host-0 pauses");
+  std::vector<SimDisk*> moved_disks;
+  for (const auto& disk : cluster.get_disks()) {
+    if (disk->get_record().info.host == "host-0") {
+      ASSERT_TRUE(cluster.attach_disk(*disk, 1));
+      disk->start_workload({});
+      moved_disks.push_back(disk.get());
+    }
+  }
+  cluster.run_for(8s);
+  const Duration resume_time = cluster.get_simulation().get_elapsed();
+  cluster.get_network().block_both_ways({"host-0", "manager-0"});
+  cluster.get_host(0).set_paused(false);
+  cluster.run_for(200ms);
+  cluster.expect_promises_held(10s);
+
+  for (SimDisk* disk : moved_disks) {
+    int refused_count = 0;
+    for (const check::Request& request : disk->get_record().requests) {
+      if (request.is_deposed && request.issued >= resume_time) {
+        ASSERT_NE(request.outcome, check::Outcome::kSuccess);
+      }
+      refused_count += request.is_deposed && request.outcome == check::Outcome::kError ? 1 : 0;
+    }
+    EXPECT_GT(refused_count, 0);
+  }
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -1,0 +1,126 @@
+#include "simulation/single_group_cluster.h"
+
+#include <absl/strings/str_replace.h>
+#include <gtest/gtest.h>
+
+#include "sim/cluster/stored_data.h"
+
+namespace flowdisk::sim {
+
+SingleGroupCluster::SingleGroupCluster()
+    : SimCluster({.layout = {.group_count = 1}}), disk(add_disk({.size_bytes = 64 * kKiB})) {
+  EXPECT_TRUE(write_block());
+  get_network().block_both_ways({"host-0", "manager-0"});
+  run_for(3s);
+}
+
+SingleGroupCluster::~SingleGroupCluster() {
+  if (clone_) {
+    clone_->crash();
+  }
+}
+
+void SingleGroupCluster::start_write(ByteRange range) {
+  disk.get_client().submit_request(check::RequestType::kWrite, range);
+  run_for(20ms);
+}
+
+void SingleGroupCluster::start_partial_write(ServerId server) {
+  delay_messages(get_server(1 - server), [](const Message& message) {
+    return message.is_write && message.sender == "host-0";
+  });
+  start_write();
+}
+
+void SingleGroupCluster::crash_owner() {
+  get_host(0).crash();
+  disk.close_clients(get_host(0).config.socket_directory);
+}
+
+void SingleGroupCluster::leave_write_in_doubt(ServerId server) {
+  start_partial_write(server);
+  crash_owner();
+}
+
+DiskClient& SingleGroupCluster::move_disk() {
+  DiskClient& old_client = disk.get_client();
+  EXPECT_TRUE(attach_disk(disk, 1));
+  return old_client;
+}
+
+HostNode& SingleGroupCluster::clone_owner() {
+  HostConfig config = get_host(0).config;
+  const std::string directory = std::exchange(config.socket_directory, "/run/clone");
+  clone_.emplace(Environment{get_simulation(), get_network(), get_metadata()},
+                 Identity{Role::kHost, config.name}, config);
+  clone_->state_file = get_host(0).state_file;
+  clone_->start();
+  disk.connect_client(config.name, absl::StrReplaceAll(disk.get_client().get_socket_path(),
+                                                       {{directory, config.socket_directory}}));
+  return *clone_;
+}
+
+void SingleGroupCluster::crash_and_evict(ServerId server) {
+  get_server(server).crash();
+  wait_until_up(server, false);
+  run_for(100ms);
+}
+
+void SingleGroupCluster::crash_all_servers() {
+  for (ServerNode* server : get_servers()) {
+    server->crash(CrashKind::kPowerLoss);
+  }
+}
+
+void SingleGroupCluster::wait_until_up(ServerId server, bool is_up) {
+  EXPECT_TRUE(wait_until([&] { return get_map().servers(server).is_up() == is_up; }));
+}
+
+void SingleGroupCluster::delay_messages(Node& node, Callback<bool(const Message&)> matches,
+                                        Duration delay) {
+  node.frame_filter = [matches = std::move(matches), delay](const Identity& peer,
+                                                            const Frame& frame) mutable {
+    Message message{.sender = peer.name};
+    if (frame.type == MessageType::kIoRequest) {
+      message.is_write = frame.decode<IoRequest>()->operation == Operation::kWrite;
+    } else if (frame.type == MessageType::kClient) {
+      frame.parse(message.client);
+    } else if (frame.type == MessageType::kPeer) {
+      frame.parse(message.peer);
+    }
+    if (message.client.has_audit()) {
+      return kDropFrame;
+    }
+    return matches(message) ? delay : kDeliverFrame;
+  };
+}
+
+void SingleGroupCluster::block_backfill(ServerId server) {
+  delay_messages(get_server(server),
+                 [](const Message& message) { return message.peer.sync_reply().has_end(); });
+}
+
+std::vector<std::string> SingleGroupCluster::heal_and_list_violations() {
+  get_network().heal_all();
+  for (const auto& node : get_nodes()) {
+    node->frame_filter = nullptr;
+  }
+  for (ServerNode* server : get_servers()) {
+    server->device.set_stuck(false);
+    server->set_paused(false);
+    server->start();
+  }
+  run_for(5s);
+  // Ends the waits for messages that a filter has dropped.
+  get_network().reset_connections({});
+  run_for(15s);
+  const bool is_readable = read_block() && is_fully_replicated();
+  // Twice, so that two different copies conflict in whichever order they are read.
+  read_every_copy(*this, disk);
+  read_every_copy(*this, disk);
+  std::vector<std::string> violations = list_safety_violations();
+  EXPECT_TRUE(is_readable || !violations.empty());
+  return violations;
+}
+
+}  // namespace flowdisk::sim

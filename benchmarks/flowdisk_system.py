@@ -1,0 +1,81 @@
+"""A local flowdisk cluster without the device model."""
+
+import argparse
+import contextlib
+import json
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from storage_system import (
+    DISK_BYTES,
+    DISK_COUNT,
+    SERVER_BYTES,
+    SERVER_COUNT,
+    StorageSystem,
+    allocate_file,
+    run_command,
+)
+
+DEFAULT_PROGRAM = Path(__file__).resolve().parents[1] / "build/release/flowdisk"
+
+
+@dataclass(kw_only=True)
+class FlowdiskSystem(StorageSystem):
+    command: list[str]
+    directory: Path
+
+    def run_client(self, *arguments: object, input_text: str = "") -> str:
+        config = f"--config={self.directory}/client.toml"
+        return run_command(*self.command, *arguments, config, input_text=input_text)
+
+    def control_cluster(self, *arguments: object) -> str:
+        return run_command(*self.command, "cluster", *arguments, f"--dir={self.directory}")
+
+    def get_status(self) -> Any:
+        return json.loads(self.run_client("status", "--json"))
+
+    def attach_disk(self, name: str, host_index: int = 0) -> str:
+        """Returns the NBD URI."""
+        return self.run_client("disk", "attach", name, f"--host=host-{host_index}").strip()
+
+
+def parse_options(options: list[str]) -> tuple[argparse.Namespace, list[str]]:
+    """The remaining options belong to `flowdisk cluster up`."""
+    parser = argparse.ArgumentParser(prog="flowdisk", allow_abbrev=False)
+    parser.add_argument("--program", default=DEFAULT_PROGRAM)
+    parser.add_argument("--env", action="append", default=[], help="NAME=VALUE for every node")
+    parser.add_argument("--servers", type=int, default=SERVER_COUNT)
+    parser.add_argument("--hosts", type=int, default=2)
+    parser.add_argument("--reservation", default=0)
+    parser.add_argument("--limit", default=0)
+    parser.add_argument("--redirect", action="store_true", help="cuts every direct path")
+    return parser.parse_known_args(options)
+
+
+@contextlib.contextmanager
+def start_flowdisk(directory: Path, options: list[str]) -> Iterator[FlowdiskSystem]:
+    settings, up_options = parse_options(options)
+    system = FlowdiskSystem(
+        [], {}, command=["env", *settings.env, settings.program], directory=directory
+    )
+    up_options += [f"--servers={settings.servers}", f"--hosts={settings.hosts}", "--server-iops=0"]
+    system.control_cluster("up", f"--server-size={SERVER_BYTES}", *up_options)
+    try:
+        system.control_cluster("down")
+        for path in directory.glob("state/*/device"):
+            allocate_file(path)
+        system.control_cluster("up")
+        policy = [f"--reservation={settings.reservation}", f"--limit={settings.limit}"]
+        for index in range(DISK_COUNT):
+            system.run_client("disk", "create", f"disk-{index}", f"--size={DISK_BYTES}", *policy)
+            uri = system.attach_disk(f"disk-{index}", index % settings.hosts)
+            system.disk_options.append({"ioengine": "nbd", "uri": uri})
+        for node in json.loads(system.control_cluster("ps", "--json")):
+            system.process_ids.setdefault(node["role"], []).append(node["pid"])
+            if settings.redirect and node["role"] == "host":
+                system.control_cluster("cut-path", node["name"], "--path=all", "--mode=reset")
+        yield system
+    finally:
+        system.control_cluster("down")

@@ -206,7 +206,7 @@ void FieldReader::add_result(Result<> result) {
 }
 
 Result<> FieldReader::finish() {
-  for (auto field = object_.begin(); result_ && field != object_.end(); ++field) {
+  for (auto field = object_.begin(); object_.is_object() && field != object_.end(); ++field) {
     if (std::ranges::find(known_keys_, field.key()) == known_keys_.end()) {
       return make_error(ErrorCode::kInvalidArgument, "unknown parameter {}; expected one of: {}",
                         quote_text(field.key()), fmt::join(known_keys_, ", "));

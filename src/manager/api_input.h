@@ -39,7 +39,7 @@ class FieldReader {
   void require_fields(std::initializer_list<std::string_view> keys);
   /// Records the error of `result`, unless there is an earlier one.
   void add_result(Result<> result);
-  /// Returns the first error. A field that was not read is one.
+  /// Fails for a field that was not read, which may be a misspelled one, or with the first error.
   Result<> finish();
 
  private:

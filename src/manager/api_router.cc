@@ -169,6 +169,12 @@ void ApiRouter::handle_request(LeaderState* state, const ApiRequest& request, Ap
   if (route->query != nullptr) {
     return on_done(convert_result(route->query({*state, name, convert_query(request.query)}), 200));
   }
+  if (!request.query.empty()) {
+    return on_done(make_error_response(
+        400, "invalid_argument",
+        fmt::format("the parameters of {} belong in the body, got the query parameter {}",
+                    request.method, quote_text(request.query.begin()->first))));
+  }
   start_change(*state, *route, std::move(name), request.body, std::move(on_done));
 }
 

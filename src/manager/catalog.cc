@@ -67,6 +67,7 @@ Result<> Catalog::apply_disk(std::string_view name, const std::optional<std::str
 }
 
 Result<> Catalog::apply_policy(std::string_view name, const std::optional<std::string>& value) {
+  total_reservation_ -= get_policy_reservation(name);
   if (!value) {
     policies_.erase(std::string(name));
     return {};
@@ -76,6 +77,7 @@ Result<> Catalog::apply_policy(std::string_view name, const std::optional<std::s
     return make_error(ErrorCode::kCorrupt, "the record of policy {} is corrupt", name);
   }
   policies_[std::string(name)] = std::move(record);
+  total_reservation_ += get_policy_reservation(name);
   for (const DiskId id : get_policy_disks(name)) {
     notify_observers(find_disk(id), find_disk(id));
   }
@@ -86,14 +88,16 @@ void Catalog::update_indexes(const pb::DiskRecord& disk, bool is_added) {
   const uint64_t reservation = disk.policy_name().empty() ? disk.rates().reservation() : 0;
   if (is_added) {
     disks_by_id_[disk.id()] = &disk;
-    own_reservation_ += reservation;
+    total_reservation_ += reservation;
   } else {
     disks_by_id_.erase(disk.id());
-    own_reservation_ -= reservation;
+    total_reservation_ -= reservation;
   }
   update_index(disks_by_host_, disk.host(), disk.id(), is_added);
   update_index(disks_by_host_, disk.standby_host(), disk.id(), is_added);
+  total_reservation_ -= get_policy_reservation(disk.policy_name());
   update_index(disks_by_policy_, disk.policy_name(), disk.id(), is_added);
+  total_reservation_ += get_policy_reservation(disk.policy_name());
 }
 
 void Catalog::add_observer(Observer observer) {
@@ -163,13 +167,13 @@ uint64_t Catalog::get_dedicated_reservation(const pb::DiskRecord& disk) const {
   return is_aggregated(disk) ? 0 : get_configured_rates(disk).reservation();
 }
 
-uint64_t Catalog::get_total_reservation() const {
-  uint64_t total = own_reservation_;
-  for (const auto& [name, policy] : policies_) {
-    total +=
-        policy.rates().reservation() * (policy.is_aggregated() ? 1 : get_policy_disks(name).size());
+uint64_t Catalog::get_policy_reservation(std::string_view name) const {
+  const pb::PolicyRecord* policy = find_policy(name);
+  if (policy == nullptr) {
+    return 0;
   }
-  return total;
+  return policy->rates().reservation() *
+         (policy->is_aggregated() ? 1 : get_policy_disks(name).size());
 }
 
 }  // namespace flowdisk

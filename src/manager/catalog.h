@@ -53,9 +53,10 @@ class Catalog {
   /// Returns the disk's part of `get_total_reservation`, which is 0 under an aggregated policy.
   uint64_t get_dedicated_reservation(const pb::DiskRecord& disk) const;
   /// Includes detached disks, and each aggregated policy once.
-  uint64_t get_total_reservation() const;
+  uint64_t get_total_reservation() const { return total_reservation_; }
 
  private:
+  uint64_t get_policy_reservation(std::string_view name) const;
   Result<> apply_disk(std::string_view name, const std::optional<std::string>& value);
   Result<> apply_policy(std::string_view name, const std::optional<std::string>& value);
   void update_indexes(const pb::DiskRecord& disk, bool is_added);
@@ -66,8 +67,7 @@ class Catalog {
   absl::flat_hash_map<DiskId, const pb::DiskRecord*> disks_by_id_;
   NameMap<DiskIdSet> disks_by_host_;
   NameMap<DiskIdSet> disks_by_policy_;
-  /// Of the disks without a named policy.
-  uint64_t own_reservation_ = 0;
+  uint64_t total_reservation_ = 0;
   std::vector<Observer> observers_;
 };
 

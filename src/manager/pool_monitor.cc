@@ -80,10 +80,10 @@ void PoolMonitor::adopt_map(pb::ClusterMap map) {
     const pb::ServerEntry& after = map.servers(server);
     if (before.is_up() && !after.is_up()) {
       events_.add_event(pb::EventRecord::SERVER_DOWN, after.name(),
-                        fmt::format("server {} is down: {}", after.name(), after.down_reason()));
+                        fmt::format("{} is down: {}", after.name(), after.down_reason()));
     } else if (after.is_up() && (!before.is_up() || before.incarnation() != after.incarnation())) {
       events_.add_event(pb::EventRecord::SERVER_UP, after.name(),
-                        fmt::format("server {} has joined", after.name()));
+                        fmt::format("{} has joined", after.name()));
     }
   }
   map_ = std::move(map);

@@ -18,14 +18,14 @@ bool add_servers(const LeaderState& state, PoolStatus& status) {
     const std::string problem = find_server_problem(state, server);
     if (!problem.empty() &&
         (entry.mode() == pb::ServerEntry::ACTIVE || count_memberships(map, server) > 0)) {
-      status.problems.push_back(fmt::format("server {}: {}", name, problem));
+      status.problems.push_back(fmt::format("{}: {}", name, problem));
       are_healthy = false;
     }
     if (const auto& report = state.pool.get_server(server).report; report && entry.is_up()) {
       status.used_bytes += report->used_bytes();
       status.capacity_bytes += report->capacity_bytes();
       if (report->used_bytes() > kNearlyFullFraction * report->capacity_bytes()) {
-        status.problems.push_back(fmt::format("server {}: {} of {} bytes are used", name,
+        status.problems.push_back(fmt::format("{}: {} of {} bytes are used", name,
                                               report->used_bytes(), report->capacity_bytes()));
       }
     }
@@ -114,7 +114,7 @@ NameMap<CoordinatorStatus> collect_coordinators(const LeaderState& state) {
 std::string find_server_problem(const LeaderState& state, ServerId server) {
   const pb::ServerEntry& entry = state.pool.get_map().servers(server);
   if (!entry.is_up()) {
-    return fmt::format("down ({})", entry.down_reason());
+    return fmt::format("is down ({})", entry.down_reason());
   }
   if (entry.store_id() == 0) {
     return "has not joined yet";

@@ -1,0 +1,85 @@
+# Only the leading manager exports the pool's metrics. Each rule drops the label `instance`, so that
+# a change of leader does not restart an alert.
+groups:
+  - name: flowdisk
+    rules:
+      - alert: FlowdiskNoLeader
+        expr: max by (job) (flowdisk_manager_leader or 0 * up{job=~"flowdisk.*"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No manager leads. If etcd has no quorum, a failed server cannot be replaced.
+      - alert: FlowdiskManagerDown
+        expr: up{job=~"flowdisk.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Manager {{ $labels.instance }} does not answer."
+      - alert: FlowdiskGroupsUnavailable
+        expr: max without (instance) (flowdisk_unavailable_groups) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "I/O to {{ $value }} groups waits. Start the servers that are down."
+      - alert: FlowdiskGroupsDegraded
+        expr: max without (instance) (flowdisk_degraded_groups) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have fewer than two complete copies."
+      - alert: FlowdiskReservationUnmet
+        expr: max without (instance) (flowdisk_flow_unmet) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Disk {{ $labels.disk }} misses its reservation: {{ $labels.cause }}."
+      - alert: FlowdiskReservationWasUnmet
+        expr: sum without (instance) (increase(flowdisk_unmet_events_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A reservation was missed in the last 10 minutes. See `flowdisk event list`.
+      - alert: FlowdiskOvercommitted
+        expr: max without (instance) (flowdisk_reserved_iops / flowdisk_capacity_iops) > 0.9
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Reservations are {{ $value | humanizePercentage }} of the measured capacity."
+      - alert: FlowdiskNoFailoverHeadroom
+        expr: max without (instance) (flowdisk_survives_server_loss) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The reservations would not survive the loss of a server.
+      - alert: FlowdiskFlowsUnknown
+        expr: max without (instance, status) (flowdisk_flows{status="unknown"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} attached disks have a silent host or no export."
+      - alert: FlowdiskServerDown
+        expr: max without (instance) (flowdisk_server_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} is down."
+      - alert: FlowdiskServerNearlyFull
+        expr: max without (instance) (flowdisk_server_used_bytes / flowdisk_server_capacity_bytes) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} is {{ $value | humanizePercentage }} full."
+      - alert: FlowdiskCorruptData
+        expr: sum without (instance) (increase(flowdisk_server_corrupt_extents_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} read data with a wrong checksum. Check its device."
+      - alert: FlowdiskHostRedirected
+        expr: max without (instance) (flowdisk_host_redirected) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Host {{ $labels.host }} has no direct path to a server."
+      - alert: FlowdiskCoordinatorDown
+        expr: max without (instance) (flowdisk_coordinator_connected) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Coordinator {{ $labels.coordinator }} is not connected."

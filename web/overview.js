@@ -1,0 +1,102 @@
+// The header, the tiles and the two charts.
+
+import {renderChart} from './chart.js';
+import {createBadge, createBar, createElement} from './elements.js';
+import {formatBytes, formatCount, formatPercent, formatRebuild} from './format.js';
+
+const ADMISSION_FRACTION = 0.9;
+
+function createTile(title, figure, bar, ...notes) {
+  return createElement(
+      'section', '', createElement('h2', '', title), createElement('div', 'figure', figure), bar,
+      ...notes.map((note) => createElement('div', 'note', note)));
+}
+
+function createReservationTile(status) {
+  const {reserved_iops: reserved, capacity_iops: capacity} = status;
+  const admissionLimit = ADMISSION_FRACTION * capacity;
+  let outlook = createElement('span', 'good', 'Survives the loss of a server');
+  if (status.reservation_scale < 1) {
+    outlook = createElement(
+        'span', 'bad', `Overload: scaled to ${formatPercent(status.reservation_scale)}`);
+  } else if (!status.survives_server_loss) {
+    outlook = createElement('span', 'warning', 'At risk if a server fails');
+  }
+  return createTile(
+      'Reserved', formatPercent(reserved, capacity),
+      createBar(
+          reserved, capacity, reserved > admissionLimit ? 'bad' : 'good', {bad: admissionLimit}),
+      `${formatCount(reserved)} of ${formatCount(capacity)} IOPS`, outlook);
+}
+
+function createUsageTile(title, used, capacity, note) {
+  return createTile(
+      title, formatPercent(used, capacity), createBar(used, capacity, 'accent'), note);
+}
+
+function createFlowTile({unmet, unknown, ok, idle}) {
+  return createTile(
+      'Unmet reservations', createElement('span', unmet > 0 ? 'bad' : '', formatCount(unmet)), '',
+      `${formatCount(ok)} flows ok, ${formatCount(idle)} idle`, `${formatCount(unknown)} unknown`);
+}
+
+function createRebuildTile({rebuild, degraded_groups: degraded, group_count: total}) {
+  const note = `${degraded} of ${total} groups degraded`;
+  if (!rebuild) {
+    return createTile('Rebuild', 'None', '', note);
+  }
+  return createTile(
+      'Rebuild', formatPercent(rebuild.progress), createBar(rebuild.progress, 1, 'warning'),
+      formatRebuild(rebuild), note);
+}
+
+export function renderStatus(status) {
+  document.title = `flowdisk: ${status.health}`;
+  document.getElementById('health').replaceChildren(createBadge(status.health));
+  document.getElementById('summary').textContent = [
+    `${status.servers_up}/${status.server_count} servers`,
+    `${status.hosts_connected}/${status.host_count} hosts`,
+    `${formatCount(status.disk_count)} disks`,
+    `leader ${status.leader}`,
+  ].join(' · ');
+  const problems = document.getElementById('problems');
+  problems.hidden = status.problems.length === 0;
+  problems.replaceChildren(...status.problems.map((problem) => createElement('li', '', problem)));
+
+  const {device_iops: load, capacity_device_iops: capacity} = status;
+  const {used_bytes: usedBytes, capacity_bytes: capacityBytes} = status;
+  document.getElementById('tiles').replaceChildren(
+      createFlowTile(status.flows), createReservationTile(status),
+      createUsageTile(
+          'Utilization', load, capacity,
+          `${formatCount(load)} of ${formatCount(capacity)} device units/s`),
+      createUsageTile(
+          'Space', usedBytes, capacityBytes,
+          `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`),
+      createRebuildTile(status));
+}
+
+export function renderPoolChart(status, history) {
+  renderChart('pool-chart', history.interval_seconds, [
+    {label: 'capacity', color: 'muted', samples: history.capacity_device_iops},
+    {label: 'reserved', color: 'good', constant: status.reserved_device_iops},
+    {label: 'background', color: 'warning', samples: history.background_device_iops},
+    {label: 'clients', color: 'accent', samples: history.device_iops},
+  ]);
+}
+
+/** `history` is null if there is no flow to show. */
+export function renderFlowChart(history) {
+  document.getElementById('flow-name').textContent = history ? history.flow.disk : 'No flow';
+  if (!history) {
+    document.getElementById('flow-chart').replaceChildren();
+    return;
+  }
+  const seriesList = [
+    {label: 'reservation', color: 'good', constant: history.flow.reservation},
+    {label: 'limit', color: 'bad', constant: history.flow.limit},
+    {label: 'rate', color: 'accent', samples: history.iops},
+  ];
+  renderChart(
+      'flow-chart', history.interval_seconds, seriesList.filter((series) => series.constant !== 0));
+}

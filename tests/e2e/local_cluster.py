@@ -39,6 +39,10 @@ def connect_nbd(uri):
             handle.shutdown()
 
 
+def get_socket_path(uri):
+    return uri.partition("?socket=")[2]
+
+
 def format_options(options):
     """Converts {"server_iops": 0, "force": True} to ["--server-iops=0", "--force"]."""
     return [
@@ -47,14 +51,19 @@ def format_options(options):
     ]
 
 
+def run_program(*arguments, check=True, **options):
+    """Returns the CompletedProcess. Other keyword arguments go to subprocess.run."""
+    command = [str(argument) for argument in arguments]
+    result = subprocess.run(
+        command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS, **options
+    )
+    assert not check or result.returncode == 0, f"{command}: {result.stdout}{result.stderr}"
+    return result
+
+
 def run_flowdisk(*arguments, check=True, environment=None, program=FLOWDISK, **options):
     """Returns the CompletedProcess. Other keyword arguments become command-line options."""
-    command = [str(argument) for argument in (program, *arguments, *format_options(options))]
-    result = subprocess.run(
-        command, capture_output=True, text=True, env=environment, timeout=COMMAND_TIMEOUT_SECONDS
-    )
-    assert not check or result.returncode == 0, f"{command}: {result.stderr}"
-    return result
+    return run_program(program, *arguments, *format_options(options), check=check, env=environment)
 
 
 class Cluster:

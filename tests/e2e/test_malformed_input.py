@@ -1,0 +1,133 @@
+"""Malformed NBD and cluster messages get a clear error and harm no other disk."""
+
+import contextlib
+import errno
+import os
+import random
+import socket
+import ssl
+import struct
+import tomllib
+
+import nbd
+import pytest
+from local_cluster import connect_nbd, get_socket_path, wait_until
+
+CLIENT_FLAGS = struct.pack(">I", 3)
+HANDSHAKE = CLIENT_FLAGS + b"IHAVEOPT" + struct.pack(">II", 1, 0)
+
+
+@pytest.fixture(scope="module")
+def uri(shared_cluster):
+    return shared_cluster.create_attached_disk("target", size="1G")
+
+
+@pytest.fixture(scope="module")
+def other_disk(shared_cluster):
+    with connect_nbd(shared_cluster.create_attached_disk("other")) as handle:
+        yield handle
+
+
+@pytest.fixture(autouse=True)
+def check_other_disk(shared_cluster, other_disk):
+    """The other disk keeps its connection and its data, and every process keeps running."""
+    data = os.urandom(1 << 20)
+    other_disk.pwrite(data, 0)
+    yield
+    assert other_disk.pread(len(data), 0) == data
+    assert {node["state"] for node in shared_cluster.list_nodes()} == {"running"}
+
+
+def encode_write_header(length):
+    return struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, length)
+
+
+def encode_frame_header(version=1, body_size=0):
+    """The checksum is wrong."""
+    return struct.pack("<IHHIII", 1, version, 3, body_size, 0, 0)
+
+
+def connect_unix(uri):
+    connection = socket.socket(socket.AF_UNIX)
+    connection.connect(get_socket_path(uri))
+    return connection
+
+
+def send_and_wait_for_close(connection, data):
+    connection.settimeout(60)
+    with connection, contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+        connection.sendall(data)
+        while connection.recv(65536):
+            pass
+
+
+def wait_for_log_message(cluster, node, message):
+    wait_until(lambda: message in cluster.get_log_path(node).read_text(), f"{node} logs {message}", 5)
+
+
+@pytest.mark.parametrize(
+    "data, message",
+    [
+        (b"GET / HTTP/1.1\r\n", "client flags 0x47455420"),
+        (CLIENT_FLAGS + bytes(16), "option magic 0x0"),
+        (CLIENT_FLAGS + b"IHAVEOPT" + b"\xff" * 8, "option length 4294967295 exceeds"),
+        (CLIENT_FLAGS + (b"IHAVEOPT" + struct.pack(">II", 3, 0)) * 1000, "option count exceeds"),
+        (HANDSHAKE + b"\1" * 28, "request magic 0x1010101"),
+        (HANDSHAKE + encode_write_header(0xFFFFFE00), "write length 4294966784 exceeds"),
+    ],
+    ids=["flags", "option_magic", "option_length", "option_count", "request_magic", "write_length"],
+)
+def test_malformed_nbd_stream_is_closed_with_a_logged_cause(shared_cluster, uri, data, message):
+    send_and_wait_for_close(connect_unix(uri), data)
+    wait_for_log_message(shared_cluster, "host-0", message)
+
+
+@pytest.mark.parametrize(
+    "method, arguments, expected_errno",
+    [
+        ("pread", (512, 1), errno.EINVAL),
+        ("pread", (512, 1 << 30), errno.EINVAL),
+        ("pread", (33 << 20, 0), errno.EINVAL),
+        ("pwrite", (bytes(100), 0), errno.EINVAL),
+        ("pwrite", (bytes(512), 1 << 30), errno.ENOSPC),
+        ("trim", (0, 0), errno.EINVAL),
+        ("trim", (4096, 100), errno.EINVAL),
+        ("zero", (0, 0), errno.EINVAL),
+        ("zero", (0xFFFFFE00, (1 << 64) - 512), errno.ENOSPC),
+    ],
+)
+def test_invalid_request_fails_and_keeps_the_connection(uri, method, arguments, expected_errno):
+    with connect_nbd(uri) as handle:
+        handle.set_strict_mode(0)
+        with pytest.raises(nbd.Error) as error:
+            getattr(handle, method)(*arguments)
+        assert error.value.errnum == expected_errno
+        assert handle.pread(512, 0) == bytes(512)
+
+
+def test_write_with_a_truncated_payload_changes_nothing(uri):
+    with connect_unix(uri) as connection:
+        connection.sendall(HANDSHAKE + encode_write_header(8192) + b"x" * 4096)
+        connection.shutdown(socket.SHUT_WR)
+        while connection.recv(4096):
+            pass
+    with connect_nbd(uri) as handle:
+        assert handle.pread(8192, 0) == bytes(8192)
+
+
+@pytest.mark.parametrize("role", ["server", "coordinator", "manager"])
+@pytest.mark.parametrize(
+    "data, message",
+    [
+        (encode_frame_header(version=999), "version 999"),
+        (encode_frame_header(body_size=0xFFFFFFFF), "4294967295"),
+        (encode_frame_header(body_size=64) + random.Random(1).randbytes(64), "checksum"),
+    ],
+    ids=["version", "length", "checksum"],
+)
+def test_malformed_frame_is_closed_with_a_logged_cause(shared_cluster, role, data, message):
+    node = f"{role}-0"
+    context = shared_cluster.create_tls_context("host-1")
+    connection = socket.create_connection(("127.0.0.1", get_port(shared_cluster, node)))
+    send_and_wait_for_close(context.wrap_socket(connection, server_hostname="127.0.0.1"), data)
+    wait_for_log_message(shared_cluster, node, message)

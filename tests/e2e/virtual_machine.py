@@ -1,0 +1,137 @@
+"""Builds a bootable guest image, and runs it with the configurations in packaging/examples."""
+
+import json
+import re
+import shutil
+import socket
+import struct
+import subprocess
+from pathlib import Path
+
+from local_cluster import REPOSITORY, run_program, wait_until
+
+EXAMPLES = REPOSITORY / "packaging/examples"
+KERNEL_DIRECTORY = REPOSITORY / "build/guest-kernel"
+MODULES = "virtio virtio_ring virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci virtio_blk"
+MIB = 1 << 20
+BOOT_OFFSET, DATA_OFFSET, IMAGE_SIZE = 1 * MIB, 32 * MIB, 128 * MIB
+
+
+def build_initramfs(directory):
+    root = directory / "initramfs"
+    (root / "bin").mkdir(parents=True)
+    (root / "modules").mkdir()
+    shutil.copy("/bin/busybox", root / "bin")
+    (root / "bin/sh").symlink_to("busybox")
+    shutil.copy(Path(__file__).parent / "guest/init.sh", root / "init")
+    for index, name in enumerate(MODULES.split()):
+        shutil.copy(next(KERNEL_DIRECTORY.rglob(f"{name}.ko")), root / f"modules/{index}.ko")
+    run_program("sh", "-c", "find . | cpio --create --format newc >../initrd", cwd=root)
+    return directory / "initrd"
+
+
+def build_guest_image(directory):
+    """Returns a raw image with a SYSLINUX boot partition and an empty data partition."""
+    assert KERNEL_DIRECTORY.exists(), f"run tests/e2e/guest/download-kernel.sh {KERNEL_DIRECTORY}"
+    partitions = [(0x80, 0x0E, BOOT_OFFSET, DATA_OFFSET), (0, 0x83, DATA_OFFSET, IMAGE_SIZE)]
+    boot_record = Path("/usr/lib/SYSLINUX/mbr.bin").read_bytes().ljust(446, b"\0")
+    for flags, kind, start, end in partitions:
+        boot_record += struct.pack("<B3xB3xII", flags, kind, start // 512, (end - start) // 512)
+    image = directory / "guest.raw"
+    with image.open("wb") as file:
+        file.write(boot_record.ljust(510, b"\0") + b"\x55\xaa")
+        file.truncate(IMAGE_SIZE)
+    configuration = directory / "syslinux.cfg"
+    configuration.write_text(
+        "DEFAULT linux initrd=initrd console=ttyS0 quiet panic=-1 no_timer_check\n"
+    )
+    kernel = shutil.copy(next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*")), directory / "linux")
+    volume = f"{image}@@{BOOT_OFFSET}"
+    run_program("mformat", "-i", volume, "-T", (DATA_OFFSET - BOOT_OFFSET) // 512, "::")
+    run_program("mcopy", "-i", volume, configuration, kernel, build_initramfs(directory), "::")
+    run_program("syslinux", "--offset", BOOT_OFFSET, image)
+    return image
+
+
+class VirtualMachine:
+    """A process that runs the guest and writes its console to DIRECTORY/console.log."""
+
+    def __init__(self, directory, command):
+        self.directory = directory
+        (directory / "console.log").touch()
+        self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.terminate()
+        self.process.wait()
+        print(self.read_console()[-2000:])
+
+    def read_console(self):
+        return (self.directory / "console.log").read_text(errors="replace")
+
+    def count_verified_rounds(self):
+        console = self.read_console()
+        assert not re.search("I/O error|EXT4-fs error|exit status", console)
+        assert self.process.poll() is None
+        return console.count(" verified")
+
+    def wait_for_progress(self):
+        """Waits until the guest has rewritten and verified every file."""
+        expected_count = self.count_verified_rounds() + 9
+        wait_until(lambda: self.count_verified_rounds() >= expected_count, "guest progress", 240)
+
+
+class QemuMachine(VirtualMachine):
+    def __init__(self, directory, socket_path, *options):
+        directory.mkdir()
+        console = f"socket,id=console,path={directory}/console,logfile={directory}/console.log"
+        command = [EXAMPLES / "run-vm.sh", socket_path, "-accel", "tcg", "-no-reboot", *options]
+        command += ["-chardev", f"{console},server=on,wait=off", "-serial", "chardev:console"]
+        super().__init__(directory, command + ["-qmp", f"unix:{directory}/qmp,server=on,wait=off"])
+
+    def connect_socket(self, name):
+        connection = socket.socket(socket.AF_UNIX)
+        wait_until(lambda: connection.connect_ex(str(self.directory / name)) == 0, f"socket {name}")
+        return connection
+
+    def execute_qmp(self, command, arguments=None):
+        with self.connect_socket("qmp") as connection, connection.makefile() as lines:
+            for name, values in [("qmp_capabilities", {}), (command, arguments or {})]:
+                connection.sendall(json.dumps({"execute": name, "arguments": values}).encode())
+                reply = {}
+                while "return" not in reply:
+                    reply = json.loads(lines.readline())
+                    assert "error" not in reply, reply
+            return reply["return"]
+
+    def shut_down(self):
+        """Makes the guest unmount its file system and power off."""
+        with self.connect_socket("console") as connection:
+            connection.sendall(b"\n")
+            while connection.recv(4096):
+                pass
+        assert self.process.wait() == 0
+        assert "guest: exit status 0" in self.read_console()
+
+
+def start_libvirt_machine(directory, socket_path):
+    """Runs the example domain in libvirt's embedded QEMU driver, which needs no daemon."""
+    domain = (EXAMPLES / "libvirt-domain.xml").read_text()
+    serial = f'<serial type="file"><source path="{directory}/console.log"/></serial>'
+    for old, new in [
+        ('type="kvm"', 'type="qemu"'),
+        ("/run/flowdisk/host-0/payments.sock", socket_path),
+        ('<serial type="pty"/>', serial),
+    ]:
+        domain = domain.replace(old, new)
+    (directory / "domain.xml").write_text(domain)
+    (directory / "etc").mkdir()
+    (directory / "etc/qemu.conf").write_text(
+        f'user = "{directory.owner()}"\ngroup = "{directory.group()}"\nsecurity_driver = "none"\n'
+        'stdio_handler = "file"\nnamespaces = []\ncgroup_controllers = []\nremember_owner = 0\n'
+    )
+    command = ["virt-qemu-run", "--root", directory, directory / "domain.xml"]
+    return VirtualMachine(directory, command)

@@ -1,0 +1,31 @@
+// Helpers of the tests of limits, unmet reports and migration.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "sim/cluster/cluster.h"
+
+namespace flowdisk::sim {
+
+/// One unit per request, at a sixteenth of the simulation cost of 8 KiB.
+inline const WorkloadOptions kSectorFlood{.queue_depth = 128, .sizes = {{kSectorBytes}}};
+
+inline void crash_managers(SimCluster& cluster) {
+  for (ManagerNode* manager : cluster.get_managers()) {
+    manager->crash();
+  }
+}
+
+inline double measure_rate(SimCluster& cluster, const SimDisk& disk, Duration duration) {
+  return disk.measure_period(cluster.run_period(duration)).units_per_second;
+}
+
+/// Returns the body of a call that must succeed.
+inline nlohmann::json call_api_checked(SimCluster& cluster, const std::string& method,
+                                       const std::string& target, const nlohmann::json& body = {}) {
+  ApiResult result = cluster.call_api(method, target, body);
+  EXPECT_EQ(result.status / 100, 2) << target << ": " << result.body;
+  return std::move(result.body);
+}
+
+}  // namespace flowdisk::sim

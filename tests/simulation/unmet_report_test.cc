@@ -1,0 +1,118 @@
+// Every missed reservation is reported with its cause, and nothing else is.
+#include "simulation/host_support.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using testing::Each;
+using testing::IsEmpty;
+using testing::Not;
+
+/// Four servers of 2,000 units per second.
+class UnmetReport : public testing::Test {
+ protected:
+  SimDisk& start_flow(uint64_t reservation, double rate, uint32_t queue_depth = 64) {
+    SimDisk& disk =
+        cluster.add_disk({.host = cluster.get_disks().size() % 2, .reservation = reservation});
+    disk.start_workload({.rate = rate, .queue_depth = queue_depth, .sizes = {{kSectorBytes}}});
+    return disk;
+  }
+
+  /// Returns the status and reason of the first disk.
+  std::string get_flow_state() {
+    const nlohmann::json flow = call_api_checked(cluster, "GET", "/v1/flows").at("items").at(0);
+    return fmt::format("{} {}", flow.at("status").get<std::string>(),
+                       flow.at("reason").get<std::string>());
+  }
+
+  std::vector<std::string> list_event_causes() {
+    std::vector<std::string> causes;
+    const nlohmann::json page = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+    for (const nlohmann::json& event : page.at("items")) {
+      causes.push_back(event.at("cause"));
+    }
+    return causes;
+  }
+
+  void expect_cause(const std::string& cause, Duration timeout) {
+    EXPECT_TRUE(cluster.wait_until([&] { return get_flow_state() == "unmet " + cause; }, timeout))
+        << get_flow_state();
+    cluster.run_for(8s);
+    EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each(cause)));
+  }
+
+  SimCluster cluster;
+};
+
+TEST_F(UnmetReport, FlowsThatGetAllTheyAskForAreNeverUnmetInAStorm) {
+  start_flow(1000, 100);
+  start_flow(1000, 950);
+  start_flow(500, 0);
+  cluster.add_disk({.reservation = 500})
+      .start_workload({.rate = 400, .is_poisson = true, .batch_size = 32, .queue_depth = 64});
+  cluster.add_disk({.reservation = 500}).start_workload({.on_time = 300ms, .off_time = 1700ms});
+  cluster.add_disk({.reservation = 300}).start_workload({.rate = 2, .sizes = {{kMiB}}});
+  cluster.add_disk({.reservation = 300, .limit = 300}).start_workload(kSectorFlood);
+  cluster.add_disk({.reservation = 7, .limit = 7}).start_workload(kSectorFlood);
+  cluster.run_for(6s);
+  for (int index = 0; index < 8; ++index) {
+    start_flow(0, 0);
+  }
+  cluster.run_for(12s);
+  EXPECT_THAT(list_event_causes(), IsEmpty());
+}
+
+TEST_F(UnmetReport, QueueTooShallowForItsReservationIsNotUnmet) {
+  const SimDisk& disk = start_flow(5000, 0, 1);
+  EXPECT_LT(measure_rate(cluster, disk, 8s), 4000);
+  EXPECT_THAT(list_event_causes(), IsEmpty());
+}
+
+TEST_F(UnmetReport, Overcommitted) {
+  start_flow(3700, 0);
+  start_flow(3700, 0);
+  expect_cause("overcommitted", 7s);
+}
+
+TEST_F(UnmetReport, OvercommittedWhileTheManagerIsDown) {
+  start_flow(6000, 0);
+  start_flow(6000, 0);
+  crash_managers(cluster);
+  cluster.run_for(8s);
+  cluster.stop_workloads();
+  cluster.run_for(8s);
+  cluster.get_host(0).restart();
+  cluster.get_host(1).crash();
+  cluster.get_manager(0).start();
+  cluster.run_for(8s);
+  EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("overcommitted")));
+}
+
+TEST_F(UnmetReport, SlowServer) {
+  start_flow(3000, 2500);
+  cluster.run_for(8s);
+  cluster.get_server(1).get_role().set_model_speed(0.15);
+  expect_cause("slow_server", 4s);
+}
+
+TEST_F(UnmetReport, ServerFailover) {
+  start_flow(1000, 800);
+  cluster.run_for(8s);
+  cluster.get_server(1).set_paused(true);
+  expect_cause("failover", 2s);
+  EXPECT_TRUE(cluster.wait_until([&] { return get_flow_state().starts_with("ok"); }, 5s));
+}
+
+TEST_F(UnmetReport, PausedHostIsUnknownAndThenReportsItsStall) {
+  start_flow(1000, 800);
+  cluster.run_for(8s);
+  cluster.get_host(0).set_paused(true);
+  cluster.run_for(3s);
+  EXPECT_EQ(get_flow_state(), "unknown host_silent");
+  cluster.get_host(0).set_paused(false);
+  cluster.run_for(8s);
+  EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("host_stalled")));
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -5,6 +5,9 @@
 namespace flowdisk::host {
 namespace {
 
+/// Keeps a client that retries each failure at once from occupying the agent.
+constexpr Duration kRejectionDelay = 50ms;
+
 /// `result` is a `DiskReply::result` other than success.
 nbd::RequestError describe_failure(std::optional<IoResult> result) {
   if (!result) {
@@ -31,10 +34,6 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_requ
       advance_timer_(context.loop, [this] { advance_queues(); }) {}
 
 void RequestPipeline::submit(nbd::Request request) {
-  if (mode_ == Mode::kRejecting) {
-    request.client->send_error(request, describe_failure(IoResult::kFenced));
-    return;
-  }
   const Time now = context_.loop.now();
   const RequestCost cost = compute_cost(request);
   meter_.record_arrival(cost, now);
@@ -45,8 +44,10 @@ void RequestPipeline::submit(nbd::Request request) {
   }
   if (mode_ == Mode::kServing) {
     dispatch_requests();
-  } else {
+  } else if (mode_ == Mode::kHolding) {
     on_request_held_();
+  } else {
+    advance_timer_.start_no_later_than(now + kRejectionDelay);
   }
 }
 
@@ -60,6 +61,7 @@ void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
   if (flow_ != nullptr) {
     flow_->discard_requests(client_id, only_writes);
   }
+  advance_timer_.start_soon();
 }
 
 void RequestPipeline::set_policy(const pb::FlowPolicy& policy) {
@@ -96,6 +98,10 @@ void RequestPipeline::drain(Task on_drained) {
 
 void RequestPipeline::reject_requests() {
   mode_ = Mode::kRejecting;
+  advance_timer_.start_soon();
+}
+
+void RequestPipeline::fail_fenced_requests() {
   const nbd::RequestError error = describe_failure(IoResult::kFenced);
   fail_undispatched_requests([](const nbd::Request&) { return true; }, error);
   // The budget now belongs to the next owner.
@@ -135,6 +141,9 @@ RequestCost RequestPipeline::compute_cost(const nbd::Request& request) const {
 }
 
 void RequestPipeline::advance_queues() {
+  if (mode_ == Mode::kRejecting) {
+    fail_fenced_requests();
+  }
   send_replies();
   dispatch_requests();
   if (on_drained_ && waiting_.empty() && dispatched_.empty() && completed_.empty()) {
@@ -228,7 +237,6 @@ void RequestPipeline::fail_undispatched_requests(
       }
     }
   }
-  advance_timer_.start_soon();
 }
 
 void RequestPipeline::detect_overdue_requests(bool is_session_exclusive, Time now) {

@@ -61,6 +61,7 @@ class RequestPipeline final : public nbd::Backend {
   void handle_completion(Queue::iterator entry, DiskReply reply);
   void send_replies();
   void fail_request(Queue& queue, Queue::iterator entry, const nbd::RequestError& error);
+  void fail_fenced_requests();
   void fail_undispatched_requests(absl::FunctionRef<bool(const nbd::Request&)> predicate,
                                   const nbd::RequestError& error);
   void detect_overdue_requests(bool is_session_exclusive, Time now);

@@ -12,7 +12,6 @@ from local_cluster import REPOSITORY, run_program, wait_until
 
 EXAMPLES = REPOSITORY / "packaging/examples"
 KERNEL_DIRECTORY = REPOSITORY / "build/guest-kernel"
-MODULES = "virtio virtio_ring virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci virtio_blk"
 MIB = 1 << 20
 BOOT_OFFSET, DATA_OFFSET, IMAGE_SIZE = 1 * MIB, 32 * MIB, 128 * MIB
 
@@ -20,12 +19,14 @@ BOOT_OFFSET, DATA_OFFSET, IMAGE_SIZE = 1 * MIB, 32 * MIB, 128 * MIB
 def build_initramfs(directory):
     root = directory / "initramfs"
     (root / "bin").mkdir(parents=True)
-    (root / "modules").mkdir()
     shutil.copy("/bin/busybox", root / "bin")
     (root / "bin/sh").symlink_to("busybox")
     shutil.copy(Path(__file__).parent / "guest/init.sh", root / "init")
-    for index, name in enumerate(MODULES.split()):
-        shutil.copy(next(KERNEL_DIRECTORY.rglob(f"{name}.ko")), root / f"modules/{index}.ko")
+    [modules] = KERNEL_DIRECTORY.glob("lib/modules/*")
+    module_directory = root / modules.relative_to(KERNEL_DIRECTORY)
+    module_directory.mkdir(parents=True)
+    for module in modules.rglob("virtio*.ko"):
+        shutil.copy(module, module_directory)
     run_program("sh", "-c", "find . | cpio --create --format newc >../initrd", cwd=root)
     return directory / "initrd"
 
@@ -129,9 +130,8 @@ def start_libvirt_machine(directory, socket_path):
         domain = domain.replace(old, new)
     (directory / "domain.xml").write_text(domain)
     (directory / "etc").mkdir()
-    (directory / "etc/qemu.conf").write_text(
-        f'user = "{directory.owner()}"\ngroup = "{directory.group()}"\nsecurity_driver = "none"\n'
-        'stdio_handler = "file"\nnamespaces = []\ncgroup_controllers = []\nremember_owner = 0\n'
-    )
-    command = ["virt-qemu-run", "--root", directory, directory / "domain.xml"]
+    (directory / "etc/qemu.conf").write_text('stdio_handler = "file"\n')
+    # As root, the driver needs the accounts and services of libvirt-daemon-system.
+    command = ["unshare", "--map-user=nobody", "--map-group=nogroup"]
+    command += ["virt-qemu-run", "--root", directory, directory / "domain.xml"]
     return VirtualMachine(directory, command)

@@ -7,9 +7,8 @@ trap 'echo "guest: exit status $?"; poweroff -f' EXIT
 mkdir -p /dev /mnt /proc /checksums
 mount -t devtmpfs none /dev
 mount -t proc none /proc
-for module in /modules/*; do
-  insmod "$module"
-done
+depmod
+modprobe -a virtio_pci virtio_blk
 mke2fs /dev/vda2
 mount -t ext4 -o errors=panic /dev/vda2 /mnt
 fstrim /mnt

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import socket
 import ssl
 import subprocess
 import time
@@ -37,6 +38,13 @@ def connect_nbd(uri):
     finally:
         with contextlib.suppress(nbd.Error):
             handle.shutdown()
+
+
+def connect_tls(cluster, section, key, context):
+    address = tomllib.loads((cluster.directory / "cluster.toml").read_text())[section][0][key]
+    host, port = (address[0] if isinstance(address, list) else address).split(":")
+    connection = socket.create_connection((host, int(port)), timeout=60)
+    return context.wrap_socket(connection, server_hostname=host)
 
 
 def get_socket_path(uri):

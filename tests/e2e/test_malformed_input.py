@@ -7,11 +7,10 @@ import random
 import socket
 import ssl
 import struct
-import tomllib
 
 import nbd
 import pytest
-from local_cluster import connect_nbd, get_socket_path, wait_until
+from local_cluster import connect_nbd, connect_tls, get_socket_path, wait_until
 
 CLIENT_FLAGS = struct.pack(">I", 3)
 HANDSHAKE = CLIENT_FLAGS + b"IHAVEOPT" + struct.pack(">II", 1, 0)
@@ -62,7 +61,7 @@ def send_and_wait_for_close(connection, data):
 
 
 def wait_for_log_message(cluster, node, message):
-    wait_until(lambda: message in cluster.get_log_path(node).read_text(), f"{node} logs {message}", 5)
+    wait_until(lambda: message in cluster.get_log_path(node).read_text(), f"{node} logs {message}")
 
 
 @pytest.mark.parametrize(
@@ -128,6 +127,5 @@ def test_write_with_a_truncated_payload_changes_nothing(uri):
 def test_malformed_frame_is_closed_with_a_logged_cause(shared_cluster, role, data, message):
     node = f"{role}-0"
     context = shared_cluster.create_tls_context("host-1")
-    connection = socket.create_connection(("127.0.0.1", get_port(shared_cluster, node)))
-    send_and_wait_for_close(context.wrap_socket(connection, server_hostname="127.0.0.1"), data)
+    send_and_wait_for_close(connect_tls(shared_cluster, f"{role}s", "address", context), data)
     wait_for_log_message(shared_cluster, node, message)

@@ -1,13 +1,11 @@
 """Credentials, disk isolation and file permissions."""
 
-import socket
 import ssl
 import stat
-import tomllib
 from pathlib import Path
 
 import pytest
-from local_cluster import Cluster, connect_nbd, run_flowdisk, wait_until
+from local_cluster import Cluster, connect_nbd, connect_tls, run_flowdisk, wait_until
 from verified_workload import verify_contents, write_random_contents
 from wire_client import IO_STATUS_OK, WireClient, get_message_class
 
@@ -39,12 +37,6 @@ def create_context(credentials=None, certificate_name="identity.crt"):
     if credentials:
         context.load_cert_chain(credentials / certificate_name, credentials / "identity.key")
     return context
-
-
-def connect_tls(cluster, section, key, context):
-    address = tomllib.loads((cluster.directory / "cluster.toml").read_text())[section][0][key]
-    host, port = (address[0] if isinstance(address, list) else address).split(":")
-    return context.wrap_socket(socket.create_connection((host, int(port)), timeout=60))
 
 
 def connect_first_server(cluster, node, section="servers"):

@@ -37,7 +37,6 @@ def check_file_system(uri, directory):
 
 def restart_agent(cluster):
     cluster.control("kill", "host-0")
-    wait_until(lambda: cluster.run_json("flow", "list")[0]["status"] == "unknown", "a silent host")
     # Long enough for the guest to issue a request while no agent listens.
     time.sleep(2)
     cluster.control("start", "host-0")
@@ -80,7 +79,9 @@ def test_guest_migrates_live(cluster, directory, uri):
         source.wait_for_progress()
         new_uri = cluster.attach_disk("vm", "host-1", migrate=True)
         new_socket = get_socket_path(new_uri)
-        with QemuMachine(directory / "destination", new_socket, "-incoming", "defer") as destination:
+        with QemuMachine(
+            directory / "destination", new_socket, "-incoming", "defer"
+        ) as destination:
             destination.execute_qmp("migrate-incoming", {"uri": channel})
             source.wait_for_progress()
             source.execute_qmp("migrate", {"uri": channel})

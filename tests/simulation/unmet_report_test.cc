@@ -27,7 +27,8 @@ class UnmetReport : public testing::Test {
 
   std::vector<std::string> list_event_causes() {
     std::vector<std::string> causes;
-    const nlohmann::json page = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+    const nlohmann::json page =
+        call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
     for (const nlohmann::json& event : page.at("items")) {
       causes.push_back(event.at("cause"));
     }

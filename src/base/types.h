@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 using Duration = std::chrono::nanoseconds;
 /// Monotonic time. Values from different nodes are not comparable.
 using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
-/// Calendar time, for display only. No protocol decision depends on it.
+/// Calendar time, which may jump. No promise depends on it.
 using WallTime = std::chrono::time_point<std::chrono::system_clock, Duration>;
 
 template <typename Signature>

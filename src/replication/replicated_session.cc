@@ -6,12 +6,6 @@
 #include "protocol/lease.h"
 
 namespace flowdisk {
-namespace {
-
-/// The sessions of a crash loop may have reached only servers that are unreachable now.
-constexpr uint32_t kCounterGap = 1024;
-
-}  // namespace
 
 ReplicatedSession::ReplicatedSession(PoolView& pool, SessionOptions options,
                                      Callback<void(ReplicatedSession*)> on_destroy)
@@ -82,7 +76,10 @@ void ReplicatedSession::handle_refusal(Session fence) {
     lose_disk();
     return;
   }
-  session_.counter = std::max(session_.counter, fence.counter + kCounterGap);
+  // Higher counters may have reached only servers that are unreachable now. The time exceeds them.
+  const auto wall_seconds =
+      static_cast<uint32_t>(pool_.loop.get_wall_time().time_since_epoch() / 1s);
+  session_.counter = std::max({session_.counter, fence.counter + 1, wall_seconds});
   ready_groups_.clear();
   open_timer_.start_soon();
   if (options_.on_counter_raised) {

@@ -16,8 +16,6 @@ constexpr Duration kPageRetryDelay = 100ms;
 /// The source has this many attempts to repair a lost extent before the loss is copied.
 constexpr int kRepairAttemptCount = 20;
 constexpr int kMaxPageFailureCount = 30;
-/// A substitute stops copying at this share of its capacity, so that a rebuild causes no ENOSPC.
-constexpr double kMaxSubstituteUsage = 0.9;
 
 }  // namespace
 
@@ -143,11 +141,11 @@ bool GroupSync::compare_extent(const Extent& incoming) {
 
 void GroupSync::continue_page() {
   while (!missing_ranges_.empty() && outstanding_units_ < kMaxOutstandingUnits) {
-    if (!has_room()) {
+    const auto [disk, range] = missing_ranges_.front();
+    if (!copier_.has_room(disk, range)) {
       finish(false);
       return;
     }
-    const auto [disk, range] = missing_ranges_.front();
     missing_ranges_.pop_front();
     outstanding_units_ += count_units(range.length);
     copier_.copy_range(disk, range, [this, length = range.length](bool is_copied) {
@@ -209,15 +207,6 @@ bool GroupSync::is_unsafe_to_keep(const Extent& extent) const {
         plan_.source.group, extent.disk);
   }
   return is_unsafe;
-}
-
-bool GroupSync::has_room() const {
-  const SpaceUsage usage = context_.store.get_space_usage();
-  return static_cast<double>(usage.used_bytes) <
-             kMaxSubstituteUsage * static_cast<double>(usage.capacity_bytes) ||
-         plan_.mode != SyncMode::kAuthoritative ||
-         is_home_server(context_.maps.get_map().groups(plan_.source.group),
-                        context_.maps.get_own_id());
 }
 
 }  // namespace flowdisk

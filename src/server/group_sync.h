@@ -63,7 +63,6 @@ class GroupSync {
   bool is_superseded(const Extent& local) const;
   bool should_replace(const Extent& incoming, const Extent& local) const;
   bool is_unsafe_to_keep(const Extent& extent) const;
-  bool has_room() const;
 
   const ServerContext context_;
   PeerLinks& links_;

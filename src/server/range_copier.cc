@@ -7,6 +7,15 @@
 #include "server/extent_merge.h"
 
 namespace flowdisk {
+namespace {
+
+/// A substitute stops copying at this share of its capacity, so that a rebuild causes no ENOSPC.
+constexpr double kMaxSubstituteUsage = 0.9;
+/// A home server may need as much as it held before. It leaves half of the store's reserve to the
+/// writes that already have a sequence and cannot be refused.
+constexpr double kMaxHomeUsage = 1.045;
+
+}  // namespace
 
 void encode_group_epoch(const CopySource& source, pb::GroupEpoch* message) {
   message->set_group(source.group);
@@ -67,9 +76,23 @@ bool RangeCopier::store_reply(DiskId disk, ByteRange range, const pb::SyncReply&
   });
 }
 
+bool RangeCopier::has_room(DiskId disk, ByteRange range) const {
+  const bool is_home =
+      is_home_server(context_.maps.get_map().groups(source_.group), context_.maps.get_own_id());
+  const SpaceUsage usage = context_.store.get_space_usage();
+  const double share =
+      static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
+  const auto is_unallocated = [](const Extent& local) { return local.kind == ExtentKind::kZero; };
+  return share < (is_home ? kMaxHomeUsage : kMaxSubstituteUsage) ||
+         select_ranges(context_.store, source_.group, disk, range, is_unallocated).empty();
+}
+
 bool RangeCopier::store_extent(Extent extent, const Buffer& data) {
   if (context_.access.is_deleted(extent.disk)) {
     return true;
+  }
+  if (extent.kind == ExtentKind::kData && !has_room(extent.disk, extent.range)) {
+    return false;
   }
   extent.is_in_doubt = extent.is_in_doubt && is_enforced(SafetyRule::kCopyInDoubt);
   if (is_enforced(SafetyRule::kCopyFences)) {

@@ -31,6 +31,8 @@ class RangeCopier {
   void copy_range(DiskId disk, ByteRange range, Callback<void(bool)> on_done);
   /// Applies one of the source's extents. Returns false if the store has no room.
   bool store_extent(Extent extent, const Buffer& data);
+  /// Returns false if data in `range` would take space that the hosts' writes need.
+  bool has_room(DiskId disk, ByteRange range) const;
 
  private:
   bool store_reply(DiskId disk, ByteRange range, const pb::SyncReply& reply, const Buffer& data);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "check/stalls.h"
 #include "sim/cluster/stored_data.h"
 
 namespace flowdisk::sim {
@@ -16,6 +17,22 @@ ClusterOptions set_server_speed(ClusterOptions options, double units_per_second)
   options.server.device_model = {.units_per_second = units_per_second};
   options.device_bytes = 128 * kMiB;
   return options;
+}
+
+/// For a reserved disk, the longest time for which one request is the oldest. For the others, whose
+/// queues drain at their fair share, the longest time without a completion.
+double measure_stall(const check::CheckPlan& plan, check::DiskRecord record) {
+  if (record.info.reservation == 0) {
+    std::erase_if(record.requests, std::not_fn(&check::Request::is_demand));
+    std::ranges::sort(record.requests, {}, &check::Request::completed);
+    Duration previous_completion{};
+    for (check::Request& request : record.requests) {
+      request.scheduled =
+          std::max(request.scheduled, std::exchange(previous_completion, request.completed));
+    }
+  }
+  return check::check_stalls(plan, record.info, check::find_stalls(record))
+      .longest_stall.get_length();
 }
 
 }  // namespace
@@ -31,18 +48,23 @@ StormCluster::StormCluster(ClusterOptions options, double server_units_per_secon
     add_disk({.host = host, .size_bytes = size_bytes});
   }
   add_disk({.size_bytes = kMiB, .limit = 50});
+  const auto greedy_depth = std::max<uint32_t>(8, 128 / host_count);
   for (const auto& disk : get_disks()) {
-    disk->start_workload({.rate = static_cast<double>(disk->get_record().info.reservation),
-                          .queue_depth = 64,
-                          .write_share = kWriteShare});
+    const auto rate = static_cast<double>(disk->get_record().info.reservation);
+    disk->start_workload(
+        {.rate = rate, .queue_depth = rate > 0 ? 64 : greedy_depth, .write_share = kWriteShare});
   }
   run_for(2s);
 }
 
 void StormCluster::expect_promises_held(Duration max_stall) {
   EXPECT_THAT(finish_and_list_violations(), testing::IsEmpty());
-  const double stall_seconds = get_longest_stall();
-  fmt::print("longest stall: {:.3f} s\n", stall_seconds);
+  double stall_seconds = 0;
+  for (const auto& disk : get_disks()) {
+    stall_seconds = std::max(stall_seconds, measure_stall(get_plan(), disk->get_record()));
+  }
+  fmt::print("longest stall: {:.3f} s; with the draining of queues: {:.3f} s\n", stall_seconds,
+             get_longest_stall());
   EXPECT_LT(stall_seconds, to_seconds(max_stall));
   expect_intact_copies(*this);
 }

@@ -23,7 +23,9 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored)
       stored_(std::move(stored)),
       address_(make_export_address(context.socket_directory, get_attachment().name(),
                                    get_attachment().disk())),
-      pipeline_(context, get_attachment().disk(), [this] { request_ownership(); }),
+      pipeline_(
+          context, get_attachment().disk(), [this] { request_ownership(); },
+          [this] { return export_.has_unread_replies(); }),
       export_(context.loop, pipeline_, {get_attachment().name(), get_attachment().size_bytes()},
               context.nbd_memory),
       status_timer_(context.loop, [this] { report_status(); }),
@@ -34,7 +36,10 @@ Result<> AttachedDisk::start() {
     return result;
   }
   pipeline_.set_policy(get_attachment().policy());
-  pipeline_.restart_limiter(std::chrono::microseconds(stored_.max_lead_us()));
+  pipeline_.get_gate().restart(std::chrono::microseconds(stored_.max_lead_us()));
+  if (stored_.has_clients()) {
+    pipeline_.expect_reconnection();
+  }
   if (!get_attachment().is_standby()) {
     acquire_ownership();
   }
@@ -55,7 +60,7 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
   if (is_lower_limit(policy.limit(), previous.policy().limit()) ||
       is_lower_limit(policy.bandwidth_bytes(), previous.policy().bandwidth_bytes())) {
     // The manager may give the difference to another disk as soon as it has the status.
-    status_timer_.start_after(pipeline_.get_limiter().compute_lead(context_.loop.now()));
+    status_timer_.start_after(pipeline_.get_gate().compute_lead());
   }
   export_.set_size(attachment.size_bytes());
   pipeline_.set_policy(policy);
@@ -87,7 +92,8 @@ void AttachedDisk::apply_grant() {
 
 pb::StoredDisk AttachedDisk::get_stored_state() const {
   pb::StoredDisk stored = stored_;
-  stored.set_max_lead_us(pipeline_.get_lead_bound() / 1us);
+  stored.set_max_lead_us(pipeline_.get_gate().get_lead_bound() / 1us);
+  stored.set_has_clients(pipeline_.has_clients());
   return stored;
 }
 
@@ -101,7 +107,7 @@ void AttachedDisk::acquire_ownership() {
     return;
   }
   if (stored_.session_counter() == 0) {
-    pipeline_.restart_limiter(get_predecessor_lead());
+    pipeline_.get_gate().restart(get_predecessor_lead());
   }
   stored_.set_session_counter(stored_.session_counter() + 1);
   context_.store.save_state(pending_open_.emplace().guard([this] { open_session(); }));
@@ -129,19 +135,18 @@ void AttachedDisk::open_session() {
 void AttachedDisk::handle_lost_state() {
   if (!is_draining_) {
     stored_.set_session_counter(session_->get_session().counter);
-    pipeline_.restart_limiter(get_worst_lead());
-    context_.store.save_state([] {});
+    pipeline_.get_gate().restart(pipeline_.get_gate().compute_worst_lead());
+    context_.store.save_state();
   }
 }
 
 void AttachedDisk::handle_exclusive() {
-  const Time now = context_.loop.now();
   const Session session = session_->get_session();
-  const Duration own_lead = pipeline_.get_limiter().compute_lead(now);
+  LimitGate& gate = pipeline_.get_gate();
   if (!is_draining_ && !get_attachment().is_predecessor_released() &&
       stored_.exclusive_attach_epoch() != session.attach_epoch) {
     // The predecessor may have run until the fence, however long that took.
-    pipeline_.restart_limiter(std::max(own_lead, get_worst_lead() - kReadLeaseWait));
+    gate.restart(std::max(gate.compute_lead(), gate.compute_worst_lead() - kReadLeaseWait));
   }
   is_exclusive_ = true;
   stored_.set_exclusive_attach_epoch(session.attach_epoch);
@@ -190,14 +195,9 @@ Duration AttachedDisk::get_predecessor_lead() const {
   pb::LimiterState state;
   if (!get_attachment().is_predecessor_released() ||
       !state.ParseFromString(get_attachment().predecessor_limiter_state())) {
-    return get_worst_lead();
+    return pipeline_.get_gate().compute_worst_lead();
   }
   return std::chrono::microseconds(std::min<uint64_t>(state.lead_us(), kLedgerWindow / 1us));
-}
-
-Duration AttachedDisk::get_worst_lead() const {
-  return pipeline_.get_limiter().compute_max_lead(
-      {count_units(kMaxRequestBytes), kMaxRequestBytes});
 }
 
 FlowShare AttachedDisk::get_share() const {
@@ -216,7 +216,7 @@ pb::AttachmentStatus AttachedDisk::make_status(pb::AttachmentStatus::State state
   status.set_nbd_uri(address_.nbd_uri);
   if (state == pb::AttachmentStatus::STANDBY || state == pb::AttachmentStatus::RELEASED) {
     pb::LimiterState limiter_state;
-    limiter_state.set_lead_us(pipeline_.get_limiter().compute_lead(context_.loop.now()) / 1us);
+    limiter_state.set_lead_us(pipeline_.get_gate().compute_lead() / 1us);
     status.set_released_attach_epoch(stored_.exclusive_attach_epoch());
     status.set_limiter_state(limiter_state.SerializeAsString());
   }

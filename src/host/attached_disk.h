@@ -46,8 +46,6 @@ class AttachedDisk {
   void handle_drained();
   void request_ownership();
   Duration get_predecessor_lead() const;
-  /// Returns the lead to assume for a predecessor that left no record.
-  Duration get_worst_lead() const;
   FlowShare get_share() const;
   pb::AttachmentStatus make_status(pb::AttachmentStatus::State state) const;
   void report_status();

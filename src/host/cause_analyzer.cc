@@ -35,6 +35,9 @@ void CauseAnalyzer::sample_pool(bool was_host_stalled, Time now) {
       continue;
     }
     ++live_server_count;
+    if (state.load.deadline_lag_ms > 0) {
+      last_saturation_time_ = now;
+    }
     if (state.is_unresponsive || state.route == RouteKind::kNone) {
       last_unresponsive_time_ = now;
     } else if (state.route == RouteKind::kRedirected) {
@@ -58,7 +61,9 @@ pb::UnmetCause CauseAnalyzer::find_cause(Time recovery_time, Time now) const {
   if (is_recent(last_slow_server_time_)) {
     return pb::CAUSE_SLOW_SERVER;
   }
-  return is_recent(last_redirect_time_) ? pb::CAUSE_COORDINATOR_CAPACITY : pb::CAUSE_OVERCOMMITTED;
+  return is_recent(last_redirect_time_) && !is_recent(last_saturation_time_)
+             ? pb::CAUSE_COORDINATOR_CAPACITY
+             : pb::CAUSE_OVERCOMMITTED;
 }
 
 bool CauseAnalyzer::has_slow_server(size_t live_server_count) const {

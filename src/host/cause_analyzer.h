@@ -25,6 +25,7 @@ class CauseAnalyzer {
   std::vector<double> backlogs_;
   Time last_stall_time_ = Time::min();
   Time last_unresponsive_time_ = Time::min();
+  Time last_saturation_time_ = Time::min();
   Time last_redirect_time_ = Time::min();
   Time last_slow_server_time_ = Time::min();
 };

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kReportPeriod = 250ms;
 /// Long enough for the report to show the new rate and whether the flow is throttled.
 constexpr Duration kUrgentReportDelay = 100ms;
+constexpr Duration kIdleCheckPeriod = 500ms;
 
 }  // namespace
 
@@ -17,7 +18,8 @@ DemandReporter::DemandReporter(HostContext& context, const DiskTable& disks, Eve
       events_(events),
       causes_(context.pool),
       incarnation_(context.loop.generate_random()),
-      report_timer_(context.loop, [this] { send_report(); }) {
+      report_timer_(context.loop, [this] { send_report(); }),
+      idle_timer_(context.loop, [this] { check_idle_host(); }) {
   context.meters.request_report = [this](bool is_urgent) { request_report(is_urgent); };
 }
 
@@ -27,12 +29,25 @@ void DemandReporter::request_report(bool is_urgent) {
   report_timer_.start_no_later_than(report_time_);
 }
 
+void DemandReporter::check_idle_host() {
+  const Time now = context_.loop.now();
+  was_stalled_ |= now - idle_check_time_ > kOverdueTolerance;
+  if (was_stalled_ || describe_servers().SerializeAsString() != reported_server_states_) {
+    request_report(/*is_urgent=*/true);
+  } else {
+    idle_timer_.start_at(idle_check_time_ = now + kIdleCheckPeriod);
+  }
+}
+
 void DemandReporter::send_report() {
   const Time now = context_.loop.now();
-  const bool was_stalled = now - std::exchange(report_time_, Time::max()) > kOverdueTolerance;
+  was_stalled_ |= now - std::exchange(report_time_, Time::max()) > kOverdueTolerance;
+  const bool was_stalled = std::exchange(was_stalled_, false);
   causes_.sample_pool(was_stalled, now);
   pb::ControlMessage message;
   pb::DemandReport& report = *message.mutable_demand_report();
+  report = describe_servers();
+  reported_server_states_ = report.SerializeAsString();
   report.set_incarnation(incarnation_);
   report.set_time_us(now.time_since_epoch() / 1us);
   std::vector<MissedWindow> missed_windows;
@@ -50,15 +65,17 @@ void DemandReporter::send_report() {
     }
     *report.add_flows() = std::move(sample->report);
   }
-  add_server_states(report);
   context_.manager.send(message);
   events_.record_windows(missed_windows);
   if (!report.flows().empty()) {
     request_report(/*is_urgent=*/false);
+  } else {
+    idle_timer_.start_at(idle_check_time_ = now + kIdleCheckPeriod);
   }
 }
 
-void DemandReporter::add_server_states(pb::DemandReport& report) const {
+pb::DemandReport DemandReporter::describe_servers() const {
+  pb::DemandReport report;
   const pb::ClusterMap* map = context_.pool.get_map();
   const ServerId server_count = map != nullptr ? map->servers_size() : 0;
   for (ServerId server = 0; server < server_count; ++server) {
@@ -72,6 +89,7 @@ void DemandReporter::add_server_states(pb::DemandReport& report) const {
       report.add_forwarder_names(state.forwarder_name);
     }
   }
+  return report;
 }
 
 }  // namespace flowdisk::host

@@ -1,5 +1,5 @@
 // Samples the active flows once per period, for the manager's demand report and the unmet events.
-// It sets no timer while every flow is idle.
+// While every flow is idle, it reports only changes of the routes.
 #pragma once
 
 #include "host/cause_analyzer.h"
@@ -16,8 +16,10 @@ class DemandReporter {
   void request_report(bool is_urgent);
 
  private:
+  void check_idle_host();
   void send_report();
-  void add_server_states(pb::DemandReport& report) const;
+  /// Returns a report with only the fields about servers and forwarders.
+  pb::DemandReport describe_servers() const;
 
   HostContext& context_;
   const DiskTable& disks_;
@@ -26,7 +28,13 @@ class DemandReporter {
   const uint64_t incarnation_;
   /// `Time::max()` while no report is scheduled.
   Time report_time_ = Time::max();
+  Time idle_check_time_;
+  /// This process was paused or short of CPU since the previous report.
+  bool was_stalled_ = false;
+  /// The serialized result of `describe_servers` in the previous report.
+  std::string reported_server_states_;
   Timer report_timer_;
+  Timer idle_timer_;
 };
 
 }  // namespace flowdisk::host

@@ -7,10 +7,10 @@
 namespace flowdisk::host {
 namespace {
 
+/// Until a path timeout has passed, a silent server looks like a slow one.
+constexpr Duration kFirstSummaryInterval = 700ms;
 constexpr Duration kSummaryInterval = 5s;
 constexpr Duration kResendInterval = 2s;
-/// Changes are written to the state file at most this often.
-constexpr Duration kSaveDelay = 500ms;
 constexpr size_t kMaxReportEventCount = 1024;
 
 void merge_earlier_event(pb::UnmetEvent& event, const pb::UnmetEvent& earlier) {
@@ -18,18 +18,13 @@ void merge_earlier_event(pb::UnmetEvent& event, const pb::UnmetEvent& earlier) {
   event.set_duration_ms(event.duration_ms() +
                         std::max<int64_t>(event.time_ms() - earlier.time_ms(), 0));
   event.set_time_ms(std::min(event.time_ms(), earlier.time_ms()));
-  if (earlier.delivered_units() <= event.delivered_units()) {
-    event.set_delivered_units(earlier.delivered_units());
-    event.set_cause(earlier.cause());
-  }
+  event.set_delivered_units(std::min(event.delivered_units(), earlier.delivered_units()));
 }
 
 }  // namespace
 
 EventOutbox::EventOutbox(HostContext& context)
-    : context_(context),
-      send_timer_(context.loop, [this] { send_events(); }),
-      save_timer_(context.loop, [this] { context_.store.save_state(); }) {}
+    : context_(context), send_timer_(context.loop, [this] { send_events(); }) {}
 
 void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
   auto previous_runs = std::exchange(runs_, {});
@@ -40,21 +35,21 @@ void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
     event.set_delivered_units(window.delivered_rate);
     event.set_reservation(window.reservation);
     event.set_cause(window.cause);
-    const auto run = previous_runs.find(window.disk);
-    const bool is_first = run == previous_runs.end();
-    if (!is_first && run->second) {
-      merge_earlier_event(event, *std::exchange(run->second, std::nullopt));
+    Run& run = runs_[window.disk] = std::exchange(previous_runs[window.disk], {});
+    if (run.summary) {
+      merge_earlier_event(event, *run.summary);
     }
-    std::optional<pb::UnmetEvent>& summary = runs_[window.disk];
-    if (is_first || std::chrono::milliseconds(event.duration_ms()) >= kSummaryInterval) {
+    const Duration interval = run.has_event ? kSummaryInterval : kFirstSummaryInterval;
+    if (std::chrono::milliseconds(event.duration_ms()) >= interval) {
+      run = {.has_event = true};
       add_event(std::move(event));
     } else {
-      summary = std::move(event);
+      run.summary = std::move(event);
     }
   }
-  for (auto& [disk, summary] : previous_runs) {
-    if (summary) {
-      add_event(std::move(*summary));
+  for (auto& [disk, run] : previous_runs) {
+    if (run.summary) {
+      add_event(std::move(*run.summary));
     }
   }
 }
@@ -75,7 +70,7 @@ void EventOutbox::add_event(pb::UnmetEvent event) {
   }
   events_.push_back(std::move(event));
   send_timer_.start_soon();
-  save_timer_.start_no_later_than(context_.loop.now() + kSaveDelay);
+  context_.store.save_state_lazily();
 }
 
 void EventOutbox::handle_acknowledgement(const pb::EventAcknowledgement& acknowledgement) {
@@ -85,7 +80,7 @@ void EventOutbox::handle_acknowledgement(const pb::EventAcknowledgement& acknowl
   if (std::erase_if(events_, [&](const auto& event) { return ids.contains(event.id()); }) == 0) {
     return;
   }
-  save_timer_.start_no_later_than(context_.loop.now() + kSaveDelay);
+  context_.store.save_state_lazily();
   if (has_unsent_events) {
     send_timer_.start_soon();
   }

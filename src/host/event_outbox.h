@@ -23,8 +23,8 @@ class EventOutbox {
  public:
   explicit EventOutbox(HostContext& context);
 
-  /// `windows` has an entry for every disk whose window that ends now is a miss. The first miss of
-  /// a run gives an event at once; the following ones are summarized every few seconds.
+  /// `windows` has an entry for every disk whose window that ends now is a miss. A run of misses
+  /// gives an event within a second, and then one every few seconds.
   void record_windows(std::span<const MissedWindow> windows);
   /// Above `kMaxPendingEventCount`, merges `event` with the latest one of its disk.
   void add_event(pb::UnmetEvent event);
@@ -33,12 +33,16 @@ class EventOutbox {
   const std::deque<pb::UnmetEvent>& get_events() const { return events_; }
 
  private:
+  struct Run {
+    /// The windows that no event covers yet.
+    std::optional<pb::UnmetEvent> summary;
+    bool has_event = false;
+  };
+
   HostContext& context_;
-  /// For each disk in a run of misses: the windows that no event covers yet, if there are any.
-  absl::btree_map<DiskId, std::optional<pb::UnmetEvent>> runs_;
+  absl::btree_map<DiskId, Run> runs_;
   std::deque<pb::UnmetEvent> events_;
   Timer send_timer_;
-  Timer save_timer_;
 };
 
 }  // namespace flowdisk::host

@@ -25,18 +25,24 @@ nbd::RequestError describe_failure(std::optional<IoResult> result) {
 
 }  // namespace
 
-RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_request_held)
+RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_request_held,
+                                 Callback<bool()> has_unread_replies)
     : context_(context),
       disk_(disk),
       on_request_held_(std::move(on_request_held)),
-      lead_bound_(context.loop, context.store, [this] { advance_timer_.start_soon(); }),
-      meter_(context.meters, context.loop.now()),
-      advance_timer_(context.loop, [this] { advance_queues(); }) {}
+      advance_timer_(context.loop, [this] { advance_queues(); }),
+      gate_(context.loop, context.store, advance_timer_, std::move(has_unread_replies)),
+      meter_(context.meters, context.loop.now()) {}
 
 void RequestPipeline::submit(nbd::Request request) {
   const Time now = context_.loop.now();
   const RequestCost cost = compute_cost(request);
   meter_.record_arrival(cost, now);
+  gate_.record_arrival();
+  if (now < resend_end_time_) {
+    recovery_time_ = now;
+    meter_.record_overdue();
+  }
   Queue& queue = mode_ == Mode::kServing ? waiting_ : held_;
   queue.push_back({.request = std::move(request), .cost = cost, .arrival_time = now});
   if (queue.size() > 1) {
@@ -64,18 +70,19 @@ void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
   advance_timer_.start_soon();
 }
 
-void RequestPipeline::set_policy(const pb::FlowPolicy& policy) {
-  limiter_.set_limits({policy.limit(), policy.bandwidth_bytes(), policy.reservation()},
-                      context_.loop.now());
-  meter_.set_reservation(policy.reservation());
-  advance_timer_.start_soon();
+void RequestPipeline::set_has_clients(bool has_clients) {
+  if (std::exchange(is_reconnection_expected_, false)) {
+    resend_end_time_ = context_.loop.now() + kOverdueTolerance;
+  }
+  if (std::exchange(has_clients_, has_clients) != has_clients) {
+    context_.store.save_state_lazily();
+  }
 }
 
-void RequestPipeline::restart_limiter(Duration lead) {
-  const Time now = context_.loop.now();
-  limiter_.restart(lead, now);
-  limiter_start_time_ = now + lead;
-  lead_bound_.ensure_covers(lead);
+void RequestPipeline::set_policy(const pb::FlowPolicy& policy) {
+  gate_.set_limits({policy.limit(), policy.bandwidth_bytes(), policy.reservation()});
+  meter_.set_reservation(policy.reservation());
+  advance_timer_.start_soon();
 }
 
 void RequestPipeline::start(Flow& flow) {
@@ -153,23 +160,13 @@ void RequestPipeline::advance_queues() {
 }
 
 bool RequestPipeline::pass_limiter(Limiter::Stage stage, const Entry& entry) {
-  if (!limiter_.is_limited()) {
+  const auto throttle =
+      gate_.admit_request(stage, entry.cost, entry.arrival_time, entry.dispatch.time);
+  if (throttle == pb::FlowReport::THROTTLE_NONE) {
     return true;
   }
-  const Time now = context_.loop.now();
-  const Limiter::Release release = limiter_.get_release(stage, entry.cost, entry.arrival_time, now);
-  if (release.time > now) {
-    meter_.record_throttle(release.is_bandwidth_bound ? pb::FlowReport::THROTTLE_BANDWIDTH
-                                                      : pb::FlowReport::THROTTLE_LIMIT);
-    advance_timer_.start_no_later_than(release.time);
-    return false;
-  }
-  if (stage == Limiter::Stage::kReply &&
-      !lead_bound_.ensure_covers(limiter_.compute_max_lead(entry.cost))) {
-    return false;
-  }
-  limiter_.charge(stage, entry.cost, now);
-  return true;
+  meter_.record_throttle(throttle);
+  return false;
 }
 
 void RequestPipeline::dispatch_requests() {
@@ -245,7 +242,7 @@ void RequestPipeline::detect_overdue_requests(bool is_session_exclusive, Time no
   };
   const bool is_late = !dispatched_.empty() && dispatched_.front().dispatch.overdue_time < now;
   const bool is_recovering = (is_late && !is_session_exclusive) || has_waited_until(held_, now) ||
-                             has_waited_until(waiting_, std::min(now, limiter_start_time_));
+                             has_waited_until(waiting_, std::min(now, gate_.get_start_time()));
   if (is_recovering) {
     recovery_time_ = now;
   }

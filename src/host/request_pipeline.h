@@ -8,9 +8,8 @@
 #include <list>
 
 #include "host/host_context.h"
-#include "host/lead_bound.h"
+#include "host/limit_gate.h"
 #include "nbd/client.h"
-#include "qos/limiter.h"
 
 namespace flowdisk::host {
 
@@ -18,16 +17,21 @@ namespace flowdisk::host {
 class RequestPipeline final : public nbd::Backend {
  public:
   /// `on_request_held` runs when `has_held_requests` becomes true.
-  RequestPipeline(HostContext& context, DiskId disk, Task on_request_held);
+  RequestPipeline(HostContext& context, DiskId disk, Task on_request_held,
+                  Callback<bool()> has_unread_replies);
 
   void submit(nbd::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
+  void set_has_clients(bool has_clients) override;
+
+  /// Returns the value to store.
+  bool has_clients() const { return has_clients_; }
+  /// Declares that the previous process had clients, which may be waiting to resend requests.
+  void expect_reconnection() { is_reconnection_expected_ = true; }
 
   void set_policy(const pb::FlowPolicy& policy);
-  /// Empties the budgets, and admits nothing for `lead`.
-  void restart_limiter(Duration lead);
-  const Limiter& get_limiter() const { return limiter_; }
-  Duration get_lead_bound() const { return lead_bound_.get_value(); }
+  LimitGate& get_gate() { return gate_; }
+  const LimitGate& get_gate() const { return gate_; }
 
   /// Sends requests to `flow`, which must stay valid until a drain ends.
   void start(Flow& flow);
@@ -77,15 +81,16 @@ class RequestPipeline final : public nbd::Backend {
   Queue waiting_;
   Queue dispatched_;
   Queue completed_;
-  Limiter limiter_;
-  /// The end of the delay that `restart_limiter` imposed.
-  Time limiter_start_time_;
-  LeadBound lead_bound_;
+  bool has_clients_ = false;
+  bool is_reconnection_expected_ = false;
+  /// A request that arrives before this time was sent to the previous process first.
+  Time resend_end_time_ = Time::min();
+  Timer advance_timer_;
+  LimitGate gate_;
   FlowMeter meter_;
   Time recovery_time_ = Time::min();
   Time last_sample_time_;
   Duration last_flow_wait_time_{};
-  Timer advance_timer_;
 };
 
 }  // namespace flowdisk::host

@@ -6,6 +6,7 @@ namespace flowdisk::host {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
+constexpr Duration kLazySaveDelay = 500ms;
 
 uint32_t compute_checksum(const std::string& bytes) {
   return compute_crc32c(std::as_bytes(std::span(bytes)));
@@ -18,7 +19,8 @@ StateStore::StateStore(EventLoop& loop, StateFile& file, Callback<pb::HostState(
     : file_(file),
       get_state_(std::move(get_state)),
       on_error_(std::move(on_error)),
-      write_timer_(loop, [this] { write_file(); }) {}
+      write_timer_(loop, [this] { write_file(); }),
+      lazy_timer_(loop, [this] { save_state(); }) {}
 
 Result<pb::HostState> StateStore::load_state() {
   const Result<std::string> contents = file_.load();
@@ -50,6 +52,12 @@ void StateStore::save_state(Task on_durable) {
   }
   is_dirty_ = true;
   write_timer_.start_soon();
+}
+
+void StateStore::save_state_lazily() {
+  if (!lazy_timer_.is_pending()) {
+    lazy_timer_.start_after(kLazySaveDelay);
+  }
 }
 
 void StateStore::write_file() {

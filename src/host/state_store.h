@@ -21,6 +21,8 @@ class StateStore {
   /// Runs `on_durable`, if set, once a state no older than this call is durable. Concurrent calls
   /// share one write, and their tasks run in order.
   void save_state(Task on_durable = {});
+  /// Saves within half a second. For frequent changes on which no guarantee depends.
+  void save_state_lazily();
   /// Protects the file from the partial state of an agent that failed to start.
   void disable_writes() { is_disabled_ = true; }
 
@@ -35,6 +37,7 @@ class StateStore {
   bool is_dirty_ = false;
   bool is_writing_ = false;
   Timer write_timer_;
+  Timer lazy_timer_;
   Lifetime lifetime_;
 };
 

@@ -1,6 +1,8 @@
 #include "linux/socket_connection.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include "linux/ring.h"
 
@@ -23,6 +25,13 @@ class Stream final : public std::enable_shared_from_this<Stream> {
 
   void set_handler(ConnectionHandler& handler) { handler_ = &handler; }
   size_t get_queued_bytes() const { return queue_.get_size() + transport_bytes_; }
+
+  bool has_undelivered_bytes() const {
+    int byte_count = 0;
+    return get_queued_bytes() > 0 ||
+           (!is_closed_ && ioctl(transport_->get_descriptor(), SIOCOUTQ, &byte_count) == 0 &&
+            byte_count > 0);
+  }
 
   void set_reading(bool is_enabled) {
     is_reading_ = is_enabled;
@@ -202,6 +211,7 @@ class SocketConnection final : public Connection {
   void send(ByteSpan bytes) override { stream_->enqueue(bytes); }
   void send(Buffer buffer) override { stream_->enqueue(std::move(buffer)); }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  bool has_undelivered_bytes() const override { return stream_->has_undelivered_bytes(); }
   void set_reading(bool is_enabled) override { stream_->set_reading(is_enabled); }
   const Identity& get_peer() const override { return peer_; }
 

@@ -36,6 +36,8 @@ class Backend {
   /// Fails the writes of `client_id`, and its other requests too unless `only_writes`, as far as
   /// they are not ordered yet. None of its writes may take effect after a later `submit`.
   virtual void discard_requests(uint64_t client_id, bool only_writes) = 0;
+  /// The export has accepted a connection, or has removed its last one.
+  virtual void set_has_clients(bool /*has_clients*/) {}
 };
 
 /// What the connections to one export share.
@@ -59,6 +61,7 @@ class Client final : private ConnectionHandler {
   bool is_negotiating() const { return handshake_ != nullptr; }
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return connection_ == nullptr && request_count_ == 0; }
+  bool has_unread_replies() const { return connection_ && connection_->has_undelivered_bytes(); }
 
   /// `data` holds the consecutive pieces of a read.
   void send_success(const Request& request, std::span<Buffer> data);

@@ -39,6 +39,11 @@ void Export::add_connection(std::unique_ptr<Connection> connection) {
     clients_.erase(evicted);
   }
   clients_.push_back(std::make_unique<Client>(++last_client_id_, std::move(connection), context_));
+  context_.backend.set_has_clients(true);
+}
+
+bool Export::has_unread_replies() const {
+  return std::ranges::any_of(clients_, &Client::has_unread_replies);
 }
 
 void Export::service_clients() {
@@ -46,6 +51,9 @@ void Export::service_clients() {
     client->resume();
   }
   std::erase_if(clients_, [](const auto& client) { return client->is_finished(); });
+  if (clients_.empty()) {
+    context_.backend.set_has_clients(false);
+  }
 }
 
 }  // namespace flowdisk::nbd

@@ -24,6 +24,7 @@ class Export {
   /// Open connections may use the new range, but NBD announces a size only in the handshake.
   void set_size(uint64_t size_bytes) { context_.description.size_bytes = size_bytes; }
   size_t get_connection_count() const { return clients_.size(); }
+  bool has_unread_replies() const;
 
  private:
   void service_clients();

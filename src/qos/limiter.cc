@@ -45,6 +45,12 @@ void Limiter::charge(Stage stage, RequestCost cost, Time now) {
   budgets.bytes.charge(cost.bytes, now);
 }
 
+void Limiter::postpone_replies(Time start_time, Time now) {
+  Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
+  budgets.units.postpone_charges(start_time, now);
+  budgets.bytes.postpone_charges(start_time, now);
+}
+
 Duration Limiter::compute_lead(Time now) const {
   const Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
   return std::max(budgets.units.compute_lead(now), budgets.bytes.compute_lead(now));

@@ -40,6 +40,8 @@ class Limiter {
   /// `arrival_time` is when the client's request arrived, at either stage.
   Release get_release(Stage stage, RequestCost cost, Time arrival_time, Time now);
   void charge(Stage stage, RequestCost cost, Time now);
+  /// Counts the replies since `start_time` as sent at `now`.
+  void postpone_replies(Time start_time, Time now);
 
   /// Returns the lead of the replies so far.
   Duration compute_lead(Time now) const;

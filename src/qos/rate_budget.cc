@@ -65,6 +65,18 @@ void RateBudget::charge(uint64_t amount, Time now) {
   append_entry(now + kLedgerWindow, fraction);
 }
 
+void RateBudget::postpone_charges(Time start_time, Time now) {
+  double fraction = 0;
+  while (!ledger_.empty() && ledger_.back().expiry >= start_time + kLedgerWindow) {
+    fraction += ledger_.back().fraction;
+    ledger_.pop_back();
+  }
+  if (fraction > 0) {
+    used_fraction_ -= fraction;
+    append_entry(now + kLedgerWindow, fraction);
+  }
+}
+
 Duration RateBudget::compute_lead(Time now) const {
   Duration lead{};
   double suffix_fraction = used_fraction_;

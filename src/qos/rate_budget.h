@@ -32,6 +32,8 @@ class RateBudget {
   Time get_release_time(uint64_t amount, Time arrival_time, Time now);
   /// Requires that the release time has come.
   void charge(uint64_t amount, Time now);
+  /// Moves the charges since `start_time` to `now`.
+  void postpone_charges(Time start_time, Time now);
 
   /// Returns the time in which the rate earns `amount`.
   Duration get_cost(uint64_t amount) const { return convert_to_duration(get_fraction(amount)); }

@@ -62,6 +62,9 @@ class Connection {
   /// Like `send(ByteSpan)`, but may keep a reference instead of a copy.
   virtual void send(Buffer buffer) = 0;
   virtual size_t get_queued_bytes() const = 0;
+  /// Returns true while bytes are queued or, on a Unix socket, the peer has not read all of them.
+  /// May cost a system call.
+  virtual bool has_undelivered_bytes() const { return get_queued_bytes() > 0; }
   /// While reading is disabled, `handle_data` is not called and the peer gets backpressure.
   virtual void set_reading(bool is_enabled) = 0;
   /// Valid for an accepted connection, and after `handle_connected`.

@@ -11,6 +11,7 @@ import struct
 import nbd
 import pytest
 from local_cluster import connect_nbd, connect_tls, get_socket_path, wait_until
+from wire_client import CLIENT_TYPE, FRAME_HEADER, WIRE_VERSION, WireClient
 
 CLIENT_FLAGS = struct.pack(">I", 3)
 HANDSHAKE = CLIENT_FLAGS + b"IHAVEOPT" + struct.pack(">II", 1, 0)
@@ -41,9 +42,9 @@ def encode_write_header(length):
     return struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, length)
 
 
-def encode_frame_header(version=1, body_size=0):
+def encode_frame_header(version=WIRE_VERSION, body_size=0):
     """The checksum is wrong."""
-    return struct.pack("<IHHIII", 1, version, 3, body_size, 0, 0)
+    return FRAME_HEADER.pack(1, version, CLIENT_TYPE, body_size, 0, 0)
 
 
 def connect_unix(uri):
@@ -127,5 +128,6 @@ def test_write_with_a_truncated_payload_changes_nothing(uri):
 def test_malformed_frame_is_closed_with_a_logged_cause(shared_cluster, role, data, message):
     node = f"{role}-0"
     context = shared_cluster.create_tls_context("host-1")
-    send_and_wait_for_close(connect_tls(shared_cluster, f"{role}s", "address", context), data)
+    client = WireClient(connect_tls(shared_cluster, f"{role}s", "address", context))
+    send_and_wait_for_close(client.connection, data)
     wait_for_log_message(shared_cluster, node, message)

@@ -60,6 +60,22 @@ TEST(Limit, NoBurstFollowsIdleTimeAnAgentPauseOrAPathStall) {
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
 }
 
+TEST(Limit, RepliesThatAPausedClientReadsTogetherStayWithinTheLimit) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.limit = 500});
+  disk.start_workload(kSectorFlood);
+  SimProcess& client = cluster.get_client_environment().process;
+  for (const Duration pause : {20ms, 34ms, 50ms, 300ms, 6000ms}) {
+    cluster.run_for(6s);
+    client.set_paused(true);
+    cluster.run_for(pause);
+    client.set_paused(false);
+  }
+  cluster.run_for(6s);
+  EXPECT_GE(measure_rate(cluster, disk, 20s), 0.99 * 500);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
 TEST(Limit, ReconnectsGainNothing) {
   SimCluster cluster;
   SimDisk& disk = cluster.add_disk({.limit = 500});
@@ -115,6 +131,17 @@ TEST_P(LimitAcrossOwners, MoveThenRestartWithoutAManager) {
 TEST_P(LimitAcrossOwners, MoveFromAHostThatTheManagerCannotReach) {
   cluster.get_network().block_both_ways({"host-0", "manager-0"});
   ASSERT_TRUE(cluster.attach_disk(disk, 1));
+}
+
+TEST_P(LimitAcrossOwners, MoveFromAPausedHostThatResumesWithQueuedReplies) {
+  cluster.get_network().block_one_way({.destination = "host-0"});
+  cluster.run_for(250ms);
+  cluster.get_host(0).set_paused(true);
+  cluster.get_network().heal_all();
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  saturate_disk();
+  cluster.run_for(6s);
+  cluster.get_host(0).set_paused(false);
 }
 
 TEST_P(LimitAcrossOwners, AgentRestartWithAnEmptyStateFile) {

@@ -104,6 +104,38 @@ TEST_F(UnmetReport, ServerFailover) {
   EXPECT_TRUE(cluster.wait_until([&] { return get_flow_state().starts_with("ok"); }, 5s));
 }
 
+TEST_F(UnmetReport, AgentRestart) {
+  start_flow(1000, 800, 8);
+  cluster.run_for(8s);
+  cluster.get_host(0).crash();
+  cluster.run_for(2s);
+  cluster.get_host(0).start();
+  expect_cause("failover", 2s);
+}
+
+TEST_F(UnmetReport, SlowForwarders) {
+  start_flow(2000, 0, 8);
+  cluster.cut_direct_paths(0);
+  cluster.run_for(10s);
+  cluster.get_network().get_options().latency = {2ms, 3ms};
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return get_flow_state() == "unmet coordinator_capacity"; }, 7s))
+      << get_flow_state();
+}
+
+TEST_F(UnmetReport, IdleHostReportsItsFailback) {
+  const auto has_path = [&](const std::string& path) {
+    return call_api_checked(cluster, "GET", "/v1/flows").at("items").at(0).at("path") == path;
+  };
+  start_flow(0, 100);
+  cluster.cut_direct_paths(0);
+  ASSERT_TRUE(cluster.wait_until([&] { return has_path("redirected"); }));
+  cluster.stop_workloads();
+  cluster.run_for(2s);
+  cluster.get_network().heal_all();
+  EXPECT_TRUE(cluster.wait_until([&] { return has_path("direct"); }));
+}
+
 TEST_F(UnmetReport, PausedHostIsUnknownAndThenReportsItsStall) {
   start_flow(1000, 800);
   cluster.run_for(8s);

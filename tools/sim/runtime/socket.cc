@@ -26,6 +26,9 @@ class Socket::Handle final : public Connection {
   void send(ByteSpan bytes) override { socket_->queue_bytes(bytes); }
   void send(Buffer buffer) override { socket_->queue_buffer(std::move(buffer)); }
   size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
+  bool has_undelivered_bytes() const override {
+    return socket_->queued_bytes_ > 0 || (socket_->peer_ && socket_->peer_->inbound_bytes_ > 0);
+  }
   const Identity& get_peer() const override { return socket_->peer_identity_; }
   void set_reading(bool is_enabled) override {
     socket_->is_reading_ = is_enabled;

@@ -1,0 +1,82 @@
+#include "host/limit_gate.h"
+
+#include <algorithm>
+
+#include "protocol/lease.h"
+
+namespace flowdisk::host {
+namespace {
+
+constexpr Duration kMinDeliveryCheckInterval = 10ms;
+constexpr Duration kMaxDeliveryCheckInterval = 500ms;
+
+}  // namespace
+
+LimitGate::LimitGate(EventLoop& loop, StateStore& store, Timer& retry_timer,
+                     Callback<bool()> has_unread_replies)
+    : loop_(loop),
+      retry_timer_(retry_timer),
+      has_unread_replies_(std::move(has_unread_replies)),
+      lead_bound_(loop, store, [this] { retry_timer_.start_soon(); }),
+      delivery_timer_(loop, [this] { check_delivery(); }) {}
+
+void LimitGate::restart(Duration lead) {
+  const Time now = loop_.now();
+  limiter_.restart(lead, now);
+  start_time_ = now + lead;
+  lead_bound_.ensure_covers(lead);
+}
+
+pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestCost cost,
+                                                  Time arrival_time, Time dispatch_time) {
+  if (!limiter_.is_limited()) {
+    return pb::FlowReport::THROTTLE_NONE;
+  }
+  const Time now = loop_.now();
+  const bool is_reply = stage == Limiter::Stage::kReply;
+  Limiter::Release release = limiter_.get_release(stage, cost, arrival_time, now);
+  if (is_reply && now - std::max({release.time, dispatch_time, start_time_}) > kReadLease) {
+    // After such a stall another host may own the disk and have used the budget.
+    restart(Duration::zero());
+    release = limiter_.get_release(stage, cost, arrival_time, now);
+  }
+  if (release.time > now) {
+    retry_timer_.start_no_later_than(release.time);
+    return release.is_bandwidth_bound ? pb::FlowReport::THROTTLE_BANDWIDTH
+                                      : pb::FlowReport::THROTTLE_LIMIT;
+  }
+  if (is_reply && !lead_bound_.ensure_covers(limiter_.compute_max_lead(cost))) {
+    return pb::FlowReport::THROTTLE_LIMIT;
+  }
+  limiter_.charge(stage, cost, now);
+  if (is_reply && !delivery_timer_.is_pending()) {
+    undelivered_time_ = last_check_time_ = now;
+    has_arrival_ = false;
+    delivery_timer_.start_at(now + kMinDeliveryCheckInterval);
+  }
+  return pb::FlowReport::THROTTLE_NONE;
+}
+
+Duration LimitGate::compute_worst_lead() const {
+  return limiter_.compute_max_lead({count_units(kMaxRequestBytes), kMaxRequestBytes});
+}
+
+void LimitGate::check_delivery() {
+  // A paused client reads its replies together, so they count from when it does.
+  const Time now = loop_.now();
+  if (now - undelivered_time_ > kLedgerWindow - kPolicyWindow) {
+    limiter_.postpone_replies(undelivered_time_, now);
+    lead_bound_.ensure_covers(limiter_.compute_lead(now));
+  }
+  if (!has_unread_replies_()) {
+    return;
+  }
+  if (std::exchange(has_arrival_, false)) {
+    undelivered_time_ = last_check_time_;
+  }
+  last_check_time_ = now;
+  delivery_timer_.start_after(std::clamp((now - undelivered_time_) / 8, kMinDeliveryCheckInterval,
+                                         kMaxDeliveryCheckInterval));
+}
+
+}  // namespace flowdisk::host

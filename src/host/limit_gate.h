@@ -1,0 +1,52 @@
+// Connects one disk's limiter to the clock, the state file and the client's sockets, so that the
+// limit also holds across crashes and pauses (journal/limiter.md).
+#pragma once
+
+#include "host/lead_bound.h"
+#include "qos/limiter.h"
+
+namespace flowdisk::host {
+
+class LimitGate {
+ public:
+  /// The gate starts `retry_timer` for the time at which a refused request may pass.
+  LimitGate(EventLoop& loop, StateStore& store, Timer& retry_timer,
+            Callback<bool()> has_unread_replies);
+
+  void set_limits(const Limits& limits) { limiter_.set_limits(limits, loop_.now()); }
+  /// Empties the budgets, and admits nothing for `lead`.
+  void restart(Duration lead);
+  /// Returns the end of the delay that `restart` imposed.
+  Time get_start_time() const { return start_time_; }
+
+  /// Records that a client has sent a request.
+  void record_arrival() { has_arrival_ = true; }
+  /// Charges the request and returns `THROTTLE_NONE`, or returns what it must wait for.
+  /// `dispatch_time` matters at the reply stage only.
+  pb::FlowReport::Throttle admit_request(Limiter::Stage stage, RequestCost cost, Time arrival_time,
+                                         Time dispatch_time);
+
+  Duration compute_lead() const { return limiter_.compute_lead(loop_.now()); }
+  /// Returns the lead to assume for a predecessor that left no record.
+  Duration compute_worst_lead() const;
+  /// Returns the value to store.
+  Duration get_lead_bound() const { return lead_bound_.get_value(); }
+
+ private:
+  void check_delivery();
+
+  EventLoop& loop_;
+  Timer& retry_timer_;
+  Callback<bool()> has_unread_replies_;
+  Limiter limiter_;
+  LeadBound lead_bound_;
+  Time start_time_;
+  /// While `delivery_timer_` is pending, the client may not have read the replies since this time.
+  Time undelivered_time_;
+  Time last_check_time_;
+  /// Since `last_check_time_`.
+  bool has_arrival_ = false;
+  Timer delivery_timer_;
+};
+
+}  // namespace flowdisk::host

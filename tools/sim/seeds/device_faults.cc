@@ -26,7 +26,9 @@ bool FaultInjector::slow_device() {
       server.get_role().set_model_speed(speed);
     }
   };
-  set_speed(random_.generate_bool(0.5) ? 0.01 : 0.1);
+  // Started jobs keep their slow completion times, so a lower rate would outlast the fault.
+  const double units_per_second = random_.generate_bool(0.5) ? 30 : 200;
+  set_speed(units_per_second / server.config.device_model->units_per_second);
   return schedule_undo(server.get_name() + " has a slow device", [set_speed] { set_speed(1); });
 }
 

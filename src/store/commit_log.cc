@@ -84,16 +84,31 @@ void CommitLog::reserve_room(uint64_t data_bytes, uint64_t record_bytes) {
 }
 
 uint64_t CommitLog::append_block(Buffer block, Placement placement) {
-  Commit& commit = commits_.back();
-  std::optional<uint64_t> offset;
-  if (placement == Placement::kOutOfLine && block.size() % kPageBytes == 0) {
-    offset = page_allocator_.allocate_pages(block.size());
+  if (placement == Placement::kOutOfLine) {
+    if (const std::optional<uint64_t> offset = append_out_of_line(block)) {
+      return *offset;
+    }
   }
+  Commit& commit = commits_.back();
+  const uint64_t offset = commit.header.position.offset + kPageBytes + commit.header.data_bytes;
+  commit.header.data_bytes += block.size();
+  commit.data.push_back(std::move(block));
+  return offset;
+}
+
+std::optional<uint64_t> CommitLog::append_out_of_line(const Buffer& block) {
+  Commit& commit = commits_.back();
+  if (!commit.runs.empty()) {
+    Run& run = commit.runs.back();
+    const uint64_t padding_offset = run.blocks.back().first + run.blocks.back().second.size();
+    if (padding_offset + block.size() <= run.device_range.end()) {
+      return run.blocks.emplace_back(padding_offset, block).first;
+    }
+  }
+  const uint64_t page_bytes = round_up(block.size(), kPageBytes);
+  const std::optional<uint64_t> offset = page_allocator_.allocate_pages(page_bytes);
   if (!offset) {
-    offset = commit.header.position.offset + kPageBytes + commit.header.data_bytes;
-    commit.header.data_bytes += block.size();
-    commit.data.push_back(std::move(block));
-    return *offset;
+    return std::nullopt;
   }
   const SegmentId segment = superblock_.geometry.get_segment(*offset);
   const bool is_new_segment = commit.runs.empty() || commit.run_segments.back() != segment;
@@ -104,10 +119,10 @@ uint64_t CommitLog::append_block(Buffer block, Placement placement) {
   if (is_new_segment || commit.runs.back().device_range.end() != *offset) {
     commit.runs.push_back({.device_range = {*offset, 0}});
   }
-  commit.run_bytes += block.size();
-  commit.runs.back().device_range.length += block.size();
-  commit.runs.back().blocks.push_back(std::move(block));
-  return *offset;
+  commit.run_bytes += page_bytes;
+  commit.runs.back().device_range.length += page_bytes;
+  commit.runs.back().blocks.emplace_back(*offset, block);
+  return offset;
 }
 
 void CommitLog::append_record(RecordHeader header, ByteSpan payload) {
@@ -187,10 +202,13 @@ void CommitLog::write_next_commit() {
   if (commit.runs.empty()) {
     return;
   }
-  const Buffer pages = Buffer::allocate(commit.run_bytes, kStorageAlignment);
+  const Buffer pages = Buffer::allocate_zeroed(commit.run_bytes, kStorageAlignment);
   size_t offset = 0;
   for (Run& run : commit.runs) {
-    copy_buffers(std::exchange(run.blocks, {}), pages.data() + offset);
+    for (const auto& [device_offset, block] : std::exchange(run.blocks, {})) {
+      std::memcpy(pages.data() + offset + (device_offset - run.device_range.offset), block.data(),
+                  block.size());
+    }
     write_part(run.device_range.offset, pages.slice(offset, run.device_range.length));
     offset += run.device_range.length;
   }

@@ -92,10 +92,11 @@ class CommitLog {
   bool has_failed() const { return failure_.has_value(); }
 
  private:
-  /// Adjacent out-of-line blocks in one segment.
+  /// Adjacent pages of out-of-line blocks in one segment.
   struct Run {
     ByteRange device_range;
-    absl::InlinedVector<Buffer, 4> blocks;
+    /// Each block with its device offset.
+    absl::InlinedVector<std::pair<uint64_t, Buffer>, 4> blocks;
   };
   struct Commit {
     CommitHeader header;
@@ -111,6 +112,7 @@ class CommitLog {
   };
 
   void open_commit(LogPosition position);
+  std::optional<uint64_t> append_out_of_line(const Buffer& block);
   void write_next_commit();
   /// The commit finishes when all of these writes are durable.
   void write_part(uint64_t offset, Buffer bytes);

@@ -114,14 +114,6 @@ Result<Superblock> decode_superblock(ByteSpan page) {
   return superblock;
 }
 
-std::byte* copy_buffers(std::span<const Buffer> buffers, std::byte* destination) {
-  for (const Buffer& buffer : buffers) {
-    std::memcpy(destination, buffer.data(), buffer.size());
-    destination += buffer.size();
-  }
-  return destination;
-}
-
 Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buffer> data) {
   header.record_bytes = records.size();
   header.records_checksum = compute_crc32c(records);
@@ -132,7 +124,10 @@ Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buff
   std::byte* cursor = std::ranges::copy(view_bytes(header), commit.data()).out;
   cursor = std::ranges::copy(records.first(inline_bytes), cursor).out;
   cursor = std::fill_n(cursor, kInlineRecordBytes - inline_bytes, std::byte{});
-  cursor = copy_buffers(data, cursor);
+  for (const Buffer& block : data) {
+    std::memcpy(cursor, block.data(), block.size());
+    cursor += block.size();
+  }
   cursor = std::ranges::copy(records.subspan(inline_bytes), cursor).out;
   std::fill(cursor, commit.data() + commit.size(), std::byte{});
   return commit;

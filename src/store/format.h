@@ -111,8 +111,6 @@ constexpr uint64_t get_commit_bytes(uint64_t data_bytes, uint64_t record_bytes) 
       kPageBytes);
 }
 
-/// Copies `buffers` to consecutive bytes from `destination`, and returns the end of the copy.
-std::byte* copy_buffers(std::span<const Buffer> buffers, std::byte* destination);
 /// Fills in the checksums and `record_bytes` of `header`.
 Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buffer> data);
 Buffer encode_seal(uint64_t salt, LogPosition position);

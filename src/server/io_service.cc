@@ -24,6 +24,17 @@ Result<> validate_request(const IoRequest& request, size_t data_bytes, GroupId g
   return {};
 }
 
+/// A host cannot abandon a write that it has sent, so the writes in flight when the store becomes
+/// full must fit into its reserve.
+ServerLoad limit_credit_to_space(ServerLoad load, SpaceUsage usage) {
+  // With more busy hosts than this, the queue length lowers the credit.
+  constexpr uint64_t kHostCount = 16;
+  const uint64_t limit_bytes = usage.capacity_bytes + usage.capacity_bytes / 16;
+  const uint64_t free_units = (limit_bytes - std::min(limit_bytes, usage.used_bytes)) / kUnitBytes;
+  load.credit_units = std::min<uint64_t>(load.credit_units, 1 + free_units / kHostCount);
+  return load;
+}
+
 }  // namespace
 
 class IoService::Job final : public DeviceJob {
@@ -84,7 +95,8 @@ class IoService::Job final : public DeviceJob {
     const IoReply reply{.request_id = request_.request_id,
                         .map_epoch = service_.context_.maps.get_map().epoch(),
                         .residence_ns = static_cast<uint64_t>(residence.count()),
-                        .load = service_.context_.device.get_load(),
+                        .load = limit_credit_to_space(service_.context_.device.get_load(),
+                                                      store_.get_space_usage()),
                         .status = status_,
                         .is_full = is_full(store_)};
     ++permit_.get_connection().io_reply_count;

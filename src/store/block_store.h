@@ -53,7 +53,8 @@ struct GroupRange {
 };
 
 struct SpaceUsage {
-  /// The largest `used_bytes` at which the store can still compact efficiently.
+  /// The largest `used_bytes` at which the store can still compact efficiently. The store
+  /// accepts a reserve of 9% more.
   uint64_t capacity_bytes = 0;
   /// Live data and its metadata. Overwritten and trimmed data does not count.
   uint64_t used_bytes = 0;

@@ -122,7 +122,9 @@ def test_deep_queues_on_a_full_pool_end_with_enospc(small_cluster):
     handles = [nbd.NBD() for _ in range(8)]
     results = {}
     for index, handle in enumerate(handles):
-        handle.connect_uri(small_cluster.create_attached_disk(f"d{index}", host=f"host-{index % 2}"))
+        handle.connect_uri(
+            small_cluster.create_attached_disk(f"d{index}", host=f"host-{index % 2}")
+        )
     for handle in handles:
         for offset in range(0, 8 * request_bytes, request_bytes):
 
@@ -158,7 +160,9 @@ def test_empty_16_tib_disk_uses_no_space(small_cluster):
         wait_until(lambda: get_used_bytes(small_cluster) >= 2 * CHUNK_BYTES, "the usage report")
         assert get_used_bytes(small_cluster) < 2 * MIB
     for server in small_cluster.list_node_names("server"):
-        assert (small_cluster.get_state_directory(server) / "device").stat().st_blocks * 512 < 4 * MIB
+        assert (
+            small_cluster.get_state_directory(server) / "device"
+        ).stat().st_blocks * 512 < 4 * MIB
 
 
 def test_new_and_trimmed_ranges_never_show_old_data(small_cluster):

@@ -1,7 +1,9 @@
 #include "linux/file_storage.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <cerrno>
 
@@ -12,10 +14,22 @@
 namespace flowdisk {
 namespace {
 
+bool is_memory_file(const FileDescriptor& file) {
+  struct stat status{};
+  struct statfs file_system{};
+  // The node of a block device is on a tmpfs too.
+  return fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+         fstatfs(file.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
 class FileStorage final : public Storage {
  public:
-  FileStorage(Ring& ring, FileDescriptor file, std::string path, uint64_t size)
-      : ring_(ring), file_(std::move(file)), path_(std::move(path)), size_(size) {}
+  FileStorage(LinuxLoop& loop, FileDescriptor file, std::string path, uint64_t size)
+      : loop_(loop),
+        ring_(loop.get_ring()),
+        file_(std::move(file)),
+        path_(std::move(path)),
+        size_(size) {}
 
   /// Queued operations refer to the descriptor by its number, which the next `open` reuses.
   ~FileStorage() override { ring_.submit(); }
@@ -35,6 +49,10 @@ class FileStorage final : public Storage {
   }
 
   void sync(CompletionCallback on_done) override {
+    if (is_memory_file_) {
+      defer_completion({.on_done = std::move(on_done)}, 0);
+      return;
+    }
     ring_.start(
         [this](io_uring_sqe* submission) {
           io_uring_prep_fsync(submission, file_.get(), IORING_FSYNC_DATASYNC);
@@ -59,6 +77,13 @@ class FileStorage final : public Storage {
     const uint64_t offset = request.offset;
     FLOWDISK_CHECK((reinterpret_cast<uintptr_t>(data) | size | offset) % kStorageAlignment == 0);
     FLOWDISK_CHECK(size <= size_ && offset <= size_ - size);
+    if (is_memory_file_) {
+      const ssize_t result = request.opcode == IORING_OP_READ
+                                 ? pread(file_.get(), data, size, offset)
+                                 : pwrite(file_.get(), data, size, offset);
+      defer_completion(std::move(request), result < 0 ? -errno : result);
+      return;
+    }
     const auto prepare = [&, opcode = request.opcode, flags = request.flags](io_uring_sqe* entry) {
       io_uring_prep_rw(opcode, entry, file_.get(), data, std::min(size, kGiB), offset);
       entry->rw_flags = flags;
@@ -67,6 +92,20 @@ class FileStorage final : public Storage {
                 lifetime_.guard([this, request = std::move(request)](int result, bool) mutable {
                   handle_transferred(std::move(request), result);
                 }));
+  }
+
+  void defer_completion(Transfer request, int result) {
+    completed_transfers_.emplace_back(std::move(request), result);
+    completion_timer_.start_soon();
+  }
+
+  void run_completions() {
+    const std::weak_ptr<void> token = lifetime_.get_token();
+    for (auto& [request, result] : std::exchange(completed_transfers_, {})) {
+      if (!token.expired()) {
+        handle_transferred(std::move(request), result);
+      }
+    }
   }
 
   void handle_transferred(Transfer request, int result) {
@@ -85,10 +124,16 @@ class FileStorage final : public Storage {
     }
   }
 
+  LinuxLoop& loop_;
   Ring& ring_;
   FileDescriptor file_;
   const std::string path_;
   const uint64_t size_;
+  /// io_uring hands every tmpfs operation to a kernel thread, which costs more than the copy. Such
+  /// a file is therefore accessed synchronously. See journal/data-path-speed.md.
+  const bool is_memory_file_ = is_memory_file(file_);
+  std::vector<std::pair<Transfer, int>> completed_transfers_;
+  Timer completion_timer_{loop_, [this] { run_completions(); }};
   Lifetime lifetime_;
 };
 
@@ -131,7 +176,7 @@ Result<std::unique_ptr<Storage>> open_file_storage(LinuxLoop& loop, const std::s
       return std::unexpected(synced.error());
     }
   }
-  return std::make_unique<FileStorage>(loop.get_ring(), std::move(*file), path,
+  return std::make_unique<FileStorage>(loop, std::move(*file), path,
                                        size - size % kStorageAlignment);
 }
 

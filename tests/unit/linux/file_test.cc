@@ -5,9 +5,17 @@
 namespace flowdisk {
 namespace {
 
-using FileTest = LoopFixture;
+using StateFileTest = LoopFixture;
 
-TEST_F(FileTest, StorageKeepsSizeAndDataAcrossReopening) {
+class StorageTest : public testing::WithParamInterface<std::string>, public LoopFixture {
+ protected:
+  StorageTest() : LoopFixture(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, StorageTest,
+                         testing::Values(testing::TempDir(), "/dev/shm/"));
+
+TEST_P(StorageTest, StorageKeepsSizeAndDataAcrossReopening) {
   const Buffer written = Buffer::allocate(64 * kKiB, kStorageAlignment);
   std::generate_n(written.data(), written.size(),
                   [&] { return std::byte(loop->generate_random()); });
@@ -25,7 +33,7 @@ TEST_F(FileTest, StorageKeepsSizeAndDataAcrossReopening) {
   EXPECT_TRUE(std::ranges::equal(actual.span(), written.span()));
 }
 
-TEST_F(FileTest, StorageCompletesMoreOperationsThanTheRingHolds) {
+TEST_P(StorageTest, StorageCompletesMoreOperationsThanTheRingHolds) {
   constexpr int kReadCount = 10'000;
   const auto storage = open_file_storage(*loop, get_path("device"), kMiB).value();
   int success_count = 0;
@@ -36,7 +44,7 @@ TEST_F(FileTest, StorageCompletesMoreOperationsThanTheRingHolds) {
   run_until([&] { return success_count == kReadCount; });
 }
 
-TEST_F(FileTest, ReadOfTruncatedStorageFails) {
+TEST_P(StorageTest, ReadOfTruncatedStorageFails) {
   const auto storage = open_file_storage(*loop, get_path("device"), kMiB).value();
   std::filesystem::resize_file(get_path("device"), 4096);
   const Result<> result = await_result(
@@ -45,7 +53,7 @@ TEST_F(FileTest, ReadOfTruncatedStorageFails) {
   EXPECT_EQ(result.error().code, ErrorCode::kIo);
 }
 
-TEST_F(FileTest, DestroyedStorageRunsNoCallback) {
+TEST_P(StorageTest, DestroyedStorageRunsNoCallback) {
   bool has_run = false;
   open_file_storage(*loop, get_path("device"), kMiB)
       .value()
@@ -55,14 +63,14 @@ TEST_F(FileTest, DestroyedStorageRunsNoCallback) {
   EXPECT_FALSE(has_run);
 }
 
-TEST_F(FileTest, StorageRefusesMissingLockedAndDirectoryPaths) {
+TEST_P(StorageTest, StorageRefusesMissingLockedAndDirectoryPaths) {
   EXPECT_EQ(open_file_storage(*loop, get_path("device"), 0).error().code, ErrorCode::kNotFound);
   const auto storage = open_file_storage(*loop, get_path("device"), kMiB).value();
   EXPECT_EQ(open_file_storage(*loop, get_path("device"), 0).error().code, ErrorCode::kConflict);
   EXPECT_EQ(open_file_storage(*loop, directory, kMiB).error().code, ErrorCode::kInvalidArgument);
 }
 
-TEST_F(FileTest, StateFileHasOneHolderAndKeepsTheLastContents) {
+TEST_F(StateFileTest, StateFileHasOneHolderAndKeepsTheLastContents) {
   auto file = open_state_file(*loop, get_path("state")).value();
   EXPECT_EQ(file->load().value(), "");
   EXPECT_EQ(open_state_file(*loop, get_path("state")).error().code, ErrorCode::kConflict);
@@ -73,7 +81,7 @@ TEST_F(FileTest, StateFileHasOneHolderAndKeepsTheLastContents) {
   EXPECT_EQ(open_state_file(*loop, get_path("state")).value()->load().value(), contents);
 }
 
-TEST_F(FileTest, FailedSaveKeepsThePreviousContents) {
+TEST_F(StateFileTest, FailedSaveKeepsThePreviousContents) {
   const auto file = open_state_file(*loop, get_path("state")).value();
   EXPECT_TRUE(await_result([&](auto done) { file->save("first", done); }));
   std::filesystem::create_directory(get_path("state.new"));

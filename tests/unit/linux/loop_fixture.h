@@ -17,6 +17,8 @@ namespace flowdisk {
 /// Provides a production event loop and a temporary directory.
 class LoopFixture : public testing::Test {
  protected:
+  explicit LoopFixture(const std::string& parent_directory = testing::TempDir())
+      : directory(create_directory(parent_directory)) {}
   ~LoopFixture() override { std::filesystem::remove_all(directory); }
 
   void run_for(Duration duration) {
@@ -68,12 +70,12 @@ class LoopFixture : public testing::Test {
     return format_address(address);
   }
 
-  const std::string directory = create_directory();
+  const std::string directory;
   const std::unique_ptr<LinuxLoop> loop = create_linux_loop().value();
 
  private:
-  static std::string create_directory() {
-    std::string path = testing::TempDir() + "flowdisk-XXXXXX";
+  static std::string create_directory(const std::string& parent_directory) {
+    std::string path = parent_directory + "flowdisk-XXXXXX";
     FLOWDISK_CHECK(mkdtemp(path.data()) != nullptr);
     return path;
   }

@@ -96,7 +96,18 @@ class Agent final : public HostAgent {
       apply_grant(message.grant_update());
     } else if (message.has_event_acknowledgement()) {
       events_.handle_acknowledgement(message.event_acknowledgement());
+    } else if (message.has_inventory_request()) {
+      send_inventory();
     }
+  }
+
+  void send_inventory() {
+    pb::ControlMessage message;
+    pb::Inventory& inventory = *message.mutable_inventory();
+    for (const auto& [id, disk] : disks_.get_disks()) {
+      *inventory.add_attachments() = disk->get_attachment();
+    }
+    manager_->send(message);
   }
 
   void apply_grant(const pb::GrantUpdate& grant) {

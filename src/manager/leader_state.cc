@@ -17,7 +17,9 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       events(loop, leadership, catalog, peers, std::move(stored.events)),
       pool(loop, metadata, leadership, events, std::move(stored.map)),
       flows(loop, leadership, catalog, config.report_delay),
-      feed(loop, catalog, peers, std::move(stored.secret)),
+      feed(loop, catalog, peers, stored.secret),
+      reconciler(catalog, writer, peers, feed, stored.secret,
+                 leadership.get_leader().restore_epoch()),
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows),
       migrations(loop, catalog, writer, peers, feed),
@@ -30,7 +32,7 @@ void LeaderState::handle_connected(const Identity& peer) {
   if (peer.role == Role::kHost) {
     flows.reset_host(peer.name);
     grants.handle_host_connected(peer.name);
-    feed.handle_host_connected(peer.name);
+    reconciler.handle_host_connected(peer.name);
   }
 }
 
@@ -49,6 +51,8 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
     }
   } else if (is_host && message.has_attachment_status_report()) {
     feed.handle_report(peer.name, message.attachment_status_report());
+  } else if (is_host && message.has_inventory()) {
+    reconciler.handle_inventory(peer.name, message.inventory());
   } else if (is_host && message.has_event_report()) {
     events.handle_report(peer.name, message.event_report());
   } else if (is_host && message.has_ownership_request()) {

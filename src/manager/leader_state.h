@@ -9,6 +9,7 @@
 #include "manager/ownership.h"
 #include "manager/pool_monitor.h"
 #include "manager/rate_history.h"
+#include "manager/restore_reconciler.h"
 #include "manager/share_balancer.h"
 #include "manager/state_loader.h"
 
@@ -30,6 +31,7 @@ struct LeaderState {
   PoolMonitor pool;
   FlowTable flows;
   AttachmentFeed feed;
+  RestoreReconciler reconciler;
   GrantLoop grants;
   ShareBalancer shares;
   MigrationArbiter migrations;

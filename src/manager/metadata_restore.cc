@@ -64,11 +64,11 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
                       kLeaderKey, kCatalogFormatVersion);
   }
   leader.set_epoch(raise_epoch(leader.epoch(), now));
+  leader.set_restore_epoch(leader.epoch());
   leader.clear_name();
   leader.clear_api_url();
   leader_value = leader.SerializeAsString();
 
-  uint32_t revision_counter = 0;
   for (auto entry = values.lower_bound(kDiskPrefix); entry->first.starts_with(kDiskPrefix);
        ++entry) {
     pb::DiskRecord disk;
@@ -76,15 +76,8 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
         entry->first != make_key(kDiskPrefix, disk.name())) {
       return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry->first);
     }
-    disk.set_revision(make_revision(leader.epoch(), ++revision_counter));
-    disk.set_attach_epoch(raise_epoch(disk.attach_epoch(), now));
-    // Any host may have been given the disk after the backup.
-    pb::Revocation revocation;
-    revocation.set_disk(disk.id());
-    revocation.set_minimum_attach_epoch(disk.attach_epoch());
-    values.erase(make_key(kRevocationPrefix, disk.revocation_sequence()));
-    values[make_key(kRevocationPrefix, disk.revision())] = revocation.SerializeAsString();
-    disk.set_revocation_sequence(disk.revision());
+    disk.set_revision(make_revision(leader.epoch(), 0));
+    disk.set_attach_epoch_floor(raise_epoch(disk.attach_epoch(), now));
     entry->second = disk.SerializeAsString();
   }
 

@@ -18,9 +18,9 @@ inline constexpr std::string_view kMetadataPrefixEnd = "/flowdisk0";
 /// map comes last, so that nothing starts on a partial restore.
 ///
 /// The pool has moved on since the backup. The map is therefore the newest of the backup's and
-/// `server_maps`, which must hold the answer of every server that still has its store. Attach
-/// epochs, disk revisions, the leader epoch and revocation sequence numbers continue far above any
-/// value in use. A disk stays attached to its host under the new epoch.
+/// `server_maps`, which must hold the answer of every server that still has its store. New attach
+/// epochs, disk revisions, leader epochs and revocation sequence numbers continue far above any
+/// value in use. Existing sessions continue, and `RestoreReconciler` learns of them from the hosts.
 Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> backup,
                                                    const std::vector<pb::ClusterMap>& server_maps,
                                                    WallTime now);

@@ -14,7 +14,7 @@ void assign_owner(pb::DiskRecord& disk, std::string host) {
   }
   disk.set_host(std::move(host));
   disk.clear_standby_host();
-  disk.set_attach_epoch(disk.attach_epoch() + 1);
+  disk.set_attach_epoch(std::max(disk.attach_epoch(), disk.attach_epoch_floor()) + 1);
 }
 
 MigrationArbiter::MigrationArbiter(EventLoop& loop, Catalog& catalog, CatalogWriter& writer,

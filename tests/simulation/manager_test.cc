@@ -64,6 +64,7 @@ void restore_metadata(SimCluster& cluster, const std::vector<MetadataEntry>& bac
   for (const MetadataEntry& entry : *entries) {
     ASSERT_TRUE(cluster.get_metadata().commit_now({.mutations = {{entry.key, entry.value}}}));
   }
+  cluster.run_for(5s);
   cluster.get_manager(0).start();
 }
 
@@ -249,6 +250,44 @@ TEST(MetadataRestore, ContinuesFromTheServersMapAndAboveEveryAttachEpoch) {
   cluster.run_for(10s);
   ASSERT_TRUE(cluster.stop_workloads() && cluster.attach_disk(disk, 1));
   expect_intact_copies(cluster);
+}
+
+TEST(MetadataRestore, RecoversLaterAttachmentsFromTheHostsWithoutDisturbingThem) {
+  SimCluster cluster;
+  SimDisk& moved = cluster.add_disk({.name = "moved"});
+  cluster.add_disk({.name = "grown"}).start_workload({.rate = 100});
+  const auto post_request = [&](const std::string& target, const Json& body) {
+    ASSERT_EQ(cluster.call_api("POST", "/v1/disks" + target, body).status / 100, 2) << target;
+  };
+  for (const std::string name : {"detached", "reused"}) {
+    post_request("", {{"name", name}, {"size_bytes", kMiB}});
+  }
+  post_request("/detached/attach", {{"host", "host-0"}});
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+
+  ASSERT_TRUE(cluster.attach_disk(moved, 1));
+  moved.start_workload({.rate = 100});
+  cluster.add_disk({.name = "created", .limit = 300}).start_workload({});
+  post_request("/grown/resize", {{"size_bytes", kGiB}});
+  post_request("/detached/detach", {});
+  ASSERT_EQ(cluster.call_api("DELETE", "/v1/disks/reused").status, 200);
+  post_request("", {{"name", "reused"}, {"size_bytes", kMiB}});
+  post_request("/reused/attach", {{"host", "host-1"}});
+  const auto get_disk = [&](const std::string& name) {
+    return cluster.call_api("GET", "/v1/disks/" + name).body;
+  };
+  const auto list_disks = [&] {
+    return Json{get_disk("moved"), get_disk("grown"), get_disk("created"), get_disk("detached")};
+  };
+  const Json expected_disks = list_disks();
+  const std::string reused_id = get_disk("reused")["id"];
+
+  restore_metadata(cluster, backup, pb::ClusterMap(cluster.get_map()));
+  cluster.run_for(6s);
+  EXPECT_EQ(list_disks(), expected_disks);
+  EXPECT_EQ(get_disk("recovered-" + reused_id)["host"], "host-1");
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  EXPECT_EQ(cluster.call_api("GET", "/v1/status").body["problems"], Json::array());
 }
 
 TEST(MetadataRestore, KeepsServingIoWhileAManagerRunsOnAnEmptyStore) {

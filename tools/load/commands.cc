@@ -17,7 +17,7 @@
 namespace flowdisk::load {
 namespace {
 
-constexpr double kUnitsPerThread = 15'000;
+constexpr double kUnitsPerThread = 7500;
 /// Lets the pool finish the background work that the prefill caused.
 constexpr Duration kSettleTime = 1s;
 /// Lets the hosts deliver their last events to a manager.

@@ -14,8 +14,9 @@ constexpr uint32_t kOverdraftFactor = 2;
 /// The target is above the servers', so that a server's own bottleneck is divided by that server,
 /// which sees all flows.
 constexpr CongestionLimiter::Options kCongestionOptions{.target_delay = 3ms, .quantile = 0.5};
-/// One surplus fragment leaves per interval even if due fragments alone congest the route.
-constexpr Duration kFloorInterval = 20ms;
+/// Each waiting flow sends at this rate even if due fragments alone congest the route. It completes
+/// a write of 1 MiB in 5 s.
+constexpr double kFloorUnitsPerSecond = 50;
 
 }  // namespace
 
@@ -37,7 +38,8 @@ bool CreditGate::try_acquire(Waiter& waiter, std::span<const ServerId> servers, 
   }
   virtual_time_ = std::max(virtual_time_, waiter.start_tag);
   waiter.start_tag += units / weight;
-  last_acquire_time_ = now;
+  floor_time_ =
+      now + from_seconds(units / (kFloorUnitsPerSecond * (1 + congestion_waiters_.size())));
   return true;
 }
 
@@ -83,8 +85,7 @@ bool CreditGate::has_credit(ServerId server, uint32_t overdraft_factor) const {
 }
 
 bool CreditGate::check_congestion(Time now) {
-  const Time ready_time =
-      std::min(congestion_limiter_.get_ready_time(now), last_acquire_time_ + kFloorInterval);
+  const Time ready_time = std::min(congestion_limiter_.get_ready_time(now), floor_time_);
   if (ready_time > now) {
     congestion_timer_.start_no_later_than(std::max(ready_time, now + CongestionLimiter::kMinWait));
   }

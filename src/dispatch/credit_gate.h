@@ -58,7 +58,8 @@ class CreditGate {
   /// The waiter whose turn it is, until it has sent one fragment.
   const Waiter* resumed_waiter_ = nullptr;
   double virtual_time_ = 0;
-  Time last_acquire_time_{};
+  /// From this time on, one fragment may leave despite the congestion.
+  Time floor_time_{};
   CongestionLimiter congestion_limiter_;
   Timer congestion_timer_;
 };

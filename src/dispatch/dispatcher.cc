@@ -18,11 +18,6 @@ class HostDispatcher final : public Dispatcher {
     return std::make_unique<ScheduledFlow>(context_, disk, session, share);
   }
 
-  void set_reservation_scale(double scale, Time expiry) override {
-    context_.reservation_scale = scale;
-    context_.reservation_scale_expiry = expiry;
-  }
-
  private:
   void resume_flows() {
     // After a map change, a flow may wait for the credit of a server that it no longer needs.

@@ -83,8 +83,6 @@ class Dispatcher {
 
   /// `session` outlives the flow, and the flow is destroyed before the dispatcher.
   virtual std::unique_ptr<Flow> create_flow(DiskId disk, DiskSession& session, FlowShare share) = 0;
-  /// Multiplies every reservation by `scale` (at most 1) until `expiry`.
-  virtual void set_reservation_scale(double scale, Time expiry) = 0;
 };
 
 /// Takes over `pool`'s progress callback.

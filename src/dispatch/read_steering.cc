@@ -6,6 +6,9 @@ namespace flowdisk {
 namespace {
 
 constexpr double kMinHeadroomFraction = 0.01;
+constexpr Duration kMaxLoadAge = 500ms;
+/// The transit delay that halves a score.
+constexpr Duration kHalvingDelay = 10ms;
 /// Each score is multiplied by a random factor from 1 to this value. All hosts see the same loads,
 /// and would otherwise all move to the same server at once.
 constexpr double kMaxScoreJitter = 4;
@@ -23,10 +26,6 @@ std::optional<ServerId> choose_read_server(EventLoop& loop, const PoolClient& po
   const pb::ClusterMap& map = *pool.get_map();
   std::optional<ServerId> best_server;
   double best_score = -1;
-  // Loads arrive only with replies, so a few reads ignore them: a server that a host avoids
-  // entirely would keep its old load for ever.
-  constexpr uint64_t kReadsPerExploration = 64;
-  const bool ignores_load = loop.generate_random() % kReadsPerExploration == 0;
   for (const pb::Member& member : map.groups(static_cast<int>(group)).members()) {
     const ServerId server = member.server();
     if (member.state() != pb::Member::COMPLETE || !map.servers(static_cast<int>(server)).is_up()) {
@@ -35,13 +34,14 @@ std::optional<ServerId> choose_read_server(EventLoop& loop, const PoolClient& po
     const ServerState& state = pool.get_server_state(server);
     double score = 0;
     if (state.route != RouteKind::kNone && !state.is_unresponsive) {
-      if (state.load.capacity_units == 0 && state.outstanding_units == 0) {
-        return server;
-      }
-      score = 1 + (kMaxScoreJitter - 1) * static_cast<double>(loop.generate_random()) * 0x1p-64;
-      if (!ignores_load) {
-        score *= get_headroom(state.load) / (1 + session.get_outstanding_units(server));
-      }
+      // Loads arrive only with replies, so a server that the host avoids needs a read now and then.
+      const bool is_load_unknown =
+          state.outstanding_units == 0 && loop.now() - state.reply_time > kMaxLoadAge;
+      const double headroom = is_load_unknown ? UINT32_MAX : get_headroom(state.load);
+      const double jitter =
+          1 + (kMaxScoreJitter - 1) * static_cast<double>(loop.generate_random()) * 0x1p-64;
+      score = jitter * headroom / (1 + session.get_outstanding_units(server)) /
+              (1 + to_seconds(state.transit_delay) / to_seconds(kHalvingDelay));
     }
     if (score > best_score) {
       best_score = score;

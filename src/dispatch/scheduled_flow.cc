@@ -7,15 +7,12 @@
 namespace flowdisk {
 namespace {
 
-/// A flow sends surplus while its outstanding units are below two fragments per server plus what
-/// it completes in `kWindowTime`. That keeps it in every server's fair queue, and leaves the rest
-/// of its backlog in the host.
-constexpr uint64_t kWindowUnitsPerServer = 2 * count_units(kMaxFragmentBytes);
-constexpr Duration kWindowTime = 20ms;
-
 /// A fragment whose deadline would be later than this gets none. The deadlines of a deep queue
 /// with a small reservation would otherwise all lie beyond the current window.
 constexpr Duration kDeadlineHorizon = 2s;
+
+/// A server that is idle for this part of the time has capacity that no grant covers.
+constexpr uint16_t kMinIdlePermille = 10;
 
 }  // namespace
 
@@ -126,7 +123,7 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
   sent.device_units = count_device_units(fragment.operation, fragment.location.range.length) *
                       std::max<uint32_t>(1, sent.servers.size());
 
-  const double reservation = get_reservation(now);
+  const double reservation = share_.reservation;
   const Duration lag = context_.deadline_lag.get_value(now);
   const Time deadline = reservation > 0 ? clock_.get_deadline(now, lag) : Time::max();
   if (deadline > now) {
@@ -136,31 +133,39 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
       }
       return reason;
     }
-    sent.is_charged_to_grant = true;
   }
   if (deadline <= now + kDeadlineHorizon) {
-    fragment.deadline = sent.deadline = deadline;
-    sent.clock_charge =
+    fragment.deadline = deadline;
+    const Duration charge =
         clock_.charge(now, lag, request.get_policy_cost(fragment.location), reservation);
+    sent.clock_charge = deadline > now ? charge : Duration{};
   }
   send_fragment(queue, std::move(fragment), std::move(sent));
   return WaitReason::kNone;
 }
 
-ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(const SentFragment& sent, Time now) {
-  if (const Time ready_time = grant_.get_ready_time(now); ready_time > now) {
+ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, Time now) {
+  // A grant that is out of date must not leave a device idle.
+  const bool needs_grant = std::ranges::any_of(sent.servers, [this](ServerId server) {
+    return context_.pool.get_server_state(server).load.idle_permille < kMinIdlePermille;
+  });
+  if (const Time ready_time = grant_.get_ready_time(now); needs_grant && ready_time > now) {
     send_timer_.start_no_later_than(ready_time);
     return WaitReason::kGrant;
   }
   // A flow's only outstanding fragment needs no credit, so every flow has a turn at some server.
   const uint64_t outstanding_units = statistics_.outstanding_device_units;
   const std::span servers(sent.servers.data(), outstanding_units > 0 ? sent.servers.size() : 0);
-  if (outstanding_units >= get_window_units() ||
+  if (outstanding_units == 0) {
+    window_.restart_if_idle(now);
+  }
+  if (outstanding_units >= window_.get_units(context_.pool.get_map()->servers_size()) ||
       !context_.credit_gate.try_acquire(credit_waiter_, servers, sent.device_units, share_.weight,
                                         now)) {
     return WaitReason::kCredit;
   }
-  grant_.charge(sent.device_units);
+  sent.grant_charge = needs_grant ? sent.device_units : 0;
+  grant_.charge(sent.grant_charge);
   return WaitReason::kNone;
 }
 
@@ -209,20 +214,11 @@ void ScheduledFlow::send_fragment(RequestQueue& queue, Fragment fragment, SentFr
 void ScheduledFlow::complete_fragment(uint32_t slot, IoResult result, Buffer data) {
   const SentFragment sent = std::move(sent_fragments_[slot]);
   free_slots_.push_back(slot);
-  const Time now = context_.loop.now();
   statistics_.outstanding_device_units -= sent.device_units;
   if (result == IoResult::kOk) {
-    statistics_.completed_device_units += sent.device_units;
-    const Duration elapsed = now - std::exchange(last_completion_time_, now);
-    recent_units_ =
-        (recent_units_ + sent.device_units) / (1 + to_seconds(elapsed) / to_seconds(kWindowTime));
-    for (const ServerId server : sent.servers) {
-      const ServerState& state = context_.pool.get_server_state(server);
-      context_.deadline_lag.record_value(now, state.load.deadline_lag_ms * 1ms);
-      context_.credit_gate.get_congestion_limiter().record_delay(now, state.transit_delay);
-    }
+    record_feedback(sent, context_.loop.now());
   }
-  settle_charges(sent, now);
+  settle_charges(sent);
 
   sent.request->complete_fragment(*striping_, sent.index, result, std::move(data));
   if (sent.request->is_complete()) {
@@ -234,15 +230,34 @@ void ScheduledFlow::complete_fragment(uint32_t slot, IoResult result, Buffer dat
   }
 }
 
+void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
+  statistics_.completed_device_units += sent.device_units;
+  CongestionLimiter& limiter = context_.credit_gate.get_congestion_limiter();
+  limiter.record_delivery(sent.device_units);
+  Duration transit_delay{};
+  for (const ServerId server : sent.servers) {
+    const ServerState& state = context_.pool.get_server_state(server);
+    context_.deadline_lag.record_value(now, state.load.deadline_lag_ms * 1ms);
+    limiter.record_delay(now, state.transit_delay);
+    transit_delay = std::max(transit_delay, state.transit_delay);
+  }
+  window_.record_completion(now, sent.device_units, transit_delay);
+}
+
 // A fragment that left early was charged to both the clock and the grant. It keeps one charge.
-void ScheduledFlow::settle_charges(const SentFragment& sent, Time now) {
-  if (!sent.deadline || !sent.is_charged_to_grant) {
+void ScheduledFlow::settle_charges(const SentFragment& sent) {
+  if (sent.servers.empty()) {
     return;
   }
-  if (now < *sent.deadline) {
-    clock_.refund(sent.clock_charge);
+  // The copy that answered last determined when a write completed.
+  const ServerId last_server = std::ranges::max(sent.servers, {}, [this](ServerId server) {
+    const ServerState& state = context_.pool.get_server_state(server);
+    return std::pair(state.reply_time, state.was_due);
+  });
+  if (context_.pool.get_server_state(last_server).was_due) {
+    grant_.refund(sent.grant_charge);
   } else {
-    grant_.refund(sent.device_units);
+    clock_.refund(sent.clock_charge);
   }
 }
 
@@ -250,16 +265,6 @@ void ScheduledFlow::deliver_discarded_replies() {
   for (SplitRequest& request : std::exchange(discarded_requests_, {})) {
     request.deliver_reply();
   }
-}
-
-double ScheduledFlow::get_reservation(Time now) const {
-  const bool is_scaled = now < context_.reservation_scale_expiry;
-  return share_.reservation * (is_scaled ? context_.reservation_scale : 1);
-}
-
-uint64_t ScheduledFlow::get_window_units() const {
-  return kWindowUnitsPerServer * context_.pool.get_map()->servers_size() +
-         static_cast<uint64_t>(recent_units_);
 }
 
 void ScheduledFlow::add_wait_time(FlowStatistics& statistics, Time now) const {

@@ -9,6 +9,7 @@
 
 #include "dispatch/credit_gate.h"
 #include "dispatch/dispatcher.h"
+#include "dispatch/flow_window.h"
 #include "dispatch/grant_bucket.h"
 #include "dispatch/recent_maximum.h"
 #include "dispatch/split_request.h"
@@ -25,8 +26,6 @@ struct DispatchContext {
   CreditGate credit_gate{loop, pool};
   /// The `ServerLoad::deadline_lag_ms` of recent replies.
   RecentMaximum deadline_lag{250ms};
-  double reservation_scale = 1;
-  Time reservation_scale_expiry{};
   /// Keyed by order of creation.
   absl::btree_map<uint64_t, ScheduledFlow*> flows;
   uint64_t next_flow_id = 0;
@@ -63,22 +62,21 @@ class ScheduledFlow final : public Flow {
     ServerList servers;
     /// Of all copies.
     uint32_t device_units = 0;
-    std::optional<Time> deadline;
+    /// These two are 0 for a fragment that was due when it left.
     Duration clock_charge{};
-    bool is_charged_to_grant = false;
+    uint32_t grant_charge = 0;
   };
 
   RequestQueue* select_queue();
   /// Returns the reason why the next fragment of `queue` has to wait, or sends it.
   WaitReason try_send_fragment(RequestQueue& queue, Time now);
-  WaitReason acquire_surplus(const SentFragment& sent, Time now);
+  WaitReason acquire_surplus(SentFragment& sent, Time now);
   ServerList choose_servers(const SplitRequest& request, Fragment& fragment) const;
   void send_fragment(RequestQueue& queue, Fragment fragment, SentFragment sent);
   void complete_fragment(uint32_t slot, IoResult result, Buffer data);
-  void settle_charges(const SentFragment& sent, Time now);
+  void record_feedback(const SentFragment& sent, Time now);
+  void settle_charges(const SentFragment& sent);
   void deliver_discarded_replies();
-  double get_reservation(Time now) const;
-  uint64_t get_window_units() const;
   void add_wait_time(FlowStatistics& statistics, Time now) const;
 
   DispatchContext& context_;
@@ -98,9 +96,7 @@ class ScheduledFlow final : public Flow {
   ReservationClock clock_;
   GrantBucket grant_;
   CreditGate::Waiter credit_waiter_;
-  /// Completed device units, decayed with the time constant `kWindowTime`.
-  double recent_units_ = 0;
-  Time last_completion_time_{};
+  FlowWindow window_;
 
   FlowStatistics statistics_;
   WaitReason wait_reason_ = WaitReason::kNone;

@@ -111,13 +111,11 @@ class Agent final : public HostAgent {
   }
 
   void apply_grant(const pb::GrantUpdate& grant) {
-    const double scale = grant.reservation_scale();
     const double surplus = grant.surplus_per_weight();
-    if (!(scale > 0 && scale <= 1 && surplus >= 0 && std::isfinite(surplus))) {
+    if (!std::isfinite(surplus) || surplus < 0) {
       return;
     }
     const Time expiry = context_.loop.now() + std::chrono::milliseconds(grant.validity_ms());
-    dispatcher_->set_reservation_scale(scale, expiry);
     context_.grant_per_weight = {surplus, expiry};
     for (const auto& [id, disk] : disks_.get_disks()) {
       disk->apply_grant();

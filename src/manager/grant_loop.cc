@@ -112,16 +112,14 @@ void GrantLoop::allocate() {
 
 void GrantLoop::send_grant(const std::string& host, double surplus_per_weight) {
   SentGrant& sent = sent_grants_[host];
-  if (loop_.now() < sent.refresh_time && is_close(surplus_per_weight, sent.surplus_per_weight) &&
-      is_close(reservation_scale_, sent.reservation_scale)) {
+  if (loop_.now() < sent.refresh_time && is_close(surplus_per_weight, sent.surplus_per_weight)) {
     return;
   }
-  sent = {surplus_per_weight, reservation_scale_, loop_.now() + kGrantRefreshInterval};
+  sent = {surplus_per_weight, loop_.now() + kGrantRefreshInterval};
   pb::ControlMessage message;
   pb::GrantUpdate& grant = *message.mutable_grant_update();
   grant.set_leader_epoch(leader_epoch_);
   grant.set_validity_ms(kGrantValidity / 1ms);
-  grant.set_reservation_scale(reservation_scale_);
   grant.set_surplus_per_weight(surplus_per_weight);
   peers_.send_to_host(host, message);
 }

@@ -22,7 +22,6 @@ class GrantLoop {
  private:
   struct SentGrant {
     double surplus_per_weight = 0;
-    double reservation_scale = 0;
     Time refresh_time;
   };
 

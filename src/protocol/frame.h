@@ -85,7 +85,9 @@ enum class IoStatus : uint8_t {
 /// What a server tells hosts about its load, in every reply.
 struct ServerLoad {
   /// The units that one host may have outstanding at this server in fragments that are not due.
-  uint32_t credit_units;
+  uint16_t credit_units;
+  /// The recent fraction of the time, in thousandths, in which no job waited.
+  uint16_t idle_permille;
   /// Measured device units per second.
   uint32_t capacity_units;
   /// The fraction of the capacity, in thousandths, that reservations use.
@@ -103,7 +105,9 @@ struct IoReply {
   IoStatus status;
   /// Non-zero if hosts must refuse new writes to this server with ENOSPC.
   uint8_t is_full;
-  uint16_t reserved;
+  /// Non-zero if the server served the request by its deadline, and not from the surplus.
+  uint8_t was_due;
+  uint8_t reserved;
 };
 
 }  // namespace flowdisk

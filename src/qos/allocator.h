@@ -45,7 +45,8 @@ struct HostAllocation {
 struct Allocation {
   /// In the order of the input.
   std::vector<HostAllocation> hosts;
-  /// Below 1 while the demanded reservations exceed the servers' capacity.
+  /// Below 1 while the demanded reservations exceed the servers' capacity. For display: hosts
+  /// shrink their reservations by the servers' deadline lag.
   double reservation_scale = 1;
 };
 

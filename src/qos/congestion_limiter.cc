@@ -10,22 +10,23 @@ namespace {
 constexpr Duration kUpdateInterval = 5ms;
 constexpr size_t kMinDelayCount = 4;
 constexpr size_t kMaxDelayCount = 256;
-/// A shorter period of high delay is scheduling noise, not a standing queue.
-constexpr Duration kActivationTime = 20ms;
 /// Without delay samples for this long, the limit ends.
 constexpr Duration kFeedbackTimeout = 1s;
 
-/// The proportional term drains an excess queue in this time. It is several feedback delays long.
+/// An excess queue drains in this time. It is several feedback delays long.
 constexpr double kDrainSeconds = 0.05;
-constexpr double kIntegralSeconds = 0.15;
-/// Without a queue, the rate grows faster and faster, and doubles in about this time.
+constexpr double kMaxDrainFraction = 0.75;
+constexpr double kThroughputSeconds = 0.1;
+/// Without a queue, the rate grows faster and faster: by 65% in this time.
 constexpr double kRecoverySeconds = 0.5;
-constexpr double kPeakDecaySeconds = 10;
-/// A delay that the limiter does not cause cannot push the rate below these.
-constexpr double kMinPeakFraction = 0.1;
-constexpr double kMinRate = 100;
+constexpr double kMinRate = 500;
+constexpr double kPeakSeconds = 60;
 
-constexpr double kBurstSeconds = 0.001;
+/// The reported capacity is the mean throughput over this much congested time.
+constexpr double kCapacitySeconds = 1;
+constexpr Duration kCapacityLifetime = 2s;
+
+constexpr double kBurstSeconds = 0.002;
 constexpr double kMaxDebtSeconds = 0.02;
 
 }  // namespace
@@ -44,7 +45,6 @@ void CongestionLimiter::record_delay(Time now, Duration delay) {
 }
 
 void CongestionLimiter::charge(double units) {
-  interval_units_ += units;
   if (is_limiting_) {
     tokens_ = std::max(tokens_, -rate_ * kMaxDebtSeconds) - units;
   }
@@ -60,36 +60,36 @@ Time CongestionLimiter::get_ready_time(Time now) {
   return tokens_ >= 0 ? now : now + from_seconds(-tokens_ / rate_) + 1us;
 }
 
+std::optional<double> CongestionLimiter::get_capacity(Time now) const {
+  if (congested_seconds_ < kCapacitySeconds || now - congestion_time_ > kCapacityLifetime) {
+    return std::nullopt;
+  }
+  return std::max(capacity_, throughput_);
+}
+
 void CongestionLimiter::update_rate(Time now, Duration delay) {
-  const Duration interval = now - std::exchange(interval_start_, now);
-  const double step = std::min(to_seconds(interval), kDrainSeconds);
-  const double interval_throughput = std::exchange(interval_units_, 0) / to_seconds(interval);
-  throughput_ += (interval_throughput - throughput_) * step / kDrainSeconds;
-  peak_throughput_ = std::max(throughput_, peak_throughput_ * (1 - step / kPeakDecaySeconds));
-
-  if (delay <= options_.target_delay || interval >= kFeedbackTimeout) {
-    last_low_delay_time_ = now;
-  }
-  if (!is_limiting_) {
-    if (now - last_low_delay_time_ < kActivationTime) {
-      return;
-    }
-    is_limiting_ = true;
+  const double interval = to_seconds(now - std::exchange(interval_start_, now));
+  const double step = std::min(interval, kThroughputSeconds);
+  throughput_ = std::lerp(throughput_, std::exchange(delivered_units_, 0) / interval,
+                          step / kThroughputSeconds);
+  if (delay > options_.target_delay) {
+    // A bottleneck with a standing queue delivers at its full rate.
     bottleneck_rate_ = throughput_;
+    const bool is_new_congestion = now - std::exchange(congestion_time_, now) > kCapacityLifetime;
+    congested_seconds_ =
+        is_new_congestion ? step : std::min(kCapacitySeconds, congested_seconds_ + step);
+    capacity_ = std::lerp(capacity_, throughput_, step / congested_seconds_);
+    is_limiting_ = true;
+  } else if (is_limiting_) {
+    const double seconds_without_queue = to_seconds(now - congestion_time_);
+    bottleneck_rate_ *= 1 + step * seconds_without_queue / std::pow(kRecoverySeconds, 2);
+    is_limiting_ = bottleneck_rate_ < 2 * throughput_;
   }
-  if (delay > options_.target_delay / 4) {
-    last_queue_time_ = now;
-    congestion_expiry_ = now + from_seconds(kDrainSeconds);
-  }
-
-  const double error = std::max(-0.75, to_seconds(options_.target_delay - delay) / kDrainSeconds);
-  const double recovery = to_seconds(now - last_queue_time_) / std::pow(kRecoverySeconds, 2);
-  const double min_rate = std::max(kMinRate, kMinPeakFraction * peak_throughput_);
-  bottleneck_rate_ =
-      std::max({bottleneck_rate_ * (1 + step * (error / kIntegralSeconds + recovery)),
-                throughput_ / 2, min_rate});
-  rate_ = std::max(min_rate, bottleneck_rate_ * (1 + error));
-  is_limiting_ = error < 0 || bottleneck_rate_ < 2 * throughput_;
+  const double drain_fraction =
+      std::min(kMaxDrainFraction, to_seconds(delay - options_.target_delay) / kDrainSeconds);
+  peak_throughput_ = std::max(throughput_, peak_throughput_ / (1 + interval / kPeakSeconds));
+  rate_ = std::max({kMinRate, options_.min_peak_fraction * peak_throughput_,
+                    bottleneck_rate_ * (1 - drain_fraction)});
 }
 
 }  // namespace flowdisk

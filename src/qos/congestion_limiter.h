@@ -3,20 +3,24 @@
 // which moves the backlog into a scheduler.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/types.h"
 
 namespace flowdisk {
 
-/// A token bucket whose rate a proportional-integral controller sets from the queueing delay in
-/// transit. It limits nothing until that delay exceeds the target.
+/// A token bucket at the rate that the bottleneck delivers, less the rate that drains its queue to
+/// the target. It limits nothing until the queueing delay exceeds the target.
 class CongestionLimiter {
  public:
   struct Options {
     Duration target_delay{};
     /// The controlled quantile of the delays in one update interval.
     double quantile = 0.5;
+    /// A delay that the limiter does not cause cannot push the rate below this fraction of the
+    /// highest throughput of about the last minute.
+    double min_peak_fraction = 0;
   };
 
   /// Callers wait at least this long, so that a high rate does not cost a wake-up per fragment.
@@ -25,12 +29,14 @@ class CongestionLimiter {
   explicit CongestionLimiter(Options options) : options_(options) {}
 
   void record_delay(Time now, Duration delay);
+  /// Counts units that have passed the bottleneck.
+  void record_delivery(double units) { delivered_units_ += units; }
   /// Due traffic is charged too, and never waits.
   void charge(double units);
   /// Returns the earliest time at which surplus may be sent.
   Time get_ready_time(Time now);
-  /// Returns true while the delay shows a standing queue.
-  bool is_congested(Time now) const { return now < congestion_expiry_; }
+  /// Returns the rate of the bottleneck in units per second, while it is congested.
+  std::optional<double> get_capacity(Time now) const;
 
  private:
   void update_rate(Time now, Duration delay);
@@ -38,16 +44,14 @@ class CongestionLimiter {
   Options options_;
   std::vector<Duration> delays_;
   Time interval_start_{};
-  double interval_units_ = 0;
-  /// Units per second: smoothed, and the slowly decaying maximum of that.
+  double delivered_units_ = 0;
+  bool is_limiting_ = false;
+  Time congestion_time_{};
+  double congested_seconds_ = 0;
+  /// These five are units per second.
   double throughput_ = 0;
   double peak_throughput_ = 0;
-
-  bool is_limiting_ = false;
-  Time last_low_delay_time_{};
-  Time last_queue_time_{};
-  Time congestion_expiry_{};
-  /// The controller's integral term: its estimate of the bottleneck's rate.
+  double capacity_ = 0;
   double bottleneck_rate_ = 0;
   double rate_ = 0;
   double tokens_ = 0;

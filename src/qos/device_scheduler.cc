@@ -10,13 +10,20 @@ namespace {
 /// Indexed by `JobClass`.
 constexpr std::array<double, kJobClassCount> kClassWeights = {1, 1, 0.25, 0.02, 0.25};
 constexpr double kHighMaintenanceWeight = 16;
+constexpr double kClientWeightAtFloor = 4;
+
+/// With one fragment per server in this time, a write of 1 MiB to 8 servers takes 6 s.
+constexpr Duration kMaxFlowWait = 1500ms;
+/// The floor applies while reservations catch up after a failover, and must end its stall soon.
+constexpr Duration kMaxFlowWaitAtFloor = 200ms;
 
 constexpr double kFloorUnitsPerDueUnit = (1 - kMaxReservedFraction) / kMaxReservedFraction;
-/// The floor starts after this debt, so a short run of due jobs is never interrupted.
+/// The floor does not interrupt a shorter run of due jobs, which would add to their latency.
+constexpr Duration kFloorDelay = 50ms;
 constexpr double kFloorThresholdUnits = count_units(kMaxFragmentBytes);
 
-/// See `FairQueue::set_credit_budget`. At the floor, this much device time lasts 2 s.
-constexpr Duration kCreditBudget = 100ms;
+/// See `FairQueue::set_credit_budget`.
+constexpr Duration kCreditBudget = 500ms;
 constexpr Duration kLagInterval = 50ms;
 
 }  // namespace
@@ -31,7 +38,7 @@ void DeviceScheduler::push(QueuedJob& job, Time now) {
   if (job.is_in_fair_queue) {
     ClassState& state = get_class(job.tag.job_class);
     // A class with few jobs in flight is often empty here; it keeps a bounded credit for that time.
-    constexpr double kClassCreditUnits = 64;
+    constexpr double kClassCreditUnits = 16;
     state.start_tag = std::max(state.start_tag, virtual_time_ - kClassCreditUnits);
     state.queue.push(job, now);
   }
@@ -42,17 +49,18 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
   const std::optional<Time> deadline = get_next_deadline();
   if (!deadline || *deadline > now) {
     record_lag(now, {});
+    last_caught_up_time_ = allows_surplus ? now : last_caught_up_time_;
     if (surplus_class == nullptr || !allows_surplus) {
       return {};
     }
-    return {&pop_surplus(*surplus_class, now), Reason::kSurplus};
+    return pop_surplus(*surplus_class, now, Reason::kSurplus);
   }
   if (surplus_class != nullptr && floor_units_ >= kFloorThresholdUnits) {
-    return {&pop_surplus(*surplus_class, now), Reason::kFloor};
+    return pop_surplus(*surplus_class, now, Reason::kFloor);
   }
   record_lag(now, now - *deadline);
   QueuedJob& job = pop_due();
-  if (surplus_class != nullptr) {
+  if (surplus_class != nullptr && now - last_caught_up_time_ > kFloorDelay) {
     floor_units_ += kFloorUnitsPerDueUnit * job.tag.units;
   }
   return {&job, Reason::kDue};
@@ -65,7 +73,7 @@ std::optional<Time> DeviceScheduler::get_next_deadline() const {
   return jobs_by_deadline_.begin()->first.first;
 }
 
-void DeviceScheduler::set_capacity(double units_per_second) {
+void DeviceScheduler::set_surplus_rate(double units_per_second) {
   get_class(JobClass::kClient)
       .queue.set_credit_budget(units_per_second * to_seconds(kCreditBudget));
 }
@@ -101,16 +109,20 @@ QueuedJob& DeviceScheduler::pop_due() {
   return job;
 }
 
-QueuedJob& DeviceScheduler::pop_surplus(ClassState& state, Time now) {
-  QueuedJob& job = state.queue.pop(now);
+DeviceScheduler::Selection DeviceScheduler::pop_surplus(ClassState& state, Time now,
+                                                        Reason reason) {
+  const bool is_floor = reason == Reason::kFloor;
+  QueuedJob& job = state.queue.pop(now, is_floor ? kMaxFlowWaitAtFloor : kMaxFlowWait);
   if (job.tag.deadline) {
     jobs_by_deadline_.erase({*job.tag.deadline, job.sequence});
   }
   virtual_time_ = std::max(virtual_time_, state.start_tag);
-  state.start_tag += job.tag.units / get_class_weight(job.tag.job_class);
+  const bool is_client_floor = is_floor && job.tag.job_class == JobClass::kClient;
+  state.start_tag += job.tag.units /
+                     (is_client_floor ? kClientWeightAtFloor : get_class_weight(job.tag.job_class));
   floor_units_ = std::max(0.0, floor_units_ - job.tag.units);
   queued_units_ -= job.tag.units;
-  return job;
+  return {&job, reason};
 }
 
 void DeviceScheduler::record_lag(Time now, Duration lag) {

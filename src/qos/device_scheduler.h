@@ -36,7 +36,7 @@ class DeviceScheduler {
   /// due jobs ran out recently.
   Duration get_deadline_lag() const { return deadline_lag_; }
 
-  void set_capacity(double units_per_second);
+  void set_surplus_rate(double units_per_second);
   void set_maintenance_share(MaintenanceShare share) { maintenance_share_ = share; }
 
  private:
@@ -49,7 +49,7 @@ class DeviceScheduler {
   double get_class_weight(JobClass job_class) const;
   ClassState* select_class();
   QueuedJob& pop_due();
-  QueuedJob& pop_surplus(ClassState& state, Time now);
+  Selection pop_surplus(ClassState& state, Time now, Reason reason);
   void record_lag(Time now, Duration lag);
 
   absl::btree_map<std::pair<Time, uint64_t>, QueuedJob*> jobs_by_deadline_;
@@ -60,6 +60,8 @@ class DeviceScheduler {
   uint64_t queued_units_ = 0;
   /// The units that the surplus is owed under the floor.
   double floor_units_ = 0;
+  /// The latest time at which no job was due.
+  Time last_caught_up_time_{};
 
   Duration deadline_lag_{};
   Duration interval_min_lag_{};

@@ -20,9 +20,9 @@ void FairQueue::push(QueuedJob& job, Time now) {
   }
 }
 
-QueuedJob& FairQueue::pop(Time now) {
+QueuedJob& FairQueue::pop(Time now, Duration max_wait) {
   was_last_pop_by_wait_ =
-      !was_last_pop_by_wait_ && now - flows_by_wait_.front().wait_start >= kMaxFlowWait;
+      !was_last_pop_by_wait_ && now - flows_by_wait_.front().wait_start >= max_wait;
   FlowState& first_by_tag = *flows_by_tag_.begin()->second;
   FlowState& flow = was_last_pop_by_wait_ ? flows_by_wait_.front() : first_by_tag;
   virtual_time_ = std::max(virtual_time_, first_by_tag.start_tag);

@@ -24,13 +24,11 @@ struct QueuedJob : ListHook {
 /// Every operation takes logarithmic time in the number of flows with queued jobs.
 class FairQueue {
  public:
-  /// A flow that has waited this long goes next, whatever its weight.
-  static constexpr Duration kMaxFlowWait = 3s;
-
   bool empty() const { return flows_by_tag_.empty(); }
   void push(QueuedJob& job, Time now);
   /// Returns the oldest job of the next flow, and charges the flow. Requires `!empty()`.
-  QueuedJob& pop(Time now);
+  /// A flow that has waited for `max_wait` goes next whatever its weight, on every other call.
+  QueuedJob& pop(Time now, Duration max_wait);
   /// Removes `job` without charging its flow.
   void erase(QueuedJob& job);
 

@@ -9,6 +9,7 @@ namespace {
 constexpr int kLatenciesPerDrain = 500;
 constexpr Duration kMinDrainPeriod = 250ms;
 constexpr Duration kMaxDrainPeriod = 5s;
+constexpr Duration kInitialLatency = 200us;
 constexpr uint32_t kSmoothingSampleCount = 4;
 
 }  // namespace
@@ -49,19 +50,28 @@ void InflightWindow::release(const Slot& slot, Time completion_time) {
 }
 
 void InflightWindow::set_capacity(double capacity, double peak_capacity) {
+  const bool is_first_estimate = capacity_ == 0 && capacity > 0;
   capacity_ = capacity;
   peak_capacity_ = peak_capacity;
+  if (is_first_estimate) {
+    for (Direction& direction : directions_) {
+      direction.size_units = compute_size(to_seconds(kInitialLatency));
+    }
+  }
+}
+
+double InflightWindow::compute_size(double latency_seconds) const {
+  const double slack =
+      std::min(options_.max_slack_units, peak_capacity_ * to_seconds(options_.slack_time));
+  return std::max(1.0, capacity_ * options_.latency_gain * latency_seconds + slack);
 }
 
 void InflightWindow::resize(const Slot& slot, Duration latency) {
   const double unit_latency =
       std::max(0.0, to_seconds(latency) - (slot.units - 1) / peak_capacity_);
-  const double slack =
-      std::min(options_.max_slack_units, capacity_ * to_seconds(options_.slack_time));
   Direction& direction = directions_[slot.is_write];
   // The upper bound limits the effect of a sample that met a stall.
-  const double target = std::clamp(capacity_ * options_.latency_gain * unit_latency + slack, 1.0,
-                                   3 * direction.size_units);
+  const double target = std::min(compute_size(unit_latency), 3 * direction.size_units);
   direction.sample_count = std::min(direction.sample_count + 1, kSmoothingSampleCount);
   direction.size_units += (target - direction.size_units) / direction.sample_count;
 }

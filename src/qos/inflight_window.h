@@ -15,7 +15,8 @@ class InflightWindow {
  public:
   struct Options {
     double latency_gain = 1;
-    /// The slack is `capacity x slack_time`, at most `max_slack_units`.
+    /// The slack is `peak capacity x slack_time`, at most `max_slack_units`. With the current
+    /// capacity, a window that limits the throughput would shrink further.
     Duration slack_time{};
     double max_slack_units = 0;
   };
@@ -39,12 +40,14 @@ class InflightWindow {
 
  private:
   struct Direction {
+    /// The initial value bounds the first capacity probe.
     double size_units = 256;
     uint32_t sample_count = 0;
     uint32_t units = 0;
     uint32_t priority_units = 0;
   };
 
+  double compute_size(double latency_seconds) const;
   void resize(const Slot& slot, Duration latency);
 
   Options options_;

@@ -25,15 +25,17 @@ class ReservationClock {
 
   /// Returns the deadline of the next fragment. `lag` is how far the servers run behind the
   /// deadlines: the credit counts from there, so that overload shrinks all flows in proportion.
+  /// Flows with over half of their credit left get the same deadline, because arrival order gives
+  /// them the lowest tail latency.
   Time get_deadline(Time now, Duration lag) const {
-    return std::max(next_deadline_, now - lag - kMaxCredit);
+    return std::max(next_deadline_, now - lag - kMaxCredit / 2);
   }
 
   /// Charges `cost` policy units at `reservation` units per second. Returns the charged time.
   Duration charge(Time now, Duration lag, double cost, double reservation) {
     const double slowdown = std::max(1.0, to_seconds(lag) / to_seconds(kOverloadLag));
     const Duration charged = from_seconds(slowdown * cost / (kReservationMargin * reservation));
-    next_deadline_ = get_deadline(now, lag) + charged;
+    next_deadline_ = std::max(next_deadline_, now - lag - kMaxCredit) + charged;
     return charged;
   }
 

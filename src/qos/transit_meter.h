@@ -3,23 +3,19 @@
 
 #include <algorithm>
 #include <optional>
-#include <utility>
 
-#include "base/types.h"
+#include "qos/windowed_minimum.h"
 
 namespace flowdisk {
 
 class TransitMeter {
  public:
-  /// `transit_time` is a request's round trip less its time in the server. Returns the queueing
-  /// delay: the part above twice the recent minimum, which allows for ordinary jitter.
+  /// `transit_time` is a request's round trip less its time in the server. Returns the delay of the
+  /// standing queue: the minimum of the latest samples, which a late wake-up of a process does not
+  /// raise, less twice the long-term minimum.
   Duration record_transit(Time now, Duration transit_time) {
-    if (now >= period_end_) {
-      previous_minimum_ = std::exchange(minimum_, Duration::max());
-      period_end_ = now + kMinimumPeriod;
-    }
-    minimum_ = std::min(minimum_, transit_time);
-    delay_ = std::max(Duration{}, transit_time - 2 * std::min(minimum_, previous_minimum_));
+    const Duration base_time = base_time_.record_value(now, transit_time);
+    delay_ = std::max(Duration{}, recent_time_.record_value(now, transit_time) - 2 * base_time);
     delay_expiry_ = now + kDelayLifetime;
     return delay_;
   }
@@ -36,13 +32,11 @@ class TransitMeter {
   }
 
  private:
-  static constexpr Duration kMinimumPeriod = 30s;
   static constexpr Duration kDelayLifetime = 20ms;
   static constexpr Duration kReportInterval = 2ms;
 
-  Duration minimum_ = Duration::max();
-  Duration previous_minimum_ = Duration::max();
-  Time period_end_{};
+  WindowedMinimum base_time_{30s, 1};
+  WindowedMinimum recent_time_{10ms, 3};
   Duration delay_{};
   Time delay_expiry_{};
   Time next_report_time_{};

@@ -97,8 +97,10 @@ struct ServerState {
   /// Requests are outstanding and no route has answered within the path timeout.
   bool is_unresponsive = false;
   bool is_full = false;
-  /// From the latest reply.
+  /// These three describe the latest reply.
   ServerLoad load{.credit_units = 64};
+  Time reply_time;
+  bool was_due = false;
   /// The queueing delay that the latest answered request met outside the server.
   Duration transit_delay{};
   /// Device units of this host's requests that the server has not answered.

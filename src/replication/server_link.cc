@@ -195,7 +195,10 @@ Result<> ServerLink::handle_frame(const Route& route, Frame& frame) {
 }
 
 Result<> ServerLink::handle_io_reply(const IoReply& reply, Buffer data) {
+  const Time now = loop_.now();
   state_.load = reply.load;
+  state_.reply_time = now;
+  state_.was_due = reply.was_due != 0;
   state_.is_full = reply.is_full != 0;
   observer_.handle_reply(server_, reply.map_epoch);
   const auto entry = calls_.find(reply.request_id);
@@ -208,7 +211,6 @@ Result<> ServerLink::handle_io_reply(const IoReply& reply, Buffer data) {
                       data.size(), reply.request_id);
   }
   Call call = remove_call(entry);
-  const Time now = loop_.now();
   const Duration round_trip = now - call.send_time;
   const Duration residence(std::min<uint64_t>(reply.residence_ns, round_trip.count()));
   state_.transit_delay = transit_meter_.record_transit(now, round_trip - residence);

@@ -20,7 +20,10 @@ namespace {
 /// A write waits for the group commit in progress and then for its own, hence the gain. The slack
 /// lets a commit reach 1 MiB, and covers the wake-up delays of the event loop.
 constexpr InflightWindow::Options kStoreWindowOptions{
-    .latency_gain = 2, .slack_time = 10ms, .max_slack_units = 128};
+    .latency_gain = 2, .slack_time = 20ms, .max_slack_units = 128};
+/// Behind a model the store has time to spare, and a large window lets it make up for a stall.
+constexpr InflightWindow::Options kBackingStoreWindowOptions{
+    .latency_gain = 2, .slack_time = 100ms, .max_slack_units = 1024};
 constexpr InflightWindow::Options kModelWindowOptions{
     .latency_gain = 1.25, .slack_time = 200us, .max_slack_units = 128};
 
@@ -31,9 +34,14 @@ constexpr Duration kMaxModelCatchUp = 100ms;
 constexpr Duration kModelCoalescingTime = 50us;
 
 /// A bottleneck of this server delays nearly all hosts. Each host handles its own bottlenecks.
-constexpr CongestionLimiter::Options kCongestionOptions{.target_delay = 1ms, .quantile = 0.25};
+constexpr CongestionLimiter::Options kCongestionOptions{
+    .target_delay = 1ms, .quantile = 0.25, .min_peak_fraction = 0.4};
 
 constexpr uint32_t kInitialProbeDepth = 4;
+
+uint32_t count_network_units(const JobTag& tag) {
+  return tag.job_class < JobClass::kScrub ? tag.units : 0;
+}
 
 class ProbeJob final : public DeviceJob {
  public:
@@ -54,6 +62,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
                        const std::optional<DeviceModelConfig>& model)
       : loop_(loop),
         store_(store),
+        store_window_(model ? kBackingStoreWindowOptions : kStoreWindowOptions),
         model_(model),
         maintenance_(loop, store, *this),
         batch_timer_(loop, [this] { process_jobs(); }),
@@ -62,6 +71,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) override {
     Entry& entry = allocate_entry(tag, std::move(job));
     scheduler_.push(entry, entry.arrival_time);
+    // Hosts send when replies reach them, so arrivals measure a bottleneck in either direction.
+    congestion_limiter_.record_delivery(count_network_units(tag));
     if (tag.transit_delay) {
       congestion_limiter_.record_delay(entry.arrival_time, *tag.transit_delay);
     }
@@ -78,6 +89,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   DeviceStatistics get_statistics() const override {
     DeviceStatistics statistics = statistics_;
+    statistics.capacity_units = std::min(
+        statistics.device_capacity_units,
+        congestion_limiter_.get_capacity(loop_.now()).value_or(statistics.device_capacity_units));
     if (!started_entries_.empty()) {
       const auto& oldest = static_cast<const Entry&>(started_entries_.front());
       statistics.oldest_job_age = loop_.now() - oldest.store_slot.start_time;
@@ -130,13 +144,12 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   void process_jobs() {
     const Time now = loop_.now();
-    uint64_t completed_units = 0;
     do {
-      completed_units += finish_jobs();
+      finish_jobs();
       start_jobs(now);
     } while (complete_model_job(now));
-    update_capacity(now, completed_units);
-    load_tracker_.update_load(now, scheduler_, statistics_.capacity_units);
+    update_capacity(now);
+    load_tracker_.update_load(now, scheduler_, statistics_.device_capacity_units);
     start_wake_timer(now);
   }
 
@@ -195,11 +208,10 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   void start_job(Entry& entry, Reason reason, Time now) {
     const JobTag& tag = entry.tag;
     if (reason == Reason::kDue) {
+      entry.job->is_due = true;
       load_tracker_.record_due_units(tag.units);
     }
-    if (!entry.is_probe && tag.job_class <= JobClass::kRebalance) {
-      congestion_limiter_.charge(tag.units);
-    }
+    congestion_limiter_.charge(entry.is_probe ? 0 : count_network_units(tag));
     entry.pending_stage_count = model_ ? 2 : 1;
     entry.store_slot = {now, tag.units, tag.is_write, reason != Reason::kSurplus};
     store_window_.acquire(entry.store_slot);
@@ -228,6 +240,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     const auto [time, entry] = model_completions_.top();
     model_completions_.pop();
     model_time_ = time;
+    completed_units_ += entry->tag.units;
     model_window_.release(entry->model_slot, time);
     complete_stage(*entry);
     return true;
@@ -239,13 +252,11 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     }
   }
 
-  /// Returns the units of the finished jobs.
-  uint64_t finish_jobs() {
-    uint64_t units = 0;
+  void finish_jobs() {
     for (; !completed_entries_.empty(); completed_entries_.pop_front()) {
       Entry& entry = *completed_entries_.front();
       started_entries_.erase(started_entries_.iterator_to(entry));
-      units += entry.tag.units;
+      completed_units_ += model_ ? 0 : entry.tag.units;
       if (entry.is_probe) {
         --probe_count_;
         ++probe_depth_;
@@ -257,26 +268,24 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       entry.job->finish();
       free_entry(entry);
     }
-    return units;
   }
 
-  void update_capacity(Time now, uint64_t completed_units) {
+  void update_capacity(Time now) {
     const bool was_probing = estimator_.is_probing();
-    estimator_.record_progress(
-        now, completed_units,
-        was_probing || scheduler_.get_queued_units() > 0 || congestion_limiter_.is_congested(now));
+    const bool is_device_saturated = scheduler_.get_queued_units() > 0 && !has_room(false);
+    estimator_.record_progress(model_ ? model_time_ : now, std::exchange(completed_units_, 0),
+                               was_probing || is_device_saturated);
     const double capacity = estimator_.get_capacity();
     const double peak_capacity = estimator_.get_peak_capacity();
-    statistics_.capacity_units = capacity;
+    statistics_.device_capacity_units = capacity;
     statistics_.peak_capacity_units = peak_capacity;
-    scheduler_.set_capacity(capacity);
+    scheduler_.set_surplus_rate(capacity * (1 - get_load().reserved_permille / 1000.0));
     store_window_.set_capacity(capacity, peak_capacity);
     model_window_.set_capacity(capacity, peak_capacity);
 
     if (!was_probing && estimator_.is_probing()) {
       batch_timer_.start_soon();
     } else if (was_probing && !estimator_.is_probing()) {
-      probe_depth_ = kInitialProbeDepth;
       probe_start_time_.reset();
       for (Task& on_done : std::exchange(probe_waiters_, {})) {
         on_done();
@@ -311,7 +320,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   boost::intrusive::list<QueuedJob> started_entries_;
   std::deque<Entry*> completed_entries_;
   CongestionLimiter congestion_limiter_{kCongestionOptions};
-  InflightWindow store_window_{kStoreWindowOptions};
+  InflightWindow store_window_;
 
   std::optional<DeviceModel> model_;
   InflightWindow model_window_{kModelWindowOptions};
@@ -321,11 +330,13 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   Time model_time_{};
 
   CapacityEstimator estimator_;
+  /// By the model if there is one, else by the store. Not yet passed to the estimator.
+  uint64_t completed_units_ = 0;
   std::vector<Task> probe_waiters_;
   std::optional<Time> probe_start_time_;
   uint32_t probe_count_ = 0;
-  /// Doubles with each round trip, so that the probe of a slow device ends soon.
-  uint32_t probe_depth_ = kInitialProbeDepth;
+  /// Doubles with each round trip, so that the first probe of a slow device ends soon.
+  uint64_t probe_depth_ = kInitialProbeDepth;
 
   LoadTracker load_tracker_;
   DeviceStatistics statistics_;

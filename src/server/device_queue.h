@@ -23,12 +23,17 @@ class DeviceJob {
   virtual void start(Task on_done) = 0;
   /// Called after `on_done` once the device model, if any, has completed the job too.
   virtual void finish() = 0;
+
+  /// Set before `start`: the job is served by its deadline, and not from the surplus.
+  bool is_due = false;
 };
 
 struct DeviceStatistics {
   /// Measured units per second; 0 until the first probe has ended.
   double capacity_units = 0;
-  /// The highest sustained `capacity_units` of this process.
+  /// The same without the limit that a congested network or CPU sets.
+  double device_capacity_units = 0;
+  /// The highest sustained `device_capacity_units` of this process.
   double peak_capacity_units = 0;
   /// Cumulative.
   uint64_t client_units = 0;

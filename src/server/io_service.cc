@@ -98,7 +98,8 @@ class IoService::Job final : public DeviceJob {
                         .load = limit_credit_to_space(service_.context_.device.get_load(),
                                                       store_.get_space_usage()),
                         .status = status_,
-                        .is_full = is_full(store_)};
+                        .is_full = is_full(store_),
+                        .was_due = is_due};
     ++permit_.get_connection().io_reply_count;
     permit_.get_connection().send(MessageType::kIoReply, view_bytes(reply), result_);
   }

@@ -88,7 +88,7 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_map_epoch(map.epoch());
   reply.set_incarnation(context_.maps.get_incarnation());
   reply.set_durable_position(written_position_);
-  reply.set_capacity_units(context_.device.get_statistics().capacity_units);
+  reply.set_capacity_units(context_.device.get_statistics().device_capacity_units);
   reply.set_device_problem(device_problem_);
   if (heartbeat.map_epoch() < map.epoch()) {
     *reply.mutable_map() = map;
@@ -206,7 +206,7 @@ std::string PeerMonitor::diagnose_device() const {
   if (drop_time_ > round_time_ - kDroppedRequestMemory && is_replaceable()) {
     return "the server dropped requests";
   }
-  const double threshold = device.capacity_units * kSlowDeviceFactor;
+  const double threshold = device.device_capacity_units * kSlowDeviceFactor;
   int balance = 0;
   for (ServerId server = 0; server < peers_.size(); ++server) {
     if (is_responsive(server)) {
@@ -215,7 +215,7 @@ std::string PeerMonitor::diagnose_device() const {
   }
   if (balance > 0 && device.peak_capacity_units > threshold && is_replaceable()) {
     return fmt::format("the device slowed from {:.0f} to {:.0f} units/s",
-                       device.peak_capacity_units, device.capacity_units);
+                       device.peak_capacity_units, device.device_capacity_units);
   }
   return {};
 }

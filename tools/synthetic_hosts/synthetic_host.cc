@@ -106,7 +106,7 @@ void SyntheticHost::advance_flow(Flow& flow, double seconds, pb::DemandReport& r
   };
   const pb::FlowPolicy& policy = flow.attachment.policy();
   const double unit_cost = 1 + demand.write_share;
-  throttle_to(grant_.reservation_scale() * policy.reservation() +
+  throttle_to(static_cast<double>(policy.reservation()) +
                   grant_.surplus_per_weight() * policy.weight() / unit_cost,
               pb::FlowReport::THROTTLE_FAIR_SHARE);
   throttle_to(policy.limit(), pb::FlowReport::THROTTLE_LIMIT);

@@ -159,12 +159,19 @@ TEST_F(DispatcherTest, DueFragmentsNeedNeitherCreditNorGrant) {
 }
 
 TEST_F(DispatcherTest, EnforcesAGrantUntilItExpires) {
-  flow->set_grant({.surplus_units = 8, .expiry = process.now() + 2s});
-  submit_reads(30);
+  flow->set_grant({.surplus_units = 4, .expiry = process.now() + 2s});
+  submit_reads(15);
   simulation.run_for(1s);
-  EXPECT_NEAR(session.fragments.size(), 10, 1);
+  EXPECT_NEAR(session.fragments.size(), 5, 1);
   simulation.run_for(1001ms);
-  EXPECT_EQ(session.fragments.size(), 30);
+  EXPECT_EQ(session.fragments.size(), 15);
+}
+
+TEST_F(DispatcherTest, IgnoresTheGrantForAnIdleServer) {
+  pool.states[0].load.idle_permille = pool.states[1].load.idle_permille = 500;
+  flow->set_grant({.surplus_units = 0, .expiry = process.now() + 2s});
+  submit_reads(15);
+  EXPECT_EQ(session.fragments.size(), 15);
 }
 
 TEST_F(DispatcherTest, SurplusServiceDoesNotPostponeLaterDeadlines) {
@@ -178,6 +185,7 @@ TEST_F(DispatcherTest, SurplusServiceDoesNotPostponeLaterDeadlines) {
 
 TEST_F(DispatcherTest, SteersReadsAwayFromAServerThatReservationsFill) {
   pool.states[0].load.reserved_permille = 990;
+  set_outstanding_units(1);
   flow->set_share({.reservation = 100'000});
   submit_reads(1000);
   EXPECT_GT(std::ranges::count(session.fragments, ServerId{1}, &Fragment::preferred_server), 950);

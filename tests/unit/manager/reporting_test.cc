@@ -68,7 +68,8 @@ TEST_F(Reporting, OrdersFlowsByTheirNeedForAttention) {
   get_host_node("a").crash();
   cluster.run_for(2s);
   std::vector<std::string> names;
-  for (const Json page = get_json("/v1/flows?order=attention&limit=4"); const Json& flow : page["items"]) {
+  for (const Json page = get_json("/v1/flows?order=attention&limit=4");
+       const Json& flow : page["items"]) {
     names.push_back(flow["disk"]);
   }
   EXPECT_THAT(names, testing::ElementsAre("unmet", "d", "busy", "quiet"));
@@ -116,9 +117,6 @@ TEST_F(Reporting, ScalesReservationsDownOnlyWhileTheyAreDemandedInOverload) {
     demands["large"] = {iops};
     cluster.run_for(2s);
     EXPECT_NEAR(get_json("/v1/status")["reservation_scale"], scale, 0.03);
-    if (iops > 0) {
-      EXPECT_NEAR(get_host("b").get_grant().reservation_scale(), scale, 0.03);
-    }
   }
 }
 

@@ -19,6 +19,7 @@ class CongestionLimiterTest : public testing::Test {
     LinkResult result;
     for (const Time end = now + duration; now < end; now += 10us) {
       for (; !in_flight.empty() && in_flight.front().first <= now; in_flight.pop_front()) {
+        limiter.record_delivery(1);
         limiter.record_delay(now, in_flight.front().second);
         result.max_delay = std::max(result.max_delay, in_flight.front().second);
         result.rate += 1 / to_seconds(duration);
@@ -41,7 +42,7 @@ class CongestionLimiterTest : public testing::Test {
 
 TEST_F(CongestionLimiterTest, LimitsNothingWithoutAQueue) {
   EXPECT_GT(run_link(200'000, 1s).rate, 99'000);
-  EXPECT_FALSE(limiter.is_congested(now));
+  EXPECT_FALSE(limiter.get_capacity(now));
 }
 
 TEST_F(CongestionLimiterTest, FillsASlowLinkWithAShortQueueAndFollowsItsRecovery) {
@@ -50,7 +51,7 @@ TEST_F(CongestionLimiterTest, FillsASlowLinkWithAShortQueueAndFollowsItsRecovery
   const LinkResult result = run_link(30'000, 2s);
   EXPECT_GT(result.rate, 29'500);
   EXPECT_LT(result.max_delay, 2ms);
-  EXPECT_TRUE(limiter.is_congested(now));
+  EXPECT_NEAR(limiter.get_capacity(now).value(), 30'000, 600);
   run_link(200'000, 1s);
   EXPECT_GT(run_link(200'000, 1s).rate, 99'000);
 }

@@ -75,7 +75,7 @@ TEST_F(DeviceSchedulerTest, ServesAFlowWithATinyWeightWithinTheMaximumWait) {
   push_jobs({.flow = 1, .weight = 60'000}, 2);
   push_jobs({.flow = 2, .units = 8}, 2);
   serve_jobs(1s);
-  EXPECT_EQ(serve_jobs(FairQueue::kMaxFlowWait)[2], 8);
+  EXPECT_EQ(serve_jobs(1500ms)[2], 8);
 }
 
 TEST_F(DeviceSchedulerTest, RebuildGetsHalfOfTheSurplusWhateverTheFlowCount) {
@@ -87,13 +87,13 @@ TEST_F(DeviceSchedulerTest, RebuildGetsHalfOfTheSurplusWhateverTheFlowCount) {
 }
 
 TEST_F(DeviceSchedulerTest, NewFlowsDelayAnOldFlowByTheCreditBudgetAtMost) {
-  scheduler.set_capacity(10'000);
+  scheduler.set_surplus_rate(10'000);
   push_jobs({.flow = 1}, 2);
   serve_jobs(5s);
   for (DiskId flow = 2; flow <= 100; ++flow) {
     push_jobs({.flow = flow}, 2);
   }
-  EXPECT_GT(serve_jobs(150ms)[1], 0);
+  EXPECT_GT(serve_jobs(600ms)[1], 0);
 }
 
 }  // namespace

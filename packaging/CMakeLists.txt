@@ -1,7 +1,8 @@
-install(TARGETS flowdisk)
+install(TARGETS flowdisk flowdisk-load)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/flowdisk)
-install(DIRECTORY examples DESTINATION share/flowdisk)
+install(DIRECTORY examples prometheus DESTINATION share/flowdisk USE_SOURCE_PERMISSIONS)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION share/flowdisk USE_SOURCE_PERMISSIONS)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "flowdisk maintainers")

@@ -280,6 +280,22 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Replace a server's addresses and failure domain.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [addresses]
+              properties:
+                addresses: {type: array, items: {type: string}, description: One `host:port` per network.}
+                failure_domain: {type: string}
+      responses:
+        "200": {$ref: "#/components/responses/Server"}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Remove a server that holds no group.
       responses:
@@ -293,6 +309,13 @@ paths:
         content:
           application/json:
             schema: {type: object, additionalProperties: false, properties: {allow_overcommit: {type: boolean}}}
+      responses:
+        "200": {$ref: "#/components/responses/Server"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/servers/{name}/undrain:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Make a draining or drained server active again.
       responses:
         "200": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}

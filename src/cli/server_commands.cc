@@ -7,7 +7,8 @@ namespace {
 
 using enum Parameter::Kind;
 
-void add_server(const Arguments& arguments) {
+/// Returns the addresses and failure domain that the cluster file gives for the server NAME.
+Document load_server_description(const Arguments& arguments) {
   const Path path =
       arguments.contains("--cluster-file")
           ? Path(arguments.get_string("--cluster-file"))
@@ -18,11 +19,26 @@ void add_server(const Arguments& arguments) {
     arguments.fail("NAME", fmt::format("'{}' describes no server with this name", path.string()));
   }
   const ServerDescription server = node->describe_server();
-  Document body{{"name", server.name}, {"addresses", server.addresses}};
+  Document body{{"addresses", server.addresses}};
   if (!server.failure_domain.empty()) {
     body["failure_domain"] = server.failure_domain;
   }
+  return body;
+}
+
+void add_server(const Arguments& arguments) {
+  Document body = load_server_description(arguments);
+  body["name"] = arguments.get_name();
   ApiClient(arguments).send_request("POST", "/v1/servers", body);
+}
+
+void update_server(const Arguments& arguments) {
+  ApiClient(arguments).send_request("PUT", "/v1/servers/" + arguments.get_name(),
+                                    load_server_description(arguments));
+}
+
+void undrain_server(const Arguments& arguments) {
+  ApiClient(arguments).send_request("POST", "/v1/servers/" + arguments.get_name() + "/undrain");
 }
 
 void drain_server(const Arguments& arguments) {
@@ -30,7 +46,7 @@ void drain_server(const Arguments& arguments) {
   ApiClient client(arguments);
   Document server = client.send_request(
       "POST", path + "/drain", {{"allow_overcommit", arguments.contains("--allow-overcommit")}});
-  while (arguments.contains("--wait") && server.at("mode") != "drained") {
+  while (arguments.contains("--wait") && server.at("mode") == "draining") {
     std::this_thread::sleep_for(1s);
     server = client.get_resource(path);
     const Document rebuild = client.get_resource("/v1/status").at("rebuild");
@@ -38,6 +54,9 @@ void drain_server(const Arguments& arguments) {
                format_value(server.at("group_count")),
                rebuild.is_null() ? "" : "; " + format_rebuild(rebuild));
     std::fflush(stdout);
+  }
+  if (server.at("mode") == "active") {
+    arguments.fail("NAME", "the drain was cancelled");
   }
 }
 
@@ -62,6 +81,8 @@ std::vector<Command> create_server_subcommands() {
                         {"SIZE", "capacity_bytes", format_bytes},
                         {"REBUILD", "rebuild", format_rebuild},
                         {"PROBLEM", "problem"}};
+  const Parameter cluster_file{"--cluster-file",
+                               "By default, cluster.toml beside the client configuration"};
   Columns details = columns;
   details.insert(details.end(), {{"ADDRESSES", "addresses"},
                                  {"CORRUPT", "corrupt_extents"},
@@ -71,15 +92,19 @@ std::vector<Command> create_server_subcommands() {
       create_show_command("/v1/servers", details),
       {"add",
        "Add a server of the cluster file to the pool",
-       {kNameParameter,
-        {"--cluster-file", "By default, cluster.toml beside the client configuration"}},
+       {kNameParameter, cluster_file},
        add_server},
+      {"update",
+       "Apply a server's addresses and failure domain from the cluster file",
+       {kNameParameter, cluster_file},
+       update_server},
       {"drain",
        "Move every group off a server",
        {kNameParameter,
         {"--wait", "Print the progress until the server is empty", kFlag},
         {"--allow-overcommit", "Drain although the reservations no longer fit", kFlag}},
        drain_server},
+      {"undrain", "Cancel a drain", {kNameParameter}, undrain_server},
       {"abandon",
        "Remove a down server whose data is gone for good",
        {kNameParameter,

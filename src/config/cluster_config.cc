@@ -134,6 +134,12 @@ void parse_servers(TableReader& table, SectionParser& section) {
       table.reject_unknown_keys();
       table.fail("device", "expected device (a block device), or size (for a file)");
     }
+    // With a size, a missing device would become a file in the memory file system /dev.
+    if (size && node.device.string().starts_with("/dev/") &&
+        !node.device.string().starts_with("/dev/shm/")) {
+      table.fail("size",
+                 fmt::format("expected no size for the block device '{}'", node.device.string()));
+    }
     if (node.device.empty()) {
       node.device = node.state_directory / "device";
     }

@@ -40,6 +40,10 @@ void write_private_file(const Path& path, std::string_view contents) {
       read_file(path, contents.size()) == contents) {
     return;
   }
+  if (const auto status = std::filesystem::symlink_status(path);
+      exists(status) && !is_regular_file(status)) {
+    throw Failure("cannot write '{}': it exists and is not a regular file", path.string());
+  }
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   while (file.is_open() && !contents.empty()) {

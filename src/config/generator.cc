@@ -82,7 +82,20 @@ class Generator {
   CertificateAuthority etcd_authority_;
 };
 
+/// Unlike the copy of the cluster file, this one is not meant to be edited.
+Path get_generation_record(const ClusterDirectory& output) {
+  return output.root / ".generated.toml";
+}
+
 }  // namespace
+
+std::optional<ClusterConfig> load_generated_cluster(const ClusterDirectory& output) {
+  const Path path = get_generation_record(output);
+  if (!std::filesystem::exists(path)) {
+    return std::nullopt;
+  }
+  return parse_cluster_config(read_file(path), path);
+}
 
 ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
                                const ClusterDirectory& output) {
@@ -94,9 +107,16 @@ ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source
     throw Failure("'{}' is missing; a new authority would invalidate the existing nodes",
                   authority_directory.string());
   }
+  if (!std::filesystem::exists(authority_directory) &&
+      std::filesystem::exists(output.get_cluster_file()) &&
+      read_file(output.get_cluster_file()) != cluster_text) {
+    throw Failure("'{}' exists and differs from '{}'; choose another output directory",
+                  output.get_cluster_file().string(), source_path.string());
+  }
   create_directory_tree(output.root);
   create_directory_tree(authority_directory);
   write_private_file(output.get_cluster_file(), cluster_text);
+  write_private_file(get_generation_record(output), cluster_text);
   if (cluster_text.starts_with(kByteOrderMark)) {
     cluster_text.remove_prefix(kByteOrderMark.size());
   }

@@ -25,6 +25,9 @@ struct ClusterDirectory {
   Path get_client_file() const { return root / "client.toml"; }
 };
 
+/// Returns the cluster of the last generation into `output`, if there was one.
+std::optional<ClusterConfig> load_generated_cluster(const ClusterDirectory& output);
+
 /// Keeps the authorities, keys and valid certificates that `output` already holds. Throws
 /// `Failure`; an invalid `cluster_text` changes nothing.
 ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,

@@ -34,6 +34,8 @@ Result<Json> list_servers(const ApiCall& call);
 Result<Json> show_server(const ApiCall& call);
 void create_server(const ApiCall& call, ReplyCallback reply);
 void start_server_drain(const ApiCall& call, ReplyCallback reply);
+void cancel_server_drain(const ApiCall& call, ReplyCallback reply);
+void change_server(const ApiCall& call, ReplyCallback reply);
 void declare_server_lost(const ApiCall& call, ReplyCallback reply);
 void delete_server(const ApiCall& call, ReplyCallback reply);
 

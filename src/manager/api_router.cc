@@ -108,8 +108,10 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"PUT", "/v1/policies/{name}", nullptr, update_policy},
     {"DELETE", "/v1/policies/{name}", nullptr, delete_policy},
     {"POST", "/v1/servers", nullptr, create_server, 201},
+    {"PUT", "/v1/servers/{name}", nullptr, change_server},
     {"DELETE", "/v1/servers/{name}", nullptr, delete_server},
     {"POST", "/v1/servers/{name}/drain", nullptr, start_server_drain},
+    {"POST", "/v1/servers/{name}/undrain", nullptr, cancel_server_drain},
     {"POST", "/v1/servers/{name}/abandon", nullptr, declare_server_lost},
 };
 

@@ -54,7 +54,8 @@ Json describe_server(const LeaderState& state, ServerId server) {
           {"rebuild", describe_rebuild(state.pool.get_rebuild(server))}};
 }
 
-Result<> validate_address(const pb::ClusterMap& map, const std::string& address) {
+Result<> validate_address(const pb::ClusterMap& map, const std::string& server_name,
+                          const std::string& address) {
   const size_t colon = address.rfind(':');
   uint32_t port = 0;
   constexpr size_t kMaxAddressBytes = 260;
@@ -64,7 +65,7 @@ Result<> validate_address(const pb::ClusterMap& map, const std::string& address)
                       quote_text(address));
   }
   for (const pb::ServerEntry& entry : map.servers()) {
-    if (entry.mode() != pb::ServerEntry::REMOVED &&
+    if (entry.mode() != pb::ServerEntry::REMOVED && entry.name() != server_name &&
         std::ranges::count(entry.addresses(), address) > 0) {
       return make_error(ErrorCode::kConflict, "address {} belongs to server {}",
                         quote_text(address), quote_text(entry.name()));
@@ -73,17 +74,37 @@ Result<> validate_address(const pb::ClusterMap& map, const std::string& address)
   return {};
 }
 
-Result<pb::ClusterMap> plan_addition(const ApiCall& call, const pb::ClusterMap& map) {
-  FieldReader fields(call.input);
-  fields.require_fields({"name", "addresses"});
-  ServerDescription server{.name = fields.read_name("name"),
+ServerDescription read_server(FieldReader& fields, std::string name, const pb::ClusterMap& map) {
+  fields.require_fields({"addresses"});
+  ServerDescription server{.name = std::move(name),
                            .failure_domain = fields.read_text("failure_domain")};
   for (const Json& address : fields.read_array("addresses", kMaxPathCount)) {
     server.addresses.push_back(address.is_string() ? address.get<std::string>() : address.dump());
-    fields.add_result(validate_address(map, server.addresses.back()));
+    fields.add_result(validate_address(map, server.name, server.addresses.back()));
   }
+  return server;
+}
+
+Result<pb::ClusterMap> plan_addition(const ApiCall& call, const pb::ClusterMap& map) {
+  FieldReader fields(call.input);
+  fields.require_fields({"name"});
+  const ServerDescription server = read_server(fields, fields.read_name("name"), map);
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   return add_server(map, server);
+}
+
+Result<pb::ClusterMap> plan_update(const ApiCall& call, const pb::ClusterMap& map) {
+  FieldReader fields(call.input);
+  const ServerDescription server = read_server(fields, call.name, map);
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  if (server.addresses.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "addresses must have 1 or 2 elements, got 0");
+  }
+  return update_server(map, server);
+}
+
+Result<pb::ClusterMap> plan_undrain(const ApiCall& call, const pb::ClusterMap& map) {
+  return undrain_server(map, call.name);
 }
 
 /// Fails if the active servers of `map` lack the space for all stored data.
@@ -174,6 +195,14 @@ void create_server(const ApiCall& call, ReplyCallback reply) {
 
 void start_server_drain(const ApiCall& call, ReplyCallback reply) {
   change_map_and_reply(call, plan_drain, show_server, std::move(reply));
+}
+
+void cancel_server_drain(const ApiCall& call, ReplyCallback reply) {
+  change_map_and_reply(call, plan_undrain, show_server, std::move(reply));
+}
+
+void change_server(const ApiCall& call, ReplyCallback reply) {
+  change_map_and_reply(call, plan_update, show_server, std::move(reply));
 }
 
 void declare_server_lost(const ApiCall& call, ReplyCallback reply) {

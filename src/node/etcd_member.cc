@@ -49,7 +49,7 @@ std::vector<const NodeEntry*> replace_member(const NodeConfig& config, const Nod
   };
   const json peer_urls = json::array({config.self.get_peer_endpoint().to_url()});
   for (const json& member : call_peer("list", json::object())) {
-    if (member.at("peerURLs") == peer_urls) {
+    if (member.at("peerURLs") == peer_urls || member.value("name", "") == config.self.name) {
       call_peer("remove", {{"ID", member.at("ID")}});
     }
   }

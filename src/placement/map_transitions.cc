@@ -98,6 +98,29 @@ Result<pb::ClusterMap> add_server(const pb::ClusterMap& map, const ServerDescrip
   return next;
 }
 
+Result<pb::ClusterMap> update_server(const pb::ClusterMap& map, const ServerDescription& server) {
+  const Result<ServerId> id = resolve_server(map, server.name);
+  FLOWDISK_RETURN_IF_ERROR(id);
+  pb::ClusterMap next = advance_epoch(map);
+  pb::ServerEntry& entry = *next.mutable_servers(*id);
+  entry.mutable_addresses()->Assign(server.addresses.begin(), server.addresses.end());
+  entry.set_failure_domain(server.failure_domain);
+  FLOWDISK_RETURN_IF_ERROR(validate_cluster_map(next));
+  rebalance_homes(next);
+  reconcile_groups(map, next);
+  return next;
+}
+
+Result<pb::ClusterMap> undrain_server(const pb::ClusterMap& map, std::string_view name) {
+  const Result<ServerId> server = resolve_server(map, name);
+  FLOWDISK_RETURN_IF_ERROR(server);
+  pb::ClusterMap next = advance_epoch(map);
+  next.mutable_servers(*server)->set_mode(pb::ServerEntry::ACTIVE);
+  rebalance_homes(next);
+  reconcile_groups(map, next);
+  return next;
+}
+
 Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view name) {
   const Result<ServerId> server = resolve_server(map, name);
   if (!server) {

@@ -10,6 +10,10 @@
 namespace flowdisk {
 
 Result<pb::ClusterMap> add_server(const pb::ClusterMap& map, const ServerDescription& server);
+/// Replaces the addresses and failure domain, and moves the groups that the change affects.
+Result<pb::ClusterMap> update_server(const pb::ClusterMap& map, const ServerDescription& server);
+/// Makes a draining or drained server active again.
+Result<pb::ClusterMap> undrain_server(const pb::ClusterMap& map, std::string_view name);
 /// Starts moving every group off the server. Fails if fewer than two active servers would remain.
 Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view name);
 /// Fails while the server is a member of a group, or a degraded group may still need its data.

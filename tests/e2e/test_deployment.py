@@ -118,6 +118,14 @@ def test_generating_again_changes_no_file(deployment):
     assert read_files() == original_files
 
 
+def test_generation_overwrites_no_unrelated_cluster_file(tmp_path):
+    (tmp_path / "cluster.toml").write_text("# Another cluster\n")
+    example = REPOSITORY / "packaging/examples/cluster.toml"
+    result = run_flowdisk("config", "generate", example, output=tmp_path, check=False)
+    assert "choose another output directory" in result.stderr
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["# Another cluster\n"]
+
+
 def test_documented_cluster_files_are_valid(tmp_path):
     document = (REPOSITORY / "docs/deployment.md").read_text()
     examples = re.findall(r"```toml\n(.*?)```", document, re.DOTALL)

@@ -2,6 +2,7 @@
 
 import json
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import wait_until
 from verified_workload import VerifiedWorkload, verify_contents, write_random_contents
@@ -56,6 +57,33 @@ def test_loss_of_a_failure_domain_keeps_all_data_available(start_cluster):
         kill_servers(cluster, *names, action="wipe")
 
 
+def test_update_moves_a_server_to_another_address_and_failure_domain(start_cluster):
+    cluster = start_cluster(servers=4, failure_domains=4, managers=1, etcd=1)
+    cluster_file = cluster.directory / "cluster.toml"
+    text = cluster_file.read_text().replace("domain-1", "domain-0")
+    for index, address in enumerate(get_server(cluster, "server-1")["addresses"]):
+        text = text.replace(address, f"{address.split(':')[0]}:2900{index}")
+    with VerifiedWorkload(cluster.create_attached_disk("data")):
+        cluster_file.write_text(text)
+        result = cluster.run("config", "generate", cluster_file, output=cluster.directory)
+        assert "flowdisk server update server-1" in result.stdout
+        kill_servers(cluster, "server-1", action="stop")
+        cluster.run("server", "update", "server-1")
+        cluster.control("start", "server-1")
+        wait_until_balanced(cluster)
+        kill_servers(cluster, "server-0", "server-1", action="wipe")
+
+
+def test_undrain_returns_groups_to_a_server(start_cluster):
+    cluster = start_cluster(servers=3, managers=1, etcd=1)
+    group_count = get_server(cluster, "server-0")["group_count"]
+    with VerifiedWorkload(cluster.create_attached_disk("data")):
+        cluster.run("server", "drain", "server-0", wait=True)
+        cluster.run("server", "undrain", "server-0")
+        wait_until_balanced(cluster)
+    assert get_server(cluster, "server-0")["group_count"] == group_count
+
+
 def test_rolling_restart_keeps_io_running(start_cluster):
     cluster = start_cluster(servers=3, managers=2, coordinators=1)
     with VerifiedWorkload(cluster.create_attached_disk("data")) as workload:
@@ -84,6 +112,26 @@ def test_wiped_etcd_members_rejoin_with_the_metadata(start_cluster):
     cluster.run("wait")
     cluster.run("disk", "create", "after", size="1G")
     assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["after", "before"]
+
+
+def test_wiped_etcd_member_does_not_help_elect_a_stale_one(start_cluster):
+    cluster = start_cluster(servers=2, managers=1)
+    cluster.control("kill", "etcd-2", "manager-0")
+    cluster.control("start", "manager-0")
+    cluster.run("wait")
+    cluster.run("disk", "create", "committed", size="1G")
+    cluster.control("kill", "etcd-1", "manager-0")
+    cluster.control("wipe", "etcd-0")
+    cluster.control("start", "etcd-2", "manager-0")
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.control, "start", "etcd-0")
+        log_path = cluster.get_log_path("etcd-0")
+        wait_until(lambda: "on etcd-2" in log_path.read_text(), "the stale member refuses the join")
+        assert not start.done()
+        cluster.control("start", "etcd-1")
+        start.result()
+    cluster.run("wait")
+    assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["committed"]
 
 
 def test_restore_of_an_old_backup_keeps_newer_writes(start_cluster, tmp_path):

@@ -77,6 +77,11 @@ TEST(ClusterConfig, RejectsInconsistentNodes) {
   EXPECT_THAT(get_failure_after_edit("host-{1..2}", "../x"), HasSubstr(R"(hosts.name = "../x")"));
 }
 
+TEST(ClusterConfig, RejectsASizeForABlockDevice) {
+  EXPECT_THAT(get_failure_after_edit("io_threads = 2", R"(device = "/dev/missing")"),
+              HasSubstr("expected no size"));
+}
+
 TEST(ClusterConfig, RejectsDeepNesting) {
   EXPECT_THAT(get_failure_after_edit("\"1G\"", std::string(kMiB, '[')), HasSubstr("c.toml:14:"));
   const std::string dotted_key = absl::StrReplaceAll(std::string(kMiB, 'a'), {{"a", "a."}}) + "a";

@@ -101,6 +101,10 @@ def test_every_operation_matches_the_description(start_cluster):
     wait_until(lambda: call("get", "/v1/servers/{name}", "server-3")["mode"] == "drained")
     call("delete", "/v1/servers/{name}", "server-3")
     call("post", "/v1/servers", body={"name": "server-4", "addresses": server["addresses"]})
+    call("put", "/v1/servers/{name}", "server-4", body={"addresses": server["addresses"][:1]})
+    call("post", "/v1/servers/{name}/drain", "server-4")
+    assert call("post", "/v1/servers/{name}/undrain", "server-4")["mode"] == "active"
+    call("post", "/v1/servers/{name}/abandon", "server-4")
     assert client.successful_operations == OPERATIONS
 
 

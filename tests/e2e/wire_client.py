@@ -11,7 +11,7 @@ ENCRYPTED_MODE = b"E"
 WIRE_VERSION = 1
 IO_REQUEST_TYPE, IO_REPLY_TYPE, CLIENT_TYPE = 1, 2, 3
 IO_STATUS_OK = 0
-IO_STATUS_OFFSET = 28
+IO_STATUS_OFFSET = 36
 NO_DEADLINE = 2**31 - 1
 FRAME_HEADER = struct.Struct("<IHHIII")
 
@@ -82,7 +82,7 @@ class WireClient:
     def read_sector(self, disk_id, session, group_index, group_epoch):
         """Returns the status and the data of a read of the disk's first sector in one group."""
         body = struct.pack("<7Q", 1, disk_id, group_epoch, 0, 512, 0, 0)
-        body += struct.pack("<4IiHBB", *session.values(), group_index, NO_DEADLINE, 100, 0, 0)
+        body += struct.pack("<4Ii8xHBB", *session.values(), group_index, NO_DEADLINE, 100, 0, 0)
         self.send_frame(IO_REQUEST_TYPE, body)
         reply, data = self.receive_frame(IO_REPLY_TYPE)
         return reply[IO_STATUS_OFFSET], data

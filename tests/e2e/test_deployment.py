@@ -88,6 +88,15 @@ def test_packaged_program_serves_a_disk_across_a_change_of_authority(deployment)
     verify_contents(uri, contents)
 
 
+def test_packaged_programs_run_the_demo_scenario(package_root):
+    scenario = package_root / "usr/share/flowdisk/scenarios/demo.toml"
+    command = [package_root / "usr/bin/flowdisk-load", "run", scenario]
+    result = subprocess.run(command, capture_output=True, text=True, cwd="/")
+    verdicts = dict(re.findall(r"^(P\d) +(\w+)", result.stdout, re.MULTILINE))
+    # P3 and P5 depend on the processor time that concurrent tests leave.
+    assert [verdicts.get(promise) for promise in ("P1", "P2", "P4")] == ["HELD"] * 3, result
+
+
 def test_server_refuses_a_device_with_other_data(deployment):
     device = deployment.root / "state/server-1/device"
     device.parent.mkdir(parents=True)

@@ -62,7 +62,7 @@ void BlockIo::write(const IndexedEntry& target, const Buffer& data, Placement pl
                     data.span().subspan(offset, block_bytes));
     entries.push_back(entry);
   }
-  write_entries(RecordType::kNewBlocks, target, entries);
+  write_entries(target, entries);
 }
 
 void BlockIo::write_marker(const IndexedEntry& target, EntryKind kind, uint64_t sector_count) {
@@ -71,13 +71,14 @@ void BlockIo::write_marker(const IndexedEntry& target, EntryKind kind, uint64_t 
                     .is_in_doubt = target.entry.is_in_doubt,
                     .sequence = target.entry.sequence,
                     .location_or_length = sector_count};
-  write_entries(RecordType::kEntries, target, {&entry, 1});
+  write_entries(target, {&entry, 1});
 }
 
-void BlockIo::write_entries(RecordType type, const IndexedEntry& target,
-                            std::span<const Entry> entries) {
-  const RecordHeader header{
-      .type = type, .disk = target.disk, .group = target.group, .session = target.session};
+void BlockIo::write_entries(const IndexedEntry& target, std::span<const Entry> entries) {
+  const RecordHeader header{.type = RecordType::kEntries,
+                            .disk = target.disk,
+                            .group = target.group,
+                            .session = target.session};
   log_.append_record(header, std::as_bytes(entries));
   state_.apply(header, std::as_bytes(entries));
 }

@@ -79,7 +79,7 @@ class BlockIo {
   void start_read(const std::shared_ptr<Read>& read);
   void finish_read(Read& read);
   void mark_lost(const IndexedEntry& source, std::vector<IndexedEntry>& lost_entries);
-  void write_entries(RecordType type, const IndexedEntry& target, std::span<const Entry> entries);
+  void write_entries(const IndexedEntry& target, std::span<const Entry> entries);
   SegmentId get_segment(const BlockBatch::Part& part) const;
 
   Storage& storage_;

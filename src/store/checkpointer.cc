@@ -63,7 +63,7 @@ uint64_t Checkpointer::append_fences() {
 
 uint64_t Checkpointer::append_entries() {
   uint64_t byte_count = 0;
-  RecordHeader header{.type = RecordType::kEntries};
+  RecordHeader header{.type = RecordType::kCheckpointEntries};
   std::vector<Entry> entries;
   auto append_record = [&] {
     if (!entries.empty()) {

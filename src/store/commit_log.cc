@@ -175,7 +175,7 @@ uint64_t CommitLog::find_pending_commit(uint64_t device_offset) const {
   const SegmentId segment = superblock_.geometry.get_segment(device_offset);
   const auto contains_offset = [&](ByteRange range) { return range.overlaps({device_offset, 1}); };
   for (const Commit& commit : commits_) {
-    if (contains_offset({commit.header.position.offset, kPageBytes + commit.header.data_bytes}) ||
+    if (contains_offset({commit.header.position.offset + kPageBytes, commit.header.data_bytes}) ||
         (std::ranges::count(commit.run_segments, segment) > 0 &&
          std::ranges::any_of(commit.runs, contains_offset, &Run::device_range))) {
       return commit.header.position.sequence;

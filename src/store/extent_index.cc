@@ -5,10 +5,11 @@
 namespace flowdisk::store {
 namespace {
 
-constexpr size_t kMaxLeafEntries = 256;
+/// Below the 512 values of `Entry::session_index`.
+constexpr size_t kMaxLeafEntries = 480;
 /// Leaves grow by a constant, since doubling would waste a quarter of the index.
-constexpr size_t kLeafGrowthEntries = 8;
-constexpr size_t kLeavesPerRelease = 256;
+constexpr size_t kLeafGrowthEntries = 16;
+constexpr size_t kLeavesPerRelease = 128;
 
 /// Returns the first entry that ends after `sector`.
 template <typename Entries>
@@ -32,33 +33,67 @@ auto find_leaf(Leaves& leaves, DiskId disk, uint64_t sector) {
 
 }  // namespace
 
-void ExtentIndex::assign(const IndexedEntry& update) {
-  const uint64_t begin = update.entry.sector;
-  const uint64_t end = update.entry.get_end();
-  Group& group = groups_[update.group];
-  auto position = find_leaf(group.leaves, update.disk, begin);
-  if (position == group.leaves.end() || position->first > LeafKey(update.disk, begin)) {
-    position =
-        group.leaves.emplace_hint(position, LeafKey(update.disk, 0), std::make_unique<Leaf>());
+void ExtentIndex::assign(GroupId group, DiskId disk, Session session,
+                         std::span<const Entry> entries) {
+  while (!entries.empty()) {
+    entries = entries.subspan(assign_to_leaf(groups_[group], disk, session, entries));
+  }
+}
+
+size_t ExtentIndex::assign_to_leaf(Group& group, DiskId disk, Session session,
+                                   std::span<const Entry> entries) {
+  const uint64_t begin = entries.front().sector;
+  const uint64_t end = entries.front().get_end();
+  auto position = find_leaf(group.leaves, disk, begin);
+  if (position == group.leaves.end() || position->first > LeafKey(disk, begin)) {
+    position = group.leaves.emplace_hint(position, LeafKey(disk, 0), std::make_unique<Leaf>());
   }
   if (auto next = std::next(position);
-      next != group.leaves.end() && next->first < LeafKey(update.disk, end)) {
-    remove_leaves(group, next, update.disk, end);
-    position = find_leaf(group.leaves, update.disk, begin);
+      next != group.leaves.end() && next->first < LeafKey(disk, end)) {
+    remove_leaves(group, next, disk, end);
+    position = find_leaf(group.leaves, disk, begin);
   }
 
   Leaf& leaf = *position->second;
-  Entry entry = update.entry;
+  Entry entry = entries.front();
   const bool is_removal = entry.kind == EntryKind::kAbsent;
   if (!is_removal) {
-    entry.session_index = intern_session(leaf, update.session);
+    entry.session_index = intern_session(leaf, session);
   }
   splice(group, leaf, begin, end, is_removal ? nullptr : &entry);
   if (leaf.entries.empty()) {
     group.leaves.erase(position);
   } else if (leaf.entries.size() > kMaxLeafEntries) {
     split_leaf(group.leaves, position, leaf.entries.back().sector == begin);
+  } else if (entries.size() > 1 && leaf.entries.back().sector == begin) {
+    const auto next = std::next(position);
+    const bool is_last = next == group.leaves.end() || next->first.first != disk;
+    return 1 + extend_leaf(group, leaf, is_last ? kSectorLimit : next->first.second,
+                           entries.subspan(1));
   }
+  return 1;
+}
+
+size_t ExtentIndex::extend_leaf(Group& group, Leaf& leaf, uint64_t sector_limit,
+                                std::span<const Entry> entries) {
+  size_t count = 0;
+  for (uint64_t end = leaf.entries.back().get_end(); count < entries.size();
+       end = entries[count++].get_end()) {
+    const Entry& entry = entries[count];
+    if (leaf.entries.size() + count >= kMaxLeafEntries || entry.kind == EntryKind::kAbsent ||
+        entry.sector < end || entry.get_end() > sector_limit) {
+      break;
+    }
+  }
+  leaf.entries.reserve(leaf.entries.size() + count);
+  for (Entry entry : entries.first(count)) {
+    entry.session_index = leaf.entries.back().session_index;
+    leaf.entries.push_back(entry);
+    segments_.add_entry(entry);
+    leaf.data_bytes += entry.get_data_bytes();
+    subtract_totals(group, {-uint64_t{1}, -entry.get_data_bytes()});
+  }
+  return count;
 }
 
 void ExtentIndex::splice(Group& group, Leaf& leaf, uint64_t begin, uint64_t end,

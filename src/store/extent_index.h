@@ -45,8 +45,8 @@ class ExtentIndex {
  public:
   explicit ExtentIndex(SegmentTable& segments) : segments_(segments) {}
 
-  /// Replaces the sectors of `update`. `EntryKind::kAbsent` only removes.
-  void assign(const IndexedEntry& update);
+  /// Replaces the sectors of each entry in turn. `EntryKind::kAbsent` only removes.
+  void assign(GroupId group, DiskId disk, Session session, std::span<const Entry> entries);
   void drop_group(GroupId group);
   void drop_disk(DiskId disk);
   /// Clears `is_in_doubt` on the entries of `version` in [`start`, `end_sector`). Returns true if
@@ -87,6 +87,12 @@ class ExtentIndex {
   static uint64_t intern_session(Leaf& leaf, Session session);
   static void remove_unused_sessions(Leaf& leaf);
   static void split_leaf(LeafMap& leaves, LeafMap::iterator position, bool is_append);
+  /// Assigns a non-empty prefix of `entries` to one leaf, and returns its length.
+  size_t assign_to_leaf(Group& group, DiskId disk, Session session, std::span<const Entry> entries);
+  /// Appends the ascending entries below `sector_limit` that follow `leaf`'s last entry, with that
+  /// entry's session. Returns their number. This is how a checkpoint is loaded.
+  size_t extend_leaf(Group& group, Leaf& leaf, uint64_t sector_limit,
+                     std::span<const Entry> entries);
   /// Removes [`begin`, `end`) from `leaf`, and inserts `replacement` there unless it is null.
   void splice(Group& group, Leaf& leaf, uint64_t begin, uint64_t end, const Entry* replacement);
   /// Removes the sectors below `end` from the leaves of `disk` that start at `first`.

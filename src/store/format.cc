@@ -33,7 +33,7 @@ bool is_valid_entry(const Entry& entry, const Geometry& geometry) {
 bool is_valid_payload(RecordType type, ByteSpan payload, const Geometry& geometry) {
   switch (type) {
     case RecordType::kEntries:
-    case RecordType::kNewBlocks:
+    case RecordType::kCheckpointEntries:
       for (; payload.size() >= sizeof(Entry); payload = payload.subspan(sizeof(Entry))) {
         if (!is_valid_entry(load_value<Entry>(payload), geometry)) {
           return false;

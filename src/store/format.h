@@ -175,7 +175,7 @@ struct Entry {
 };
 
 enum class RecordType : uint32_t {
-  /// Payload: `Entry` values of `session`.
+  /// Payload: `Entry` values of `session`. The commit that holds the record wrote their blocks.
   kEntries = 1,
   kDropGroup,
   kDropDisk,
@@ -184,10 +184,10 @@ enum class RecordType : uint32_t {
   kWatermark,
   /// Payload: `LabelChunkHeader`, then the chunk.
   kLabelChunk,
-  /// Like `kEntries`, and the commit that holds this record wrote the entries' blocks.
-  kNewBlocks,
   /// Payload: `CheckpointProgress`.
   kCheckpointProgress,
+  /// Like `kEntries`, but restates entries that the index already has.
+  kCheckpointEntries,
 };
 
 struct RecordHeader {

@@ -144,12 +144,16 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   Result<> apply_commit(const Commit& commit) {
     const LogPosition position = commit.header.position;
+    const bool is_state_complete = position.sequence > log_.superblock.checkpoint_end_sequence;
     const std::optional<Buffer> records = extract_records(commit.header, commit.bytes.span());
     Result<> result = make_error(ErrorCode::kCorrupt, "its records fail their checksum");
     if (records) {
       result = visit_records(
-          records->span(), geometry_,
-          [&](const RecordHeader& header, ByteSpan payload) { state_->apply(header, payload); });
+          records->span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
+            if (header.type != RecordType::kCheckpointEntries || !is_state_complete) {
+              state_->apply(header, payload);
+            }
+          });
     }
     if (!result) {
       return make_error(ErrorCode::kCorrupt, "commit {} at offset {} is corrupt: {}",
@@ -158,7 +162,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     while (state_->get_index().has_detached()) {
       state_->get_index().release_detached();
     }
-    if (position.sequence > log_.superblock.checkpoint_end_sequence) {
+    if (is_state_complete) {
       log_.size_since_checkpoint.add_commit(commit.bytes.size(), commit.header.record_bytes);
     }
     advance_tail({position.sequence + 1, commit.header.next_offset});
@@ -180,7 +184,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     // `apply_commit` reports a malformed record.
     std::ignore = visit_records(
         records->span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
-          for (size_t offset = 0; header.type == RecordType::kNewBlocks && offset < payload.size();
+          for (size_t offset = 0; header.type == RecordType::kEntries && offset < payload.size();
                offset += sizeof(Entry)) {
             add_block_check(load_value<Entry>(payload, offset));
           }
@@ -190,6 +194,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   void add_block_check(const Entry& entry) {
+    if (!entry.has_data()) {
+      return;
+    }
     checks_.push_back({entry.get_block(), [this, entry](ByteSpan block) {
                          if (compute_crc32c(block) != entry.get_checksum()) {
                            last_commit_.reset();

@@ -27,7 +27,7 @@ constexpr uint64_t kMinPreferredIntervalBytes = 64 * kMiB;
 constexpr uint64_t kMaxPreferredIntervalBytes = kGiB;
 
 /// Applying a record to the index takes about as long as reading this multiple of its size.
-constexpr uint64_t kRecordReplayWeight = 16;
+constexpr uint64_t kRecordReplayWeight = 48;
 
 uint64_t scale_bytes(uint64_t byte_count, double share) {
   return static_cast<uint64_t>(static_cast<double>(byte_count) * share);

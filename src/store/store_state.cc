@@ -8,7 +8,7 @@ namespace flowdisk::store {
 void StoreState::apply(const RecordHeader& header, ByteSpan payload) {
   switch (header.type) {
     case RecordType::kEntries:
-    case RecordType::kNewBlocks:
+    case RecordType::kCheckpointEntries:
       return apply_entries(header, payload);
     case RecordType::kDropGroup:
       return index_.drop_group(header.group);
@@ -33,9 +33,10 @@ void StoreState::apply(const RecordHeader& header, ByteSpan payload) {
 
 void StoreState::apply_entries(const RecordHeader& header, ByteSpan payload) {
   std::optional<DoubtHint> hint;
-  for (size_t offset = 0; offset < payload.size(); offset += sizeof(Entry)) {
-    const auto entry = load_value<Entry>(payload, offset);
-    index_.assign({header.group, header.disk, header.session, entry});
+  absl::InlinedVector<Entry, 16> entries(payload.size() / sizeof(Entry));
+  std::ranges::copy(payload, std::as_writable_bytes(std::span(entries)).begin());
+  index_.assign(header.group, header.disk, header.session, entries);
+  for (const Entry& entry : entries) {
     if (!entry.is_in_doubt) {
       continue;
     }

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <random>
 
+#include "config/failure.h"
 #include "linux/file_storage.h"
 #include "store/block_store.h"
 #include "store_benchmark/counting_storage.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr uint64_t kDiskCount = 32;
 constexpr uint64_t kGroupCount = 64;
 constexpr uint64_t kStripeBytes = 256 * kKiB;
+constexpr int kRestartCount = 3;
 constexpr Session kSession{1, 1, 1};
 
 struct Options {
@@ -32,13 +34,7 @@ struct Options {
   double measured_passes = 1;
 };
 
-template <typename Value>
-Value get_or_throw(Result<Value> result) {
-  if (!result) {
-    throw std::runtime_error(result.error().message);
-  }
-  return std::move(*result);
-}
+double get_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 uint64_t get_heap_bytes() {
   const struct mallinfo2 heap = mallinfo2();
@@ -62,9 +58,11 @@ class Benchmark {
     const uint64_t measured_count = options_.measured_passes * sequences_.size();
     run_phase("warm-up", options_.warmup_passes * sequences_.size(), Options().depth, overwrite);
     run_phase("overwrite", measured_count, options_.depth, overwrite);
-    storage_.drop_next_superblock_write([this] { remaining_count_ = 0; });
-    run_phase("to checkpoint", UINT64_MAX, Options().depth, overwrite);
-    restart_store();
+    for (int count = 0; count < kRestartCount; ++count) {
+      storage_.drop_next_superblock_write([this] { remaining_count_ = 0; });
+      run_phase("to checkpoint", UINT64_MAX, Options().depth, overwrite);
+      restart_store();
+    }
     run_phase("read", measured_count, options_.depth, [this](Task on_done) {
       verify_block(random_() % sequences_.size(), std::move(on_done));
     });
@@ -130,9 +128,10 @@ class Benchmark {
     malloc_trim(0);
     const uint64_t read_bytes = storage_.get_counters().read_bytes;
     const Time start = std::chrono::steady_clock::now();
+    const double cpu_start = get_cpu_seconds();
     open_store();
-    fmt::print("restart       {:.2f} s, {} MiB read\n",
-               to_seconds(std::chrono::steady_clock::now() - start),
+    fmt::print("restart       {:.2f} s, CPU {:.2f} s, {} MiB read\n",
+               to_seconds(std::chrono::steady_clock::now() - start), get_cpu_seconds() - cpu_start,
                (storage_.get_counters().read_bytes - read_bytes) / kMiB);
   }
 
@@ -173,12 +172,12 @@ class Benchmark {
     start_request_ = std::move(start_request);
     latencies_.clear();
     const StorageCounters before = storage_.get_counters();
-    const std::clock_t cpu_start = std::clock();
+    const double cpu_start = get_cpu_seconds();
     const Time start = std::chrono::steady_clock::now();
     loop_->post([this] { start_work(); });
     loop_->run();
     const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
-    const double cpu_seconds = static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
+    const double cpu_seconds = get_cpu_seconds() - cpu_start;
     const StorageCounters& after = storage_.get_counters();
     const double count = latencies_.size();
     const double request_bytes = count * options_.block_bytes;

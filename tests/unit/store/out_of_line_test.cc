@@ -14,9 +14,9 @@ class OutOfLineTest : public testing::Test {
 
   /// Gives disk 1 a block at the start of `kOldSegment`.
   OutOfLineTest() {
-    IndexedEntry old_block{.disk = 1};
-    old_block.entry.set_block(geometry.get_start(kOldSegment), data.span());
-    state.get_index().assign(old_block);
+    Entry entry;
+    entry.set_block(geometry.get_start(kOldSegment), data.span());
+    state.get_index().assign(0, 1, {}, {&entry, 1});
   }
 
   /// Returns the device offset of the block.
@@ -72,6 +72,11 @@ TEST_F(OutOfLineTest, NextCommitAvoidsASegmentThatItsPredecessorWroteAndEmptied)
   }
   EXPECT_NE(log.get_log_segments()[1].segment, kOldSegment);
   EXPECT_EQ(log.get_log_segments()[2].segment, kOldSegment);
+}
+
+// Otherwise the read of a malformed entry would wait for a commit that has nothing to write.
+TEST_F(OutOfLineTest, EmptyCommitHoldsNoBlock) {
+  EXPECT_EQ(log.find_pending_commit(geometry.get_start(kLogSegment)), 0U);
 }
 
 }  // namespace

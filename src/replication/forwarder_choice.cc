@@ -1,11 +1,21 @@
 #include "replication/forwarder_choice.h"
 
 #include <algorithm>
+#include <charconv>
 
 namespace flowdisk {
 namespace {
 
 constexpr size_t kServerAttemptCount = 2;
+
+/// Hosts that lose their paths together are often numbered consecutively. Consecutive keys make
+/// them start at different coordinators, where independent hashes would collide.
+uint64_t compute_host_key(std::string_view name) {
+  const std::string_view prefix = name.substr(0, name.find_last_not_of("0123456789") + 1);
+  uint32_t number = 0;
+  std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+  return uint64_t{compute_crc32c(std::as_bytes(std::span(prefix)))} + number;
+}
 
 }  // namespace
 
@@ -24,8 +34,7 @@ std::optional<RouteTarget> select_forwarder(const PoolClientConfig& config, cons
     return std::nullopt;
   }
   if (const size_t rank = attempt % cycle_length; rank < count) {
-    const uint64_t key =
-        uint64_t{compute_crc32c(std::as_bytes(std::span(config.host_name)))} + server;
+    const uint64_t key = compute_host_key(config.host_name) + server;
     const size_t distance = rank == 0 ? 0 : 1 + (key / count + rank) % (count - 1);
     const NodeAddress& coordinator = config.coordinators[(key + distance) % count];
     return RouteTarget{{Role::kCoordinator, coordinator.name}, coordinator.address};

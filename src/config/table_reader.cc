@@ -169,7 +169,7 @@ std::optional<TableReader> TableReader::find_table(const std::string& key) {
 
 std::vector<TableReader> TableReader::get_tables(const std::string& key) {
   const toml::node* node = find_node(key);
-  if (node == nullptr) {
+  if (node == nullptr || (node->is_array() && node->as_array()->empty())) {
     return {};
   }
   if (node->is_table()) {

@@ -122,24 +122,33 @@ void judge_fairness(const Summary& summary, Verdict& verdict) {
                    100 * (highest.first / mean - 1), highest.second)});
 }
 
+/// An unreserved disk's request may wait for its fair share of one server while others complete.
+/// That is no stall under the promises, so it is shown beside the stall.
 void judge_fault_stalls(const Summary& summary, Verdict& verdict) {
   for (size_t index = 0; index < summary.plan.faults.size() && !summary.disks.empty(); ++index) {
     const Fault& fault = summary.plan.faults[index];
     const auto get_stall = [&](const DiskSummary& disk) {
-      return disk.stalls.stall_by_fault.at(index);
+      return disk.info.reservation > 0 ? disk.stalls.stall_by_fault.at(index)
+                                       : disk.stalls.completion_gap_by_fault.at(index);
     };
     const DiskSummary& worst = *std::ranges::max_element(summary.disks, {}, get_stall);
     double reserved_stall = 0;
+    double request_wait = 0;
     for (const DiskSummary& disk : summary.disks) {
       reserved_stall = std::max(reserved_stall, disk.info.reservation > 0 ? get_stall(disk) : 0);
+      request_wait = std::max(request_wait, disk.stalls.stall_by_fault.at(index));
     }
     const double goal = fault.stall_goal > 0 ? fault.stall_goal : kMaxStallSeconds;
     verdict.figures[fmt::format("fault_{}_stall_seconds", index)] = get_stall(worst);
+    verdict.figures[fmt::format("fault_{}_reserved_stall_seconds", index)] = reserved_stall;
+    verdict.figures[fmt::format("fault_{}_oldest_request_seconds", index)] = request_wait;
     verdict.goals.push_back(
         {fmt::format("stall {}", index), to_status(get_stall(worst) < goal),
-         fmt::format("{:.2f} s ({}; reserved disks {:.2f} s; goal {} s) after {:.1f} s: {}",
-                     get_stall(worst), worst.info.name, reserved_stall, goal, fault.time,
-                     fault.description)});
+         fmt::format(
+             "{:.2f} s ({}; reserved disks {:.2f} s; any oldest request {:.2f} s; goal {} s) "
+             "after {:.1f} s: {}",
+             get_stall(worst), worst.info.name, reserved_stall, request_wait, goal, fault.time,
+             fault.description)});
   }
 }
 

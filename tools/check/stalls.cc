@@ -25,22 +25,42 @@ Period get_aftermath(const CheckPlan& plan, const Fault& fault) {
   return {fault.time, next == plan.faults.end() ? std::numeric_limits<double>::max() : next->time};
 }
 
-void add_stall(const CheckPlan& plan, const DiskInfo& disk, Period stall, StallResult& result) {
+/// Returns the time of the next failover, which is the cause of whatever stalls from then on.
+double get_next_failover_time(const CheckPlan& plan, const Fault& fault) {
+  const auto next = std::ranges::find_if(plan.faults, [&](const Fault& other) {
+    return other.is_failover && other.time > fault.time;
+  });
+  return next == plan.faults.end() ? std::numeric_limits<double>::max() : next->time;
+}
+
+Period deduct_outages(const CheckPlan& plan, const DiskInfo& disk, Period stall) {
   for (const Fault& fault : plan.faults) {
     if (fault.outage_end > fault.time && stall.overlaps({fault.time, fault.outage_end}) &&
         is_affected(disk, fault)) {
       stall.start = std::min(stall.end, fault.outage_end);
     }
   }
-  if (stall.get_length() > result.longest_stall.get_length()) {
-    result.longest_stall = stall;
-  }
-  for (size_t index = 0; index < plan.faults.size(); ++index) {
-    if (stall.get_length() > result.stall_by_fault[index] &&
-        stall.overlaps(get_aftermath(plan, plan.faults[index]))) {
-      result.stall_by_fault[index] = stall.get_length();
+  return stall;
+}
+
+std::vector<double> attribute_stalls(const CheckPlan& plan, const DiskInfo& disk,
+                                     const std::vector<Period>& periods) {
+  std::vector<double> lengths;
+  for (const Fault& fault : plan.faults) {
+    const Period aftermath = get_aftermath(plan, fault);
+    const double end = get_next_failover_time(plan, fault);
+    double& length = lengths.emplace_back(0);
+    for (const Period& period : periods) {
+      if (const Period stall = deduct_outages(plan, disk, period); stall.overlaps(aftermath)) {
+        length = std::max(length, std::min(stall.end, end) - stall.start);
+      }
     }
   }
+  return lengths;
+}
+
+Duration get_wait_end(const DiskRecord& disk, const Request& request) {
+  return request.outcome == Outcome::kPending ? disk.end_time : request.completed;
 }
 
 void retain_stall(const Period& stall, double& longest_length, std::vector<Period>& periods) {
@@ -56,13 +76,36 @@ void retain_stall(const Period& stall, double& longest_length, std::vector<Perio
   }
 }
 
+std::vector<Period> find_completion_gaps(const DiskRecord& disk,
+                                         const std::vector<const Request*>& arrivals) {
+  std::vector<const Request*> completions = arrivals;
+  std::ranges::sort(completions, {}, &Request::completed);
+  std::vector<Period> gaps;
+  double longest_length = 0;
+  Duration previous_completion = Duration::min();
+  auto oldest = arrivals.begin();
+  for (const Request* request : completions) {
+    while ((*oldest)->completed < request->completed) {
+      ++oldest;
+    }
+    const double start = to_seconds(std::max((*oldest)->scheduled, previous_completion));
+    previous_completion = get_wait_end(disk, *request);
+    retain_stall(
+        {start + get_throttle_seconds(disk.info, *request), to_seconds(previous_completion)},
+        longest_length, gaps);
+  }
+  return gaps;
+}
+
 }  // namespace
 
 StallResult check_stalls(const CheckPlan& plan, const DiskInfo& disk, const StallHistory& history) {
-  StallResult result;
-  result.stall_by_fault.resize(plan.faults.size());
-  for (const Period& stall : history.periods) {
-    add_stall(plan, disk, stall, result);
+  StallResult result{
+      .stall_by_fault = attribute_stalls(plan, disk, history.periods),
+      .completion_gap_by_fault = attribute_stalls(plan, disk, history.completion_gaps)};
+  for (const Period& period : history.periods) {
+    result.longest_stall = std::ranges::max(
+        result.longest_stall, deduct_outages(plan, disk, period), {}, &Period::get_length);
   }
   return result;
 }
@@ -85,9 +128,8 @@ StallHistory find_stalls(const DiskRecord& disk) {
       result.first_error_number = request->error_number;
       result.first_error_time = to_seconds(request->completed);
     }
-    const bool is_pending = request->outcome == Outcome::kPending;
-    result.unanswered_count += is_pending ? 1 : 0;
-    const Duration completion = is_pending ? disk.end_time : request->completed;
+    result.unanswered_count += request->outcome == Outcome::kPending ? 1 : 0;
+    const Duration completion = get_wait_end(disk, *request);
     if (completion > previous_completion) {
       const double start = to_seconds(std::max(request->scheduled, previous_completion));
       retain_stall({start + get_throttle_seconds(disk.info, *request), to_seconds(completion)},
@@ -95,6 +137,7 @@ StallHistory find_stalls(const DiskRecord& disk) {
       previous_completion = completion;
     }
   }
+  result.completion_gaps = find_completion_gaps(disk, requests);
   return result;
 }
 

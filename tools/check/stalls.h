@@ -17,12 +17,15 @@ struct StallHistory {
   /// The longest stall that starts in each second, if it is over 50 ms or the longest so far.
   /// Rounded outward to milliseconds.
   std::vector<Period> periods;
+  /// The same selection of the periods in which the disk waited and completed nothing.
+  std::vector<Period> completion_gaps;
 };
 
 struct StallResult {
   Period longest_stall;
   /// For each fault of the plan, the longest stall between it and the next later fault, in seconds.
   std::vector<double> stall_by_fault;
+  std::vector<double> completion_gap_by_fault;
 };
 
 /// A stall is the time for which one request stays the disk's oldest waiting request. This covers

@@ -27,7 +27,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConsistencyResult, verified_sector_count, los
                                    nonlinearizable_sector_count, unfenced_write_count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LimitResult, window_count, exceeded_count, peak_ratio, peak_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallHistory, error_count, first_error_number, first_error_time,
-                                   unanswered_count, periods)
+                                   unanswered_count, periods, completion_gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskSummary, info, request_count, reconnect_count,
                                    refused_deposed_count, consistency, limits, stall_history,
                                    window_scores, storm_latency_slices, idle_p99, storm_units,

@@ -50,6 +50,17 @@ TEST(StallTest, AcceptsDeepQueueThatDrains) {
   EXPECT_NEAR(judge_disk(disk).figures.at("longest_stall_seconds"), 0.1, 0.003);
 }
 
+TEST(StallTest, AttributesEachStallToItsFault) {
+  DiskRecord disk;
+  add_paced_reads(disk, {0, 30}, 100, 1000, {19.99, 22});
+  add_request(disk, kRead, 11, 14);
+  const std::vector<Fault> faults = {{.time = 10}, {.time = 20, .is_failover = true}};
+  const Verdict verdict = judge_disk(disk, {.duration = 30, .faults = faults});
+  EXPECT_LT(verdict.figures.at("fault_0_stall_seconds"), 0.05);
+  EXPECT_NEAR(verdict.figures.at("fault_0_oldest_request_seconds"), 3, 0.01);
+  EXPECT_NEAR(verdict.figures.at("fault_1_stall_seconds"), 2, 0.02);
+}
+
 TEST(LimitTest, CatchesOneUnitOverTheLimitOrBandwidth) {
   for (const DiskInfo& info : {DiskInfo{.limit = 128}, DiskInfo{.bandwidth = kMiB}}) {
     DiskRecord disk{info};

@@ -29,7 +29,11 @@ TEST(LimitSlow, OversizedRequestsCompleteAfterTheirWholeCost) {
 TEST(LimitSlow, ReservationEqualToTheLimitHoldsBothBounds) {
   SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 4000}}});
   for (const uint64_t rate : {7, 100, 2000, 3000}) {
-    cluster.add_disk({.reservation = rate, .limit = rate}).start_workload(kSectorFlood);
+    cluster.add_disk({.reservation = rate, .limit = rate});
+  }
+  cluster.run_for(6s);
+  for (const auto& disk : cluster.get_disks()) {
+    disk->start_workload(kSectorFlood);
   }
   const check::Period period = cluster.run_period(60s);
   for (const auto& disk : cluster.get_disks()) {
@@ -133,21 +137,31 @@ TEST_P(LimitAcrossOwners, MoveFromAHostThatTheManagerCannotReach) {
   ASSERT_TRUE(cluster.attach_disk(disk, 1));
 }
 
-TEST_P(LimitAcrossOwners, MoveFromAPausedHostThatResumesWithQueuedReplies) {
-  cluster.get_network().block_one_way({.destination = "host-0"});
-  cluster.run_for(250ms);
-  cluster.get_host(0).set_paused(true);
-  cluster.get_network().heal_all();
-  ASSERT_TRUE(cluster.attach_disk(disk, 1));
-  saturate_disk();
-  cluster.run_for(6s);
-  cluster.get_host(0).set_paused(false);
-}
-
 TEST_P(LimitAcrossOwners, AgentRestartWithAnEmptyStateFile) {
   cluster.get_host(0).crash();
   cluster.get_host(0).state_file.contents.clear();
   cluster.get_host(0).start();
+}
+
+TEST(Limit, DeposedHostThatResumesSendsNoBurstOfQueuedReplies) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.limit = 500});
+  disk.start_workload(kSectorFlood);
+  cluster.run_for(6s);
+  for (const bool is_paused : {true, false}) {
+    for (ServerNode* server : cluster.get_servers()) {
+      server->set_paused(is_paused);
+    }
+    cluster.run_for(is_paused ? 250ms : 40ms);
+  }
+  cluster.get_host(0).set_paused(true);
+  cluster.get_network().block_both_ways({.source = "host-0"});
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  disk.start_workload(kSectorFlood);
+  cluster.run_for(17s);
+  cluster.get_host(0).set_paused(false);
+  cluster.run_for(6s);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
 }
 
 TEST(Limit, PolicyChangeTakesEffectWithinASecond) {

@@ -1,5 +1,6 @@
 // What an NBD client may rely on: no errors from restarts or throttling, durability, and trim.
 #include "simulation/host_support.h"
+#include "unit/nbd/raw_client.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -18,6 +19,28 @@ TEST(NbdSemantics, AgentRestartsWithWritesInFlightFailNoRequest) {
   cluster.run_for(500ms);
   EXPECT_LT(cluster.get_longest_stall(), 1);
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
+TEST(NbdSemantics, WritesLeftInAnOldSocketNeverOverwriteNewerOnes) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMaxRequestBytes});
+  // The older connection stops reading, so its write waits behind the replies to large reads.
+  nbd::RawClient stalled(
+      cluster.get_simulation(),
+      cluster.get_client_environment().network.connect_unix(disk.get_client().get_socket_path()));
+  stalled.negotiate_export();
+  stalled.connection->set_reading(false);
+  for (const uint64_t cookie : {1, 2, 3}) {
+    stalled.send_request(nbd::Command::kRead, cookie, {0, kMaxRequestBytes});
+  }
+  stalled.send_request(nbd::Command::kWrite, 4, {0, kUnitBytes});
+  disk.get_client().reconnect();
+  cluster.run_for(10s);
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  stalled.connection->set_reading(true);
+  cluster.run_for(10s);
+  EXPECT_TRUE(disk.read_range({0, kUnitBytes}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST(NbdSemantics, QueueThrottledForMinutesFailsNoRequest) {

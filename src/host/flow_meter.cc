@@ -10,8 +10,17 @@ namespace {
 /// previous period's peak.
 constexpr uint64_t kMinJumpUnits = 32;
 constexpr uint64_t kJumpFactor = 4;
+/// A reservation that equals the limit is met within 1%.
+constexpr double kOwedLimitFraction = 0.99;
 
 }  // namespace
+
+void FlowMeter::set_policy(const pb::FlowPolicy& policy) {
+  const auto reservation = static_cast<double>(policy.reservation());
+  detector_.set_reservation(policy.limit() == 0
+                                ? reservation
+                                : std::min(reservation, kOwedLimitFraction * policy.limit()));
+}
 
 void FlowMeter::record_arrival(RequestCost cost, Time now) {
   if (!std::exchange(is_reported_, true)) {

@@ -34,7 +34,7 @@ class FlowMeter {
 
   FlowMeter(MeterContext& context, Time now) : context_(context), detector_(now) {}
 
-  void set_reservation(uint64_t reservation) { detector_.set_reservation(reservation); }
+  void set_policy(const pb::FlowPolicy& policy);
 
   /// Each request arrives and departs. In between it may be dispatched, and then completes.
   void record_arrival(RequestCost cost, Time now);

@@ -81,7 +81,7 @@ void RequestPipeline::set_has_clients(bool has_clients) {
 
 void RequestPipeline::set_policy(const pb::FlowPolicy& policy) {
   gate_.set_limits({policy.limit(), policy.bandwidth_bytes(), policy.reservation()});
-  meter_.set_reservation(policy.reservation());
+  meter_.set_policy(policy);
   advance_timer_.start_soon();
 }
 

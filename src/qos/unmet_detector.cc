@@ -8,12 +8,13 @@
 namespace flowdisk {
 namespace {
 
-/// A reservation that equals the limit is met within 1%.
-constexpr double kMetFraction = 0.99;
-/// A client that replaces each completed request at once returns to the same maximum depth in most
-/// intervals, and its mean depth is at least this fraction of it. A paced client's depth varies
-/// more.
-constexpr double kFullQueueFraction = 0.85;
+/// A client that replaces each completed request at once keeps returning to the same maximum depth.
+/// A paced client with a deep queue passes through its maximum only briefly.
+constexpr uint32_t kMinDeepQueueDepth = 4;
+constexpr double kDeepQueueTimeAtMaximum = 0.1;
+constexpr double kDeepQueueMeanFraction = 0.6;
+/// A paced client with a shallow queue is often at its maximum, so only the mean tells.
+constexpr double kShallowQueueMeanFraction = 0.85;
 /// The ratio of the idle pool's typical latency to its minimum.
 constexpr int kTypicalLatencyFactor = 2;
 constexpr Duration kLatencyMargin = 500us;
@@ -40,12 +41,15 @@ void UnmetDetector::set_reservation(double reservation) {
 Time UnmetDetector::record_dispatch(uint64_t units, Time now) {
   advance_time(now);
   outstanding_units_ += units;
-  current_.max_depth = std::max(current_.max_depth, ++depth_);
+  if (++depth_ > current_.max_depth) {
+    current_.max_depth = depth_;
+    current_.time_at_max_depth = {};
+  }
   if (reservation_ == 0) {
     return Time::max();
   }
   const auto get_service_time = [this](uint64_t unit_count) {
-    return from_seconds(static_cast<double>(unit_count) / (kMetFraction * reservation_));
+    return from_seconds(static_cast<double>(unit_count) / reservation_);
   };
   reference_time_ = std::min(std::max(reference_time_, now) + get_service_time(units),
                              now + get_service_time(outstanding_units_));
@@ -69,47 +73,66 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   while (intervals_.front().end_time <= now - kPolicyWindow) {
     intervals_.pop_front();
   }
-  const Interval window = sum_intervals(now);
-  const double seconds = to_seconds(now - window.start_time);
-  // Whole requests complete, so a window may be short by one without any lack of service.
-  if (static_cast<double>(window.completed_units + window.max_request_units) >=
-      kMetFraction * window.reservation * seconds) {
-    return std::nullopt;
+  const uint32_t max_depth = std::ranges::max(intervals_, {}, &Interval::max_depth).max_depth;
+  Interval& latest = intervals_.back();
+  // Requests that wait in a client with a full queue fall behind without the host seeing them.
+  if (latest.reservation > 0 && latest.is_backlogged(max_depth)) {
+    const Duration service_time = from_seconds(latest.completed_units / latest.reservation);
+    backlog_lag_ = std::max(0ns, backlog_lag_ + (now - latest.start_time) - service_time);
+    latest.has_overdue_request |=
+        backlog_lag_ >
+        kOverdueTolerance + from_seconds(latest.max_request_units / latest.reservation);
+  } else {
+    backlog_lag_ = {};
   }
-  const size_t peak_count = std::ranges::count(intervals_, window.max_depth, &Interval::max_depth);
-  const bool is_queue_full =
-      !window.has_idle_time && 2 * peak_count >= intervals_.size() &&
-      to_seconds(window.depth_integral) >= kFullQueueFraction * window.max_depth * seconds;
-  const bool is_pool_slow =
-      window.completed_units > 0 && window.depth_integral > window.latency_allowance;
-  if (!window.has_overdue_request && !(is_queue_full && is_pool_slow)) {
-    return std::nullopt;
+  const size_t backlogged_count = std::ranges::count_if(
+      intervals_, [&](const Interval& interval) { return interval.is_backlogged(max_depth); });
+  const bool was_always_active = intervals_.front().start_time <= now - kPolicyWindow &&
+                                 std::ranges::count(intervals_, 0U, &Interval::max_depth) == 0;
+  const bool is_demanding =
+      std::ranges::any_of(intervals_, &Interval::has_overdue_request) ||
+      (was_always_active && 2 * backlogged_count > intervals_.size() &&
+       intervals_.front().is_backlogged(max_depth) && latest.is_backlogged(max_depth));
+  return is_demanding ? find_shortfall(now) : std::nullopt;
+}
+
+bool UnmetDetector::Interval::is_backlogged(uint32_t queue_depth) const {
+  if (max_depth != queue_depth || completed_units == 0 || depth_integral <= latency_allowance) {
+    return false;
   }
-  return static_cast<double>(window.completed_units) / seconds;
+  const double seconds = to_seconds(end_time - start_time);
+  const double mean_fraction = to_seconds(depth_integral) / seconds / max_depth;
+  if (max_depth < kMinDeepQueueDepth) {
+    return mean_fraction >= kShallowQueueMeanFraction;
+  }
+  return mean_fraction >= kDeepQueueMeanFraction &&
+         to_seconds(time_at_max_depth) >= kDeepQueueTimeAtMaximum * seconds;
 }
 
 void UnmetDetector::advance_time(Time now) {
-  current_.depth_integral += depth_ * (now - std::exchange(last_event_time_, now));
+  const Duration elapsed = now - std::exchange(last_event_time_, now);
+  current_.depth_integral += depth_ * elapsed;
+  if (depth_ == current_.max_depth) {
+    current_.time_at_max_depth += elapsed;
+  }
 }
 
-UnmetDetector::Interval UnmetDetector::sum_intervals(Time now) const {
+std::optional<double> UnmetDetector::find_shortfall(Time now) const {
   Interval sum{.start_time = now - kPolicyWindow, .reservation = reservation_};
-  sum.has_idle_time = intervals_.front().start_time > sum.start_time;
   for (const Interval& interval : intervals_) {
-    sum.has_overdue_request |= interval.has_overdue_request;
-    if (interval.max_depth == 0) {
-      sum.has_idle_time = true;
-      continue;
+    if (interval.max_depth > 0) {
+      sum.start_time = std::min(sum.start_time, interval.start_time);
+      sum.reservation = std::min(sum.reservation, interval.reservation);
+      sum.completed_units += interval.completed_units;
+      sum.max_request_units = std::max(sum.max_request_units, interval.max_request_units);
     }
-    sum.start_time = std::min(sum.start_time, interval.start_time);
-    sum.reservation = std::min(sum.reservation, interval.reservation);
-    sum.completed_units += interval.completed_units;
-    sum.max_request_units = std::max(sum.max_request_units, interval.max_request_units);
-    sum.max_depth = std::max(sum.max_depth, interval.max_depth);
-    sum.depth_integral += interval.depth_integral;
-    sum.latency_allowance += interval.latency_allowance;
   }
-  return sum;
+  const double seconds = to_seconds(now - sum.start_time);
+  // Whole requests complete, so a window may be short by one without any lack of service.
+  if (sum.completed_units + sum.max_request_units >= sum.reservation * seconds) {
+    return std::nullopt;
+  }
+  return sum.completed_units / seconds;
 }
 
 }  // namespace flowdisk

@@ -59,16 +59,20 @@ class UnmetDetector {
     uint64_t completed_units = 0;
     uint64_t max_request_units = 0;
     uint32_t max_depth = 0;
+    Duration time_at_max_depth{};
     /// The integral of the outstanding request count, which is the sum of the latencies.
     Duration depth_integral{};
     Duration latency_allowance{};
     bool has_overdue_request = false;
-    /// In a sum: some interval had no request.
-    bool has_idle_time = false;
+
+    /// Returns true if the client kept `queue_depth` requests in flight, and they took longer than
+    /// on an idle pool.
+    bool is_backlogged(uint32_t queue_depth) const;
   };
 
   void advance_time(Time now);
-  Interval sum_intervals(Time now) const;
+  /// Returns the window's delivered units per second if they are below the reservation.
+  std::optional<double> find_shortfall(Time now) const;
 
   double reservation_ = 0;
   std::deque<Interval> intervals_;
@@ -76,6 +80,8 @@ class UnmetDetector {
   Time last_event_time_;
   /// When the dedicated device would complete the latest request.
   Time reference_time_;
+  /// How far the latest consecutive backlogged intervals have fallen behind the reservation.
+  Duration backlog_lag_{};
   uint32_t depth_ = 0;
   uint64_t outstanding_units_ = 0;
 };

@@ -143,27 +143,6 @@ TEST_P(LimitAcrossOwners, AgentRestartWithAnEmptyStateFile) {
   cluster.get_host(0).start();
 }
 
-TEST(Limit, DeposedHostThatResumesSendsNoBurstOfQueuedReplies) {
-  SimCluster cluster;
-  SimDisk& disk = cluster.add_disk({.limit = 500});
-  disk.start_workload(kSectorFlood);
-  cluster.run_for(6s);
-  for (const bool is_paused : {true, false}) {
-    for (ServerNode* server : cluster.get_servers()) {
-      server->set_paused(is_paused);
-    }
-    cluster.run_for(is_paused ? 250ms : 40ms);
-  }
-  cluster.get_host(0).set_paused(true);
-  cluster.get_network().block_both_ways({.source = "host-0"});
-  ASSERT_TRUE(cluster.attach_disk(disk, 1));
-  disk.start_workload(kSectorFlood);
-  cluster.run_for(17s);
-  cluster.get_host(0).set_paused(false);
-  cluster.run_for(6s);
-  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
-}
-
 TEST(Limit, PolicyChangeTakesEffectWithinASecond) {
   SimCluster cluster;
   SimDisk& disk = cluster.add_disk({.name = "disk"});

@@ -1,4 +1,5 @@
 // Every missed reservation is reported with its cause, and nothing else is.
+#include "check/reservations.h"
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
@@ -145,6 +146,48 @@ TEST_F(UnmetReport, PausedHostIsUnknownAndThenReportsItsStall) {
   cluster.get_host(0).set_paused(false);
   cluster.run_for(8s);
   EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("host_stalled")));
+}
+
+/// The parameter is the seed.
+class UnmetAgreement : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnmetAgreement, testing::Range(1, 7));
+
+TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
+  SimCluster cluster(
+      {.seed = static_cast<uint64_t>(GetParam()), .network = {.unix_latency = {5us, 1ms}}});
+  for (WorkloadOptions workload :
+       std::initializer_list<WorkloadOptions>{{.rate = 980, .queue_depth = 32},
+                                              {.rate = 500, .is_poisson = true, .queue_depth = 16},
+                                              {.rate = 50, .is_poisson = true},
+                                              {.rate = 500, .batch_size = 16, .queue_depth = 256},
+                                              {.queue_depth = 16},
+                                              {.queue_depth = 4}}) {
+    workload.sizes = {{kSectorBytes}};
+    cluster.add_disk({.reservation = 1000}).start_workload(workload);
+  }
+  cluster.add_disk().start_workload(kSectorFlood);
+  cluster.run_for(6s);
+  Random& random = cluster.get_simulation().get_random();
+  const double speed = 0.1 + 0.01 * static_cast<double>(random.generate() % 70);
+  for (const bool is_slow : {true, false}) {
+    for (ServerNode* server : cluster.get_servers()) {
+      server->get_role().set_model_speed(is_slow ? speed : 1);
+    }
+    cluster.run_for(is_slow ? random.generate_duration({20ms, 1500ms}) : 7s);
+  }
+  for (const auto& disk : cluster.get_disks()) {
+    const auto result =
+        check::check_reservation(cluster.get_plan(), disk->get_record().info,
+                                 check::score_windows(cluster.get_plan(), disk->get_record()));
+    const bool is_reported =
+        !call_api_checked(cluster, "GET", "/v1/events?disk=" + disk->get_name())
+             .at("items")
+             .empty();
+    EXPECT_TRUE(is_reported || result.lowest_ratio > 0.98) << disk->get_name();
+    const Duration max_latency = disk->measure_period({0, cluster.get_seconds()}).max_latency;
+    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms) << disk->get_name();
+  }
 }
 
 }  // namespace

@@ -185,6 +185,27 @@ TEST_F(HostAgentTest, ChargesALargeRequestAcrossTwoRestarts) {
   EXPECT_EQ(connect_and_write().receive_reply(200ms), (SimpleReply{1, 0}));
 }
 
+TEST_F(HostAgentTest, SendsNoBurstOfQueuedRepliesAfterALongPause) {
+  constexpr size_t kReplyBytes = 16;
+  attachment.mutable_policy()->set_limit(500);
+  send_update();
+  simulation.run_for(6s);
+  pool.is_stalled = true;
+  const RawClient& client = connect_client();
+  for (uint64_t cookie = 0; cookie < 200; ++cookie) {
+    client.send_request(Command::kWrite, cookie, {0, 512});
+  }
+  simulation.run_for(1s);
+  pool.is_stalled = false;
+  simulation.run_for(50ms);
+  process->set_paused(true);
+  simulation.run_for(10s);
+  const size_t earlier_bytes = client.received.size();
+  process->set_paused(false);
+  simulation.run_for(21ms);
+  EXPECT_NEAR(client.received.size() - earlier_bytes, 9 * kReplyBytes, 2 * kReplyBytes);
+}
+
 TEST_F(HostAgentTest, FencedDiskFailsRequestsAndStaysFencedAfterARestart) {
   send_update();
   pool.is_fencing = true;

@@ -4,7 +4,7 @@
 
 Each node needs its own settings and the addresses of several other roles. A schema per role would mean
 five parsers and five writers. A node's file is instead the cluster file plus `node = NAME`. The cost is
-quadratic size, which patterns such as `host-{0..949}` avoid: 1,000 nodes take a 26-line file and 21 MB of
+quadratic size, which patterns such as `host-{0..949}` avoid: 1,000 nodes take a 25-line file and 21 MB of
 output, nearly all of it file system blocks for keys and certificates. Generating them took 6.2 s, and
 1.6 s when nothing had changed (one run each, load average 40 on 32 cores). That was not worth optimizing.
 
@@ -20,7 +20,7 @@ that copies were separated. Now `config generate` names the command, and `server
 | `metadata backup /dev/stdout` as root | replaced the link by renaming over it | refused |
 | `config generate other.toml --output .` | overwritten an unrelated `cluster.toml` | refused |
 
-Of 25 re-saved variants of the example cluster file, 12 gave the expected result (BOM and CRLF among them).
+Of 25 re-saved variants of the example cluster file, 12 gave the expected result (CRLF among them).
 The other 13 were rejected with the line and cause: non-ASCII names, CR line ends, a Markdown fence, a
 no-break space, and empty or missing values. None was misread.
 

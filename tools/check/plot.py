@@ -11,7 +11,7 @@ from matplotlib.figure import Figure
 
 def create_figure(result: dict[str, Any]) -> Figure:
     interval = result["interval_seconds"]
-    groups = dict(sorted(result["groups"].items(), key=lambda item: -item[1]["reservation"]))
+    groups = dict(sorted(result["groups"].items(), key=lambda item: -int(item[1]["reservation"])))
     times = [(index + 0.5) * interval for index in range(len(result["capacity"]))]
     figure = Figure(figsize=(11, 8), layout="constrained")
     figure.suptitle(result["name"])

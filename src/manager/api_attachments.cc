@@ -130,7 +130,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                                       ? "the servers refused its session"
                                       : "the export failed: " + status->error());
     }
-    if (status != nullptr && (!disk->standby_host().empty() || state_.feed.is_serving(*disk))) {
+    if (status != nullptr &&
+        (!disk->standby_host().empty() || state_.feed.is_serving(disk->id()))) {
       return status->nbd_uri();
     }
     return fail(ErrorCode::kUnavailable,

@@ -15,10 +15,10 @@ constexpr std::array<std::string_view, pb::EventRecord::Type_ARRAYSIZE> kEventTy
     "reservation_unmet", "server_down", "server_up", "leader_elected", "disk_force_attached"};
 
 struct FlowRow {
-  FlowRow(const LeaderState& state, const pb::DiskRecord& record)
-      : disk(&record),
-        flow(state.flows.find_flow(record.id())),
-        status(get_flow_status(state, record, *flow)),
+  FlowRow(const LeaderState& state, DiskId id, const FlowActivity& activity)
+      : disk(activity.disk),
+        flow(&activity),
+        status(get_flow_status(state, id, activity)),
         iops(status.has_rates() ? flow->iops : 0) {}
 
   const pb::DiskRecord* disk;
@@ -26,6 +26,12 @@ struct FlowRow {
   FlowStatus status;
   double iops;
 };
+
+bool needs_more_attention(const FlowRow& left, const FlowRow& right) {
+  const auto order =
+      std::pair(left.status.state, right.iops) <=> std::pair(right.status.state, left.iops);
+  return order != 0 ? order < 0 : left.disk->name() < right.disk->name();
+}
 
 Json describe_flow(const LeaderState& state, const FlowRow& row) {
   const bool is_redirected = !row.flow->host->forwarder_names.empty();
@@ -76,24 +82,31 @@ Result<Json> list_flows(const ApiCall& call) {
   const std::string search = query.read_text("search");
   FLOWDISK_RETURN_IF_ERROR(query.finish());
 
+  // A scan of the flows reads a disk's record only where a parameter requires that.
   std::vector<FlowRow> rows;
-  const NameMap<pb::DiskRecord>& disks = call.state.catalog.get_disks();
-  for (auto entry = disks.upper_bound(page.get_after());
-       entry != disks.end() && (is_by_attention || rows.size() <= page.get_limit()); ++entry) {
-    const auto& [name, disk] = *entry;
-    if (!disk.host().empty() && (host.empty() || disk.host() == host) && name.contains(search)) {
-      const FlowRow row(call.state, disk);
-      if (state_name.empty() || row.status.get_state_name() == state_name) {
-        rows.push_back(row);
+  const auto add_row = [&](DiskId id, const FlowActivity& flow) {
+    const FlowRow row(call.state, id, flow);
+    if ((state_name.empty() || row.status.get_state_name() == state_name) &&
+        (host.empty() || row.disk->host() == host) &&
+        (search.empty() || row.disk->name().contains(search))) {
+      rows.push_back(row);
+    }
+  };
+  if (is_by_attention) {
+    for (const auto& [id, flow] : call.state.flows.get_flows()) {
+      add_row(id, flow);
+    }
+    const auto page_end = rows.begin() + std::min(rows.size(), page.get_limit());
+    std::ranges::partial_sort(rows, page_end, needs_more_attention);
+    rows.erase(page_end, rows.end());
+  } else {
+    const NameMap<pb::DiskRecord>& disks = call.state.catalog.get_disks();
+    for (auto entry = disks.upper_bound(page.get_after());
+         entry != disks.end() && rows.size() <= page.get_limit(); ++entry) {
+      if (const FlowActivity* flow = call.state.flows.find_flow(entry->second.id())) {
+        add_row(entry->second.id(), *flow);
       }
     }
-  }
-  if (is_by_attention) {
-    const auto page_end = rows.begin() + std::min(rows.size(), page.get_limit());
-    std::ranges::partial_sort(rows, page_end, {}, [](const FlowRow& row) {
-      return std::tuple(row.status.state, -row.iops, std::string_view(row.disk->name()));
-    });
-    rows.erase(page_end, rows.end());
   }
   for (const FlowRow& row : rows) {
     page.add_item(row.disk->name(), describe_flow(call.state, row));
@@ -104,14 +117,15 @@ Result<Json> list_flows(const ApiCall& call) {
 Result<Json> show_flow_history(const ApiCall& call) {
   const auto disk = resolve_disk(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(disk);
-  if ((*disk)->host().empty()) {
+  const FlowActivity* flow = call.state.flows.find_flow((*disk)->id());
+  if (flow == nullptr) {
     return make_error(ErrorCode::kNotFound, "disk {} is not attached", quote_text(call.name));
   }
   Json::array_t samples;
   for (const float iops : call.state.history.list_flow_samples((*disk)->id())) {
     samples.emplace_back(round_rate(iops));
   }
-  return Json{{"flow", describe_flow(call.state, FlowRow(call.state, **disk))},
+  return Json{{"flow", describe_flow(call.state, FlowRow(call.state, (*disk)->id(), *flow))},
               {"interval_seconds", to_seconds(kHistoryInterval)},
               {"iops", std::move(samples)}};
 }

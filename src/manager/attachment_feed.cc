@@ -32,6 +32,9 @@ void AttachmentFeed::handle_disk_changed(const pb::DiskRecord* before,
       mark_changed(disk->standby_host(), disk->id());
     }
   }
+  if (after != nullptr) {
+    update_unserved_disks(*after);
+  }
   if (before == nullptr) {
     return;
   }
@@ -52,6 +55,14 @@ void AttachmentFeed::handle_disk_changed(const pb::DiskRecord* before,
     state->releasing_host = before->host();
     state->release_deadline = loop_.now() + kReleaseTimeout;
     release_deadlines_.emplace(state->release_deadline, after->id());
+  }
+}
+
+void AttachmentFeed::update_unserved_disks(const pb::DiskRecord& disk) {
+  if (disk.host().empty() || is_serving(disk, 0)) {
+    unserved_disks_.erase(disk.id());
+  } else {
+    unserved_disks_.insert(disk.id());
   }
 }
 
@@ -171,6 +182,7 @@ void AttachmentFeed::handle_status(const std::string& host, const pb::Attachment
   }
   if (is_exported_by(*disk, host) && status.state() != pb::AttachmentStatus::RELEASED) {
     state.statuses[host] = status;
+    update_unserved_disks(*disk);
   }
 }
 

@@ -21,7 +21,9 @@ class AttachmentFeed {
   const pb::AttachmentStatus* find_status(const pb::DiskRecord& disk,
                                           const std::string& host) const;
   /// Returns true if the owner serves the disk with `revision` or a later one.
-  bool is_serving(const pb::DiskRecord& disk, uint64_t revision = 0) const;
+  bool is_serving(const pb::DiskRecord& disk, uint64_t revision) const;
+  /// The same for an attached disk and any revision. Cheap enough for a scan of all flows.
+  bool is_serving(DiskId disk) const { return !unserved_disks_.contains(disk); }
   /// Returns true if no host can be enforcing an earlier policy.
   bool is_policy_enforced(const pb::DiskRecord& disk) const;
   /// Returns true while the previous owner has yet to confirm its release, for a bounded time.
@@ -51,6 +53,7 @@ class AttachmentFeed {
 
   void handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after);
   void handle_status(const std::string& host, const pb::AttachmentStatus& status);
+  void update_unserved_disks(const pb::DiskRecord& disk);
   void end_release(DiskId disk);
   void mark_changed(const std::string& host, DiskId disk);
   void add_attachment(pb::AttachmentUpdate& update, const pb::DiskRecord& disk,
@@ -63,6 +66,8 @@ class AttachmentFeed {
   PeerTable& peers_;
   const std::string secret_;
   absl::flat_hash_map<DiskId, DiskState> states_;
+  /// The attached disks that their owner does not serve.
+  DiskIdSet unserved_disks_;
   NameMap<DiskIdSet> changed_disks_;
   std::set<std::pair<Time, DiskId>> release_deadlines_;
   std::list<Waiter> waiters_;

@@ -35,8 +35,7 @@ std::string_view get_cause_name(pb::UnmetCause cause) {
   }
 }
 
-FlowStatus get_flow_status(const LeaderState& state, const pb::DiskRecord& disk,
-                           const FlowActivity& flow) {
+FlowStatus get_flow_status(const LeaderState& state, DiskId disk, const FlowActivity& flow) {
   if (!state.flows.is_current(*flow.host)) {
     return {FlowState::kUnknown, "host_silent"};
   }

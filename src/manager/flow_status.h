@@ -23,8 +23,7 @@ struct FlowStatus {
 };
 
 /// `disk` is attached, and `flow` is its flow.
-FlowStatus get_flow_status(const LeaderState& state, const pb::DiskRecord& disk,
-                           const FlowActivity& flow);
+FlowStatus get_flow_status(const LeaderState& state, DiskId disk, const FlowActivity& flow);
 std::string_view get_cause_name(pb::UnmetCause cause);
 
 }  // namespace flowdisk

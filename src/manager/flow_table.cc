@@ -108,6 +108,7 @@ void FlowTable::handle_disk_changed(const pb::DiskRecord* before, const pb::Disk
   if (const HostActivity* host = &hosts_[after->host()]; flow.host != host) {
     flow = {.host = host, .total_units = flow.total_units};
   }
+  flow.disk = after;
   const pb::FlowPolicy& rates = catalog_.get_enforced_rates(*after);
   flow.reservation = static_cast<double>(rates.reservation());
   flow.limit = static_cast<double>(rates.limit());

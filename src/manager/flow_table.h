@@ -38,6 +38,7 @@ struct HostActivity {
 
 /// The flow of one attached disk.
 struct FlowActivity {
+  const pb::DiskRecord* disk = nullptr;
   const HostActivity* host = nullptr;
   double reservation = 0;
   double limit = 0;

@@ -38,8 +38,7 @@ class Leadership {
   bool has_lease() const;
   /// The latest record seen. Its name is empty if there is none.
   const pb::LeaderRecord& get_leader() const { return record_; }
-  /// Follower: returns the leader's name, or an empty one if it has missed renewals. A peer that
-  /// followed a hint to a silent leader would wait for a whole connection timeout.
+  /// Follower: returns the leader's name, or an empty one if it has missed renewals.
   std::string get_live_leader_name() const;
 
   /// Leader only. Transactions commit in order. Callers keep at most one each in progress.

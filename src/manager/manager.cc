@@ -1,16 +1,13 @@
 #include "manager/manager.h"
 
-#include <list>
-
 #include "manager/api_router.h"
 #include "manager/leader_state.h"
+#include "manager/waiting_peers.h"
 
 namespace flowdisk {
 namespace {
 
 constexpr size_t kMinSecretBytes = 32;
-/// A follower's peers close their connections after its greeting. This bounds those that do not.
-constexpr size_t kMaxRedirectedPeerCount = 2048;
 
 class PolicyManager final : public Manager {
  public:
@@ -24,7 +21,7 @@ class PolicyManager final : public Manager {
 
   Result<> start_listening(Network& network) {
     auto listener = network.listen(config_.listen_address, LinkKind::kControl,
-                                   std::bind_front(&PolicyManager::accept_peer, this));
+                                   std::bind_front(&WaitingPeers::add_peer, &waiting_peers_));
     if (!listener) {
       return std::unexpected(listener.error());
     }
@@ -54,34 +51,9 @@ class PolicyManager final : public Manager {
     router_.fail_pending_changes();
   }
 
-  void accept_peer(std::unique_ptr<Connection> connection) {
-    const Role role = connection->get_peer().role;
-    if (role != Role::kHost && role != Role::kServer && role != Role::kCoordinator) {
-      return;
-    }
+  bool can_serve(Role role) const {
     // After the loss of etcd's data, the empty catalog would make the hosts close every export.
-    if (is_leader() && (role != Role::kHost || has_joined_server(state_->pool.get_map()))) {
-      state_->peers.add_peer(std::move(connection));
-    } else {
-      redirect_peer(std::move(connection));
-    }
-  }
-
-  void redirect_peer(std::unique_ptr<Connection> connection) {
-    if (redirected_peers_.size() >= kMaxRedirectedPeerCount) {
-      redirected_peers_.pop_front();
-    }
-    const auto peer = redirected_peers_.emplace(redirected_peers_.end());
-    *peer = std::make_unique<Channel>(
-        std::move(connection),
-        Channel::Callbacks{
-            .on_frame = [](Frame&) -> Result<> {
-              return make_error(ErrorCode::kConflict, "this manager does not lead");
-            },
-            .on_closed = [this, peer](const Error&) { redirected_peers_.erase(peer); }});
-    pb::ControlMessage message;
-    message.mutable_greeting()->set_leader_name(leadership_.get_live_leader_name());
-    (*peer)->send(MessageType::kControl, message);
+    return is_leader() && (role != Role::kHost || has_joined_server(state_->pool.get_map()));
   }
 
   EventLoop& loop_;
@@ -91,7 +63,10 @@ class PolicyManager final : public Manager {
   ApiRouter router_{config_, leadership_};
   std::unique_ptr<StateLoader> loader_;
   std::unique_ptr<LeaderState> state_;
-  std::list<std::unique_ptr<Channel>> redirected_peers_;
+  WaitingPeers waiting_peers_{
+      loop_,
+      {.can_serve = [this](Role role) { return can_serve(role); },
+       .serve_peer = [this](auto channel) { state_->peers.add_peer(std::move(channel)); }}};
   std::unique_ptr<Listener> listener_;
 };
 

@@ -120,22 +120,25 @@ void add_client_metrics(MetricSet& metrics, const LeaderState& state) {
 }
 
 void add_flow_metrics(MetricSet& metrics, const LeaderState& state) {
-  size_t exported_count = 0;
-  for (const auto& [name, disk] : state.catalog.get_disks()) {
-    const FlowActivity* flow = state.flows.find_flow(disk.id());
-    if (flow == nullptr || (flow->reservation == 0 && flow->limit == 0)) {
-      continue;
+  std::map<std::string_view, const pb::DiskRecord*> disks;
+  for (const auto& [id, flow] : state.flows.get_flows()) {
+    if (flow.reservation > 0 || flow.limit > 0) {
+      disks[flow.disk->name()] = flow.disk;
     }
-    const FlowStatus status = get_flow_status(state, disk, *flow);
+  }
+  size_t exported_count = 0;
+  for (const auto& [name, disk] : disks) {
+    const FlowActivity* flow = state.flows.find_flow(disk->id());
+    const FlowStatus status = get_flow_status(state, disk->id(), *flow);
     if (status.state == FlowState::kUnmet) {
       metrics.add_sample(
           "flow_unmet", "Present while the flow misses its reservation.", 1,
-          {{"disk", name}, {"host", disk.host()}, {"cause", std::string(status.reason)}});
+          {{"disk", disk->name()}, {"host", disk->host()}, {"cause", std::string(status.reason)}});
     }
     if (++exported_count > kMaxExportedFlowCount) {
       continue;
     }
-    const Labels labels = {{"disk", name}};
+    const Labels labels = {{"disk", disk->name()}};
     metrics.add_sample("flow_units_total", "Policy units of completed requests.", flow->total_units,
                        labels);
     if (flow->reservation > 0) {

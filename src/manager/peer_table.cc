@@ -24,20 +24,19 @@ PeerTable::PeerTable(EventLoop& loop, uint64_t leader_epoch, Callbacks callbacks
   tick_timer_.start_after(kHeartbeatInterval);
 }
 
-void PeerTable::add_peer(std::unique_ptr<Connection> connection) {
-  const Identity identity = connection->get_peer();
+void PeerTable::add_peer(std::unique_ptr<Channel> channel) {
+  Identity identity = channel->get_peer();
   Peer& peer = peers_.at(identity.role)[identity.name] = {};
-  peer.channel = std::make_unique<Channel>(
-      std::move(connection),
-      Channel::Callbacks{
-          .on_frame = [this, identity,
-                       &peer](Frame& frame) { return handle_frame(identity, peer, frame); },
-          .on_closed =
-              [this, identity](const Error& error) {
-                spdlog::info("{} disconnected: {}", identity.name, error.message);
-                callbacks_.on_disconnected(identity);
-                peers_.at(identity.role).erase(identity.name);
-              }});
+  peer.channel = std::move(channel);
+  peer.channel->set_callbacks(
+      {.on_frame = [this, identity,
+                    &peer](Frame& frame) { return handle_frame(identity, peer, frame); },
+       .on_closed =
+           [this, identity](const Error& error) {
+             spdlog::info("{} disconnected: {}", identity.name, error.message);
+             callbacks_.on_disconnected(identity);
+             peers_.at(identity.role).erase(identity.name);
+           }});
   pb::ControlMessage message;
   message.mutable_greeting()->set_is_leader(true);
   message.mutable_greeting()->set_leader_epoch(leader_epoch_);

@@ -23,7 +23,7 @@ class PeerTable {
   PeerTable(EventLoop& loop, uint64_t leader_epoch, Callbacks callbacks);
 
   /// Greets the peer, whose role is that of a host, server or coordinator.
-  void add_peer(std::unique_ptr<Connection> connection);
+  void add_peer(std::unique_ptr<Channel> channel);
   bool is_connected(Role role, std::string_view name) const;
   std::vector<std::string> list_names(Role role) const;
   /// Drops `message` if the host is not connected. A host that does not read is disconnected, and

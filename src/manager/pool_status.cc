@@ -45,7 +45,7 @@ void add_clients(const LeaderState& state, PoolStatus& status) {
     status.connected_coordinator_count += coordinator.is_connected ? 1 : 0;
   }
   for (const auto& [disk, flow] : state.flows.get_flows()) {
-    const FlowStatus flow_status = get_flow_status(state, *state.catalog.find_disk(disk), flow);
+    const FlowStatus flow_status = get_flow_status(state, disk, flow);
     ++status.flow_counts[std::to_underlying(flow_status.state)];
   }
 }

@@ -62,6 +62,9 @@ class NodeProcess {
                                  .unix_socket_mode = self_.has_group_access ? 0660U : 0600U};
     if (self_.io_thread_count) {
       network_config.io_thread_count = *self_.io_thread_count;
+    } else if (self_.role == NodeRole::kManager) {
+      // Waking a thread costs more than a control message does (journal/manager-control-loop.md).
+      network_config.io_thread_count = 0;
     }
     network_ = get_or_throw(create_socket_network(*loop_, network_config));
   }

@@ -1,88 +1,105 @@
 #include "protocol/manager_link.h"
 
-#include <algorithm>
+#include <deque>
 
 #include "protocol/channel.h"
 
 namespace flowdisk {
 namespace {
 
-/// Covers the TLS handshakes of a thousand hosts that reach a new leader together.
-constexpr Duration kGreetingTimeout = kControlSilenceTimeout;
-/// The mean pause after every manager has been tried once.
+/// Covers the TLS handshakes of a thousand hosts that lose their leader together.
+constexpr Duration kGreetingTimeout = 4s;
+/// The mean pause between two connections to one manager.
 constexpr Duration kRetryDelay = 300ms;
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 
+/// While it has no leader, the link holds a connection to every manager and waits for one of them
+/// to lead. A failover then costs one handshake per manager (journal/manager-failover.md).
 class ReconnectingManagerLink final : public ManagerLink {
  public:
   ReconnectingManagerLink(EventLoop& loop, Network& network, std::vector<NodeAddress> managers,
                           Callbacks callbacks)
-      : loop_(loop),
-        network_(network),
-        managers_(std::move(managers)),
-        callbacks_(std::move(callbacks)) {
-    if (!managers_.empty()) {
-      connect_timer_.start_soon();
+      : loop_(loop), network_(network), callbacks_(std::move(callbacks)) {
+    for (NodeAddress& manager : managers) {
+      candidates_.emplace_back(*this, std::move(manager)).connect_timer.start_soon();
     }
   }
 
-  bool is_connected() const override { return is_connected_; }
+  bool is_connected() const override { return leader_ != nullptr; }
 
   void send(const pb::ControlMessage& message) override {
-    if (is_connected_ && channel_->get_queued_bytes() < kMaxQueuedBytes) {
-      channel_->send(MessageType::kControl, message);
+    if (is_connected() && leader_->channel->get_queued_bytes() < kMaxQueuedBytes) {
+      leader_->channel->send(MessageType::kControl, message);
       has_sent_since_tick_ = true;
     }
   }
 
  private:
-  void connect() {
-    const NodeAddress& manager = managers_[manager_index_];
-    channel_ = std::make_unique<Channel>(
-        network_.connect(manager.address,
-                         {.peer = {Role::kManager, manager.name}, .kind = LinkKind::kControl}),
-        Channel::Callbacks{.on_frame = [this](Frame& frame) { return handle_frame(frame); },
-                           .on_closed = [this](const Error&) { try_next_manager(); }});
-    tick_timer_.start_after(kGreetingTimeout);
+  struct Candidate {
+    Candidate(ReconnectingManagerLink& link, NodeAddress node)
+        : manager(std::move(node)),
+          connect_timer(link.loop_, [&link, this] { link.connect(*this); }) {}
+
+    const NodeAddress manager;
+    std::unique_ptr<Channel> channel;
+    /// Also replaces a silent connection. Not pending while the link has a leader.
+    Timer connect_timer;
+  };
+
+  void connect(Candidate& candidate) {
+    candidate.channel = std::make_unique<Channel>(
+        network_.connect(
+            candidate.manager.address,
+            {.peer = {Role::kManager, candidate.manager.name}, .kind = LinkKind::kControl}),
+        Channel::Callbacks{
+            .on_frame = [this, &candidate](Frame& frame) { return handle_frame(candidate, frame); },
+            .on_closed = [this, &candidate](const Error&) { disconnect(candidate); }});
+    candidate.connect_timer.start_after(kGreetingTimeout);
   }
 
-  /// Closes the connection. `leader_name` is a follower's hint.
-  void try_next_manager(const std::string& leader_name = {}) {
-    const auto leader = std::ranges::find(managers_, leader_name, &NodeAddress::name);
-    const size_t leader_index = leader - managers_.begin();
-    const bool is_hint_usable = leader != managers_.end() && leader_index != manager_index_;
-    manager_index_ = is_hint_usable ? leader_index : (manager_index_ + 1) % managers_.size();
-    is_connected_ = false;
-    tick_timer_.cancel();
-    const bool has_tried_all = ++attempt_count_ % managers_.size() == 0;
-    connect_timer_.start_after(has_tried_all ? kRetryDelay / 2 + loop_.generate_jitter(kRetryDelay)
-                                             : Duration::zero());
-    channel_.reset();
+  void disconnect(Candidate& candidate) {
+    if (leader_ == &candidate) {
+      leader_ = nullptr;
+      for (Candidate& other : candidates_) {
+        other.connect_timer.start_after(loop_.generate_jitter(kRetryDelay));
+      }
+    }
+    candidate.connect_timer.start_after(kRetryDelay / 2 + loop_.generate_jitter(kRetryDelay));
+    candidate.channel.reset();
   }
 
-  Result<> handle_frame(Frame& frame) {
+  Result<> handle_frame(Candidate& candidate, Frame& frame) {
     pb::ControlMessage message;
     if (frame.type != MessageType::kControl || !frame.parse(message)) {
       return make_error(ErrorCode::kCorrupt, "manager {} sent a malformed control message",
-                        managers_[manager_index_].name);
+                        candidate.manager.name);
     }
     silent_tick_count_ = 0;
-    if (!is_connected_) {
-      handle_greeting(message.greeting());
+    if (!is_connected()) {
+      handle_greeting(candidate, message.greeting());
     } else if (!message.has_heartbeat() && callbacks_.on_message) {
       callbacks_.on_message(message);
     }
     return {};
   }
 
-  void handle_greeting(const pb::Greeting& greeting) {
-    if (!greeting.is_leader() || greeting.leader_epoch() < highest_leader_epoch_) {
-      try_next_manager(greeting.leader_name());
+  void handle_greeting(Candidate& candidate, const pb::Greeting& greeting) {
+    if (!greeting.is_leader()) {
+      candidate.connect_timer.start_after(kGreetingTimeout);
+      return;
+    }
+    if (greeting.leader_epoch() < highest_leader_epoch_) {
+      disconnect(candidate);
       return;
     }
     highest_leader_epoch_ = greeting.leader_epoch();
-    is_connected_ = true;
-    attempt_count_ = 0;
+    leader_ = &candidate;
+    for (Candidate& other : candidates_) {
+      other.connect_timer.cancel();
+      if (&other != leader_) {
+        other.channel.reset();
+      }
+    }
     tick_timer_.start_after(kHeartbeatInterval);
     if (callbacks_.on_connected) {
       callbacks_.on_connected();
@@ -91,8 +108,11 @@ class ReconnectingManagerLink final : public ManagerLink {
 
   /// Silence is counted in ticks, so that a pause of this process is not taken for the manager's.
   void handle_tick() {
-    if (!is_connected_ || ++silent_tick_count_ > kControlSilenceTimeout / kHeartbeatInterval) {
-      try_next_manager();
+    if (!is_connected()) {
+      return;
+    }
+    if (++silent_tick_count_ > kControlSilenceTimeout / kHeartbeatInterval) {
+      disconnect(*leader_);
       return;
     }
     if (!has_sent_since_tick_) {
@@ -106,16 +126,12 @@ class ReconnectingManagerLink final : public ManagerLink {
 
   EventLoop& loop_;
   Network& network_;
-  const std::vector<NodeAddress> managers_;
   Callbacks callbacks_;
-  size_t manager_index_ = 0;
-  size_t attempt_count_ = 0;
+  std::deque<Candidate> candidates_;
+  Candidate* leader_ = nullptr;
   uint64_t highest_leader_epoch_ = 0;
-  std::unique_ptr<Channel> channel_;
-  bool is_connected_ = false;
   bool has_sent_since_tick_ = false;
   int silent_tick_count_ = 0;
-  Timer connect_timer_{loop_, [this] { connect(); }};
   Timer tick_timer_{loop_, [this] { handle_tick(); }};
 };
 

@@ -156,6 +156,16 @@ void FlowTable::apply_report(HostActivity& host, const pb::DemandReport& report)
   host.report_time = loop_.now();
   host.demands.clear();
   host.iops = host.reserved_iops = host.reserved_device_iops = 0;
+  // Every flow is a cache miss. In loops of their own, the misses overlap.
+  for (const pb::FlowReport& flow_report : report.flows()) {
+    flows_.prefetch(flow_report.disk());
+  }
+  for (const pb::FlowReport& flow_report : report.flows()) {
+    if (const FlowActivity* flow = find_flow(flow_report.disk())) {
+      __builtin_prefetch(&flow->wait_counter_us);
+      __builtin_prefetch(&flow->total_units);
+    }
+  }
   for (const pb::FlowReport& flow_report : report.flows()) {
     FlowActivity* flow = find_value(flows_, flow_report.disk());
     if (flow == nullptr || flow->host != &host || flow->is_active()) {

@@ -7,6 +7,8 @@ namespace {
 
 /// With the hosts' 250 ms between reports, this keeps a reaction under 500 ms.
 constexpr Duration kAllocationInterval = 125ms;
+/// A rate needs two reports. Before that, a new leader would take a saturated pool for an idle one.
+constexpr Duration kFirstAllocationDelay = 350ms;
 constexpr Duration kGrantValidity = 2s;
 constexpr Duration kGrantRefreshInterval = 500ms;
 /// A smaller relative change of a grant waits for the refresh.
@@ -46,7 +48,12 @@ GrantLoop::GrantLoop(EventLoop& loop, const FlowTable& flows, const PoolMonitor&
                      PeerTable& peers, uint64_t leader_epoch)
     : loop_(loop), flows_(flows), pool_(pool), peers_(peers), leader_epoch_(leader_epoch) {}
 
-void GrantLoop::handle_demand_changed() { timer_.start_no_later_than(next_allocation_time_); }
+void GrantLoop::handle_demand_changed() {
+  if (next_allocation_time_ == Time{}) {
+    next_allocation_time_ = loop_.now() + kFirstAllocationDelay;
+  }
+  timer_.start_no_later_than(next_allocation_time_);
+}
 
 std::vector<ResourceShare> GrantLoop::compute_shares(
     const HostActivity& host, std::span<const double> capacities,

@@ -20,10 +20,6 @@ void kill_managers(SimCluster& cluster) {
   }
 }
 
-Duration drop_io_request(const Identity& /*peer*/, const Frame& frame) {
-  return frame.type == MessageType::kIoRequest ? kDropFrame : kDeliverFrame;
-}
-
 constexpr FailoverCase kCases[] = {
     {"ServerCrash", 1s, [](SimCluster& cluster) { cluster.get_server(1).crash(); }},
     {"ServerRestart", 1s, [](SimCluster& cluster) { cluster.get_server(1).restart(); }},

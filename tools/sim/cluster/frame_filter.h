@@ -15,6 +15,10 @@ inline constexpr Duration kDropFrame = Duration::max();
 /// no payload. The filter must not crash the receiving node inside the call.
 using FrameFilter = Callback<Duration(const Identity& peer, const Frame& frame)>;
 
+inline Duration drop_io_request(const Identity& /*peer*/, const Frame& frame) {
+  return frame.type == MessageType::kIoRequest ? kDropFrame : kDeliverFrame;
+}
+
 /// Applies `filter`, while it is set, to what the TCP connections of `network` receive. `filter`
 /// outlives the result.
 std::unique_ptr<Network> create_filtered_network(SimProcess& process,

@@ -21,7 +21,10 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kServerCrash, &FaultInjector::crash_server, 8},
       {kServerPause, &FaultInjector::pause_server, 3},
       {kPoolPowerLoss, &FaultInjector::cut_pool_power, 0.7},
-      {kHostCrash, &FaultInjector::crash_host, 4},
+      {kHostCrash, &FaultInjector::crash_any_host, 4},
+{kPartialWrite, &FaultInjector::crash_after_partial_writes, 4},
+{kIsolatedOwner, &FaultInjector::isolate_owner, 1.5},
+{kSlowBackfill, &FaultInjector::delay_backfill, 3},
       {kOtherCrash, &FaultInjector::crash_coordinator_or_manager, 1},
       {kOtherPause, &FaultInjector::pause_any_node, 2},
       {kClientReconnect, &FaultInjector::reconnect_client, 1},
@@ -89,9 +92,9 @@ void FaultInjector::inject_fault() {
                                : random_.generate_duration({0s, max_interval_}));
 }
 
-bool FaultInjector::schedule_undo(const std::string& description, Task undo) {
-  const Duration duration =
-      random_.generate_bool(0.5) ? choose_duration(1ms, 2s) : random_.generate_duration({1s, 8s});
+bool FaultInjector::schedule_undo(const std::string& description, Task undo, Duration min_duration) {
+  const Duration duration = min_duration + (
+      random_.generate_bool(0.5) ? choose_duration(1ms, 2s) : random_.generate_duration({1s, 8s}));
   spdlog::info("{} for {:.3f} s", description, to_seconds(duration));
   undo_tasks_.emplace(next_undo_id_, std::move(undo));
   process_.schedule_after(duration, [this, description, id = next_undo_id_++] {
@@ -145,8 +148,7 @@ bool FaultInjector::cut_pool_power() {
   return true;
 }
 
-bool FaultInjector::crash_host() {
-  HostNode& host = *random_.choose_element(cluster_.get_hosts());
+bool FaultInjector::crash_host(HostNode& host) {
   if (!crash_node(host)) {
     return false;
   }
@@ -155,10 +157,32 @@ bool FaultInjector::crash_host() {
     host.state_file.contents.clear();
   }
   for (Guest& guest : guests_) {
-    if (guest.is_running_on(host) && random_.generate_bool(0.7)) {
+    if (&guest.get_host() == &host && !guest.is_moving() && random_.generate_bool(0.7)) {
       guest.reboot();
     }
   }
+  return true;
+}
+
+bool FaultInjector::crash_after_partial_writes() {
+  Guest& guest = random_.choose_element(guests_);
+  HostNode& host = guest.get_host();
+  ServerNode& receiver = choose_server();
+  spdlog::info("only {} receives requests until {} crashes", receiver.get_name(), host.get_name());
+  for (ServerNode* server : cluster_.get_servers()) {
+    if (server != &receiver) {
+      server->frame_filter = drop_io_request;
+    }
+  }
+  guest.submit_burst();
+  process_.schedule_after(50ms, [this, &host, &receiver] {
+    for (ServerNode* server : cluster_.get_servers()) {
+      server->frame_filter = nullptr;
+    }
+    if (!is_healed_ && !is_verifying_image_ && crash_host(host) && random_.generate_bool(0.5)) {
+      crash_node(receiver);
+    }
+  });
   return true;
 }
 

@@ -42,8 +42,8 @@ class FaultInjector {
 
   void start_bursts();
   void inject_fault();
-  /// Logs the fault and runs `undo` after a random time.
-  bool schedule_undo(const std::string& description, Task undo);
+  /// Logs the fault and runs `undo` after `min_duration` plus a random time.
+  bool schedule_undo(const std::string& description, Task undo, Duration min_duration = {});
   void undo_faults();
   /// Returns a duration whose logarithm is uniformly distributed.
   Duration choose_duration(Duration minimum, Duration maximum);
@@ -54,19 +54,24 @@ class FaultInjector {
   ServerNode* choose_redundant_server();
   bool replace_device(ServerNode& server, const DeviceImage& image);
   bool crash_node(Node& node);
+  bool crash_host(HostNode& host);
   bool pause_node(Node& node);
-  bool block_links(const std::string& description, const std::vector<LinkFilter>& links);
+  bool isolate_machines(const std::vector<std::string>& machines, Duration min_duration = {});
+  bool block_links(const std::string& description, const std::vector<LinkFilter>& links, Duration min_duration = {});
 
   bool crash_server() { return crash_node(choose_server()); }
   bool pause_server() { return pause_node(choose_server()); }
   bool pause_any_node() { return pause_node(choose_node()); }
   bool cut_pool_power();
-  bool crash_host();
+  bool crash_any_host() { return crash_host(*random_.choose_element(cluster_.get_hosts())); }
+  bool crash_after_partial_writes();
   bool crash_coordinator_or_manager();
   bool reconnect_client();
 
   bool partition_link();
   bool partition_cluster();
+  bool isolate_owner();
+  bool delay_backfill();
   bool cut_paths();
   bool reset_connections();
   bool delay_and_duplicate();

@@ -57,12 +57,9 @@ void Guest::move_to_other_host(Duration timeout) {
   spdlog::info("attaching {} to host-{}", disk_.get_name(), host_index_);
   if (cluster_.attach_disk(disk_, host_index_, timeout)) {
     is_moving_ = false;
+    is_move_requested_ = false;
     workload_ = &disk_.start_workload(workload_options_);
   }
-}
-
-bool Guest::is_running_on(const HostNode& host) const {
-  return !is_moving_ && &cluster_.get_host(host_index_) == &host;
 }
 
 }  // namespace flowdisk::sim

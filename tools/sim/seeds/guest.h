@@ -15,9 +15,11 @@ class Guest {
   /// Attaches the disk by force to another host, or retries an attachment whose outcome is
   /// unknown. The VM on the old host keeps running.
   void move_to_other_host(Duration timeout);
+  void request_move() { is_move_requested_ = true; }
 
   bool is_moving() const { return is_moving_; }
-  bool is_running_on(const HostNode& host) const;
+  bool should_move() const { return is_moving_ || is_move_requested_; }
+  HostNode& get_host() const { return cluster_.get_host(host_index_); }
   SimDisk& get_disk() const { return disk_; }
 
  private:
@@ -28,6 +30,7 @@ class Guest {
   WorkloadOptions workload_options_;
   Workload* workload_;
   bool is_moving_ = false;
+  bool is_move_requested_ = false;
 };
 
 }  // namespace flowdisk::sim

@@ -2,12 +2,13 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/peer.pb.h"
 #include "sim/seeds/fault_injector.h"
 
 namespace flowdisk::sim {
 
 bool FaultInjector::block_links(const std::string& description,
-                                const std::vector<LinkFilter>& links) {
+                                const std::vector<LinkFilter>& links, Duration min_duration) {
   SimNetwork& network = cluster_.get_network();
   const bool is_one_way = random_.generate_bool(0.3);
   const bool is_reversed = random_.generate_bool(0.5);
@@ -23,7 +24,21 @@ bool FaultInjector::block_links(const std::string& description,
     for (const SimNetwork::PartitionId id : ids) {
       network.heal(id);
     }
-  });
+  }, min_duration);
+}
+
+bool FaultInjector::isolate_machines(const std::vector<std::string>& machines,
+                                     Duration min_duration) {
+  std::vector<LinkFilter> links;
+  for (const std::string& machine : machines) {
+    links.push_back({machine, SimMetadata::kMachine});
+    for (const auto& node : cluster_.get_nodes()) {
+      if (std::ranges::count(machines, node->get_name()) == 0) {
+        links.push_back({machine, node->get_name()});
+      }
+    }
+  }
+  return block_links(fmt::format("{} is cut off from the rest", machines), links, min_duration);
 }
 
 bool FaultInjector::partition_link() {
@@ -36,20 +51,34 @@ bool FaultInjector::partition_link() {
 
 bool FaultInjector::partition_cluster() {
   std::vector<std::string> minority;
-  std::vector<std::string> majority{SimMetadata::kMachine};
   const Node& first = choose_node();
   const double share = random_.generate_bool(0.4) ? 0 : 0.3;
   for (const auto& node : cluster_.get_nodes()) {
-    (node.get() == &first || random_.generate_bool(share) ? minority : majority)
-        .push_back(node->get_name());
-  }
-  std::vector<LinkFilter> links;
-  for (const std::string& source : minority) {
-    for (const std::string& destination : majority) {
-      links.push_back({source, destination});
+    if (node.get() == &first || random_.generate_bool(share)) {
+      minority.push_back(node->get_name());
     }
   }
-  return block_links(fmt::format("{} is cut off from the rest", minority), links);
+  return isolate_machines(minority);
+}
+
+bool FaultInjector::isolate_owner() {
+  Guest& guest = random_.choose_element(guests_);
+  guest.request_move();
+  return isolate_machines({guest.get_host().get_name(), choose_server().get_name()}, 6s);
+}
+
+bool FaultInjector::delay_backfill() {
+  for (ServerNode* server : cluster_.get_servers()) {
+    server->frame_filter = [this](const Identity&, const Frame& frame) {
+      pb::PeerMessage message;
+      const bool is_scan_reply =
+          frame.type == MessageType::kPeer && frame.parse(message) && message.sync_reply().has_end();
+      return is_scan_reply ? choose_duration(200ms, 4s) : kDeliverFrame;
+    };
+    schedule_undo(server->get_name() + " backfills slowly",
+                  [server] { server->frame_filter = nullptr; }, 3s);
+  }
+  return true;
 }
 
 bool FaultInjector::cut_paths() {

@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kFaultPeriod = 20s;
 constexpr Duration kProgressTimeout = from_seconds(check::kMaxStallSeconds);
 constexpr Duration kReplicationTimeout = 600s;
+constexpr Duration kRepairTime = 6s;
 constexpr uint64_t kDeviceBytes = 16 * kMiB;
 
 ClusterOptions choose_cluster(Random& random) {
@@ -103,8 +104,9 @@ class SeedRun {
     Counters& counters = result_.counters;
     while (simulation.now() < end_time) {
       cluster_.run_for(random_.generate_duration({0s, 2s}));
-      Guest& guest = random_.choose_element(guests_);
-      if (guest.is_moving() || random_.generate_bool(attach_probability)) {
+      const auto urgent = std::ranges::find_if(guests_, &Guest::should_move);
+      Guest& guest = urgent != guests_.end() ? *urgent : random_.choose_element(guests_);
+      if (guest.should_move() || random_.generate_bool(attach_probability)) {
         counters[Counter::kForcedAttach] += guest.is_moving() ? 0 : 1;
         guest.move_to_other_host(2s);
       } else if (counters[Counter::kAddedServer] == 0 &&
@@ -170,9 +172,12 @@ class SeedRun {
                 "a group did not return to two complete members")) {
       return;
     }
+    if (result_.counters[Counter::kBitRot] > 0) {
+      cluster_.run_for(kRepairTime);
+    }
     for (const Guest& guest : guests_) {
       SimDisk& disk = guest.get_disk();
-      if (disk.read_range({0, disk.get_size()})) {
+      if (expect(disk.read_range({0, disk.get_size()}), disk.get_name() + " has lost data")) {
         read_every_copy(cluster_, disk);
       }
       disk.write_range({0, kUnitBytes});

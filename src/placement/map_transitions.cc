@@ -207,9 +207,11 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
     return make_error(ErrorCode::kConflict, "server '{}' was removed", entry.name());
   }
   if (entry.incarnation() != request.incarnation) {
-    const bool is_store_stale = (entry.store_id() != request.store_id ||
-                                 request.recovered_position < entry.durable_position()) &&
-                                is_enforced(SafetyRule::kDetectStaleStore);
+    const bool is_store_stale =
+        (entry.store_id() != request.store_id ||
+         request.recovered_position <
+             std::max(entry.durable_position(), request.witnessed_position)) &&
+        is_enforced(SafetyRule::kDetectStaleStore);
     // A server that never joined has acknowledged nothing, so its empty copies are current.
     if (entry.store_id() != 0) {
       for (pb::Group& group : *next.mutable_groups()) {

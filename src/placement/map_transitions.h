@@ -31,6 +31,8 @@ struct JoinRequest {
   uint64_t incarnation = 0;
   /// The store's durable position when the process opened it.
   uint64_t recovered_position = 0;
+  /// A position that the server's previous process made durable, according to its peers.
+  uint64_t witnessed_position = 0;
 };
 
 /// Marks a started or recovered server up. The map, not the server, decides which of its copies

@@ -17,8 +17,10 @@ constexpr Duration kEvictionMemory = 120s;
 constexpr Duration kUnsharedSuspicionTimeout = 2s;
 /// A server whose own device is this late does not judge other devices.
 constexpr Duration kHealthyJobAge = 500ms;
-/// Bounds the age of a rollback that the map cannot detect.
+/// Bounds the age of a rollback that goes undetected after a restart of every server.
 constexpr Duration kPositionRefreshInterval = 15s;
+/// How long a restarted server waits for the peers that could reveal a rollback of its store.
+constexpr Duration kWitnessTimeout = 200ms;
 constexpr Duration kProposalInterval = 20ms;
 constexpr Duration kRefusedJoinDelay = 2s;
 
@@ -66,7 +68,8 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
     }
     Result<pb::ClusterMap> next =
         join_server(map, {context_.maps.get_own_id(), context_.store.get_store_id(),
-                          context_.maps.get_incarnation(), recovered_position_});
+                          context_.maps.get_incarnation(), recovered_position_,
+                          monitor_.get_witnessed_position()});
     if (!next) {
       spdlog::error("cannot join the pool: {}", next.error().message);
       earliest_review_time_ = context_.loop.now() + kRefusedJoinDelay;
@@ -91,13 +94,14 @@ bool Membership::should_join() const {
   if (!context_.access.is_loaded() || was_up_) {
     return false;
   }
+  const bool reaches_all = std::ranges::all_of(
+      list_up_peers(), [&](ServerId peer) { return monitor_.is_responsive(peer); });
   if (entry.is_up()) {
-    return true;
+    return reaches_all || entry.store_id() == 0 ||
+           context_.loop.now() - stable_since_ >= kWitnessTimeout;
   }
   const uint32_t doublings = std::clamp(entry.eviction_count(), 1U, kMaxRejoinDoublings + 1) - 1;
   const bool has_waited = context_.loop.now() - stable_since_ >= kRejoinDelay * (1 << doublings);
-  const bool reaches_all = std::ranges::all_of(
-      list_up_peers(), [&](ServerId peer) { return monitor_.is_responsive(peer); });
   if (is_needed_by_a_group()) {
     // A slow device is better than none.
     return has_waited ||

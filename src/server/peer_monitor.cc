@@ -76,6 +76,16 @@ bool PeerMonitor::record_positions(pb::ClusterMap& map) const {
   return has_grown;
 }
 
+uint64_t PeerMonitor::get_witnessed_position() const {
+  uint64_t position = 0;
+  for (const Peer& peer : peers_) {
+    if (peer.reply.sender_incarnation() == context_.maps.get_own_entry().incarnation()) {
+      position = std::max(position, peer.reply.sender_position());
+    }
+  }
+  return position;
+}
+
 pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
                                                      const pb::PeerHeartbeat& heartbeat) {
   if (!std::ranges::equal(peers_[sender].suspects, heartbeat.suspects())) {
@@ -89,6 +99,8 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_incarnation(context_.maps.get_incarnation());
   reply.set_durable_position(written_position_);
   reply.set_capacity_units(context_.device.get_statistics().device_capacity_units);
+  reply.set_sender_incarnation(peers_[sender].reply.incarnation());
+  reply.set_sender_position(peers_[sender].reply.durable_position());
   reply.set_device_problem(device_problem_);
   if (heartbeat.map_epoch() < map.epoch()) {
     *reply.mutable_map() = map;
@@ -171,7 +183,7 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
   peer.reply = reply;
   peer.reply_time = context_.loop.now();
   peer.suspicion_time = peer.reply_time + kHeartbeatTimeout;
-  if (!reply.device_problem().empty()) {
+  if (!reply.device_problem().empty() || !context_.maps.is_up()) {
     callbacks_.on_health_update();
   }
   const Time send_time{Duration(reply.send_time_ns())};

@@ -54,6 +54,8 @@ class PeerMonitor {
   void record_durable_write() { written_position_ = context_.store.get_durable_position(); }
   /// Copies the known durable positions into `map`. Returns true if one has grown.
   bool record_positions(pb::ClusterMap& map) const;
+  /// Returns the highest durable position that a peer saw in the process that the map names.
+  uint64_t get_witnessed_position() const;
 
   pb::PeerHeartbeatReply answer_heartbeat(ServerId sender, const pb::PeerHeartbeat& heartbeat);
   void handle_map();

@@ -37,6 +37,7 @@ void RangeCopier::copy_range(DiskId disk, ByteRange range, Callback<void(bool)> 
   fetch.set_offset(range.offset);
   fetch.set_length(range.length);
   fetch.set_is_urgent(source_.is_urgent);
+  fetch.set_is_repair(source_.is_repair);
   auto on_reply = [this, disk, range, on_done = std::move(on_done)](pb::SyncReply reply,
                                                                     Buffer data) mutable {
     if (reply.status() != pb::SyncReply::OK) {
@@ -79,9 +80,7 @@ bool RangeCopier::store_reply(DiskId disk, ByteRange range, const pb::SyncReply&
 bool RangeCopier::has_room(DiskId disk, ByteRange range) const {
   const bool is_home =
       is_home_server(context_.maps.get_map().groups(source_.group), context_.maps.get_own_id());
-  const SpaceUsage usage = context_.store.get_space_usage();
-  const double share =
-      static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
+  const double share = context_.store.get_space_usage().get_used_share();
   const auto is_unallocated = [](const Extent& local) { return local.kind == ExtentKind::kZero; };
   return share < (is_home ? kMaxHomeUsage : kMaxSubstituteUsage) ||
          select_ranges(context_.store, source_.group, disk, range, is_unallocated).empty();

@@ -11,6 +11,8 @@ struct CopySource {
   ServerId server = 0;
   /// Schedules the copy as `JobClass::kRebuild`.
   bool is_urgent = false;
+  /// The source need not be a member.
+  bool is_repair = false;
 
   bool operator==(const CopySource&) const = default;
 };

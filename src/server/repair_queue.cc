@@ -9,12 +9,25 @@ namespace {
 
 constexpr size_t kMaxQueuedCount = 4096;
 constexpr int kMaxRunningCount = 8;
-constexpr Duration kRetryDelayPerAttempt = 50ms;
+constexpr Duration kRetryDelayPerRound = 50ms;
 constexpr Duration kMaxRetryDelay = 5s;
 
-/// Any member may be the source, because one version has the same contents everywhere.
+/// Any server may be the source, because one version has the same contents everywhere.
 bool is_intact_copy(const Extent& incoming, const Extent& local) {
   return incoming.version == local.version && is_newer_extent(incoming, local);
+}
+
+/// The members come first. The others may still hold a copy from an earlier membership.
+std::vector<ServerId> list_sources(const MapKeeper& maps, GroupId group) {
+  const pb::ClusterMap& map = maps.get_map();
+  std::vector<ServerId> sources;
+  for (ServerId server = 0; server < static_cast<ServerId>(map.servers_size()); ++server) {
+    if (server != maps.get_own_id() && map.servers(server).is_up()) {
+      const bool is_member = find_member(map.groups(group), server) != nullptr;
+      sources.insert(is_member ? sources.begin() : sources.end(), server);
+    }
+  }
+  return sources;
 }
 
 RangeList list_lost_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range) {
@@ -53,22 +66,20 @@ bool RepairQueue::start_repair(const Location& location, Repair& repair) {
   if (lost_ranges.empty()) {
     return false;
   }
-  ++repair.attempt_count;
-  repair.retry_time =
-      context_.loop.now() + std::min(kMaxRetryDelay, kRetryDelayPerAttempt * repair.attempt_count);
-  const pb::Group& entry = context_.maps.get_map().groups(group);
-  std::vector<ServerId> sources;
-  for (const pb::Member& member : entry.members()) {
-    if (member.server() != context_.maps.get_own_id()) {
-      sources.push_back(member.server());
-    }
-  }
+  const std::vector<ServerId> sources = list_sources(context_.maps, group);
   if (sources.empty()) {
+    repair.retry_time = context_.loop.now() + kMaxRetryDelay;
     return true;
+  }
+  const auto round = repair.attempt_count / std::ssize(sources);
+  const ServerId source = sources[repair.attempt_count++ % sources.size()];
+  if (source == sources.back()) {
+    repair.retry_time =
+        context_.loop.now() + std::min(kMaxRetryDelay, kRetryDelayPerRound * (round + 1));
   }
   // A random part, so that one that is lost everywhere does not block the others.
   ByteRange part = lost_ranges[context_.loop.generate_random() % lost_ranges.size()];
-  if (repair.attempt_count > std::ssize(sources)) {
+  if (round % 2 == 1) {
     part = {
         part.offset + context_.loop.generate_random() % (part.length / kSectorBytes) * kSectorBytes,
         kSectorBytes};
@@ -77,7 +88,7 @@ bool RepairQueue::start_repair(const Location& location, Repair& repair) {
   ++running_count_;
   repair.copier = std::make_unique<RangeCopier>(
       context_, links_,
-      CopySource{group, entry.epoch(), sources[repair.attempt_count % sources.size()], true},
+      CopySource{.group = group, .server = source, .is_urgent = true, .is_repair = true},
       is_intact_copy);
   repair.copier->copy_range(disk, part, [this, &repair, group, disk, part](bool) {
     --running_count_;

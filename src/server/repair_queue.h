@@ -1,4 +1,4 @@
-// Restores the extents that failed their checksum from the same version on another member.
+// Restores the extents that failed their checksum from the same version on another server.
 #pragma once
 
 #include <map>

@@ -5,6 +5,7 @@
 
 #include "protocol/manager_link.h"
 #include "server/connection_table.h"
+#include "server/group_collector.h"
 #include "server/membership.h"
 #include "server/scrubber.h"
 #include "server/storage_server.h"
@@ -30,6 +31,7 @@ class ServerServices {
   PeerMonitor monitor_;
   Membership membership_;
   SyncPlanner planner_;
+  GroupCollector collector_{context_};
   RepairQueue repairs_;
   Scrubber scrubber_;
   IoService io_;

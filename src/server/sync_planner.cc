@@ -88,9 +88,6 @@ void SyncPlanner::handle_map() {
     } else {
       entries_.erase(group);
     }
-    if (member == nullptr && context_.maps.is_up()) {
-      drop_group_if_unneeded(group);
-    }
   }
   work_timer_.start_soon();
 }
@@ -112,22 +109,6 @@ void SyncPlanner::update_entry(GroupId group, const pb::Member& member) {
   entry.sync.reset();
   entry.is_synchronized = false;
   entry.retry_time = {};
-}
-
-void SyncPlanner::drop_group_if_unneeded(GroupId group) {
-  const pb::ClusterMap& map = context_.maps.get_map();
-  const ServerId own_id = context_.maps.get_own_id();
-  if (is_home_server(map.groups(group), own_id) || count_live_copies(map, map.groups(group)) < 2) {
-    return;
-  }
-  bool has_extents = false;
-  context_.store.visit_extents(group, {}, kLastExtentKey, [&](const Extent&) {
-    has_extents = true;
-    return false;
-  });
-  if (has_extents) {
-    context_.store.drop_group(group);
-  }
 }
 
 void SyncPlanner::schedule_work() {

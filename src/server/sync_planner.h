@@ -1,5 +1,5 @@
 // Makes this server's store follow the map: copies fences, schedules the synchronization of each
-// incomplete membership, commits the promotions, and drops the groups that have moved away.
+// incomplete membership, and commits the promotions.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -39,7 +39,6 @@ class SyncPlanner {
   };
 
   void update_entry(GroupId group, const pb::Member& member);
-  void drop_group_if_unneeded(GroupId group);
   void schedule_work();
   void request_fences();
   void handle_fences(ServerId source, const pb::SyncReply& reply);

@@ -82,7 +82,7 @@ pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& 
 void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
                  Callback<void(FetchOutcome)> on_done) {
   pb::SyncReply reply;
-  if (!can_serve(context, request.group())) {
+  if (!request.is_repair() && !can_serve(context, request.group())) {
     reply.set_status(pb::SyncReply::UNAVAILABLE);
     on_done({std::move(reply)});
     return;

@@ -58,6 +58,10 @@ struct SpaceUsage {
   uint64_t capacity_bytes = 0;
   /// Live data and its metadata. Overwritten and trimmed data does not count.
   uint64_t used_bytes = 0;
+
+  double get_used_share() const {
+    return static_cast<double>(used_bytes) / static_cast<double>(capacity_bytes);
+  }
 };
 
 enum class MaintenanceNeed : uint8_t {

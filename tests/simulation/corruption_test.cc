@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster/stored_data.h"
+#include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -72,6 +73,23 @@ TEST_F(Corruption, AReturningServerRepairsWhatWasDamagedOnTheOnlyOtherCopy) {
   cluster->run_for(90s);
   EXPECT_TRUE(disk->read_range(kWholeDisk));
   expect_intact_copies(*cluster);
+}
+
+TEST(Repair, UsesTheCopyOfAFormerSubstitute) {
+  SingleGroupCluster cluster;
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  SimDevice& device = cluster.get_server(0).device;
+  corrupt_sector(device, list_stored_sectors(device).front());
+  cluster.crash_and_evict(2);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_FALSE(cluster.read_block());
+
+  cluster.get_server(2).start();
+  cluster.run_for(60s);
+  EXPECT_TRUE(cluster.read_block());
+  expect_intact_copies(cluster);
+  EXPECT_EQ(cluster.get_server(2).get_role().get_store()->get_group_bytes(0), 0);
 }
 
 }  // namespace

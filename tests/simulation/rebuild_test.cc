@@ -1,6 +1,7 @@
 // Rebuild, catch-up, replaced devices and planned moves.
 #include <gmock/gmock.h>
 
+#include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -86,6 +87,23 @@ TEST(Rebuild, AnOldImageOfTheLastCopyIsNeverServed) {
   cluster.get_server(0).start();
   EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
   expect_intact_copies(cluster);
+}
+
+TEST(Rebuild, PeersRevealARollbackThatIsTooRecentForTheMap) {
+  SingleGroupCluster cluster;
+  DeviceImage image = cluster.get_server(1).device.get_durable_image();
+  ASSERT_TRUE(cluster.write_block());
+  cluster.run_for(300ms);
+  cluster.get_server(0).crash(CrashKind::kPowerLoss);
+  cluster.get_server(1).crash();
+  cluster.get_server(1).device.restore_image(std::move(image));
+  for (const char* peer : {"server-2", "server-3"}) {
+    cluster.get_network().block_both_ways({peer, SimMetadata::kMachine});
+  }
+  cluster.get_server(1).start();
+  cluster.wait_until_up(0, false);
+  EXPECT_FALSE(cluster.read_block());
+  EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
 }
 
 TEST(Rebuild, KeepsWritesThatCrossTheCopyPositionOfAnInterruptedRebuild) {

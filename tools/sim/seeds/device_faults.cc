@@ -43,7 +43,7 @@ bool FaultInjector::fail_sync() {
 
 bool FaultInjector::flip_bit() {
   ServerNode* server = choose_redundant_server();
-  if (server == nullptr) {
+  if (server == nullptr || !server->is_serving()) {
     return false;
   }
   const std::vector<StoredSector> sectors = list_stored_sectors(server->device);
@@ -51,14 +51,22 @@ bool FaultInjector::flip_bit() {
     return false;
   }
   // The end of the log holds most of the live data.
-  const StoredSector& sector =
+  const StoredSector sector =
       sectors[sectors.size() - 1 - random_.generate_below(std::min<size_t>(sectors.size(), 500))];
-  spdlog::info("{} has a flipped bit in its copy of byte {}", server->get_name(),
-               sector.disk_offset);
-  corrupt_sector(server->device, sector);
-  corrupted_sectors_.push_back(sector);
+  const uint64_t position = server->get_role().get_store()->get_durable_position();
   corrupted_server_ = server;
-  return true;
+  // Damage to the last commit looks like a torn write. That is a rollback, like an old image.
+  process_.schedule_after(300ms, [this, server, sector, position] {
+    if (server->is_serving() && cluster_.is_fully_replicated() &&
+        server->get_role().get_store()->get_durable_position() > position + 1) {
+      spdlog::info("{} has a flipped bit in its copy of byte {}", server->get_name(),
+                   sector.disk_offset);
+      corrupt_sector(server->device, sector);
+      corrupted_sectors_.push_back(sector);
+      ++counters_[Counter::kBitRot];
+    }
+  });
+  return false;
 }
 
 bool FaultInjector::replace_device(ServerNode& server, const DeviceImage& image) {

@@ -7,10 +7,12 @@
 
 namespace flowdisk::sim {
 
-FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Counters& counters)
+FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Counters& counters,
+                             bool is_single)
     : cluster_(cluster),
       guests_(guests),
       counters_(counters),
+      is_single_(is_single),
       process_(cluster.get_simulation(), "fault"),
       random_(process_.generate_random()),
       max_interval_(choose_duration(600ms, 4s)),
@@ -20,16 +22,16 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
   const std::vector<FaultKind> all_kinds{
       {kServerCrash, &FaultInjector::crash_server, 8},
       {kServerPause, &FaultInjector::pause_server, 3},
-      {kPoolPowerLoss, &FaultInjector::cut_pool_power, 0.7},
-      {kHostCrash, &FaultInjector::crash_any_host, 4},
-{kPartialWrite, &FaultInjector::crash_after_partial_writes, 4},
-{kIsolatedOwner, &FaultInjector::isolate_owner, 1.5},
-{kSlowBackfill, &FaultInjector::delay_backfill, 3},
+      {kPoolPowerLoss, &FaultInjector::cut_pool_power, 0.7, true},
+      {kHostCrash, &FaultInjector::crash_any_host, 4, true},
+      {kPartialWrite, &FaultInjector::crash_after_partial_writes, 4, true},
+      {kIsolatedOwner, &FaultInjector::isolate_owner, 1.5, true},
+      {kSlowBackfill, &FaultInjector::delay_backfill, 3},
       {kOtherCrash, &FaultInjector::crash_coordinator_or_manager, 1},
-      {kOtherPause, &FaultInjector::pause_any_node, 2},
+      {kOtherPause, &FaultInjector::pause_any_node, 2, true},
       {kClientReconnect, &FaultInjector::reconnect_client, 1},
       {kLinkPartition, &FaultInjector::partition_link, 3},
-      {kClusterPartition, &FaultInjector::partition_cluster, 3},
+      {kClusterPartition, &FaultInjector::partition_cluster, 3, true},
       {kPathLoss, &FaultInjector::cut_paths, 2},
       {kConnectionReset, &FaultInjector::reset_connections, 1},
       {kDelayAndDuplication, &FaultInjector::delay_and_duplicate, 1},
@@ -45,8 +47,9 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kOldDevice, &FaultInjector::restore_old_image, 3},
   };
   while (kinds_.empty()) {
-    std::ranges::copy_if(all_kinds, std::back_inserter(kinds_),
-                         [this](const FaultKind&) { return random_.generate_bool(0.5); });
+    std::ranges::copy_if(all_kinds, std::back_inserter(kinds_), [this](const FaultKind& kind) {
+      return !(is_single_ && kind.is_outage) && random_.generate_bool(0.5);
+    });
   }
   burst_timer_.start_after(random_.generate_duration({0s, max_interval_}));
 }
@@ -87,14 +90,19 @@ void FaultInjector::inject_fault() {
     const FaultKind& kind = random_.choose_weighted(kinds_);
     counters_[kind.counter] += (this->*kind.inject)() ? 1 : 0;
   }
+  if (is_single_) {
+    return;
+  }
   burst_timer_.start_after(random_.generate_bool(0.25)
                                ? choose_duration(10us, 100ms)
                                : random_.generate_duration({0s, max_interval_}));
 }
 
-bool FaultInjector::schedule_undo(const std::string& description, Task undo, Duration min_duration) {
-  const Duration duration = min_duration + (
-      random_.generate_bool(0.5) ? choose_duration(1ms, 2s) : random_.generate_duration({1s, 8s}));
+bool FaultInjector::schedule_undo(const std::string& description, Task undo,
+                                  Duration min_duration) {
+  const Duration duration =
+      (is_single_ ? 1h : min_duration) +
+      (random_.generate_bool(0.5) ? choose_duration(1ms, 2s) : random_.generate_duration({1s, 8s}));
   spdlog::info("{} for {:.3f} s", description, to_seconds(duration));
   undo_tasks_.emplace(next_undo_id_, std::move(undo));
   process_.schedule_after(duration, [this, description, id = next_undo_id_++] {

@@ -16,7 +16,9 @@ namespace flowdisk::sim {
 /// uses a random subset of the kinds, so that rare combinations occur often in some runs.
 class FaultInjector {
  public:
-  FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Counters& counters);
+  /// With `is_single`, there is one fault that leaves a path and a replica, and it lasts.
+  FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Counters& counters,
+                bool is_single);
 
   /// May bring the next fault forward, into the recovery that the map change starts.
   void handle_map_change();
@@ -28,9 +30,11 @@ class FaultInjector {
  private:
   struct FaultKind {
     Counter counter;
-    /// Returns false if the fault is not possible now.
+    /// Returns false unless the fault has started.
     bool (FaultInjector::*inject)();
     double weight;
+    /// By itself, the fault may stall a disk for as long as it lasts.
+    bool is_outage = false;
   };
 
   struct RemovedDevice {
@@ -57,7 +61,8 @@ class FaultInjector {
   bool crash_host(HostNode& host);
   bool pause_node(Node& node);
   bool isolate_machines(const std::vector<std::string>& machines, Duration min_duration = {});
-  bool block_links(const std::string& description, const std::vector<LinkFilter>& links, Duration min_duration = {});
+  bool block_links(const std::string& description, const std::vector<LinkFilter>& links,
+                   Duration min_duration = {});
 
   bool crash_server() { return crash_node(choose_server()); }
   bool pause_server() { return pause_node(choose_server()); }
@@ -92,6 +97,7 @@ class FaultInjector {
   SimCluster& cluster_;
   std::vector<Guest>& guests_;
   Counters& counters_;
+  bool is_single_;
   SimProcess process_;
   Random random_;
   std::vector<FaultKind> kinds_;

@@ -20,11 +20,14 @@ bool FaultInjector::block_links(const std::string& description,
     ids.push_back(is_one_way ? network.block_one_way(link) : network.block_both_ways(link));
   }
   const char* direction = !is_one_way ? "" : is_reversed ? ", inbound only" : ", outbound only";
-  return schedule_undo(description + direction, [&network, ids] {
-    for (const SimNetwork::PartitionId id : ids) {
-      network.heal(id);
-    }
-  }, min_duration);
+  return schedule_undo(
+      description + direction,
+      [&network, ids] {
+        for (const SimNetwork::PartitionId id : ids) {
+          network.heal(id);
+        }
+      },
+      min_duration);
 }
 
 bool FaultInjector::isolate_machines(const std::vector<std::string>& machines,
@@ -71,12 +74,12 @@ bool FaultInjector::delay_backfill() {
   for (ServerNode* server : cluster_.get_servers()) {
     server->frame_filter = [this](const Identity&, const Frame& frame) {
       pb::PeerMessage message;
-      const bool is_scan_reply =
-          frame.type == MessageType::kPeer && frame.parse(message) && message.sync_reply().has_end();
+      const bool is_scan_reply = frame.type == MessageType::kPeer && frame.parse(message) &&
+                                 message.sync_reply().has_end();
       return is_scan_reply ? choose_duration(200ms, 4s) : kDeliverFrame;
     };
-    schedule_undo(server->get_name() + " backfills slowly",
-                  [server] { server->frame_filter = nullptr; }, 3s);
+    schedule_undo(
+        server->get_name() + " backfills slowly", [server] { server->frame_filter = nullptr; }, 3s);
   }
   return true;
 }

@@ -60,12 +60,16 @@ class SeedRun {
     if (random_.generate_bool(0.02)) {
       fill_pool();
     }
-    FaultInjector injector(cluster_, guests_, result_.counters);
+    const bool is_single_fault = filler_ == nullptr && random_.generate_bool(0.15);
+    FaultInjector injector(cluster_, guests_, result_.counters, is_single_fault);
     cluster_.on_map_change = [&](const pb::ClusterMap& previous) {
       count_map_change(previous);
       injector.handle_map_change();
     };
     administer_cluster();
+    if (is_single_fault) {
+      check_availability();
+    }
     injector.heal_faults();
     if (check_progress()) {
       check_final_contents();
@@ -135,6 +139,13 @@ class SeedRun {
         ++result_.counters[Counter::kMerges];
       }
     }
+  }
+
+  void check_availability() {
+    ++result_.counters[Counter::kSingleFaultRuns];
+    const double stall_seconds = cluster_.get_longest_stall();
+    expect(stall_seconds <= check::kMaxStallSeconds,
+           fmt::format("one fault stalled a disk for {:.1f} s", stall_seconds));
   }
 
   bool check_progress() {

@@ -1,0 +1,50 @@
+#include "server/group_collector.h"
+
+#include "server/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+/// Lets the members repair from this copy what the rebuild found corrupt on its source.
+constexpr Duration kRetentionTime = 30s;
+/// Above this share of the capacity, nothing is retained.
+constexpr double kMaxRetentionUsage = 0.8;
+
+}  // namespace
+
+GroupCollector::GroupCollector(const ServerContext& context)
+    : context_(context), needed_times_(context.maps.get_map().groups_size(), context.loop.now()) {
+  timer_.start_after(kCheckInterval);
+}
+
+void GroupCollector::drop_unneeded_groups() {
+  const Time now = context_.loop.now();
+  for (GroupId group = 0; group < needed_times_.size(); ++group) {
+    if (!is_unneeded(group)) {
+      needed_times_[group] = now;
+    } else if (now - needed_times_[group] >= kRetentionTime ||
+               context_.store.get_space_usage().get_used_share() > kMaxRetentionUsage) {
+      context_.store.drop_group(group);
+    }
+  }
+  timer_.start_after(kCheckInterval);
+}
+
+/// A home server keeps its copy, which makes its catch-up cheap.
+bool GroupCollector::is_unneeded(GroupId group) const {
+  const MapKeeper& maps = context_.maps;
+  const pb::Group& entry = maps.get_map().groups(group);
+  if (!maps.is_up() || maps.find_own_member(group) != nullptr ||
+      is_home_server(entry, maps.get_own_id()) || count_live_copies(maps.get_map(), entry) < 2) {
+    return false;
+  }
+  bool has_extents = false;
+  context_.store.visit_extents(group, {}, kLastExtentKey, [&](const Extent&) {
+    has_extents = true;
+    return false;
+  });
+  return has_extents;
+}
+
+}  // namespace flowdisk

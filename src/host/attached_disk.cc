@@ -106,23 +106,27 @@ void AttachedDisk::acquire_ownership() {
     pipeline_.reject_requests();
     return;
   }
-  if (stored_.session_counter() == 0) {
+  const bool is_first = stored_.session_counter() == 0;
+  if (is_first) {
     pipeline_.get_gate().restart(get_predecessor_lead());
   }
-  stored_.set_session_counter(stored_.session_counter() + 1);
-  context_.store.save_state(pending_open_.emplace().guard([this] { open_session(); }));
+  stored_.set_session_counter(is_first ? choose_first_counter(context_.loop)
+                                       : stored_.session_counter() + 1);
+  context_.store.save_state(
+      pending_open_.emplace().guard([this, is_first] { open_session(is_first); }));
 }
 
-void AttachedDisk::open_session() {
+void AttachedDisk::open_session(bool is_first) {
   const pb::Attachment& attachment = get_attachment();
   session_ = context_.pool.open_session({
       .disk = attachment.disk(),
       .attach_epoch = attachment.attach_epoch(),
       .counter = stored_.session_counter(),
+      .is_first = is_first,
       .token = attachment.token(),
       .is_predecessor_released = attachment.is_predecessor_released() ||
                                  stored_.exclusive_attach_epoch() == attachment.attach_epoch(),
-      .on_counter_raised = [this] { handle_lost_state(); },
+      .on_unknown_predecessor = [this] { handle_lost_state(); },
       .on_exclusive = [this] { handle_exclusive(); },
       .on_fenced = [this] { handle_fenced(); },
   });

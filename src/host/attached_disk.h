@@ -39,7 +39,7 @@ class AttachedDisk {
 
  private:
   void acquire_ownership();
-  void open_session();
+  void open_session(bool is_first);
   void handle_lost_state();
   void handle_exclusive();
   void handle_fenced();

@@ -48,19 +48,28 @@ struct Fragment {
 /// Returns the ranges in the result of a block status.
 std::vector<ByteRange> decode_block_status(const Buffer& data);
 
+/// Exceeds the counters that a host may have used before it lost its state, even those that only
+/// unreachable servers know. A wrong clock can cost a fenced session, never a promise.
+inline uint32_t choose_first_counter(const EventLoop& loop) {
+  return static_cast<uint32_t>(loop.get_wall_time().time_since_epoch() / 1s) + 1;
+}
+
 struct SessionOptions {
   DiskId disk = 0;
   uint32_t attach_epoch = 0;
   /// Higher than that of every earlier session of this host under `attach_epoch`. If a server
   /// knows a higher one before any fragment was sent, the session moves above it by itself.
   uint32_t counter = 1;
+  /// The host knows of no earlier session under `attach_epoch`.
+  bool is_first = false;
   std::string token;
   /// True if no owner under a lower attach epoch can still read: it released the disk after its
   /// own `on_exclusive`, or an earlier session under this attach epoch reached `on_exclusive`.
   /// Otherwise I/O starts `kReadLeaseWait` after the fence.
   bool is_predecessor_released = false;
-  /// Optional: the session has moved above `counter`, and the next one must start above it.
-  Task on_counter_raised;
+  /// Optional: a server knows an earlier session that the host has forgotten. This session
+  /// may have moved above `counter`.
+  Task on_unknown_predecessor;
   /// Optional: every group is fenced and every earlier owner's lease has expired.
   Task on_exclusive;
   /// Optional: `is_group_ready` has become true for some group.

@@ -64,7 +64,15 @@ void ReplicatedSession::open_groups() {
       SessionOpener::Callbacks{
           .on_group_fenced = std::bind_front(&ReplicatedSession::handle_group_fenced, this),
           .on_refused = [this](Session fence) { handle_refusal(fence); },
-          .on_opened = [this](ServerId server) { replicator_->owe_watermark(server); }});
+          .on_opened = std::bind_front(&ReplicatedSession::handle_opened, this)});
+}
+
+void ReplicatedSession::handle_opened(ServerId server, Session previous_fence) {
+  replicator_->owe_watermark(server);
+  if (previous_fence != session_ && previous_fence.attach_epoch == session_.attach_epoch &&
+      std::exchange(options_.is_first, false) && options_.on_unknown_predecessor) {
+    options_.on_unknown_predecessor();
+  }
 }
 
 void ReplicatedSession::handle_refusal(Session fence) {
@@ -76,14 +84,12 @@ void ReplicatedSession::handle_refusal(Session fence) {
     lose_disk();
     return;
   }
-  // Higher counters may have reached only servers that are unreachable now. The time exceeds them.
-  const auto wall_seconds =
-      static_cast<uint32_t>(pool_.loop.get_wall_time().time_since_epoch() / 1s);
-  session_.counter = std::max({session_.counter, fence.counter + 1, wall_seconds});
+  session_.counter =
+      std::max({session_.counter, fence.counter + 1, choose_first_counter(pool_.loop)});
   ready_groups_.clear();
   open_timer_.start_soon();
-  if (options_.on_counter_raised) {
-    options_.on_counter_raised();
+  if (options_.on_unknown_predecessor) {
+    options_.on_unknown_predecessor();
   }
 }
 

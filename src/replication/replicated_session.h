@@ -41,6 +41,7 @@ class ReplicatedSession final : public DiskSession {
   };
 
   void open_groups();
+  void handle_opened(ServerId server, Session previous_fence);
   void handle_refusal(Session fence);
   void handle_group_fenced(GroupId group, const std::vector<ByteRange>& in_doubt_ranges);
   void repair_exclusive_groups();

@@ -117,7 +117,7 @@ void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
         progress.in_doubt_ranges.emplace(range.group(), ByteRange{range.offset(), range.length()});
       }
     }
-    callbacks_.on_opened(server);
+    callbacks_.on_opened(server, decode_session(reply.fence()));
   }
 }
 

@@ -15,7 +15,8 @@ class SessionOpener {
     Callback<void(GroupId, const std::vector<ByteRange>&)> on_group_fenced;
     /// A server refused the session. Gets its fence, or the default session for a revocation.
     Callback<void(Session)> on_refused;
-    Callback<void(ServerId)> on_opened;
+    /// Gets the server's fence from before the open.
+    Callback<void(ServerId, Session)> on_opened;
   };
 
   SessionOpener(PoolView& pool, DiskId disk, Session session, const std::string& token,

@@ -24,6 +24,12 @@ constexpr Duration kWitnessTimeout = 200ms;
 constexpr Duration kProposalInterval = 20ms;
 constexpr Duration kRefusedJoinDelay = 2s;
 
+/// Returns true if every group is available without `server`. Otherwise it might rejoin at once.
+bool is_replaceable(const pb::ClusterMap& map, ServerId server) {
+  const Eviction eviction{server};
+  return summarize_groups(evict_servers(map, {&eviction, 1})).unavailable_count == 0;
+}
+
 }  // namespace
 
 Membership::Membership(const ServerContext& context, const PeerMonitor& monitor,
@@ -156,7 +162,9 @@ std::vector<Eviction> Membership::list_evictions() const {
         evictions.push_back(
             {server, fmt::format("does not answer {}", context_.maps.get_own_entry().name())});
       }
-    } else if (can_judge_devices && has_device_problem(server)) {
+    } else if (can_judge_devices && has_device_problem(server) &&
+               (monitor_.get_peer(server).reply.is_stuck() ||
+                is_replaceable(context_.maps.get_map(), server))) {
       evictions.push_back({server, monitor_.get_peer(server).reply.device_problem()});
     }
   }

@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
-#include "placement/map_transitions.h"
-
 namespace flowdisk {
 namespace {
 
@@ -102,6 +100,7 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
   reply.set_device_problem(device_problem_);
+  reply.set_is_stuck(context_.device.get_statistics().oldest_job_age > kStuckDeviceTimeout);
   if (heartbeat.map_epoch() < map.epoch()) {
     *reply.mutable_map() = map;
   }
@@ -202,20 +201,13 @@ void PeerMonitor::handle_process_exit(ServerId server) {
   }
 }
 
-bool PeerMonitor::is_replaceable() const {
-  const pb::ClusterMap& map = context_.maps.get_map();
-  const Eviction eviction{context_.maps.get_own_id()};
-  return summarize_groups(evict_servers(map, {&eviction, 1})).unavailable_count <=
-         summarize_groups(map).unavailable_count;
-}
-
 std::string PeerMonitor::diagnose_device() const {
   const DeviceStatistics device = context_.device.get_statistics();
   if (device.oldest_job_age > kStuckDeviceTimeout) {
     return fmt::format("a device request has been incomplete for {:.1f} s",
                        to_seconds(device.oldest_job_age));
   }
-  if (drop_time_ > round_time_ - kDroppedRequestMemory && is_replaceable()) {
+  if (drop_time_ > round_time_ - kDroppedRequestMemory) {
     return "the server dropped requests";
   }
   const double threshold = device.device_capacity_units * kSlowDeviceFactor;
@@ -225,7 +217,7 @@ std::string PeerMonitor::diagnose_device() const {
       balance += peers_[server].reply.capacity_units() > threshold ? 1 : -1;
     }
   }
-  if (balance > 0 && device.peak_capacity_units > threshold && is_replaceable()) {
+  if (balance > 0 && device.peak_capacity_units > threshold) {
     return fmt::format("the device slowed from {:.0f} to {:.0f} units/s",
                        device.peak_capacity_units, device.device_capacity_units);
   }

@@ -75,8 +75,6 @@ class PeerMonitor {
   void handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply);
   void handle_process_exit(ServerId server);
   std::string diagnose_device() const;
-  /// Returns true if no group would become unavailable without this server.
-  bool is_replaceable() const;
 
   const ServerContext context_;
   const Duration read_lease_;

@@ -41,17 +41,19 @@ void answer_open(const ServerContext& context, const std::shared_ptr<InboundConn
     connection->send(MessageType::kClient, message);
     return;
   }
+  const Session previous_fence = context.store.get_fence(request.disk());
   if (const Result<> opened = context.access.open_session(request, connection->host_name);
       !opened) {
     spdlog::warn("refused to open disk {:x} for host {}: {}", request.disk(), connection->host_name,
                  opened.error().message);
     reply.set_status(pb::OpenReply::FENCED);
     if (opened.error().code == ErrorCode::kConflict) {
-      encode_session(context.store.get_fence(request.disk()), reply.mutable_fence());
+      encode_session(previous_fence, reply.mutable_fence());
     }
     connection->send(MessageType::kClient, message);
     return;
   }
+  encode_session(previous_fence, reply.mutable_fence());
   Task send = [permit = RequestPermit(connection, 0), message = std::move(message),
                ranges =
                    context.store.list_in_doubt(request.disk(), decode_session(request.session()))] {

@@ -102,6 +102,22 @@ bool FaultInjector::restore_old_image() {
   return is_verifying_image_;
 }
 
+void FaultInjector::detect_unverified_image(const pb::ClusterMap& previous) {
+  const pb::ClusterMap& map = cluster_.get_map();
+  const RemovedDevice& device = removed_devices_.back();
+  const bool has_just_joined =
+      previous.servers(device.server).incarnation() != map.servers(device.server).incarnation();
+  for (int index = 0; index < map.groups_size(); ++index) {
+    const pb::Member* before = find_member(previous.groups(index), device.server);
+    const pb::Member* after = find_member(map.groups(index), device.server);
+    if (before != nullptr && after != nullptr && is_full_copy(*after) &&
+        (has_just_joined || before->state() == pb::Member::UNVERIFIED) &&
+        std::ranges::count_if(map.groups(index).members(), is_full_copy) == 1) {
+      counters_[Counter::kUnverifiedImageRuns] = 1;
+    }
+  }
+}
+
 void FaultInjector::return_last_copies() {
   const pb::ClusterMap& map = cluster_.get_map();
   std::erase_if(removed_devices_, [&](const RemovedDevice& device) {

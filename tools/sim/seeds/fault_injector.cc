@@ -54,7 +54,10 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
   burst_timer_.start_after(random_.generate_duration({0s, max_interval_}));
 }
 
-void FaultInjector::handle_map_change() {
+void FaultInjector::handle_map_change(const pb::ClusterMap& previous) {
+  if (is_verifying_image_) {
+    detect_unverified_image(previous);
+  }
   if (is_healed_) {
     process_.schedule_after(0s, [this] { return_last_copies(); });
   } else if (burst_timer_.is_pending() && random_.generate_bool(0.1)) {

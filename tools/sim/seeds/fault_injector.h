@@ -21,7 +21,7 @@ class FaultInjector {
                 bool is_single);
 
   /// May bring the next fault forward, into the recovery that the map change starts.
-  void handle_map_change();
+  void handle_map_change(const pb::ClusterMap& previous);
   /// Ends every fault, starts every node and injects no more.
   void heal_faults();
   /// Returns the sectors in which one copy got a flipped bit.
@@ -93,6 +93,9 @@ class FaultInjector {
   bool restore_old_image();
   /// If a wiped server's partner was evicted first, the pool waits for the original device.
   void return_last_copies();
+  /// Counts the run if the old image has become a complete copy for lack of a partner. Two copies
+  /// cannot survive that.
+  void detect_unverified_image(const pb::ClusterMap& previous);
 
   SimCluster& cluster_;
   std::vector<Guest>& guests_;

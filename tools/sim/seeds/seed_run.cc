@@ -64,7 +64,7 @@ class SeedRun {
     FaultInjector injector(cluster_, guests_, result_.counters, is_single_fault);
     cluster_.on_map_change = [&](const pb::ClusterMap& previous) {
       count_map_change(previous);
-      injector.handle_map_change();
+      injector.handle_map_change(previous);
     };
     administer_cluster();
     if (is_single_fault) {
@@ -74,7 +74,9 @@ class SeedRun {
     if (check_progress()) {
       check_final_contents();
     }
-    std::ranges::move(cluster_.list_safety_violations(), std::back_inserter(result_.violations));
+    if (result_.counters[Counter::kUnverifiedImageRuns] == 0) {
+      std::ranges::move(cluster_.list_safety_violations(), std::back_inserter(result_.violations));
+    }
     for (const Guest& guest : guests_) {
       check_replies(guest.get_disk().get_record(), injector.get_corrupted_sectors());
     }
@@ -184,11 +186,17 @@ class SeedRun {
       return;
     }
     if (result_.counters[Counter::kBitRot] > 0) {
+      // The only intact copy may be on a server that has not rejoined yet.
+      cluster_.wait_until(
+          [this] {
+            return std::ranges::all_of(cluster_.get_map().servers(), &pb::ServerEntry::is_up);
+          },
+          kReplicationTimeout);
       cluster_.run_for(kRepairTime);
     }
     for (const Guest& guest : guests_) {
       SimDisk& disk = guest.get_disk();
-      if (expect(disk.read_range({0, disk.get_size()}), disk.get_name() + " has lost data")) {
+      if (expect(disk.read_range({0, disk.get_size()}), disk.get_name() + " is unreadable")) {
         read_every_copy(cluster_, disk);
       }
       disk.write_range({0, kUnitBytes});

@@ -15,7 +15,7 @@ from storage_system import (
     SERVER_BYTES,
     SERVER_COUNT,
     StorageSystem,
-    allocate_file,
+    allocate_files,
     run_command,
     start_process,
     wait_until,
@@ -81,7 +81,7 @@ def create_osd_store(directory: Path, index: int) -> None:
     block_path = directory / f"osd.{index}" / "block"
     block_path.parent.mkdir()
     run_command("truncate", "--size", SERVER_BYTES, block_path)
-    allocate_file(block_path)
+    allocate_files([block_path])
     run_command("ceph-osd", "--id", index, "--osd-uuid", osd_id, "--mkfs")
 
 

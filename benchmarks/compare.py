@@ -44,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
         default=list(map(parse_system, DEFAULT_SYSTEMS)),
         help=f"default: {shlex.join(DEFAULT_SYSTEMS)}",
     )
-    parser.add_argument("--dir", default="/var/tmp", help="needs 16 GiB for each system")
+    parser.add_argument("--dir", default="/var/tmp", help="needs 8 GiB for each system")
     parser.add_argument("--cores", type=int, default=16, help="for each system and fio together")
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument("--seconds", type=int, default=10)

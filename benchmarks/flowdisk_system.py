@@ -14,7 +14,7 @@ from storage_system import (
     SERVER_BYTES,
     SERVER_COUNT,
     StorageSystem,
-    allocate_file,
+    allocate_files,
     run_command,
 )
 
@@ -64,8 +64,7 @@ def start_flowdisk(directory: Path, options: list[str]) -> Iterator[FlowdiskSyst
     system.control_cluster("up", f"--server-size={SERVER_BYTES}", *up_options)
     try:
         system.control_cluster("down")
-        for path in directory.glob("state/*/device"):
-            allocate_file(path)
+        allocate_files(directory.glob("state/*/device"))
         system.control_cluster("up")
         policy = [f"--reservation={settings.reservation}", f"--limit={settings.limit}"]
         for index in range(DISK_COUNT):

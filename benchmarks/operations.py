@@ -53,6 +53,7 @@ def measure_rebuild(system: FlowdiskSystem) -> None:
         system.control_cluster("kill", "server-0")
         wait_until(lambda: system.get_status()["degraded_groups"] > 0, "degraded groups")
         wait_until(lambda: system.get_status()["degraded_groups"] == 0, "no degraded group")
+    del system.process_ids["server"][0]
     run_job(system, JOBS["read-1m"], seconds=2)
 
 
@@ -98,7 +99,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, epilog="Other options set up the cluster."
     )
-    parser.add_argument("--dir", default="/var/tmp", help="needs 17 GiB")
+    parser.add_argument("--dir", default="/var/tmp", help="needs 9 GiB")
     parser.add_argument("--only", choices=MEASUREMENTS)
     arguments, options = parser.parse_known_args()
     with tempfile.TemporaryDirectory(dir=arguments.dir) as directory:

@@ -3,16 +3,17 @@
 import contextlib
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
 
 SERVER_COUNT = 4
-SERVER_BYTES = 4 << 30
+SERVER_BYTES = 2 << 30
 DISK_COUNT = 8
-DISK_BYTES = 256 << 20
+DISK_BYTES = 128 << 20
 TIMEOUT_SECONDS = 300
 
 
@@ -63,6 +64,12 @@ def start_process(log_path: Path, *command: object) -> Iterator[int]:
                 process.kill()
 
 
-def allocate_file(path: Path) -> None:
-    """Rewrites a sparse file in place, so that no benchmark measures block allocation."""
-    run_command("dd", f"if={path}", f"of={path}", "bs=4M", "oflag=direct", "conv=notrunc,fsync")
+def allocate_files(paths: Iterable[Path]) -> None:
+    """Rewrites sparse files in place, so that no benchmark measures block allocation."""
+    options = ["bs=4M", "oflag=direct", "conv=notrunc,fsync"]
+    with ThreadPoolExecutor() as executor:
+        list(
+            executor.map(
+                lambda path: run_command("dd", f"if={path}", f"of={path}", *options), paths
+            )
+        )

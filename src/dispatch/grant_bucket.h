@@ -11,11 +11,13 @@ namespace flowdisk {
 class GrantBucket {
  public:
   static constexpr Duration kBurstTime = 250ms;
+  /// No grant is lower, so that no error of the manager can stall a flow.
+  static constexpr double kMinSurplusUnits = 64;
 
   void set_grant(FlowGrant grant, Time now) {
     const bool was_expired = now >= grant_.expiry;
     refill(now);
-    grant_ = grant;
+    grant_ = {std::max(grant.surplus_units, kMinSurplusUnits), grant.expiry};
     if (was_expired) {
       units_ = get_burst_units();
     }

@@ -11,9 +11,6 @@ namespace {
 /// with a small reservation would otherwise all lie beyond the current window.
 constexpr Duration kDeadlineHorizon = 2s;
 
-/// A server that is idle for this part of the time has capacity that no grant covers.
-constexpr uint16_t kMinIdlePermille = 10;
-
 }  // namespace
 
 ScheduledFlow::ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession& session,
@@ -147,7 +144,7 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
 ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, Time now) {
   // A grant that is out of date must not leave a device idle.
   const bool needs_grant = std::ranges::any_of(sent.servers, [this](ServerId server) {
-    return context_.pool.get_server_state(server).load.idle_permille < kMinIdlePermille;
+    return context_.pool.get_server_state(server).load.has_backlog != 0;
   });
   if (const Time ready_time = grant_.get_ready_time(now); needs_grant && ready_time > now) {
     send_timer_.start_no_later_than(ready_time);

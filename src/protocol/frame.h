@@ -86,8 +86,8 @@ enum class IoStatus : uint8_t {
 struct ServerLoad {
   /// The units that one host may have outstanding at this server in fragments that are not due.
   uint16_t credit_units;
-  /// The recent fraction of the time, in thousandths, in which no job waited.
-  uint16_t idle_permille;
+  /// Non-zero while the queued jobs keep the device busy for many round trips.
+  uint16_t has_backlog;
   /// Measured device units per second.
   uint32_t capacity_units;
   /// The fraction of the capacity, in thousandths, that reservations use.

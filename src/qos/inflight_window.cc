@@ -5,8 +5,8 @@
 namespace flowdisk {
 namespace {
 
-/// A drain idles the device for about one latency, so this ratio costs 0.2% of the capacity.
-constexpr int kLatenciesPerDrain = 500;
+/// Drains take one part in this many of the time.
+constexpr int kDrainPeriodFactor = 300;
 constexpr Duration kMinDrainPeriod = 250ms;
 constexpr Duration kMaxDrainPeriod = 5s;
 constexpr Duration kInitialLatency = 200us;
@@ -19,7 +19,7 @@ bool InflightWindow::has_room(bool has_priority) const {
   for (const Direction& direction : directions_) {
     occupancy += (has_priority ? direction.priority_units : direction.units) / direction.size_units;
   }
-  return occupancy < 1 && !is_draining_;
+  return occupancy < 1 && !drain_start_;
 }
 
 void InflightWindow::acquire(Slot& slot) {
@@ -28,9 +28,9 @@ void InflightWindow::acquire(Slot& slot) {
   direction.priority_units += slot.has_priority ? slot.units : 0;
   slot.is_latency_sample = job_count_++ == 0;
   if (slot.is_latency_sample) {
-    sample_expiry_ = slot.start_time + kMinDrainPeriod;
+    sample_expiry_ = slot.start_time + drain_period_;
   } else if (capacity_ > 0 && slot.start_time > sample_expiry_ && !has_room(false)) {
-    is_draining_ = true;
+    drain_start_ = drain_start_.value_or(slot.start_time);
   }
 }
 
@@ -38,14 +38,13 @@ void InflightWindow::release(const Slot& slot, Time completion_time) {
   Direction& direction = directions_[slot.is_write];
   direction.units -= slot.units;
   direction.priority_units -= slot.has_priority ? slot.units : 0;
-  if (--job_count_ == 0) {
-    is_draining_ = false;
+  if (--job_count_ == 0 && drain_start_) {
+    drain_period_ = std::clamp(kDrainPeriodFactor * (completion_time - *drain_start_),
+                               kMinDrainPeriod, kMaxDrainPeriod);
+    drain_start_.reset();
   }
   if (slot.is_latency_sample && capacity_ > 0) {
-    const Duration latency = completion_time - slot.start_time;
-    resize(slot, latency);
-    sample_expiry_ = completion_time +
-                     std::clamp(kLatenciesPerDrain * latency, kMinDrainPeriod, kMaxDrainPeriod);
+    resize(slot, completion_time - slot.start_time);
   }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/types.h"
 
@@ -58,7 +59,8 @@ class InflightWindow {
   uint32_t job_count_ = 0;
   /// A window that is full after this time lets the device drain, to get a latency sample.
   Time sample_expiry_{};
-  bool is_draining_ = false;
+  Duration drain_period_{};
+  std::optional<Time> drain_start_;
 };
 
 }  // namespace flowdisk

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kUpdateInterval = 10ms;
 /// Hosts steer reads by the due rate. A time constant far above their feedback delay damps that.
 constexpr Duration kDueRateTimeConstant = 500ms;
-constexpr Duration kIdleTimeConstant = 100ms;
+constexpr Duration kBacklogTime = 25ms;
 
 }  // namespace
 
@@ -17,11 +17,7 @@ void LoadTracker::update_load(Time now, const DeviceScheduler& scheduler, double
   load_.capacity_units = static_cast<uint32_t>(capacity);
   load_.deadline_lag_ms =
       static_cast<uint16_t>(std::min<int64_t>(scheduler.get_deadline_lag() / 1ms, UINT16_MAX));
-  const double idle_weight =
-      to_seconds(now - std::exchange(update_time_, now)) / to_seconds(kIdleTimeConstant);
-  idle_fraction_ += ((was_idle_ ? 1 : 0) - idle_fraction_) * std::min(1.0, idle_weight);
-  was_idle_ = scheduler.get_queued_units() == 0;
-  load_.idle_permille = static_cast<uint16_t>(1000 * idle_fraction_);
+  load_.has_backlog = scheduler.get_queued_units() > capacity * to_seconds(kBacklogTime);
   if (now - interval_start_ < kUpdateInterval) {
     return;
   }

@@ -22,9 +22,6 @@ class LoadTracker {
   Time interval_start_{};
   uint64_t due_units_ = 0;
   double due_rate_ = 0;
-  Time update_time_{};
-  bool was_idle_ = true;
-  double idle_fraction_ = 1;
 };
 
 }  // namespace flowdisk

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "dispatch/grant_bucket.h"
 #include "qos/reservation_clock.h"
 #include "sim/runtime/process.h"
 
@@ -40,7 +41,9 @@ class FakePool final : public PoolClient {
       *create_cluster_map(1, {4, 64 * kKiB}, {{"first", {"first:1"}}, {"second", {"second:1"}}});
   bool has_map = true;
   std::vector<ServerState> states{
-      2, {.route = RouteKind::kDirect, .load = {.credit_units = 64, .capacity_units = 10'000}}};
+      2,
+      {.route = RouteKind::kDirect,
+       .load = {.credit_units = 64, .has_backlog = 1, .capacity_units = 10'000}}};
   Task on_progress;
 };
 
@@ -63,6 +66,14 @@ class DispatcherTest : public testing::Test {
   void submit_reads(int count) {
     for (int index = 0; index < count; ++index) {
       submit_request(Operation::kRead, {0, kUnitBytes});
+    }
+  }
+
+  void complete_fragments_for(Duration duration) {
+    for (const Time end = process.now() + duration; process.now() < end; simulation.run_for(1ms)) {
+      while (!session.is_idle()) {
+        session.complete_oldest();
+      }
     }
   }
 
@@ -159,19 +170,20 @@ TEST_F(DispatcherTest, DueFragmentsNeedNeitherCreditNorGrant) {
 }
 
 TEST_F(DispatcherTest, EnforcesAGrantUntilItExpires) {
-  flow->set_grant({.surplus_units = 4, .expiry = process.now() + 2s});
-  submit_reads(15);
-  simulation.run_for(1s);
-  EXPECT_NEAR(session.fragments.size(), 5, 1);
-  simulation.run_for(1001ms);
-  EXPECT_EQ(session.fragments.size(), 15);
+  flow->set_grant({.surplus_units = 100, .expiry = process.now() + 2s});
+  submit_reads(1000);
+  complete_fragments_for(2s - GrantBucket::kBurstTime);
+  EXPECT_NEAR(replies.size(), 200, 1);
+  complete_fragments_for(GrantBucket::kBurstTime + 2ms);
+  EXPECT_EQ(replies.size(), 1000);
 }
 
 TEST_F(DispatcherTest, IgnoresTheGrantForAnIdleServer) {
-  pool.states[0].load.idle_permille = pool.states[1].load.idle_permille = 500;
+  pool.states[0].load.has_backlog = pool.states[1].load.has_backlog = 0;
   flow->set_grant({.surplus_units = 0, .expiry = process.now() + 2s});
-  submit_reads(15);
-  EXPECT_EQ(session.fragments.size(), 15);
+  submit_reads(1000);
+  complete_fragments_for(1ms);
+  EXPECT_EQ(replies.size(), 1000);
 }
 
 TEST_F(DispatcherTest, SurplusServiceDoesNotPostponeLaterDeadlines) {

@@ -127,11 +127,7 @@ std::optional<uint64_t> CommitLog::append_out_of_line(const Buffer& block) {
 
 void CommitLog::append_record(RecordHeader header, ByteSpan payload) {
   reserve_room(0, sizeof(header) + payload.size());
-  header.payload_bytes = payload.size();
-  std::vector<std::byte>& records = commits_.back().records;
-  for (const ByteSpan bytes : {view_bytes(header), payload}) {
-    records.insert(records.end(), bytes.begin(), bytes.end());
-  }
+  encode_record(header, payload, commits_.back().records);
 }
 
 void CommitLog::append_label(std::string_view label) {

@@ -174,6 +174,13 @@ void Entry::set_block(uint64_t device_offset, ByteSpan block) {
   location_or_length = device_offset / kSectorBytes;
 }
 
+void encode_record(RecordHeader header, ByteSpan payload, std::vector<std::byte>& records) {
+  header.payload_bytes = payload.size();
+  for (const ByteSpan bytes : {view_bytes(header), payload}) {
+    records.insert(records.end(), bytes.begin(), bytes.end());
+  }
+}
+
 Result<> visit_records(ByteSpan records, const Geometry& geometry,
                        absl::FunctionRef<void(const RecordHeader&, ByteSpan)> visitor) {
   while (!records.empty()) {

@@ -216,6 +216,8 @@ static_assert(sizeof(Superblock) == 64 && sizeof(CommitHeader) == 48 && sizeof(E
 /// The log bytes of an entry that has a record of its own.
 inline constexpr uint64_t kMaxEntryLogBytes = sizeof(RecordHeader) + sizeof(Entry);
 
+/// Appends to `records`. Fills in `payload_bytes` of `header`.
+void encode_record(RecordHeader header, ByteSpan payload, std::vector<std::byte>& records);
 /// Visits `records` in order, and stops with an error before the first malformed one.
 Result<> visit_records(ByteSpan records, const Geometry& geometry,
                        absl::FunctionRef<void(const RecordHeader&, ByteSpan)> visitor);

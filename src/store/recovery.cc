@@ -1,6 +1,7 @@
 #include "store/recovery.h"
 
 #include "base/checksum.h"
+#include "store/replay_batch.h"
 
 namespace flowdisk::store {
 namespace {
@@ -90,6 +91,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     superblock_pages_ = window_;
     geometry_ = superblock.geometry;
     state_ = std::make_unique<StoreState>(geometry_);
+    batch_.emplace(*state_);
     log_.superblock = superblock;
     advance_tail(superblock.replay_start);
     cursor_ = superblock.replay_start;
@@ -151,16 +153,13 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       result = visit_records(
           records->span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
             if (header.type != RecordType::kCheckpointEntries || !is_state_complete) {
-              state_->apply(header, payload);
+              batch_->add_record(header, payload);
             }
           });
     }
     if (!result) {
       return make_error(ErrorCode::kCorrupt, "commit {} at offset {} is corrupt: {}",
                         position.sequence, position.offset, result.error().message);
-    }
-    while (state_->get_index().has_detached()) {
-      state_->get_index().release_detached();
     }
     if (is_state_complete) {
       log_.size_since_checkpoint.add_commit(commit.bytes.size(), commit.header.record_bytes);
@@ -229,6 +228,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         return result;
       }
     }
+    batch_->apply_records();
     if (log_.tail.sequence <= checkpoint_end) {
       return make_error(
           ErrorCode::kCorrupt,
@@ -295,6 +295,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Callback<void(Result<RecoveredStore>)> on_done_;
   Geometry geometry_;
   std::unique_ptr<StoreState> state_;
+  std::optional<ReplayBatch> batch_;
   LogState log_;
   Buffer superblock_pages_;
   Buffer window_;

@@ -58,9 +58,9 @@ class Benchmark {
     const uint64_t measured_count = options_.measured_passes * sequences_.size();
     run_phase("warm-up", options_.warmup_passes * sequences_.size(), Options().depth, overwrite);
     run_phase("overwrite", measured_count, options_.depth, overwrite);
+    storage_.drop_next_superblock_write([this] { remaining_count_ = 0; });
+    run_phase("to checkpoint", UINT64_MAX, Options().depth, overwrite);
     for (int count = 0; count < kRestartCount; ++count) {
-      storage_.drop_next_superblock_write([this] { remaining_count_ = 0; });
-      run_phase("to checkpoint", UINT64_MAX, Options().depth, overwrite);
       restart_store();
     }
     run_phase("read", measured_count, options_.depth, [this](Task on_done) {

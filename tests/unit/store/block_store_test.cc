@@ -158,6 +158,19 @@ TEST_P(FullStoreTest, RefusesDataPastTheReserveAndRecoversAfterErase) {
   verify_blocks_after_power_loss();
 }
 
+// These trims multiply the extents and release no page.
+TEST_P(FullStoreTest, AcceptsTrimsOfAlternateSectorsPastTheReserve) {
+  while (make_room(ExtentKind::kData)) {
+    put_block(tags.size());
+  }
+  for (uint64_t offset = 0; offset < tags.size() * GetParam(); offset += 2 * kSectorBytes) {
+    ASSERT_TRUE(make_room(ExtentKind::kZero)) << "offset " << offset;
+    store->put(kGroup, {kDisk, {offset, kSectorBytes}, {kSession, ++next_tag}, ExtentKind::kZero},
+               {});
+  }
+  EXPECT_TRUE(make_room(ExtentKind::kData));
+}
+
 INSTANTIATE_TEST_SUITE_P(BlockBytes, FullStoreTest,
                          testing::Values(kSectorBytes, kUnitBytes, kMaxFragmentBytes));
 

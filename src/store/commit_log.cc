@@ -170,7 +170,9 @@ void CommitLog::wait_for_backlog(Task task) {
 uint64_t CommitLog::find_pending_commit(uint64_t device_offset) const {
   const SegmentId segment = superblock_.geometry.get_segment(device_offset);
   const auto contains_offset = [&](ByteRange range) { return range.overlaps({device_offset, 1}); };
-  for (const Commit& commit : commits_) {
+  // With a long backlog, several commits may write the same page. The index refers to the last.
+  for (auto position = commits_.rbegin(); position != commits_.rend(); ++position) {
+    const Commit& commit = *position;
     if (contains_offset({commit.header.position.offset + kPageBytes, commit.header.data_bytes}) ||
         (std::ranges::count(commit.run_segments, segment) > 0 &&
          std::ranges::any_of(commit.runs, contains_offset, &Run::device_range))) {

@@ -134,8 +134,10 @@ Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buff
 }
 
 Buffer encode_seal(uint64_t salt, LogPosition position) {
-  return encode_commit({.salt = salt, .position = position, .next_offset = position.offset}, {},
-                       {});
+  Buffer page =
+      encode_commit({.salt = salt, .position = position, .next_offset = position.offset}, {}, {});
+  std::memcpy(page.data() + kSealCopyOffset, page.data(), sizeof(CommitHeader));
+  return page;
 }
 
 std::optional<CommitHeader> decode_commit_header(ByteSpan page, uint64_t offset,

@@ -103,6 +103,8 @@ struct CommitHeader {
   bool is_seal() const { return record_bytes == 0; }
 };
 
+/// A seal's page repeats the header here.
+inline constexpr uint64_t kSealCopyOffset = kPageBytes / 2;
 inline constexpr uint64_t kInlineRecordBytes = kPageBytes - sizeof(CommitHeader);
 
 constexpr uint64_t get_commit_bytes(uint64_t data_bytes, uint64_t record_bytes) {

@@ -111,8 +111,12 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   std::optional<CommitHeader> decode_header_in_window(uint64_t offset) const {
-    return decode_commit_header(window_.span().subspan(offset - window_range_.offset), offset,
-                                log_.superblock);
+    const ByteSpan page = window_.span().subspan(offset - window_range_.offset);
+    if (const auto header = decode_commit_header(page, offset, log_.superblock)) {
+      return header;
+    }
+    const auto copy = decode_commit_header(page.subspan(kSealCopyOffset), offset, log_.superblock);
+    return copy && copy->is_seal() ? copy : std::nullopt;
   }
 
   /// A commit is applied once the header of its successor proves that it was durable.

@@ -60,6 +60,7 @@ TEST_F(OutOfLineTest, PagesAreReusedTwoCommitsAfterTheirWrite) {
   EXPECT_NE(write_block(3, Placement::kOutOfLine), offset);
   log.start_new_commit();
   EXPECT_EQ(write_block(4, Placement::kOutOfLine), offset);
+  EXPECT_EQ(log.find_pending_commit(offset), 3U);
 }
 
 TEST_F(OutOfLineTest, NextCommitAvoidsASegmentThatItsPredecessorWroteAndEmptied) {

@@ -6,6 +6,7 @@
 #include <sys/vfs.h>
 
 #include <cerrno>
+#include <deque>
 
 #include "base/lifetime.h"
 #include "linux/file_operations.h"
@@ -13,6 +14,9 @@
 
 namespace flowdisk {
 namespace {
+
+/// Bounds how long synchronous copies delay other events and each other's completions.
+constexpr size_t kCopyBatchBytes = 512 * kKiB;
 
 bool is_memory_file(const FileDescriptor& file) {
   struct stat status{};
@@ -50,7 +54,7 @@ class FileStorage final : public Storage {
 
   void sync(CompletionCallback on_done) override {
     if (is_memory_file_) {
-      defer_completion({.on_done = std::move(on_done)}, 0);
+      queue_copy({.on_done = std::move(on_done)});
       return;
     }
     ring_.start(
@@ -78,10 +82,7 @@ class FileStorage final : public Storage {
     FLOWDISK_CHECK((reinterpret_cast<uintptr_t>(data) | size | offset) % kStorageAlignment == 0);
     FLOWDISK_CHECK(size <= size_ && offset <= size_ - size);
     if (is_memory_file_) {
-      const ssize_t result = request.opcode == IORING_OP_READ
-                                 ? pread(file_.get(), data, size, offset)
-                                 : pwrite(file_.get(), data, size, offset);
-      defer_completion(std::move(request), result < 0 ? -errno : result);
+      queue_copy(std::move(request));
       return;
     }
     const auto prepare = [&, opcode = request.opcode, flags = request.flags](io_uring_sqe* entry) {
@@ -94,17 +95,29 @@ class FileStorage final : public Storage {
                 }));
   }
 
-  void defer_completion(Transfer request, int result) {
-    completed_transfers_.emplace_back(std::move(request), result);
-    completion_timer_.start_soon();
+  void queue_copy(Transfer request) {
+    pending_copies_.push_back(std::move(request));
+    copy_timer_.start_soon();
   }
 
-  void run_completions() {
+  void run_copies() {
     const std::weak_ptr<void> token = lifetime_.get_token();
-    for (auto& [request, result] : std::exchange(completed_transfers_, {})) {
-      if (!token.expired()) {
-        handle_transferred(std::move(request), result);
+    for (size_t byte_count = 0; byte_count < kCopyBatchBytes && !pending_copies_.empty();) {
+      Transfer request = std::move(pending_copies_.front());
+      pending_copies_.pop_front();
+      const Buffer& buffer = request.buffer;
+      byte_count += std::max(buffer.size(), kStorageAlignment);
+      const ssize_t result =
+          request.opcode == IORING_OP_READ
+              ? pread(file_.get(), buffer.data(), buffer.size(), request.offset)
+              : pwrite(file_.get(), buffer.data(), buffer.size(), request.offset);
+      handle_transferred(std::move(request), result < 0 ? -errno : result);
+      if (token.expired()) {
+        return;
       }
+    }
+    if (!pending_copies_.empty()) {
+      copy_timer_.start_soon();
     }
   }
 
@@ -132,8 +145,8 @@ class FileStorage final : public Storage {
   /// io_uring hands every tmpfs operation to a kernel thread, which costs more than the copy. Such
   /// a file is therefore accessed synchronously. See journal/data-path-speed.md.
   const bool is_memory_file_ = is_memory_file(file_);
-  std::vector<std::pair<Transfer, int>> completed_transfers_;
-  Timer completion_timer_{loop_, [this] { run_completions(); }};
+  std::deque<Transfer> pending_copies_;
+  Timer copy_timer_{loop_, [this] { run_copies(); }};
   Lifetime lifetime_;
 };
 

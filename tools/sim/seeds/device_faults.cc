@@ -69,6 +69,13 @@ bool FaultInjector::flip_bit() {
   return false;
 }
 
+bool FaultInjector::is_near_corruption(const check::Request& request) const {
+  return std::ranges::any_of(corrupted_sectors_, [&](const StoredSector& sector) {
+    return sector.disk_offset + kUnitBytes > request.offset &&
+           sector.disk_offset < request.offset + request.length + kUnitBytes;
+  });
+}
+
 bool FaultInjector::replace_device(ServerNode& server, const DeviceImage& image) {
   if (!server.is_serving()) {
     return false;
@@ -132,6 +139,7 @@ void FaultInjector::return_last_copies() {
     }
     ServerNode& server = cluster_.get_server(device.server);
     spdlog::info("{} gets its original device back", server.get_name());
+    is_verifying_image_ = is_verifying_image_ && &device != &removed_devices_.back();
     server.crash();
     server.device.restore_image(device.image);
     server.start();

@@ -24,8 +24,8 @@ class FaultInjector {
   void handle_map_change(const pb::ClusterMap& previous);
   /// Ends every fault, starts every node and injects no more.
   void heal_faults();
-  /// Returns the sectors in which one copy got a flipped bit.
-  const std::vector<StoredSector>& get_corrupted_sectors() const { return corrupted_sectors_; }
+  /// Returns true if `request` may share a checksum with a sector that got a flipped bit.
+  bool is_near_corruption(const check::Request& request) const;
 
  private:
   struct FaultKind {

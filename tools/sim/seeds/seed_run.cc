@@ -61,16 +61,16 @@ class SeedRun {
       fill_pool();
     }
     const bool is_single_fault = filler_ == nullptr && random_.generate_bool(0.15);
-    FaultInjector injector(cluster_, guests_, result_.counters, is_single_fault);
+    injector_.emplace(cluster_, guests_, result_.counters, is_single_fault);
     cluster_.on_map_change = [&](const pb::ClusterMap& previous) {
       count_map_change(previous);
-      injector.handle_map_change(previous);
+      injector_->handle_map_change(previous);
     };
     administer_cluster();
     if (is_single_fault) {
       check_availability();
     }
-    injector.heal_faults();
+    injector_->heal_faults();
     if (check_progress()) {
       check_final_contents();
     }
@@ -78,7 +78,7 @@ class SeedRun {
       std::ranges::move(cluster_.list_safety_violations(), std::back_inserter(result_.violations));
     }
     for (const Guest& guest : guests_) {
-      check_replies(guest.get_disk().get_record(), injector.get_corrupted_sectors());
+      check_replies(guest.get_disk().get_record());
     }
     check_fatal_errors();
     cluster_.on_map_change = nullptr;
@@ -196,30 +196,34 @@ class SeedRun {
     }
     for (const Guest& guest : guests_) {
       SimDisk& disk = guest.get_disk();
-      if (expect(disk.read_range({0, disk.get_size()}), disk.get_name() + " is unreadable")) {
+      if (disk.read_range({0, disk.get_size()})) {
         read_every_copy(cluster_, disk);
+      } else {
+        expect(has_corrupted_write_in_doubt(disk.get_record()), disk.get_name() + " is unreadable");
       }
       disk.write_range({0, kUnitBytes});
       expect(disk.get_client().is_idle(), "a request to the healed pool got no reply");
     }
   }
 
-  void check_replies(const check::DiskRecord& record,
-                     const std::vector<StoredSector>& corrupted_sectors) {
+  /// A write that reached one member leaves each version of its range with a single copy.
+  bool has_corrupted_write_in_doubt(const check::DiskRecord& record) const {
+    return std::ranges::any_of(record.requests, [this](const check::Request& request) {
+      return request.is_mutation() && request.issued != check::kNever &&
+             request.outcome != check::Outcome::kSuccess && injector_->is_near_corruption(request);
+    });
+  }
+
+  void check_replies(const check::DiskRecord& record) {
     result_.counters[Counter::kRequests] += record.requests.size();
     for (const check::Request& request : record.requests) {
       if (request.outcome != check::Outcome::kError || request.is_deposed) {
         continue;
       }
-      // One checksum covers up to `kUnitBytes` around the flipped bit.
-      const auto is_in_request = [&](const StoredSector& sector) {
-        return sector.disk_offset + kUnitBytes > request.offset &&
-               sector.disk_offset < request.offset + request.length + kUnitBytes;
-      };
       if (request.error_number == ENOSPC && filler_ != nullptr) {
         ++result_.counters[Counter::kNoSpaceErrors];
       } else if (request.error_number == EIO && request.type == check::RequestType::kRead &&
-                 std::ranges::any_of(corrupted_sectors, is_in_request)) {
+                 injector_->is_near_corruption(request)) {
         ++result_.counters[Counter::kUnreadableErrors];
       } else {
         expect(false, fmt::format("{}: the request {}+{} failed with errno {} at {:.6f}",
@@ -250,6 +254,7 @@ class SeedRun {
   std::vector<Guest> guests_;
   SimDisk* filler_ = nullptr;
   SeedResult result_;
+  std::optional<FaultInjector> injector_;
 };
 
 }  // namespace

@@ -170,7 +170,7 @@ int main(int argc, char** argv) try {
   using namespace flowdisk;
   Options options;
   std::string directory;
-  int64_t offload_us = options.network.offload_threshold / 1us;
+  int64_t offload_us = options.network.offload_threshold.batch_duration / 1us;
   CLI::App app("Measures the socket layer of one server");
   app.option_defaults()->always_capture_default();
   app.add_option("--dir", directory, "An existing directory for certificates")->required();
@@ -183,10 +183,11 @@ int main(int argc, char** argv) try {
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--io-threads", options.network.io_thread_count);
   app.add_option("--offload-us", offload_us);
+  app.add_option("--offload-utilization", options.network.offload_threshold.utilization);
   app.add_flag("!--plaintext", options.network.is_data_encrypted);
   CLI11_PARSE(app, argc, argv);
   options.client_thread_count = std::min(options.client_thread_count, options.connection_count);
-  options.network.offload_threshold = offload_us * 1us;
+  options.network.offload_threshold.batch_duration = offload_us * 1us;
   const CredentialPaths paths(directory);
   options.network.tls = {paths.authority, paths.certificate, paths.key};
   CertificateAuthority(directory, "ca")

@@ -26,6 +26,8 @@ constexpr int kMaxTimerRounds = 4;
 /// arrived meanwhile are therefore handled before the timeouts that wait for them.
 constexpr Duration kMaxTimerLead = 50ms;
 
+constexpr Duration kUtilizationTimeConstant = 2ms;
+
 std::atomic<uint64_t> pending_signals;
 std::atomic<int> signal_event_descriptor = -1;
 
@@ -116,11 +118,13 @@ class UringLoop final : public LinuxLoop {
   Ring& get_ring() override { return *ring_; }
   void add_receive_task(Task task) override { receive_tasks_.push_back(std::move(task)); }
   void add_flush_task(Task task) override { flush_tasks_.push_back(std::move(task)); }
+  double get_utilization() const override { return utilization_; }
 
  private:
   /// Returns a time before which every I/O event has been collected.
   Time wait_for_events() {
     const Time start = now();
+    update_utilization(start, true);
     const Time deadline = timers_.get_next_deadline().value_or(Time::max());
     if (deadline <= start || !receive_tasks_.empty() || !flush_tasks_.empty() ||
         has_posted_tasks_) {
@@ -131,12 +135,19 @@ class UringLoop final : public LinuxLoop {
       sleep_until(deadline);
     }
     const Time end = now();
+    update_utilization(end, false);
     should_poll_ = end - start < config_.poll_duration;
     if (end - start < kMaxTimerLead / 2) {
       return start;
     }
     ring_->poll();
     return end;
+  }
+
+  void update_utilization(Time time, bool was_busy) {
+    const double weight = to_seconds(time - std::exchange(utilization_time_, time)) /
+                          to_seconds(kUtilizationTimeConstant);
+    utilization_ = (utilization_ + (was_busy ? weight : 0)) / (1 + weight);
   }
 
   /// Returns false if no event arrived.
@@ -207,6 +218,8 @@ class UringLoop final : public LinuxLoop {
   uint64_t random_state_ = generate_seed();
   bool is_stopping_ = false;
   bool should_poll_ = false;
+  double utilization_ = 0;
+  Time utilization_time_ = now();
 
   alignas(64) std::mutex posted_mutex_;
   std::vector<Task> posted_tasks_;

@@ -37,6 +37,8 @@ class LinuxLoop : public EventLoop {
   virtual Ring& get_ring() = 0;
   virtual void add_receive_task(Task task) = 0;
   virtual void add_flush_task(Task task) = 0;
+  /// Returns the fraction of the last few milliseconds in which the loop did not wait for events.
+  virtual double get_utilization() const = 0;
 };
 
 /// Also ignores SIGPIPE and raises the soft limit of open files to the hard limit.

@@ -14,6 +14,13 @@ namespace flowdisk {
 /// Returns the number of cores that this thread may use besides its own, up to 7.
 uint32_t get_default_io_thread_count();
 
+/// The receives or the sends of one loop iteration go to the I/O threads when both values are
+/// reached. See journal/io-threads.md.
+struct OffloadThreshold {
+  Duration batch_duration = 100us;
+  double utilization = 0.8;
+};
+
 struct NetworkConfig {
   TlsFiles tls;
   /// False makes data links continue unencrypted after the TLS handshake, which still
@@ -25,9 +32,7 @@ struct NetworkConfig {
   Duration handshake_timeout = 10s;
   /// Threads for socket system calls and encryption. With 0, the loop's thread does that work.
   uint32_t io_thread_count = get_default_io_thread_count();
-  /// The receives or sends of one loop iteration go to the I/O threads if they are expected to take
-  /// at least this long. See journal/io-threads.md.
-  Duration offload_threshold = 60us;
+  OffloadThreshold offload_threshold;
 };
 
 /// Addresses are "host:port" or "[ipv6]:port". The network outlives its connections and listeners.

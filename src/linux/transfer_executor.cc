@@ -5,8 +5,8 @@
 namespace flowdisk {
 
 TransferExecutor::TransferExecutor(LinuxLoop& loop, uint32_t max_thread_count,
-                                   Duration offload_threshold)
-    : loop_(loop), max_thread_count_(max_thread_count), offload_threshold_(offload_threshold) {}
+                                   OffloadThreshold threshold)
+    : loop_(loop), max_thread_count_(max_thread_count), threshold_(threshold) {}
 
 TransferExecutor::~TransferExecutor() {
   {
@@ -39,12 +39,14 @@ void TransferExecutor::run_batch(Batch& scheduled) {
   for (const auto& transfer : current_batch_) {
     batch_duration += transfer->expected_duration_;
   }
-  const bool is_large = max_thread_count_ > 0 && batch_duration >= offload_threshold_;
+  const bool should_offload = max_thread_count_ > 0 &&
+                              loop_.get_utilization() >= threshold_.utilization &&
+                              batch_duration >= threshold_.batch_duration;
   for (auto& transfer : current_batch_) {
     if (!transfer->prepare()) {
       continue;
     }
-    if (is_large || transfer->may_block()) {
+    if (should_offload || transfer->may_block()) {
       offloaded_batch_.push_back(std::move(transfer));
     } else {
       run_transfer(*transfer, *buffers_, false);
@@ -76,7 +78,7 @@ void TransferExecutor::offload_transfers(Batch& transfers) {
 
 void TransferExecutor::wake_thread_if_needed(std::unique_lock<std::mutex>& lock) {
   const bool is_needed = !queue_.empty() && running_thread_count_ < max_thread_count_ &&
-                         queued_duration_ >= running_thread_count_ * offload_threshold_ / 2;
+                         queued_duration_ >= running_thread_count_ * threshold_.batch_duration / 2;
   const bool is_wake_needed = is_needed && running_thread_count_ < threads_.size();
   running_thread_count_ += is_needed;
   pending_wake_count_ += is_wake_needed;
@@ -101,7 +103,7 @@ TransferExecutor::Batch TransferExecutor::take_transfers() {
     return transfers;
   }
   Duration duration{};
-  while (!queue_.empty() && duration <= offload_threshold_ / 2) {
+  while (!queue_.empty() && duration <= threshold_.batch_duration / 2) {
     duration += queue_.front()->expected_duration_;
     transfers.push_back(std::move(queue_.front()));
     queue_.pop_front();

@@ -1,5 +1,5 @@
-// Runs socket transfers: small batches on the loop's thread, which adds no latency, and large
-// batches on I/O threads. Batches grow with the load. See journal/io-threads.md.
+// Runs socket transfers: on the loop's thread, which adds no latency, until that thread is nearly
+// saturated, and then on I/O threads. See journal/io-threads.md.
 #pragma once
 
 #include <condition_variable>
@@ -11,6 +11,7 @@
 
 #include "base/lifetime.h"
 #include "linux/linux_loop.h"
+#include "linux/socket_network.h"
 #include "linux/socket_transport.h"
 
 namespace flowdisk {
@@ -40,7 +41,7 @@ class Transfer {
 class TransferExecutor {
  public:
   /// Threads start when they are first needed. With `max_thread_count` 0, nothing is offloaded.
-  TransferExecutor(LinuxLoop& loop, uint32_t max_thread_count, Duration offload_threshold);
+  TransferExecutor(LinuxLoop& loop, uint32_t max_thread_count, OffloadThreshold threshold);
   ~TransferExecutor();
 
   void schedule_receive(std::shared_ptr<Transfer> transfer);
@@ -60,7 +61,7 @@ class TransferExecutor {
 
   LinuxLoop& loop_;
   const uint32_t max_thread_count_;
-  const Duration offload_threshold_;
+  const OffloadThreshold threshold_;
   std::unique_ptr<TransferBuffers> buffers_ = std::make_unique_for_overwrite<TransferBuffers>();
   Batch receives_;
   Batch sends_;

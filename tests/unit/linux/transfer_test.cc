@@ -5,14 +5,15 @@
 namespace flowdisk {
 namespace {
 
-/// The parameters are `is_data_encrypted` and `offload_threshold` in microseconds.
+/// The parameters are `is_data_encrypted` and `batch_duration` in microseconds.
 class TransferTest : public NetworkFixture,
                      public testing::WithParamInterface<std::tuple<bool, int>> {
  protected:
   TransferTest() {
     for (NetworkConfig* config : {&server_config, &host_config}) {
       config->is_data_encrypted = std::get<0>(GetParam());
-      config->offload_threshold = std::get<1>(GetParam()) * 1us;
+      config->offload_threshold = {.batch_duration = std::get<1>(GetParam()) * 1us,
+                                   .utilization = 0};
       config->io_thread_count = 3;
     }
     start_networks();

@@ -74,17 +74,7 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
     intervals_.pop_front();
   }
   const uint32_t max_depth = std::ranges::max(intervals_, {}, &Interval::max_depth).max_depth;
-  Interval& latest = intervals_.back();
-  // Requests that wait in a client with a full queue fall behind without the host seeing them.
-  if (latest.reservation > 0 && latest.is_backlogged(max_depth)) {
-    const Duration service_time = from_seconds(latest.completed_units / latest.reservation);
-    backlog_lag_ = std::max(0ns, backlog_lag_ + (now - latest.start_time) - service_time);
-    latest.has_overdue_request |=
-        backlog_lag_ >
-        kOverdueTolerance + from_seconds(latest.max_request_units / latest.reservation);
-  } else {
-    backlog_lag_ = {};
-  }
+  update_backlog_lag(max_depth);
   const size_t backlogged_count = std::ranges::count_if(
       intervals_, [&](const Interval& interval) { return interval.is_backlogged(max_depth); });
   const bool was_always_active = intervals_.front().start_time <= now - kPolicyWindow &&
@@ -92,8 +82,26 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   const bool is_demanding =
       std::ranges::any_of(intervals_, &Interval::has_overdue_request) ||
       (was_always_active && 2 * backlogged_count > intervals_.size() &&
-       intervals_.front().is_backlogged(max_depth) && latest.is_backlogged(max_depth));
+       intervals_.front().is_backlogged(max_depth) && intervals_.back().is_backlogged(max_depth));
   return is_demanding ? find_shortfall(now) : std::nullopt;
+}
+
+void UnmetDetector::update_backlog_lag(uint32_t queue_depth) {
+  Interval& latest = intervals_.back();
+  const Duration length = latest.end_time - latest.start_time;
+  if (latest.reservation == 0 || !latest.is_backlogged(queue_depth)) {
+    backlog_lag_.reset();
+    return;
+  }
+  // A paced client may fill its queue briefly, so at first assume that it asks for its mean rate.
+  double rate = latest.reservation;
+  if (!backlog_lag_) {
+    rate = find_shortfall(latest.end_time).value_or(rate);
+  }
+  backlog_lag_ = std::max(
+      0ns, backlog_lag_.value_or(0ns) + length - from_seconds(latest.completed_units / rate));
+  latest.has_overdue_request |=
+      *backlog_lag_ > kOverdueTolerance + from_seconds(latest.max_request_units / rate);
 }
 
 bool UnmetDetector::Interval::is_backlogged(uint32_t queue_depth) const {

@@ -71,6 +71,8 @@ class UnmetDetector {
   };
 
   void advance_time(Time now);
+  /// Estimates the delay of the requests that wait in a client whose queue is full.
+  void update_backlog_lag(uint32_t queue_depth);
   /// Returns the window's delivered units per second if they are below the reservation.
   std::optional<double> find_shortfall(Time now) const;
 
@@ -81,7 +83,7 @@ class UnmetDetector {
   /// When the dedicated device would complete the latest request.
   Time reference_time_;
   /// How far the latest consecutive backlogged intervals have fallen behind the reservation.
-  Duration backlog_lag_{};
+  std::optional<Duration> backlog_lag_;
   uint32_t depth_ = 0;
   uint64_t outstanding_units_ = 0;
 };

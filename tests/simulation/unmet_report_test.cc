@@ -186,7 +186,12 @@ TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
              .empty();
     EXPECT_TRUE(is_reported || result.lowest_ratio > 0.98) << disk->get_name();
     const Duration max_latency = disk->measure_period({0, cluster.get_seconds()}).max_latency;
-    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms) << disk->get_name();
+    // A host cannot see how much a client with a full queue holds back.
+    const bool was_queue_full = std::ranges::any_of(
+        disk->get_record().requests,
+        [](const check::Request& request) { return request.issued > request.scheduled; });
+    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms || was_queue_full)
+        << disk->get_name();
   }
 }
 

@@ -1,0 +1,58 @@
+# The limiter
+
+## Problem
+
+P4 bounds every sliding 5-second window of the client's completions, with no exemption for idle
+time, stalls, restarts or a change of owner. A saturating flow should still get 99% of its limit.
+That leaves 50 ms of slack per window for everything.
+
+## What each part gains
+
+Each row removes one part and runs `tests/simulation/limit_test.cc` (deterministic; limit 500 unless
+noted). The figure is the highest window. With every part, no window is above 100%.
+
+| Removed | Input | Result |
+| --- | --- | --- |
+| the ledger, which leaves a token bucket with 100 ms of burst | flood after idle time | 101.3% |
+| | one request in 50 is 1 MiB / 8 MiB | 104.3% / 128.8% |
+| the second stage, on replies | pause and 3 s path stall at depth 128 | 105.1%; 113.5% of a 2 MiB/s cap |
+| dating replies from when the client reads them | client pauses of 20 ms to 6 s | 105.1% |
+| the successor's wait for the lead | agent restart; largest request 512 B / 1 MiB / 8 MiB | 101.3% / 104.1% / 126.8% |
+| the 10 ms burst of a reservation near its limit | reservation = limit of 100, 2,000 and 3,000 | 8 to 10 of 599 reservation windows missed per disk |
+
+The budget is spread over 5.035 s, which gives 99.3% and tolerates 35 ms between a reply and the
+client's timestamp.
+
+## Wrong guesses
+
+**"Budgets that start empty are enough for a restart."** The old process may have been ahead of its
+rate by its burst and one request. That distance, as a time, is the *lead*. Three options:
+
+| Option | Stall at a restart, limit 500 |
+| --- | --- |
+| wait one window | 5 s (by construction) |
+| assume a 32 MiB request | 5 s; 2.2 s at a limit of 2,000 (by construction) |
+| keep an upper bound of the lead in the state file | 0.16 s; 0.45 s after a 1 MiB request (simulator) |
+
+The third is in use. It costs one write of the state file before the first reply that raises the
+bound. The second remains for a predecessor that left no record. An unlimited disk stalls 0.05 s.
+
+**"35 ms covers the client."** Ten minutes of `scenarios/faults/saturation.toml` at a load average
+of 75 had 2,838 of 458,250 windows over the limit, at 101.6%: exactly one queue depth. A descheduled
+client reads its replies together. Dating each reply from the client's next request needs no system
+call, but would cost a client that submits in batches one batch per window (5% at depth 128 and limit
+500, calculated), so it was not built. Instead the agent asks the socket (`SIOCOUTQ`) 10 ms after a
+reply, and moves unread replies forward in the ledger (53b5087).
+
+**"A separate accrual clock can carry credit over a raise."** Commit 1f91ef8 did that. A randomized
+test that moves shares between two disks of an aggregated policy found a window of 5,029 units against
+5,000: credit earned before the raise did not expire with its window. Since 0c1283a a start or a raise
+enters the part of the past window that the disk did not own into the ledger. That removed a
+mechanism, and the test passes. A lowered share is reported as enforced only after its lead has passed.
+
+## Missed goal
+
+With requests that are large against the budget, a saturating flow gets less than 99%
+(`docs/limits.md`). For 1 MiB at a limit of 100, three requests fit into 500 units and four do not,
+so 76.8% is the most that P4 allows. Letting small requests overtake a blocked large one might recover
+part of the loss of mixed sizes. It was not tried, because it can starve the large request.

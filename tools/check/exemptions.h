@@ -25,6 +25,12 @@ inline std::vector<Period> list_exemptions(const CheckPlan& plan, const DiskInfo
   return exemptions;
 }
 
+inline bool is_caused_by_client(const CheckPlan& plan, const DiskInfo& disk, const Period& miss) {
+  return std::ranges::any_of(plan.faults, [&](const Fault& fault) {
+    return Period{fault.time, fault.client_hold_end}.contains(miss.end) && is_affected(disk, fault);
+  });
+}
+
 inline bool overlaps_any(const std::vector<Period>& periods, const Period& period) {
   return std::ranges::any_of(periods, [&](const Period& other) { return other.overlaps(period); });
 }

@@ -120,6 +120,9 @@ struct Fault {
   /// If above `time`, the disks on `hosts` have no path or replica until then. Their stalls and
   /// their exemption count from this time.
   double outage_end = 0;
+  /// If above `time`, the client itself held back the requests of the disks on `hosts` until then,
+  /// so the pool cannot report a miss that ends by then.
+  double client_hold_end = 0;
   /// The change of live capacity, in device units per second.
   double capacity_change = 0;
   /// The goal for the longest stall after this fault, in seconds; 0 means none.

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "check/exemptions.h"
 #include "check/goals.h"
 
 namespace flowdisk::check {
@@ -186,6 +187,9 @@ Finding judge_reporting(const Summary& summary, const std::optional<UnmetEvents>
   for (const DiskSummary& disk : summary.disks) {
     const auto [first, last] = events->equal_range(disk.info.name);
     for (const Period& miss : disk.reservation.missed_periods) {
+      if (is_caused_by_client(summary.plan, disk.info, miss)) {
+        continue;
+      }
       ++miss_count;
       const bool is_reported = std::any_of(first, last, [&](const auto& event) {
         return event.second.overlaps({miss.start, miss.end + kReportDelaySeconds});

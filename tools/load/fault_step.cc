@@ -214,6 +214,7 @@ std::vector<check::Fault> derive_faults(const ClusterShape& cluster,
     }
     check::Fault fault{step.time, describe_step(step)};
     fault.capacity_change = tracker.apply_step(step) * static_cast<double>(cluster.server_iops);
+    fault.client_hold_end = step.action == "move" ? step.end_time : 0;
     tracker.classify_failover(step, fault);
     if (step.is_outage || (is_stopping(step) && select_nodes(step, "host") == step.nodes)) {
       fault.outage_end = find_restore_time(fault.hosts, std::span(steps).subspan(index + 1));

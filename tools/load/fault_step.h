@@ -33,6 +33,8 @@ inline constexpr std::string_view kBusiestCoordinator = "coordinator-busiest";
 
 struct FaultStep {
   double time = 0;
+  /// When the action returned; 0 if unknown.
+  double end_time = 0;
   /// A subcommand of `flowdisk cluster`, or "move", "wait-ready" or "command".
   std::string action;
   std::vector<std::string> nodes;

@@ -101,6 +101,7 @@ TimelineResult run_timeline(const Scenario& scenario, const TestCluster& cluster
     } else {
       cluster.control_nodes(step.action, format_arguments(step));
     }
+    step.end_time = get_elapsed_seconds();
     result.figures["steps_after_workload"] += step.time > scenario.plan.duration ? 1 : 0;
     result.steps.push_back(std::move(step));
   }

@@ -13,10 +13,10 @@ namespace flowdisk {
 /// windows at once would fill the network's queues before any limiter could react.
 class FlowWindow {
  public:
-  void record_completion(Time now, double units, Duration transit_delay) {
+  void record_completion(Time now, double units, bool is_congested) {
     const double elapsed = to_seconds(now - std::exchange(last_completion_time_, now));
     short_term_units_ = short_term_units_ / (1 + elapsed / kShortTermSeconds) + units;
-    const double growth = (transit_delay < kMaxTransitDelay ? units : -units) / 2;
+    const double growth = (is_congested ? -units : units) / 2;
     long_term_units_ = std::max(0.0, long_term_units_ / (1 + elapsed / kLongTermSeconds) + growth);
   }
 
@@ -36,8 +36,6 @@ class FlowWindow {
   static constexpr double kUnitsPerServer = 2 * count_units(kMaxFragmentBytes);
   static constexpr double kShortTermSeconds = 0.02;
   static constexpr double kLongTermSeconds = 2;
-  /// Above this, a completion shrinks a window that is still starting.
-  static constexpr Duration kMaxTransitDelay = 5ms;
 
   /// Completed units, decayed with the two time constants.
   double short_term_units_ = 0;

@@ -10,6 +10,8 @@ namespace {
 /// A fragment whose deadline would be later than this gets none. The deadlines of a deep queue
 /// with a small reservation would otherwise all lie beyond the current window.
 constexpr Duration kDeadlineHorizon = 2s;
+/// A flow that is this far behind its reservation, with all its requests in flight, is at risk.
+constexpr Duration kRiskLateness = 25ms;
 
 }  // namespace
 
@@ -116,7 +118,8 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
                     .location = request.locate_next_fragment(*striping_),
                     .weight = share_.weight};
   SentFragment sent{.request = queue.requests.begin(),
-                    .servers = choose_servers(request, fragment)};
+                    .servers = choose_servers(request, fragment),
+                    .send_time = now};
   sent.device_units = count_device_units(fragment.operation, fragment.location.range.length) *
                       std::max<uint32_t>(1, sent.servers.size());
 
@@ -136,6 +139,10 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
     const Duration charge =
         clock_.charge(now, lag, request.get_policy_cost(fragment.location), reservation);
     sent.clock_charge = deadline > now ? charge : Duration{};
+  }
+  if (deadline < now - kRiskLateness && depth_usage_.is_high()) {
+    fragment.is_at_risk = true;
+    context_.credit_gate.get_congestion_limiter().tighten_target(now);
   }
   send_fragment(queue, std::move(fragment), std::move(sent));
   return WaitReason::kNone;
@@ -235,10 +242,16 @@ void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
   for (const ServerId server : sent.servers) {
     const ServerState& state = context_.pool.get_server_state(server);
     context_.deadline_lag.record_value(now, state.load.deadline_lag_ms * 1ms);
+    if (state.route == RouteKind::kRedirected) {
+      // The reservations of other hosts share the forwarder, and their risk is unknown here.
+      limiter.tighten_target(now);
+    }
     limiter.record_delay(now, state.transit_delay);
     transit_delay = std::max(transit_delay, state.transit_delay);
   }
-  window_.record_completion(now, sent.device_units, transit_delay);
+  window_.record_completion(now, sent.device_units, transit_delay > limiter.get_target(now));
+  depth_usage_.record_completion(now, now - sent.send_time, sent.device_units,
+                                 statistics_.outstanding_device_units + sent.device_units);
 }
 
 // A fragment that left early was charged to both the clock and the grant. It keeps one charge.

@@ -8,6 +8,7 @@
 #include <list>
 
 #include "dispatch/credit_gate.h"
+#include "dispatch/depth_usage.h"
 #include "dispatch/dispatcher.h"
 #include "dispatch/flow_window.h"
 #include "dispatch/grant_bucket.h"
@@ -60,6 +61,7 @@ class ScheduledFlow final : public Flow {
     RequestList::iterator request;
     uint32_t index = 0;
     ServerList servers;
+    Time send_time;
     /// Of all copies.
     uint32_t device_units = 0;
     /// These two are 0 for a fragment that was due when it left.
@@ -97,6 +99,7 @@ class ScheduledFlow final : public Flow {
   GrantBucket grant_;
   CreditGate::Waiter credit_waiter_;
   FlowWindow window_;
+  DepthUsage depth_usage_;
 
   FlowStatistics statistics_;
   WaitReason wait_reason_ = WaitReason::kNone;

@@ -45,6 +45,8 @@ inline constexpr uint32_t kNoTransitDelay = std::numeric_limits<uint32_t>::max()
 /// The range holds no unacknowledged earlier write, so a complete member need not store a
 /// tombstone over sectors that already read as zeros.
 inline constexpr uint8_t kIoFlagSparseZero = 1;
+/// The flow is behind its reservation with all its requests in flight, so it needs low latency.
+inline constexpr uint8_t kIoFlagAtRisk = 2;
 
 struct IoRequest {
   uint64_t request_id;

@@ -13,6 +13,10 @@ constexpr size_t kMaxDelayCount = 256;
 /// Without delay samples for this long, the limit ends.
 constexpr Duration kFeedbackTimeout = 1s;
 
+/// The target rises by `kMaxExtraDelay` in `kRelaxationTime`.
+constexpr Duration kMaxExtraDelay = 20ms;
+constexpr Duration kRelaxationTime = 10s;
+
 /// An excess queue drains in this time. It is several feedback delays long.
 constexpr double kDrainSeconds = 0.05;
 constexpr double kMaxDrainFraction = 0.75;
@@ -30,6 +34,12 @@ constexpr double kBurstSeconds = 0.002;
 constexpr double kMaxDebtSeconds = 0.02;
 
 }  // namespace
+
+Duration CongestionLimiter::get_target(Time now) const {
+  const Duration elapsed = now - tightening_time_.value_or(now - kRelaxationTime);
+  return options_.target_delay +
+         std::min(elapsed, kRelaxationTime) / (kRelaxationTime / kMaxExtraDelay);
+}
 
 void CongestionLimiter::record_delay(Time now, Duration delay) {
   if (delays_.size() < kMaxDelayCount) {
@@ -73,20 +83,24 @@ void CongestionLimiter::update_rate(Time now, Duration delay) {
   throughput_ = std::lerp(throughput_, std::exchange(delivered_units_, 0) / interval,
                           step / kThroughputSeconds);
   if (delay > options_.target_delay) {
-    // A bottleneck with a standing queue delivers at its full rate.
-    bottleneck_rate_ = throughput_;
     const bool is_new_congestion = now - std::exchange(congestion_time_, now) > kCapacityLifetime;
     congested_seconds_ =
         is_new_congestion ? step : std::min(kCapacitySeconds, congested_seconds_ + step);
     capacity_ = std::lerp(capacity_, throughput_, step / congested_seconds_);
+  }
+  const Duration target = get_target(now);
+  if (delay > target) {
+    // A bottleneck with a standing queue delivers at its full rate.
+    bottleneck_rate_ = throughput_;
+    queue_time_ = now;
     is_limiting_ = true;
   } else if (is_limiting_) {
-    const double seconds_without_queue = to_seconds(now - congestion_time_);
+    const double seconds_without_queue = to_seconds(now - queue_time_);
     bottleneck_rate_ *= 1 + step * seconds_without_queue / std::pow(kRecoverySeconds, 2);
     is_limiting_ = bottleneck_rate_ < 2 * throughput_;
   }
   const double drain_fraction =
-      std::min(kMaxDrainFraction, to_seconds(delay - options_.target_delay) / kDrainSeconds);
+      std::min(kMaxDrainFraction, to_seconds(delay - target) / kDrainSeconds);
   peak_throughput_ = std::max(throughput_, peak_throughput_ / (1 + interval / kPeakSeconds));
   rate_ = std::max({kMinRate, options_.min_peak_fraction * peak_throughput_,
                     bottleneck_rate_ * (1 - drain_fraction)});

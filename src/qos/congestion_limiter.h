@@ -28,6 +28,11 @@ class CongestionLimiter {
 
   explicit CongestionLimiter(Options options) : options_(options) {}
 
+  /// Lowers the target to `Options::target_delay`, from where it slowly rises again. A short queue
+  /// costs throughput on a network with jitter, so it is worth it only for a reservation at risk.
+  void tighten_target(Time now) { tightening_time_ = now; }
+  Duration get_target(Time now) const;
+
   void record_delay(Time now, Duration delay);
   /// Counts units that have passed the bottleneck.
   void record_delivery(double units) { delivered_units_ += units; }
@@ -46,6 +51,8 @@ class CongestionLimiter {
   Time interval_start_{};
   double delivered_units_ = 0;
   bool is_limiting_ = false;
+  std::optional<Time> tightening_time_;
+  Time queue_time_{};
   Time congestion_time_{};
   double congested_seconds_ = 0;
   /// These five are units per second.

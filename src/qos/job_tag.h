@@ -28,6 +28,8 @@ struct JobTag {
   std::optional<Time> deadline;
   uint32_t units = 1;
   bool is_write = false;
+  /// See `kIoFlagAtRisk`.
+  bool is_at_risk = false;
   /// The queueing delay that the sender recently saw between itself and this server.
   std::optional<Duration> transit_delay;
 };

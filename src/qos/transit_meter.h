@@ -12,12 +12,11 @@ class TransitMeter {
  public:
   /// `transit_time` is a request's round trip less its time in the server. Returns the delay of the
   /// standing queue: the minimum of the latest samples, which a late wake-up of a process does not
-  /// raise, less twice the long-term minimum and less the mean jitter.
+  /// raise, less twice the long-term minimum.
   Duration record_transit(Time now, Duration transit_time) {
     const Duration base_time = base_time_.record_value(now, transit_time);
     const Duration recent_time = recent_time_.record_value(now, transit_time);
-    jitter_ += (std::min(transit_time - recent_time, kMaxJitter) - jitter_) / kJitterSampleCount;
-    delay_ = std::max(Duration{}, recent_time - 2 * base_time - jitter_);
+    delay_ = std::max(Duration{}, recent_time - 2 * base_time);
     delay_expiry_ = now + kDelayLifetime;
     return delay_;
   }
@@ -36,12 +35,9 @@ class TransitMeter {
  private:
   static constexpr Duration kDelayLifetime = 20ms;
   static constexpr Duration kReportInterval = 2ms;
-  static constexpr Duration kMaxJitter = 20ms;
-  static constexpr int kJitterSampleCount = 64;
 
   WindowedMinimum base_time_{30s, 1};
   WindowedMinimum recent_time_{10ms, 3};
-  Duration jitter_{};
   Duration delay_{};
   Time delay_expiry_{};
   Time next_report_time_{};

@@ -73,6 +73,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     scheduler_.push(entry, entry.arrival_time);
     // Hosts send when replies reach them, so arrivals measure a bottleneck in either direction.
     congestion_limiter_.record_delivery(count_network_units(tag));
+    if (tag.is_at_risk) {
+      congestion_limiter_.tighten_target(entry.arrival_time);
+    }
     if (tag.transit_delay) {
       congestion_limiter_.record_delay(entry.arrival_time, *tag.transit_delay);
     }

@@ -26,6 +26,9 @@ class CongestionLimiterTest : public testing::Test {
       }
       if (in_flight.size() < 2000 && limiter.get_ready_time(now) <= now) {
         limiter.charge(1);
+        if (is_at_risk) {
+          limiter.tighten_target(now);
+        }
         link_end = std::max(link_end, now) + from_seconds(1 / link_rate);
         in_flight.emplace_back(link_end + 2ms, link_end - now);
       }
@@ -35,6 +38,7 @@ class CongestionLimiterTest : public testing::Test {
 
   Time now{1h};
   Time link_end;
+  bool is_at_risk = true;
   /// The time of the feedback, and the queueing delay.
   std::deque<std::pair<Time, Duration>> in_flight;
   CongestionLimiter limiter{{.target_delay = 1ms}};
@@ -43,6 +47,12 @@ class CongestionLimiterTest : public testing::Test {
 TEST_F(CongestionLimiterTest, LimitsNothingWithoutAQueue) {
   EXPECT_GT(run_link(200'000, 1s).rate, 99'000);
   EXPECT_FALSE(limiter.get_capacity(now));
+}
+
+TEST_F(CongestionLimiterTest, AllowsALongerQueueWhileNoReservationIsAtRisk) {
+  is_at_risk = false;
+  run_link(30'000, 2s);
+  EXPECT_NEAR(run_link(30'000, 2s).max_delay / 1ms, 21, 2);
 }
 
 TEST_F(CongestionLimiterTest, FillsASlowLinkWithAShortQueueAndFollowsItsRecovery) {

@@ -6,6 +6,8 @@ namespace flowdisk {
 namespace {
 
 constexpr double kMaxCreditUnits = 256;
+/// While other flows spend their credit, a waiting flow still gets one in this many of its turns.
+constexpr double kMaxSkippedTurns = 3;
 constexpr size_t kMaxIdleFlowCount = 65'536;
 
 }  // namespace
@@ -21,14 +23,18 @@ void FairQueue::push(QueuedJob& job, Time now) {
 }
 
 QueuedJob& FairQueue::pop(Time now, Duration max_wait) {
-  was_last_pop_by_wait_ =
-      !was_last_pop_by_wait_ && now - flows_by_wait_.front().wait_start >= max_wait;
+  const FlowState& oldest = flows_by_wait_.front();
+  const bool is_overdue = now - oldest.wait_start >= max_wait ||
+                          (fair_service_ - oldest.wait_start_service) * oldest.weight >=
+                              kMaxSkippedTurns * oldest.jobs.front().tag.units;
+  was_last_pop_by_wait_ = !was_last_pop_by_wait_ && is_overdue;
   FlowState& first_by_tag = *flows_by_tag_.begin()->second;
   FlowState& flow = was_last_pop_by_wait_ ? flows_by_wait_.front() : first_by_tag;
   virtual_time_ = std::max(virtual_time_, first_by_tag.start_tag);
 
   QueuedJob& job = flow.jobs.front();
   flow.jobs.pop_front();
+  fair_service_ += job.tag.units / static_cast<double>(active_weight_);
   deactivate_flow(flow);
   flow.start_tag += static_cast<double>(job.tag.units) / flow.weight;
   if (!flow.jobs.empty()) {
@@ -52,6 +58,7 @@ void FairQueue::activate_flow(FlowState& flow, Time now) {
                                  credit_budget_units_ / static_cast<double>(active_weight_));
   flow.start_tag = std::max(flow.start_tag, virtual_time_ - credit);
   flow.wait_start = now;
+  flow.wait_start_service = fair_service_;
   flows_by_tag_.emplace(std::pair(flow.start_tag, flow.id), &flow);
   flows_by_wait_.push_back(flow);
 }

@@ -42,6 +42,8 @@ class FairQueue {
     DiskId id = 0;
     double start_tag = std::numeric_limits<double>::lowest();
     uint32_t weight = 1;
+    /// `fair_service_` at `wait_start`.
+    double wait_start_service = 0;
     Time wait_start;
   };
 
@@ -55,6 +57,8 @@ class FairQueue {
   boost::intrusive::list<FlowState> flows_by_wait_;
   uint64_t active_weight_ = 0;
   double virtual_time_ = 0;
+  /// The units per weight that an always waiting flow would have got without any credit.
+  double fair_service_ = 0;
   double credit_budget_units_ = 0;
   bool was_last_pop_by_wait_ = false;
 };

@@ -18,6 +18,9 @@ constexpr Duration kStuckDeviceTimeout = 1500ms;
 constexpr Duration kDroppedRequestMemory = 60s;
 /// A device this much slower than both its own peak and the median peer counts as failed.
 constexpr double kSlowDeviceFactor = 10;
+/// A faster device never counts as failed. A peak may come from the read probe, and a healthy
+/// device's durable writes can be over 10 times slower than that.
+constexpr double kMaxFailedDeviceUnits = 1000;
 
 }  // namespace
 
@@ -217,7 +220,8 @@ std::string PeerMonitor::diagnose_device() const {
       balance += peers_[server].reply.capacity_units() > threshold ? 1 : -1;
     }
   }
-  if (balance > 0 && device.peak_capacity_units > threshold) {
+  if (balance > 0 && device.peak_capacity_units > threshold &&
+      device.device_capacity_units < kMaxFailedDeviceUnits) {
     return fmt::format("the device slowed from {:.0f} to {:.0f} units/s",
                        device.peak_capacity_units, device.device_capacity_units);
   }

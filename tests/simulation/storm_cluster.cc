@@ -21,7 +21,7 @@ ClusterOptions set_server_speed(ClusterOptions options, double units_per_second)
 
 /// For a reserved disk, the longest time for which one request is the oldest. For the others, whose
 /// queues drain at their fair share, the longest time without a completion.
-double measure_stall(const check::CheckPlan& plan, check::DiskRecord record) {
+check::Period find_longest_stall(const check::CheckPlan& plan, check::DiskRecord record) {
   if (record.info.reservation == 0) {
     std::erase_if(record.requests, std::not_fn(&check::Request::is_demand));
     std::ranges::sort(record.requests, {}, &check::Request::completed);
@@ -31,8 +31,7 @@ double measure_stall(const check::CheckPlan& plan, check::DiskRecord record) {
           std::max(request.scheduled, std::exchange(previous_completion, request.completed));
     }
   }
-  return check::check_stalls(plan, record.info, check::find_stalls(record))
-      .longest_stall.get_length();
+  return check::check_stalls(plan, record.info, check::find_stalls(record)).longest_stall;
 }
 
 }  // namespace
@@ -61,11 +60,13 @@ void StormCluster::expect_promises_held(Duration max_stall) {
   EXPECT_THAT(finish_and_list_violations(), testing::IsEmpty());
   double stall_seconds = 0;
   for (const auto& disk : get_disks()) {
-    stall_seconds = std::max(stall_seconds, measure_stall(get_plan(), disk->get_record()));
+    const check::Period stall = find_longest_stall(get_plan(), disk->get_record());
+    EXPECT_LT(stall.get_length(), to_seconds(max_stall))
+        << disk->get_name() << " from " << stall.start;
+    stall_seconds = std::max(stall_seconds, stall.get_length());
   }
   fmt::print("longest stall: {:.3f} s; with the draining of queues: {:.3f} s\n", stall_seconds,
              get_longest_stall());
-  EXPECT_LT(stall_seconds, to_seconds(max_stall));
   expect_intact_copies(*this);
 }
 

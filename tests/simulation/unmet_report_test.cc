@@ -46,7 +46,7 @@ class UnmetReport : public testing::Test {
   SimCluster cluster;
 };
 
-TEST_F(UnmetReport, FlowsThatGetAllTheyAskForAreNeverUnmetInAStorm) {
+TEST_F(UnmetReport, FlowsThatGetAllTheyAskForAreNeverUnmetInAStormSlow) {
   start_flow(1000, 100);
   start_flow(1000, 950);
   start_flow(500, 0);

@@ -153,9 +153,10 @@ TEST_F(HostAgentTest, RestartsWithoutAManagerUnderTheNextSessionCounter) {
   send_update();
   EXPECT_EQ(manager->status.nbd_uri(), "nbd+unix:///disk?socket=/run/disk.sock");
   EXPECT_FALSE(pool.is_predecessor_released);
+  const uint32_t first_counter = pool.session.counter;
   manager.reset();
   restart_agent();
-  EXPECT_EQ(pool.session, (Session{1, 2}));
+  EXPECT_EQ(pool.session, (Session{1, first_counter + 1}));
   EXPECT_TRUE(pool.is_predecessor_released);
   EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, 0}));
 }

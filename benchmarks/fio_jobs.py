@@ -22,7 +22,7 @@ JOBS = {
     "read": Job("randread"),
     "read-zipf": Job("randread", extra_options=ZIPF),
     "read-depth1": Job("randread", depth=1, disk_count=1),
-    "read-one-disk": Job("randread", depth=128, disk_count=1),
+    "read-one-disk": Job("randread", depth=128, disk_count=1, extra_options="--numjobs=2"),
     "read-paced": Job(
         "randread", depth=16, extra_options="--rate_iops=2000 --rate_process=poisson"
     ),

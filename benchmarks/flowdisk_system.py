@@ -1,4 +1,4 @@
-"""A local flowdisk cluster without the device model."""
+"""A local flowdisk cluster, by default without the device model."""
 
 import argparse
 import contextlib
@@ -48,6 +48,7 @@ def parse_options(options: list[str]) -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--env", action="append", default=[], help="NAME=VALUE for every node")
     parser.add_argument("--servers", type=int, default=SERVER_COUNT)
     parser.add_argument("--hosts", type=int, default=2)
+    parser.add_argument("--server-iops", default=0)
     parser.add_argument("--reservation", default=0)
     parser.add_argument("--limit", default=0)
     parser.add_argument("--redirect", action="store_true", help="cuts every direct path")
@@ -60,7 +61,8 @@ def start_flowdisk(directory: Path, options: list[str]) -> Iterator[FlowdiskSyst
     system = FlowdiskSystem(
         [], {}, command=["env", *settings.env, settings.program], directory=directory
     )
-    up_options += [f"--servers={settings.servers}", f"--hosts={settings.hosts}", "--server-iops=0"]
+    up_options += [f"--servers={settings.servers}", f"--hosts={settings.hosts}"]
+    up_options += [f"--server-iops={settings.server_iops}"]
     system.control_cluster("up", f"--server-size={SERVER_BYTES}", *up_options)
     try:
         system.control_cluster("down")

@@ -49,8 +49,8 @@ def measure_idle_nodes(system: FlowdiskSystem) -> None:
 def measure_rebuild(system: FlowdiskSystem) -> None:
     prefill_disks(system)
     lost_bytes = 2 * DISK_COUNT * DISK_BYTES // len(system.process_ids["server"])
-    with print_duration(f"kill a server and rebuild its {lost_bytes >> 20} MiB"):
-        system.control_cluster("kill", "server-0")
+    system.control_cluster("kill", "server-0")
+    with print_duration(f"rebuild the {lost_bytes >> 20} MiB of a killed server"):
         wait_until(lambda: system.get_status()["degraded_groups"] > 0, "degraded groups")
         wait_until(lambda: system.get_status()["degraded_groups"] == 0, "no degraded group")
     del system.process_ids["server"][0]

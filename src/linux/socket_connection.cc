@@ -61,7 +61,11 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   struct Receiver final : Transfer {
     explicit Receiver(Stream& owner) : stream(owner) {}
     bool prepare() override { return stream.prepare_receive(); }
-    bool may_block() const override { return stream.is_tls_in_use(stream.send_state_); }
+    bool should_offload(bool is_loop_overloaded) const override {
+      // Fetching plaintext from another core's cache costs the loop as much as receiving it.
+      return (is_loop_overloaded && stream.transport_->is_encrypted()) ||
+             stream.is_tls_in_use(stream.send_state_);
+    }
     void run(TransferBuffers& buffers, bool is_offloaded) override {
       result = stream.transport_->receive(buffers, is_offloaded);
     }
@@ -75,7 +79,9 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   struct Sender final : Transfer {
     explicit Sender(Stream& owner) : stream(owner) {}
     bool prepare() override { return stream.prepare_send(); }
-    bool may_block() const override { return stream.is_tls_in_use(stream.receive_state_); }
+    bool should_offload(bool is_loop_overloaded) const override {
+      return is_loop_overloaded || stream.is_tls_in_use(stream.receive_state_);
+    }
     void run(TransferBuffers& buffers, bool) override { result = stream.transport_->send(buffers); }
     void finish() override { stream.finish_send(result); }
 
@@ -83,6 +89,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     Result<bool> result;
   };
 
+  /// The loop's thread must not wait for the TLS session while an I/O thread uses it.
   bool is_tls_in_use(TransferState state) const {
     return state == TransferState::kRunning && transport_->is_encrypted();
   }

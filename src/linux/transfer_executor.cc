@@ -39,14 +39,14 @@ void TransferExecutor::run_batch(Batch& scheduled) {
   for (const auto& transfer : current_batch_) {
     batch_duration += transfer->expected_duration_;
   }
-  const bool should_offload = max_thread_count_ > 0 &&
-                              loop_.get_utilization() >= threshold_.utilization &&
-                              batch_duration >= threshold_.batch_duration;
+  const bool is_overloaded = max_thread_count_ > 0 &&
+                             loop_.get_utilization() >= threshold_.utilization &&
+                             batch_duration >= threshold_.batch_duration;
   for (auto& transfer : current_batch_) {
     if (!transfer->prepare()) {
       continue;
     }
-    if (should_offload || transfer->may_block()) {
+    if (transfer->should_offload(is_overloaded)) {
       offloaded_batch_.push_back(std::move(transfer));
     } else {
       run_transfer(*transfer, *buffers_, false);

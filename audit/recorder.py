@@ -1,0 +1,42 @@
+"""Runs the clients of one host, one process for each disk."""
+
+import multiprocessing
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+from audit.client import run_client
+from audit.disks import DISKS
+
+READ_BACK_TIMEOUT = 120
+
+
+@contextmanager
+def run_clients(socket_pattern: str, host_directory: Path, stop: Event) -> Iterator[None]:
+    """On exit, sets `stop` and waits for the clients to read their disks back."""
+    processes = [
+        multiprocessing.Process(
+            target=run_client,
+            args=(
+                disk,
+                socket_pattern.replace("{disk}", disk.name),
+                host_directory / f"{disk.name}.log",
+                stop,
+            ),
+            daemon=True,
+        )
+        for disk in DISKS
+    ]
+    for process in processes:
+        process.start()
+    try:
+        yield
+        stop.set()
+        deadline = time.monotonic() + READ_BACK_TIMEOUT
+        for process in processes:
+            process.join(max(0, deadline - time.monotonic()))
+    finally:
+        for process in processes:
+            process.kill()

@@ -1,0 +1,19 @@
+"""A short audit of a real cluster. Stalls and rates depend on the machine and are not asserted."""
+
+import shutil
+from pathlib import Path
+
+from audit.local_run import record_local_run
+from audit.report import check_record, format_report
+
+PROGRAM = Path(__file__).parents[2] / "build/release/flowdisk"
+
+
+def test_data_promises_hold_under_faults(tmp_path):
+    directory = tmp_path / "record"
+    record_local_run(PROGRAM, directory, ["server", "deposed"], duration=8, seed=1, time_scale=0.2)
+    shutil.rmtree(directory / "cluster/state")
+    report = check_record(directory)
+    broken_promises = {violation.promise for violation in report.violations}
+    assert broken_promises.isdisjoint({"P1", "P2"}), format_report(report)
+    assert all(counts["reads"] and counts["writes"] for counts in report.statistics.values())

@@ -11,7 +11,7 @@ namespace flowdisk {
 namespace {
 
 /// Each step is a write to etcd and to the hosts' state files.
-constexpr Duration kDemandInterval = 1s;
+constexpr Duration kDemandInterval = 500ms;
 constexpr Duration kStepInterval = 50ms;
 /// By then the servers have read the revocation, and the host's read lease has ended.
 constexpr Duration kShareExpiryDelay = 10s;

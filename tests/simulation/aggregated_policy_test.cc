@@ -1,0 +1,100 @@
+// Aggregated policies, measured at the NBD clients.
+#include <gmock/gmock.h>
+
+#include "simulation/host_support.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using Json = nlohmann::json;
+
+/// Returns the rate of all disks together.
+double measure_total_rate(SimCluster& cluster, check::Period period) {
+  double rate = 0;
+  for (const auto& disk : cluster.get_disks()) {
+    rate += disk->measure_period(period).units_per_second;
+  }
+  return rate;
+}
+
+/// Returns the lowest and highest total rate of the 5-second windows in `period`.
+std::ranges::minmax_result<double> measure_window_range(SimCluster& cluster, check::Period period) {
+  std::vector<double> rates;
+  for (int step = 0; period.start + step * 0.1 + 5 <= period.end; ++step) {
+    const double start = period.start + step * 0.1;
+    rates.push_back(measure_total_rate(cluster, {start, start + 5}));
+  }
+  return std::ranges::minmax(rates);
+}
+
+void create_aggregated_policy(SimCluster& cluster, const std::string& rate_name, uint64_t rate) {
+  const Json policy = {{"name", "tenant"}, {"type", "aggregated"}, {rate_name, rate}};
+  ASSERT_EQ(cluster.call_api("POST", "/v1/policies", policy).status, 201);
+  for (size_t host = 0; host < cluster.get_hosts().size(); ++host) {
+    cluster.add_disk({.host = host, .policy = "tenant"});
+  }
+}
+
+class AggregatedLimit : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(AggregatedLimit, HoldsAcrossHostsWhileDemandMovesAndWithoutAManager) {
+  SimCluster cluster({.host_count = 3});
+  create_aggregated_policy(cluster, "limit", 1000);
+  Duration on_time = 1100ms;
+  for (const auto& disk : cluster.get_disks()) {
+    on_time += 900ms;
+    disk->start_workload(
+        {.queue_depth = 4, .sizes = {{GetParam()}}, .on_time = on_time, .off_time = 3100ms});
+  }
+  const check::Period managed_period = cluster.run_period(40s);
+  crash_managers(cluster);
+  cluster.get_host(0).restart();
+  cluster.run_for(10s);
+  const double highest =
+      measure_window_range(cluster, {managed_period.start, cluster.get_seconds()}).max;
+  RecordProperty("highest_window", std::to_string(highest));
+  RecordProperty("mean", std::to_string(measure_total_rate(cluster, managed_period)));
+  EXPECT_LE(highest, 1000);
+  EXPECT_GT(measure_total_rate(cluster, managed_period), 600);
+}
+
+TEST_P(AggregatedLimit, HoldsWhileTheShareOfASaturatingDiskIsLowered) {
+  SimCluster cluster({.host_count = 2});
+  create_aggregated_policy(cluster, "limit", 1000);
+  cluster.get_disks()[0]->start_workload({.queue_depth = 2, .sizes = {{GetParam()}}});
+  cluster.get_disks()[1]->start_workload({.on_time = 4300ms, .off_time = 6100ms});
+  const double highest = measure_window_range(cluster, cluster.run_period(60s)).max;
+  RecordProperty("highest_window", std::to_string(highest));
+  EXPECT_LE(highest, 1000);
+}
+
+INSTANTIATE_TEST_SUITE_P(RequestSizes, AggregatedLimit, testing::Values(8 * kKiB, kMiB, 4 * kMiB));
+
+TEST(AggregatedPolicy, GivesOneDemandingDiskNearlyTheWholeLimit) {
+  SimCluster cluster({.host_count = 3});
+  create_aggregated_policy(cluster, "limit", 1000);
+  cluster.get_disks()[0]->start_workload({});
+  cluster.run_for(2s);
+  const auto [lowest, highest] = measure_window_range(cluster, cluster.run_period(8s));
+  RecordProperty("lowest_window", std::to_string(lowest));
+  EXPECT_GE(lowest, 950);
+  EXPECT_LE(highest, 1000);
+}
+
+TEST(AggregatedPolicy, GivesOneDemandingDiskTheWholeReservationInAStorm) {
+  SimCluster cluster({.host_count = 3});
+  create_aggregated_policy(cluster, "reservation", 4000);
+  for (size_t index = 0; index < 12; ++index) {
+    cluster.add_disk({.host = index % 3}).start_workload({.queue_depth = 32, .write_share = 0});
+  }
+  for (size_t index = 0; index < 2; ++index) {
+    SimDisk& disk = *cluster.get_disks()[index];
+    disk.start_workload({.queue_depth = 64, .write_share = 0});
+    cluster.run_for(2s);
+    EXPECT_GE(disk.measure_period(cluster.run_period(5s)).units_per_second, 4000);
+    disk.stop_workloads();
+  }
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

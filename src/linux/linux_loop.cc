@@ -10,7 +10,6 @@
 #include <map>
 #include <mutex>
 #include <random>
-#include <thread>
 
 #include "base/checksum.h"
 #include "linux/file_descriptor.h"
@@ -132,15 +131,11 @@ class UringLoop final : public LinuxLoop {
       ring_->poll();
       return start;
     }
-    if (batch_end_ > start) {
-      std::this_thread::sleep_for(std::min(deadline, batch_end_) - start);
-    }
     if (!should_poll_ || !poll_until(std::min(deadline, start + config_.poll_duration))) {
       sleep_until(deadline);
     }
     const Time end = now();
     update_utilization(end, false);
-    batch_end_ = end + config_.batch_interval;
     should_poll_ = end - start < config_.poll_duration;
     if (end - start < kMaxTimerLead / 2) {
       return start;
@@ -222,7 +217,6 @@ class UringLoop final : public LinuxLoop {
   std::map<int, Task> signal_tasks_;
   uint64_t random_state_ = generate_seed();
   bool is_stopping_ = false;
-  Time batch_end_;
   bool should_poll_ = false;
   double utilization_ = 0;
   Time utilization_time_ = now();

@@ -14,9 +14,6 @@ struct LoopConfig {
   /// How long the loop polls for events before it sleeps. It polls only while recent waits were
   /// shorter than this, so an idle node does not poll.
   Duration poll_duration = 0us;
-  /// The least time between two wake-ups for I/O. Saves CPU where many connections send small
-  /// messages (journal/manager-control-loop.md). Off for the data path, because it adds latency.
-  Duration batch_interval = 0us;
 };
 
 /// Apart from `post` and `stop`, only the thread that created the loop may use it. Destroy

@@ -27,7 +27,6 @@ namespace flowdisk {
 namespace {
 
 constexpr int kSecretBytes = 32;
-constexpr Duration kManagerBatchInterval = 5ms;
 
 std::string generate_secret() {
   std::string secret(kSecretBytes, '\0');
@@ -53,9 +52,6 @@ class NodeProcess {
     LoopConfig loop_config;
     if (self_.poll_microseconds) {
       loop_config.poll_duration = *self_.poll_microseconds * 1us;
-    }
-    if (self_.role == NodeRole::kManager) {
-      loop_config.batch_interval = kManagerBatchInterval;
     }
     loop_ = get_or_throw(create_linux_loop(loop_config));
     for (const int signal_number : {SIGTERM, SIGINT}) {

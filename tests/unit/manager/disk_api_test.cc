@@ -42,7 +42,8 @@ TEST(RequestBody, BoundsTheStructure) {
   EXPECT_THAT(parse_body(std::string(1'000'000, '[')).error().message, HasSubstr("nested deeper"));
   EXPECT_THAT(parse_body(R"({"limit": 1, "limit": 2})").error().message, HasSubstr("repeats"));
   EXPECT_THAT(parse_body("{\"a\": \"\xff\"}").error().message, HasSubstr("UTF-8 JSON at byte 8"));
-  EXPECT_THAT(parse_body(Json(std::vector(500'000, 0)).dump()).error().message, HasSubstr("values"));
+  EXPECT_THAT(parse_body(Json(std::vector(500'000, 0)).dump()).error().message,
+              HasSubstr("values"));
   EXPECT_EQ(parse_body("\xEF\xBB\xBF{\r\n\"a\": 1\r\n}\r\n").value(), (Json{{"a", 1}}));
 }
 
@@ -108,8 +109,8 @@ TEST_F(Admission, RefusesReservationsPast90PercentOfTheMeasuredCapacity) {
   const auto maximum = static_cast<uint64_t>(0.9 * capacity);
   expect_refusal("POST", "/v1/disks", make_disk("d", {{"reservation", maximum + 2}}), 409, "90%");
   const Json half = {{"reservation", maximum / 2 + 2}};
-  expect_refusal("POST", "/v1/bulk/create", {{"disks", {make_disk("d", half), make_disk("e", half)}}},
-                 409, "disks[1]");
+  expect_refusal("POST", "/v1/bulk/create",
+                 {{"disks", {make_disk("d", half), make_disk("e", half)}}}, 409, "disks[1]");
   send_request("POST", "/v1/disks", make_disk("d", {{"reservation", maximum - 1}}));
   send_request("PUT", "/v1/disks/d/policy", {{"reservation", 20'000}, {"allow_overcommit", true}});
   EXPECT_THAT(get_json("/v1/status")["problems"].dump(), HasSubstr("overcommitted"));

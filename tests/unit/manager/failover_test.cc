@@ -16,7 +16,8 @@ class LeaderFailover : public testing::WithParamInterface<int>, public ControlPl
     const std::string attachment = get_host("a").find_attachment("d")->SerializeAsString();
     const uint64_t epoch = get_host("a").get_grant().leader_epoch();
     const double start_seconds = cluster.get_seconds();
-    ASSERT_TRUE(cluster.wait_until([&] { return get_host("a").get_grant().leader_epoch() > epoch; }));
+    ASSERT_TRUE(
+        cluster.wait_until([&] { return get_host("a").get_grant().leader_epoch() > epoch; }));
     RecordProperty("seconds", std::to_string(cluster.get_seconds() - start_seconds));
     EXPECT_LT(cluster.get_seconds() - start_seconds, to_seconds(timeout));
     EXPECT_EQ(get_host("a").find_attachment("d")->SerializeAsString(), attachment);

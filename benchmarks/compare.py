@@ -60,9 +60,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def format_range(values: list[float], digit_count: int = 0) -> str:
     """Returns the median, and the range of several values."""
-    median, low, high = (
-        f"{select(values):.{digit_count}f}" for select in (statistics.median, min, max)
-    )
+    figures = (statistics.median(values), min(values), max(values))
+    median, low, high = (f"{figure:.{digit_count}f}" for figure in figures)
     return f"{median} ({low}-{high})" if len(values) > 1 else median
 
 

@@ -97,7 +97,8 @@ void wait_until_serving(const LocalCluster& cluster, std::span<const LocalNode> 
 
 void start_cluster(const Arguments& arguments) {
   const Path root = arguments.get_string("--dir");
-  if (LocalCluster::exists(root)) {
+  const bool is_resumed = LocalCluster::exists(root);
+  if (is_resumed) {
     const LocalCluster existing(root);
     read_shape(arguments, existing.get_shape());
     existing.regenerate();
@@ -114,6 +115,9 @@ void start_cluster(const Arguments& arguments) {
   } catch (const Failure&) {
     if (was_down) {
       cluster.shut_down();
+    }
+    if (!is_resumed) {
+      cluster.erase();
     }
     throw;
   }

@@ -26,6 +26,7 @@ void declare_command(CLI::App& app, const Command& command) {
     }
   }
   app.require_subcommand(0, 1);
+  app.allow_extras(!command.subcommands.empty());
   for (const Command& subcommand : command.subcommands) {
     declare_command(*app.add_subcommand(subcommand.name, subcommand.description), subcommand);
   }
@@ -38,11 +39,15 @@ void run_parsed_command(const CLI::App& app, const Command& command, Arguments& 
     }
   }
   std::vector<std::string> names;
+  std::ranges::transform(command.subcommands, std::back_inserter(names), &Command::name);
+  if (app.remaining_size() > 0) {
+    throw Failure("'{}': expected a subcommand of '{}': {}", app.remaining().front(), command.name,
+                  fmt::join(names, ", "));
+  }
   for (const Command& subcommand : command.subcommands) {
     if (app.got_subcommand(subcommand.name)) {
       return run_parsed_command(*app.get_subcommand(subcommand.name), subcommand, arguments);
     }
-    names.push_back(subcommand.name);
   }
   if (!command.run) {
     throw Failure("'{}' requires a subcommand: {}", command.name, fmt::join(names, ", "));

@@ -31,7 +31,7 @@ std::string format_value(const Document& value) {
   if (value.is_boolean()) {
     return value.get<bool>() ? "yes" : "no";
   }
-  if (value.empty() || value == "") {
+  if (value.empty() || (value.is_string() && value.get<std::string>().empty())) {
     return "-";
   }
   if (value.is_array()) {

@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kStopGracePeriod = 5s;
 constexpr Duration kSignalTimeout = 60s;
+constexpr const char* kOwnedEntries[] = {".generated.toml", "authority", "client.toml", "clients",
+                                         "cluster.toml",    "nodes",     "state"};
 
 Path get_description_path(const Path& root) { return root / "local.json"; }
 
@@ -45,8 +47,7 @@ bool LocalCluster::exists(const Path& root) {
 }
 
 void LocalCluster::create(const Path& root, const ClusterShape& shape) {
-  for (const char* name :
-       {"authority", "client.toml", "clients", "cluster.toml", "nodes", "state"}) {
+  for (const char* name : kOwnedEntries) {
     if (std::filesystem::exists(root / name)) {
       throw Failure("--dir '{}': holds '{}', which 'cluster up' did not create", root.string(),
                     name);
@@ -130,6 +131,13 @@ void LocalCluster::shut_down() const {
     node.set_faults({});
   }
   std::filesystem::remove_all(socket_root_);
+}
+
+void LocalCluster::erase() const {
+  std::filesystem::remove(get_description_path(directory_.root));
+  for (const char* name : kOwnedEntries) {
+    std::filesystem::remove_all(directory_.root / name);
+  }
 }
 
 void signal_nodes(std::span<const LocalNode> nodes, int signal_number, ProcessState state) {

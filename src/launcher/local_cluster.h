@@ -33,6 +33,8 @@ class LocalCluster {
   void start_nodes(std::span<const LocalNode> nodes) const;
   /// Stops every node, clears the injected faults and removes the sockets.
   void shut_down() const;
+  /// Removes the configuration and data of a stopped cluster. Keeps the logs.
+  void erase() const;
 
  private:
   ClusterDirectory directory_;

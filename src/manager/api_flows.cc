@@ -142,7 +142,7 @@ Result<Json> list_events(const ApiCall& call) {
     return make_error(ErrorCode::kInvalidArgument, "after must be an event's sequence, got {}",
                       quote_text(page.get_after()));
   }
-  const auto add_events = [&](auto entry, auto end) {
+  const auto add_events = [&](auto entry, const auto& end) {
     for (; entry != end; ++entry) {
       const auto& [sequence, event] = *entry;
       // A later version may have stored a type that this one does not know.

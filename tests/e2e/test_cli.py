@@ -76,6 +76,9 @@ def test_listing_returns_every_page(start_cluster, tmp_path):
         ("disk create bad --size 1G --reservaton 5", ["--reservaton"]),
         ("flow list --status fine", ["status", "fine"]),
         ("disk", ["subcommand"]),
+        ("dsk list", ["'dsk'", "disk"]),
+        ("disk list extra", ["extra"]),
+        ("disk --force list", ["--force"]),
         ("server", ["--config"]),
         ("status --config /nonexistent", ["/nonexistent"]),
     ],
@@ -92,6 +95,13 @@ def test_bad_cluster_option_creates_nothing(tmp_path, option, value):
     result = run_flowdisk("cluster", "up", option, value, dir=tmp_path / "pool", check=False)
     assert_one_line_error(result, option, value)
     assert not any(tmp_path.iterdir())
+
+
+def test_failed_first_start_leaves_only_logs(tmp_path):
+    without_etcd = {"PATH": str(tmp_path)}
+    result = run_flowdisk("cluster", "up", dir=tmp_path, environment=without_etcd, check=False)
+    assert_one_line_error(result, "etcd-server")
+    assert [path.name for path in tmp_path.iterdir()] == ["logs"]
 
 
 def test_bad_fault_command_affects_no_node(shared_cluster):

@@ -1,6 +1,7 @@
 """Builds a bootable guest image, and runs it with the configurations in packaging/examples."""
 
 import json
+import os
 import re
 import shutil
 import socket
@@ -132,6 +133,6 @@ def start_libvirt_machine(directory, socket_path):
     (directory / "etc").mkdir()
     (directory / "etc/qemu.conf").write_text('stdio_handler = "file"\n')
     # As root, the driver needs the accounts and services of libvirt-daemon-system.
-    command = ["unshare", "--map-user=nobody", "--map-group=nogroup"]
+    command = ["unshare", "--map-user=nobody", "--map-group=nogroup"] if os.geteuid() == 0 else []
     command += ["virt-qemu-run", "--root", directory, directory / "domain.xml"]
     return VirtualMachine(directory, command)

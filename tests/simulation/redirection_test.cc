@@ -35,7 +35,7 @@ void redirect_hosts(SimCluster& cluster, size_t host_count) {
 }
 
 TEST(SlowRedirection, SpreadsOverCoordinatorsSurvivesTheBusiestAndFailsBack) {
-  StormCluster cluster({.server_count = 8, .host_count = 40, .coordinator_count = 4}, 500);
+  StormCluster cluster({.server_count = 8, .host_count = 40, .coordinator_count = 4});
   redirect_hosts(cluster, 4);
   cluster.run_for(2s);
   const std::vector<double> units = measure_forwarded_units(cluster, 4s);

@@ -41,7 +41,8 @@ void DemandReporter::check_idle_host() {
 
 void DemandReporter::send_report() {
   const Time now = context_.loop.now();
-  was_stalled_ |= now - std::exchange(report_time_, Time::max()) > kOverdueTolerance;
+  const Duration stall_duration = now - std::exchange(report_time_, Time::max());
+  was_stalled_ |= stall_duration > kOverdueTolerance;
   const bool was_stalled = std::exchange(was_stalled_, false);
   causes_.sample_pool(was_stalled, now);
   pb::ControlMessage message;
@@ -66,7 +67,7 @@ void DemandReporter::send_report() {
     *report.add_flows() = std::move(sample->report);
   }
   context_.manager.send(message);
-  events_.record_windows(missed_windows);
+  events_.record_windows(missed_windows, stall_duration);
   if (!report.flows().empty()) {
     request_report(/*is_urgent=*/false);
   } else {

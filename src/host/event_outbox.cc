@@ -26,25 +26,26 @@ void merge_earlier_event(pb::UnmetEvent& event, const pb::UnmetEvent& earlier) {
 EventOutbox::EventOutbox(HostContext& context)
     : context_(context), send_timer_(context.loop, [this] { send_events(); }) {}
 
-void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
+void EventOutbox::record_windows(std::span<const MissedWindow> windows, Duration stall_duration) {
+  const Time now = context_.loop.now();
   auto previous_runs = std::exchange(runs_, {});
   for (const MissedWindow& window : windows) {
-    pb::UnmetEvent event;
-    event.set_disk(window.disk);
-    event.set_time_ms(context_.loop.get_wall_time().time_since_epoch() / 1ms);
-    event.set_delivered_units(window.delivered_rate);
+    Run& run = runs_[window.disk] = std::exchange(previous_runs[window.disk], {});
+    if (!run.summary) {
+      run.start_time = now - stall_duration;
+      run.summary.emplace().set_disk(window.disk);
+      run.summary->set_time_ms((context_.loop.get_wall_time().time_since_epoch() - stall_duration) /
+                               1ms);
+      run.summary->set_delivered_units(window.delivered_rate);
+    }
+    pb::UnmetEvent& event = *run.summary;
+    event.set_duration_ms((now - run.start_time) / 1ms);
+    event.set_delivered_units(std::min(event.delivered_units(), window.delivered_rate));
     event.set_reservation(window.reservation);
     event.set_cause(window.cause);
-    Run& run = runs_[window.disk] = std::exchange(previous_runs[window.disk], {});
-    if (run.summary) {
-      merge_earlier_event(event, *run.summary);
-    }
-    const Duration interval = run.has_event ? kSummaryInterval : kFirstSummaryInterval;
-    if (std::chrono::milliseconds(event.duration_ms()) >= interval) {
-      run = {.has_event = true};
+    if (now - run.start_time >= (run.has_event ? kSummaryInterval : kFirstSummaryInterval)) {
       add_event(std::move(event));
-    } else {
-      run.summary = std::move(event);
+      run = {.has_event = true};
     }
   }
   for (auto& [disk, run] : previous_runs) {

@@ -24,8 +24,9 @@ class EventOutbox {
   explicit EventOutbox(HostContext& context);
 
   /// `windows` has an entry for every disk whose window that ends now is a miss. A run of misses
-  /// gives an event within a second, and then one every few seconds.
-  void record_windows(std::span<const MissedWindow> windows);
+  /// gives an event within a second, and then one every few seconds. `stall_duration` is how late
+  /// the call is; the windows that ended meanwhile count as misses too.
+  void record_windows(std::span<const MissedWindow> windows, Duration stall_duration);
   /// Above `kMaxPendingEventCount`, merges `event` with the latest one of its disk.
   void add_event(pb::UnmetEvent event);
   void handle_acknowledgement(const pb::EventAcknowledgement& acknowledgement);
@@ -36,6 +37,8 @@ class EventOutbox {
   struct Run {
     /// The windows that no event covers yet.
     std::optional<pb::UnmetEvent> summary;
+    /// The end of the first of those windows. A step of the wall clock must not change a duration.
+    Time start_time;
     bool has_event = false;
   };
 

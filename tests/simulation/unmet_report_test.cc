@@ -148,6 +148,17 @@ TEST_F(UnmetReport, PausedHostIsUnknownAndThenReportsItsStall) {
   EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("host_stalled")));
 }
 
+TEST_F(UnmetReport, EventCoversTheWholeStallOfAHost) {
+  start_flow(1000, 800);
+  cluster.run_for(8s);
+  cluster.get_host(0).set_paused(true);
+  cluster.run_for(20s);
+  cluster.get_host(0).set_paused(false);
+  cluster.run_for(3s);
+  const auto events = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  EXPECT_NEAR(events.at("items").at(0).at("duration_seconds").get<double>(), 20, 0.5);
+}
+
 /// The parameter is the seed.
 class UnmetAgreement : public testing::TestWithParam<int> {};
 

@@ -78,6 +78,10 @@ def find_reported_intervals(timeline: Timeline, disk_name: str) -> list[Interval
     for event in timeline.events:
         if event["type"] == "reservation_unmet" and event["disk"] == disk_name and event["cause"]:
             start = datetime.fromisoformat(event["time"]).timestamp()
+            for fault in timeline.faults:
+                is_skewed = fault.start - STATUS_DELAY <= start - fault.clock_offset <= fault.end
+                if is_skewed and event["node"] in fault.nodes:
+                    start -= fault.clock_offset
             intervals.append((start, start + event["duration_seconds"]))
     return intervals
 

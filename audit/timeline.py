@@ -21,7 +21,7 @@ OUTAGE_KINDS = ("kill", "stop", "pause", "wipe", "power_loss", "partition")
 class Fault:
     """`kind` is an outage kind, `cut_path`, `cut_all_paths`, `slow` or `move`.
 
-    Any other kind, such as packet loss or a clock step, exempts nothing.
+    Any other kind, such as packet loss, exempts nothing.
     """
 
     kind: str
@@ -30,6 +30,8 @@ class Fault:
     end: float
     speed: float = 1.0
     disk: str = ""
+    # Seconds by which the nodes' wall clocks are ahead. It must exceed the run's duration.
+    clock_offset: float = 0.0
     detail: str = ""
 
     def get_failed_nodes(self, role: str) -> set[str]:

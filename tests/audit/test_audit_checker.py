@@ -68,7 +68,9 @@ class Record:
 
     def add_unmet_event(self, start, duration, disk="disk"):
         time = datetime.fromtimestamp(start, timezone.utc).isoformat()
-        event = dict(type="reservation_unmet", disk=disk, cause="failover", time=time)
+        event = dict(
+            type="reservation_unmet", disk=disk, cause="failover", time=time, node="host-0"
+        )
         append_json_line(self.directory / "events.jsonl", event | dict(duration_seconds=duration))
 
     def find_broken_promises(self, final_value=0, connection=0, **policy):

@@ -32,6 +32,7 @@ def check_directory(options: argparse.Namespace) -> None:
 
 def run_locally(options: argparse.Namespace) -> None:
     """Record a temporary local cluster under random faults, and check the record."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     record_local_run(
         options.program,
         options.directory,

@@ -82,7 +82,7 @@ def find_reported_intervals(timeline: Timeline, disk_name: str) -> list[Interval
                 is_skewed = fault.start - STATUS_DELAY <= start - fault.clock_offset <= fault.end
                 if is_skewed and event["node"] in fault.nodes:
                     start -= fault.clock_offset
-            intervals.append((start, start + event["duration_seconds"]))
+            intervals.append((start - STATUS_DELAY, start + event["duration_seconds"]))
     return intervals
 
 

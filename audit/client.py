@@ -12,6 +12,7 @@ The upper bits of an ID identify the connection. A write stores its ID as the se
 import errno
 import functools
 import math
+import os
 import random
 import select
 import time
@@ -168,6 +169,8 @@ def read_whole_disk(connection: Connection) -> None:
 
 def run_client(disk: Disk, socket_path: str, log_path: Path, stop: Event) -> None:
     """Uses the disk whenever this host exports it. After `stop`, reads it back and returns."""
+    # Linux divides a busy machine's CPU time among sessions, and would starve clients in one.
+    os.setsid()
     generator = random.Random()
     with log_path.open("a") as log:
         while not stop.is_set():

@@ -11,7 +11,7 @@ import numpy as np
 from audit.history import Interval, Table
 
 FAILOVER_SECONDS = 10.0
-# A status sample may be this much older than the pool's state.
+# A status sample or an event may trail the pool's state by this long.
 STATUS_DELAY = 2.0
 # Faults during which a node serves nothing.
 OUTAGE_KINDS = ("kill", "stop", "pause", "wipe", "power_loss", "partition")

@@ -70,7 +70,10 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) override {
     Entry& entry = allocate_entry(tag, std::move(job));
-    scheduler_.push(entry, entry.arrival_time);
+    arrivals_.push_back(&entry);
+    if (!is_model_behind(entry.arrival_time)) {
+      admit_arrivals(Time::max());
+    }
     // Hosts send when replies reach them, so arrivals measure a bottleneck in either direction.
     congestion_limiter_.record_delivery(count_network_units(tag));
     if (tag.is_at_risk) {
@@ -147,13 +150,32 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   void process_jobs() {
     const Time now = loop_.now();
+    // A late loop replays the model with the jobs that it had at each time. A later arrival that
+    // went first would leave the simulated device idle until then (journal/scenario-runs.md).
+    while (complete_model_job(now)) {
+      finish_jobs();
+      admit_arrivals(model_time_);
+      start_jobs(now);
+    }
     do {
       finish_jobs();
+      admit_arrivals(Time::max());
       start_jobs(now);
     } while (complete_model_job(now));
     update_capacity(now);
     load_tracker_.update_load(now, scheduler_, statistics_.device_capacity_units);
     start_wake_timer(now);
+  }
+
+  void admit_arrivals(Time end_time) {
+    for (; !arrivals_.empty() && arrivals_.front()->arrival_time <= end_time;
+         arrivals_.pop_front()) {
+      scheduler_.push(*arrivals_.front(), arrivals_.front()->arrival_time);
+    }
+  }
+
+  bool is_model_behind(Time now) const {
+    return !model_completions_.empty() && model_completions_.top().time <= now;
   }
 
   bool has_room(bool has_priority) const {
@@ -237,7 +259,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   /// Returns false if the model has no job that is complete at `now`.
   bool complete_model_job(Time now) {
-    if (model_completions_.empty() || model_completions_.top().time > now) {
+    if (!is_model_behind(now)) {
       return false;
     }
     const auto [time, entry] = model_completions_.top();
@@ -316,6 +338,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   std::deque<Entry> entries_;
   std::vector<Entry*> free_entries_;
+  /// Submitted while the model was behind the clock, and not yet in the scheduler.
+  std::deque<Entry*> arrivals_;
   DeviceScheduler scheduler_;
   /// Due writes that wait for log space.
   std::deque<Entry*> held_writes_;

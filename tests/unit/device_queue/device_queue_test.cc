@@ -131,6 +131,22 @@ TEST_F(DeviceQueueTest, AProcessPauseLeavesTheCapacityUnchanged) {
   EXPECT_NEAR(get_capacity(), 10'000, 100);
 }
 
+TEST_F(DeviceQueueTest, ALateLoopWithNewDueJobsLosesNoCapacity) {
+  open_queue(10'000);
+  start_closed_loop({.flow = 1}, 256);
+  simulation.run_for(100ms);  // The jobs of the capacity probe finish first.
+  const uint64_t start_units = queue->get_statistics().client_units;
+  for (int index = 0; index < 500; ++index) {
+    process.set_paused(true);
+    simulation.run_for(1ms);
+    queue->submit({.flow = 2, .deadline = process.now()},
+                  std::make_unique<CallbackJob>([](Task on_done) { on_done(); }, [] {}));
+    process.set_paused(false);
+    simulation.run_for(1ms);
+  }
+  EXPECT_NEAR(queue->get_statistics().client_units - start_units, 10'000, 50);
+}
+
 TEST_F(DeviceQueueTest, ReportsTheAgeOfAStuckJob) {
   open_queue(10'000);
   device.set_stuck(true);

@@ -14,6 +14,12 @@ constexpr size_t kLeavesPerRelease = 128;
 /// Returns the first entry that ends after `sector`.
 template <typename Entries>
 auto find_entry(Entries& entries, uint64_t sector) {
+  // Request data evicts the leaves from the cache. This overlaps the misses of the first four
+  // steps.
+  constexpr size_t kPrefetchCount = 16;
+  for (size_t index = 0; index < kPrefetchCount; ++index) {
+    __builtin_prefetch(entries.data() + index * entries.size() / kPrefetchCount);
+  }
   auto position = std::partition_point(entries.begin(), entries.end(),
                                        [&](const Entry& entry) { return entry.sector <= sector; });
   return position != entries.begin() && position[-1].get_end() > sector ? position - 1 : position;

@@ -250,8 +250,8 @@ void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
     transit_delay = std::max(transit_delay, state.transit_delay);
   }
   window_.record_completion(now, sent.device_units, transit_delay > limiter.get_target(now));
-  depth_usage_.record_completion(now, now - sent.send_time, sent.device_units,
-                                 statistics_.outstanding_device_units + sent.device_units);
+  depth_usage_.record_completion(now, now - sent.send_time,
+                                 sent_fragments_.size() - free_slots_.size() + 1);
 }
 
 // A fragment that left early was charged to both the clock and the grant. It keeps one charge.

@@ -8,11 +8,6 @@
 namespace flowdisk {
 namespace {
 
-bool share_failure_domain(const pb::ClusterMap& map, ServerId first, ServerId second) {
-  const std::string& domain = map.servers(first).failure_domain();
-  return first == second || (!domain.empty() && domain == map.servers(second).failure_domain());
-}
-
 bool is_active(const pb::ClusterMap& map, ServerId server) {
   return map.servers(server).mode() == pb::ServerEntry::ACTIVE;
 }
@@ -83,6 +78,11 @@ bool move_home_to(pb::ClusterMap& map, ServerId receiver, PlacementLoad& load) {
 }
 
 }  // namespace
+
+bool share_failure_domain(const pb::ClusterMap& map, ServerId first, ServerId second) {
+  const std::string& domain = map.servers(first).failure_domain();
+  return first == second || (!domain.empty() && domain == map.servers(second).failure_domain());
+}
 
 PlacementLoad::PlacementLoad(const pb::ClusterMap& map)
     : map_(map), server_count_(map.servers_size()), pair_counts_(server_count_ * server_count_) {}

@@ -11,6 +11,9 @@
 
 namespace flowdisk {
 
+/// Returns true for the same server too.
+bool share_failure_domain(const pb::ClusterMap& map, ServerId first, ServerId second);
+
 /// Counts, for each server, its groups and the groups that it shares with each other server.
 class PlacementLoad {
  public:

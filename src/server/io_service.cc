@@ -92,6 +92,10 @@ class IoService::Job final : public DeviceJob {
   }
 
   void finish() override {
+    if (is_due && changes_data(request_.operation)) {
+      service_.hot_groups_.record_due_write(
+          request_.group, count_device_units(request_.operation, request_.length));
+    }
     const Duration residence = service_.context_.loop.now() - arrival_time_;
     const IoReply reply{.request_id = request_.request_id,
                         .map_epoch = service_.context_.maps.get_map().epoch(),
@@ -196,8 +200,12 @@ class IoService::Job final : public DeviceJob {
 };
 
 IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
-                     RepairQueue& repairs)
-    : context_(context), monitor_(monitor), planner_(planner), repairs_(repairs) {}
+                     RepairQueue& repairs, HotGroupMover& hot_groups)
+    : context_(context),
+      monitor_(monitor),
+      planner_(planner),
+      repairs_(repairs),
+      hot_groups_(hot_groups) {}
 
 IoService::~IoService() = default;
 

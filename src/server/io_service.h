@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "server/hot_group_mover.h"
 #include "server/inbound_connection.h"
 #include "server/peer_monitor.h"
 #include "server/repair_queue.h"
@@ -14,7 +15,7 @@ namespace flowdisk {
 class IoService {
  public:
   IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
-            RepairQueue& repairs);
+            RepairQueue& repairs, HotGroupMover& hot_groups);
   ~IoService();
 
   /// Fails if the request is malformed.
@@ -32,6 +33,7 @@ class IoService {
   PeerMonitor& monitor_;
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
+  HotGroupMover& hot_groups_;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
 };
 

@@ -100,6 +100,7 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_incarnation(context_.maps.get_incarnation());
   reply.set_durable_position(written_position_);
   reply.set_capacity_units(context_.device.get_statistics().device_capacity_units);
+  *reply.mutable_write_load() = write_load_;
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
   reply.set_device_problem(device_problem_);

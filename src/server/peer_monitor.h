@@ -57,6 +57,8 @@ class PeerMonitor {
   /// Returns the highest durable position that a peer saw in the process that the map names.
   uint64_t get_witnessed_position() const;
 
+  /// Sets what the answers to heartbeats report.
+  void set_write_load(pb::WriteLoad load) { write_load_ = std::move(load); }
   pb::PeerHeartbeatReply answer_heartbeat(ServerId sender, const pb::PeerHeartbeat& heartbeat);
   void handle_map();
 
@@ -81,6 +83,7 @@ class PeerMonitor {
   Callbacks callbacks_;
   PeerLinks links_;
   std::deque<Peer> peers_;
+  pb::WriteLoad write_load_;
   uint64_t written_position_ = 0;
   std::string device_problem_;
   Time drop_time_ = Time::min();

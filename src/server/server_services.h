@@ -34,6 +34,7 @@ class ServerServices {
   GroupCollector collector_{context_};
   RepairQueue repairs_;
   Scrubber scrubber_;
+  HotGroupMover hot_groups_{context_, monitor_};
   IoService io_;
   ConnectionTable connections_;
   std::unique_ptr<ManagerLink> manager_;

@@ -29,11 +29,12 @@ class FlowWindow {
 
   double get_units(int server_count) const {
     return std::min(kUnitsPerServer * server_count + short_term_units_,
-                    kUnitsPerServer + long_term_units_);
+                    kInitialUnits + long_term_units_);
   }
 
  private:
   static constexpr double kUnitsPerServer = 2 * count_units(kMaxFragmentBytes);
+  static constexpr double kInitialUnits = count_units(kMaxFragmentBytes);
   static constexpr double kShortTermSeconds = 0.02;
   static constexpr double kLongTermSeconds = 2;
 

@@ -249,7 +249,7 @@ void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
     limiter.record_delay(now, state.transit_delay);
     transit_delay = std::max(transit_delay, state.transit_delay);
   }
-  window_.record_completion(now, sent.device_units, transit_delay > limiter.get_target(now));
+  window_.record_completion(now, sent.device_units, transit_delay > limiter.get_target(now) / 2);
   depth_usage_.record_completion(now, now - sent.send_time,
                                  sent_fragments_.size() - free_slots_.size() + 1);
 }

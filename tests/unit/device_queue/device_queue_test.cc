@@ -39,7 +39,7 @@ class DeviceQueueTest : public testing::Test {
       return;
     }
     ASSERT_TRUE(store->can_accept(ExtentKind::kData));
-    const ByteRange range{process.generate_random() % 1800 * kUnitBytes, tag.units * kUnitBytes};
+    const ByteRange range{process.generate_random() % 24'000 * kSectorBytes, 6 * kKiB};
     store->put(0, {.disk = 1, .range = range}, Buffer::allocate_zeroed(range.length));
     store->wait_until_durable(std::move(on_done));
   }
@@ -161,7 +161,7 @@ TEST_F(DeviceQueueTest, CompactsWhileDueWritesSaturateTheDevice) {
   simulation.run_for(3s);
   EXPECT_GT(measure_client_rate(), 2000);
   const DeviceStatistics statistics = queue->get_statistics();
-  EXPECT_GT(statistics.background_units, 0);
+  EXPECT_GT(statistics.background_units, 1000);
   EXPECT_LE(statistics.client_units + statistics.background_units, 40'000);
 }
 

@@ -23,7 +23,7 @@ constexpr Duration kFloorDelay = 50ms;
 constexpr double kFloorThresholdUnits = count_units(kMaxFragmentBytes);
 
 /// See `FairQueue::set_credit_budget`.
-constexpr Duration kCreditBudget = 500ms;
+constexpr Duration kCreditBudget = 250ms;
 constexpr Duration kLagInterval = 50ms;
 
 }  // namespace

@@ -10,7 +10,7 @@ sends each host one number, the surplus per weight, when it changes by 2% or is 
 built: a host's flows are striped over the same servers, so they have the same level.
 
 `Grants.ReachEveryHostWithin500MillisecondsOfAStorm` starts 12 greedy disks beside one. In ten seeds, every host
-had a fair grant after 0.37 to 0.46 s of simulated time.
+had a fair grant after 0.37 to 0.48 s of simulated time.
 
 `report_delay` and `is_granting` delay or remove this loop, so that scenarios can show that no guarantee depends
 on it.

@@ -14,8 +14,6 @@ constexpr int kMaxSyncCount = 16;
 constexpr int kMaxSyncCountPerSource = 4;
 constexpr Duration kFenceRetryDelay = 20ms;
 constexpr Duration kSyncRetryDelay = 2s;
-/// The requests that a failover held up get the whole surplus first (journal/scenario-runs.md).
-constexpr Duration kRebuildDelay = 750ms;
 /// Batches the promotions of a rebuild into few map changes.
 constexpr Duration kPromotionDelay = 500ms;
 /// For a group that has no other complete member.
@@ -107,14 +105,10 @@ void SyncPlanner::update_entry(GroupId group, const pb::Member& member) {
       plan->mode != entry.plan->mode) {
     entry.fences.reset();
   }
-  const bool is_new_rebuild =
-      plan && plan->source.is_urgent && !entry.has_copied_fences &&
-      plan->mode == SyncMode::kAuthoritative &&
-      !is_home_server(context_.maps.get_map().groups(group), member.server());
   entry.plan = plan;
   entry.sync.reset();
   entry.is_synchronized = false;
-  entry.retry_time = is_new_rebuild ? context_.loop.now() + kRebuildDelay : Time{};
+  entry.retry_time = {};
 }
 
 void SyncPlanner::schedule_work() {

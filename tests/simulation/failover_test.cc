@@ -1,6 +1,7 @@
 // One fault under a storm: every promise holds, and the longest stall meets its goal.
 #include <gmock/gmock.h>
 
+#include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -120,6 +121,23 @@ TEST(SlowFailureDetection, ReadmitsAFlappingServerLessAndLessOften) {
   EXPECT_LE(eviction_count, kFlapCount / 4);
   cluster.expect_promises_held(2500ms);
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_server(1).is_serving(); }, 600s));
+}
+
+TEST(FailureDetection, KeepsAServerThatDroppedRequestsWhileAGroupNeedsIt) {
+  SingleGroupCluster cluster;
+  cluster.crash_and_evict(2);
+  cluster.crash_and_evict(1);
+  cluster.block_backfill(3);
+  cluster.get_server(3).restart();
+  cluster.block_backfill(1);
+  cluster.get_server(1).start();
+  cluster.wait_until_up(1);
+  cluster.wait_until_up(3);
+  cluster.get_server(0).frame_filter = drop_io_request;
+  ASSERT_FALSE(cluster.write_block());
+  EXPECT_EQ(cluster.get_map().servers(0).eviction_count(), 0);
+  EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
+  EXPECT_EQ(cluster.get_map().servers(0).eviction_count(), 1);
 }
 
 }  // namespace

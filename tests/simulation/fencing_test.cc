@@ -40,7 +40,26 @@ TEST_P(HeldWrite, NeverOverwritesTheWritesOfALaterConnection) {
 
 INSTANTIATE_TEST_SUITE_P(, HeldWrite, testing::Combine(testing::Bool(), testing::Bool()));
 
-TEST(Fencing, APausedHostCompletesNoNewRequestAfterItsDisksMoved) {
+TEST(Fencing, AHostWithoutItsStateFileIsNotFencedByItsOwnEarlierSession) {
+  SingleGroupCluster cluster;
+  bool drops_opens = true;
+  for (const ServerId server : {0, 1, 2}) {
+    SingleGroupCluster::delay_messages(cluster.get_server(server), [&](const Message& message) {
+      return message.client.has_open_request() && drops_opens;
+    });
+  }
+  cluster.move_disk();
+  cluster.run_for(2s);
+  cluster.get_host(1).crash();
+  drops_opens = false;
+  cluster.get_host(1).state_file.contents.clear();
+  cluster.crash_and_evict(3);
+  cluster.get_host(1).start();
+  ASSERT_TRUE(cluster.write_block());
+  EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
+}
+
+TEST(SlowFencing, APausedHostCompletesNoNewRequestAfterItsDisksMoved) {
   StormCluster cluster({}, 500);
   cluster.get_host(0).set_paused(true);
   cluster.record_failover("host-0 pauses");

@@ -148,6 +148,21 @@ TEST(Rebuild, MergesTheFormerMemberWithItsSuccessorWhenTheSourceFails) {
   expect_intact_copies(cluster);
 }
 
+TEST(Rebuild, LeavesRoomForSequencedWritesInAFullPool) {
+  SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
+  SimDisk& disk = cluster.add_disk({.size_bytes = 96 * kMiB});
+  ASSERT_FALSE(disk.write_range({0, disk.get_size()}));
+  cluster.get_server(1).crash();
+  ASSERT_TRUE(wait_for_eviction(cluster, 1));
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-1/drain").status, 200);
+  cluster.run_for(10s);
+  for (const ServerId server : {0, 2}) {
+    EXPECT_TRUE(cluster.get_server(server).get_role().get_store()->can_accept(ExtentKind::kData));
+  }
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim, {8 * kMiB, 88 * kMiB}));
+  expect_intact_copies(cluster);
+}
+
 TEST(SlowRebuild, LosesNothingWhenEveryServerIsWipedInTurn) {
   StormCluster cluster({}, 500);
   add_filled_disk(cluster, 3 * kMiB);

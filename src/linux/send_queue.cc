@@ -77,8 +77,10 @@ void SendQueue::consume(size_t byte_count) {
       break;
     }
     byte_count -= segment.buffer.size();
+    segment.buffer = {};
     ++first_segment_;
   }
+  compact();
 }
 
 void SendQueue::transfer_to(Connection& connection) {
@@ -89,7 +91,7 @@ void SendQueue::transfer_to(Connection& connection) {
   }
   first_segment_ = segments_.size();
   size_ = 0;
-  release_consumed();
+  compact();
 }
 
 SendQueue::Segment& SendQueue::get_open_segment() {
@@ -99,10 +101,7 @@ SendQueue::Segment& SendQueue::get_open_segment() {
   return segments_.back();
 }
 
-void SendQueue::release_consumed() {
-  for (Segment& segment : std::span(segments_).first(first_segment_)) {
-    segment.buffer = {};
-  }
+void SendQueue::compact() {
   erase_prefix(copied_bytes_, copied_offset_);
   erase_prefix(segments_, first_segment_);
 }

@@ -22,9 +22,7 @@ class SendQueue {
   /// Describes at most the first `max_bytes` bytes in a prefix of `vectors`, and returns that
   /// prefix. It is valid until the queue changes.
   std::span<iovec> peek(std::span<iovec> vectors, size_t max_bytes) const;
-  /// Frees no memory.
   void consume(size_t byte_count);
-  void release_consumed();
   /// Sends all bytes to `connection`.
   void transfer_to(Connection& connection);
 
@@ -36,6 +34,7 @@ class SendQueue {
   };
 
   Segment& get_open_segment();
+  void compact();
 
   std::vector<std::byte> copied_bytes_;
   size_t copied_offset_ = 0;

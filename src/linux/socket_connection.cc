@@ -163,7 +163,6 @@ class Stream final : public std::enable_shared_from_this<Stream> {
       close();
       return;
     }
-    transport_->release_sent_buffers();
     transport_bytes_ = transport_->get_unsent_bytes();
     if (!is_writable && is_reading_) {
       // The peer's last bytes may say why it closed. The receive path reports the end after them.

@@ -72,11 +72,6 @@ Result<bool> SocketTransport::send(TransferBuffers& buffers) {
   return *size > 0;
 }
 
-void SocketTransport::release_sent_buffers() {
-  queue_.release_consumed();
-  unsent_ciphertext_.release_consumed();
-}
-
 Result<bool> SocketTransport::write_queue(SendQueue& queue) {
   std::array<iovec, kMaxVectorCount> vectors;
   const Result<size_t> size = write_vectors(queue.peek(vectors, kBatchBytes));

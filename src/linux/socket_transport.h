@@ -58,8 +58,6 @@ class SocketTransport {
   /// Sends one batch. Returns false if the socket buffer is full. After an error, `receive`
   /// returns the unread bytes and then fails.
   Result<bool> send(TransferBuffers& buffers);
-  /// Call it on the thread that allocated the buffers, which avoids contention in the allocator.
-  void release_sent_buffers();
   size_t get_unsent_bytes() const { return queue_.get_size() + unsent_ciphertext_.get_size(); }
 
  private:

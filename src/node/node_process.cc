@@ -27,6 +27,8 @@ namespace flowdisk {
 namespace {
 
 constexpr int kSecretBytes = 32;
+/// A host's cores belong to its VMs, so its agent uses I/O threads only when it is saturated.
+constexpr double kHostOffloadUtilization = 0.97;
 
 std::string generate_secret() {
   std::string secret(kSecretBytes, '\0');
@@ -65,6 +67,9 @@ class NodeProcess {
     } else if (self_.role == NodeRole::kManager) {
       // Waking a thread costs more than a control message does (journal/manager-control-loop.md).
       network_config.io_thread_count = 0;
+    }
+    if (self_.role == NodeRole::kHost) {
+      network_config.offload_threshold.utilization = kHostOffloadUtilization;
     }
     network_ = get_or_throw(create_socket_network(*loop_, network_config));
   }

@@ -4,6 +4,7 @@ import json
 import random
 import resource
 from dataclasses import dataclass
+from typing import Any
 
 from storage_system import DISK_BYTES, DISK_COUNT, StorageSystem, run_command
 
@@ -53,14 +54,26 @@ class Measurement:
         return sum(self.cpu_us.values())
 
 
-def run_fio(system: StorageSystem, job: Job, options: str) -> str:
+@dataclass
+class FioRun:
+    report: dict[str, Any]
+    job_cpu_seconds: float
+    # Outside fio's job threads: its start-up, and the threads of a client library.
+    other_cpu_seconds: float
+
+
+def run_fio(system: StorageSystem, job: Job, options: str) -> FioRun:
     command = f"""fio --output-format=json --group_reporting --size={DISK_BYTES} --rw={job.pattern}
         --bs={job.block_size} --iodepth={job.depth} --randseed={random.getrandbits(31)}
         --verify_state_save=0 --verify_fatal=1 {job.extra_options} {options}""".split()
     for disk_options in system.disk_options[: job.disk_count]:
         command += ["--name=disk", *(f"--{key}={value}" for key, value in disk_options.items())]
+    total_cpu = -sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     output = run_command(*command)
-    return output[output.index("{") :]
+    total_cpu += sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    report = json.loads(output[output.index("{") :])["jobs"][0]
+    job_cpu = (report["usr_cpu"] + report["sys_cpu"]) / 100 * report["job_runtime"] / 1000
+    return FioRun(report, job_cpu, total_cpu - job_cpu)
 
 
 def prefill_disks(system: StorageSystem) -> None:
@@ -75,23 +88,20 @@ def verify_overwrites(system: StorageSystem) -> None:
 
 def run_job(system: StorageSystem, job: Job, seconds: int) -> Measurement:
     direction = job.pattern.removeprefix("rand")
+    options = f"""--norandommap --verify=crc32c --verify_interval=512 --lat_percentiles=1
+        --do_verify={int(direction == "read")}"""
     start_cpu = system.read_cpu_seconds()
-    fio_cpu = -sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-    options = f"""--time_based --runtime={seconds} --norandommap --verify=crc32c
-        --lat_percentiles=1 --verify_interval=512 --do_verify={int(direction == "read")}"""
-    report = json.loads(run_fio(system, job, options))["jobs"][0]
-    fio_cpu += sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    run = run_fio(system, job, f"{options} --time_based --runtime={seconds}")
     cpu = {role: total - start_cpu[role] for role, total in system.read_cpu_seconds().items()}
-    # fio reports the CPU time of its job threads alone.
-    generator_cpu = (report["usr_cpu"] + report["sys_cpu"]) / 100 * report["job_runtime"] / 1000
     if system.has_client_library:
-        cpu["library"] = fio_cpu - generator_cpu
-    results = report[direction]
+        startup = run_fio(system, job, f"{options} --number_ios=1")
+        cpu["library"] = run.other_cpu_seconds - startup.other_cpu_seconds
+    results = run.report[direction]
     percentiles = results["lat_ns"]["percentile"]
     return Measurement(
         iops=results["iops"],
         p50_us=percentiles["50.000000"] / 1000,
         p99_us=percentiles["99.000000"] / 1000,
         cpu_us={role: total * 1e6 / results["total_ios"] for role, total in cpu.items()},
-        generator_cpu_us=generator_cpu * 1e6 / results["total_ios"],
+        generator_cpu_us=run.job_cpu_seconds * 1e6 / results["total_ios"],
     )

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/byte_prefix.h"
+
 namespace flowdisk::nbd {
 namespace {
 
@@ -36,12 +38,6 @@ Operation get_operation(Command command) {
     default:
       return Operation::kZero;
   }
-}
-
-ByteSpan take_prefix(ByteSpan& bytes, size_t max_size) {
-  const ByteSpan prefix = bytes.first(std::min(bytes.size(), max_size));
-  bytes = bytes.subspan(prefix.size());
-  return prefix;
 }
 
 }  // namespace
@@ -231,7 +227,7 @@ bool Client::acquire_write_permission() {
       context_.backend.discard_requests(previous_id, /*only_writes=*/true);
     }
   }
-  return id_ == context_.writer_id;
+  return is_writer();
 }
 
 void Client::begin_disconnect() {

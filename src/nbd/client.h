@@ -58,6 +58,8 @@ class Client final : private ConnectionHandler {
   Client(uint64_t id, std::unique_ptr<Connection> connection, ExportContext& context);
 
   uint64_t get_id() const { return id_; }
+  /// Returns true if this is the newest connection that has written.
+  bool is_writer() const { return id_ == context_.writer_id; }
   bool is_negotiating() const { return handshake_ != nullptr; }
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return connection_ == nullptr && request_count_ == 0; }

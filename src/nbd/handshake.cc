@@ -1,7 +1,8 @@
 #include "nbd/handshake.h"
 
-#include <algorithm>
 #include <array>
+
+#include "base/byte_prefix.h"
 
 namespace flowdisk::nbd {
 namespace {
@@ -21,9 +22,8 @@ Handshake::Handshake(Connection& connection, const ExportDescription& descriptio
 
 Result<Handshake::State> Handshake::consume(ByteSpan& bytes) {
   while (true) {
-    const ByteSpan part = bytes.first(std::min(bytes.size(), field_size_ - field_bytes_.size()));
+    const ByteSpan part = take_prefix(bytes, field_size_ - field_bytes_.size());
     field_bytes_.insert(field_bytes_.end(), part.begin(), part.end());
-    bytes = bytes.subspan(part.size());
     if (field_bytes_.size() < field_size_) {
       return State::kInProgress;
     }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/byte_prefix.h"
+
 namespace flowdisk {
 namespace {
 
@@ -11,12 +13,6 @@ constexpr size_t kRetainedBodyBytes = 4 * kKiB;
 
 uint32_t compute_frame_checksum(const FrameHeader& header, ByteSpan body) {
   return compute_crc32c(body, compute_crc32c(view_bytes(header).subspan(sizeof(header.checksum))));
-}
-
-ByteSpan take_prefix(ByteSpan& bytes, size_t max_size) {
-  const ByteSpan prefix = bytes.first(std::min(max_size, bytes.size()));
-  bytes = bytes.subspan(prefix.size());
-  return prefix;
 }
 
 Result<> validate_header(const FrameHeader& header) {

@@ -26,6 +26,9 @@ bool is_memory_file(const FileDescriptor& file) {
          fstatfs(file.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
 }
 
+/// io_uring can complete an operation on a healthy device with these, which is known for SCSI.
+bool is_transient_error(int result) { return result == -EAGAIN || result == -EINTR; }
+
 class FileStorage final : public Storage {
  public:
   FileStorage(LinuxLoop& loop, FileDescriptor file, std::string path, uint64_t size)
@@ -62,6 +65,9 @@ class FileStorage final : public Storage {
           io_uring_prep_fsync(submission, file_.get(), IORING_FSYNC_DATASYNC);
         },
         lifetime_.guard([this, on_done = std::move(on_done)](int result, bool) mutable {
+          if (is_transient_error(result)) {
+            return sync(std::move(on_done));
+          }
           on_done(result < 0 ? make_system_error(-result, "cannot sync", path_) : Result<>());
         }));
   }
@@ -125,6 +131,8 @@ class FileStorage final : public Storage {
     const size_t size = request.buffer.size();
     if (std::cmp_equal(result, size)) {
       request.on_done({});
+    } else if (is_transient_error(result)) {
+      transfer(std::move(request));
     } else if (result > 0 && result % kStorageAlignment == 0) {
       request.offset += result;
       request.buffer = request.buffer.slice(result, size - result);
@@ -158,8 +166,9 @@ Result<FileDescriptor> open_direct(const std::string& path, bool may_create) {
   }
   // O_EXCL refuses a block device that is mounted or part of a volume.
   const int flags = exists && S_ISBLK(status.st_mode) ? O_EXCL : (may_create ? O_CREAT : 0);
-  FileDescriptor file(open(path.c_str(), flags | O_RDWR | O_DIRECT | O_CLOEXEC, 0600));
-  if (!file.is_open()) {
+  FileDescriptor file(open(path.c_str(), flags | O_RDWR | O_CLOEXEC, 0600));
+  // A tmpfs has no device to reach directly, and refuses O_DIRECT on Linux 6.1.
+  if (!file.is_open() || (!is_memory_file(file) && fcntl(file.get(), F_SETFL, O_DIRECT) != 0)) {
     return make_system_error(errno, "cannot open for direct I/O", path);
   }
   return file;

@@ -1,3 +1,7 @@
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
 #include "linux/file_storage.h"
 #include "linux/state_file.h"
 #include "unit/linux/loop_fixture.h"
@@ -42,6 +46,19 @@ TEST_P(StorageTest, StorageCompletesMoreOperationsThanTheRingHolds) {
                   [&](const Result<>& result) { success_count += result.has_value(); });
   }
   run_until([&] { return success_count == kReadCount; });
+}
+
+TEST_P(StorageTest, StorageUsesDirectIoExceptOnTmpfs) {
+  const auto storage = open_file_storage(*loop, get_path("device"), kMiB).value();
+  int descriptor = -1;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    if (std::error_code error; std::filesystem::equivalent(entry, get_path("device"), error)) {
+      descriptor = std::stoi(entry.path().filename());
+    }
+  }
+  struct statfs file_system{};
+  ASSERT_EQ(fstatfs(descriptor, &file_system), 0);
+  EXPECT_EQ((fcntl(descriptor, F_GETFL) & O_DIRECT) == 0, file_system.f_type == TMPFS_MAGIC);
 }
 
 TEST_P(StorageTest, ReadOfTruncatedStorageFails) {

@@ -103,6 +103,18 @@ TEST(SlowFailureDetection, EvictsNoServerInTenSaturatedMinutesWithSchedulingDela
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
 }
 
+TEST(FailureDetection, KeepsASlowedDeviceThatIsStillFast) {
+  SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 30'000}}});
+  cluster.add_disk().start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});
+  int eviction_count = 0;
+  cluster.on_map_change = [&](const pb::ClusterMap&) {
+    eviction_count += count_down_servers(cluster.get_map());
+  };
+  cluster.get_server(1).get_role().set_model_speed(0.05);
+  cluster.run_for(8s);
+  EXPECT_EQ(eviction_count, 0);
+}
+
 TEST(SlowFailureDetection, ReadmitsAFlappingServerLessAndLessOften) {
   constexpr int kFlapCount = 40;
   StormCluster cluster({}, 300);

@@ -132,7 +132,7 @@ void AttachedDisk::open_session(bool is_first) {
   });
   flow_ = context_.dispatcher.create_flow(attachment.disk(), *session_, get_share());
   apply_grant();
-  pipeline_.start(*flow_);
+  pipeline_.start(*flow_, *session_);
 }
 
 /// The state file was lost or rolled back, and with it the bound on the lead.
@@ -149,8 +149,9 @@ void AttachedDisk::handle_exclusive() {
   LimitGate& gate = pipeline_.get_gate();
   if (!is_draining_ && !get_attachment().is_predecessor_released() &&
       stored_.exclusive_attach_epoch() != session.attach_epoch) {
-    // The predecessor may have run until the fence, however long that took.
-    gate.restart(std::max(gate.compute_lead(), gate.compute_worst_lead() - kReadLeaseWait));
+    // The fence was `kReadLeaseWait` ago, and the predecessor may have replied for one more lease.
+    gate.restart(std::max(gate.compute_lead(),
+                          gate.compute_worst_lead() + OwnershipLease::kDuration - kReadLeaseWait));
   }
   is_exclusive_ = true;
   stored_.set_exclusive_attach_epoch(session.attach_epoch);

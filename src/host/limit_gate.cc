@@ -36,7 +36,7 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   const bool is_reply = stage == Limiter::Stage::kReply;
   Limiter::Release release = limiter_.get_release(stage, cost, arrival_time, now);
   if (is_reply && now - std::max({release.time, dispatch_time, start_time_}) > kReadLease) {
-    // After such a stall another host may own the disk and have used the budget.
+    // After such a stall a successor whose fence is still incomplete may have used the budget.
     restart(Duration::zero());
     release = limiter_.get_release(stage, cost, arrival_time, now);
   }

@@ -14,6 +14,7 @@ class LimitGate {
             Callback<bool()> has_unread_replies);
 
   void set_limits(const Limits& limits) { limiter_.set_limits(limits, loop_.now()); }
+  bool is_limited() const { return limiter_.is_limited(); }
   /// Empties the budgets, and admits nothing for `lead`.
   void restart(Duration lead);
   /// Returns the end of the delay that `restart` imposed.

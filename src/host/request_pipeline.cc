@@ -32,6 +32,8 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_requ
       on_request_held_(std::move(on_request_held)),
       advance_timer_(context.loop, [this] { advance_queues(); }),
       gate_(context.loop, context.store, advance_timer_, std::move(has_unread_replies)),
+      lease_(context.loop, context.pool, disk,
+             [this](IoResult result) { handle_probe_result(result); }),
       meter_(context.meters, context.loop.now()) {}
 
 void RequestPipeline::submit(nbd::Request request) {
@@ -85,9 +87,10 @@ void RequestPipeline::set_policy(const pb::FlowPolicy& policy) {
   advance_timer_.start_soon();
 }
 
-void RequestPipeline::start(Flow& flow) {
+void RequestPipeline::start(Flow& flow, DiskSession& session) {
   mode_ = Mode::kServing;
   flow_ = &flow;
+  lease_.set_session(session);
   last_flow_wait_time_ = {};
   waiting_.splice(waiting_.end(), held_);
   advance_timer_.start_soon();
@@ -189,13 +192,12 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
   meter_.record_completion(entry->request.operation, entry->cost, entry->dispatch, is_success,
                            context_.loop.now());
   if (is_success) {
+    lease_.record_success(entry->dispatch.time);
     entry->reply = std::move(reply);
     completed_.splice(completed_.end(), dispatched_, entry);
     send_replies();
   } else if (reply.result == IoResult::kFenced && mode_ == Mode::kHolding) {
-    // The drain outlasted the manager's timeout. The client has not seen a reply, so it has not
-    // let the other host write yet, and the request can run again.
-    held_.splice(held_.begin(), dispatched_, entry);
+    hold_fenced_request(dispatched_, entry);
   } else {
     fail_request(dispatched_, entry, describe_failure(reply.result));
   }
@@ -204,8 +206,32 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
   }
 }
 
+void RequestPipeline::hold_fenced_request(Queue& queue, Queue::iterator entry) {
+  if (changes_data(entry->request.operation) && !entry->request.client->is_writer()) {
+    // A second run would be ordered after the writes of the newer connection.
+    fail_request(queue, entry, describe_failure(std::nullopt));
+    return;
+  }
+  // The client has not seen a reply, so it has not let the other host write yet.
+  held_.splice(held_.begin(), queue, entry);
+}
+
+void RequestPipeline::handle_probe_result(IoResult result) {
+  if (result == IoResult::kFenced && mode_ == Mode::kHolding) {
+    while (!completed_.empty()) {
+      hold_fenced_request(completed_, std::prev(completed_.end()));
+    }
+  }
+  advance_timer_.start_soon();
+}
+
+bool RequestPipeline::admit_reply(const Entry& entry) {
+  return (!gate_.is_limited() || lease_.ensure_valid(entry.request.header.range.offset)) &&
+         pass_limiter(Limiter::Stage::kReply, entry);
+}
+
 void RequestPipeline::send_replies() {
-  while (!completed_.empty() && pass_limiter(Limiter::Stage::kReply, completed_.front())) {
+  while (!completed_.empty() && admit_reply(completed_.front())) {
     Entry& entry = completed_.front();
     const nbd::Request& request = entry.request;
     meter_.record_departure(request.operation, entry.cost, /*is_success=*/true);

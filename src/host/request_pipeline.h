@@ -9,6 +9,7 @@
 
 #include "host/host_context.h"
 #include "host/limit_gate.h"
+#include "host/ownership_lease.h"
 #include "nbd/client.h"
 
 namespace flowdisk::host {
@@ -33,8 +34,8 @@ class RequestPipeline final : public nbd::Backend {
   LimitGate& get_gate() { return gate_; }
   const LimitGate& get_gate() const { return gate_; }
 
-  /// Sends requests to `flow`, which must stay valid until a drain ends.
-  void start(Flow& flow);
+  /// Sends requests to `flow`. It and its `session` must stay valid until a drain ends.
+  void start(Flow& flow, DiskSession& session);
   /// Holds new and waiting requests. Runs `on_drained` once the others have their replies, never
   /// inside a call from the flow.
   void drain(Task on_drained);
@@ -63,6 +64,11 @@ class RequestPipeline final : public nbd::Backend {
   bool pass_limiter(Limiter::Stage stage, const Entry& entry);
   void dispatch_requests();
   void handle_completion(Queue::iterator entry, DiskReply reply);
+  /// For a request that a drain could not complete before the fence.
+  void hold_fenced_request(Queue& queue, Queue::iterator entry);
+  void handle_probe_result(IoResult result);
+  /// Like `pass_limiter`, and also requires the lease of a limited disk.
+  bool admit_reply(const Entry& entry);
   void send_replies();
   void fail_request(Queue& queue, Queue::iterator entry, const nbd::RequestError& error);
   void fail_fenced_requests();
@@ -87,6 +93,7 @@ class RequestPipeline final : public nbd::Backend {
   Time resend_end_time_ = Time::min();
   Timer advance_timer_;
   LimitGate gate_;
+  OwnershipLease lease_;
   FlowMeter meter_;
   Time recovery_time_ = Time::min();
   Time last_sample_time_;

@@ -8,6 +8,8 @@ namespace {
 /// How long a connected host may take to finish its requests and release a disk. After that the
 /// next owner fences it and waits for the read leases.
 constexpr Duration kReleaseTimeout = 3s;
+/// The same for a forced attachment, for which the host finishes no request.
+constexpr Duration kForcedReleaseTimeout = 500ms;
 constexpr Duration kWaitInterval = 50ms;
 /// A larger status is ignored.
 constexpr size_t kMaxStatusBytes = 16 * kKiB;
@@ -53,7 +55,8 @@ void AttachmentFeed::handle_disk_changed(const pb::DiskRecord* before,
   if (before->host() != after->host() && peers_.is_connected(Role::kHost, before->host())) {
     end_release(after->id());
     state->releasing_host = before->host();
-    state->release_deadline = loop_.now() + kReleaseTimeout;
+    const bool is_forced = !after->host().empty() && !is_exported_by(*after, before->host());
+    state->release_deadline = loop_.now() + (is_forced ? kForcedReleaseTimeout : kReleaseTimeout);
     release_deadlines_.emplace(state->release_deadline, after->id());
   }
 }

@@ -143,6 +143,48 @@ TEST_P(LimitAcrossOwners, AgentRestartWithAnEmptyStateFile) {
   cluster.get_host(0).start();
 }
 
+/// The parameter tells whether the host is paused while it loses the disk.
+class DeposedHost : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Limit, DeposedHost, testing::Bool());
+
+TEST_P(DeposedHost, QueuedRepliesDoNotUseTheBudgetOfTheNextOwner) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.limit = 10});
+  disk.start_workload(kSectorFlood);
+  cluster.run_for(6s);
+  // The whole queue completes together after this outage, and its replies take 13 s.
+  cluster.get_network().block_both_ways({.source = "host-0"});
+  cluster.run_for(14s);
+  cluster.get_network().heal_all();
+  const double heal_time = cluster.get_seconds();
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return disk.measure_period({heal_time, cluster.get_seconds()}).request_count > 5; }));
+  cluster.get_network().block_both_ways({.source = "host-0"});
+  cluster.get_host(0).set_paused(GetParam());
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  disk.start_workload(kSectorFlood);
+  cluster.run_for(15s);
+  cluster.get_host(0).set_paused(false);
+  cluster.run_for(15s);
+  const check::LimitResult result = check::check_limits(disk.get_record());
+  EXPECT_EQ(result.exceeded_count, 0) << result.peak_ratio << " at " << result.peak_time;
+  EXPECT_GE(result.peak_ratio, 0.98);
+}
+
+TEST(Limit, ForcedAttachFromAPausedHostStallsLessThanSevenSeconds) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.limit = 500});
+  disk.start_workload(kSectorFlood);
+  cluster.run_for(6s);
+  cluster.get_host(0).set_paused(true);
+  const double pause_time = cluster.get_seconds();
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  ASSERT_TRUE(disk.get_client().execute_request(RequestType::kRead, {0, kSectorBytes}));
+  fmt::print("stall: {:.2f} s\n", cluster.get_seconds() - pause_time);
+  EXPECT_LT(cluster.get_seconds() - pause_time, 7);
+}
+
 TEST(Limit, PolicyChangeTakesEffectWithinASecond) {
   SimCluster cluster;
   SimDisk& disk = cluster.add_disk({.name = "disk"});

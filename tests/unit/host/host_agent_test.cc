@@ -286,6 +286,32 @@ TEST_F(HostAgentTest, OwnerCompletesItsRequestsBeforeItStandsBy) {
   EXPECT_FALSE(pool.has_session);
 }
 
+TEST_F(HostAgentTest, HandoverDoesNotRetryTheWriteOfASupersededConnection) {
+  send_update();
+  pool.is_stalled = true;
+  RawClient& old_client = connect_and_write();
+  RawClient& new_client = connect_and_write();
+  move_ownership(/*is_standby=*/true);
+  pool.is_fencing = true;
+  simulation.run_for(20ms);
+  pool = {};
+  move_ownership(/*is_standby=*/false);
+  EXPECT_EQ(old_client.receive_reply(), (SimpleReply{1, EPERM}));
+  EXPECT_EQ(new_client.receive_reply(), (SimpleReply{1, 0}));
+  EXPECT_EQ(pool.submitted_fragment_count, 1);
+}
+
+TEST_F(HostAgentTest, LimitedDiskConfirmsItsOwnershipBeforeALateReply) {
+  attachment.mutable_policy()->set_limit(100);
+  send_update();
+  pool.is_stalled = true;
+  RawClient& client = connect_and_write();
+  simulation.run_for(2s);
+  pool.is_stalled = false;
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
+  EXPECT_EQ(pool.submitted_fragment_count, 2);
+}
+
 TEST_F(HostAgentTest, RetriesARequestThatIsFencedDuringAHandover) {
   send_update();
   pool.is_stalled = true;

@@ -1,0 +1,35 @@
+// Evidence that no other host has fenced a disk's session. A limited disk needs it for each reply,
+// because a deposed host would otherwise spend its successor's budget (journal/limiter.md).
+#pragma once
+
+#include "replication/pool_client.h"
+
+namespace flowdisk::host {
+
+class OwnershipLease {
+ public:
+  /// The lease lasts this long from the dispatch of a request that succeeded, so it ends at most
+  /// this long after a fence.
+  static constexpr Duration kDuration = 1s;
+
+  /// `on_probe_done` receives the result of each probe.
+  OwnershipLease(EventLoop& loop, const PoolClient& pool, DiskId disk,
+                 Callback<void(IoResult)> on_probe_done);
+
+  /// `session` must be valid in each later call of `ensure_valid`. It replaces a destroyed one.
+  void set_session(DiskSession& session);
+  void record_success(Time dispatch_time);
+  /// Returns true if the lease is valid. Otherwise probes a server of the sector at `offset`.
+  bool ensure_valid(uint64_t offset);
+
+ private:
+  EventLoop& loop_;
+  const PoolClient& pool_;
+  const DiskId disk_;
+  Callback<void(IoResult)> on_probe_done_;
+  DiskSession* session_ = nullptr;
+  Time expiry_ = Time::min();
+  bool is_probing_ = false;
+};
+
+}  // namespace flowdisk::host

@@ -15,6 +15,10 @@ constexpr double kDeepQueueTimeAtMaximum = 0.1;
 constexpr double kDeepQueueMeanFraction = 0.6;
 /// A paced client with a shallow queue is often at its maximum, so only the mean tells.
 constexpr double kShallowQueueMeanFraction = 0.85;
+/// A backlogged client is assumed to ask for its reservation after this many intervals, or when it
+/// completes this multiple of its mean rate.
+constexpr int kBriefBacklogIntervalCount = 2;
+constexpr double kRisenDemandFactor = 1.5;
 /// The ratio of the idle pool's typical latency to its minimum.
 constexpr int kTypicalLatencyFactor = 2;
 constexpr Duration kLatencyMargin = 500us;
@@ -53,12 +57,38 @@ Time UnmetDetector::record_dispatch(uint64_t units, Time now) {
   };
   reference_time_ = std::min(std::max(reference_time_, now) + get_service_time(units),
                              now + get_service_time(outstanding_units_));
-  return reference_time_ + kOverdueTolerance;
+  return reference_time_ + kOverdueTolerance - estimate_client_wait(units, now);
+}
+
+Duration UnmetDetector::estimate_client_wait(uint64_t units, Time now) {
+  if (depth_ > queue_depth_ || (full_queue_ && ++full_queue_->dispatch_count > queue_depth_)) {
+    full_queue_.reset();
+  }
+  queue_depth_ = std::max(queue_depth_, depth_);
+  if (mean_rate_ == 0 || current_.depth_integral < current_.latency_allowance) {
+    full_queue_.reset();
+    return {};
+  }
+  const Time arrival_time =
+      full_queue_
+          ? std::min(now, full_queue_->expected_arrival_time + from_seconds(units / mean_rate_))
+          : now;
+  if (depth_ == queue_depth_ && depth_ >= kMinDeepQueueDepth) {
+    full_queue_ = FullQueuePeriod{arrival_time};
+  } else if (full_queue_) {
+    full_queue_->expected_arrival_time = arrival_time;
+  }
+  return now - arrival_time;
 }
 
 void UnmetDetector::record_completion(uint64_t units, Duration latency_allowance, Time now) {
   advance_time(now);
-  --depth_;
+  if (2 * --depth_ < queue_depth_) {
+    full_queue_.reset();
+  }
+  if (reservation_ > 0) {
+    history_.record_completion(units, now);
+  }
   outstanding_units_ -= units;
   current_.completed_units += units;
   current_.max_request_units = std::max(current_.max_request_units, units);
@@ -73,35 +103,41 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   while (intervals_.front().end_time <= now - kPolicyWindow) {
     intervals_.pop_front();
   }
-  const uint32_t max_depth = std::ranges::max(intervals_, {}, &Interval::max_depth).max_depth;
-  update_backlog_lag(max_depth);
+  const Interval sum = sum_intervals(now);
+  queue_depth_ = sum.max_depth;
+  mean_rate_ = std::min(reservation_, sum.completed_units / to_seconds(now - sum.start_time));
+  update_backlog_lag();
   const size_t backlogged_count = std::ranges::count_if(
-      intervals_, [&](const Interval& interval) { return interval.is_backlogged(max_depth); });
+      intervals_, [&](const Interval& interval) { return interval.is_backlogged(queue_depth_); });
   const bool was_always_active = intervals_.front().start_time <= now - kPolicyWindow &&
                                  std::ranges::count(intervals_, 0U, &Interval::max_depth) == 0;
-  const bool is_demanding =
-      std::ranges::any_of(intervals_, &Interval::has_overdue_request) ||
-      (was_always_active && 2 * backlogged_count > intervals_.size() &&
-       intervals_.front().is_backlogged(max_depth) && intervals_.back().is_backlogged(max_depth));
-  return is_demanding ? find_shortfall(now) : std::nullopt;
+  const bool is_demanding = std::ranges::any_of(intervals_, &Interval::has_overdue_request) ||
+                            (was_always_active && 2 * backlogged_count > intervals_.size() &&
+                             intervals_.front().is_backlogged(queue_depth_) &&
+                             intervals_.back().is_backlogged(queue_depth_));
+  const std::optional<double> shortfall = is_demanding ? find_shortfall(sum) : std::nullopt;
+  previous_reservation_ = mean_rate_ >= sum.reservation ? sum.reservation : 0;
+  history_.erase_before(now - kPolicyWindow);
+  return shortfall;
 }
 
-void UnmetDetector::update_backlog_lag(uint32_t queue_depth) {
+void UnmetDetector::update_backlog_lag() {
   Interval& latest = intervals_.back();
   const Duration length = latest.end_time - latest.start_time;
-  if (latest.reservation == 0 || !latest.is_backlogged(queue_depth)) {
-    backlog_lag_.reset();
+  if (latest.reservation == 0 || !latest.is_backlogged(queue_depth_)) {
+    backlog_lag_ = {};
+    backlog_interval_count_ = 0;
     return;
   }
   // A paced client may fill its queue briefly, so at first assume that it asks for its mean rate.
-  double rate = latest.reservation;
-  if (!backlog_lag_) {
-    rate = find_shortfall(latest.end_time).value_or(rate);
-  }
-  backlog_lag_ = std::max(
-      0ns, backlog_lag_.value_or(0ns) + length - from_seconds(latest.completed_units / rate));
+  const bool has_demand_risen =
+      ++backlog_interval_count_ > kBriefBacklogIntervalCount ||
+      latest.completed_units > kRisenDemandFactor * mean_rate_ * to_seconds(length);
+  const double rate =
+      has_demand_risen ? latest.reservation : std::min(latest.reservation, mean_rate_);
+  backlog_lag_ = std::max(0ns, backlog_lag_ + length - from_seconds(latest.completed_units / rate));
   latest.has_overdue_request |=
-      *backlog_lag_ > kOverdueTolerance + from_seconds(latest.max_request_units / rate);
+      backlog_lag_ > kOverdueTolerance + from_seconds(latest.max_request_units / rate);
 }
 
 bool UnmetDetector::Interval::is_backlogged(uint32_t queue_depth) const {
@@ -125,22 +161,36 @@ void UnmetDetector::advance_time(Time now) {
   }
 }
 
-std::optional<double> UnmetDetector::find_shortfall(Time now) const {
-  Interval sum{.start_time = now - kPolicyWindow, .reservation = reservation_};
+UnmetDetector::Interval UnmetDetector::sum_intervals(Time now) const {
+  Interval sum{.start_time = now - kPolicyWindow, .end_time = now, .reservation = reservation_};
   for (const Interval& interval : intervals_) {
     if (interval.max_depth > 0) {
       sum.start_time = std::min(sum.start_time, interval.start_time);
       sum.reservation = std::min(sum.reservation, interval.reservation);
       sum.completed_units += interval.completed_units;
       sum.max_request_units = std::max(sum.max_request_units, interval.max_request_units);
+      sum.max_depth = std::max(sum.max_depth, interval.max_depth);
     }
   }
-  const double seconds = to_seconds(now - sum.start_time);
+  return sum;
+}
+
+std::optional<double> UnmetDetector::find_shortfall(const Interval& sum) const {
   // Whole requests complete, so a window may be short by one without any lack of service.
-  if (sum.completed_units + sum.max_request_units >= sum.reservation * seconds) {
-    return std::nullopt;
+  const auto is_short = [&](uint64_t units, double reservation, Duration length) {
+    return units + sum.max_request_units < reservation * to_seconds(length);
+  };
+  const std::optional<uint64_t> lowest_units =
+      history_.count_lowest_window(intervals_.back().start_time - kPolicyWindow, sum.end_time);
+  if (lowest_units &&
+      is_short(*lowest_units, std::min(sum.reservation, previous_reservation_), kPolicyWindow)) {
+    return *lowest_units / to_seconds(kPolicyWindow);
   }
-  return sum.completed_units / seconds;
+  const Duration length = sum.end_time - sum.start_time;
+  if (is_short(sum.completed_units, sum.reservation, length)) {
+    return sum.completed_units / to_seconds(length);
+  }
+  return std::nullopt;
 }
 
 }  // namespace flowdisk

@@ -2,7 +2,8 @@
 //
 // A window that delivered less than the reservation is a miss only if the flow asked for more,
 // which a host can observe in two ways (journal/unmet-detection.md):
-// - a request was overdue against a dedicated device with the reserved rate; or
+// - a request was overdue against a dedicated device with the reserved rate, counting the
+//   estimated wait in a client whose queue is full; or
 // - the client kept its queue full, and would have completed more at the idle pool's latency.
 //
 // Requests count from the time at which the limiter releases them.
@@ -13,6 +14,7 @@
 #include <optional>
 
 #include "base/types.h"
+#include "qos/completion_history.h"
 
 namespace flowdisk {
 
@@ -70,11 +72,24 @@ class UnmetDetector {
     bool is_backlogged(uint32_t queue_depth) const;
   };
 
+  /// A period in which the client keeps refilling its queue to `queue_depth_`.
+  struct FullQueuePeriod {
+    /// When the latest request would have arrived at `mean_rate_`.
+    Time expected_arrival_time;
+    /// Since the queue was last full.
+    uint32_t dispatch_count = 0;
+  };
+
   void advance_time(Time now);
-  /// Estimates the delay of the requests that wait in a client whose queue is full.
-  void update_backlog_lag(uint32_t queue_depth);
-  /// Returns the window's delivered units per second if they are below the reservation.
-  std::optional<double> find_shortfall(Time now) const;
+  /// Returns how long the request that has just been dispatched may have waited in its client.
+  Duration estimate_client_wait(uint64_t units, Time now);
+  /// Detects a client whose queue is full for whole intervals, and whose demand may have risen.
+  void update_backlog_lag();
+  /// Returns the sum of the active intervals, extended to a whole window.
+  Interval sum_intervals(Time now) const;
+  /// Returns the units per second of the lowest window since the previous evaluation, if they are
+  /// below the reservation.
+  std::optional<double> find_shortfall(const Interval& sum) const;
 
   double reservation_ = 0;
   std::deque<Interval> intervals_;
@@ -83,7 +98,15 @@ class UnmetDetector {
   /// When the dedicated device would complete the latest request.
   Time reference_time_;
   /// How far the latest consecutive backlogged intervals have fallen behind the reservation.
-  std::optional<Duration> backlog_lag_;
+  Duration backlog_lag_{};
+  int backlog_interval_count_ = 0;
+  std::optional<FullQueuePeriod> full_queue_;
+  /// The highest depth, and the rate up to the reservation, of the latest window.
+  uint32_t queue_depth_ = 0;
+  double mean_rate_ = 0;
+  CompletionHistory history_;
+  /// The reservation of the previous evaluation's window if that window delivered it, else 0.
+  double previous_reservation_ = 0;
   uint32_t depth_ = 0;
   uint64_t outstanding_units_ = 0;
 };

@@ -163,6 +163,8 @@ TEST_F(UnmetReport, EventCoversTheWholeStallOfAHost) {
 class UnmetAgreement : public testing::TestWithParam<int> {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UnmetAgreement, testing::Range(1, 7));
+/// Brief full queues, and a shortfall between two evaluations.
+INSTANTIATE_TEST_SUITE_P(Marginal, UnmetAgreement, testing::Values(45, 109, 153, 219));
 
 TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
   SimCluster cluster(
@@ -195,14 +197,9 @@ TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
         !call_api_checked(cluster, "GET", "/v1/events?disk=" + disk->get_name())
              .at("items")
              .empty();
-    EXPECT_TRUE(is_reported || result.lowest_ratio > 0.98) << disk->get_name();
+    EXPECT_TRUE(is_reported || result.missed_count == 0) << disk->get_name();
     const Duration max_latency = disk->measure_period({0, cluster.get_seconds()}).max_latency;
-    // A host cannot see how much a client with a full queue holds back.
-    const bool was_queue_full = std::ranges::any_of(
-        disk->get_record().requests,
-        [](const check::Request& request) { return request.issued > request.scheduled; });
-    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms || was_queue_full)
-        << disk->get_name();
+    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms) << disk->get_name();
   }
 }
 

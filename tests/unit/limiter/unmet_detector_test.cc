@@ -112,6 +112,19 @@ TEST_F(UnmetDetectorTest, StallIsMetIfTheWindowStillDeliversTheReservation) {
   EXPECT_EQ(count_missed_windows(10s), 0);
 }
 
+TEST(CompletionHistory, FindsTheLowestWindowBetweenTwoEvaluations) {
+  CompletionHistory history;
+  const Time start_time(100s);
+  history.record_completion(7, start_time);
+  history.record_completion(3, start_time + 1s);
+  history.record_completion(9, start_time + 5100ms);
+  EXPECT_EQ(history.count_lowest_window(start_time, start_time + 4s), std::nullopt);
+  EXPECT_EQ(history.count_lowest_window(start_time, start_time + 5s), 10);
+  EXPECT_EQ(history.count_lowest_window(start_time, start_time + 5250ms), 3);
+  history.erase_before(start_time + 250ms);
+  EXPECT_EQ(history.count_lowest_window(start_time + 250ms, start_time + 5250ms), 12);
+}
+
 TEST_F(UnmetDetectorTest, RaisedReservationDoesNotApplyToThePast) {
   service_time = 490us;
   start_closed_loop(64);

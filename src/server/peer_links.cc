@@ -1,6 +1,7 @@
 #include "server/peer_links.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace flowdisk {
@@ -126,6 +127,9 @@ void PeerLinks::handle_closed(ServerId server, uint32_t path, const Error& error
   const bool is_refused = error.code == ErrorCode::kConnectionRefused;
   const bool had_answered = links_[server][path].has_answered;
   close_link(links_[server][path]);
+  if (std::cmp_greater_equal(path, context_.maps.get_map().servers(server).addresses_size())) {
+    return;  // An update of the server has removed the path.
+  }
   if (had_answered) {
     // A refusal then reveals a crash long before the heartbeat timeout.
     connect(server, path);

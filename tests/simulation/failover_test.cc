@@ -115,6 +115,19 @@ TEST(FailureDetection, KeepsASlowedDeviceThatIsStillFast) {
   EXPECT_EQ(eviction_count, 0);
 }
 
+TEST(FailureDetection, PeersSurviveTheRemovalOfAServersSecondAddress) {
+  SimCluster cluster;
+  cluster.add_disk().start_workload({.rate = 100});
+  const nlohmann::json body{
+      {"addresses", nlohmann::json::array({cluster.get_map().servers(1).addresses(0)})}};
+  ASSERT_EQ(cluster.call_api("PUT", "/v1/servers/server-1", body).status, 200);
+  cluster.run_for(3s);
+  cluster.get_server(1).restart();
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.wait_until_replicated());
+  EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
+}
+
 TEST(SlowFailureDetection, ReadmitsAFlappingServerLessAndLessOften) {
   constexpr int kFlapCount = 40;
   StormCluster cluster({}, 300);

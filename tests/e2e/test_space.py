@@ -11,9 +11,8 @@ KIB = 1 << 10
 MIB = 1 << 20
 TIB = 1 << 40
 CHUNK_BYTES = 256 * KIB
-SERVER_BYTES = 48 * MIB
-# With a third server, a failover on a busy machine would change the usable space.
-SERVER_COUNT = 2
+SERVER_BYTES = 32 * MIB
+SERVER_COUNT = 3
 RAW_POOL_BYTES = SERVER_COUNT * SERVER_BYTES
 
 

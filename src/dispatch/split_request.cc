@@ -3,26 +3,14 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/byte_ranges.h"
+
 namespace flowdisk {
 namespace {
 
 Buffer get_zero_buffer(size_t size) {
   thread_local const Buffer zeros = Buffer::allocate_zeroed(kMaxFragmentBytes);
   return zeros.slice(0, size);
-}
-
-/// Sorts disjoint `ranges` and joins the adjacent ones.
-void coalesce_ranges(std::vector<ByteRange>& ranges) {
-  std::ranges::sort(ranges);
-  size_t count = 0;
-  for (const ByteRange range : ranges) {
-    if (count > 0 && ranges[count - 1].end() == range.offset) {
-      ranges[count - 1].length += range.length;
-    } else {
-      ranges[count++] = range;
-    }
-  }
-  ranges.resize(count);
 }
 
 }  // namespace
@@ -101,7 +89,7 @@ void SplitRequest::deliver_reply() {
   if (reply_.result != IoResult::kOk) {
     reply_ = {.result = reply_.result};
   }
-  coalesce_ranges(reply_.allocated_ranges);
+  reply_.allocated_ranges = merge_ranges(std::move(reply_.allocated_ranges));
   request_.on_done(std::move(reply_));
 }
 

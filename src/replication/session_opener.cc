@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/byte_ranges.h"
 #include "base/safety_rule.h"
 #include "protocol/session_codec.h"
 
@@ -10,19 +11,6 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kOpenInterval = 50ms;
-
-std::vector<ByteRange> merge_ranges(std::vector<ByteRange> ranges) {
-  std::ranges::sort(ranges);
-  std::vector<ByteRange> merged;
-  for (const ByteRange range : ranges) {
-    if (!merged.empty() && range.offset <= merged.back().end()) {
-      merged.back().length = std::max(merged.back().end(), range.end()) - merged.back().offset;
-    } else {
-      merged.push_back(range);
-    }
-  }
-  return merged;
-}
 
 }  // namespace
 

@@ -4,9 +4,11 @@
 
 namespace flowdisk {
 
-BackgroundThread::BackgroundThread(LinuxLoop& loop, const char* name)
-    : loop_(loop), thread_([this] { run_tasks(); }) {
-  pthread_setname_np(thread_.native_handle(), name);
+BackgroundThread::BackgroundThread(LinuxLoop& loop, const char* name, uint32_t thread_count)
+    : loop_(loop) {
+  while (threads_.size() < thread_count) {
+    pthread_setname_np(threads_.emplace_back([this] { run_tasks(); }).native_handle(), name);
+  }
 }
 
 BackgroundThread::~BackgroundThread() {
@@ -15,13 +17,15 @@ BackgroundThread::~BackgroundThread() {
     is_stopping_ = true;
   }
   changed_.notify_one();
-  thread_.join();
+  for (std::thread& thread : threads_) {
+    thread.join();
+  }
 }
 
-void BackgroundThread::add_task(Task task) {
+void BackgroundThread::add_task(bool is_urgent, Task task) {
   {
     const std::lock_guard lock(mutex_);
-    tasks_.push_back(std::move(task));
+    (is_urgent ? urgent_tasks_ : tasks_).push_back(std::move(task));
   }
   changed_.notify_one();
 }
@@ -29,12 +33,14 @@ void BackgroundThread::add_task(Task task) {
 void BackgroundThread::run_tasks() {
   while (true) {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    changed_.wait(lock,
+                  [this] { return is_stopping_ || !urgent_tasks_.empty() || !tasks_.empty(); });
     if (is_stopping_) {
       return;
     }
-    Task task = std::move(tasks_.front());
-    tasks_.pop_front();
+    std::deque<Task>& queue = urgent_tasks_.empty() ? tasks_ : urgent_tasks_;
+    Task task = std::move(queue.front());
+    queue.pop_front();
     lock.unlock();
     task();
   }

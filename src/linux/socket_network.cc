@@ -18,7 +18,7 @@ class SocketNetwork final : public Network {
       : config_(std::move(config)),
         tls_(std::move(tls)),
         executor_(loop, config_.io_thread_count, config_.offload_threshold),
-        handshake_thread_(loop, "tls-handshake"),
+        handshake_thread_(loop, "tls-handshake", 1 + config_.io_thread_count / 2),
         resolver_thread_(loop, "resolver"),
         context_{loop,
                  {loop, *tls_, handshake_thread_, config_.handshake_timeout},

@@ -37,9 +37,18 @@ class TlsHandshake::Session {
   int get_descriptor() const { return request_.descriptor.get(); }
   const std::string& get_address() const { return request_.address; }
 
+  bool is_newly_accepted() const {
+    return !request_.expected_peer && SSL_get_state(tls_.get()) == TLS_ST_BEFORE;
+  }
+
   /// Returns the poll events to wait for, or 0 when the socket is established.
   Result<uint32_t> advance() {
     errno = 0;
+    // In a burst, the peer may have timed out while the connection was queued.
+    if (pollfd state{get_descriptor(), POLLRDHUP}; is_newly_accepted() && poll(&state, 1, 0) > 0) {
+      return std::unexpected(
+          make_socket_error(ECONNRESET, "TLS handshake failed with", request_.address));
+    }
     if (!peer_) {
       if (const int result = SSL_do_handshake(tls_.get()); result <= 0) {
         return classify_result(result);
@@ -136,6 +145,9 @@ TlsHandshake::TlsHandshake(const HandshakeContext& context, HandshakeRequest req
 }
 
 void TlsHandshake::start_step() {
+  // New connections wait for the started and outgoing ones. In arrival order, a burst would make
+  // every handshake time out halfway, and its retries would sustain the burst.
+  const bool is_urgent = !session_->is_newly_accepted();
   thread_.run(
       lifetime_, [session = session_] { return session->advance(); },
       [this](Result<uint32_t> events) {
@@ -149,7 +161,8 @@ void TlsHandshake::start_step() {
         } else {
           finish(session_->take_socket());
         }
-      });
+      },
+      is_urgent);
 }
 
 void TlsHandshake::finish(Result<EstablishedSocket> result) {

@@ -13,6 +13,15 @@ constexpr size_t kMaxDelayCount = 256;
 /// Without delay samples for this long, the limit ends.
 constexpr Duration kFeedbackTimeout = 1s;
 
+/// A bottleneck is confirmed by a delay above `kLongQueueDelay` that lasts for `kConfirmationTime`.
+constexpr Duration kLongQueueDelay = 10ms;
+constexpr Duration kLongQueueDelayAtDeviceRate = 50ms;
+constexpr double kDeviceRateFraction = 0.8;
+constexpr Duration kConfirmationTime = 300ms;
+/// A short queue proves nothing, so the limit is then lifted until the queue confirms it again.
+constexpr Duration kConfirmationLifetime = 10s;
+constexpr Duration kReconfirmationTime = 50ms;
+
 /// The target rises by `kMaxExtraDelay` in `kRelaxationTime`.
 constexpr Duration kMaxExtraDelay = 20ms;
 constexpr Duration kRelaxationTime = 10s;
@@ -77,11 +86,32 @@ std::optional<double> CongestionLimiter::get_capacity(Time now) const {
   return std::max(capacity_, throughput_);
 }
 
+bool CongestionLimiter::confirm_bottleneck(Time now, Duration delay) {
+  const bool has_carried_device_rate =
+      device_rate_ && peak_throughput_ > kDeviceRateFraction * *device_rate_;
+  if (delay <= (has_carried_device_rate ? kLongQueueDelayAtDeviceRate : kLongQueueDelay)) {
+    long_queue_start_.reset();
+  } else {
+    long_queue_start_ = long_queue_start_.value_or(now);
+    const bool has_just_expired =
+        now >= confirmation_expiry_ && now - confirmation_expiry_ < kConfirmationTime;
+    if (now - *long_queue_start_ >= (has_just_expired ? kReconfirmationTime : kConfirmationTime)) {
+      confirmation_expiry_ = now + kConfirmationLifetime;
+    }
+  }
+  return now < confirmation_expiry_;
+}
+
 void CongestionLimiter::update_rate(Time now, Duration delay) {
   const double interval = to_seconds(now - std::exchange(interval_start_, now));
   const double step = std::min(interval, kThroughputSeconds);
   throughput_ = std::lerp(throughput_, std::exchange(delivered_units_, 0) / interval,
                           step / kThroughputSeconds);
+  peak_throughput_ = std::max(throughput_, peak_throughput_ / (1 + interval / kPeakSeconds));
+  if (!confirm_bottleneck(now, delay)) {
+    is_limiting_ = false;
+    return;
+  }
   if (delay > options_.target_delay) {
     const bool is_new_congestion = now - std::exchange(congestion_time_, now) > kCapacityLifetime;
     congested_seconds_ =
@@ -101,7 +131,6 @@ void CongestionLimiter::update_rate(Time now, Duration delay) {
   }
   const double drain_fraction =
       std::min(kMaxDrainFraction, to_seconds(delay - target) / kDrainSeconds);
-  peak_throughput_ = std::max(throughput_, peak_throughput_ / (1 + interval / kPeakSeconds));
   rate_ = std::max({kMinRate, options_.min_peak_fraction * peak_throughput_,
                     bottleneck_rate_ * (1 - drain_fraction)});
 }

@@ -11,7 +11,8 @@
 namespace flowdisk {
 
 /// A token bucket at the rate that the bottleneck delivers, less the rate that drains its queue to
-/// the target. It limits nothing until the queueing delay exceeds the target.
+/// the target. It limits nothing until a long, lasting queue has proved that there is a bottleneck:
+/// jitter does not fall with the rate, and would shut off all surplus.
 class CongestionLimiter {
  public:
   struct Options {
@@ -33,6 +34,9 @@ class CongestionLimiter {
   void tighten_target(Time now) { tightening_time_ = now; }
   Duration get_target(Time now) const;
 
+  /// A network that recently carried the device's full rate needs a longer queue as proof.
+  void set_device_rate(double units_per_second) { device_rate_ = units_per_second; }
+
   void record_delay(Time now, Duration delay);
   /// Counts units that have passed the bottleneck.
   void record_delivery(double units) { delivered_units_ += units; }
@@ -45,6 +49,7 @@ class CongestionLimiter {
 
  private:
   void update_rate(Time now, Duration delay);
+  bool confirm_bottleneck(Time now, Duration delay);
 
   Options options_;
   std::vector<Duration> delays_;
@@ -52,6 +57,9 @@ class CongestionLimiter {
   double delivered_units_ = 0;
   bool is_limiting_ = false;
   std::optional<Time> tightening_time_;
+  std::optional<double> device_rate_;
+  std::optional<Time> long_queue_start_;
+  Time confirmation_expiry_{};
   Time queue_time_{};
   Time congestion_time_{};
   double congested_seconds_ = 0;

@@ -49,6 +49,18 @@ TEST_F(CongestionLimiterTest, LimitsNothingWithoutAQueue) {
   EXPECT_FALSE(limiter.get_capacity(now));
 }
 
+TEST_F(CongestionLimiterTest, IgnoresJitterAndShortPauses) {
+  for (int step = 0; step < 50'000; ++step) {
+    now += 100us;
+    limiter.tighten_target(now);
+    limiter.record_delivery(1);
+    limiter.record_delay(now, step % 5000 < 1000 ? 100ms : 4ms);
+    ASSERT_EQ(limiter.get_ready_time(now), now);
+    limiter.charge(1);
+  }
+  EXPECT_FALSE(limiter.get_capacity(now));
+}
+
 TEST_F(CongestionLimiterTest, AllowsALongerQueueWhileNoReservationIsAtRisk) {
   is_at_risk = false;
   run_link(30'000, 2s);

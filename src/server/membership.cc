@@ -159,6 +159,13 @@ std::vector<Eviction> Membership::list_evictions() const {
           });
       const bool is_agreed = 2 * voter_count >= up_count && 2 * vote_count > voter_count;
       if (is_agreed || monitor_.get_suspicion_age(server) > kUnsharedSuspicionTimeout) {
+        // The peers still reach this server, so they will never evict it, although it is the one at
+        // fault.
+        if (const PeerState& peer = monitor_.get_peer(server);
+            2 * voter_count < up_count && peer.heartbeat_time > peer.suspicion_time &&
+            peer.heartbeat_incarnation == context_.maps.get_map().servers(server).incarnation()) {
+          return {{context_.maps.get_own_id(), "cannot reach most servers"}};
+        }
         evictions.push_back(
             {server, fmt::format("does not answer {}", context_.maps.get_own_entry().name())});
       }

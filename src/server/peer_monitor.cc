@@ -89,6 +89,8 @@ uint64_t PeerMonitor::get_witnessed_position() const {
 
 pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
                                                      const pb::PeerHeartbeat& heartbeat) {
+  peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
+  peers_[sender].heartbeat_time = context_.loop.now();
   if (!std::ranges::equal(peers_[sender].suspects, heartbeat.suspects())) {
     peers_[sender].suspects.assign(heartbeat.suspects().begin(), heartbeat.suspects().end());
     callbacks_.on_health_update();
@@ -167,6 +169,7 @@ pb::PeerMessage PeerMonitor::create_heartbeat() const {
   pb::PeerMessage message;
   pb::PeerHeartbeat& heartbeat = *message.mutable_heartbeat();
   heartbeat.set_send_time_ns(context_.loop.now().time_since_epoch().count());
+  heartbeat.set_incarnation(context_.maps.get_incarnation());
   heartbeat.set_map_epoch(context_.maps.get_map().epoch());
   for (ServerId server = 0; server < peers_.size(); ++server) {
     if (is_suspected(server)) {

@@ -15,6 +15,9 @@ struct PeerState {
   /// The peer is suspected from this time on, unless it answers first.
   Time suspicion_time;
   Time reply_time = Time::min();
+  /// The arrival and the sender of the peer's latest own heartbeat.
+  Time heartbeat_time = Time::min();
+  uint64_t heartbeat_incarnation = 0;
   /// The send time of the latest heartbeat after which the peer had no newer map than this server.
   Time confirmation_time = Time::min();
   /// The servers that the peer suspects.

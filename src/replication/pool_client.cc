@@ -86,7 +86,8 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     for (int server = 0; server < pool_.map->servers_size(); ++server) {
       const pb::ServerEntry& entry = pool_.map->servers(server);
       if (!previous || server >= previous->servers_size() ||
-          get_process_state(previous->servers(server)) != get_process_state(entry)) {
+          get_process_state(previous->servers(server)) != get_process_state(entry) ||
+          !std::ranges::equal(previous->servers(server).addresses(), entry.addresses())) {
         update_link(server, std::move(descriptions[server]), entry.is_up());
       }
     }

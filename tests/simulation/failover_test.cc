@@ -115,17 +115,33 @@ TEST(FailureDetection, KeepsASlowedDeviceThatIsStillFast) {
   EXPECT_EQ(eviction_count, 0);
 }
 
+bool set_server_addresses(SimCluster& cluster, const std::vector<std::string>& addresses) {
+  return cluster.call_api("PUT", "/v1/servers/server-1", {{"addresses", addresses}}).status == 200;
+}
+
 TEST(FailureDetection, PeersSurviveTheRemovalOfAServersSecondAddress) {
   SimCluster cluster;
   cluster.add_disk().start_workload({.rate = 100});
-  const nlohmann::json body{
-      {"addresses", nlohmann::json::array({cluster.get_map().servers(1).addresses(0)})}};
-  ASSERT_EQ(cluster.call_api("PUT", "/v1/servers/server-1", body).status, 200);
+  ASSERT_TRUE(set_server_addresses(cluster, {cluster.get_map().servers(1).addresses(0)}));
   cluster.run_for(3s);
   cluster.get_server(1).restart();
   cluster.run_for(1s);
   EXPECT_TRUE(cluster.wait_until_replicated());
   EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
+}
+
+TEST(FailureDetection, HostsUseAnAddressThatIsAddedToARunningServer) {
+  SimCluster cluster;
+  cluster.add_disk().start_workload({.rate = 100});
+  const std::vector<std::string> addresses = describe_servers(cluster.get_map())[1].addresses;
+  ASSERT_TRUE(set_server_addresses(cluster, {addresses[0]}));
+  cluster.get_server(1).restart();
+  cluster.run_for(5s);
+  ASSERT_TRUE(set_server_addresses(cluster, addresses));
+  cluster.run_for(5s);
+  cluster.cut_direct_paths(0, 0);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/flows").body.at("items").at(0).at("path"), "direct");
 }
 
 TEST(SlowFailureDetection, ReadmitsAFlappingServerLessAndLessOften) {

@@ -134,15 +134,15 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
       return reason;
     }
   }
-  if (deadline < now - kRiskLateness && depth_usage_.is_high()) {
-    fragment.is_at_risk = true;
-    context_.credit_gate.get_congestion_limiter().tighten_target(now);
-  }
   if (deadline <= now + kDeadlineHorizon) {
-    fragment.deadline = fragment.is_at_risk ? clock_.get_catch_up_deadline(now, lag) : deadline;
+    fragment.deadline = deadline;
     const Duration charge =
         clock_.charge(now, lag, request.get_policy_cost(fragment.location), reservation);
     sent.clock_charge = deadline > now ? charge : Duration{};
+  }
+  if (deadline < now - kRiskLateness && depth_usage_.is_high()) {
+    fragment.is_at_risk = true;
+    context_.credit_gate.get_congestion_limiter().tighten_target(now);
   }
   send_fragment(queue, std::move(fragment), std::move(sent));
   return WaitReason::kNone;

@@ -31,17 +31,11 @@ class ReservationClock {
     return std::max(next_deadline_, now - lag - kMaxCredit / 2);
   }
 
-  /// For a flow that uses its whole queue depth. Its credit is service that it has missed, not idle
-  /// time, so it goes ahead of the flows that `get_deadline` treats alike.
-  Time get_catch_up_deadline(Time now, Duration lag) const {
-    return std::max(next_deadline_, now - lag - kMaxCredit);
-  }
-
   /// Charges `cost` policy units at `reservation` units per second. Returns the charged time.
   Duration charge(Time now, Duration lag, double cost, double reservation) {
     const double slowdown = std::max(1.0, to_seconds(lag) / to_seconds(kOverloadLag));
     const Duration charged = from_seconds(slowdown * cost / (kReservationMargin * reservation));
-    next_deadline_ = get_catch_up_deadline(now, lag) + charged;
+    next_deadline_ = std::max(next_deadline_, now - lag - kMaxCredit) + charged;
     return charged;
   }
 

@@ -77,9 +77,8 @@ void ReplicatedSession::handle_opened(ServerId server, Session previous_fence) {
 
 void ReplicatedSession::handle_refusal(Session fence) {
   // Only a session that is still starting may take the disk from another process of this host.
-  const bool is_starting = open_timer_.is_pending() ||
-                           (!has_sent_fragment_ &&
-                            exclusive_group_count_ + fenced_groups_.size() < ready_groups_.size());
+  const bool is_starting =
+      open_timer_.is_pending() || (!has_sent_fragment_ && !are_all_groups_fenced());
   if (is_fenced_ || !is_starting || fence.attach_epoch != session_.attach_epoch) {
     lose_disk();
     return;
@@ -104,6 +103,11 @@ void ReplicatedSession::handle_group_fenced(GroupId group,
 
 void ReplicatedSession::repair_exclusive_groups() {
   if (is_fenced_ || open_timer_.is_pending()) {
+    return;
+  }
+  // An owner that still runs could write to the unfenced groups, and the disk would have two
+  // writers.
+  if (!options_.is_predecessor_released && !are_all_groups_fenced()) {
     return;
   }
   for (; !fenced_groups_.empty(); fenced_groups_.pop_front()) {

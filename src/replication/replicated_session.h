@@ -40,6 +40,9 @@ class ReplicatedSession final : public DiskSession {
     std::vector<ByteRange> in_doubt_ranges;
   };
 
+  bool are_all_groups_fenced() const {
+    return exclusive_group_count_ + fenced_groups_.size() >= ready_groups_.size();
+  }
   void open_groups();
   void handle_opened(ServerId server, Session previous_fence);
   void handle_refusal(Session fence);

@@ -17,16 +17,20 @@ bool is_intact_copy(const Extent& incoming, const Extent& local) {
   return incoming.version == local.version && is_newer_extent(incoming, local);
 }
 
-/// The members come first. The others may still hold a copy from an earlier membership.
+/// The members come first. The others may still hold a copy from an earlier membership, and an
+/// evicted server may still answer.
 std::vector<ServerId> list_sources(const MapKeeper& maps, GroupId group) {
   const pb::ClusterMap& map = maps.get_map();
   std::vector<ServerId> sources;
   for (ServerId server = 0; server < static_cast<ServerId>(map.servers_size()); ++server) {
-    if (server != maps.get_own_id() && map.servers(server).is_up()) {
-      const bool is_member = find_member(map.groups(group), server) != nullptr;
-      sources.insert(is_member ? sources.begin() : sources.end(), server);
+    if (server != maps.get_own_id() && map.servers(server).mode() != pb::ServerEntry::REMOVED) {
+      sources.push_back(server);
     }
   }
+  std::ranges::sort(sources, {}, [&](ServerId server) {
+    return std::tuple(!map.servers(server).is_up(),
+                      find_member(map.groups(group), server) == nullptr, server);
+  });
   return sources;
 }
 

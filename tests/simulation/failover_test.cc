@@ -103,6 +103,18 @@ TEST(SlowFailureDetection, EvictsNoServerInTenSaturatedMinutesWithSchedulingDela
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
 }
 
+TEST(FailureDetection, AServerThatCannotOpenConnectionsEvictsOnlyItself) {
+  StormCluster cluster({}, 300);
+  cluster.get_network().set_connects_hanging("server-1", true);
+  cluster.get_network().reset_connections({"server-1"});
+  cluster.record_failover("server-1 cannot open connections");
+  cluster.run_for(18s);
+  for (const pb::ServerEntry& server : cluster.get_map().servers()) {
+    EXPECT_EQ(server.eviction_count(), server.name() == "server-1" ? 1 : 0) << server.name();
+  }
+  cluster.expect_promises_held(10s);
+}
+
 TEST(FailureDetection, KeepsASlowedDeviceThatIsStillFast) {
   SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 30'000}}});
   cluster.add_disk().start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});

@@ -59,6 +59,25 @@ TEST(Fencing, AHostWithoutItsStateFileIsNotFencedByItsOwnEarlierSession) {
   EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
 }
 
+TEST(Fencing, ANewOwnerWaitsWhileTheOldOneCanStillWriteToSomeGroup) {
+  SimCluster cluster({.server_count = 5, .layout = {.group_count = 5}});
+  SimDisk& disk = cluster.add_disk();
+  DiskClient& old_client = disk.get_client();
+  ASSERT_TRUE(disk.write_range({0, kMiB}));
+  cluster.isolate_machines({"host-0", "server-0", "server-1"});
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  for (DiskClient* client : {&disk.get_client(), &old_client}) {
+    for (uint64_t stripe = 0; stripe < 5; ++stripe) {
+      client->submit_request(check::RequestType::kWrite,
+                             {stripe * cluster.get_map().stripe_bytes(), kUnitBytes});
+    }
+    cluster.run_for(10s);
+  }
+  cluster.get_network().heal_all();
+  EXPECT_TRUE(disk.read_range({0, kMiB}));
+  expect_intact_copies(cluster);
+}
+
 TEST(SlowFencing, APausedHostCompletesNoNewRequestAfterItsDisksMoved) {
   StormCluster cluster({}, 500);
   cluster.get_host(0).set_paused(true);

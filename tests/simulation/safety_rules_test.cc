@@ -92,12 +92,7 @@ void lose_fence_with_power(SingleGroupCluster& cluster) {
 }
 
 void read_from_isolated_replica(SingleGroupCluster& cluster) {
-  for (const char* isolated : {"host-0", "server-1"}) {
-    for (const char* other : {"server-0", "server-2", "server-3", "host-1", "coordinator-0",
-                              "coordinator-1", SimMetadata::kMachine}) {
-      cluster.get_network().block_both_ways({isolated, other});
-    }
-  }
+  cluster.isolate_machines({"host-0", "server-1"});
   cluster.disk.start_workload({.rate = 100, .write_share = 0, .range = kBlock});
   cluster.move_disk();
   cluster.write_block();

@@ -181,6 +181,26 @@ void SimCluster::cut_direct_paths(size_t host, std::optional<uint32_t> path) {
   }
 }
 
+std::vector<LinkFilter> SimCluster::list_outgoing_links(
+    const std::vector<std::string>& machines) const {
+  std::vector<LinkFilter> links;
+  for (const std::string& machine : machines) {
+    links.push_back({machine, SimMetadata::kMachine});
+    for (const auto& node : nodes_) {
+      if (std::ranges::count(machines, node->get_name()) == 0) {
+        links.push_back({machine, node->get_name()});
+      }
+    }
+  }
+  return links;
+}
+
+void SimCluster::isolate_machines(const std::vector<std::string>& machines) {
+  for (const LinkFilter& link : list_outgoing_links(machines)) {
+    network_.block_both_ways(link);
+  }
+}
+
 bool SimCluster::is_fully_replicated() const {
   const auto is_serving = [this](const pb::Member& member) {
     return servers_.at(member.server())->is_serving();

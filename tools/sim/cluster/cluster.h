@@ -103,6 +103,9 @@ class SimCluster {
   /// Silently drops the direct traffic between a host and all servers, on `path` or on both.
   /// `get_network().heal_all()` restores it.
   void cut_direct_paths(size_t host, std::optional<uint32_t> path = {});
+  /// Returns the links from `machines` to every other node and to etcd.
+  std::vector<LinkFilter> list_outgoing_links(const std::vector<std::string>& machines) const;
+  void isolate_machines(const std::vector<std::string>& machines);
 
   /// Returns the committed cluster map. Valid until the simulation runs.
   const pb::ClusterMap& get_map() const { return map_; }

@@ -79,6 +79,15 @@ void SimNetwork::set_powered(const std::string& machine, bool is_powered) {
   }
 }
 
+void SimNetwork::set_connects_hanging(const std::string& machine, bool is_hanging) {
+  if (is_hanging) {
+    hanging_machines_.push_back(machine);
+  } else {
+    std::erase(hanging_machines_, machine);
+    resume_streams();
+  }
+}
+
 bool SimNetwork::is_blocked(const std::string& source, const std::string& destination,
                             std::optional<uint32_t> path) const {
   return std::ranges::find(unpowered_machines_, destination) != unpowered_machines_.end() ||

@@ -73,6 +73,8 @@ class SimNetwork {
   /// A machine without power neither receives nor refuses. After power returns, it resets the
   /// connections of its former processes when they receive bytes.
   void set_powered(const std::string& machine, bool is_powered);
+  /// While set, the new connections that `machine` initiates are neither accepted nor refused.
+  void set_connects_hanging(const std::string& machine, bool is_hanging);
 
   bool is_blocked(const std::string& source, const std::string& destination,
                   std::optional<uint32_t> path = {}) const;
@@ -109,6 +111,7 @@ class SimNetwork {
   absl::btree_map<std::string, Binding> bindings_;
   std::vector<Partition> partitions_;
   std::vector<std::string> unpowered_machines_;
+  std::vector<std::string> hanging_machines_;
   std::vector<std::weak_ptr<Socket>> sockets_;
   PartitionId next_partition_id_ = 1;
   uint64_t sent_bytes_ = 0;

@@ -247,7 +247,10 @@ void Socket::receive() {
     return;
   }
   if (state_ == State::kUnaccepted) {
-    accept();
+    is_partitioned_ = std::ranges::count(network_.hanging_machines_, route_.remote_machine) > 0;
+    if (!is_partitioned_) {
+      accept();
+    }
     return;
   }
   while (state_ != State::kClosed && !inbound_.empty() && inbound_.front().arrival_time <= now) {

@@ -34,6 +34,7 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kClusterPartition, &FaultInjector::partition_cluster, 3, true},
       {kPathLoss, &FaultInjector::cut_paths, 2},
       {kConnectionReset, &FaultInjector::reset_connections, 1},
+      {kHangingConnects, &FaultInjector::hang_connects, 1},
       {kDelayAndDuplication, &FaultInjector::delay_and_duplicate, 1},
       {kReorderedFrames, &FaultInjector::reorder_frames, 2},
       {kDroppedRequests, &FaultInjector::drop_requests, 1},

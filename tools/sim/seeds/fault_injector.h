@@ -79,6 +79,7 @@ class FaultInjector {
   bool delay_backfill();
   bool cut_paths();
   bool reset_connections();
+  bool hang_connects();
   bool delay_and_duplicate();
   bool reorder_frames();
   bool drop_requests();

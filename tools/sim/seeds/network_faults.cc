@@ -32,16 +32,8 @@ bool FaultInjector::block_links(const std::string& description,
 
 bool FaultInjector::isolate_machines(const std::vector<std::string>& machines,
                                      Duration min_duration) {
-  std::vector<LinkFilter> links;
-  for (const std::string& machine : machines) {
-    links.push_back({machine, SimMetadata::kMachine});
-    for (const auto& node : cluster_.get_nodes()) {
-      if (std::ranges::count(machines, node->get_name()) == 0) {
-        links.push_back({machine, node->get_name()});
-      }
-    }
-  }
-  return block_links(fmt::format("{} is cut off from the rest", machines), links, min_duration);
+  return block_links(fmt::format("{} is cut off from the rest", machines),
+                     cluster_.list_outgoing_links(machines), min_duration);
 }
 
 bool FaultInjector::partition_link() {
@@ -100,6 +92,15 @@ bool FaultInjector::reset_connections() {
   spdlog::info("the connections of {} are reset", machine);
   cluster_.get_network().reset_connections({machine});
   return true;
+}
+
+bool FaultInjector::hang_connects() {
+  SimNetwork& network = cluster_.get_network();
+  const std::string& machine = choose_server().get_name();
+  network.set_connects_hanging(machine, true);
+  network.reset_connections({machine});
+  return schedule_undo(machine + " cannot open connections",
+                       [&network, &machine] { network.set_connects_hanging(machine, false); });
 }
 
 bool FaultInjector::delay_and_duplicate() {

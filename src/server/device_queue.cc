@@ -305,6 +305,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     statistics_.device_capacity_units = capacity;
     statistics_.peak_capacity_units = peak_capacity;
     scheduler_.set_surplus_rate(capacity * (1 - get_load().reserved_permille / 1000.0));
+    congestion_limiter_.set_device_rate(capacity);
     store_window_.set_capacity(capacity, peak_capacity);
     model_window_.set_capacity(capacity, peak_capacity);
 

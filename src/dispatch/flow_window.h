@@ -7,7 +7,7 @@
 
 namespace flowdisk {
 
-/// Bounds a flow's outstanding device units for fragments that are not due. Two fragments per
+/// Bounds a flow's outstanding device units for fragments that are not due. Four fragments per
 /// server keep the flow in every server's fair queue, and 20 ms of its rate cover the round trip.
 /// After idle time the window starts small and grows with each completion: a storm that sent whole
 /// windows at once would fill the network's queues before any limiter could react.
@@ -33,7 +33,7 @@ class FlowWindow {
   }
 
  private:
-  static constexpr double kUnitsPerServer = 2 * count_units(kMaxFragmentBytes);
+  static constexpr double kUnitsPerServer = 4 * count_units(kMaxFragmentBytes);
   static constexpr double kInitialUnits = count_units(kMaxFragmentBytes);
   static constexpr double kShortTermSeconds = 0.02;
   static constexpr double kLongTermSeconds = 2;

@@ -40,7 +40,8 @@ std::optional<ServerId> choose_read_server(EventLoop& loop, const PoolClient& po
       const double headroom = is_load_unknown ? UINT32_MAX : get_headroom(state.load);
       const double jitter =
           1 + (kMaxScoreJitter - 1) * static_cast<double>(loop.generate_random()) * 0x1p-64;
-      score = jitter * headroom / (1 + session.get_outstanding_units(server)) /
+      // The square outweighs the queue lengths, and so leaves a slow server to the writes.
+      score = jitter * headroom * headroom / (1 + session.get_outstanding_units(server)) /
               (1 + to_seconds(state.transit_delay) / to_seconds(kHalvingDelay));
     }
     if (score > best_score) {

@@ -12,8 +12,8 @@ constexpr std::array<double, kJobClassCount> kClassWeights = {1, 1, 0.25, 0.02, 
 constexpr double kHighMaintenanceWeight = 16;
 constexpr double kClientWeightAtFloor = 4;
 
-/// With one fragment per server in this time, a write of 1 MiB to 8 servers takes 4 s.
-constexpr Duration kMaxFlowWait = 1s;
+/// With one fragment per server in this time, a write of 1 MiB to 8 servers takes 3 s.
+constexpr Duration kMaxFlowWait = 750ms;
 /// The floor applies while reservations catch up after a failover, and must end its stall soon.
 constexpr Duration kMaxFlowWaitAtFloor = 200ms;
 

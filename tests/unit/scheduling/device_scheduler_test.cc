@@ -75,7 +75,7 @@ TEST_F(DeviceSchedulerTest, ServesAFlowWithATinyWeightWithinTheMaximumWait) {
   push_jobs({.flow = 1, .weight = 60'000}, 2);
   push_jobs({.flow = 2, .units = 8}, 2);
   serve_jobs(500ms);
-  EXPECT_EQ(serve_jobs(1s)[2], 8);
+  EXPECT_EQ(serve_jobs(750ms)[2], 8);
 }
 
 TEST_F(DeviceSchedulerTest, RebuildGetsHalfOfTheSurplusWhateverTheFlowCount) {

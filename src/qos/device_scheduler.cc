@@ -1,6 +1,7 @@
 #include "qos/device_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "qos/reservation_clock.h"
 
@@ -17,7 +18,11 @@ constexpr Duration kMaxFlowWait = 750ms;
 /// The floor applies while reservations catch up after a failover, and must end its stall soon.
 constexpr Duration kMaxFlowWaitAtFloor = 200ms;
 
-constexpr double kFloorUnitsPerDueUnit = (1 - kMaxReservedFraction) / kMaxReservedFraction;
+/// In overload the floor grows from its minimum to its maximum as the longest wait of a flow grows
+/// from `kFloorGrowthWait` to twice that.
+constexpr double kMinFloorFraction = 1 - kMaxReservedFraction;
+constexpr double kMaxFloorFraction = 0.5;
+constexpr Duration kFloorGrowthWait = 1500ms;
 /// The floor does not interrupt a shorter run of due jobs, which would add to their latency.
 constexpr Duration kFloorDelay = 50ms;
 constexpr double kFloorThresholdUnits = count_units(kMaxFragmentBytes);
@@ -61,7 +66,8 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
   record_lag(now, now - *deadline);
   QueuedJob& job = pop_due();
   if (surplus_class != nullptr && now - last_caught_up_time_ > kFloorDelay) {
-    floor_units_ += kFloorUnitsPerDueUnit * job.tag.units;
+    const double floor_fraction = compute_floor_fraction(now);
+    floor_units_ += job.tag.units * floor_fraction / (1 - floor_fraction);
   }
   return {&job, Reason::kDue};
 }
@@ -76,6 +82,19 @@ std::optional<Time> DeviceScheduler::get_next_deadline() const {
 void DeviceScheduler::set_surplus_rate(double units_per_second) {
   get_class(JobClass::kClient)
       .queue.set_credit_budget(units_per_second * to_seconds(kCreditBudget));
+}
+
+double DeviceScheduler::compute_floor_fraction(Time now) {
+  if (deadline_lag_ <= ReservationClock::kOverloadLag) {
+    return kMinFloorFraction;
+  }
+  // Hosts divide their reservations by `slowdown`. Reservations that fit into the device therefore
+  // fit beside `unreserved_fraction`, so a grown floor cannot sustain the lag by itself.
+  const double slowdown = ReservationClock::get_slowdown(deadline_lag_);
+  const double unreserved_fraction = 1 - kMaxReservedFraction / slowdown;
+  const Duration wait = get_class(JobClass::kClient).queue.get_longest_wait(now);
+  const double growth = std::clamp(to_seconds(wait) / to_seconds(kFloorGrowthWait) - 1, 0.0, 1.0);
+  return std::min(unreserved_fraction, std::lerp(kMinFloorFraction, kMaxFloorFraction, growth));
 }
 
 double DeviceScheduler::get_class_weight(JobClass job_class) const {

@@ -46,6 +46,7 @@ class DeviceScheduler {
   };
 
   ClassState& get_class(JobClass job_class) { return classes_[static_cast<size_t>(job_class)]; }
+  double compute_floor_fraction(Time now);
   double get_class_weight(JobClass job_class) const;
   ClassState* select_class();
   QueuedJob& pop_due();

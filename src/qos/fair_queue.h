@@ -25,6 +25,9 @@ struct QueuedJob : ListHook {
 class FairQueue {
  public:
   bool empty() const { return flows_by_tag_.empty(); }
+  Duration get_longest_wait(Time now) const {
+    return empty() ? Duration{} : now - flows_by_wait_.front().wait_start;
+  }
   void push(QueuedJob& job, Time now);
   /// Returns the oldest job of the next flow, and charges the flow. Requires `!empty()`.
   /// A flow that has waited for `max_wait` goes next whatever its weight, on every other call.

@@ -11,7 +11,7 @@ namespace flowdisk {
 /// window cannot cause a miss.
 inline constexpr double kReservationMargin = 1.03;
 
-/// In overload, reservations together get this fraction of the capacity.
+/// In overload, reservations together get at most this fraction of the capacity.
 inline constexpr double kMaxReservedFraction = 0.95;
 
 /// Advances by `cost / rate` for each fragment that is served under the reservation.
@@ -23,6 +23,10 @@ class ReservationClock {
   /// the lag in a lasting overload.
   static constexpr Duration kOverloadLag = 500ms;
 
+  static double get_slowdown(Duration lag) {
+    return std::max(1.0, to_seconds(lag) / to_seconds(kOverloadLag));
+  }
+
   /// Returns the deadline of the next fragment. `lag` is how far the servers run behind the
   /// deadlines: the credit counts from there, so that overload shrinks all flows in proportion.
   /// Flows with over half of their credit left get the same deadline, because arrival order gives
@@ -33,8 +37,8 @@ class ReservationClock {
 
   /// Charges `cost` policy units at `reservation` units per second. Returns the charged time.
   Duration charge(Time now, Duration lag, double cost, double reservation) {
-    const double slowdown = std::max(1.0, to_seconds(lag) / to_seconds(kOverloadLag));
-    const Duration charged = from_seconds(slowdown * cost / (kReservationMargin * reservation));
+    const Duration charged =
+        from_seconds(get_slowdown(lag) * cost / (kReservationMargin * reservation));
     next_deadline_ = std::max(next_deadline_, now - lag - kMaxCredit) + charged;
     return charged;
   }

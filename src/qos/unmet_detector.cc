@@ -75,10 +75,13 @@ Duration UnmetDetector::estimate_client_wait(uint64_t units, Time now) {
           : now;
   if (depth_ == queue_depth_ && depth_ >= kMinDeepQueueDepth) {
     full_queue_ = FullQueuePeriod{arrival_time};
-  } else if (full_queue_) {
+    return now - arrival_time;
+  }
+  if (full_queue_) {
     full_queue_->expected_arrival_time = arrival_time;
   }
-  return now - arrival_time;
+  // The gap before a request that does not fill the queue may be one between two batches.
+  return {};
 }
 
 void UnmetDetector::record_completion(uint64_t units, Duration latency_allowance, Time now) {

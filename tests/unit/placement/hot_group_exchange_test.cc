@@ -24,7 +24,8 @@ class HotGroupExchange : public testing::Test {
   }
 
   pb::ClusterMap map;
-  std::vector<ServerWriteLoad> loads{{950, 1000}, {300, 1000}, {600, 1000, {1}}, {500, 1000, {99, 1}}};
+  std::vector<ServerWriteLoad> loads{
+      {950, 1000}, {300, 1000}, {600, 1000, {1}}, {500, 1000, {99, 1}}};
 };
 
 TEST_F(HotGroupExchange, ExchangesWithTheLeastLoadedServerAndKeepsBothCopies) {
@@ -36,7 +37,9 @@ TEST_F(HotGroupExchange, ExchangesWithTheLeastLoadedServerAndKeepsBothCopies) {
   EXPECT_FALSE(exchange_groups());
 }
 
-TEST_F(HotGroupExchange, DoesNotMoveTheOverloadToAnotherServer) { EXPECT_FALSE(exchange_groups(450)); }
+TEST_F(HotGroupExchange, DoesNotMoveTheOverloadToAnotherServer) {
+  EXPECT_FALSE(exchange_groups(450));
+}
 
 TEST_F(HotGroupExchange, KeepsCopiesInDifferentFailureDomains) {
   map.mutable_servers(1)->set_failure_domain("rack");

@@ -15,6 +15,8 @@ namespace {
 
 constexpr double kCrashStallGoalSeconds = 1;
 constexpr double kSilentFailureStallGoalSeconds = 2.5;
+/// For the client to connect to a moved disk and issue its backlog.
+constexpr double kReconnectSeconds = 0.1;
 /// A device at or below this share of its speed counts as failed.
 constexpr double kStuckDeviceSpeed = 0.01;
 
@@ -214,7 +216,7 @@ std::vector<check::Fault> derive_faults(const ClusterShape& cluster,
     }
     check::Fault fault{step.time, describe_step(step)};
     fault.capacity_change = tracker.apply_step(step) * static_cast<double>(cluster.server_iops);
-    fault.client_hold_end = step.action == "move" ? step.end_time : 0;
+    fault.client_hold_end = step.action == "move" ? step.end_time + kReconnectSeconds : 0;
     tracker.classify_failover(step, fault);
     if (step.is_outage || (is_stopping(step) && select_nodes(step, "host") == step.nodes)) {
       fault.outage_end = find_restore_time(fault.hosts, std::span(steps).subspan(index + 1));

@@ -21,6 +21,10 @@ constexpr double kSlowDeviceFactor = 10;
 /// A faster device never counts as failed. A peak may come from the read probe, and a healthy
 /// device's durable writes can be over 10 times slower than that.
 constexpr double kMaxFailedDeviceUnits = 1000;
+/// A process whose timers run this late on average measures its share of a CPU, not its device.
+constexpr Duration kMaxMeanRoundDelay = 10ms;
+constexpr int kRoundDelaySampleCount = 16;
+constexpr double kMaxDeliveredToEstimatedRatio = 1.5;
 
 }  // namespace
 
@@ -147,6 +151,7 @@ void PeerMonitor::send_heartbeats() {
           peer.suspicion_time, std::min(peer.suspicion_time + delay, now + kHeartbeatTimeout));
     }
   }
+  validate_capacity_estimate(now - round_time_);
   round_time_ = now;
   round_timer_.start_after(kRoundInterval);
   device_problem_ = diagnose_device();
@@ -208,6 +213,19 @@ void PeerMonitor::handle_process_exit(ServerId server) {
   }
 }
 
+void PeerMonitor::validate_capacity_estimate(Duration round_length) {
+  const Duration delay =
+      std::clamp<Duration>(round_length - kRoundInterval, 0s, kRoundInterval / 2);
+  mean_round_delay_ += (delay - mean_round_delay_) / kRoundDelaySampleCount;
+  const DeviceStatistics device = context_.device.get_statistics();
+  const uint64_t units = device.client_units - std::exchange(client_units_, device.client_units);
+  const double max_units =
+      kMaxDeliveredToEstimatedRatio * device.device_capacity_units * to_seconds(round_length) +
+      count_units(kMaxFragmentBytes);
+  is_estimate_credible_ =
+      mean_round_delay_ < kMaxMeanRoundDelay && static_cast<double>(units) <= max_units;
+}
+
 std::string PeerMonitor::diagnose_device() const {
   const DeviceStatistics device = context_.device.get_statistics();
   if (device.oldest_job_age > kStuckDeviceTimeout) {
@@ -216,6 +234,9 @@ std::string PeerMonitor::diagnose_device() const {
   }
   if (drop_time_ > round_time_ - kDroppedRequestMemory) {
     return "the server dropped requests";
+  }
+  if (!is_estimate_credible_ && device_problem_.empty()) {
+    return {};
   }
   const double threshold = device.device_capacity_units * kSlowDeviceFactor;
   int balance = 0;

@@ -79,6 +79,7 @@ class PeerMonitor {
   pb::PeerMessage create_heartbeat() const;
   void handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply);
   void handle_process_exit(ServerId server);
+  void validate_capacity_estimate(Duration round_length);
   std::string diagnose_device() const;
 
   const ServerContext context_;
@@ -89,6 +90,10 @@ class PeerMonitor {
   pb::WriteLoad write_load_;
   uint64_t written_position_ = 0;
   std::string device_problem_;
+  Duration mean_round_delay_{};
+  /// At the latest round.
+  uint64_t client_units_ = 0;
+  bool is_estimate_credible_ = true;
   Time drop_time_ = Time::min();
   Time round_time_ = context_.loop.now();
   Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};

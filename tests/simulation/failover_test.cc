@@ -127,6 +127,24 @@ TEST(FailureDetection, KeepsASlowedDeviceThatIsStillFast) {
   EXPECT_EQ(eviction_count, 0);
 }
 
+TEST(FailureDetection, KeepsAServerThatIsShortOfCpuTime) {
+  SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 5000}}});
+  for (int index = 0; index < 8; ++index) {
+    cluster.add_disk().start_workload({.queue_depth = 16, .sizes = {{kSectorBytes}}});
+  }
+  int eviction_count = 0;
+  cluster.on_map_change = [&](const pb::ClusterMap&) {
+    eviction_count += count_down_servers(cluster.get_map());
+  };
+  for (int index = 0; index < 100; ++index) {
+    cluster.get_server(1).set_paused(true);
+    cluster.run_for(300ms);
+    cluster.get_server(1).set_paused(false);
+    cluster.run_for(100us);
+  }
+  EXPECT_EQ(eviction_count, 0);
+}
+
 bool set_server_addresses(SimCluster& cluster, const std::vector<std::string>& addresses) {
   return cluster.call_api("PUT", "/v1/servers/server-1", {{"addresses", addresses}}).status == 200;
 }

@@ -50,6 +50,20 @@ test that moves shares between two disks of an aggregated policy found a window 
 enters the part of the past window that the disk did not own into the ledger. That removed a
 mechanism, and the test passes. A lowered share is reported as enforced only after its lead has passed.
 
+**"A deposed host can exceed the limit by little."** It restarted its budget after a stall, and then
+sent its queued replies at the full rate beside its successor. At a limit of 10 and depth 128 the
+highest window was 200% after a pause, and 198% with a partition alone (`DeposedHost`). Since 1a299df
+a reply needs an *ownership lease*: a request that was sent less than 1 s ago has succeeded. Ordinary
+traffic renews it. Otherwise the host sends a one-sector block status with a deadline. No window is
+now above 100%. Failing the late replies would need no probe, but would break P3 for a host that
+still owns the disk.
+
+The successor waits for that lease, which adds 1 s. A forced attach finishes no request on the old
+host, so its release timeout fell from 3 s to 0.5 s. Together they take the stall of a forced attach
+from a paused host, at a limit of 500, from 8.04 s to 6.54 s (simulator). The cost: a live host that
+needs over 0.5 s to release is treated as failed, and a move from a disconnected host takes 1 s more.
+The remaining 5 s are what P4 requires when the last reply may have been of 32 MiB.
+
 ## Missed goal
 
 With requests that are large against the budget, a saturating flow gets less than 99%

@@ -46,8 +46,26 @@ now assumes the flow's mean rate. On seeds 1 to 160, with a later scheduler:
 | before | 7 | 50 | 6 |
 | after | 8 | 47 | 3 |
 
-The last three cannot be decided at the host, so the test allows an event for a flow whose queue was
-full. The other 44 had a request that took over 100 ms, which the checker's 100 ms steps can forgive.
+The test was then relaxed to allow an event for any full queue, and it tolerated silent misses of 2%.
+"These cannot be decided at the host" was a wrong guess. Every silent miss had a request that waited
+over 100 ms, partly inside the client, in a full queue that did not span a whole interval.
+
+The dispatches and completions of seeds 1 to 320 were recorded and replayed through each detector
+(1,920 flows, of which 478 missed). The rows are cumulative:
+
+| Detector | Silent misses | Events without a miss | of those, without a 100 ms delay |
+| --- | --- | --- | --- |
+| per interval only | 16 (worst 96.9%) | 63 | 3 |
+| a wait in the client estimated per request, and windows searched in steps of 10 ms | 0 | 75 | 3 |
+| the mean rate assumed for two backlogged intervals, unless the flow completes 1.5 times that (d120701) | 0 | 71 | 0 |
+| the wait counted only for a request that fills the queue (b62f9fc) | 0 | 68 | 0 |
+
+The two parts of the second row were not measured separately. The last row came from seeds 321 to 480,
+where the gap between two batches passed for a wait twice. The test now allows no silent miss, and no
+event for a queue that was merely full.
+
+Seeds 481 to 640 were not used for tuning. Two fail, both with Poisson arrivals, which the estimate
+takes for even ones: 596 has a silent miss, and 617 an event without a 100 ms delay.
 
 ## Causes
 

@@ -36,7 +36,7 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   const bool is_reply = stage == Limiter::Stage::kReply;
   Limiter::Release release = limiter_.get_release(stage, cost, arrival_time, now);
   if (is_reply && now - std::max({release.time, dispatch_time, start_time_}) > kReadLease) {
-    // After such a stall a successor whose fence is still incomplete may have used the budget.
+    // After such a stall, an evicted server may have renewed the lease of a deposed host.
     restart(Duration::zero());
     release = limiter_.get_release(stage, cost, arrival_time, now);
   }

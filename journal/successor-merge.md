@@ -23,8 +23,6 @@ found it. Since 5454a70 the merge is refused when the winning version, on either
 higher of the two servers' fences. Equal versions need no refusal: one of the two was a member whenever a later
 owner fenced the group, and listed the range.
 
-MERGES
-
 ## What a refusal costs
 
 The whole group waits, not only the range. Marking the range as lost was considered. That turns a wait into `EIO`,

@@ -18,7 +18,7 @@ constexpr Duration kLongQueueDelay = 10ms;
 constexpr Duration kLongQueueDelayAtDeviceRate = 50ms;
 constexpr double kDeviceRateFraction = 0.8;
 constexpr Duration kConfirmationTime = 300ms;
-/// A short queue proves nothing, so the limit is then lifted until the queue confirms it again.
+/// A short queue proves nothing, so the rate then rises until the queue confirms it again.
 constexpr Duration kConfirmationLifetime = 10s;
 constexpr Duration kReconfirmationTime = 50ms;
 
@@ -86,16 +86,18 @@ std::optional<double> CongestionLimiter::get_capacity(Time now) const {
   return std::max(capacity_, throughput_);
 }
 
-bool CongestionLimiter::confirm_bottleneck(Time now, Duration delay) {
+Duration CongestionLimiter::get_long_queue_delay() const {
   const bool has_carried_device_rate =
       device_rate_ && peak_throughput_ > kDeviceRateFraction * *device_rate_;
-  if (delay <= (has_carried_device_rate ? kLongQueueDelayAtDeviceRate : kLongQueueDelay)) {
+  return has_carried_device_rate ? kLongQueueDelayAtDeviceRate : kLongQueueDelay;
+}
+
+bool CongestionLimiter::confirm_bottleneck(Time now, Duration delay) {
+  if (delay <= get_long_queue_delay()) {
     long_queue_start_.reset();
   } else {
     long_queue_start_ = long_queue_start_.value_or(now);
-    const bool has_just_expired =
-        now >= confirmation_expiry_ && now - confirmation_expiry_ < kConfirmationTime;
-    if (now - *long_queue_start_ >= (has_just_expired ? kReconfirmationTime : kConfirmationTime)) {
+    if (now - *long_queue_start_ >= (is_limiting_ ? kReconfirmationTime : kConfirmationTime)) {
       confirmation_expiry_ = now + kConfirmationLifetime;
     }
   }
@@ -108,8 +110,8 @@ void CongestionLimiter::update_rate(Time now, Duration delay) {
   throughput_ = std::lerp(throughput_, std::exchange(delivered_units_, 0) / interval,
                           step / kThroughputSeconds);
   peak_throughput_ = std::max(throughput_, peak_throughput_ / (1 + interval / kPeakSeconds));
-  if (!confirm_bottleneck(now, delay)) {
-    is_limiting_ = false;
+  const bool is_confirmed = confirm_bottleneck(now, delay);
+  if (!is_confirmed && !is_limiting_) {
     return;
   }
   if (delay > options_.target_delay) {
@@ -118,7 +120,8 @@ void CongestionLimiter::update_rate(Time now, Duration delay) {
         is_new_congestion ? step : std::min(kCapacitySeconds, congested_seconds_ + step);
     capacity_ = std::lerp(capacity_, throughput_, step / congested_seconds_);
   }
-  const Duration target = get_target(now);
+  // Lifting the limit at once would move the scheduler's whole backlog into the network.
+  const Duration target = is_confirmed ? get_target(now) : 2 * get_long_queue_delay();
   if (delay > target) {
     // A bottleneck with a standing queue delivers at its full rate.
     bottleneck_rate_ = throughput_;

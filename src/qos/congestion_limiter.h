@@ -48,6 +48,7 @@ class CongestionLimiter {
   std::optional<double> get_capacity(Time now) const;
 
  private:
+  Duration get_long_queue_delay() const;
   void update_rate(Time now, Duration delay);
   bool confirm_bottleneck(Time now, Duration delay);
 

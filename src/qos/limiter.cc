@@ -19,10 +19,15 @@ void Limiter::set_limits(const Limits& limits, Time now) {
       limits.units != 0 && limits.reserved_units > kNearLimitFraction * limits.units;
   burst_ = is_near_limit ? kReservedBurst : kBurst;
   is_limited_ = limits.units != 0 || limits.bytes != 0;
-  for (Budgets& budgets : stages_) {
-    budgets.units.set_rate(limits.units, burst_, now);
-    budgets.bytes.set_rate(limits.bytes, burst_, now);
-  }
+  Budgets& dispatch = stages_[std::to_underlying(Stage::kDispatch)];
+  Budgets& reply = stages_[std::to_underlying(Stage::kReply)];
+  // A flow near its limit dispatches one burst per window more than it replies. Completed requests
+  // then wait for their reply, which hides a rise of the servers' latency.
+  const uint64_t extra_units = is_near_limit ? limits.units / (kPolicyWindow / kBurst) : 0;
+  dispatch.units.set_rate(limits.units + extra_units, extra_units > 0 ? kBurst : burst_, now);
+  dispatch.bytes.set_rate(limits.bytes, burst_, now);
+  reply.units.set_rate(limits.units, burst_, now);
+  reply.bytes.set_rate(limits.bytes, burst_, now);
 }
 
 void Limiter::restart(Duration lead, Time now) {

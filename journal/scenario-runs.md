@@ -1,0 +1,95 @@
+# What the scenarios found on running processes
+
+All runs were on one virtual machine with 32 hardware threads, with the stores on tmpfs. Builds and
+other tests shared it, so most figures carry the load average. Current figures are in
+`docs/scenarios.md`.
+
+## The storm
+
+`storm.toml` needs about 23 of the 32 threads. In a server's profile, a third of the time is
+context switches and wake-ups. Reserved disks have a fixed queue depth, so while any one of the
+eight servers is descheduled they all wait, and the surplus fills the other seven.
+
+| Commit | Variation | Load average | Windows met | Utilization |
+| --- | --- | --- | --- | --- |
+| c9c2537 | `nice -n -15`, which has no effect across sessions with `sched_autogroup_enabled` | 82 | 0.7% | 91.1% |
+| beb4273 | from here on, each node's autogroup at -15 | 46 | 68.2% | 95.0% |
+| d4608d3 | 16 client threads instead of 8 | 53 | 97.4% | 93.7% |
+| ad0035c | `io_threads = 0` | 67 | 61.8% | 90.8% |
+| fcf8248 | two seeds | 50, 51 | 95.2%, 75.3% | 90.4%, 88.7% |
+| e36dacf | `SCHED_RR`; every process then stalled once a second | 121 | 41.2% | 88.8% |
+| 7c59b95 | two seeds, little other load | 30, 27 | 85.5%, 88.0% | 87.7%, 87.4% |
+| 63523b0 | congestion limiters disabled; 20 s | 45 | 95.6% | 90.7% |
+| 63523b0 | `SCHED_BATCH`, without and with the limiters; 20 s | 50, 56 | 78.4%, 87.4% | 87.4%, 88.7% |
+| c61962e | 20 s | 51 | 88.4% | 91.7% |
+| c772a8c | the device model fixed; 20 s | 54 | 80.5% | 98.1% |
+| c772a8c | the same without grants; 20 s | 42 | 99.5% | 98.3% |
+| ee62544 | | 59 | 74.4% | 97.5% |
+
+The first guess for the low utilization was contention for the CPU, but it was lowest on the
+quietest machine. The second was the congestion limiters, but disabling them changed nothing. The
+status showed a capacity of 114,000 instead of 120,000 even on the idle pool. The cause was in the
+device queue: after the event loop had been busy for a millisecond, a newly arrived due job went
+first, and the model stayed idle until that job's arrival time although older jobs were queued. The
+queue now replays the model with the jobs it had at each time. In a unit test with a loop that is
+1 ms late half of the time, a device of 10,000 units/s delivered about 7,000 before, and 10,000 now.
+The simulator had not shown this, because its loops are never late.
+
+## A healthy server was evicted
+
+`faults/saturation.toml` runs at normal priority beside everything else.
+
+| Commit | Load average | Evictions |
+| --- | --- | --- |
+| c9c2537 | up to 126 | 0 |
+| 7673f20 | up to 85, beside runs of higher priority | 1: "the device slowed from 5000 to 288 units/s" |
+
+For ten seconds the whole pool had a tenth of its capacity, and one server's estimate fell below a
+tenth of its peers'. Waiting longer before the eviction would not have helped, and would lengthen
+the stall for a really slow device. Since a529f31, a server calls its device slow only while its
+timers are punctual and its delivered rate agrees with the estimate. A simulator test that pauses a
+server for 300 ms at a time reproduced the eviction. The cost: on a starved machine, a device that
+is really slow stays until a request takes 1.5 s.
+
+Both runs missed reservations while they were starved (80% and 87% of windows met).
+
+## Stalls after a silent failure
+
+Reserved disks stall 1.5 to 1.8 s. Backups stalled up to 2.7 s (e36dacf), because their 256 KiB
+writes then share the remaining surplus with the rebuild. Commit 2e7d62b delayed the rebuild by
+750 ms. Side by side on `faults/server-pause-no-manager.toml`, with three seeds:
+
+| | Longest stall |
+| --- | --- |
+| without the delay | 2.67, 1.73, 2.07 s |
+| with it | 2.18, 2.04, 1.58 s |
+
+The gain is within the variation, and the delay extends the time with one copy, so it was removed.
+
+## Shallow queues on many slow devices
+
+In `faults/rebuild-at-85-percent.toml`, the closed loops of depth 16 need a latency under 16 ms
+from devices that take 0.5 ms per unit and are 89% reserved. Commit 8589f2b gave a flow that is
+behind with a full queue an earlier deadline than the others.
+
+| | Without | With |
+| --- | --- | --- |
+| running processes, windows met in 22 s | 89.0%, 85.2% | 91.6%, 92.7%, 81.3% |
+| simulator, similar pool, windows missed in three seeds | 6, 0, 31 | 13, 0, 23 |
+
+The first two pairs looked like a gain. The third run and the simulator showed none, so it was
+removed.
+
+## Other faults that the scenarios exposed
+
+| Scenario | Symptom | Resolution |
+| --- | --- | --- |
+| any with a limit | Windows at 101.6% when the client was descheduled for over 35 ms | Replies count from when the client has read them: `limiter.md`. |
+| `storm.toml` | 2 of 47 runs of missed windows had an event | `unmet-detection.md` |
+| `faults/triple-role.toml` | Measured capacity fell from 24,300 to 10,500 at each failover and recovered by 5% a second. Utilization was 62%, and a backup's request waited 10.6 s. | `qos-congestion.md`; 88% and 2.4 s afterwards. |
+| `faults/redirect.toml` | One coordinator carried 1.26 times the mean | Five servers over four coordinators give each host one double share, and hashed host names made those collide. Consecutively numbered hosts now rotate: 1.07. A few hosts with unrelated numbers can still collide. |
+| `faults/forced-attach.toml` | A miss without an event | The checker's error: the client itself holds its requests while a disk moves. |
+
+One run of `faults/triple-role.toml` (5a8b84b) beside processes of higher priority got a third of
+its throughput, and redirecting its 40 hosts took 9 to 10.7 s instead of 1 s. The 200 new routes
+need 400 TLS handshakes in the coordinators, so coordinators must not be short of CPU time.

@@ -41,6 +41,9 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
     release = limiter_.get_release(stage, cost, arrival_time, now);
   }
   if (release.time > now) {
+    // This wait is no stall. A request that costs over `kReadLease` would otherwise restart
+    // forever.
+    start_time_ = is_reply ? std::max(start_time_, release.time) : start_time_;
     retry_timer_.start_no_later_than(release.time);
     return release.is_bandwidth_bound ? pb::FlowReport::THROTTLE_BANDWIDTH
                                       : pb::FlowReport::THROTTLE_LIMIT;

@@ -110,7 +110,7 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
   reply.set_device_problem(device_problem_);
-  reply.set_is_stuck(context_.device.get_statistics().oldest_job_age > kStuckDeviceTimeout);
+  reply.set_is_stuck(get_device_delay() > kStuckDeviceTimeout);
   if (heartbeat.map_epoch() < map.epoch()) {
     *reply.mutable_map() = map;
   }
@@ -152,6 +152,12 @@ void PeerMonitor::send_heartbeats() {
     }
   }
   validate_capacity_estimate(now - round_time_);
+  if (commit_delay_) {
+    *commit_delay_ += std::min(now - round_time_, kRoundInterval);
+  } else {
+    commit_delay_ = 0s;
+    context_.store.wait_until_durable(lifetime_.guard([this] { commit_delay_.reset(); }));
+  }
   round_time_ = now;
   round_timer_.start_after(kRoundInterval);
   device_problem_ = diagnose_device();
@@ -226,11 +232,15 @@ void PeerMonitor::validate_capacity_estimate(Duration round_length) {
       mean_round_delay_ < kMaxMeanRoundDelay && static_cast<double>(units) <= max_units;
 }
 
+Duration PeerMonitor::get_device_delay() const {
+  return std::max(context_.device.get_statistics().oldest_job_age, commit_delay_.value_or(0s));
+}
+
 std::string PeerMonitor::diagnose_device() const {
   const DeviceStatistics device = context_.device.get_statistics();
-  if (device.oldest_job_age > kStuckDeviceTimeout) {
+  if (get_device_delay() > kStuckDeviceTimeout) {
     return fmt::format("a device request has been incomplete for {:.1f} s",
-                       to_seconds(device.oldest_job_age));
+                       to_seconds(get_device_delay()));
   }
   if (drop_time_ > round_time_ - kDroppedRequestMemory) {
     return "the server dropped requests";

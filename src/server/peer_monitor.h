@@ -80,6 +80,7 @@ class PeerMonitor {
   void handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply);
   void handle_process_exit(ServerId server);
   void validate_capacity_estimate(Duration round_length);
+  Duration get_device_delay() const;
   std::string diagnose_device() const;
 
   const ServerContext context_;
@@ -90,6 +91,8 @@ class PeerMonitor {
   pb::WriteLoad write_load_;
   uint64_t written_position_ = 0;
   std::string device_problem_;
+  /// How long the awaited commit has taken. A fence is committed without any device job.
+  std::optional<Duration> commit_delay_;
   Duration mean_round_delay_{};
   /// At the latest round.
   uint64_t client_units_ = 0;
@@ -98,6 +101,7 @@ class PeerMonitor {
   Time round_time_ = context_.loop.now();
   Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};
   Timer confirmation_timer_{context_.loop, [this] { request_confirmations(); }};
+  Lifetime lifetime_;
 };
 
 }  // namespace flowdisk

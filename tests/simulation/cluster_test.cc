@@ -14,5 +14,20 @@ TEST(Cluster, ServesAPacedWorkloadAtItsRate) {
   EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
 }
 
+TEST(Cluster, CompletesRequestsThatCostSecondsOfTheLimit) {
+  SimCluster cluster;
+  for (const uint64_t limit : {15, 25, 31, 40}) {
+    SimDisk& disk = cluster.add_disk({.limit = limit});
+    cluster.get_server(0).set_paused(true);
+    cluster.get_server(1).set_paused(true);
+    disk.get_client().submit_request(check::RequestType::kWrite, {0, 512 * kKiB});
+    cluster.run_for(12s);
+    cluster.get_server(0).set_paused(false);
+    cluster.get_server(1).set_paused(false);
+    EXPECT_TRUE(disk.read_range({0, 512 * kKiB})) << "limit " << limit;
+    EXPECT_TRUE(cluster.wait_until([&] { return disk.get_client().is_idle(); }));
+  }
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

@@ -115,6 +115,16 @@ TEST(FailureDetection, AServerThatCannotOpenConnectionsEvictsOnlyItself) {
   cluster.expect_promises_held(10s);
 }
 
+TEST(FailureDetection, EvictsAStuckDeviceOnWhichOnlyAFenceWaits) {
+  SingleGroupCluster cluster;
+  // Without data, no scrub read reveals the stuck device.
+  ASSERT_TRUE(cluster.disk.get_client().execute_request(check::RequestType::kTrim,
+                                                        SingleGroupCluster::kBlock));
+  cluster.get_server(1).device.set_stuck(true);
+  cluster.move_disk();
+  EXPECT_TRUE(cluster.write_block());
+}
+
 TEST(FailureDetection, KeepsASlowedDeviceThatIsStillFast) {
   SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 30'000}}});
   cluster.add_disk().start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});

@@ -12,7 +12,9 @@ class Ring;
 
 struct LoopConfig {
   /// How long the loop polls for events before it sleeps. It polls only while recent waits were
-  /// shorter than this, so an idle node does not poll.
+  /// shorter than this, so an idle node does not poll. 1 ms lowers the median depth-1 latency by a
+  /// third or more. It is off because it triples the CPU time at low load; turn it on where a node
+  /// has a core to itself. See journal/data-path-speed.md.
   Duration poll_duration = 0us;
 };
 

@@ -21,6 +21,8 @@ each seed belongs to the code just before its fix.
 | `SlowFailover`, cluster seeds 1 to 5 | A greedy disk stalled for up to 2.9 s after a silent failure. | It had run longest during the stall, and then waited while the others spent their idle credit. | 7c59b95: at least one in three fair turns; at most 1.9 s |
 | a storm with cluster seed 2 | Reserved disks got 67% to 89% of their rate, without any fault. | In the device queue; not traced here. | Gone after the scheduler changes that followed |
 | seed 44487 | A deposed host's write succeeded after the new owner had started (P2). | It was cut off with both members of one group, and the new owner used the other groups. | 390b023: a forced owner fences every group first |
+| seed 59210 | One stuck device stalled a disk for as long as it lasted (P3). | Only a fence waited for the device, and a fence is not a device job. | c165031: each heartbeat round also waits for the log |
+| seed 65510 | A 512 KiB read on a limited disk never completed. | The limiter took its own wait of over 2 s for a stall, and restarted. | c165031 |
 
 The lost state file took four attempts. Saving a raised counter at once (5454a70) left 2 failures in 8,000 seeds.
 Skipping 1,024 counters left 1 in 12,000, because a second loss skipped to the same value. The wall clock on a refusal

@@ -98,6 +98,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     statistics.capacity_units = std::min(
         statistics.device_capacity_units,
         congestion_limiter_.get_capacity(loop_.now()).value_or(statistics.device_capacity_units));
+    statistics.deadline_lag = scheduler_.get_deadline_lag();
     if (!started_entries_.empty()) {
       const auto& oldest = static_cast<const Entry&>(started_entries_.front());
       statistics.oldest_job_age = loop_.now() - oldest.store_slot.start_time;

@@ -18,6 +18,10 @@ constexpr Duration kStuckDeviceTimeout = 1500ms;
 constexpr Duration kDroppedRequestMemory = 60s;
 /// A device this much slower than both its own peak and the median peer counts as failed.
 constexpr double kSlowDeviceFactor = 10;
+/// The same for a device that reservations have filled for `kSaturationTimeout`. It misses their
+/// deadlines, and its floor is too small to keep every other disk from stalling.
+constexpr double kSaturatedSlowDeviceFactor = 3;
+constexpr Duration kSaturationTimeout = 3s;
 /// A faster device never counts as failed. A peak may come from the read probe, and a healthy
 /// device's durable writes can be over 10 times slower than that.
 constexpr double kMaxFailedDeviceUnits = 1000;
@@ -160,6 +164,10 @@ void PeerMonitor::send_heartbeats() {
   }
   round_time_ = now;
   round_timer_.start_after(kRoundInterval);
+  // Brief gaps in a saturation delay the diagnosis, but do not restart it.
+  const bool is_saturated = context_.device.get_statistics().deadline_lag > 0s;
+  saturation_time_ = std::clamp<Duration>(
+      saturation_time_ + (is_saturated ? kRoundInterval : -kRoundInterval), 0s, kSaturationTimeout);
   device_problem_ = diagnose_device();
   links_.broadcast_heartbeat(create_heartbeat());
   callbacks_.on_health_update();
@@ -248,7 +256,10 @@ std::string PeerMonitor::diagnose_device() const {
   if (!is_estimate_credible_ && device_problem_.empty()) {
     return {};
   }
-  const double threshold = device.device_capacity_units * kSlowDeviceFactor;
+  // The eviction ends the saturation, so the diagnosis lasts until the device is faster.
+  const bool is_strict = saturation_time_ == kSaturationTimeout || !device_problem_.empty();
+  const double threshold =
+      device.device_capacity_units * (is_strict ? kSaturatedSlowDeviceFactor : kSlowDeviceFactor);
   int balance = 0;
   for (ServerId server = 0; server < peers_.size(); ++server) {
     if (is_responsive(server)) {

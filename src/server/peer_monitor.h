@@ -93,6 +93,7 @@ class PeerMonitor {
   std::string device_problem_;
   /// How long the awaited commit has taken. A fence is committed without any device job.
   std::optional<Duration> commit_delay_;
+  Duration saturation_time_{};
   Duration mean_round_delay_{};
   /// At the latest round.
   uint64_t client_units_ = 0;

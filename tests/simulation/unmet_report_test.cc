@@ -94,6 +94,9 @@ TEST_F(UnmetReport, SlowServer) {
   start_flow(3000, 2500);
   cluster.run_for(8s);
   cluster.get_server(1).get_role().set_model_speed(0.15);
+  // A longer slowdown would end in an eviction, whose cause is "failover".
+  cluster.run_for(2500ms);
+  cluster.get_server(1).get_role().set_model_speed(1);
   expect_cause("slow_server", 4s);
 }
 

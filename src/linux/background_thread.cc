@@ -16,7 +16,7 @@ BackgroundThread::~BackgroundThread() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  changed_.notify_one();
+  changed_.notify_all();
   for (std::thread& thread : threads_) {
     thread.join();
   }

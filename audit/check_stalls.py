@@ -55,32 +55,44 @@ def find_failed_requests(requests: Table, timeline: Timeline, host: str, disk: s
     return failed
 
 
+def find_stalls(
+    starts: Table, ends: Table, outages: list[Interval]
+) -> tuple[float, list[Interval]]:
+    """Returns the longest wait outside `outages`, and the union of those that are too long."""
+    longest_wait = 0.0
+    stalls = []
+    for index in (starts - ends).argsort():
+        if ends[index] - starts[index] <= min(longest_wait, MAX_STALL_SECONDS):
+            break
+        for start, end in subtract_intervals(starts[index], ends[index], outages):
+            longest_wait = max(longest_wait, end - start)
+            if end - start > MAX_STALL_SECONDS:
+                stalls.append((start, end))
+    return longest_wait, merge_intervals(stalls)
+
+
 def check_stalls(history: History, timeline: Timeline) -> tuple[list[Violation], dict[str, float]]:
-    """A stall is one request's latency or, for a deep queue, a gap between completions."""
+    """A stall is a gap between completions or, unless the queue is deep, one request's latency."""
     disk = history.disk
     violations = []
-    longest_stall = 0.0
+    statistics: dict[str, float] = {}
     for host_index, host in enumerate(history.hosts):
         requests = history.requests[history.requests["host"] == host_index]
         for request in find_failed_requests(requests, timeline, host, disk.name):
             message = f"request {request['id']} on {host}: {Outcome(request['outcome']).name}"
             violations.append(Violation("P3", disk.name, request["end"], message))
-        starts, ends = requests["start"], requests["end"]
-        if disk.queue_depth * disk.max_length > DEEP_QUEUE_SECTORS:
-            starts, ends = find_completion_gaps(requests)
         outages = merge_intervals(
             timeline.find_outages(host, disk.name)
             + find_deposed_intervals(timeline, host, disk.name)
         )
-        stalls = []
-        for index in (starts - ends).argsort():
-            if ends[index] - starts[index] <= min(longest_stall, MAX_STALL_SECONDS):
-                break
-            for start, end in subtract_intervals(starts[index], ends[index], outages):
-                longest_stall = max(longest_stall, end - start)
-                if end - start > MAX_STALL_SECONDS:
-                    stalls.append((start, end))
-        for start, end in merge_intervals(stalls):
-            message = f"requests on {host} stalled during {end - start:.1f} s"
-            violations.append(Violation("P3", disk.name, start, message))
-    return violations, {"longest_stall_seconds": longest_stall}
+        waits = {"gap": find_completion_gaps(requests)}
+        if disk.queue_depth * disk.max_length <= DEEP_QUEUE_SECTORS:
+            waits["latency"] = requests["start"], requests["end"]
+        for name, (starts, ends) in waits.items():
+            longest_wait, stalls = find_stalls(starts, ends, outages)
+            key = f"longest_{name}_seconds"
+            statistics[key] = max(statistics.get(key, 0), longest_wait)
+            for start, end in stalls:
+                message = f"{name} over {MAX_STALL_SECONDS} s on {host} during {end - start:.1f} s"
+                violations.append(Violation("P3", disk.name, start, message))
+    return violations, statistics

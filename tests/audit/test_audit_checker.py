@@ -165,6 +165,13 @@ def test_stall_breaks_p3_while_a_replica_survives(record, nodes, fault_end, expe
     assert record.find_broken_promises(queue_depth=queue_depth) == expected
 
 
+@pytest.mark.parametrize("queue_depth, expected", [(8, {"P3"}), (1000, set())])
+def test_one_slow_request_breaks_p3_unless_the_queue_is_deep(record, queue_depth, expected):
+    record.add_read(1, 12)
+    record.add_steady_reads(0, 20, 1)
+    assert record.find_broken_promises(queue_depth=queue_depth) == expected
+
+
 @pytest.mark.parametrize("is_repaired", [False, True])
 def test_second_server_fault_is_exempt_only_before_the_repair(record, is_repaired):
     record.add_fault("kill", ["server-0"], 1, 2)

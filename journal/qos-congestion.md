@@ -68,6 +68,16 @@ the steady state was fine, and the first 250 ms of the storm caused every miss. 
 That remainder is unsolved. The test uses depth 64, like Dunvale's payment disks. The slow start costs a
 1 MiB read after 2 s of idle time about six round trips instead of one.
 
+## Confirmation
+
+At 16 servers and 400 hosts, jitter from CPU steal held some servers at the 1 ms target, and shut off their
+surplus. The limiter therefore engages only after a long queue has lasted for 300 ms, and the runs above predate that.
+It has two costs in the test above, at depth 64:
+
+- The onset misses again: 34, 34 and 49 of 1,304 windows. The test exempts the onset.
+- Lifting the limit every 10 s moved the backlog into the network: p99 145 to 272 ms in four seeds, and misses
+  in two of them. Raising the target instead gave 89 to 150 ms and no miss.
+
 ## Capacity estimate
 
 Sampling at the end of a job gave 43,700 of 120,000 units/s on an overloaded machine. Sampling the

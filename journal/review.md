@@ -1,7 +1,7 @@
 # Review of the code against its specifications
 
 This review is model-labelled. It read the data path, the replication protocol, the runtime and most
-of the manager and the store. It only sampled `src/cli`, `src/config` and the store's index, and did
+of the manager and the store. It only sampled `src/cli`, `src/config` and `src/qos`, and did
 not read `tools/` or `web/`.
 
 Sources: the NBD specification (`doc/proto.md` at d420410), etcd's API guarantees, the manual pages

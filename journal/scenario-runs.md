@@ -15,7 +15,7 @@ eight servers is descheduled they all wait, and the surplus fills the other seve
 | c9c2537 | `nice -n -15`, which has no effect across sessions with `sched_autogroup_enabled` | 82 | 0.7% | 91.1% |
 | beb4273 | from here on, each node's autogroup at -15 | 46 | 68.2% | 95.0% |
 | d4608d3 | 16 client threads instead of 8 | 53 | 97.4% | 93.7% |
-| ad0035c | `io_threads = 0` | 67 | 61.8% | 90.8% |
+| e210e31 | `io_threads = 0` | 67 | 61.8% | 90.8% |
 | fcf8248 | two seeds | 50, 51 | 95.2%, 75.3% | 90.4%, 88.7% |
 | e36dacf | `SCHED_RR`; every process then stalled once a second | 121 | 41.2% | 88.8% |
 | 7c59b95 | two seeds, little other load | 30, 27 | 85.5%, 88.0% | 87.7%, 87.4% |
@@ -42,7 +42,7 @@ The simulator had not shown this, because its loops are never late.
 | Commit | Load average | Evictions |
 | --- | --- | --- |
 | c9c2537 | up to 126 | 0 |
-| 7673f20 | up to 85, beside runs of higher priority | 1: "the device slowed from 5000 to 288 units/s" |
+| ee62544 | up to 85, beside runs of higher priority | 1: "the device slowed from 5000 to 288 units/s" |
 
 For ten seconds the whole pool had a tenth of its capacity, and one server's estimate fell below a
 tenth of its peers'. Waiting longer before the eviction would not have helped, and would lengthen

@@ -52,7 +52,7 @@ evict every idle server. A forwarder therefore writes its own request count into
 - A request issued at the instant of a reply counted as concurrent with it. Two rule tests passed without their rule
   until issue times became the flush time, 1 ns later.
 - The first stall check held unreserved disks to the failover goals by the age of their oldest request. With 41 hosts
-  that age was 2.6 s without any fault, since 64 requests drain at a fair share. `PROMISES.md` exempts that, so
+  that age was 2.6 s without any fault, since 64 requests drain at a fair share. P3 exempts that, so
   unreserved disks are now held to the time between completions, and to 10 s by the old measure. Their queue depth in
   the 40-host tests fell to 8. Both figures are printed.
 - The redirection test ran at 500 units/s per server, where 1 of 8 cluster seeds stalled 1.1 s. One turn in two instead

@@ -6,7 +6,7 @@ other tests shared it, so most figures carry the load average. Current figures a
 
 ## The storm
 
-`storm.toml` needs about 23 of the 32 threads. In a server's profile, a third of the time is
+`storm.toml` needs 20 to 23 of the 32 threads. In a server's profile, a third of the time is
 context switches and wake-ups. Reserved disks have a fixed queue depth, so while any one of the
 eight servers is descheduled they all wait, and the surplus fills the other seven.
 
@@ -25,6 +25,8 @@ eight servers is descheduled they all wait, and the surplus fills the other seve
 | c772a8c | the device model fixed; 20 s | 54 | 80.5% | 98.1% |
 | c772a8c | the same without grants; 20 s | 42 | 99.5% | 98.3% |
 | ee62544 | | 59 | 74.4% | 97.5% |
+| 9f0c23b | | 69 | 53.3% | 98.4% |
+| 38dd70f | three seeds, no other load | 22 to 28 | 100%, 100%, 100% | 98.3%, 98.3%, 98.2% |
 
 The first guess for the low utilization was contention for the CPU, but it was lowest on the
 quietest machine. The second was the congestion limiters, but disabling them changed nothing. The
@@ -43,6 +45,7 @@ The simulator had not shown this, because its loops are never late.
 | --- | --- | --- |
 | c9c2537 | up to 126 | 0 |
 | ee62544 | up to 85, beside runs of higher priority | 1: "the device slowed from 5000 to 288 units/s" |
+| a529f31 | up to 69, beside runs of higher priority | 0 |
 
 For ten seconds the whole pool had a tenth of its capacity, and one server's estimate fell below a
 tenth of its peers'. Waiting longer before the eviction would not have helped, and would lengthen
@@ -51,7 +54,9 @@ timers are punctual and its delivered rate agrees with the estimate. A simulator
 server for 300 ms at a time reproduced the eviction. The cost: on a starved machine, a device that
 is really slow stays until a request takes 1.5 s.
 
-Both runs missed reservations while they were starved (80% and 87% of windows met).
+All three runs missed reservations while they were starved (80%, 87% and 51% of windows met). In
+the last, two limit windows were one unit over. The likely cause, not confirmed, is a client that
+was descheduled between reading a reply and taking its timestamp, which the agent cannot see.
 
 ## Stalls after a silent failure
 
@@ -78,7 +83,8 @@ behind with a full queue an earlier deadline than the others.
 | simulator, similar pool, windows missed in three seeds | 6, 0, 31 | 13, 0, 23 |
 
 The first two pairs looked like a gain. The third run and the simulator showed none, so it was
-removed.
+removed. On an idle machine (38dd70f), every window was met for 55 s. Other work then started, and
+these four disks fell to 96% of their reservation.
 
 ## Other faults that the scenarios exposed
 

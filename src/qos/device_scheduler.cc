@@ -18,6 +18,8 @@ constexpr Duration kMaxFlowWait = 750ms;
 /// The floor applies while reservations catch up after a failover, and must end its stall soon.
 constexpr Duration kMaxFlowWaitAtFloor = 200ms;
 
+/// Reservations are guaranteed up to this fraction of the capacity.
+constexpr double kPromisedFraction = 0.9;
 /// In overload the floor grows from its minimum to its maximum as the longest wait of a flow grows
 /// from `kFloorGrowthWait` to twice that.
 constexpr double kMinFloorFraction = 1 - kMaxReservedFraction;
@@ -85,13 +87,10 @@ void DeviceScheduler::set_surplus_rate(double units_per_second) {
 }
 
 double DeviceScheduler::compute_floor_fraction(Time now) {
-  if (deadline_lag_ <= ReservationClock::kOverloadLag) {
-    return kMinFloorFraction;
-  }
-  // Hosts divide their reservations by `slowdown`. Reservations that fit into the device therefore
+  // Hosts divide their reservations by `slowdown`. Reservations that are guaranteed therefore
   // fit beside `unreserved_fraction`, so a grown floor cannot sustain the lag by itself.
   const double slowdown = ReservationClock::get_slowdown(deadline_lag_);
-  const double unreserved_fraction = 1 - kMaxReservedFraction / slowdown;
+  const double unreserved_fraction = 1 - kPromisedFraction * kReservationMargin / slowdown;
   const Duration wait = get_class(JobClass::kClient).queue.get_longest_wait(now);
   const double growth = std::clamp(to_seconds(wait) / to_seconds(kFloorGrowthWait) - 1, 0.0, 1.0);
   return std::min(unreserved_fraction, std::lerp(kMinFloorFraction, kMaxFloorFraction, growth));

@@ -99,3 +99,9 @@ these four disks fell to 96% of their reservation.
 One run of `faults/triple-role.toml` (5a8b84b) beside processes of higher priority got a third of
 its throughput, and redirecting its 40 hosts took 9 to 10.7 s instead of 1 s. The 200 new routes
 need 400 TLS handshakes in the coordinators, so coordinators must not be short of CPU time.
+
+## The demo
+
+The demo stores its data under `$TMPDIR`, usually on a real disk. At 5d1acf0, beside three test
+clusters on the same disk, the payment disk's p99 rose to 115 ms and it missed 1 of 151 windows,
+which the pool reported. Three runs alone met every window, with a p99 of 5.0 to 5.1 ms.

@@ -75,3 +75,9 @@ owner, a crash after partial writes, and slow backfill. The table was not measur
 
 Two rules of the starting design have no switch, because the code has no such mechanism: ignoring writes below the
 watermark, and persisting a map before use. `replication-protocol.md` says what replaces them.
+
+## The first sweep of 100,000 seeds
+
+At 390b023, 99,995 passed. Seeds 48184, 59210 and 95710 showed the stuck device behind a fence, and seeds 41246 and
+65510 the limiter's restart. All five pass at 5d1acf0. The sweep merged 28,465 groups without a complete member, with no
+violation of P1 or P2. Nine runs were not judged on those two, because an old image lost its partner.

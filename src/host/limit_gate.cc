@@ -23,7 +23,7 @@ LimitGate::LimitGate(EventLoop& loop, StateStore& store, Timer& retry_timer,
 void LimitGate::restart(Duration lead) {
   const Time now = loop_.now();
   limiter_.restart(lead, now);
-  start_time_ = now + lead;
+  start_time_ = wait_end_time_ = now + lead;
   lead_bound_.ensure_covers(lead);
 }
 
@@ -35,7 +35,7 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   const Time now = loop_.now();
   const bool is_reply = stage == Limiter::Stage::kReply;
   Limiter::Release release = limiter_.get_release(stage, cost, arrival_time, now);
-  if (is_reply && now - std::max({release.time, dispatch_time, start_time_}) > kReadLease) {
+  if (is_reply && now - std::max({release.time, dispatch_time, wait_end_time_}) > kReadLease) {
     // After such a stall, an evicted server may have renewed the lease of a deposed host.
     restart(Duration::zero());
     release = limiter_.get_release(stage, cost, arrival_time, now);
@@ -43,7 +43,7 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   if (release.time > now) {
     // This wait is no stall. A request that costs over `kReadLease` would otherwise restart
     // forever.
-    start_time_ = is_reply ? std::max(start_time_, release.time) : start_time_;
+    wait_end_time_ = is_reply ? std::max(wait_end_time_, release.time) : wait_end_time_;
     retry_timer_.start_no_later_than(release.time);
     return release.is_bandwidth_bound ? pb::FlowReport::THROTTLE_BANDWIDTH
                                       : pb::FlowReport::THROTTLE_LIMIT;

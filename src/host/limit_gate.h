@@ -42,6 +42,8 @@ class LimitGate {
   Limiter limiter_;
   LeadBound lead_bound_;
   Time start_time_;
+  /// The end of the latest wait that the limiter imposed on replies.
+  Time wait_end_time_;
   /// While `delivery_timer_` is pending, the client may not have read the replies since this time.
   Time undelivered_time_;
   Time last_check_time_;

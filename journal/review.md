@@ -54,4 +54,3 @@ other readers of a server's addresses take them from the current map at each use
 - The manager discards an unmet event from a host that is neither the disk's current nor its previous
   one.
 - `src/config/files.cc` and `src/linux/state_file.cc` each implement an atomic file replacement.
-- A disk whose replies wait for its limit reports an overload with the cause `failover`.

@@ -76,6 +76,16 @@ TEST_F(UnmetReport, Overcommitted) {
   expect_cause("overcommitted", 7s);
 }
 
+TEST_F(UnmetReport, ThrottledRepliesAreNotAFailover) {
+  cluster.add_disk({.reservation = 2000, .limit = 2000})
+      .start_workload({.queue_depth = 1024, .sizes = {{kSectorBytes}}});
+  cluster.run_for(10s);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->get_role().set_model_speed(0.2);
+  }
+  expect_cause("overcommitted", 4s);
+}
+
 TEST_F(UnmetReport, OvercommittedWhileTheManagerIsDown) {
   start_flow(6000, 0);
   start_flow(6000, 0);

@@ -31,6 +31,8 @@ other readers of a server's addresses take them from the current map at each use
 | --- | --- |
 | `tests/e2e/test_space.py` went from three servers to two | It hid the eviction of a healthy device, which 7c59b95 fixed. With three servers again it passed 5 of 5 runs at a load average above 50. `KeepsASlowedDeviceThatIsStillFast` fails without that fix. |
 | `UnmetAgreement` allowed an event for any full queue | The allowance is removed, and so is the tolerance of silent misses. |
+| The checker's stall goal per fault counts gaps between completions for unreserved disks | Kept: P3 excludes the time that a queue takes at its fair share, and the 10 s verdict still uses the oldest request. |
+| The checker expects no event for a miss that ends while the client holds its requests during a move | Kept: no agent has seen those requests. It applies to the moved disks only. |
 
 ## Checked without a finding
 
@@ -53,4 +55,3 @@ other readers of a server's addresses take them from the current map at each use
   fenced more than 1.2 s after the first. Neither is tested.
 - The manager discards an unmet event from a host that is neither the disk's current nor its previous
   one.
-- `src/config/files.cc` and `src/linux/state_file.cc` each implement an atomic file replacement.

@@ -46,22 +46,7 @@ void write_private_file(const Path& path, std::string_view contents) {
   }
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  while (file.is_open() && !contents.empty()) {
-    const ssize_t byte_count = write(file.get(), contents.data(), contents.size());
-    if (byte_count < 0) {
-      break;
-    }
-    contents.remove_prefix(byte_count);
-  }
-  if (!file.is_open() || !contents.empty() || fdatasync(file.get()) != 0 ||
-      rename(temporary_path.c_str(), path.c_str()) != 0) {
-    const std::string cause = describe_errno();
-    if (file.is_open()) {
-      unlink(temporary_path.c_str());
-    }
-    throw Failure("cannot write '{}': {}", path.string(), cause);
-  }
-  get_or_throw(sync_parent_directory(path));
+  get_or_throw(replace_file(path.native(), contents, temporary_path, file));
 }
 
 void create_directory_tree(const Path& path, std::filesystem::perms permissions) {

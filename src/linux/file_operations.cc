@@ -34,4 +34,24 @@ Result<> sync_parent_directory(const std::string& path) {
   return {};
 }
 
+Result<> replace_file(const std::string& path, std::string_view contents,
+                      const std::string& temporary_path, const FileDescriptor& file) {
+  while (file.is_open() && !contents.empty()) {
+    const ssize_t byte_count = write(file.get(), contents.data(), contents.size());
+    if (byte_count < 0) {
+      break;
+    }
+    contents.remove_prefix(byte_count);
+  }
+  if (!file.is_open() || !contents.empty() || fsync(file.get()) != 0 ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
+    const int error_number = errno;
+    if (file.is_open()) {
+      unlink(temporary_path.c_str());
+    }
+    return make_system_error(error_number, "cannot write", path);
+  }
+  return sync_parent_directory(path);
+}
+
 }  // namespace flowdisk

@@ -1,4 +1,4 @@
-// Blocking file system calls that storage and state files share.
+// Blocking file system calls that storage, state files and configuration files share.
 #pragma once
 
 #include <string>
@@ -13,5 +13,10 @@ Result<> lock_file(const FileDescriptor& file, const std::string& path);
 
 /// Makes the directory entry of `path` durable.
 Result<> sync_parent_directory(const std::string& path);
+
+/// Replaces `path` atomically and durably. `file` is the result of creating `temporary_path`; if
+/// that failed, `errno` has the cause.
+Result<> replace_file(const std::string& path, std::string_view contents,
+                      const std::string& temporary_path, const FileDescriptor& file);
 
 }  // namespace flowdisk

@@ -4,33 +4,12 @@
 
 #include <array>
 #include <cerrno>
-#include <cstdio>
 
 #include "linux/background_thread.h"
 #include "linux/file_operations.h"
 
 namespace flowdisk {
 namespace {
-
-Result<> replace_file(const std::string& path, std::string_view contents) {
-  const std::string temporary_path = path + ".new";
-  const FileDescriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!file.is_open()) {
-    return make_system_error(errno, "cannot create", temporary_path);
-  }
-  while (!contents.empty()) {
-    const ssize_t size = write(file.get(), contents.data(), contents.size());
-    if (size < 0) {
-      return make_system_error(errno, "cannot write", temporary_path);
-    }
-    contents.remove_prefix(size);
-  }
-  if (fsync(file.get()) != 0 || std::rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error(errno, "cannot replace", path);
-  }
-  return sync_parent_directory(path);
-}
 
 class LocalStateFile final : public StateFile {
  public:
@@ -57,7 +36,13 @@ class LocalStateFile final : public StateFile {
   void save(std::string contents, CompletionCallback on_done) override {
     thread_.run(
         lifetime_,
-        [path = path_, contents = std::move(contents)] { return replace_file(path, contents); },
+        [path = path_, contents = std::move(contents)] {
+          // With a fixed name, crashes leave one temporary file at most.
+          const std::string temporary_path = path + ".new";
+          const FileDescriptor file(
+              open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+          return replace_file(path, contents, temporary_path, file);
+        },
         std::move(on_done));
   }
 

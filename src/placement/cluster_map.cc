@@ -115,6 +115,15 @@ Result<> validate_cluster_map(const pb::ClusterMap& map) {
   return validate_layout(map.groups_size(), map.stripe_bytes());
 }
 
+Result<> validate_map_change(const pb::ClusterMap& previous, const pb::ClusterMap& next) {
+  if (next.groups_size() != previous.groups_size() ||
+      next.servers_size() < previous.servers_size()) {
+    return make_error(ErrorCode::kCorrupt, "map of epoch {} drops servers or changes group_count",
+                      next.epoch());
+  }
+  return {};
+}
+
 Result<pb::ClusterMap> parse_cluster_map(std::string_view serialized) {
   pb::ClusterMap map;
   if (!map.ParseFromArray(serialized.data(), static_cast<int>(serialized.size()))) {

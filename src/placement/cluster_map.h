@@ -40,6 +40,8 @@ Result<> append_server(pb::ClusterMap& map, const ServerDescription& server);
 
 /// Checks the format version and every index, so that the other functions need not.
 Result<> validate_cluster_map(const pb::ClusterMap& map);
+/// Checks that every server and group index of `previous` is valid in `next`.
+Result<> validate_map_change(const pb::ClusterMap& previous, const pb::ClusterMap& next);
 Result<pb::ClusterMap> parse_cluster_map(std::string_view serialized);
 
 /// Indexed by server, so removed servers are included.

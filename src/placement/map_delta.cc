@@ -53,10 +53,8 @@ Result<pb::ClusterMap> decode_map_reply(const pb::MapReply& reply, const pb::Clu
   if (const Result<> valid = validate_cluster_map(map); !valid) {
     return std::unexpected(valid.error());
   }
-  if (known != nullptr &&
-      (map.groups_size() != known->groups_size() || map.servers_size() < known->servers_size())) {
-    return make_error(ErrorCode::kCorrupt, "map of epoch {} drops servers or changes group_count",
-                      map.epoch());
+  if (known != nullptr) {
+    FLOWDISK_RETURN_IF_ERROR(validate_map_change(*known, map));
   }
   return map;
 }

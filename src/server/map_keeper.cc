@@ -60,6 +60,10 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
   if (map_ && map.epoch() <= map_->epoch()) {
     return;
   }
+  if (const Result<> valid = map_ ? validate_map_change(*map_, map) : Result<>(); !valid) {
+    spdlog::error("ignoring a map: {}", valid.error().message);
+    return;
+  }
   const std::optional<ServerId> own_id = find_server(map, server_name_);
   if (map_ && own_id != own_id_) {
     fail("was removed from the pool; erase its storage before adding it again");

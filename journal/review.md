@@ -21,6 +21,7 @@ Each test failed before its fix.
 | A briefly full queue hid a miss ([unmet detection](unmet-detection.md)). | unreported misses | d120701 | `UnmetAgreement` |
 | A store on tmpfs was opened with `O_DIRECT`, which older kernels refuse there. Not run on Linux 6.1. | no such server would start | 1107c3f | `StorageUsesDirectIoExceptOnTmpfs` |
 | `EAGAIN` or `EINTR` in a completion counted as a device failure. | a healthy server would stop | 1107c3f | none: no test device produces them |
+| A server adopted a peer's map that had fewer servers. Hosts already refused one. The wire fuzzer found it. | out-of-bounds read | the check is now shared | `fuzz.wire.map_with_fewer_servers`, under ASan |
 
 The two address faults are one kind: state that is derived from a map field that can change. The
 other readers of a server's addresses take them from the current map at each use.
@@ -33,6 +34,10 @@ other readers of a server's addresses take them from the current map at each use
 | `UnmetAgreement` allowed an event for any full queue | The allowance is removed, and so is the tolerance of silent misses. |
 | The checker's stall goal per fault counts gaps between completions for unreserved disks | Kept: P3 excludes the time that a queue takes at its fair share, and the 10 s verdict still uses the oldest request. |
 | The checker expects no event for a miss that ends while the client holds its requests during a move | Kept: no agent has seen those requests. It applies to the moved disks only. |
+| The simulator's stall goals use the same measure | Kept, for the same reason. Both figures are published. |
+| `ServerNetworkIsTheBottleneck` exempts the storm's onset, and its queue depth went from 32 to 64 | **Not restored.** It covers a known miss of P5 (`docs/qos.md`). |
+| QoS simulator bounds that were loosened after failures: utilization during a rebuild from 0.93 to 0.92 and behind a host's network from 0.53 to 0.52; capacity tolerance from 6% to 10%; fairness as 10% of the mean over 29 s | **Not restored.** The product does not reach the first bounds. |
+| The simulator's 40-host tests use greedy disks of depth 8, and devices of 1,000 units/s for redirection | **Not restored.** At 500 units/s, one seed in 8 stalled for 1.1 s. |
 
 ## Checked without a finding
 

@@ -25,6 +25,8 @@ The machine had 32 cores and a load average of 45 to 80 from other work.
 | eb8eff3 | 752, 71 | held | latency of 13.1 s | 408 of 10,290 | 1 |
 | d120701, raised CPU priority | 415, 43 | held | latency of 18.3 s | 0 of 6,733 | 0 |
 | with the change of 69894dd, raised priority | 228, 21 | held | latency of 12.6 s | 0 of 2,710 | 0 |
+| cf65800, raised priority, median load 28 | 1,819, 197 | held | latency of 12.1 s | 0 of 31,685 | 0 |
+| cf65800 on 12 other machines | 687, 63 | held | held | 113 of 17,332 | 10 |
 
 ## Findings in the product
 
@@ -49,7 +51,21 @@ take from reservations that fit. The eviction keeps the existing bound of 1,000 
 probe overstates a fast device's writes. A faster slow device therefore stays, and its misses are only reported.
 
 **Open: with every device at 20%, unreserved requests wait over 10 s.** Reservations are then 1.6 to 2 times the
-capacity. The cause is the same, and there is no device to evict. Unreserved disks get 2 to 5 units/s.
+capacity. The cause is the same, and there is no device to evict. Unreserved disks get 2 to 5 units/s. P3 does not
+count the draining of a deep queue as a stall, and no disk went over 6.8 s without a completion in the 1,819 s run.
+The audit's bound of 1 MiB for a deep queue was chosen before the first run, and was not changed to pass.
+
+**Open: a throttled disk rejoins while it is still slow.** Capped at 2 MiB/s on separate machines, a server was
+evicted, returned after 3.4 s and after 5.3 s, and was evicted again each time. The likely cause, not confirmed, is
+that the read probe of an idle device does not show the cap. The device model slows reads and writes alike, so no
+local run showed this. A longer first rejoin delay would make the trials rarer; only a sustained write probe would
+avoid them. Neither is built.
+
+**Open: a host that loses power cannot report its last half second.** Ten windows, at most 4.4% short, had no report.
+A host holds the first event of a miss for 700 ms to learn its cause.
+
+The deployment page's steps without systemd worked unchanged on 12 machines. Its package, systemd and block device
+steps were not tried there.
 
 ## Errors of the audit
 

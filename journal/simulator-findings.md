@@ -82,4 +82,4 @@ At 390b023, 99,995 passed. Seeds 48184, 59210 and 95710 showed the stuck device 
 65510 the limiter's restart. All five pass at 5d1acf0. The sweep merged 28,465 groups without a complete member, with no
 violation of P1 or P2. Nine runs were not judged on those two, because an old image lost its partner.
 
-The second sweep, at 5d1acf0, passed all 100,000.
+The second sweep, at 5d1acf0, passed all 100,000, and so did the third, at cf5278a.

@@ -67,6 +67,10 @@ A host holds the first event of a miss for 700 ms to learn its cause.
 The deployment page's steps without systemd worked unchanged on 12 machines. Its package, systemd and block device
 steps were not tried there.
 
+**Open: another seed, at cf5278a, broke P3 18 times in four episodes**, with waits of up to 16.5 s. The floor of 7% did
+not cure the overload. Two episodes had only one slowed device, just after another server's pause, so the fault is wider
+than the first runs suggested. Their cause was not examined. `docs/audit.md` lists them.
+
 ## Errors of the audit
 
 - The first register check reported a conflict between a read of zeros and a trim's own zone. The exhaustive search

@@ -126,16 +126,6 @@ QosResult QosPool::measure_result(check::Period period) {
   QosResult result{.utilization = measure_utilization(period),
                    .longest_stall_seconds = get_longest_stall()};
   double lowest_ratio = 1;
-  if (getenv("TS")) {
-    for (double t = period.start; t < period.end; t += .25) {
-      for (auto* d : reserved_disks) {
-        auto m = d->measure_period({t, t + .25});
-        fmt::print("{:.1f}/{:.1f} ", 1e3 * to_seconds(m.p50_latency),
-                   1e3 * to_seconds(m.p99_latency));
-      }
-      fmt::print("u={:.3f}\n", measure_utilization({t, t + .25}));
-    }  // TRACE
-  }
   for (SimDisk* disk : reserved_disks) {
     const check::DiskRecord& record = disk->get_record();
     const check::ReservationResult windows =

@@ -13,6 +13,12 @@ constexpr size_t kArenaBlockBytes = 256 * kKiB;
 
 }  // namespace
 
+void log_replaced_connection(std::string_view name) {
+  spdlog::warn(
+      "{} replaced its open connection; if this repeats, two processes use that node's credentials",
+      name);
+}
+
 PeerTable::PeerTable(EventLoop& loop, uint64_t leader_epoch, Callbacks callbacks)
     : leader_epoch_(leader_epoch),
       callbacks_(std::move(callbacks)),
@@ -26,6 +32,10 @@ PeerTable::PeerTable(EventLoop& loop, uint64_t leader_epoch, Callbacks callbacks
 
 void PeerTable::add_peer(std::unique_ptr<Channel> channel) {
   Identity identity = channel->get_peer();
+  if (is_connected(identity.role, identity.name)) {
+    log_replaced_connection(identity.name);
+    callbacks_.on_disconnected(identity);
+  }
   Peer& peer = peers_.at(identity.role)[identity.name] = {};
   peer.channel = std::move(channel);
   peer.channel->set_callbacks(

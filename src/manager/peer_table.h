@@ -10,11 +10,13 @@
 
 namespace flowdisk {
 
+void log_replaced_connection(std::string_view name);
+
 class PeerTable {
  public:
   struct Callbacks {
-    /// Also runs when a connection replaces an older one.
     Callback<void(const Identity&)> on_connected;
+    /// Also runs, before `on_connected`, when a connection replaces an older one.
     Callback<void(const Identity&)> on_disconnected;
     /// An error closes the connection.
     Callback<Result<>(const Identity&, const pb::ControlMessage&)> on_message;

@@ -1,5 +1,8 @@
 #include "manager/waiting_peers.h"
 
+#include <spdlog/spdlog.h>
+
+#include "manager/peer_table.h"
 #include "protocol/manager_link.h"
 
 namespace flowdisk {
@@ -20,12 +23,21 @@ void WaitingPeers::add_peer(std::unique_ptr<Connection> connection) {
     return;
   }
   auto key = std::pair(role, connection->get_peer().name);
-  peers_[key] = std::make_unique<Channel>(
-      std::move(connection),
-      Channel::Callbacks{.on_frame = [](Frame&) -> Result<> {
-                           return make_error(ErrorCode::kConflict, "this manager does not lead");
-                         },
-                         .on_closed = [this, key](const Error&) { peers_.erase(key); }});
+  if (peers_.contains(key)) {
+    log_replaced_connection(key.second);
+  }
+  Channel::Callbacks callbacks;
+  callbacks.on_frame = [](Frame&) -> Result<> {
+    return make_error(ErrorCode::kConflict, "it sent a message before a leader's greeting");
+  };
+  callbacks.on_closed = [this, key](const Error& error) {
+    // Every peer closes its connections to the followers when it has found the leader.
+    if (error.code != ErrorCode::kUnavailable) {
+      spdlog::info("{} disconnected: {}", key.second, error.message);
+    }
+    peers_.erase(key);
+  };
+  peers_[key] = std::make_unique<Channel>(std::move(connection), std::move(callbacks));
   timer_.start_no_later_than(loop_.now() + kCheckInterval);
 }
 

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import socket
 import ssl
 import subprocess
@@ -40,10 +41,11 @@ def connect_nbd(uri):
             handle.shutdown()
 
 
-def connect_tls(cluster, section, key, context):
-    address = tomllib.loads((cluster.directory / "cluster.toml").read_text())[section][0][key]
+def connect_tls(cluster, section, key, context, index=0):
+    address = cluster.load_cluster_file()[section][index][key]
     host, port = (address[0] if isinstance(address, list) else address).split(":")
     connection = socket.create_connection((host, int(port)), timeout=60)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
     return context.wrap_socket(connection, server_hostname=host)
 
 
@@ -121,6 +123,22 @@ class Cluster:
 
     def get_log_path(self, node):
         return self.directory / "logs" / f"{node}.log"
+
+    @contextlib.contextmanager
+    def expect_log_message(self, node, pattern):
+        """On exit, waits until the lines that node has logged since the entry match pattern."""
+        with self.get_log_path(node).open(errors="replace") as log:
+            start_offset = log.seek(0, os.SEEK_END)
+            yield
+
+            def search_new_lines():
+                log.seek(start_offset)
+                return re.search(pattern, log.read())
+
+            wait_until(search_new_lines, f"{node} logs {pattern}")
+
+    def load_cluster_file(self):
+        return tomllib.loads((self.directory / "cluster.toml").read_text())
 
     def get_state_directory(self, node):
         """A server's store is the file "device" in this directory."""

@@ -3,18 +3,35 @@
 import contextlib
 import errno
 import os
-import random
 import socket
 import ssl
 import struct
 
 import nbd
 import pytest
-from local_cluster import connect_nbd, connect_tls, get_socket_path, wait_until
-from wire_client import CLIENT_TYPE, FRAME_HEADER, WIRE_VERSION, WireClient
+from local_cluster import connect_nbd, connect_tls, get_socket_path
+from wire_client import CLIENT_TYPE, CONTROL_TYPE, FRAME_HEADER, WIRE_VERSION, WireClient
 
 CLIENT_FLAGS = struct.pack(">I", 3)
 HANDSHAKE = CLIENT_FLAGS + b"IHAVEOPT" + struct.pack(">II", 1, 0)
+# A manager keeps one connection for each name, so a running agent would replace the test's.
+STOPPED_HOST = "host-1"
+with_malformed_frames = pytest.mark.parametrize(
+    "data, message",
+    [
+        (FRAME_HEADER.pack(1, 999, CLIENT_TYPE, 0, 0, 0), "version 999"),
+        (FRAME_HEADER.pack(1, WIRE_VERSION, CLIENT_TYPE, 0xFFFFFFFF, 0, 0), "4294967295"),
+        (FRAME_HEADER.pack(1, WIRE_VERSION, CLIENT_TYPE, 64, 0, 0) + bytes(64), "checksum"),
+    ],
+    ids=["version", "length", "checksum"],
+)
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster):
+    cluster = start_module_cluster(servers=3, managers=2, etcd=1)
+    cluster.control("stop", STOPPED_HOST)
+    return cluster
 
 
 @pytest.fixture(scope="module")
@@ -35,16 +52,18 @@ def check_other_disk(shared_cluster, other_disk):
     other_disk.pwrite(data, 0)
     yield
     assert other_disk.pread(len(data), 0) == data
-    assert {node["state"] for node in shared_cluster.list_nodes()} == {"running"}
+    nodes = shared_cluster.list_nodes()
+    assert [node["name"] for node in nodes if node["state"] != "running"] == [STOPPED_HOST]
 
 
 def encode_write_header(length):
     return struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, length)
 
 
-def encode_frame_header(version=WIRE_VERSION, body_size=0):
-    """The checksum is wrong."""
-    return FRAME_HEADER.pack(1, version, CLIENT_TYPE, body_size, 0, 0)
+def connect_as_stopped_host(cluster, node):
+    role, index = node.split("-")
+    context = cluster.create_tls_context(STOPPED_HOST)
+    return WireClient(connect_tls(cluster, f"{role}s", "address", context, int(index)))
 
 
 def connect_unix(uri):
@@ -61,10 +80,6 @@ def send_and_wait_for_close(connection, data):
             pass
 
 
-def wait_for_log_message(cluster, node, message):
-    wait_until(lambda: message in cluster.get_log_path(node).read_text(), f"{node} logs {message}")
-
-
 @pytest.mark.parametrize(
     "data, message",
     [
@@ -78,8 +93,8 @@ def wait_for_log_message(cluster, node, message):
     ids=["flags", "option_magic", "option_length", "option_count", "request_magic", "write_length"],
 )
 def test_malformed_nbd_stream_is_closed_with_a_logged_cause(shared_cluster, uri, data, message):
-    send_and_wait_for_close(connect_unix(uri), data)
-    wait_for_log_message(shared_cluster, "host-0", message)
+    with shared_cluster.expect_log_message("host-0", message):
+        send_and_wait_for_close(connect_unix(uri), data)
 
 
 @pytest.mark.parametrize(
@@ -115,19 +130,28 @@ def test_write_with_a_truncated_payload_changes_nothing(uri):
         assert handle.pread(8192, 0) == bytes(8192)
 
 
-@pytest.mark.parametrize("role", ["server", "coordinator", "manager"])
-@pytest.mark.parametrize(
-    "data, message",
-    [
-        (encode_frame_header(version=999), "version 999"),
-        (encode_frame_header(body_size=0xFFFFFFFF), "4294967295"),
-        (encode_frame_header(body_size=64) + random.Random(1).randbytes(64), "checksum"),
-    ],
-    ids=["version", "length", "checksum"],
-)
-def test_malformed_frame_is_closed_with_a_logged_cause(shared_cluster, role, data, message):
-    node = f"{role}-0"
-    context = shared_cluster.create_tls_context("host-1")
-    client = WireClient(connect_tls(shared_cluster, f"{role}s", "address", context))
-    send_and_wait_for_close(client.connection, data)
-    wait_for_log_message(shared_cluster, node, message)
+@pytest.mark.parametrize("node", ["server-0", "coordinator-0", "manager-0", "manager-1"])
+@with_malformed_frames
+def test_malformed_frame_is_closed_with_a_logged_cause(shared_cluster, node, data, message):
+    """One of the managers follows, and the frame precedes the other's greeting."""
+    with shared_cluster.expect_log_message(node, f"{STOPPED_HOST}.*{message}"):
+        send_and_wait_for_close(connect_as_stopped_host(shared_cluster, node).connection, data)
+
+
+@with_malformed_frames
+def test_leader_logs_a_malformed_frame_after_its_greeting(shared_cluster, data, message):
+    leader = shared_cluster.get_status()["leader"]
+    with shared_cluster.expect_log_message(leader, f"{STOPPED_HOST}.*{message}"):
+        client = connect_as_stopped_host(shared_cluster, leader)
+        client.receive_frame(CONTROL_TYPE)
+        send_and_wait_for_close(client.connection, data)
+
+
+@pytest.mark.parametrize("node", ["manager-0", "manager-1"])
+def test_second_connection_with_one_identity_replaces_the_first(shared_cluster, node):
+    with shared_cluster.expect_log_message(node, f"{STOPPED_HOST} replaced .* two processes"):
+        first = connect_as_stopped_host(shared_cluster, node)
+        first.receive_frame(CONTROL_TYPE)
+        second = connect_as_stopped_host(shared_cluster, node)
+        send_and_wait_for_close(first.connection, b"")
+        second.receive_frame(CONTROL_TYPE)

@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import tomllib
 
 import pytest
 from local_cluster import connect_nbd, wait_until
@@ -10,7 +9,7 @@ from local_cluster import connect_nbd, wait_until
 
 def find_etcd_leader(cluster):
     credentials = cluster.get_credentials_directory("admin")
-    for member in tomllib.loads((cluster.directory / "cluster.toml").read_text())["etcd"]:
+    for member in cluster.load_cluster_file()["etcd"]:
         command = "etcdctl --cacert etcd-ca.crt --cert etcd.crt --key identity.key -w json"
         command += f" --endpoints https://{member['address']} endpoint status"
         result = subprocess.run(command.split(), cwd=credentials, capture_output=True)

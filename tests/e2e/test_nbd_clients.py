@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import random
-import signal
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
@@ -147,14 +146,13 @@ def test_acknowledged_writes_survive_sigkill_of_every_process(cluster):
         CyclicWriter(cluster.create_attached_disk(f"disk-{index}", host=f"host-{index % 2}"))
         for index in range(4)
     ]
-    nodes = cluster.list_nodes()
+    nodes = cluster.list_node_names()
     with ThreadPoolExecutor(len(writers)) as executor:
         futures = [executor.submit(writer.write_until_error) for writer in writers]
         try:
             wait_until(lambda: all(writer.acknowledged_count > 1000 for writer in writers))
         finally:
-            for node in random.sample(nodes, len(nodes)):
-                os.kill(node["pid"], signal.SIGKILL)
+            cluster.control("kill", *random.sample(nodes, len(nodes)))
     cluster.control("up")
     for writer, future in zip(writers, futures):
         future.result()

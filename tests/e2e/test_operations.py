@@ -1,7 +1,6 @@
 """The procedures of docs/operations.md, under verified load."""
 
 import json
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import wait_until
@@ -29,7 +28,7 @@ def kill_servers(cluster, *names, action="kill"):
 def test_add_drain_and_remove_servers(start_cluster):
     cluster = start_cluster(servers=2, managers=1, etcd=1)
     cluster_file = cluster.directory / "cluster.toml"
-    address = tomllib.loads(cluster_file.read_text())["etcd"][0]["address"].split(":")[0]
+    address = cluster.load_cluster_file()["etcd"][0]["address"].split(":")[0]
     with VerifiedWorkload(cluster.create_attached_disk("data", reservation=500)):
         with cluster_file.open("a") as output:
             output.write('[[servers]]\nname = "new-{0..1}"\nsize = "1G"\n')

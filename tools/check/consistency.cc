@@ -336,7 +336,7 @@ void check_fencing(const DiskRecord& disk, ConsistencyResult& result) {
   }
   for (const Request& request : disk.requests) {
     const auto takeover = takeover_times.upper_bound(request.owner);
-    if (takeover != takeover_times.end() && request.type == RequestType::kWrite &&
+    if (takeover != takeover_times.end() && request.is_mutation() &&
         request.outcome == Outcome::kSuccess && request.issued > takeover->second) {
       ++result.unfenced_write_count;
       add_example(result, fmt::format("{} succeeded after owner {} took over at {:.6f}",

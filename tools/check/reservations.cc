@@ -15,7 +15,6 @@ constexpr size_t kStepsPerWindow = kWindowLength / kStep;
 constexpr double kLatencyAllowanceSeconds = 0.0005;
 /// A flow whose reservation equals its limit is owed this share of it.
 constexpr double kLimitShare = 0.99;
-constexpr size_t kMaxMissedPeriodCount = 16;
 
 double get_idle_latency(const CheckPlan& plan, const DiskRecord& disk) {
   if (disk.info.idle_latency_seconds > 0) {
@@ -178,7 +177,7 @@ class FlowHistory {
 void add_missed_window(const Period& window, std::vector<Period>& periods) {
   if (!periods.empty() && periods.back().end > window.start) {
     periods.back().end = window.end;
-  } else if (periods.size() < kMaxMissedPeriodCount) {
+  } else {
     periods.push_back(window);
   }
 }

@@ -15,7 +15,7 @@ struct ReservationResult {
   /// The lowest ratio of delivered to owed units outside exemptions, and the end of that window.
   double lowest_ratio = 1;
   double lowest_ratio_time = 0;
-  /// The first runs of overlapping missed windows, exempt ones included.
+  /// The runs of overlapping missed windows, exempt ones included.
   std::vector<Period> missed_periods;
 };
 

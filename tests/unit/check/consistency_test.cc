@@ -78,6 +78,12 @@ TEST_F(ConsistencyTest, CatchesWriteOfReplacedOwner) {
   EXPECT_THAT(list_broken(), ElementsAre("P2"));
 }
 
+TEST_F(ConsistencyTest, CatchesTrimOfReplacedOwner) {
+  add_read(disk, 0, 1, kZeroValue).owner = 1;
+  add_request(disk, kTrim, 2, 3).is_deposed = true;
+  EXPECT_THAT(list_broken(), ElementsAre("P2"));
+}
+
 TEST_F(ConsistencyTest, CatchesEveryFlippedByteAndMisplacedSector) {
   const SectorStamper stamper(7, "a");
   std::vector<uint8_t> data(kSectorBytes);

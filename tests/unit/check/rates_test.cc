@@ -131,6 +131,17 @@ TEST(ReservationTest, CatchesUnreportedMissDuringFailover) {
               ElementsAre("reporting"));
 }
 
+TEST(ReservationTest, CatchesUnreportedMissAfterManyReportedOnes) {
+  DiskRecord disk = create_paced_disk();
+  for (int index = 0; index < 20; ++index) {
+    const double start = 20.0 * index;
+    add_paced_reads(disk, {start, start + 20}, 1000, 5000, {start + 10, start + 11});
+  }
+  const Summary summary = summarize_records({.duration = 400}, {&disk, 1});
+  EXPECT_THAT(list_broken_promises(judge_summary(summary, UnmetEvents{{"payment", {0, 380}}})),
+              ElementsAre("P5", "reporting"));
+}
+
 TEST(GoalTest, MeasuresUtilizationAndFairnessInDeviceUnits) {
   std::vector<DiskRecord> disks = {{{.name = "reader"}}, {{.name = "writer"}}};
   add_closed_loop_reads(disks[0], 30, 300);

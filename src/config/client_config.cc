@@ -34,7 +34,10 @@ std::string format_array(std::vector<std::string> values) {
 
 ClientConfig load_client_config(const Path& path) {
   const toml::table table = parse_toml(read_file(path), path);
-  TableReader root(table, path);
+  TableReader root(table);
+  if (table.contains("servers")) {
+    root.fail("servers", "expected a client.toml, not the file of a cluster or node");
+  }
   ClientConfig config{get_urls(root, "managers"), get_urls(root, "etcd"),
                       std::filesystem::canonical(path).parent_path() /
                           root.find_string("credentials_directory").value_or("."),

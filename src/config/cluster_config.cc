@@ -329,7 +329,7 @@ std::vector<std::string> ClusterConfig::list_etcd_urls() const {
 
 ClusterConfig parse_cluster_config(std::string_view text, const Path& source_path) {
   const toml::table table = parse_toml(text, source_path);
-  TableReader root(table, source_path);
+  TableReader root(table);
   ClusterConfig config = parse_root(root);
   if (const auto map = create_cluster_map(1, config.layout, config.list_servers()); !map) {
     root.fail("servers", map.error().message);
@@ -339,7 +339,7 @@ ClusterConfig parse_cluster_config(std::string_view text, const Path& source_pat
 
 NodeConfig load_node_config(const Path& path) {
   const toml::table table = parse_toml(read_file(path), path);
-  TableReader root(table, path);
+  TableReader root(table);
   const auto name = root.find_string("node");
   if (!name) {
     root.fail("node", "required key is missing; use a node.toml from 'flowdisk config generate'");

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "config/failure.h"
@@ -37,7 +38,7 @@ void check_key_depth(std::string_view text, const Path& source_path) {
 toml::table parse_toml(std::string_view text, const Path& source_path) {
   check_key_depth(text, source_path);
   try {
-    return toml::parse(text);
+    return toml::parse(text, source_path.string());
   } catch (const toml::parse_error& error) {
     throw Failure("{}:{}:{}: not valid UTF-8 TOML: {}", source_path.string(),
                   error.source().begin.line, error.source().begin.column, error.description());
@@ -48,8 +49,8 @@ std::string quote_toml(std::string_view text) {
   return format_node(toml::value<std::string>(std::string(text)));
 }
 
-TableReader::TableReader(const toml::table& table, Path source_path, std::string prefix)
-    : table_(&table), source_path_(std::move(source_path)), prefix_(std::move(prefix)) {}
+TableReader::TableReader(const toml::table& table, std::string prefix)
+    : table_(&table), prefix_(std::move(prefix)) {}
 
 const toml::node* TableReader::find_node(const std::string& key) {
   known_keys_.insert(key);
@@ -59,9 +60,10 @@ const toml::node* TableReader::find_node(const std::string& key) {
 void TableReader::fail(const std::string& key, std::string_view problem) const {
   const toml::node* node = table_->get(key);
   const bool has_value = node != nullptr && !node->is_table() && !node->is_array_of_tables();
-  throw Failure("{}:{}: {}{}{}: {}", source_path_.string(),
-                (node != nullptr ? node : table_)->source().begin.line, prefix_, key,
-                has_value ? " = " + format_node(*node) : "", problem);
+  const toml::source_region& source = (node != nullptr ? node : table_)->source();
+  throw Failure("{}: {}{}{}: {}",
+                source.path ? fmt::format("{}:{}", *source.path, source.begin.line) : "override",
+                prefix_, key, has_value ? " = " + format_node(*node) : "", problem);
 }
 
 std::optional<std::string> TableReader::find_string(const std::string& key) {
@@ -82,6 +84,15 @@ std::string TableReader::get_string(const std::string& key) {
     fail(key, "required key is missing");
   }
   return *value;
+}
+
+std::optional<std::string> TableReader::find_choice(const std::string& key,
+                                                    const std::vector<std::string>& choices) {
+  const toml::node* node = find_node(key);
+  if (node != nullptr && std::ranges::count(choices, node->value_exact<std::string>()) == 0) {
+    fail(key, fmt::format(R"(expected one of "{}")", fmt::join(choices, R"(", ")")));
+  }
+  return find_string(key);
 }
 
 std::vector<std::string> TableReader::get_strings(const std::string& key) {
@@ -152,7 +163,6 @@ std::optional<uint64_t> TableReader::find_size(const std::string& key, uint64_t 
   if (!size) {
     fail(key, size.error().message);
   }
-
   return *size;
 }
 
@@ -164,7 +174,7 @@ std::optional<TableReader> TableReader::find_table(const std::string& key) {
   if (!node->is_table()) {
     fail(key, "expected a table");
   }
-  return TableReader(*node->as_table(), source_path_, prefix_ + key + ".");
+  return TableReader(*node->as_table(), prefix_ + key + ".");
 }
 
 std::vector<TableReader> TableReader::get_tables(const std::string& key) {
@@ -180,7 +190,7 @@ std::vector<TableReader> TableReader::get_tables(const std::string& key) {
   }
   std::vector<TableReader> readers;
   for (const toml::node& element : *node->as_array()) {
-    readers.emplace_back(*element.as_table(), source_path_, prefix_ + key + ".");
+    readers.emplace_back(*element.as_table(), prefix_ + key + ".");
   }
   return readers;
 }

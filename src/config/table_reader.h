@@ -15,14 +15,17 @@ toml::table parse_toml(std::string_view text, const Path& source_path);
 /// Returns `text` as a TOML string literal.
 std::string quote_toml(std::string_view text);
 
-/// Typed access to one TOML table. Every `Failure` names the file, line, key and value.
+/// Typed access to one TOML table. Every `Failure` names the file, line, key and value. A value
+/// that `parse_toml` did not produce has the location "override".
 class TableReader {
  public:
   /// `table` outlives the reader. `prefix` is the table's dotted name; empty for the root.
-  TableReader(const toml::table& table, Path source_path, std::string prefix = "");
+  explicit TableReader(const toml::table& table, std::string prefix = "");
 
   std::optional<std::string> find_string(const std::string& key);
   std::string get_string(const std::string& key);
+  std::optional<std::string> find_choice(const std::string& key,
+                                         const std::vector<std::string>& choices);
   /// Accepts one string in place of an array. A missing key gives no elements.
   std::vector<std::string> get_strings(const std::string& key);
   bool get_boolean(const std::string& key, bool default_value);
@@ -42,7 +45,6 @@ class TableReader {
   const toml::node* find_node(const std::string& key);
 
   const toml::table* table_;
-  Path source_path_;
   std::string prefix_;
   std::set<std::string> known_keys_;
 };

@@ -134,14 +134,18 @@ bool judge_summaries(const Scenario& scenario, const Options& options) {
   }
   if (!options.faults_file.empty()) {
     const toml::table table = parse_toml(read_file(options.faults_file), options.faults_file);
-    TableReader root(table, options.faults_file);
+    TableReader root(table);
     run.steps = read_fault_steps(root, scenario.cluster, run.summary.start_unix_time);
     root.reject_unknown_keys();
   }
   if (!options.events_file.empty()) {
     run.events = Json::parse(read_file(options.events_file), nullptr, false);
-    if (!run.events->is_array()) {
-      throw Failure("--events '{}': expected a JSON array in UTF-8", options.events_file.string());
+    const auto is_event = [](const Json& item) {
+      return item.contains("time") && item.contains("type");
+    };
+    if (!run.events->is_array() || !std::ranges::all_of(*run.events, is_event)) {
+      throw Failure("--events '{}': expected the UTF-8 output of 'flowdisk event list --json'",
+                    options.events_file.string());
     }
   }
   return judge_run(scenario, std::move(run), options.output);

@@ -211,9 +211,7 @@ void DiskDriver::enter_next_burst(Duration elapsed) {
   burst_ = source_.find_burst(elapsed);
   next_arrival_ = burst_.start;
   if (burst_.phase != nullptr && burst_.phase->rate > 0) {
-    const Duration interval =
-        source_.draw_interval(*burst_.phase, {.length = burst_.phase->sizes.front()});
-    next_arrival_ += from_seconds(to_seconds(interval) * source_.draw_fraction());
+    next_arrival_ += source_.draw_first_interval(*burst_.phase);
   }
 }
 

@@ -8,7 +8,6 @@
 #include <span>
 
 #include "config/table_reader.h"
-#include "config/values.h"
 
 namespace flowdisk::load {
 namespace {
@@ -41,17 +40,29 @@ FaultStep read_step(TableReader& table, const ClusterShape& cluster, double star
       table.get_number("unix_time", start_unix_time, start_unix_time, start_unix_time + 86'400);
   step.time = table.get_number("time", unix_time - start_unix_time, 0, 86'400);
   step.action = table.get_string("action");
-  step.nodes = read_node_names(table, "nodes", cluster);
   step.is_outage = table.get_boolean("outage", false);
+  const bool needs_hosts = is_one_of(step.action, {"cut-path", "restore-path", "move"});
+  const char* other_role = step.action == "slow" ? "server" : "";
+  step.nodes = read_node_names(table, "nodes", cluster, needs_hosts ? "host" : other_role);
   if (step.action == "cut-path") {
-    step.path = table.find_string("path").value_or("all");
-    step.mode = table.find_string("mode").value_or("drop");
+    step.path = table.find_choice("path", {"0", "1", "all"}).value_or("all");
+    step.mode = table.find_choice("mode", {"drop", "reset"}).value_or("drop");
   } else if (step.action == "slow") {
-    step.speed = table.get_number("speed", 1, 0, 1);
+    step.speed = table.get_number("speed", 0, 0.0001, 1);
+    if (step.speed == 0) {
+      table.fail("speed", "required key is missing");
+    }
   } else if (step.action == "move") {
-    step.destination = table.get_string("destination");
+    const std::vector<std::string> hosts = read_node_names(table, "destination", cluster, "host");
+    if (hosts.size() != 1) {
+      table.fail("destination", "expected one host");
+    }
+    step.destination = hosts.front();
   } else if (step.action == "command") {
     step.arguments = table.get_strings("arguments");
+    if (step.arguments.empty()) {
+      table.fail("arguments", "expected the arguments of flowdisk");
+    }
   } else if (!is_stopping(step) &&
              !is_one_of(step.action, {"start", "resume", "restore-path", "wait-ready"})) {
     table.fail("action",
@@ -135,44 +146,6 @@ class FaultTracker {
 };
 
 }  // namespace
-
-std::vector<std::string> ClusterShape::list_nodes(std::string_view role) const {
-  const std::pair<std::string_view, int64_t> counts[] = {{"etcd", etcd_count},
-                                                         {"server", server_count},
-                                                         {"coordinator", coordinator_count},
-                                                         {"manager", manager_count},
-                                                         {"host", host_count}};
-  std::vector<std::string> nodes;
-  for (const auto& [name, count] : counts) {
-    for (int64_t index = 0; index < count && is_one_of(role, {name, "all"}); ++index) {
-      nodes.push_back(fmt::format("{}-{}", name, index));
-    }
-  }
-  return nodes;
-}
-
-std::vector<std::string> read_node_names(TableReader& table, const std::string& key,
-                                         const ClusterShape& cluster) {
-  const std::vector<std::string> all_nodes = cluster.list_nodes("all");
-  std::vector<std::string> nodes;
-  for (const std::string& pattern : table.get_strings(key)) {
-    Result<std::vector<std::string>> names = cluster.list_nodes(pattern);
-    if (names->empty()) {
-      names = expand_pattern(pattern);
-    }
-    if (!names) {
-      table.fail(key, names.error().message);
-    }
-    for (const std::string& name : *names) {
-      if (std::ranges::count(all_nodes, name) == 0 &&
-          !is_one_of(name, {kLeadingManager, kBusiestCoordinator})) {
-        table.fail(key, fmt::format("the cluster has no node '{}'", name));
-      }
-      nodes.push_back(name);
-    }
-  }
-  return nodes;
-}
 
 std::vector<FaultStep> read_fault_steps(TableReader& root, const ClusterShape& cluster,
                                         double start_unix_time) {

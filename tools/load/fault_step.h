@@ -5,31 +5,9 @@
 #include <vector>
 
 #include "check/record.h"
-
-namespace flowdisk {
-class TableReader;
-}
+#include "load/cluster_shape.h"
 
 namespace flowdisk::load {
-
-struct ClusterShape {
-  int64_t server_count = 0;
-  int64_t host_count = 0;
-  int64_t coordinator_count = 0;
-  int64_t manager_count = 0;
-  int64_t etcd_count = 0;
-  int64_t server_iops = 0;
-  uint64_t server_size_bytes = 0;
-  /// Further arguments of `flowdisk cluster up`.
-  std::vector<std::string> options;
-
-  /// Returns "ROLE-0", "ROLE-1" and so on; every node for the role "all"; nothing for other values.
-  std::vector<std::string> list_nodes(std::string_view role) const;
-};
-
-/// Node selectors that are resolved when the step runs.
-inline constexpr std::string_view kLeadingManager = "manager-leader";
-inline constexpr std::string_view kBusiestCoordinator = "coordinator-busiest";
 
 struct FaultStep {
   double time = 0;
@@ -50,10 +28,6 @@ struct FaultStep {
   /// The step leaves some data without a path or replica until the next node is restored.
   bool is_outage = false;
 };
-
-/// Expands patterns ("server-{0..2}") and roles ("manager", "all"). Throws `Failure`.
-std::vector<std::string> read_node_names(TableReader& table, const std::string& key,
-                                         const ClusterShape& cluster);
 
 /// Reads the [[fault]] tables of `root`. A `unix_time` key is converted with `start_unix_time`.
 std::vector<FaultStep> read_fault_steps(TableReader& root, const ClusterShape& cluster,

@@ -74,15 +74,7 @@ Json Administrator::get_resource(const std::string& path) const {
 }
 
 Json Administrator::list_events() const {
-  Json events = Json::array();
-  for (std::string cursor; true;) {
-    const Json page = get_resource("/v1/events?limit=5000" + cursor);
-    events.insert(events.end(), page.at("items").begin(), page.at("items").end());
-    if (page.at("next").is_null()) {
-      return events;
-    }
-    cursor = "&after=" + page.at("next").get<std::string>();
-  }
+  return Json::parse(run_command({"event", "list", "--json"}));
 }
 
 Json Administrator::post_request(const std::string& path, const Json& body) const {

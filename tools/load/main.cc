@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "config/failure.h"
 #include "load/commands.h"
 #include "load/interruption.h"
 
@@ -19,7 +20,7 @@ void raise_descriptor_limit() {
 
 int run_program(int argument_count, char** arguments) {
   CLI::App app("Drives disks as an NBD client and checks the record against flowdisk's promises");
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
   Path scenario_path;
   std::vector<std::string> overrides;
   Options options;
@@ -64,6 +65,9 @@ int run_program(int argument_count, char** arguments) {
     app.parse(argument_count, arguments);
   } catch (const CLI::Success& help) {
     return app.exit(help);
+  }
+  if (app.get_subcommands().empty()) {
+    throw Failure("expected a subcommand: run, provision, generate or judge");
   }
   return has_passed ? 0 : 1;
 }

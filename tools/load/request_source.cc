@@ -22,6 +22,10 @@ uint64_t get_zipf_index(double fraction, uint64_t count, double exponent) {
   return std::clamp<uint64_t>(static_cast<uint64_t>(rank), 1, count) - 1;
 }
 
+uint64_t get_pacing_units(const check::Request& request) {
+  return std::max<uint64_t>(1, request.get_units());
+}
+
 }  // namespace
 
 Burst RequestSource::find_burst(Duration time) const {
@@ -56,10 +60,22 @@ check::Request RequestSource::draw_request(const Phase& phase, Duration time) {
 }
 
 Duration RequestSource::draw_interval(const Phase& phase, const check::Request& request) {
-  const double mean_seconds = static_cast<double>(std::max<uint64_t>(1, request.get_units())) /
-                              (phase.rate * disk_.rate_factor);
+  const double mean_seconds =
+      static_cast<double>(get_pacing_units(request)) / (phase.rate * disk_.rate_factor);
   const double factor = phase.is_poisson ? std::exponential_distribution()(random_) : 1;
   return from_seconds(std::clamp(mean_seconds * factor, 1e-9, 1e6));
+}
+
+Duration RequestSource::draw_first_interval(const Phase& phase) {
+  // The start falls into the interval after a request with a probability that is proportional to
+  // the request's units. The remainder of an exponential interval is distributed like a whole one.
+  const uint64_t largest_units = count_units(std::ranges::max(phase.sizes));
+  check::Request predecessor;
+  do {
+    predecessor = {.length = draw_length(phase), .type = draw_type(phase)};
+  } while (random_() % largest_units >= get_pacing_units(predecessor));
+  const double remaining_share = phase.is_poisson ? 1 : draw_fraction();
+  return from_seconds(remaining_share * to_seconds(draw_interval(phase, predecessor)));
 }
 
 RequestType RequestSource::draw_type(const Phase& phase) {

@@ -26,10 +26,13 @@ class RequestSource {
   check::Request draw_request(const Phase& phase, Duration time);
   /// Returns the time from `request` to the next arrival of a paced phase.
   Duration draw_interval(const Phase& phase, const check::Request& request);
-  /// Returns a number from 0 up to 1.
-  double draw_fraction() { return std::uniform_real_distribution()(random_); }
+  /// Returns the time from the start of a paced burst to its first arrival, such that a burst of
+  /// any length has the phase's rate on average.
+  Duration draw_first_interval(const Phase& phase);
 
  private:
+  /// Returns a number from 0 up to 1.
+  double draw_fraction() { return std::uniform_real_distribution()(random_); }
   check::RequestType draw_type(const Phase& phase);
   uint32_t draw_length(const Phase& phase);
   uint64_t draw_offset(const Phase& phase, Duration time, uint32_t length);

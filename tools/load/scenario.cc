@@ -21,7 +21,7 @@ constexpr int64_t kMaxDiskCount = 200'000;
 /// The top-level keys of the file replace those of its base.
 toml::table parse_with_base(const Path& path) {
   toml::table table = parse_toml(read_file(path), path);
-  if (const std::optional<std::string> name = TableReader(table, path).find_string("base")) {
+  if (const std::optional<std::string> name = TableReader(table).find_string("base")) {
     const Path base_path = path.parent_path() / *name;
     table.erase("base");
     for (auto&& [key, value] : parse_toml(read_file(base_path), base_path)) {
@@ -64,24 +64,6 @@ void apply_override(toml::table& root, const std::string& assignment) {
   } catch (const toml::parse_error&) {
     parent->as_table()->insert_or_assign(keys.back(), parts.second);
   }
-}
-
-ClusterShape read_cluster(TableReader& root) {
-  std::optional<TableReader> table = root.find_table("cluster");
-  if (!table) {
-    root.fail("cluster", "expected a table");
-  }
-  ClusterShape cluster{
-      .server_count = table->get_integer("servers", 4, 2, 1000),
-      .host_count = table->get_integer("hosts", 2, 1, 10'000),
-      .coordinator_count = table->get_integer("coordinators", 2, 0, 1000),
-      .manager_count = table->get_integer("managers", 3, 1, 9),
-      .etcd_count = table->get_integer("etcd", 3, 1, 9),
-      .server_iops = table->get_integer("server_iops", 10'000, 0, kMaxRate),
-      .server_size_bytes = table->find_size("server_size", kMiB, kMaxDiskBytes).value_or(kGiB),
-      .options = table->get_strings("options")};
-  table->reject_unknown_keys();
-  return cluster;
 }
 
 check::Period read_period(TableReader& table, const check::Period& defaults) {
@@ -229,7 +211,7 @@ DiskGroup read_group(TableReader& table, const Scenario& scenario) {
   info.bandwidth = table.find_size("bandwidth", 0, kTiB).value_or(0);
   info.weight = table.get_integer("weight", check::kDefaultWeight, 1, 10'000);
   info.idle_latency_seconds = table.get_number("idle_latency_ms", 0.5, 0, 10'000) / 1e3;
-  group.hosts = read_node_names(table, "hosts", scenario.cluster);
+  group.hosts = read_node_names(table, "hosts", scenario.cluster, "host");
   group.size_bytes = table.find_size("size", kMiB, kMaxDiskBytes).value_or(40 * kGiB);
   group.working_set_bytes = table.find_size("working_set", kSectorBytes, group.size_bytes)
                                 .value_or(std::min(group.size_bytes, 8 * kMiB));
@@ -260,13 +242,13 @@ std::vector<double> compute_rate_factors(const DiskGroup& group) {
 
 Scenario load_scenario(const Path& path, const std::vector<std::string>& overrides) {
   toml::table table = parse_with_base(path);
-  std::vector<std::string> assignments = TableReader(table, path).get_strings("set");
+  std::vector<std::string> assignments = TableReader(table).get_strings("set");
   assignments.insert(assignments.end(), overrides.begin(), overrides.end());
   table.erase("set");
   for (const std::string& assignment : assignments) {
     apply_override(table, assignment);
   }
-  TableReader root(table, path);
+  TableReader root(table);
   Scenario scenario;
   scenario.cluster = read_cluster(root);
   scenario.seed = root.get_integer("seed", 1, 0, INT64_MAX);

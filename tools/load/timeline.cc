@@ -2,14 +2,11 @@
 
 #include <algorithm>
 
-#include "config/failure.h"
 #include "load/clock.h"
 #include "load/interruption.h"
 
 namespace flowdisk::load {
 namespace {
-
-constexpr Duration kReadyTimeout = 120s;
 
 std::string find_busiest_coordinator(const Administrator& administrator, TimelineResult& result) {
   const Json coordinators = administrator.get_resource("/v1/coordinators").at("items");
@@ -34,17 +31,6 @@ void resolve_nodes(const Administrator& administrator, FaultStep& step, Timeline
     } else if (node == kBusiestCoordinator) {
       node = find_busiest_coordinator(administrator, result);
     }
-  }
-}
-
-void wait_until_ready(const Administrator& administrator) {
-  const Duration deadline = read_monotonic_clock() + kReadyTimeout;
-  for (Json status; (status = administrator.get_resource("/v1/status")).at("ready") != true;) {
-    if (read_monotonic_clock() > deadline) {
-      throw Failure("wait-ready: timeout after {} s: {}", kReadyTimeout / 1s,
-                    status.at("problems").dump());
-    }
-    sleep_until(read_monotonic_clock() + 250ms);
   }
 }
 
@@ -92,7 +78,7 @@ TimelineResult run_timeline(const Scenario& scenario, const TestCluster& cluster
     step.time = get_elapsed_seconds();
     fmt::print(stderr, "{:7.2f} s: {}\n", step.time, describe_step(step));
     if (step.action == "wait-ready") {
-      wait_until_ready(administrator);
+      administrator.run_command({"wait", "--timeout=120"});
       delay_seconds += get_elapsed_seconds() - step.time;
     } else if (step.action == "move") {
       move_disks(administrator, step, generator);

@@ -48,10 +48,20 @@ TEST(ScenarioTest, ErrorNamesTheKey) {
         std::pair("group.missing.count=1", "group.missing.count"),
         std::pair("group.backup.working_set=64K", "working_set"),
         std::pair("fault=[{action='kill', nodes='server-16'}]", "server-16"),
+        std::pair("fault=[{action='cut-path', nodes='server-0'}]", "expected a host"),
+        std::pair("fault=[{action='cut-path', nodes='host', path=0}]", "path = 0"),
+        std::pair("fault=[{action='slow', nodes='server-0'}]", "speed"),
+        std::pair("fault=[{action='move', nodes='host-0', destination='host-400'}]", "host-400"),
+        std::pair("group.backup.hosts=manager", "override: group.hosts"),
         std::pair("expect=['utilization > 1']", "expect"), std::pair("duration=5", "idle")}) {
     EXPECT_THAT([&] { load_dunvale({assignment}); },
                 testing::ThrowsMessage<Failure>(HasSubstr(expected)));
   }
+}
+
+TEST(ScenarioTest, ErrorInTheBaseNamesThatFile) {
+  EXPECT_THAT([] { load_scenario(SCENARIO_DIRECTORY "/storm-unreserved.toml", {"duration=2"}); },
+              testing::ThrowsMessage<Failure>(testing::ContainsRegex("/storm.toml:[0-9]+: idle")));
 }
 
 TEST(FaultStepTest, ExemptsOnlyTheDisksThatLoseAPathOrReplica) {
@@ -97,6 +107,25 @@ TEST(RequestSourceTest, RequestsFollowTheMixAndRate) {
   }
   EXPECT_NEAR(units / seconds / (phase.rate * disk.rate_factor), 1, 0.03);
   EXPECT_NEAR(write_count / kRequestCount, phase.write_share, 0.01);
+}
+
+TEST(RequestSourceTest, BurstShorterThanTheMeanIntervalHasTheNominalRate) {
+  constexpr int kBurstCount = 400'000;
+  const DiskPlan disk{.seed = 1, .working_set = {0, kMiB}};
+  RequestSource source(disk);
+  for (const bool is_poisson : {false, true}) {
+    const Phase phase{
+        .rate = 1, .is_poisson = is_poisson, .sizes = {512, 256 * kKiB}, .size_weights = {9, 1}};
+    double units = 0;
+    for (int burst = 0; burst < kBurstCount; ++burst) {
+      for (Duration time = source.draw_first_interval(phase); time < 2s;) {
+        const check::Request request = source.draw_request(phase, time);
+        units += static_cast<double>(request.get_units());
+        time += source.draw_interval(phase, request);
+      }
+    }
+    EXPECT_NEAR(units / kBurstCount / 2, phase.rate, 0.03) << "is_poisson " << is_poisson;
+  }
 }
 
 TEST(RequestSourceTest, BurstsAlternateWithinThePhase) {

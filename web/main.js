@@ -20,7 +20,7 @@ const statusFilter = document.getElementById('status-filter');
 let refreshTimer = null;
 /** A refresh that a later one has overtaken renders nothing. */
 let refreshCount = 0;
-/** The flow chart shows the user's selection, or else a flow with the most urgent status. */
+/** The chart shows the selected disk while it is attached, or else one of the most urgent flows. */
 let selectedDisk = null;
 let plottedDisk = null;
 
@@ -85,6 +85,7 @@ function renderSnapshot(snapshot) {
   main.hidden = false;
   main.classList.remove('stale');
   plottedDisk = snapshot.flowHistory && snapshot.flowHistory.flow.disk;
+  selectedDisk = plottedDisk && selectedDisk;
   document.getElementById('flow-note').textContent = 'unmet and unknown first, then the busiest' +
       (snapshot.flows.length === FLOW_ROW_COUNT ? `; at most ${FLOW_ROW_COUNT}` : '');
   renderStatus(snapshot.status);

@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include "cli/api_client.h"
 #include "cli/commands.h"
 #include "config/failure.h"
@@ -7,8 +9,9 @@ namespace {
 
 void call_api(const Arguments& arguments) {
   const std::string& method = arguments.get_choice("METHOD", {"GET", "POST", "PUT", "DELETE"});
-  if (!arguments.get_string("PATH").starts_with('/')) {
-    arguments.fail("PATH", "expected a path that starts with '/'");
+  const std::string& target = arguments.get_string("PATH");
+  if (!target.starts_with('/') || !std::ranges::all_of(target, absl::ascii_isgraph)) {
+    arguments.fail("PATH", "expected a percent-encoded path that starts with '/'");
   }
   std::string body;
   if (arguments.contains("--data")) {
@@ -18,8 +21,7 @@ void call_api(const Arguments& arguments) {
       arguments.fail("--data", "expected UTF-8 JSON, found a NUL byte");
     }
   }
-  fmt::print("{}\n", get_or_throw(ApiClient(arguments).try_request(
-                         method, arguments.get_string("PATH"), body)));
+  fmt::print("{}\n", get_or_throw(ApiClient(arguments).try_request(method, target, body)));
 }
 
 }  // namespace

@@ -49,7 +49,7 @@ struct Command {
   std::string name;
   std::string description;
   std::vector<Parameter> parameters;
-  /// Empty if a subcommand is required.
+  /// Empty if a subcommand is required. Beside subcommands, it runs only with "--config".
   std::function<void(const Arguments&)> run;
   std::vector<Command> subcommands;
 };

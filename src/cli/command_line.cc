@@ -11,7 +11,8 @@ namespace {
 using Kind = Parameter::Kind;
 
 void declare_command(CLI::App& app, const Command& command) {
-  app.add_option("--config", "Configuration file; for a client, the default is $FLOWDISK_CONFIG");
+  app.add_option("--config", "Configuration file; for a client, the default is $FLOWDISK_CONFIG")
+      ->type_name("VALUE");
   for (const Parameter& parameter : command.parameters) {
     const bool is_positional = !parameter.name.starts_with("--");
     if (parameter.kind == Kind::kFlag) {
@@ -49,8 +50,9 @@ void run_parsed_command(const CLI::App& app, const Command& command, Arguments& 
       return run_parsed_command(*app.get_subcommand(subcommand.name), subcommand, arguments);
     }
   }
-  if (!command.run) {
-    throw Failure("'{}' requires a subcommand: {}", command.name, fmt::join(names, ", "));
+  if (!names.empty() && !(command.run && arguments.contains("--config"))) {
+    throw Failure("'{}' requires {}a subcommand: {}", command.name,
+                  command.run ? "--config with a node.toml, or " : "", fmt::join(names, ", "));
   }
   command.run(arguments);
 }

@@ -36,6 +36,9 @@ void send_rates(const Arguments& arguments, const std::string& method, const std
   if (arguments.contains("--policy")) {
     body["policy"] = arguments.get_name("--policy");
   }
+  if (body.empty()) {
+    arguments.fail("NAME", "expected an option to change, such as --reservation or --limit");
+  }
   body["allow_overcommit"] = arguments.contains("--allow-overcommit");
   print_result(arguments, ApiClient(arguments).send_request(method, path, body), "");
 }

@@ -9,7 +9,8 @@
 namespace flowdisk {
 
 inline const Parameter kJsonFlag{"--json", "Print JSON", Parameter::Kind::kFlag};
-inline const Parameter kNameParameter{"NAME", "", Parameter::Kind::kRequired};
+inline const Parameter kNameParameter{"NAME", "Letters, digits, '.', '_' and '-'",
+                                      Parameter::Kind::kRequired};
 
 /// Rounds a number. Null gives "-".
 std::string format_value(const Document& value);

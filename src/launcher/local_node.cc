@@ -128,7 +128,12 @@ bool LocalNode::wait_for_state(ProcessState state, Duration timeout) const {
   return poll_until([&] { return get_state() == state || !find_pid(); }, timeout, 1ms);
 }
 
-void LocalNode::erase_state() const { std::filesystem::remove_all(config_.self.state_directory); }
+void LocalNode::erase_state() const {
+  std::filesystem::remove_all(config_.self.state_directory);
+  if (config_.self.device_size) {
+    std::filesystem::remove(config_.self.device);
+  }
+}
 
 void LocalNode::set_faults(const InjectedFaults& faults) const {
   save_injected_faults(config_, faults);

@@ -146,7 +146,11 @@ void execute_etcd_member(const NodeConfig& config) {
   }
   arguments.push_back(nullptr);
   execvp(program.c_str(), arguments.data());
-  throw Failure("cannot execute 'etcd' (Debian package etcd-server): {}", describe_errno());
+  const std::string cause = describe_errno();
+  if (is_new_cluster) {
+    allow_etcd_bootstrap(config);
+  }
+  throw Failure("cannot execute 'etcd' (Debian package etcd-server): {}", cause);
 }
 
 }  // namespace flowdisk

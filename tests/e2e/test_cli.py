@@ -79,7 +79,9 @@ def test_listing_returns_every_page(start_cluster, tmp_path):
         ("dsk list", ["'dsk'", "disk"]),
         ("disk list extra", ["extra"]),
         ("disk --force list", ["--force"]),
-        ("server", ["--config"]),
+        ("server", ["--config", "drain"]),
+        ("disk set-policy bad", ["bad", "--limit"]),
+        ("api GET /v1/disks/a\tb", ["PATH", "percent-encoded"]),
         ("status --config /nonexistent", ["/nonexistent"]),
     ],
 )

@@ -114,8 +114,17 @@ def test_misuse_of_a_deployment_is_refused(deployment):
 
     assert "has the role host" in get_error("server", config=deployment.get_node_config("host-0"))
     assert "etcd bootstrap" in get_error("etcd", config=deployment.get_node_config("etcd"))
+    assert "expected a client.toml" in get_error("status", config=deployment.root / "cluster.toml")
     assert "'cluster up'" in get_error("cluster", "wipe", "server-1", dir=deployment.directory)
     assert "'cluster up'" in get_error("cluster", "up", dir=deployment.directory)
+
+
+def test_missing_etcd_program_does_not_use_up_the_bootstrap(deployment):
+    config = deployment.get_node_config("etcd")
+    deployment.run("etcd", "bootstrap", config=config)
+    deployment.environment["PATH"] = str(deployment.root)
+    for _ in range(2):
+        assert "etcd-server" in deployment.run("etcd", config=config, check=False).stderr
 
 
 def test_generating_again_changes_no_file(deployment):

@@ -93,8 +93,10 @@ def test_packaged_programs_run_the_demo_scenario(package_root):
     command = [package_root / "usr/bin/flowdisk-load", "run", scenario]
     result = subprocess.run(command, capture_output=True, text=True, cwd="/")
     verdicts = dict(re.findall(r"^(P\d) +(\w+)", result.stdout, re.MULTILINE))
-    # P3 and P5 depend on the processor time that concurrent tests leave.
-    assert [verdicts.get(promise) for promise in ("P1", "P2", "P4")] == ["HELD"] * 3, result
+    assert (verdicts.get("P1"), verdicts.get("P2")) == ("HELD", "HELD"), result
+    # A delay of the client's own timestamps can break these. test_nbd_clients.py tests the limit.
+    assert {verdicts[promise] for promise in ("P3", "P4", "P5")} <= {"HELD", "BROKEN"}, result
+    assert " 0 errors and 0 unanswered" in result.stdout
 
 
 def test_server_refuses_a_device_with_other_data(deployment):

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -105,6 +106,29 @@ def test_older_connection_loses_its_write_access_to_a_newer_writer(shared_cluste
         with pytest.raises(nbd.Error, match="EPERM"):
             older.pwrite(b"c" * 512, 0)
         assert older.pread(512, 0) == b"b" * 512
+
+
+@pytest.mark.parametrize("queue_depth", [1, 16])
+def test_no_window_exceeds_the_limit(shared_cluster, queue_depth):
+    """A reply lies between its request's issue and completion, however late the client runs."""
+    limit, window_seconds = 200, 5
+    budget = limit * window_seconds
+    issue_times, completion_times = [], []
+    uri = shared_cluster.create_attached_disk(f"limited-{queue_depth}", limit=limit)
+    with connect_nbd(uri) as handle:
+        for request_count in (budget // 2, 3 * budget // 2):
+            # An idle flow earns a burst.
+            time.sleep(1)
+            for _ in range(request_count // queue_depth):
+                issue_times += [time.monotonic()] * queue_depth
+                cookies = [handle.aio_pread(nbd.Buffer(512), 0) for _ in range(queue_depth)]
+                while cookies := [
+                    item for item in cookies if not handle.aio_command_completed(item)
+                ]:
+                    handle.poll(-1)
+                completion_times += [time.monotonic()] * queue_depth
+    spans = [end - start for start, end in zip(issue_times, completion_times[budget:])]
+    assert min(spans) >= window_seconds
 
 
 class CyclicWriter:

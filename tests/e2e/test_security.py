@@ -7,7 +7,13 @@ from pathlib import Path
 import pytest
 from local_cluster import Cluster, connect_nbd, connect_tls, run_flowdisk, wait_until
 from verified_workload import verify_contents, write_random_contents
-from wire_client import IO_STATUS_OK, WireClient, get_message_class
+from wire_client import (
+    IO_STATUS_FENCED,
+    IO_STATUS_NOT_OPEN,
+    IO_STATUS_OK,
+    WireClient,
+    get_message_class,
+)
 
 REFUSAL = (ssl.SSLError, ConnectionError)
 # A section of the cluster file and a key in it.
@@ -127,7 +133,7 @@ def test_only_the_attached_host_can_access_a_disk(shared_cluster, section):
 
     other_host = connect_first_server(shared_cluster, "host-1", section)
     status, data = other_host.read_sector(attachment.disk, session, *group)
-    assert status != IO_STATUS_OK and data == b""
+    assert (status, data) == (IO_STATUS_NOT_OPEN, b"")
     next_session = {**session, "counter": fence.counter + 1}
     for token in (b"", attachment.token):
         reply = other_host.open_session(attachment.disk, next_session, token)
@@ -143,7 +149,8 @@ def test_only_the_attached_host_can_access_a_disk(shared_cluster, section):
 
     shared_cluster.run("disk", "detach", attachment.name)
     wait_until(
-        lambda: owner.read_sector(attachment.disk, session, *group)[0] != IO_STATUS_OK,
+        lambda: owner.read_sector(attachment.disk, session, *group)[0]
+        in (IO_STATUS_FENCED, IO_STATUS_NOT_OPEN),
         "the server has learned of the detachment",
     )
     reply = owner.open_session(attachment.disk, next_session, attachment.token)

@@ -147,7 +147,8 @@ void DeviceScheduler::record_lag(Time now, Duration lag) {
   interval_min_lag_ = std::min(interval_min_lag_, lag);
   deadline_lag_ = std::min(deadline_lag_, lag);
   if (now >= lag_interval_end_) {
-    deadline_lag_ = std::exchange(interval_min_lag_, lag);
+    // An overload builds its lag gradually. A jump is a stall of this server, which has ended.
+    deadline_lag_ = std::min(std::exchange(interval_min_lag_, lag), deadline_lag_ + kLagInterval);
     lag_interval_end_ = now + kLagInterval;
   }
 }

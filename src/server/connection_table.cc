@@ -1,5 +1,6 @@
 #include "server/connection_table.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include "server/session_service.h"
@@ -49,6 +50,16 @@ void ConnectionTable::notify_hosts() {
       connection->send(MessageType::kClient, notice);
     }
   }
+}
+
+uint32_t ConnectionTable::count_hosts() const {
+  absl::flat_hash_set<std::string_view> names;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->channel->get_peer().role == Role::kHost) {
+      names.insert(connection->host_name);
+    }
+  }
+  return names.size();
 }
 
 Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& connection,

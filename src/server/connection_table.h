@@ -18,6 +18,8 @@ class ConnectionTable {
   void add_connection(std::unique_ptr<Connection> accepted);
   /// Tells every host the map epoch, and whether the store is full.
   void notify_hosts();
+  /// Counts the hosts that have a direct connection.
+  uint32_t count_hosts() const;
 
  private:
   using SharedConnection = std::shared_ptr<InboundConnection>;

@@ -7,8 +7,11 @@
 namespace flowdisk {
 namespace {
 
-/// Lets hosts and peers connect before writes depend on the server. Doubles with each eviction.
+/// Doubles with each eviction.
 constexpr Duration kRejoinDelay = 2s;
+/// How long a returning server waits for the hosts of its peers, whose writes would stall until
+/// they have connected. A host repeats a hanging connection attempt after about 4 s.
+constexpr Duration kHostTimeout = 8s;
 constexpr uint32_t kMaxRejoinDoublings = 6;
 /// A server that has been up for this long has its evictions forgotten.
 constexpr Duration kEvictionMemory = 120s;
@@ -113,7 +116,12 @@ bool Membership::should_join() const {
     return has_waited ||
            (reaches_all && context_.device.get_statistics().oldest_job_age < kHealthyJobAge);
   }
-  return has_waited && reaches_all;
+  const bool has_hosts =
+      context_.loop.now() - stable_since_ >= kHostTimeout ||
+      std::ranges::all_of(list_up_peers(), [&](ServerId peer) {
+        return monitor_.get_host_count() >= monitor_.get_peer(peer).reply.host_count();
+      });
+  return has_waited && reaches_all && has_hosts;
 }
 
 bool Membership::is_needed_by_a_group() const {

@@ -7,13 +7,16 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kRoundInterval = 250ms;
+/// A server or device that is silent for the failure timeout counts as failed. The timeout grows
+/// with the lateness of this process's timers: on a busy machine, healthy peers are late too.
+constexpr Duration kMinFailureTimeout = 1100ms;
 /// Below `kReadLease`, so that reads continue through the eviction of a silent partner.
-constexpr Duration kHeartbeatTimeout = 1500ms;
+constexpr Duration kMaxFailureTimeout = 1700ms;
+constexpr int kFailureTimeoutPerRoundDelay = 100;
 /// For the servers that are up in the first map: after a power loss they start at different times.
 constexpr Duration kStartTimeout = 6s;
 /// For a server of a new pool.
 constexpr Duration kFirstStartTimeout = 20s;
-constexpr Duration kStuckDeviceTimeout = 1500ms;
 /// Only traffic can show that a server no longer drops requests, and each trial stalls the hosts.
 constexpr Duration kDroppedRequestMemory = 60s;
 /// A device this much slower than both its own peak and the median peer counts as failed.
@@ -49,7 +52,7 @@ bool PeerMonitor::is_suspected(ServerId server) const {
 }
 
 bool PeerMonitor::is_responsive(ServerId server) const {
-  return peers_[server].reply_time > round_time_ - kHeartbeatTimeout;
+  return peers_[server].reply_time > round_time_ - get_failure_timeout();
 }
 
 bool PeerMonitor::check_read_lease(const pb::Group& group, Time time) {
@@ -111,10 +114,11 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_durable_position(written_position_);
   reply.set_capacity_units(context_.device.get_statistics().device_capacity_units);
   *reply.mutable_write_load() = write_load_;
+  reply.set_host_count(host_count_);
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
   reply.set_device_problem(device_problem_);
-  reply.set_is_stuck(get_device_delay() > kStuckDeviceTimeout);
+  reply.set_is_stuck(get_device_delay() > get_failure_timeout());
   if (heartbeat.map_epoch() < map.epoch()) {
     *reply.mutable_map() = map;
   }
@@ -134,7 +138,7 @@ void PeerMonitor::handle_map() {
     // Until this server is up, a change may be an old one that it had missed.
     const bool has_just_joined = peer.process && context_.maps.is_up();
     const Duration timeout = entry.store_id() == 0 ? kFirstStartTimeout
-                             : has_just_joined     ? kHeartbeatTimeout
+                             : has_just_joined     ? kMaxFailureTimeout
                                                    : kStartTimeout;
     if (peer.reply.incarnation() != entry.incarnation()) {
       peer = {};
@@ -152,12 +156,14 @@ void PeerMonitor::send_heartbeats() {
   if (const Duration delay = now - round_time_ - kRoundInterval; delay > kRoundInterval) {
     for (Peer& peer : peers_) {
       peer.suspicion_time = std::max(
-          peer.suspicion_time, std::min(peer.suspicion_time + delay, now + kHeartbeatTimeout));
+          peer.suspicion_time, std::min(peer.suspicion_time + delay, now + get_failure_timeout()));
     }
   }
   validate_capacity_estimate(now - round_time_);
+  const Duration running_time = std::min(now - round_time_, kRoundInterval);
+  job_delay_ = std::min(job_delay_ + running_time, context_.device.get_statistics().oldest_job_age);
   if (commit_delay_) {
-    *commit_delay_ += std::min(now - round_time_, kRoundInterval);
+    *commit_delay_ += running_time;
   } else {
     commit_delay_ = 0s;
     context_.store.wait_until_durable(lifetime_.guard([this] { commit_delay_.reset(); }));
@@ -207,7 +213,7 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
   Peer& peer = peers_[server];
   peer.reply = reply;
   peer.reply_time = context_.loop.now();
-  peer.suspicion_time = peer.reply_time + kHeartbeatTimeout;
+  peer.suspicion_time = peer.reply_time + get_failure_timeout();
   if (!reply.device_problem().empty() || !context_.maps.is_up()) {
     callbacks_.on_health_update();
   }
@@ -240,13 +246,18 @@ void PeerMonitor::validate_capacity_estimate(Duration round_length) {
       mean_round_delay_ < kMaxMeanRoundDelay && static_cast<double>(units) <= max_units;
 }
 
+Duration PeerMonitor::get_failure_timeout() const {
+  return std::min(kMaxFailureTimeout,
+                  kMinFailureTimeout + kFailureTimeoutPerRoundDelay * mean_round_delay_);
+}
+
 Duration PeerMonitor::get_device_delay() const {
-  return std::max(context_.device.get_statistics().oldest_job_age, commit_delay_.value_or(0s));
+  return std::max(job_delay_, commit_delay_.value_or(0s));
 }
 
 std::string PeerMonitor::diagnose_device() const {
   const DeviceStatistics device = context_.device.get_statistics();
-  if (get_device_delay() > kStuckDeviceTimeout) {
+  if (get_device_delay() > get_failure_timeout()) {
     return fmt::format("a device request has been incomplete for {:.1f} s",
                        to_seconds(get_device_delay()));
   }

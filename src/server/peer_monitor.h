@@ -42,7 +42,7 @@ class PeerMonitor {
   Duration get_suspicion_age(ServerId server) const {
     return round_time_ - peers_[server].suspicion_time;
   }
-  /// Returns true if the process that the map names has answered within the heartbeat timeout.
+  /// Returns true if the process that the map names has answered within the failure timeout.
   bool is_responsive(ServerId server) const;
   /// Returns an empty string while this server's device is healthy.
   const std::string& get_device_problem() const { return device_problem_; }
@@ -62,6 +62,8 @@ class PeerMonitor {
 
   /// Sets what the answers to heartbeats report.
   void set_write_load(pb::WriteLoad load) { write_load_ = std::move(load); }
+  void set_host_count(uint32_t host_count) { host_count_ = host_count; }
+  uint32_t get_host_count() const { return host_count_; }
   pb::PeerHeartbeatReply answer_heartbeat(ServerId sender, const pb::PeerHeartbeat& heartbeat);
   void handle_map();
 
@@ -80,6 +82,7 @@ class PeerMonitor {
   void handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply);
   void handle_process_exit(ServerId server);
   void validate_capacity_estimate(Duration round_length);
+  Duration get_failure_timeout() const;
   Duration get_device_delay() const;
   std::string diagnose_device() const;
 
@@ -89,8 +92,11 @@ class PeerMonitor {
   PeerLinks links_;
   std::deque<Peer> peers_;
   pb::WriteLoad write_load_;
+  uint32_t host_count_ = 0;
   uint64_t written_position_ = 0;
   std::string device_problem_;
+  /// The age of the oldest device job, without the time for which this process did not run.
+  Duration job_delay_{};
   /// How long the awaited commit has taken. A fence is committed without any device job.
   std::optional<Duration> commit_delay_;
   Duration saturation_time_{};

@@ -49,6 +49,7 @@ void ServerServices::send_report() {
   if (std::exchange(was_full_, is_full(context_.store)) != is_full(context_.store)) {
     connections_.notify_hosts();
   }
+  monitor_.set_host_count(connections_.count_hosts());
   const DeviceStatistics device = context_.device.get_statistics();
   const SpaceUsage space = context_.store.get_space_usage();
   pb::ControlMessage message;

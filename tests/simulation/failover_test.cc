@@ -94,13 +94,43 @@ TEST(SlowFailureDetection, EvictsNoServerInTenSaturatedMinutesWithSchedulingDela
   };
   while (cluster.get_seconds() < 600) {
     Node& node = *random.choose_element(cluster.get_nodes());
-    node.set_paused(true);
-    cluster.run_for(random.generate_duration({1ms, 400ms}));
-    node.set_paused(false);
+    pause_node(cluster, node, random.generate_duration({1ms, 400ms}));
     cluster.run_for(random.generate_duration({50ms, 1s}));
   }
   EXPECT_EQ(eviction_count, 0);
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
+TEST(FailureDetection, EvictsASilentServerSoonerWhileTimersArePunctual) {
+  SimCluster cluster;
+  for (int round = 0; round < 30; ++round) {
+    for (ServerNode* server : cluster.get_servers()) {
+      pause_node(cluster, *server, 70ms);
+    }
+  }
+  pause_node(cluster, cluster.get_server(1), 1300ms);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_map().servers(1).eviction_count(), 0);
+  pause_node(cluster, cluster.get_server(1), 1300ms);
+  EXPECT_EQ(cluster.get_map().servers(1).eviction_count(), 1);
+}
+
+TEST(FailureDetection, AServerReturnsFromAPowerLossOnlyAfterTheHostsHaveReconnected) {
+  for (const Duration downtime : {4s, 5s, 6s, 7s}) {
+    SimCluster cluster;
+    SimDisk& disk = cluster.add_disk({.reservation = 200});
+    disk.start_workload({.rate = 200});
+    cluster.get_server(1).crash(CrashKind::kPowerLoss);
+    cluster.run_for(downtime);
+    // Stands for a host whose handshakes wait behind those of hundreds of others.
+    cluster.get_network().set_connects_hanging("host-0", true);
+    cluster.get_server(1).start();
+    const double start = cluster.run_period(3s).start;
+    cluster.get_network().set_connects_hanging("host-0", false);
+    const double end = cluster.run_period(5s).end;
+    EXPECT_TRUE(cluster.get_server(1).is_serving());
+    EXPECT_LT(disk.measure_period({start, end}).max_latency, 100ms);
+  }
 }
 
 TEST(FailureDetection, AServerThatCannotOpenConnectionsEvictsOnlyItself) {
@@ -164,9 +194,7 @@ TEST(FailureDetection, KeepsAServerThatIsShortOfCpuTime) {
     eviction_count += count_down_servers(cluster.get_map());
   };
   for (int index = 0; index < 100; ++index) {
-    cluster.get_server(1).set_paused(true);
-    cluster.run_for(300ms);
-    cluster.get_server(1).set_paused(false);
+    pause_node(cluster, cluster.get_server(1), 300ms);
     cluster.run_for(100us);
   }
   EXPECT_EQ(eviction_count, 0);

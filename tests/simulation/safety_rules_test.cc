@@ -159,7 +159,8 @@ void write_from_fenced_agent_after_both_members_were_wiped(SingleGroupCluster& c
     cluster.crash_and_evict(server);
     cluster.get_server(server).device.wipe();
     cluster.get_server(server).start();
-    cluster.run_for(6s);
+    cluster.wait_until_up(server);
+    cluster.run_for(4s);
   }
   cluster.get_host(0).set_paused(false);
   old_client.execute_request(kWrite, kBlock);

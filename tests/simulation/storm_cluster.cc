@@ -78,6 +78,12 @@ void expect_intact_copies(SimCluster& cluster) {
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
 }
 
+void pause_node(SimCluster& cluster, Node& node, Duration duration) {
+  node.set_paused(true);
+  cluster.run_for(duration);
+  node.set_paused(false);
+}
+
 int count_down_servers(const pb::ClusterMap& map) {
   return static_cast<int>(std::ranges::count(map.servers(), false, &pb::ServerEntry::is_up));
 }

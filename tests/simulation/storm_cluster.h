@@ -18,6 +18,8 @@ class StormCluster : public SimCluster {
 /// Waits for two complete members in each group, reads both copies of each disk, and expects P1 and
 /// P2. Requires idle clients.
 void expect_intact_copies(SimCluster& cluster);
+/// Runs the cluster for `duration` while `node` is paused.
+void pause_node(SimCluster& cluster, Node& node, Duration duration);
 /// Returns the number of servers that the map marks down.
 int count_down_servers(const pb::ClusterMap& map);
 

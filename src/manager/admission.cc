@@ -5,10 +5,22 @@ namespace {
 
 constexpr int kAdmissionPercent = 90;
 
+/// Returns the factor by which slow writes lower the capacity at the reserved flows' mix.
+double compute_mix_factor(const LeaderState& state) {
+  double capacity = 0;
+  double capacity_at_mix = 0;
+  for (int server = 0; server < state.pool.get_map().servers_size(); ++server) {
+    capacity += state.pool.get_capacity(server);
+    capacity_at_mix +=
+        state.pool.get_capacity_at_mix(server, state.flows.get_reserved_write_fraction());
+  }
+  return capacity > 0 ? capacity_at_mix / capacity : 1;
+}
+
 }  // namespace
 
 double convert_to_policy_iops(const LeaderState& state, double device_capacity) {
-  return device_capacity / state.flows.get_reserved_unit_cost();
+  return device_capacity * compute_mix_factor(state) / state.flows.get_reserved_unit_cost();
 }
 
 Result<> check_reservations_fit(const LeaderState& state, uint64_t reserved_iops,

@@ -86,6 +86,12 @@ class FlowTable {
   double get_reserved_unit_cost() const {
     return std::max(1.0, leadership_.get_leader().reserved_unit_cost());
   }
+  /// Returns the part of those flows' device units that are writes, or half before any was active.
+  double get_reserved_write_fraction() const {
+    return leadership_.get_leader().reserved_unit_cost() > 0
+               ? std::min(1.0, 2 - 2 / get_reserved_unit_cost())
+               : 0.5;
+  }
 
  private:
   struct DelayedReport {

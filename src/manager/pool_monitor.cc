@@ -1,6 +1,7 @@
 #include "manager/pool_monitor.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/metadata_keys.h"
 
@@ -138,6 +139,20 @@ void PoolMonitor::change_map(MapTransition transition, Callback<void(Result<>)> 
 double PoolMonitor::get_capacity(ServerId server) const {
   const auto& report = servers_[server].report;
   return report && map_.servers(static_cast<int>(server)).is_up() ? report->capacity_units() : 0;
+}
+
+double PoolMonitor::get_capacity_at_mix(ServerId server, double write_fraction) const {
+  const double capacity = get_capacity(server);
+  if (capacity == 0) {
+    return 0;
+  }
+  const pb::ServerReport& report = *servers_[server].report;
+  const double read_capacity = sanitize_capacity(report.read_capacity_units());
+  const double write_capacity = sanitize_capacity(report.write_capacity_units());
+  if (write_capacity == 0 || write_capacity >= read_capacity) {
+    return capacity;
+  }
+  return std::min(capacity, 1 / std::lerp(1 / read_capacity, 1 / write_capacity, write_fraction));
 }
 
 bool PoolMonitor::is_measured() const {

@@ -57,6 +57,8 @@ class PoolMonitor {
   const NameMap<CoordinatorActivity>& get_coordinators() const { return coordinators_; }
   /// Returns the measured device units per second; 0 for a server that is down or has not reported.
   double get_capacity(ServerId server) const;
+  /// The same or less, if `write_fraction` of the device units were writes.
+  double get_capacity_at_mix(ServerId server, double write_fraction) const;
   /// Returns true once every live server has reported its capacity.
   bool is_measured() const;
   /// Returns the capacity that reservations can count on, which excludes draining servers.

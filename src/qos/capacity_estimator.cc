@@ -1,13 +1,13 @@
 #include "qos/capacity_estimator.h"
 
 #include <algorithm>
-#include <array>
-#include <cmath>
+#include <utility>
 
 namespace flowdisk {
 namespace {
 
 constexpr size_t kSampleCount = 9;
+constexpr size_t kWriteSampleCount = 3;
 constexpr Duration kPassiveSampleTime = 100ms;
 constexpr Duration kProbeSampleTime = 20ms;
 /// One probe sample per period saturates the device for 0.4% of the time, which stays out of p99.
@@ -17,11 +17,13 @@ constexpr double kVerificationTolerance = 0.05;
 }  // namespace
 
 void CapacityEstimator::start_probe() {
-  state_ = State::kMeasuring;
+  state_ = State::kMeasuringReads;
+  is_write_probe_pending_ = true;
   samples_.clear();
+  write_samples_.clear();
 }
 
-void CapacityEstimator::record_progress(Time now, uint64_t completed_units, bool is_saturated) {
+void CapacityEstimator::record_progress(Time now, Progress completed, bool is_saturated) {
   if (!is_saturated) {
     sample_start_.reset();
     if (!is_probing() && last_sample_time_ && now - *last_sample_time_ >= kVerificationPeriod) {
@@ -30,40 +32,66 @@ void CapacityEstimator::record_progress(Time now, uint64_t completed_units, bool
     return;
   }
   // A sample runs from one completion to another, so that it counts no partial job.
-  if (completed_units == 0) {
+  if (completed.units == 0) {
     return;
   }
   if (sample_start_) {
-    sample_units_ += completed_units;
+    sample_progress_.units += completed.units;
+    sample_progress_.write_units += completed.write_units;
     const Duration elapsed = now - *sample_start_;
     if (elapsed < (is_probing() ? kProbeSampleTime : kPassiveSampleTime)) {
       return;
     }
-    add_sample(static_cast<double>(sample_units_) / to_seconds(elapsed));
+    const auto units = static_cast<double>(sample_progress_.units);
+    add_sample({units / to_seconds(elapsed), sample_progress_.write_units / units});
     last_sample_time_ = now;
   }
   sample_start_ = now;
-  sample_units_ = 0;
+  sample_progress_ = {};
 }
 
-void CapacityEstimator::add_sample(double rate) {
+CapacityEstimator::Sample CapacityEstimator::find_median(std::deque<Sample> samples) {
+  std::ranges::sort(samples, {}, &Sample::rate);
+  return samples[samples.size() / 2];
+}
+
+void CapacityEstimator::add_sample(Sample sample) {
+  if (is_probing_writes()) {
+    add_write_sample(sample);
+    return;
+  }
   if (state_ == State::kVerifying) {
-    if (std::abs(rate - capacity_) <= kVerificationTolerance * capacity_) {
+    if (std::abs(sample.rate - capacity_) <= kVerificationTolerance * capacity_) {
       state_ = State::kPassive;
       return;
     }
-    start_probe();
+    state_ = State::kMeasuringReads;
+    samples_.clear();
   }
-  samples_.push_back(rate);
+  samples_.push_back(sample);
   if (samples_.size() < kSampleCount) {
     return;
   }
-  std::array<double, kSampleCount> sorted{};
-  std::ranges::partial_sort_copy(samples_, sorted);
+  const Sample median = find_median(samples_);
   samples_.pop_front();
-  capacity_ = sorted[kSampleCount / 2];
+  capacity_ = median.rate;
+  write_fraction_ = median.write_fraction;
   peak_capacity_ = std::max(peak_capacity_, capacity_);
-  state_ = State::kPassive;
+  state_ =
+      std::exchange(is_write_probe_pending_, false) ? State::kMeasuringWrites : State::kPassive;
+}
+
+void CapacityEstimator::add_write_sample(Sample sample) {
+  // The last probe reads are still in the device when the writes start.
+  if (sample.write_fraction < 1 - kVerificationTolerance) {
+    return;
+  }
+  write_samples_.push_back(sample);
+  if (write_samples_.size() == kWriteSampleCount) {
+    const double cost = capacity_ / find_median(write_samples_).rate;
+    write_cost_ = cost > 1 + kVerificationTolerance ? cost : 1;
+    state_ = State::kPassive;
+  }
 }
 
 }  // namespace flowdisk

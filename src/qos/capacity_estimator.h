@@ -1,6 +1,7 @@
 // Measures a device's capacity as its throughput while jobs wait for it.
 #pragma once
 
+#include <cmath>
 #include <deque>
 #include <optional>
 
@@ -10,32 +11,53 @@ namespace flowdisk {
 
 /// The estimate is the median of the latest samples. When clients do not saturate the device, the
 /// estimator asks for probe jobs: one short sample now and then, and a new set of samples if that
-/// one disagrees with the estimate.
+/// one disagrees with the estimate. A full probe also measures the cost of a write in reads.
 class CapacityEstimator {
  public:
-  /// Units per second; 0 until the first probe has ended.
+  struct Progress {
+    uint64_t units = 0;
+    /// The part of `units` that writes account for.
+    uint64_t write_units = 0;
+  };
+
+  /// Units per second at the mix of the latest samples; 0 until the first reads are measured.
   double get_capacity() const { return capacity_; }
   double get_peak_capacity() const { return peak_capacity_; }
+  double get_read_capacity() const {
+    return capacity_ * std::lerp(1.0, write_cost_, write_fraction_);
+  }
+  double get_write_capacity() const { return get_read_capacity() / write_cost_; }
 
-  /// Starts to replace all samples.
+  /// Starts a full probe: it replaces all samples with reads, and then measures writes.
   void start_probe();
   /// While true, the caller fills the device's idle time with probe jobs.
   bool is_probing() const { return state_ != State::kPassive; }
+  bool is_probing_writes() const { return state_ == State::kMeasuringWrites; }
 
   /// Call after each round of completions and starts. `is_saturated` means that a job still waits.
-  void record_progress(Time now, uint64_t completed_units, bool is_saturated);
+  void record_progress(Time now, Progress completed, bool is_saturated);
 
  private:
-  enum class State : uint8_t { kPassive, kVerifying, kMeasuring };
+  enum class State : uint8_t { kPassive, kVerifying, kMeasuringReads, kMeasuringWrites };
+  struct Sample {
+    double rate;
+    double write_fraction;
+  };
 
-  void add_sample(double rate);
+  static Sample find_median(std::deque<Sample> samples);
+  void add_sample(Sample sample);
+  void add_write_sample(Sample sample);
 
   State state_ = State::kPassive;
-  std::deque<double> samples_;
+  bool is_write_probe_pending_ = false;
+  std::deque<Sample> samples_;
+  std::deque<Sample> write_samples_;
   double capacity_ = 0;
   double peak_capacity_ = 0;
+  double write_fraction_ = 0;
+  double write_cost_ = 1;
   std::optional<Time> sample_start_;
-  uint64_t sample_units_ = 0;
+  Progress sample_progress_;
   std::optional<Time> last_sample_time_;
 };
 

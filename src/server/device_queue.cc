@@ -38,6 +38,8 @@ constexpr CongestionLimiter::Options kCongestionOptions{
     .target_delay = 1ms, .quantile = 0.25, .min_peak_fraction = 0.4};
 
 constexpr uint32_t kInitialProbeDepth = 4;
+/// A probe write occupies the device for about this long, as a group commit does.
+constexpr Duration kProbeWriteTime = 1ms;
 
 uint32_t count_network_units(const JobTag& tag) {
   return tag.job_class < JobClass::kScrub ? tag.units : 0;
@@ -45,14 +47,23 @@ uint32_t count_network_units(const JobTag& tag) {
 
 class ProbeJob final : public DeviceJob {
  public:
-  ProbeJob(BlockStore& store, uint64_t random) : store_(store), random_(random) {}
+  /// A `write_units` of 0 selects a read.
+  ProbeJob(BlockStore& store, uint64_t random, uint32_t write_units)
+      : store_(store), random_(random), write_units_(write_units) {}
 
-  void start(Task on_done) override { store_.probe_device(random_, std::move(on_done)); }
+  void start(Task on_done) override {
+    if (write_units_ > 0) {
+      store_.probe_write(random_, write_units_, std::move(on_done));
+    } else {
+      store_.probe_device(random_, std::move(on_done));
+    }
+  }
   void finish() override {}
 
  private:
   BlockStore& store_;
   uint64_t random_;
+  uint32_t write_units_;
 };
 
 /// A job passes the store and the model concurrently. Each of the two has its own window.
@@ -98,6 +109,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     statistics.capacity_units = std::min(
         statistics.device_capacity_units,
         congestion_limiter_.get_capacity(loop_.now()).value_or(statistics.device_capacity_units));
+    statistics.read_capacity_units = estimator_.get_read_capacity();
+    statistics.write_capacity_units = estimator_.get_write_capacity();
     statistics.deadline_lag = scheduler_.get_deadline_lag();
     if (!started_entries_.empty()) {
       const auto& oldest = static_cast<const Entry&>(started_entries_.front());
@@ -219,10 +232,18 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     }
   }
 
+  uint32_t get_probe_write_units() const {
+    const auto units =
+        static_cast<uint32_t>(estimator_.get_capacity() * to_seconds(kProbeWriteTime));
+    return estimator_.is_probing_writes() ? std::clamp(units, 1U, kMaxProbeWriteUnits) : 0;
+  }
+
   void start_probe_jobs(Time now) {
     while (estimator_.is_probing() && probe_count_ < probe_depth_ && has_room(false)) {
+      const uint32_t write_units = get_probe_write_units();
       Entry& entry =
-          allocate_entry({}, std::make_unique<ProbeJob>(store_, loop_.generate_random()));
+          allocate_entry({.units = write_units, .is_write = write_units > 0},
+                         std::make_unique<ProbeJob>(store_, loop_.generate_random(), write_units));
       entry.is_probe = true;
       probe_start_time_ = probe_start_time_.value_or(now);
       entry.arrival_time = *probe_start_time_;
@@ -266,10 +287,15 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     const auto [time, entry] = model_completions_.top();
     model_completions_.pop();
     model_time_ = time;
-    completed_units_ += entry->tag.units;
+    record_completion(entry->tag);
     model_window_.release(entry->model_slot, time);
     complete_stage(*entry);
     return true;
+  }
+
+  void record_completion(const JobTag& tag) {
+    progress_.units += tag.units;
+    progress_.write_units += tag.is_write ? tag.units : 0;
   }
 
   void complete_stage(Entry& entry) {
@@ -282,7 +308,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     for (; !completed_entries_.empty(); completed_entries_.pop_front()) {
       Entry& entry = *completed_entries_.front();
       started_entries_.erase(started_entries_.iterator_to(entry));
-      completed_units_ += model_ ? 0 : entry.tag.units;
+      if (!model_) {
+        record_completion(entry.tag);
+      }
       if (entry.is_probe) {
         --probe_count_;
         ++probe_depth_;
@@ -299,7 +327,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   void update_capacity(Time now) {
     const bool was_probing = estimator_.is_probing();
     const bool is_device_saturated = scheduler_.get_queued_units() > 0 && !has_room(false);
-    estimator_.record_progress(model_ ? model_time_ : now, std::exchange(completed_units_, 0),
+    estimator_.record_progress(model_ ? model_time_ : now, std::exchange(progress_, {}),
                                was_probing || is_device_saturated);
     const double capacity = estimator_.get_capacity();
     const double peak_capacity = estimator_.get_peak_capacity();
@@ -360,7 +388,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   CapacityEstimator estimator_;
   /// By the model if there is one, else by the store. Not yet passed to the estimator.
-  uint64_t completed_units_ = 0;
+  CapacityEstimator::Progress progress_;
   std::vector<Task> probe_waiters_;
   std::optional<Time> probe_start_time_;
   uint32_t probe_count_ = 0;

@@ -33,6 +33,9 @@ struct DeviceStatistics {
   double capacity_units = 0;
   /// The same without the limit that a congested network or CPU sets.
   double device_capacity_units = 0;
+  /// `device_capacity_units` if all jobs were reads, and if all were writes.
+  double read_capacity_units = 0;
+  double write_capacity_units = 0;
   /// The highest sustained `device_capacity_units` of this process.
   double peak_capacity_units = 0;
   /// Cumulative.
@@ -52,7 +55,7 @@ class DeviceQueue {
 
   /// Never starts `job` inside this call. The callers bound the queue.
   virtual void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) = 0;
-  /// Measures the capacity with a short burst of probe reads (about 200 ms).
+  /// Measures the capacity with probe reads and then durable probe writes (about 300 ms).
   virtual void measure_capacity(Task on_done) = 0;
   /// Called for every reply, so it is cheap.
   virtual ServerLoad get_load() const = 0;

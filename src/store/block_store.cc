@@ -205,15 +205,32 @@ class LogStructuredStore final : public BlockStore {
     const uint64_t unit_count = geometry.get_start(segments.get_high_water_mark() - 1) / kUnitBytes;
     storage_.read(geometry.get_start(1) + random % unit_count * kUnitBytes,
                   Buffer::allocate(kUnitBytes, kStorageAlignment),
-                  lifetime_.guard([this, on_done = std::move(on_done)](Result<> result) mutable {
-                    if (!result) {
-                      log_.fail(std::move(result.error()));
-                    }
-                    on_done();
-                  }));
+                  create_probe_callback(std::move(on_done)));
+  }
+
+  void probe_write(uint64_t random, uint32_t unit_count, Task on_done) override {
+    // Slot 0 of segment 0 has the superblocks, and the rest of that segment is unused.
+    constexpr uint64_t kSlotBytes = kMaxProbeWriteUnits * kUnitBytes;
+    constexpr uint64_t kMaxSlotCount = 8;
+    const uint64_t slot_count =
+        std::min(kMaxSlotCount, state_->get_segments().get_geometry().get_start(1) / kSlotBytes);
+    Buffer data = Buffer::allocate(unit_count * kUnitBytes, kStorageAlignment);
+    // A thin device may skip a write of zeros.
+    std::fill_n(data.data(), data.size(), std::byte{0xa5});
+    storage_.write_durably((1 + random % (slot_count - 1)) * kSlotBytes, std::move(data),
+                           create_probe_callback(std::move(on_done)));
   }
 
  private:
+  CompletionCallback create_probe_callback(Task on_done) {
+    return lifetime_.guard([this, on_done = std::move(on_done)](Result<> result) mutable {
+      if (!result) {
+        log_.fail(std::move(result.error()));
+      }
+      on_done();
+    });
+  }
+
   static Result<Buffer> make_lost_error(GroupId group, DiskId disk, ByteRange range) {
     return make_error(ErrorCode::kCorrupt,
                       "data failed its checksum: group {}, disk {:016x}, offset {}, length {}",

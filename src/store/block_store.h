@@ -78,6 +78,8 @@ struct MaintenanceCost {
   uint64_t write_units = 0;
 };
 
+inline constexpr uint32_t kMaxProbeWriteUnits = 32;
+
 class BlockStore {
  public:
   struct Observer {
@@ -143,6 +145,9 @@ class BlockStore {
 
   /// Reads one unit from the device at a position derived from `random`, to measure the device.
   virtual void probe_device(uint64_t random, Task on_done) = 0;
+  /// Durably writes `unit_count` units, at most `kMaxProbeWriteUnits`, to an area that holds no
+  /// state. `random` selects the position.
+  virtual void probe_write(uint64_t random, uint32_t unit_count, Task on_done) = 0;
 };
 
 /// Recovers the store on `storage`, or formats `storage` if it is blank. Refuses storage that holds

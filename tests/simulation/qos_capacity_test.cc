@@ -21,6 +21,30 @@ TEST(SlowQosCapacity, ReadsAvoidADeviceThatSlowsDown) {
   pool.expect_promises(period, 0.95 * 21 / 24);
 }
 
+TEST(SlowQosCapacity, AdmissionOnAnIdlePoolCountsSlowWrites) {
+  QosPool pool({.write_cost_factor = 4});
+  const auto create_disk = [&](const std::string& name, int reservation) {
+    return pool
+        .call_api("POST", "/v1/disks",
+                  {{"name", name}, {"size_bytes", kMiB}, {"reservation", reservation}})
+        .status;
+  };
+  const auto get_capacity_iops = [&] {
+    return pool.call_api("GET", "/v1/status").body.at("capacity_iops").get<double>();
+  };
+  // While the mix is unknown, half of the units count as writes: 24,000 / 2.5.
+  EXPECT_EQ(create_disk("refused", 9000), 409);
+  EXPECT_NEAR(get_capacity_iops(), 9600, 100);
+
+  // With 30% writes, a request costs 0.7 + 0.3 x 2 x 4 reads.
+  constexpr double kRequestCost = 3.1;
+  pool.add_reserved_disks(
+      {.load = 0.89 * 1.3 / kRequestCost, .workload = {.queue_depth = 32, .write_share = 0.3}});
+  pool.expect_promises(pool.run_storm(), 0.88 * 1.3 / kRequestCost);
+  pool.run_for(10s);
+  EXPECT_NEAR(get_capacity_iops(), 24'000 / kRequestCost, 400);
+}
+
 TEST(SlowQosCapacity, ServerNetworkIsTheBottleneck) {
   QosPool pool({.server_capacity = 12'000,
                 .host_count = 24,

@@ -8,14 +8,16 @@ namespace flowdisk::sim {
 namespace {
 
 ClusterOptions make_cluster_options(const QosPoolOptions& options) {
-  return {.seed = 1 + static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
-          .server_count = options.server_count,
-          .host_count = options.host_count,
-          .layout = {.stripe_bytes = options.stripe_bytes},
-          .device_bytes = options.device_bytes,
-          .server = {.device_model = DeviceModelConfig{options.server_capacity}},
-          .manager = {.report_delay = options.manager_mode == ManagerMode::kDelayed ? 5s : 0s},
-          .network = options.network};
+  return {
+      .seed = 1 + static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
+      .server_count = options.server_count,
+      .host_count = options.host_count,
+      .layout = {.stripe_bytes = options.stripe_bytes},
+      .device_bytes = options.device_bytes,
+      .server = {.device_model = DeviceModelConfig{.units_per_second = options.server_capacity,
+                                                   .write_cost_factor = options.write_cost_factor}},
+      .manager = {.report_delay = options.manager_mode == ManagerMode::kDelayed ? 5s : 0s},
+      .network = options.network};
 }
 
 double get_mean_units(const WorkloadOptions& workload) {

@@ -16,6 +16,7 @@ struct QosPoolOptions {
   ManagerMode manager_mode = ManagerMode::kLive;
   uint32_t server_count = 6;
   double server_capacity = 4000;
+  double write_cost_factor = 1;
   uint32_t host_count = 6;
   uint32_t stripe_bytes = PoolLayout{}.stripe_bytes;
   uint64_t device_bytes = 4 * kGiB;

@@ -114,6 +114,20 @@ Result<std::unique_ptr<Listener>> SimNetwork::bind_address(SimNetworkInterface& 
       }));
 }
 
+Duration SimNetwork::enqueue_bytes(const std::string& machine, size_t byte_count) {
+  const auto entry = slow_machines_.find(machine);
+  if (entry == slow_machines_.end()) {
+    return {};
+  }
+  auto& [conditions, end_time] = entry->second;
+  end_time = std::max(end_time, simulation_.now());
+  if (conditions.bytes_per_second > 0) {
+    end_time += Duration(byte_count * 1'000'000'000 / conditions.bytes_per_second);
+  }
+  return end_time - simulation_.now() +
+         simulation_.get_random().generate_duration(conditions.latency);
+}
+
 std::string SimNetwork::find_machine(const std::string& address) const {
   const auto binding = bindings_.find(address);
   return binding != bindings_.end() ? binding->second.machine

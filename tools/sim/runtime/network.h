@@ -37,6 +37,14 @@ struct NetworkOptions {
   DurationRange retransmission_delay{1ms, 200ms};
 };
 
+/// A slow network stack: one FIFO queue for all bytes that a machine sends or receives.
+struct MachineConditions {
+  /// Added in each direction.
+  DurationRange latency{};
+  /// 0 means unlimited.
+  uint64_t bytes_per_second = 0;
+};
+
 /// Selects traffic in one direction. An empty machine name matches every machine.
 struct LinkFilter {
   std::string source;
@@ -61,6 +69,9 @@ class SimNetwork {
 
   /// Changes take effect at once.
   NetworkOptions& get_options() { return options_; }
+  void set_machine_conditions(const std::string& machine, MachineConditions conditions) {
+    slow_machines_[machine].conditions = conditions;
+  }
 
   /// Silently holds the matching traffic, as TCP does under total packet loss.
   PartitionId block_one_way(LinkFilter filter);
@@ -96,7 +107,13 @@ class SimNetwork {
     PartitionId id;
     LinkFilter filter;
   };
+  struct SlowMachine {
+    MachineConditions conditions;
+    Time queue_end_time;
+  };
 
+  /// Queues `byte_count` bytes in the network stack of `machine`, and returns their delay there.
+  Duration enqueue_bytes(const std::string& machine, size_t byte_count);
   Result<std::unique_ptr<Listener>> bind_address(SimNetworkInterface& interface,
                                                  const std::string& address,
                                                  Network::AcceptCallback on_accept);
@@ -110,6 +127,7 @@ class SimNetwork {
   NetworkOptions options_;
   absl::btree_map<std::string, Binding> bindings_;
   std::vector<Partition> partitions_;
+  absl::btree_map<std::string, SlowMachine> slow_machines_;
   std::vector<std::string> unpowered_machines_;
   std::vector<std::string> hanging_machines_;
   std::vector<std::weak_ptr<Socket>> sockets_;

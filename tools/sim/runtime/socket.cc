@@ -208,6 +208,8 @@ Time Socket::compute_arrival_time(size_t byte_count) {
            Duration(byte_count * 1'000'000'000 / options.bytes_per_second);
     interface_->transmit_end_time_ = time;
   }
+  time += network_.enqueue_bytes(route_.local_machine, byte_count);
+  time += network_.enqueue_bytes(route_.remote_machine, byte_count);
   if (random.generate_bool(options.stall_probability)) {
     time += random.generate_duration(options.stall);
   }

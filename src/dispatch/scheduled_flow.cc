@@ -1,5 +1,7 @@
 #include "dispatch/scheduled_flow.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 
 #include "dispatch/read_steering.h"
@@ -12,6 +14,10 @@ namespace {
 constexpr Duration kDeadlineHorizon = 2s;
 /// A flow that is this far behind its reservation, with all its requests in flight, is at risk.
 constexpr Duration kRiskLateness = 25ms;
+/// A report is lost if its route fails, or if the fragment is sent again.
+constexpr Duration kOverdueReportInterval = 250ms;
+/// A request with this many fragments outstanding needs credit for more, even if it is overdue.
+constexpr uint32_t kMaxOverdueFragmentCount = 16;
 
 }  // namespace
 
@@ -23,7 +29,8 @@ ScheduledFlow::ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession&
       share_(share),
       credit_waiter_{.id = context.next_flow_id++, .on_credit = [this] { send_fragments(); }},
       send_timer_(context.loop, [this] { send_fragments(); }),
-      discard_timer_(context.loop, [this] { deliver_discarded_replies(); }) {
+      discard_timer_(context.loop, [this] { deliver_discarded_replies(); }),
+      overdue_timer_(context.loop, [this] { report_overdue_fragments(); }) {
   context_.flows.emplace(credit_waiter_.id, this);
 }
 
@@ -35,8 +42,10 @@ ScheduledFlow::~ScheduledFlow() {
 void ScheduledFlow::submit(DiskRequest request) {
   const bool is_large = request.range.length > kMaxFragmentBytes;
   RequestQueue& queue = queues_[is_large];
-  statistics_.queued_device_units +=
-      queue.requests.emplace_back(std::move(request)).estimate_unsent_device_units();
+  SplitRequest& queued = queue.requests.emplace_back(std::move(request), context_.loop.now());
+  statistics_.queued_device_units += queued.estimate_unsent_device_units();
+  overdue_detector_.add_request(queued);
+  schedule_overdue_check();
   if (queue.requests.size() == 1) {
     queue.start_tag = std::max(queue.start_tag, queues_[!is_large].start_tag);
   }
@@ -64,8 +73,10 @@ void ScheduledFlow::discard_requests(uint64_t client_id, bool only_writes) {
 void ScheduledFlow::set_share(FlowShare share) {
   if (share.reservation != share_.reservation) {
     clock_.restart(context_.loop.now());
-    for (SentFragment& sent : sent_fragments_) {
-      sent.clock_charge = {};
+    for (std::optional<SentFragment>& sent : sent_fragments_) {
+      if (sent) {
+        sent->clock_charge = {};
+      }
     }
   }
   share_ = share;
@@ -100,7 +111,9 @@ void ScheduledFlow::send_fragments() {
   wait_reason_ = WaitReason::kNone;
   for (RequestQueue* queue = select_queue(); queue != nullptr && wait_reason_ == WaitReason::kNone;
        queue = select_queue()) {
-    wait_reason_ = try_send_fragment(*queue, now);
+    RequestQueue* overdue_queue = find_overdue_queue(now);
+    const bool is_overdue = overdue_queue != nullptr;
+    wait_reason_ = try_send_fragment(is_overdue ? *overdue_queue : *queue, is_overdue, now);
   }
 }
 
@@ -112,12 +125,22 @@ ScheduledFlow::RequestQueue* ScheduledFlow::select_queue() {
   return large.requests.empty() || small.start_tag <= large.start_tag ? &small : &large;
 }
 
-ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, Time now) {
+ScheduledFlow::RequestQueue* ScheduledFlow::find_overdue_queue(Time now) {
+  const SplitRequest& oldest = *overdue_detector_.get_oldest_request();
+  const bool is_overdue = oldest.get_sent_bytes() < overdue_detector_.get_overdue_bytes(now) &&
+                          oldest.get_outstanding_count() < kMaxOverdueFragmentCount;
+  return is_overdue ? &queues_[oldest.get_length() > kMaxFragmentBytes] : nullptr;
+}
+
+ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, bool is_overdue,
+                                                           Time now) {
   SplitRequest& request = queue.requests.front();
   Fragment fragment{.operation = request.get_operation(),
                     .location = request.locate_next_fragment(*striping_),
-                    .weight = share_.weight};
+                    .weight = share_.weight,
+                    .is_overdue = is_overdue};
   SentFragment sent{.request = queue.requests.begin(),
+                    .preceding_bytes = request.get_sent_bytes(),
                     .servers = choose_servers(request, fragment),
                     .send_time = now};
   sent.device_units = count_device_units(fragment.operation, fragment.location.range.length) *
@@ -126,7 +149,7 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
   const double reservation = share_.reservation;
   const Duration lag = context_.deadline_lag.get_value(now);
   const Time deadline = reservation > 0 ? clock_.get_deadline(now, lag) : Time::max();
-  if (deadline > now) {
+  if (deadline > now && !is_overdue) {
     if (const WaitReason reason = acquire_surplus(sent, now); reason != WaitReason::kNone) {
       if (reservation > 0) {
         send_timer_.start_no_later_than(deadline);
@@ -193,6 +216,7 @@ ScheduledFlow::ServerList ScheduledFlow::choose_servers(const SplitRequest& requ
 void ScheduledFlow::send_fragment(RequestQueue& queue, Fragment fragment, SentFragment sent) {
   SplitRequest& request = *sent.request;
   statistics_.queued_device_units -= request.estimate_unsent_device_units();
+  sent.group = fragment.location.group;
   sent.index = request.take_fragment(fragment);
   statistics_.queued_device_units += request.estimate_unsent_device_units();
   statistics_.outstanding_device_units += sent.device_units;
@@ -216,7 +240,7 @@ void ScheduledFlow::send_fragment(RequestQueue& queue, Fragment fragment, SentFr
 }
 
 void ScheduledFlow::complete_fragment(uint32_t slot, IoResult result, Buffer data) {
-  const SentFragment sent = std::move(sent_fragments_[slot]);
+  const SentFragment sent = *std::exchange(sent_fragments_[slot], std::nullopt);
   free_slots_.push_back(slot);
   statistics_.outstanding_device_units -= sent.device_units;
   if (result == IoResult::kOk) {
@@ -226,12 +250,45 @@ void ScheduledFlow::complete_fragment(uint32_t slot, IoResult result, Buffer dat
 
   sent.request->complete_fragment(*striping_, sent.index, result, std::move(data));
   if (sent.request->is_complete()) {
-    sent.request->deliver_reply();
-    sent_requests_.erase(sent.request);
+    finish_request(sent_requests_, sent.request);
   }
   if (wait_reason_ != WaitReason::kNone) {
     send_fragments();
   }
+}
+
+void ScheduledFlow::finish_request(RequestList& list, RequestList::iterator request) {
+  overdue_detector_.remove_request(*request, context_.loop.now());
+  schedule_overdue_check();
+  request->deliver_reply();
+  list.erase(request);
+}
+
+void ScheduledFlow::schedule_overdue_check() {
+  if (overdue_detector_.get_oldest_request() != nullptr) {
+    overdue_timer_.start_no_later_than(overdue_detector_.get_overdue_time());
+  }
+}
+
+void ScheduledFlow::report_overdue_fragments() {
+  const Time now = context_.loop.now();
+  const SplitRequest* oldest = overdue_detector_.get_oldest_request();
+  const uint64_t overdue_bytes = oldest != nullptr ? overdue_detector_.get_overdue_bytes(now) : 0;
+  if (overdue_bytes == 0) {
+    schedule_overdue_check();
+    return;
+  }
+  absl::btree_set<GroupId> groups;
+  for (const std::optional<SentFragment>& sent : sent_fragments_) {
+    if (sent && &*sent->request == oldest && sent->preceding_bytes < overdue_bytes) {
+      groups.insert(sent->group);
+    }
+  }
+  for (const GroupId group : groups) {
+    session_.report_overdue(group);
+  }
+  overdue_timer_.start_after(kOverdueReportInterval);
+  send_fragments();
 }
 
 void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
@@ -272,8 +329,8 @@ void ScheduledFlow::settle_charges(const SentFragment& sent) {
 }
 
 void ScheduledFlow::deliver_discarded_replies() {
-  for (SplitRequest& request : std::exchange(discarded_requests_, {})) {
-    request.deliver_reply();
+  while (!discarded_requests_.empty()) {
+    finish_request(discarded_requests_, discarded_requests_.begin());
   }
 }
 

@@ -12,6 +12,7 @@
 #include "dispatch/dispatcher.h"
 #include "dispatch/flow_window.h"
 #include "dispatch/grant_bucket.h"
+#include "dispatch/overdue_detector.h"
 #include "dispatch/recent_maximum.h"
 #include "dispatch/split_request.h"
 #include "qos/reservation_clock.h"
@@ -60,6 +61,9 @@ class ScheduledFlow final : public Flow {
   struct SentFragment {
     RequestList::iterator request;
     uint32_t index = 0;
+    /// The bytes of the request that left before this fragment.
+    uint64_t preceding_bytes = 0;
+    GroupId group = 0;
     ServerList servers;
     Time send_time;
     /// Of all copies.
@@ -70,12 +74,17 @@ class ScheduledFlow final : public Flow {
   };
 
   RequestQueue* select_queue();
+  /// Returns the queue whose next fragment is overdue and may leave without credit, or null.
+  RequestQueue* find_overdue_queue(Time now);
   /// Returns the reason why the next fragment of `queue` has to wait, or sends it.
-  WaitReason try_send_fragment(RequestQueue& queue, Time now);
+  WaitReason try_send_fragment(RequestQueue& queue, bool is_overdue, Time now);
   WaitReason acquire_surplus(SentFragment& sent, Time now);
   ServerList choose_servers(const SplitRequest& request, Fragment& fragment) const;
   void send_fragment(RequestQueue& queue, Fragment fragment, SentFragment sent);
   void complete_fragment(uint32_t slot, IoResult result, Buffer data);
+  void finish_request(RequestList& list, RequestList::iterator request);
+  void schedule_overdue_check();
+  void report_overdue_fragments();
   void record_feedback(const SentFragment& sent, Time now);
   void settle_charges(const SentFragment& sent);
   void deliver_discarded_replies();
@@ -92,8 +101,9 @@ class ScheduledFlow final : public Flow {
   std::array<RequestQueue, 2> queues_;
   RequestList sent_requests_;
   RequestList discarded_requests_;
-  std::vector<SentFragment> sent_fragments_;
+  std::vector<std::optional<SentFragment>> sent_fragments_;
   std::vector<uint32_t> free_slots_;
+  OverdueDetector overdue_detector_;
 
   ReservationClock clock_;
   GrantBucket grant_;
@@ -106,6 +116,7 @@ class ScheduledFlow final : public Flow {
   Time wait_start_{};
   Timer send_timer_;
   Timer discard_timer_;
+  Timer overdue_timer_;
 };
 
 }  // namespace flowdisk

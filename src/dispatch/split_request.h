@@ -1,6 +1,7 @@
 // One disk request as a sequence of fragments, and the assembly of its reply.
 #pragma once
 
+#include <boost/intrusive/list_hook.hpp>
 #include <vector>
 
 #include "dispatch/dispatcher.h"
@@ -9,15 +10,20 @@
 namespace flowdisk {
 
 /// Read and write fragments are produced on demand, so a queued request has constant size.
-class SplitRequest {
+class SplitRequest : public boost::intrusive::list_base_hook<> {
  public:
-  explicit SplitRequest(DiskRequest request) : request_(std::move(request)) {}
+  SplitRequest(DiskRequest request, Time arrival_time)
+      : request_(std::move(request)), arrival_time_(arrival_time) {}
 
   Operation get_operation() const { return request_.operation; }
   bool is_mutation() const {
     return request_.operation == Operation::kWrite || request_.operation == Operation::kZero;
   }
   uint64_t get_client_id() const { return request_.client_id; }
+  uint64_t get_length() const { return request_.range.length; }
+  Time get_arrival_time() const { return arrival_time_; }
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
+  uint32_t get_outstanding_count() const { return outstanding_count_; }
   bool has_unsent_fragments() const { return sent_bytes_ < request_.range.length; }
   bool is_complete() const { return !has_unsent_fragments() && outstanding_count_ == 0; }
   /// Assumes two copies, and one fragment for the rest of a zero or block status request.
@@ -42,6 +48,7 @@ class SplitRequest {
   }
 
   DiskRequest request_;
+  Time arrival_time_;
   DiskReply reply_{.result = IoResult::kOk};
   /// The fragments of a zero or block status request: one for each group.
   std::vector<Striping::Location> group_locations_;

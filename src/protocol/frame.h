@@ -47,6 +47,8 @@ inline constexpr uint32_t kNoTransitDelay = std::numeric_limits<uint32_t>::max()
 inline constexpr uint8_t kIoFlagSparseZero = 1;
 /// The flow is behind its reservation with all its requests in flight, so it needs low latency.
 inline constexpr uint8_t kIoFlagAtRisk = 2;
+/// The disk's oldest request has waited for seconds, so it goes first within the surplus.
+inline constexpr uint8_t kIoFlagOverdue = 4;
 
 struct IoRequest {
   uint64_t request_id;

@@ -11,7 +11,11 @@ namespace {
 /// Indexed by `JobClass`.
 constexpr std::array<double, kJobClassCount> kClassWeights = {1, 1, 0.25, 0.02, 0.25};
 constexpr double kHighMaintenanceWeight = 16;
-constexpr double kClientWeightAtFloor = 4;
+/// Applies at the floor, and while jobs are overdue.
+constexpr double kHighClientWeight = 4;
+/// Overdue jobs get at most this fraction of the clients' surplus, so that a flood of large
+/// requests cannot starve the small ones.
+constexpr double kMaxOverdueFraction = 0.8;
 
 /// With one fragment per server in this time, a write of 1 MiB to 8 servers takes 3 s.
 constexpr Duration kMaxFlowWait = 750ms;
@@ -20,14 +24,12 @@ constexpr Duration kMaxFlowWaitAtFloor = 200ms;
 
 /// Reservations are guaranteed up to this fraction of the capacity.
 constexpr double kPromisedFraction = 0.9;
-/// In overload the floor grows from its minimum to its maximum as the longest wait of a flow grows
-/// from `kFloorGrowthWait` to twice that.
+/// In overload, the floor exceeds its minimum only for overdue jobs.
 constexpr double kMinFloorFraction = 1 - kMaxReservedFraction;
 constexpr double kMaxFloorFraction = 0.5;
-constexpr Duration kFloorGrowthWait = 1500ms;
 /// The floor does not interrupt a shorter run of due jobs, which would add to their latency.
 constexpr Duration kFloorDelay = 50ms;
-constexpr double kFloorThresholdUnits = count_units(kMaxFragmentBytes);
+constexpr double kMaxJobUnits = count_units(kMaxFragmentBytes);
 
 /// See `FairQueue::set_credit_budget`.
 constexpr Duration kCreditBudget = 250ms;
@@ -48,7 +50,18 @@ void DeviceScheduler::push(QueuedJob& job, Time now) {
     constexpr double kClassCreditUnits = 16;
     state.start_tag = std::max(state.start_tag, virtual_time_ - kClassCreditUnits);
     state.queue.push(job, now);
+    if (job.tag.is_overdue) {
+      add_overdue_job(job);
+    }
   }
+}
+
+void DeviceScheduler::mark_overdue(DiskId flow, GroupId group) {
+  get_class(JobClass::kClient).queue.visit_jobs(flow, [&](QueuedJob& job) {
+    if (job.tag.group == group && !std::exchange(job.tag.is_overdue, true)) {
+      add_overdue_job(job);
+    }
+  });
 }
 
 DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
@@ -62,13 +75,13 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
     }
     return pop_surplus(*surplus_class, now, Reason::kSurplus);
   }
-  if (surplus_class != nullptr && floor_units_ >= kFloorThresholdUnits) {
+  if (surplus_class != nullptr && floor_units_ >= kMaxJobUnits) {
     return pop_surplus(*surplus_class, now, Reason::kFloor);
   }
   record_lag(now, now - *deadline);
   QueuedJob& job = pop_due();
   if (surplus_class != nullptr && now - last_caught_up_time_ > kFloorDelay) {
-    const double floor_fraction = compute_floor_fraction(now);
+    const double floor_fraction = compute_floor_fraction();
     floor_units_ += job.tag.units * floor_fraction / (1 - floor_fraction);
   }
   return {&job, Reason::kDue};
@@ -86,14 +99,30 @@ void DeviceScheduler::set_surplus_rate(double units_per_second) {
       .queue.set_credit_budget(units_per_second * to_seconds(kCreditBudget));
 }
 
-double DeviceScheduler::compute_floor_fraction(Time now) {
+void DeviceScheduler::add_overdue_job(QueuedJob& job) {
+  job.overdue_sequence = next_sequence_++;
+  overdue_jobs_.emplace(job.overdue_sequence, &job);
+}
+
+void DeviceScheduler::remove_job(const QueuedJob& job) {
+  if (job.tag.deadline) {
+    jobs_by_deadline_.erase({*job.tag.deadline, job.sequence});
+  }
+  if (job.is_in_fair_queue && job.tag.is_overdue) {
+    overdue_jobs_.erase(job.overdue_sequence);
+  }
+  queued_units_ -= job.tag.units;
+}
+
+double DeviceScheduler::compute_floor_fraction() const {
+  if (overdue_jobs_.empty()) {
+    return kMinFloorFraction;
+  }
   // Hosts divide their reservations by `slowdown`. Reservations that are guaranteed therefore
   // fit beside `unreserved_fraction`, so a grown floor cannot sustain the lag by itself.
   const double slowdown = ReservationClock::get_slowdown(deadline_lag_);
   const double unreserved_fraction = 1 - kPromisedFraction * kReservationMargin / slowdown;
-  const Duration wait = get_class(JobClass::kClient).queue.get_longest_wait(now);
-  const double growth = std::clamp(to_seconds(wait) / to_seconds(kFloorGrowthWait) - 1, 0.0, 1.0);
-  return std::min(unreserved_fraction, std::lerp(kMinFloorFraction, kMaxFloorFraction, growth));
+  return std::min(unreserved_fraction, kMaxFloorFraction);
 }
 
 double DeviceScheduler::get_class_weight(JobClass job_class) const {
@@ -119,27 +148,39 @@ DeviceScheduler::ClassState* DeviceScheduler::select_class() {
 
 QueuedJob& DeviceScheduler::pop_due() {
   QueuedJob& job = *jobs_by_deadline_.begin()->second;
-  jobs_by_deadline_.erase(jobs_by_deadline_.begin());
   if (job.is_in_fair_queue) {
     get_class(job.tag.job_class).queue.erase(job);
   }
-  queued_units_ -= job.tag.units;
+  remove_job(job);
+  return job;
+}
+
+QueuedJob& DeviceScheduler::pop_from_class(ClassState& state, Time now, Duration max_wait) {
+  if (overdue_jobs_.empty() || &state != &get_class(JobClass::kClient)) {
+    return state.queue.pop(now, max_wait);
+  }
+  if (fair_queue_credit_units_ >= kMaxJobUnits) {
+    QueuedJob& job = state.queue.pop(now, max_wait);
+    fair_queue_credit_units_ -= job.tag.units;
+    return job;
+  }
+  QueuedJob& job = *overdue_jobs_.begin()->second;
+  state.queue.erase(job);
+  fair_queue_credit_units_ += job.tag.units * (1 - kMaxOverdueFraction) / kMaxOverdueFraction;
   return job;
 }
 
 DeviceScheduler::Selection DeviceScheduler::pop_surplus(ClassState& state, Time now,
                                                         Reason reason) {
   const bool is_floor = reason == Reason::kFloor;
-  QueuedJob& job = state.queue.pop(now, is_floor ? kMaxFlowWaitAtFloor : kMaxFlowWait);
-  if (job.tag.deadline) {
-    jobs_by_deadline_.erase({*job.tag.deadline, job.sequence});
-  }
+  const bool are_clients_urgent = is_floor || !overdue_jobs_.empty();
+  QueuedJob& job = pop_from_class(state, now, is_floor ? kMaxFlowWaitAtFloor : kMaxFlowWait);
+  remove_job(job);
   virtual_time_ = std::max(virtual_time_, state.start_tag);
-  const bool is_client_floor = is_floor && job.tag.job_class == JobClass::kClient;
-  state.start_tag += job.tag.units /
-                     (is_client_floor ? kClientWeightAtFloor : get_class_weight(job.tag.job_class));
+  const bool has_high_weight = are_clients_urgent && job.tag.job_class == JobClass::kClient;
+  state.start_tag +=
+      job.tag.units / (has_high_weight ? kHighClientWeight : get_class_weight(job.tag.job_class));
   floor_units_ = std::max(0.0, floor_units_ - job.tag.units);
-  queued_units_ -= job.tag.units;
   return {&job, reason};
 }
 

@@ -27,6 +27,8 @@ class DeviceScheduler {
   enum class MaintenanceShare : uint8_t { kLow, kHigh, kAll };
 
   void push(QueuedJob& job, Time now);
+  /// Sets `JobTag::is_overdue` on the queued jobs of `flow` in `group`.
+  void mark_overdue(DiskId flow, GroupId group);
   /// Without `allows_surplus`, returns a job only while one is due.
   Selection pop(Time now, bool allows_surplus);
 
@@ -46,15 +48,23 @@ class DeviceScheduler {
   };
 
   ClassState& get_class(JobClass job_class) { return classes_[static_cast<size_t>(job_class)]; }
-  double compute_floor_fraction(Time now);
+  void add_overdue_job(QueuedJob& job);
+  /// Removes `job` from every index but its fair queue.
+  void remove_job(const QueuedJob& job);
+  double compute_floor_fraction() const;
   double get_class_weight(JobClass job_class) const;
   ClassState* select_class();
   QueuedJob& pop_due();
+  QueuedJob& pop_from_class(ClassState& state, Time now, Duration max_wait);
   Selection pop_surplus(ClassState& state, Time now, Reason reason);
   void record_lag(Time now, Duration lag);
 
   absl::btree_map<std::pair<Time, uint64_t>, QueuedJob*> jobs_by_deadline_;
   std::array<ClassState, kJobClassCount> classes_;
+  /// These stay in the clients' fair queue too. Keyed by the order in which they became overdue.
+  absl::btree_map<uint64_t, QueuedJob*> overdue_jobs_;
+  /// The units that the clients' fair queue is owed for the overdue jobs that went first.
+  double fair_queue_credit_units_ = 0;
   double virtual_time_ = 0;
   MaintenanceShare maintenance_share_ = MaintenanceShare::kLow;
   uint64_t next_sequence_ = 0;

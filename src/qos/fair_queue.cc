@@ -51,6 +51,12 @@ void FairQueue::erase(QueuedJob& job) {
   }
 }
 
+void FairQueue::visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visit) {
+  if (const auto entry = flows_.find(flow); entry != flows_.end()) {
+    std::ranges::for_each(entry->second.jobs, visit);
+  }
+}
+
 void FairQueue::activate_flow(FlowState& flow, Time now) {
   flow.weight = std::max(1U, flow.jobs.back().tag.weight);
   active_weight_ += flow.weight;

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <boost/intrusive/list.hpp>
 
@@ -16,24 +17,23 @@ using ListHook = boost::intrusive::list_base_hook<
 /// The caller owns a job, and keeps it at its address while it is queued.
 struct QueuedJob : ListHook {
   JobTag tag;
-  /// These two belong to `DeviceScheduler`.
+  /// These three belong to `DeviceScheduler`.
   uint64_t sequence = 0;
   bool is_in_fair_queue = false;
+  uint64_t overdue_sequence = 0;
 };
 
 /// Every operation takes logarithmic time in the number of flows with queued jobs.
 class FairQueue {
  public:
   bool empty() const { return flows_by_tag_.empty(); }
-  Duration get_longest_wait(Time now) const {
-    return empty() ? Duration{} : now - flows_by_wait_.front().wait_start;
-  }
   void push(QueuedJob& job, Time now);
   /// Returns the oldest job of the next flow, and charges the flow. Requires `!empty()`.
   /// A flow that has waited for `max_wait` goes next whatever its weight, on every other call.
   QueuedJob& pop(Time now, Duration max_wait);
   /// Removes `job` without charging its flow.
   void erase(QueuedJob& job);
+  void visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visit);
 
   /// A flow keeps the turns that it missed while its requests were at other servers. All flows
   /// together keep at most `units`, which bounds the delay that they cause to the others.

@@ -22,14 +22,17 @@ inline constexpr size_t kJobClassCount = 5;
 
 struct JobTag {
   JobClass job_class = JobClass::kClient;
-  /// For `kClient`.
+  /// These three are for `kClient`.
   DiskId flow = 0;
+  GroupId group = 0;
   uint32_t weight = 1;
   std::optional<Time> deadline;
   uint32_t units = 1;
   bool is_write = false;
   /// See `kIoFlagAtRisk`.
   bool is_at_risk = false;
+  /// See `kIoFlagOverdue`.
+  bool is_overdue = false;
   /// The queueing delay that the sender recently saw between itself and this server.
   std::optional<Duration> transit_delay;
 };

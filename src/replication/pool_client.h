@@ -39,6 +39,8 @@ struct Fragment {
   uint16_t weight = 1;
   /// See `kIoFlagAtRisk`.
   bool is_at_risk = false;
+  /// See `kIoFlagOverdue`.
+  bool is_overdue = false;
   /// For a read or block status: the complete member to try first.
   std::optional<ServerId> preferred_server;
   /// A read returns its data, or an empty buffer if all of it is zeros. A block status returns an
@@ -89,6 +91,9 @@ class DiskSession {
   /// fenced, and it is ordered before every later write. A fragment whose group is not ready waits
   /// here, in order. Requires `PoolClient::get_map()`. The caller bounds the fragment count.
   virtual void submit(Fragment fragment) = 0;
+  /// Tells the servers, without a retry, that this disk's fragments in `group` have become
+  /// overdue. That includes the writes for which an answered read is held.
+  virtual void report_overdue(GroupId group) = 0;
   /// Returns true once the group is fenced and its in-doubt ranges are settled.
   virtual bool is_group_ready(GroupId group) const = 0;
   virtual bool is_fenced() const = 0;

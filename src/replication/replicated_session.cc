@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "protocol/lease.h"
+#include "protocol/session_codec.h"
 
 namespace flowdisk {
 
@@ -30,6 +31,17 @@ void ReplicatedSession::submit(Fragment fragment) {
   } else {
     has_sent_fragment_ = true;
     replicator_->submit(std::move(fragment));
+  }
+}
+
+void ReplicatedSession::report_overdue(GroupId group) {
+  pb::ClientMessage message;
+  pb::OverdueReport& report = *message.mutable_overdue_report();
+  report.set_disk(options_.disk);
+  encode_session(session_, report.mutable_session());
+  report.set_group(group);
+  for (const pb::Member& member : pool_.map->groups(group).members()) {
+    pool_.links[member.server()]->send_message(message);
   }
 }
 

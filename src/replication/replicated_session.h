@@ -19,6 +19,7 @@ class ReplicatedSession final : public DiskSession {
   ~ReplicatedSession() override { on_destroy_(this); }
 
   void submit(Fragment fragment) override;
+  void report_overdue(GroupId group) override;
   bool is_group_ready(GroupId group) const override {
     return group < ready_groups_.size() && ready_groups_[group];
   }

@@ -146,7 +146,8 @@ void Replicator::send_attempts(TransferHandle transfer) {
       .group = fragment.location.group,
       .weight = fragment.weight,
       .operation = fragment.operation,
-      .flags = static_cast<uint8_t>(transfer->flags | (fragment.is_at_risk ? kIoFlagAtRisk : 0))};
+      .flags = static_cast<uint8_t>(transfer->flags | (fragment.is_at_risk ? kIoFlagAtRisk : 0) |
+                                    (fragment.is_overdue ? kIoFlagOverdue : 0))};
   for (Attempt& attempt : transfer->attempts) {
     if (attempt.call != 0 || attempt.has_succeeded) {
       continue;

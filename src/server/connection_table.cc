@@ -102,6 +102,10 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     answer_audit(*connection, message);
     return {};
   }
+  if (message.has_overdue_report()) {
+    io_.handle_overdue_report(*connection, message.overdue_report());
+    return {};
+  }
   return answer_client_message(context_, connection, message);
 }
 

@@ -96,6 +96,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     batch_timer_.start_soon();
   }
 
+  void mark_overdue(DiskId flow, GroupId group) override { scheduler_.mark_overdue(flow, group); }
+
   void measure_capacity(Task on_done) override {
     estimator_.start_probe();
     probe_waiters_.push_back(std::move(on_done));

@@ -55,6 +55,8 @@ class DeviceQueue {
 
   /// Never starts `job` inside this call. The callers bound the queue.
   virtual void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) = 0;
+  /// See `DeviceScheduler::mark_overdue`.
+  virtual void mark_overdue(DiskId flow, GroupId group) = 0;
   /// Measures the capacity with probe reads and then durable probe writes (about 300 ms).
   virtual void measure_capacity(Task on_done) = 0;
   /// Called for every reply, so it is cheap.

@@ -1,6 +1,7 @@
 #include "server/io_service.h"
 
 #include "base/safety_rule.h"
+#include "protocol/session_codec.h"
 #include "server/extent_merge.h"
 
 namespace flowdisk {
@@ -62,10 +63,12 @@ class IoService::Job final : public DeviceJob {
 
   JobTag create_tag() const {
     JobTag tag{.flow = request_.disk,
+               .group = request_.group,
                .weight = request_.weight,
                .units = count_device_units(request_.operation, request_.length),
                .is_write = changes_data(request_.operation),
-               .is_at_risk = (request_.flags & kIoFlagAtRisk) != 0};
+               .is_at_risk = (request_.flags & kIoFlagAtRisk) != 0,
+               .is_overdue = (request_.flags & kIoFlagOverdue) != 0};
     if (request_.deadline_delay_us != kNoDeadline) {
       tag.deadline = arrival_time_ + std::chrono::microseconds(request_.deadline_delay_us);
     }
@@ -222,6 +225,14 @@ Result<> IoService::handle_request(const std::shared_ptr<InboundConnection>& con
     admit_job(std::make_unique<Job>(*this, connection, *request, std::move(frame.payload.data)));
   }
   return valid;
+}
+
+void IoService::handle_overdue_report(const InboundConnection& connection,
+                                      const pb::OverdueReport& report) const {
+  if (context_.access.check_session(report.disk(), decode_session(report.session()),
+                                    connection.host_name) == IoStatus::kOk) {
+    context_.device.mark_overdue(report.disk(), report.group());
+  }
 }
 
 void IoService::resume_reads() {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/client.pb.h"
 #include "server/hot_group_mover.h"
 #include "server/inbound_connection.h"
 #include "server/peer_monitor.h"
@@ -20,6 +21,9 @@ class IoService {
 
   /// Fails if the request is malformed.
   Result<> handle_request(const std::shared_ptr<InboundConnection>& connection, Frame& frame);
+  /// Ignores the report unless the sender owns the disk.
+  void handle_overdue_report(const InboundConnection& connection,
+                             const pb::OverdueReport& report) const;
   /// Checks the reads that wait for a lease again.
   void resume_reads();
 

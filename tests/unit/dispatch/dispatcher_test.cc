@@ -14,6 +14,7 @@ namespace {
 class RecordingSession final : public DiskSession {
  public:
   void submit(Fragment fragment) override { fragments.push_back(std::move(fragment)); }
+  void report_overdue(GroupId group) override { overdue_groups.push_back(group); }
   bool is_group_ready(GroupId) const override { return true; }
   bool is_fenced() const override { return false; }
   bool is_idle() const override { return fragments.empty(); }
@@ -27,6 +28,7 @@ class RecordingSession final : public DiskSession {
   }
 
   std::deque<Fragment> fragments;
+  std::vector<GroupId> overdue_groups;
 };
 
 class FakePool final : public PoolClient {

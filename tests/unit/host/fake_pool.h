@@ -38,6 +38,7 @@ class FakeSession final : public DiskSession {
     ++state_.submitted_fragment_count;
     fragments_.push_back(std::move(fragment));
   }
+  void report_overdue(GroupId /*group*/) override {}
   bool is_group_ready(GroupId /*group*/) const override { return true; }
   bool is_fenced() const override { return is_fenced_; }
   bool is_idle() const override { return fragments_.empty(); }

@@ -1,0 +1,117 @@
+// P3 for unreserved disks when reservations leave little surplus.
+#include "simulation/qos_pool.h"
+
+namespace flowdisk::sim {
+namespace {
+
+constexpr double kMaxStallSeconds = 10;
+
+double get_max_latency_seconds(const std::vector<SimDisk*>& disks) {
+  Duration max_latency{};
+  for (SimDisk* disk : disks) {
+    max_latency = std::max(max_latency, disk->measure_period({0, 1e6}).max_latency);
+  }
+  return to_seconds(max_latency);
+}
+
+class SlowQosStall : public testing::TestWithParam<ManagerMode> {
+ protected:
+  /// Four closed loops reserve a third of five devices of 2,000 units/s. Returns the unreserved
+  /// disks that queue at most 1 MiB.
+  static std::vector<SimDisk*> add_shallow_disks(QosPool& pool) {
+    pool.add_reserved_disks({.load = 0.2,
+                             .disk_count = 1,
+                             .demand = 0,
+                             .workload = {.queue_depth = 32, .sizes = {{32 * kKiB}}}});
+    pool.add_reserved_disks({.load = 0.12,
+                             .disk_count = 3,
+                             .demand = 0,
+                             .workload = {.queue_depth = 32, .write_share = 0.5}});
+    for (int index = 0; index < 2; ++index) {
+      pool.add_greedy_disk({.write_share = 0.5, .sizes = {{16 * kKiB}}, .range = {0, 320 * kKiB}});
+      pool.add_greedy_disk({.queue_depth = 8, .write_share = 0.5, .range = {0, 512 * kKiB}});
+      pool.add_greedy_disk({.queue_depth = 8, .write_share = 0.5, .sizes = {{40 * kKiB}}});
+      pool.add_greedy_disk({.queue_depth = 4, .write_share = 0.5, .sizes = {{96 * kKiB}}});
+    }
+    std::vector<SimDisk*> shallow_disks = pool.greedy_disks;
+    pool.add_greedy_disk({.queue_depth = 8, .write_share = 0.1, .sizes = {{512 * kKiB}}});
+    pool.add_greedy_disk({.write_share = 0.8, .sizes = {{256 * kKiB}}});
+    return shallow_disks;
+  }
+
+  static void expect_short_waits(QosPool& pool, const std::vector<SimDisk*>& shallow_disks,
+                                 check::Period period) {
+    ASSERT_TRUE(pool.stop_workloads());
+    const double latency = get_max_latency_seconds(shallow_disks);
+    fmt::print("longest latency {:.2f} s; ", latency);
+    EXPECT_LT(pool.measure_result(period).longest_stall_seconds, kMaxStallSeconds);
+    EXPECT_LT(latency, kMaxStallSeconds);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Modes, SlowQosStall,
+                         testing::Values(ManagerMode::kLive, ManagerMode::kDead),
+                         testing::PrintToStringParamName());
+
+/// The Dunvale mix. A backup's share is about 20 units/s, at which a write of 1 MiB takes 13 s.
+TEST_P(SlowQosStall, ManyBackupsInASmallSurplusThroughARebuild) {
+  QosPool pool(
+      {.manager_mode = GetParam(), .server_count = 16, .server_capacity = 1000, .host_count = 16});
+  pool.add_reserved_disks({.load = 0.83, .workload = {.queue_depth = 64, .zipf_exponent = 0.6}});
+  for (int index = 0; index < 200; ++index) {
+    pool.add_greedy_disk({.rate = 0.3,
+                          .is_poisson = true,
+                          .write_share = 0.5,
+                          .sizes = {{4 * kKiB, 80}, {64 * kKiB, 15}, {256 * kKiB, 4}, {kMiB, 1}}});
+  }
+  const std::vector<SimDisk*> idle_disks = pool.greedy_disks;
+  for (int index = 0; index < 60; ++index) {
+    pool.add_greedy_disk({.queue_depth = 8,
+                          .write_share = 0.5,
+                          .sizes = {{64 * kKiB, 70}, {256 * kKiB, 25}, {kMiB, 5}},
+                          .is_sequential = true});
+  }
+  const check::Period period = pool.run_storm(20s);
+  pool.get_server(3).crash();
+  pool.record_failover("server-3 crashes");
+  const double crash_time = pool.get_seconds();
+  pool.run_for(3s);
+  EXPECT_TRUE(pool.wait_until_replicated(240s));
+  fmt::print("rebuild {:.1f} s, nearly idle disks' longest latency {:.2f} s; ",
+             pool.get_seconds() - crash_time, get_max_latency_seconds(idle_disks));
+  pool.expect_promises({period.start + 5, period.end});
+}
+
+TEST_P(SlowQosStall, LargestRequestsAndLowestWeightInAFullPool) {
+  QosPool pool({.manager_mode = GetParam()});
+  pool.add_reserved_disks({.load = 0.8});
+  pool.add_storm_disks();
+  pool.add_greedy_disk({.queue_depth = 1, .write_share = 1, .sizes = {{32 * kMiB}}});
+  pool.add_greedy_disk({.queue_depth = 4, .write_share = 1, .sizes = {{4 * kMiB}}}, {.weight = 1});
+  pool.expect_promises(pool.run_storm(25s));
+}
+
+TEST_P(SlowQosStall, OverloadByShallowReservedQueues) {
+  QosPool pool(
+      {.manager_mode = GetParam(), .server_count = 5, .server_capacity = 2000, .host_count = 3});
+  const std::vector<SimDisk*> shallow_disks = add_shallow_disks(pool);
+  pool.run_storm(10s);
+  for (ServerNode* server : pool.get_servers()) {
+    server->get_role().set_model_speed(0.2);
+  }
+  expect_short_waits(pool, shallow_disks, pool.run_period(40s));
+}
+
+TEST_P(SlowQosStall, SlowDeviceDuringARebuild) {
+  QosPool pool(
+      {.manager_mode = GetParam(), .server_count = 5, .server_capacity = 2000, .host_count = 3});
+  const std::vector<SimDisk*> shallow_disks = add_shallow_disks(pool);
+  pool.run_storm(30s);
+  pool.get_server(0).crash();
+  pool.run_for(2s);
+  pool.get_server(1).get_role().set_model_speed(0.25);
+  expect_short_waits(pool, shallow_disks, pool.run_period(40s));
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -17,11 +17,6 @@ constexpr double kHighClientWeight = 4;
 /// requests cannot starve the small ones.
 constexpr double kMaxOverdueFraction = 0.8;
 
-/// With one fragment per server in this time, a write of 1 MiB to 8 servers takes 3 s.
-constexpr Duration kMaxFlowWait = 750ms;
-/// The floor applies while reservations catch up after a failover, and must end its stall soon.
-constexpr Duration kMaxFlowWaitAtFloor = 200ms;
-
 /// Reservations are guaranteed up to this fraction of the capacity.
 constexpr double kPromisedFraction = 0.9;
 /// In overload, the floor exceeds its minimum only for overdue jobs.
@@ -49,7 +44,7 @@ void DeviceScheduler::push(QueuedJob& job, Time now) {
     // A class with few jobs in flight is often empty here; it keeps a bounded credit for that time.
     constexpr double kClassCreditUnits = 16;
     state.start_tag = std::max(state.start_tag, virtual_time_ - kClassCreditUnits);
-    state.queue.push(job, now);
+    state.queue.push(job);
     if (job.tag.is_overdue) {
       add_overdue_job(job);
     }
@@ -73,10 +68,10 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
     if (surplus_class == nullptr || !allows_surplus) {
       return {};
     }
-    return pop_surplus(*surplus_class, now, Reason::kSurplus);
+    return pop_surplus(*surplus_class, Reason::kSurplus);
   }
   if (surplus_class != nullptr && floor_units_ >= kMaxJobUnits) {
-    return pop_surplus(*surplus_class, now, Reason::kFloor);
+    return pop_surplus(*surplus_class, Reason::kFloor);
   }
   record_lag(now, now - *deadline);
   QueuedJob& job = pop_due();
@@ -155,12 +150,12 @@ QueuedJob& DeviceScheduler::pop_due() {
   return job;
 }
 
-QueuedJob& DeviceScheduler::pop_from_class(ClassState& state, Time now, Duration max_wait) {
+QueuedJob& DeviceScheduler::pop_from_class(ClassState& state) {
   if (overdue_jobs_.empty() || &state != &get_class(JobClass::kClient)) {
-    return state.queue.pop(now, max_wait);
+    return state.queue.pop();
   }
   if (fair_queue_credit_units_ >= kMaxJobUnits) {
-    QueuedJob& job = state.queue.pop(now, max_wait);
+    QueuedJob& job = state.queue.pop();
     fair_queue_credit_units_ -= job.tag.units;
     return job;
   }
@@ -170,11 +165,9 @@ QueuedJob& DeviceScheduler::pop_from_class(ClassState& state, Time now, Duration
   return job;
 }
 
-DeviceScheduler::Selection DeviceScheduler::pop_surplus(ClassState& state, Time now,
-                                                        Reason reason) {
-  const bool is_floor = reason == Reason::kFloor;
-  const bool are_clients_urgent = is_floor || !overdue_jobs_.empty();
-  QueuedJob& job = pop_from_class(state, now, is_floor ? kMaxFlowWaitAtFloor : kMaxFlowWait);
+DeviceScheduler::Selection DeviceScheduler::pop_surplus(ClassState& state, Reason reason) {
+  const bool are_clients_urgent = reason == Reason::kFloor || !overdue_jobs_.empty();
+  QueuedJob& job = pop_from_class(state);
   remove_job(job);
   virtual_time_ = std::max(virtual_time_, state.start_tag);
   const bool has_high_weight = are_clients_urgent && job.tag.job_class == JobClass::kClient;

@@ -55,8 +55,8 @@ class DeviceScheduler {
   double get_class_weight(JobClass job_class) const;
   ClassState* select_class();
   QueuedJob& pop_due();
-  QueuedJob& pop_from_class(ClassState& state, Time now, Duration max_wait);
-  Selection pop_surplus(ClassState& state, Time now, Reason reason);
+  QueuedJob& pop_from_class(ClassState& state);
+  Selection pop_surplus(ClassState& state, Reason reason);
   void record_lag(Time now, Duration lag);
 
   absl::btree_map<std::pair<Time, uint64_t>, QueuedJob*> jobs_by_deadline_;

@@ -6,28 +6,29 @@ namespace flowdisk {
 namespace {
 
 constexpr double kMaxCreditUnits = 256;
+/// However many flows wait, a request of a nearly idle flow needs no second round on one server.
+constexpr double kMinCreditUnits = 2 * count_units(kMaxFragmentBytes);
 /// While other flows spend their credit, a waiting flow still gets one in this many of its turns.
 constexpr double kMaxSkippedTurns = 3;
 constexpr size_t kMaxIdleFlowCount = 65'536;
 
 }  // namespace
 
-void FairQueue::push(QueuedJob& job, Time now) {
+void FairQueue::push(QueuedJob& job) {
   drop_idle_flows();
   FlowState& flow = flows_[job.tag.flow];
   flow.id = job.tag.flow;
   flow.jobs.push_back(job);
   if (flow.jobs.size() == 1) {
-    activate_flow(flow, now);
+    activate_flow(flow);
   }
 }
 
-QueuedJob& FairQueue::pop(Time now, Duration max_wait) {
+QueuedJob& FairQueue::pop() {
   const FlowState& oldest = flows_by_wait_.front();
-  const bool is_overdue = now - oldest.wait_start >= max_wait ||
-                          (fair_service_ - oldest.wait_start_service) * oldest.weight >=
-                              kMaxSkippedTurns * oldest.jobs.front().tag.units;
-  was_last_pop_by_wait_ = !was_last_pop_by_wait_ && is_overdue;
+  const bool was_skipped = (fair_service_ - oldest.wait_start_service) * oldest.weight >=
+                           kMaxSkippedTurns * oldest.jobs.front().tag.units;
+  was_last_pop_by_wait_ = !was_last_pop_by_wait_ && was_skipped;
   FlowState& first_by_tag = *flows_by_tag_.begin()->second;
   FlowState& flow = was_last_pop_by_wait_ ? flows_by_wait_.front() : first_by_tag;
   virtual_time_ = std::max(virtual_time_, first_by_tag.start_tag);
@@ -38,7 +39,7 @@ QueuedJob& FairQueue::pop(Time now, Duration max_wait) {
   deactivate_flow(flow);
   flow.start_tag += static_cast<double>(job.tag.units) / flow.weight;
   if (!flow.jobs.empty()) {
-    activate_flow(flow, now);
+    activate_flow(flow);
   }
   return job;
 }
@@ -57,13 +58,12 @@ void FairQueue::visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visi
   }
 }
 
-void FairQueue::activate_flow(FlowState& flow, Time now) {
+void FairQueue::activate_flow(FlowState& flow) {
   flow.weight = std::max(1U, flow.jobs.back().tag.weight);
   active_weight_ += flow.weight;
-  const double credit = std::min(kMaxCreditUnits / flow.weight,
-                                 credit_budget_units_ / static_cast<double>(active_weight_));
+  const double credit = std::clamp(credit_budget_units_ / static_cast<double>(active_weight_),
+                                   kMinCreditUnits / flow.weight, kMaxCreditUnits / flow.weight);
   flow.start_tag = std::max(flow.start_tag, virtual_time_ - credit);
-  flow.wait_start = now;
   flow.wait_start_service = fair_service_;
   flows_by_tag_.emplace(std::pair(flow.start_tag, flow.id), &flow);
   flows_by_wait_.push_back(flow);

@@ -27,16 +27,15 @@ struct QueuedJob : ListHook {
 class FairQueue {
  public:
   bool empty() const { return flows_by_tag_.empty(); }
-  void push(QueuedJob& job, Time now);
+  void push(QueuedJob& job);
   /// Returns the oldest job of the next flow, and charges the flow. Requires `!empty()`.
-  /// A flow that has waited for `max_wait` goes next whatever its weight, on every other call.
-  QueuedJob& pop(Time now, Duration max_wait);
+  QueuedJob& pop();
   /// Removes `job` without charging its flow.
   void erase(QueuedJob& job);
   void visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visit);
 
   /// A flow keeps the turns that it missed while its requests were at other servers. All flows
-  /// together keep at most `units`, which bounds the delay that they cause to the others.
+  /// together keep about `units`, which bounds the delay that they cause to the others.
   void set_credit_budget(double units) { credit_budget_units_ = units; }
 
  private:
@@ -45,12 +44,11 @@ class FairQueue {
     DiskId id = 0;
     double start_tag = std::numeric_limits<double>::lowest();
     uint32_t weight = 1;
-    /// `fair_service_` at `wait_start`.
+    /// `fair_service_` when the flow began to wait for its next turn.
     double wait_start_service = 0;
-    Time wait_start;
   };
 
-  void activate_flow(FlowState& flow, Time now);
+  void activate_flow(FlowState& flow);
   void deactivate_flow(FlowState& flow);
   void drop_idle_flows();
 

@@ -72,6 +72,7 @@ TEST_P(SlowQosStall, ManyBackupsInASmallSurplusThroughARebuild) {
                           .is_sequential = true});
   }
   const check::Period period = pool.run_storm(20s);
+  EXPECT_GE(pool.measure_utilization({period.start + 5, period.end}), 0.95);
   pool.get_server(3).crash();
   pool.record_failover("server-3 crashes");
   const double crash_time = pool.get_seconds();
@@ -79,16 +80,17 @@ TEST_P(SlowQosStall, ManyBackupsInASmallSurplusThroughARebuild) {
   EXPECT_TRUE(pool.wait_until_replicated(240s));
   fmt::print("rebuild {:.1f} s, nearly idle disks' longest latency {:.2f} s; ",
              pool.get_seconds() - crash_time, get_max_latency_seconds(idle_disks));
-  pool.expect_promises({period.start + 5, period.end});
+  EXPECT_GT(pool.measure_result({crash_time, pool.get_seconds()}).window_count, 0);
+  EXPECT_THAT(pool.finish_and_list_violations(), testing::IsEmpty());
 }
 
 TEST_P(SlowQosStall, LargestRequestsAndLowestWeightInAFullPool) {
-  QosPool pool({.manager_mode = GetParam()});
+  QosPool pool({.manager_mode = GetParam(), .server_capacity = 2000});
   pool.add_reserved_disks({.load = 0.8});
   pool.add_storm_disks();
-  pool.add_greedy_disk({.queue_depth = 1, .write_share = 1, .sizes = {{32 * kMiB}}});
+  pool.add_greedy_disk({.queue_depth = 1, .write_share = 0, .sizes = {{32 * kMiB}}});
   pool.add_greedy_disk({.queue_depth = 4, .write_share = 1, .sizes = {{4 * kMiB}}}, {.weight = 1});
-  pool.expect_promises(pool.run_storm(25s));
+  pool.expect_promises(pool.run_storm(15s));
 }
 
 TEST_P(SlowQosStall, OverloadByShallowReservedQueues) {

@@ -71,11 +71,46 @@ TEST_F(DeviceSchedulerTest, KeepsAFloorAndReportsTheLagInOverload) {
   EXPECT_GT(scheduler.get_deadline_lag(), 850ms);
 }
 
-TEST_F(DeviceSchedulerTest, ServesAFlowWithATinyWeightWithinTheMaximumWait) {
+TEST_F(DeviceSchedulerTest, ServesOverdueJobsInTheOrderOfTheirReportsWhateverTheWeight) {
   push_jobs({.flow = 1, .weight = 60'000}, 2);
-  push_jobs({.flow = 2, .units = 8}, 2);
+  push_jobs({.flow = 2, .group = 1}, 2);
   serve_jobs(500ms);
-  EXPECT_EQ(serve_jobs(750ms)[2], 8);
+  const QueuedJob* second = push_jobs({.flow = 2, .group = 2});
+  const QueuedJob* first = push_jobs({.flow = 2, .group = 3});
+  scheduler.mark_overdue(2, 3);
+  scheduler.mark_overdue(2, 2);
+  scheduler.mark_overdue(2, 3);
+  const QueuedJob* third = push_jobs({.flow = 2, .is_overdue = true});
+  const QueuedJob* due = push_jobs({.flow = 3, .deadline = now});
+  for (const QueuedJob* expected : {due, first, second, third}) {
+    EXPECT_EQ(scheduler.pop(now, true).job, expected);
+  }
+  EXPECT_EQ(scheduler.pop(now, true).job->tag.flow, 1);
+}
+
+TEST_F(DeviceSchedulerTest, OverdueJobsLeaveAShareToOtherFlowsAndToRebuild) {
+  push_jobs({.job_class = JobClass::kRebuild, .units = 8});
+  push_jobs({.flow = 1, .units = 8, .is_overdue = true}, 100);
+  push_jobs({.flow = 2, .weight = 10'000}, 2);
+  auto units = serve_jobs(1s);
+  EXPECT_NEAR(units[0], 2000, 50);
+  EXPECT_NEAR(units[1], 6400, 50);
+  EXPECT_NEAR(units[2], 1600, 50);
+}
+
+TEST_F(DeviceSchedulerTest, OverdueJobsTakeNothingFromReservationsThatFit) {
+  push_jobs({.flow = 1, .units = 8, .is_overdue = true}, 100);
+  int due_count = 0;
+  for (const Time end = now + 1s; now < end; now += 100us) {
+    if (!scheduler.get_next_deadline()) {
+      push_jobs({.flow = 2, .deadline = now - 400ms});
+    }
+    const JobTag& tag = scheduler.pop(now, true).job->tag;
+    due_count += tag.flow == 2 ? 1 : 0;
+    now += (tag.units - 1) * 100us;
+  }
+  EXPECT_GE(due_count, 9270);
+  EXPECT_LE(due_count, 9350);
 }
 
 TEST_F(DeviceSchedulerTest, RebuildGetsHalfOfTheSurplusWhateverTheFlowCount) {

@@ -11,6 +11,8 @@ namespace {
 /// Indexed by `JobClass`.
 constexpr std::array<double, kJobClassCount> kClassWeights = {1, 1, 0.25, 0.02, 0.25};
 constexpr double kHighMaintenanceWeight = 16;
+/// A class with few jobs in flight is often empty; it keeps this much credit for that time.
+constexpr double kClassCreditUnits = 16;
 /// Applies at the floor, and while jobs are overdue.
 constexpr double kHighClientWeight = 4;
 /// Overdue jobs get at most this fraction of the clients' surplus, so that a flood of large
@@ -41,8 +43,6 @@ void DeviceScheduler::push(QueuedJob& job, Time now) {
   }
   if (job.is_in_fair_queue) {
     ClassState& state = get_class(job.tag.job_class);
-    // A class with few jobs in flight is often empty here; it keeps a bounded credit for that time.
-    constexpr double kClassCreditUnits = 16;
     state.start_tag = std::max(state.start_tag, virtual_time_ - kClassCreditUnits);
     state.queue.push(job);
     if (job.tag.is_overdue) {
@@ -60,9 +60,9 @@ void DeviceScheduler::mark_overdue(DiskId flow, GroupId group) {
 }
 
 DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
-  ClassState* surplus_class = select_class();
-  const std::optional<Time> deadline = get_next_deadline();
-  if (!deadline || *deadline > now) {
+  const Time deadline = get_next_deadline().value_or(Time::max());
+  ClassState* surplus_class = select_class(/*is_floor=*/deadline <= now);
+  if (deadline > now) {
     record_lag(now, {});
     last_caught_up_time_ = allows_surplus ? now : last_caught_up_time_;
     if (surplus_class == nullptr || !allows_surplus) {
@@ -73,7 +73,7 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
   if (surplus_class != nullptr && floor_units_ >= kMaxJobUnits) {
     return pop_surplus(*surplus_class, Reason::kFloor);
   }
-  record_lag(now, now - *deadline);
+  record_lag(now, now - deadline);
   QueuedJob& job = pop_due();
   if (surplus_class != nullptr && now - last_caught_up_time_ > kFloorDelay) {
     const double floor_fraction = compute_floor_fraction();
@@ -127,7 +127,7 @@ double DeviceScheduler::get_class_weight(JobClass job_class) const {
   return kClassWeights[static_cast<size_t>(job_class)];
 }
 
-DeviceScheduler::ClassState* DeviceScheduler::select_class() {
+DeviceScheduler::ClassState* DeviceScheduler::select_class(bool is_floor) {
   if (maintenance_share_ == MaintenanceShare::kAll) {
     ClassState& state = get_class(JobClass::kMaintenance);
     return state.queue.empty() ? nullptr : &state;
@@ -138,7 +138,11 @@ DeviceScheduler::ClassState* DeviceScheduler::select_class() {
       selected = &state;
     }
   }
-  return selected;
+  // The floor is so small that the other classes' credit alone would lengthen a failover's stall.
+  ClassState& clients = get_class(JobClass::kClient);
+  const bool prefers_clients = is_floor && selected != nullptr && !clients.queue.empty() &&
+                               clients.start_tag < selected->start_tag + 2 * kClassCreditUnits;
+  return prefers_clients ? &clients : selected;
 }
 
 QueuedJob& DeviceScheduler::pop_due() {

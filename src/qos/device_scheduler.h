@@ -53,7 +53,7 @@ class DeviceScheduler {
   void remove_job(const QueuedJob& job);
   double compute_floor_fraction() const;
   double get_class_weight(JobClass job_class) const;
-  ClassState* select_class();
+  ClassState* select_class(bool is_floor);
   QueuedJob& pop_due();
   QueuedJob& pop_from_class(ClassState& state);
   Selection pop_surplus(ClassState& state, Reason reason);

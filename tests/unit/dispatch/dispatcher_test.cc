@@ -162,6 +162,33 @@ TEST_F(DispatcherTest, SendsOneFragmentWithoutCreditAndTheRestWithIt) {
   EXPECT_EQ(flow->get_statistics().credit_wait_time, 1s);
 }
 
+TEST_F(DispatcherTest, SendsAndReportsOnlyTheOldestRequestOfADeepQueueAsOverdue) {
+  set_outstanding_units(64);
+  submit_request(Operation::kRead, {0, 256 * kKiB});
+  submit_request(Operation::kRead, {0, 2 * kMiB});
+  simulation.run_for(2990ms);
+  EXPECT_EQ(session.fragments.size(), 1);
+  EXPECT_THAT(session.overdue_groups, testing::IsEmpty());
+  simulation.run_for(20ms);
+  ASSERT_EQ(session.fragments.size(), 4);
+  EXPECT_THAT(session.overdue_groups, testing::ElementsAre(session.fragments[0].location.group));
+  EXPECT_EQ(std::ranges::count_if(session.fragments, &Fragment::is_overdue), 3);
+  while (replies.empty()) {
+    session.complete_oldest();
+  }
+  simulation.run_for(2990ms);
+  EXPECT_EQ(session.fragments.size(), 1);
+  EXPECT_EQ(session.overdue_groups.size(), 1);
+}
+
+TEST_F(DispatcherTest, EveryRequestOfAShallowQueueIsOverdueFromItsArrival) {
+  set_outstanding_units(64);
+  submit_reads(3);
+  simulation.run_for(3010ms);
+  session.complete_oldest();
+  EXPECT_TRUE(session.fragments.at(0).is_overdue);
+}
+
 TEST_F(DispatcherTest, DueFragmentsNeedNeitherCreditNorGrant) {
   set_outstanding_units(64);
   flow->set_share({.reservation = 1000});

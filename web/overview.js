@@ -15,18 +15,18 @@ function createTile(title, figure, bar, ...notes) {
 function createReservationTile(status) {
   const {reserved_iops: reserved, capacity_iops: capacity} = status;
   const admissionLimit = ADMISSION_FRACTION * capacity;
-  let outlook = createElement('span', 'good', 'Survives the loss of a server');
+  let headroomNote = createElement('span', 'good', 'Survives the loss of a server');
   if (status.reservation_scale < 1) {
-    outlook = createElement(
+    headroomNote = createElement(
         'span', 'bad', `Overload: scaled to ${formatPercent(status.reservation_scale)}`);
   } else if (!status.survives_server_loss) {
-    outlook = createElement('span', 'warning', 'At risk if a server fails');
+    headroomNote = createElement('span', 'warning', 'At risk if a server fails');
   }
   return createTile(
       'Reserved', formatPercent(reserved, capacity),
       createBar(
           reserved, capacity, reserved > admissionLimit ? 'bad' : 'good', {bad: admissionLimit}),
-      `${formatCount(reserved)} of ${formatCount(capacity)} IOPS`, outlook);
+      `${formatCount(reserved)} of ${formatCount(capacity)} IOPS`, headroomNote);
 }
 
 function createUsageTile(title, used, capacity, note) {

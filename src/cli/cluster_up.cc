@@ -74,16 +74,16 @@ ClusterShape read_shape(const Arguments& arguments, const std::optional<ClusterS
 void wait_until_serving(const LocalCluster& cluster, std::span<const LocalNode> nodes) {
   ApiClient client(load_client_config(cluster.get_directory().get_client_file()), 0s);
   const Time redundancy_deadline = std::chrono::steady_clock::now() + kRedundancyTimeout;
-  std::string obstacle;
+  std::string last_problem;
   const auto is_serving = [&] {
     std::ranges::for_each(nodes, &LocalNode::check_alive);
     const auto body = client.try_request("GET", "/v1/status");
     if (!body) {
-      obstacle = body.error().message;
+      last_problem = body.error().message;
       return false;
     }
     const Document status = Document::parse(*body);
-    obstacle = format_value(status.at("problems"));
+    last_problem = format_value(status.at("problems"));
     return status.at("ready") == true ||
            (std::chrono::steady_clock::now() > redundancy_deadline &&
             status.at("unavailable_groups") == 0 && status.at("capacity_device_iops") != 0 &&
@@ -91,7 +91,7 @@ void wait_until_serving(const LocalCluster& cluster, std::span<const LocalNode> 
   };
   if (!poll_until(is_serving, kServiceTimeout, 50ms)) {
     throw Failure("--dir '{}': the pool did not serve I/O within {} s: {}",
-                  cluster.get_directory().root.string(), kServiceTimeout / 1s, obstacle);
+                  cluster.get_directory().root.string(), kServiceTimeout / 1s, last_problem);
   }
 }
 

@@ -17,19 +17,19 @@ void wait_until_ready(const Arguments& arguments) {
                                ? from_seconds(arguments.get_number("--timeout", 0, 1e9))
                                : Duration::max();
   ApiClient client(load_client_config(get_client_config_path(arguments)), 0s);
-  std::string obstacle;
+  std::string last_problem;
   const auto is_ready = [&] {
     const auto body = client.try_request("GET", "/v1/status");
     if (!body && body.error().code == ErrorCode::kUnavailable) {
-      obstacle = body.error().message;
+      last_problem = body.error().message;
       return false;
     }
     const Document status = Document::parse(get_or_throw(body));
-    obstacle = format_value(status.at("problems"));
+    last_problem = format_value(status.at("problems"));
     return status.at("ready").get<bool>();
   };
   if (!poll_until(is_ready, timeout, 200ms)) {
-    arguments.fail("--timeout", "the pool is not ready: " + obstacle);
+    arguments.fail("--timeout", "the pool is not ready: " + last_problem);
   }
 }
 

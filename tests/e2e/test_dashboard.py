@@ -132,13 +132,13 @@ def check_link_to_leader(page, large_cluster):
 def check_rebuild_progress(page, large_cluster):
     with connect_nbd(large_cluster.create_attached_disk("data", reservation=2000)) as handle:
         handle.pwrite(os.urandom(32 << 20), 0)
-    survivors = ["server-1", "server-2", "server-3"]
-    large_cluster.control("slow", *survivors, speed=0.02)
+    remaining_servers = ["server-1", "server-2", "server-3"]
+    large_cluster.control("slow", *remaining_servers, speed=0.02)
     large_cluster.control("kill", "server-0")
     wait_for_text(page, "#servers tr:nth-child(2)", "server-0\tdown")
     wait_for_text(page, "#tiles", " left")
     save_screenshot(page, "rebuild")
-    large_cluster.control("slow", *survivors, speed=1)
+    large_cluster.control("slow", *remaining_servers, speed=1)
     wait_for_text(page, "#tiles", "Rebuild\nNone")
 
 

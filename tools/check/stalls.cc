@@ -20,7 +20,7 @@ double get_throttle_seconds(const DiskInfo& disk, const Request& request) {
 }
 
 /// Returns the period in which stalls are attributed to `fault`.
-Period get_aftermath(const CheckPlan& plan, const Fault& fault) {
+Period get_attribution_period(const CheckPlan& plan, const Fault& fault) {
   const auto next = std::ranges::upper_bound(plan.faults, fault.time, {}, &Fault::time);
   return {fault.time, next == plan.faults.end() ? std::numeric_limits<double>::max() : next->time};
 }
@@ -47,11 +47,12 @@ std::vector<double> attribute_stalls(const CheckPlan& plan, const DiskInfo& disk
                                      const std::vector<Period>& periods) {
   std::vector<double> lengths;
   for (const Fault& fault : plan.faults) {
-    const Period aftermath = get_aftermath(plan, fault);
+    const Period attribution_period = get_attribution_period(plan, fault);
     const double end = get_next_failover_time(plan, fault);
     double& length = lengths.emplace_back(0);
     for (const Period& period : periods) {
-      if (const Period stall = deduct_outages(plan, disk, period); stall.overlaps(aftermath)) {
+      if (const Period stall = deduct_outages(plan, disk, period);
+          stall.overlaps(attribution_period)) {
         length = std::max(length, std::min(stall.end, end) - stall.start);
       }
     }

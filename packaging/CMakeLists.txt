@@ -1,6 +1,7 @@
 install(TARGETS flowdisk flowdisk-load)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/flowdisk)
+install(FILES ${PROJECT_SOURCE_DIR}/src/api/openapi.yaml DESTINATION share/flowdisk)
 install(DIRECTORY examples prometheus DESTINATION share/flowdisk USE_SOURCE_PERMISSIONS)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION share/flowdisk USE_SOURCE_PERMISSIONS)
 

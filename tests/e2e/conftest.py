@@ -29,6 +29,8 @@ def provide_cluster_factory():
             cluster = Cluster(tempfile.mkdtemp(prefix="flowdisk-test-"), program)
             cleanup.callback(remove_cluster, cluster)
             cluster.control("up", **{**DEFAULT_OPTIONS, **options})
+            # `up` also accepts a pool that still rebuilds after 20 s.
+            cluster.wait_until_ready()
             return cluster
 
         yield start

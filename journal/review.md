@@ -1,8 +1,9 @@
 # Review of the code against its specifications
 
-This review is model-labelled. It read the data path, the replication protocol, the runtime and most
-of the manager and the store. It only sampled `src/cli`, `src/config` and `src/qos`, and did
-not read `tools/` or `web/`.
+This review is model-labelled. Its first part read the data path, the replication protocol, the runtime
+and most of the manager and the store, and sampled `src/qos`. Its second part read `src/cli`, `src/config`,
+`src/launcher`, `src/node`, `tools/load`, `tools/check`, `web/`, `scripts/`, `packaging/` and the tests that use
+real time, and followed the README as a new user.
 
 Sources: the NBD specification (`doc/proto.md` at d420410), etcd's API guarantees, the manual pages
 `io_uring_setup(2)`, `io_uring_prep_cancel(3)` and `io_uring_prep_poll_add(3)`, and QEMU's
@@ -25,6 +26,47 @@ Each test failed before its fix.
 
 The two address faults are one kind: state that is derived from a map field that can change. The
 other readers of a server's addresses take them from the current map at each use.
+
+## Faults in the tools and commands
+
+| Fault | Effect | Test |
+| --- | --- | --- |
+| A paced burst's first arrival came after a fraction of the first listed size's interval. | Nearly idle disks asked for too much. In a model of 60 s of Dunvale's size mix: 2.68, 1.67 and 1.17 times a rate of 0.1, 0.4 and 2.3 units/s. With the remainder of a size-weighted interval, 1.00 for each. | `BurstShorterThanTheMeanIntervalHasTheNominalRate` |
+| The checker kept a disk's first 16 runs of missed windows. | A later miss needed no event. | `CatchesUnreportedMissAfterManyReportedOnes` |
+| The fencing check covered writes only. | A replaced owner's trim passed. | `CatchesTrimOfReplacedOwner` |
+| A fault step's role, path, mode, speed and destination were not validated. | The error came after the whole workload, and `slow` without `speed` injected nothing. | `ScenarioTest.ErrorNamesTheKey` |
+| A configuration error took the file's name from the reader and the line from the value. | An error in a scenario's base named the wrong file. | `ErrorInTheBaseNamesThatFile` |
+| The bootstrap marker was removed before etcd was executed. | After installing a missing etcd, the member refused to start. | `test_missing_etcd_program_does_not_use_up_the_bootstrap` |
+| A policy change without options succeeded. An API path with a space was reported as a missing leader. `flowdisk server` did not name its subcommands. | misleading results | `test_bad_input_is_named_and_changes_nothing` |
+| `cluster wipe` kept a store file outside the state directory. | The server returned with its data. | none |
+| The dashboard kept a detached disk selected. | The chart stayed empty. | none |
+
+Of 51 retyped or re-encoded variants of a cluster file and a scenario, 24 gave the expected result and 27 were refused
+with their line and cause. A search for repeated lines found only two identical runs, of 7 and 9 lines. Reading found
+that the load generator repeated the paging of `event list` and the polling of `wait`; it now calls them.
+
+## Tests that depended on timing
+
+`test_malformed_frame_is_closed_with_a_logged_cause` failed once because the manager closed the connection without a
+log line. The first guess was the test's use of a running host's name. That was one of two causes:
+
+| The name's agent | Nagle's algorithm | Closed without a log line |
+| --- | --- | --- |
+| runs | on, as in the test | 4 of 80 |
+| is stopped | on | 0 of 40 |
+| runs or is stopped | off | 80 of 80 |
+
+The real agent's reconnect replaced the test's connection. Besides, a new connection waits up to 20 ms for the greeting,
+and an error in that time was not logged. The test passed only because a delayed acknowledgement held its frame for
+40 ms. The manager now logs both cases (5dd2c80). The test uses a stopped host's name, sends before and after the
+greeting, and matches only new log lines that name that host.
+
+| Other test | Assumption | Change |
+| --- | --- | --- |
+| The packaged demo asserted P4. | The client is never late. Its limited disk reaches 100.00% of the limit, and with five pauses of 100 ms the client counted 100.04% and 100.12% in two runs of two. | `test_no_window_exceeds_the_limit` bounds each reply by its request's issue and completion, which no delay can falsify. The shortest span is 5.04 s, so it detects an excess of 0.8%. |
+| The kill of every process was followed at once by `cluster up`. | A killed process has released its lock. | It waits for the processes to end. |
+| Every cluster fixture | `cluster up` returns a ready pool. After 20 s it accepts a degraded one. | The fixture waits until the pool is ready. |
+| Another host's read had to fail with any status. | The group's epoch is current; a stale one passed too. | It expects the status of an unauthorized session. |
 
 ## Tests that had been weakened
 

@@ -38,11 +38,11 @@ other readers of a server's addresses take them from the current map at each use
 | A configuration error took the file's name from the reader and the line from the value. | An error in a scenario's base named the wrong file. | `ErrorInTheBaseNamesThatFile` |
 | The bootstrap marker was removed before etcd was executed. | After installing a missing etcd, the member refused to start. | `test_missing_etcd_program_does_not_use_up_the_bootstrap` |
 | A policy change without options succeeded. An API path with a space was reported as a missing leader. `flowdisk server` did not name its subcommands. | misleading results | `test_bad_input_is_named_and_changes_nothing` |
-| `cluster wipe` kept a store file outside the state directory. | The server returned with its data. | none |
-| The dashboard kept a detached disk selected. | The chart stayed empty. | none |
+| `cluster wipe` kept a store file outside the state directory. | The server returned with its data. | `test_wipe_removes_a_store_file_outside_the_state_directory` |
+| The dashboard kept a detached disk selected. | The chart stayed empty. | `test_dashboard_with_12000_disks` |
 
-Of 51 retyped or re-encoded variants of a cluster file and a scenario, 24 gave the expected result and 27 were refused
-with their line and cause. A search for repeated lines found only two identical runs, of 7 and 9 lines. Reading found
+Of 97 retyped or re-encoded variants of a cluster file, a client file, a policy and a scenario, 57 gave the expected
+result and 40 were refused with their cause. A search for repeated lines found only two identical runs, of 7 and 9 lines. Reading found
 that the load generator repeated the paging of `event list` and the polling of `wait`; it now calls them.
 
 ## Tests that depended on timing
@@ -63,7 +63,7 @@ greeting, and matches only new log lines that name that host.
 
 | Other test | Assumption | Change |
 | --- | --- | --- |
-| The packaged demo asserted P4. | The client is never late. Its limited disk reaches 100.00% of the limit, and with five pauses of 100 ms the client counted 100.04% and 100.12% in two runs of two. | `test_no_window_exceeds_the_limit` bounds each reply by its request's issue and completion, which no delay can falsify. The shortest span is 5.04 s, so it detects an excess of 0.8%. |
+| The packaged demo asserted P4. | The client is never late. Its limited disk reaches 100.00% of the limit, and with five pauses of 100 ms the client counted 100.04% and 100.12% in two runs of two. | `test_no_window_exceeds_the_limit` bounds each reply by its request's issue and completion, which holds at any delay. The shortest span is 5.04 s, so it detects an excess of 0.8%. |
 | The kill of every process was followed at once by `cluster up`. | A killed process has released its lock. | It waits for the processes to end. |
 | Every cluster fixture | `cluster up` returns a ready pool. After 20 s it accepts a degraded one. | The fixture waits until the pool is ready. |
 | Another host's read had to fail with any status. | The group's epoch is current; a stale one passed too. | It expects the status of an unauthorized session. |

@@ -154,6 +154,18 @@ def test_process_controls(cluster):
     wait_until(lambda: get_node("host-1")["state"] == "stopped", "ps notices the crash")
 
 
+def test_wipe_removes_a_store_file_outside_the_state_directory(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, managers=1, etcd=1)
+    host = cluster.load_cluster_file()["etcd"][0]["address"].split(":")[0]
+    with (cluster.directory / "cluster.toml").open("a") as output:
+        output.write(f'[[servers]]\nname = "new"\naddress = "{host}:29000"\n')
+        output.write(f'size = "1G"\ndevice = "{tmp_path}/store"\n')
+    cluster.control("up")
+    assert (tmp_path / "store").exists()
+    cluster.control("wipe", "new")
+    assert not (tmp_path / "store").exists()
+
+
 def test_down_and_up_keep_the_data(start_cluster):
     cluster = start_cluster(servers=3)
     uri = cluster.create_attached_disk("data")

@@ -111,6 +111,9 @@ def check_search_and_chart(page, large_cluster):
     assert page.switch_to.active_element.text == "payments-11972"
     Select(page.find_element(By.ID, "status-filter")).select_by_visible_text("unmet")
     wait_for_text(page, "#flows", "None")
+    page.find_element(By.ID, "search").clear()
+    large_cluster.run("disk", "detach", "payments-11972")
+    wait_for_text(page, "#flow-name", "unmet-ledger")
 
 
 def check_narrow_window(page):

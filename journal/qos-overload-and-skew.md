@@ -24,16 +24,18 @@ A 1 MiB write costs 256 units, so a fair share below 26 units/s stalls it for 10
 | --- | --- |
 | 5% floor; one fragment per flow and server in 1.5 s | `shallow-queues.toml`: longest stall 9.3 to 11.2 s |
 | one in 1 s | 6.4 to 7.9 s |
-| one in 750 ms (kept) | 5.7 to 6.2 s |
+| one in 750 ms | 5.7 to 6.2 s |
 | fixed 5% floor, 12,000 disks on separate machines, 128% reserved | gaps of 25 to 140 s |
 | a floor that grows to 50% (8273593), 400 flows that need 20 s per round at 5% | 5.5 s |
 
 The floor grows only as far as the clocks' slowdown proves an overload. Reservations were met again 3 s after the
 overload ended. The cost of both rules is fairness between request sizes at very low shares.
 
-Unsolved: in `slow-device.toml` the checker finds a stall of 8.0 to 11.2 s, over 10 s in four of nine runs, mostly
-on a disk of depth 32 with a working set of 2 MiB. With 1 GiB it is 5.2 s. The likely cause is an answered read that
-the host holds until later overlapping writes have drained at the slow server.
+In `slow-device.toml` the checker still found a stall of 8.0 to 11.2 s, over 10 s in four of nine runs, mostly
+on a disk of depth 32 with a working set of 2 MiB. With 1 GiB it was 5.2 s. The likely cause was an answered read that
+the host held until later overlapping writes had drained at the slow server.
+
+[Overdue requests](qos-overdue-requests.md) have since replaced the maximum wait and the floor's growth with it.
 
 ## Extreme write skew
 

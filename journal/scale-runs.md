@@ -66,7 +66,7 @@ Open: a server with a slow network and a healthy device is not evicted, and it d
 P3 stayed broken. Scaling the devices down by 9.4 without scaling the 500 greedy disks left each 16 units/s.
 Per-server fair queuing adds to that: a request needs a turn on each of its servers, and a round on the busiest
 one takes tens of seconds. Dividing by 9.4 gives 10.6 s, so the full-speed profile is not clearly safe either.
-Serving a nearly idle flow's whole request ahead of the greedy flows is the obvious next step. It was not built.
+[Overdue requests](qos-overdue-requests.md) were built for this afterwards.
 
 The busiest of 6 coordinators carried 1.10 times the mean in one run, and 1.29 in another, where the redirected load
 was mostly 11 disks.

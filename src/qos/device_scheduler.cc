@@ -74,7 +74,8 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
     return pop_surplus(*surplus_class, Reason::kFloor);
   }
   record_lag(now, now - deadline);
-  QueuedJob& job = pop_due();
+  QueuedJob& job = *jobs_by_deadline_.begin()->second;
+  erase(job);
   if (surplus_class != nullptr && now - last_caught_up_time_ > kFloorDelay) {
     const double floor_fraction = compute_floor_fraction();
     floor_units_ += job.tag.units * floor_fraction / (1 - floor_fraction);
@@ -145,13 +146,11 @@ DeviceScheduler::ClassState* DeviceScheduler::select_class(bool is_floor) {
   return prefers_clients ? &clients : selected;
 }
 
-QueuedJob& DeviceScheduler::pop_due() {
-  QueuedJob& job = *jobs_by_deadline_.begin()->second;
+void DeviceScheduler::erase(QueuedJob& job) {
   if (job.is_in_fair_queue) {
     get_class(job.tag.job_class).queue.erase(job);
   }
   remove_job(job);
-  return job;
 }
 
 QueuedJob& DeviceScheduler::pop_from_class(ClassState& state) {

@@ -29,6 +29,12 @@ class DeviceScheduler {
   void push(QueuedJob& job, Time now);
   /// Sets `JobTag::is_overdue` on the queued jobs of `flow` in `group`.
   void mark_overdue(DiskId flow, GroupId group);
+  /// Returns the clients' jobs that were not due on arrival.
+  std::vector<QueuedJob*> list_surplus_jobs() {
+    return get_class(JobClass::kClient).queue.list_jobs();
+  }
+  /// Removes a queued job without charging its flow or class.
+  void erase(QueuedJob& job);
   /// Without `allows_surplus`, returns a job only while one is due.
   Selection pop(Time now, bool allows_surplus);
 
@@ -54,7 +60,6 @@ class DeviceScheduler {
   double compute_floor_fraction() const;
   double get_class_weight(JobClass job_class) const;
   ClassState* select_class(bool is_floor);
-  QueuedJob& pop_due();
   QueuedJob& pop_from_class(ClassState& state);
   Selection pop_surplus(ClassState& state, Reason reason);
   void record_lag(Time now, Duration lag);

@@ -58,6 +58,14 @@ void FairQueue::visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visi
   }
 }
 
+std::vector<QueuedJob*> FairQueue::list_jobs() {
+  std::vector<QueuedJob*> jobs;
+  for (const auto& [tag, flow] : flows_by_tag_) {
+    visit_jobs(flow->id, [&](QueuedJob& job) { jobs.push_back(&job); });
+  }
+  return jobs;
+}
+
 void FairQueue::activate_flow(FlowState& flow) {
   flow.weight = std::max(1U, flow.jobs.back().tag.weight);
   active_weight_ += flow.weight;

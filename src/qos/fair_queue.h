@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <boost/intrusive/list.hpp>
+#include <vector>
 
 #include "qos/job_tag.h"
 
@@ -33,6 +34,7 @@ class FairQueue {
   /// Removes `job` without charging its flow.
   void erase(QueuedJob& job);
   void visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visit);
+  std::vector<QueuedJob*> list_jobs();
 
   /// A flow keeps the turns that it missed while its requests were at other servers. All flows
   /// together keep about `units`, which bounds the delay that they cause to the others.

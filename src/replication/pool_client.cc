@@ -10,6 +10,7 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kMapRequestTimeout = 100ms;
+constexpr Duration kMinPingRoundInterval = 1s;
 /// Writes carry the watermark too. This delay bounds how long the last ones stay in doubt.
 constexpr Duration kWatermarkDelay = 1s;
 
@@ -123,6 +124,16 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
 
   void handle_route_failure() override { last_failover_time_ = pool_.loop.now(); }
 
+  /// A path usually fails for all servers at once. Its timeouts must not run one after another.
+  void handle_overdue_ping() override {
+    if (pool_.loop.now() >= next_ping_round_time_) {
+      next_ping_round_time_ = pool_.loop.now() + kMinPingRoundInterval;
+      for (const auto& link : pool_.links) {
+        link->ping_idle_routes();
+      }
+    }
+  }
+
   std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) override {
     return select_forwarder(config_, pool_, server, attempt);
   }
@@ -153,6 +164,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   size_t next_map_source_ = 0;
   std::vector<ReplicatedSession*> sessions_;
   std::optional<Time> last_failover_time_;
+  Time next_ping_round_time_;
   Task on_progress_;
   Timer map_timer_{pool_.loop, [this] { request_map(); }};
   Timer watermark_timer_{pool_.loop, [this] { send_watermarks(sessions_); }};

@@ -107,6 +107,15 @@ Route* RouteSet::assign_request() {
   return route;
 }
 
+void RouteSet::ping_idle_routes() {
+  for (Route& route : routes_) {
+    if (route.channel && !route.ping_time && loop_.now() - route.activity_time >= kPingDelay) {
+      send_ping(route);
+    }
+  }
+  schedule_check(loop_.now());
+}
+
 void RouteSet::check_routes() {
   const Time now = loop_.now();
   probe_routes(now);
@@ -148,6 +157,8 @@ void RouteSet::probe_routes(Time now) {
       handle_closed(route, ErrorCode::kUnavailable);
     } else if (now - *route.ping_time >= ping_timeout) {
       route.is_silent = true;
+    } else if (now - *route.ping_time >= ping_timeout / 2 && route.request_count > 0) {
+      callbacks_.on_ping_overdue();
     }
   }
   if (get_best_route() != nullptr) {

@@ -49,6 +49,8 @@ class RouteSet {
     Callback<void(const Route& route)> on_route_failed;
     /// The result of `get_best_route` may have changed.
     Task on_routes_changed;
+    /// A route with requests has left a ping unanswered for half of the timeout.
+    Task on_ping_overdue;
     /// Returns the forwarder to use in the given attempt, counted from 0, if there is any.
     Callback<std::optional<RouteTarget>(size_t attempt)> choose_forwarder;
   };
@@ -61,6 +63,8 @@ class RouteSet {
   Route* get_best_route();
   /// Like `get_best_route`, and counts one more request on the route.
   Route* assign_request();
+  /// Pings each open route that has had neither a frame nor a ping recently.
+  void ping_idle_routes();
 
  private:
   static constexpr size_t kMaxRedirectCount = 3;

@@ -41,6 +41,7 @@ ServerLink::ServerLink(EventLoop& loop, Network& network, ServerId server, Obser
           {.on_frame = std::bind_front(&ServerLink::handle_frame, this),
            .on_route_failed = [this](const Route& route) { unassign_calls(route); },
            .on_routes_changed = [this] { handle_routes_changed(); },
+           .on_ping_overdue = [this] { observer_.handle_overdue_ping(); },
            .choose_forwarder =
                [this](size_t attempt) { return observer_.choose_forwarder(server_, attempt); }}) {}
 
@@ -120,6 +121,9 @@ void ServerLink::handle_routes_changed() {
       }
     }
     std::ranges::sort(ids);
+    pb::ClientMessage message;
+    message.mutable_resend_notice()->mutable_request_ids()->Assign(ids.begin(), ids.end());
+    send_message(message);
     for (const CallId id : ids) {
       transmit_call(calls_.at(id));
     }
@@ -172,7 +176,7 @@ Result<> ServerLink::check_audit(const Route& route, const pb::RequestAudit& aud
 
 Result<> ServerLink::handle_frame(const Route& route, Frame& frame) {
   if (const auto reply = frame.decode<IoReply>(); reply && frame.type == MessageType::kIoReply) {
-    return handle_io_reply(*reply, std::move(frame.payload.data));
+    return handle_io_reply(route, *reply, std::move(frame.payload.data));
   }
   pb::ClientMessage message;
   if (frame.type != MessageType::kClient || !frame.parse(message)) {
@@ -194,7 +198,7 @@ Result<> ServerLink::handle_frame(const Route& route, Frame& frame) {
   return {};
 }
 
-Result<> ServerLink::handle_io_reply(const IoReply& reply, Buffer data) {
+Result<> ServerLink::handle_io_reply(const Route& route, const IoReply& reply, Buffer data) {
   const Time now = loop_.now();
   state_.load = reply.load;
   state_.reply_time = now;
@@ -202,7 +206,7 @@ Result<> ServerLink::handle_io_reply(const IoReply& reply, Buffer data) {
   state_.is_full = reply.is_full != 0;
   observer_.handle_reply(server_, reply.map_epoch);
   const auto entry = calls_.find(reply.request_id);
-  if (entry == calls_.end()) {
+  if (entry == calls_.end() || (entry->second.route != &route && reply.status != IoStatus::kOk)) {
     return {};
   }
   const IoCall* io = std::get_if<IoCall>(&entry->second.body);

@@ -36,6 +36,7 @@ class ServerLink {
     virtual void handle_route_change() = 0;
     /// Requests were outstanding on a route that failed.
     virtual void handle_route_failure() = 0;
+    virtual void handle_overdue_ping() = 0;
     virtual std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) = 0;
   };
 
@@ -44,6 +45,7 @@ class ServerLink {
   void set_server(ServerDescription description, bool is_up) {
     routes_.set_server(std::move(description), is_up);
   }
+  void ping_idle_routes() { routes_.ping_idle_routes(); }
   const ServerState& get_state() const { return state_; }
 
   CallId send_io(IoCall call);
@@ -79,7 +81,7 @@ class ServerLink {
   Result<> handle_frame(const Route& route, Frame& frame);
   void send_audits();
   Result<> check_audit(const Route& route, const pb::RequestAudit& audit) const;
-  Result<> handle_io_reply(const IoReply& reply, Buffer data);
+  Result<> handle_io_reply(const Route& route, const IoReply& reply, Buffer data);
   void handle_open_reply(pb::OpenReply& reply);
 
   EventLoop& loop_;

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "server/session_service.h"
 #include "server/sync_source.h"
 
@@ -102,6 +104,10 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     answer_audit(*connection, message);
     return {};
   }
+  if (message.has_resend_notice() && !connection->host_name.empty()) {
+    cancel_resent_requests(*connection, message.resend_notice());
+    return {};
+  }
   if (message.has_overdue_report()) {
     io_.handle_overdue_report(*connection, message.overdue_report());
     return {};
@@ -118,6 +124,21 @@ void ConnectionTable::answer_audit(InboundConnection& connection, pb::ClientMess
   }
   message.mutable_audit()->set_incomplete_count(connection.get_incomplete_count());
   connection.send(MessageType::kClient, message);
+}
+
+void ConnectionTable::cancel_resent_requests(const InboundConnection& route,
+                                             const pb::ResendNotice& notice) {
+  constexpr int kMaxIdCount = 4096;
+  const auto& ids = notice.request_ids();
+  for (const auto& [id, connection] : connections_) {
+    if (connection.get() != &route && connection->get_incomplete_count() > 0 &&
+        connection->host_name == route.host_name) {
+      connection->resent_request_ids.assign(ids.begin(),
+                                            ids.begin() + std::min(ids.size(), kMaxIdCount));
+      std::ranges::sort(connection->resent_request_ids);
+      context_.device.purge_cancelled_jobs();
+    }
+  }
 }
 
 Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection,
@@ -143,7 +164,11 @@ Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection
 }
 
 void ConnectionTable::close_connection(uint64_t id) {
-  connections_.extract(id).mapped()->channel.reset();
+  const SharedConnection connection = std::move(connections_.extract(id).mapped());
+  connection->channel.reset();
+  if (connection->get_incomplete_count() > 0) {
+    context_.device.purge_cancelled_jobs();
+  }
 }
 
 void ConnectionTable::close_silent_connections() {

@@ -28,6 +28,7 @@ class ConnectionTable {
   Result<> handle_client_message(uint64_t id, const SharedConnection& connection,
                                  const pb::ClientMessage& message);
   void answer_audit(InboundConnection& connection, pb::ClientMessage message);
+  void cancel_resent_requests(const InboundConnection& route, const pb::ResendNotice& notice);
   Result<> handle_peer_message(const SharedConnection& connection, pb::PeerMessage& message);
   void close_connection(uint64_t id);
   void close_silent_connections();

@@ -98,6 +98,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   void mark_overdue(DiskId flow, GroupId group) override { scheduler_.mark_overdue(flow, group); }
 
+  void purge_cancelled_jobs() override { purge_timer_.start_soon(); }
+
   void measure_capacity(Task on_done) override {
     estimator_.start_probe();
     probe_waiters_.push_back(std::move(on_done));
@@ -159,9 +161,19 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     return entry;
   }
 
-  void free_entry(Entry& entry) {
+  void finish_entry(Entry& entry) {
+    entry.job->finish();
     entry.job.reset();
     free_entries_.push_back(&entry);
+  }
+
+  void finish_cancelled_jobs() {
+    for (QueuedJob* job : scheduler_.list_surplus_jobs()) {
+      if (auto& entry = static_cast<Entry&>(*job); entry.job->is_cancelled()) {
+        scheduler_.erase(entry);
+        finish_entry(entry);
+      }
+    }
   }
 
   void process_jobs() {
@@ -225,7 +237,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       }
       auto& entry = static_cast<Entry&>(*job);
       if (entry.job->is_cancelled()) {
-        free_entry(entry);
+        finish_entry(entry);
       } else if (is_log_full && entry.tag.is_write && reason == Reason::kDue) {
         held_writes_.push_back(&entry);
       } else {
@@ -321,8 +333,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       } else {
         statistics_.background_units += entry.tag.units;
       }
-      entry.job->finish();
-      free_entry(entry);
+      finish_entry(entry);
     }
   }
 
@@ -402,6 +413,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   MaintenanceRunner maintenance_;
   Timer batch_timer_;
   Timer wake_timer_;
+  Timer purge_timer_{loop_, [this] { finish_cancelled_jobs(); }};
   Lifetime lifetime_;
 };
 

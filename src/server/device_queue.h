@@ -17,7 +17,7 @@ class DeviceJob {
  public:
   virtual ~DeviceJob() = default;
 
-  /// Checked before `start`. The queue destroys a cancelled job at no device cost.
+  /// Checked before `start`. A cancelled job gets only `finish`, and costs no device time.
   virtual bool is_cancelled() const { return false; }
   /// Does the store work, then calls `on_done`, possibly inside this call.
   virtual void start(Task on_done) = 0;
@@ -57,6 +57,8 @@ class DeviceQueue {
   virtual void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) = 0;
   /// See `DeviceScheduler::mark_overdue`.
   virtual void mark_overdue(DiskId flow, GroupId group) = 0;
+  /// Soon removes the clients' cancelled jobs, which would otherwise use up their flows' turns.
+  virtual void purge_cancelled_jobs() = 0;
   /// Measures the capacity with probe reads and then durable probe writes (about 300 ms).
   virtual void measure_capacity(Task on_done) = 0;
   /// Called for every reply, so it is cheap.

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "protocol/channel.h"
 
@@ -16,6 +17,8 @@ class InboundConnection {
   std::string host_name;
   bool has_received_since_sweep = true;
   uint64_t io_reply_count = 0;
+  /// Sorted. See `pb::ResendNotice`.
+  std::vector<uint64_t> resent_request_ids;
 
   size_t get_incomplete_count() const { return request_count_; }
 

@@ -49,10 +49,13 @@ class IoService::Job final : public DeviceJob {
         arrival_time_(service.context_.loop.now()),
         data_(std::move(data)) {}
 
-  /// Returns false if the request is refused. `finish` then sends the cause.
-  bool check() {
-    status_ = service_.check_request(request_, permit_.get_connection().host_name);
-    return status_ == IoStatus::kOk;
+  /// Returns the cause for which the request is refused now, or `kOk`.
+  IoStatus check_request() const {
+    const InboundConnection& connection = permit_.get_connection();
+    return !connection.channel ||
+                   std::ranges::binary_search(connection.resent_request_ids, request_.request_id)
+               ? IoStatus::kRetryLater
+               : service_.check_request(request_, connection.host_name);
   }
 
   bool check_lease() {
@@ -78,14 +81,16 @@ class IoService::Job final : public DeviceJob {
     return tag;
   }
 
-  bool is_cancelled() const override { return !permit_.get_connection().channel; }
+  bool is_cancelled() const override {
+    // A fence or a map may have passed while the job was queued.
+    return !permit_.get_connection().channel ||
+           (is_enforced(SafetyRule::kCheckAtAppend) && check_request() != IoStatus::kOk);
+  }
 
   void start(Task on_done) override {
     on_done_ = std::move(on_done);
-    // A fence or a map may have passed while the job was queued.
-    if (is_enforced(SafetyRule::kCheckAtAppend) && !check()) {
-      complete();
-    } else if (request_.operation == Operation::kRead) {
+    status_ = IoStatus::kOk;
+    if (request_.operation == Operation::kRead) {
       read_data();
     } else if (request_.operation == Operation::kBlockStatus) {
       read_block_status();
@@ -105,7 +110,7 @@ class IoService::Job final : public DeviceJob {
                         .residence_ns = static_cast<uint64_t>(residence.count()),
                         .load = limit_credit_to_space(service_.context_.device.get_load(),
                                                       store_.get_space_usage()),
-                        .status = status_,
+                        .status = status_ ? *status_ : check_request(),
                         .is_full = is_full(store_),
                         .was_due = is_due};
     ++permit_.get_connection().io_reply_count;
@@ -197,7 +202,8 @@ class IoService::Job final : public DeviceJob {
   const IoRequest request_;
   const Time arrival_time_;
   Buffer data_;
-  IoStatus status_ = IoStatus::kOk;
+  /// No value before `start`.
+  std::optional<IoStatus> status_;
   Payload result_;
   Task on_done_;
 };
@@ -237,14 +243,12 @@ void IoService::handle_overdue_report(const InboundConnection& connection,
 
 void IoService::resume_reads() {
   for (std::unique_ptr<Job>& job : std::exchange(reads_without_lease_, {})) {
-    if (!job->is_cancelled()) {
-      admit_job(std::move(job));
-    }
+    admit_job(std::move(job));
   }
 }
 
 void IoService::admit_job(std::unique_ptr<Job> job) {
-  if (!job->check()) {
+  if (job->check_request() != IoStatus::kOk) {
     job->finish();
   } else if (!job->check_lease()) {
     reads_without_lease_.push_back(std::move(job));

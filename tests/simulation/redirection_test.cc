@@ -34,8 +34,17 @@ void redirect_hosts(SimCluster& cluster, size_t host_count) {
   cluster.record_failover("hosts lose their direct paths");
 }
 
+TEST(Redirection, ADiskWithOneRequestInFlightWaitsForOneTimeoutOnly) {
+  SimCluster cluster({.server_count = 8});
+  SimDisk& disk = cluster.add_disk();
+  disk.start_workload({.rate = 100, .queue_depth = 1, .write_share = 0});
+  cluster.run_for(1s);
+  cluster.cut_direct_paths(0);
+  EXPECT_LT(disk.measure_period(cluster.run_period(5s)).max_latency, 600ms);
+}
+
 TEST(SlowRedirection, SpreadsOverCoordinatorsSurvivesTheBusiestAndFailsBack) {
-  StormCluster cluster({.server_count = 8, .host_count = 40, .coordinator_count = 4});
+  StormCluster cluster({.server_count = 8, .host_count = 40, .coordinator_count = 4}, 500);
   redirect_hosts(cluster, 4);
   cluster.run_for(2s);
   const std::vector<double> units = measure_forwarded_units(cluster, 4s);

@@ -47,11 +47,9 @@ StormCluster::StormCluster(ClusterOptions options, double server_units_per_secon
     add_disk({.host = host, .size_bytes = size_bytes});
   }
   add_disk({.size_bytes = kMiB, .limit = 50});
-  const auto greedy_depth = std::max<uint32_t>(8, 128 / host_count);
   for (const auto& disk : get_disks()) {
     const auto rate = static_cast<double>(disk->get_record().info.reservation);
-    disk->start_workload(
-        {.rate = rate, .queue_depth = rate > 0 ? 64 : greedy_depth, .write_share = kWriteShare});
+    disk->start_workload({.rate = rate, .queue_depth = 64, .write_share = kWriteShare});
   }
   run_for(2s);
 }

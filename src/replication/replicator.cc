@@ -22,6 +22,12 @@ bool can_accept_writes(const pb::ClusterMap& map, const pb::Group& group) {
          has_live_full_copy(map, group);
 }
 
+bool has_down_server(const pb::ClusterMap& map) {
+  return std::ranges::any_of(map.servers(), [](const pb::ServerEntry& server) {
+    return !server.is_up() && server.mode() != pb::ServerEntry::REMOVED;
+  });
+}
+
 }  // namespace
 
 Replicator::Replicator(PoolView& pool, DiskId disk, Session session, Callbacks callbacks)
@@ -217,10 +223,12 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
   if (status == IoStatus::kNotOpen) {
     callbacks_.on_not_open(server);
   }
-  // Only alternating servers count: while one copy is down or unreachable, the read waits for it.
+  // The read waits while a member is unreachable, or a down server may hold an intact copy.
   const bool is_other_server = std::exchange(transfer->refusing_server, server) != server;
   transfer->corruption_count =
-      status == IoStatus::kCorrupt && is_other_server ? transfer->corruption_count + 1 : 0;
+      status == IoStatus::kCorrupt && is_other_server && !has_down_server(*pool_.map)
+          ? transfer->corruption_count + 1
+          : 0;
   if (transfer->corruption_count == kMaxCorruptionCount &&
       !changes_data(transfer->fragment.operation)) {
     auto on_done = std::move(transfer->fragment.on_done);

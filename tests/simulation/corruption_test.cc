@@ -84,9 +84,12 @@ TEST(Repair, UsesTheCopyOfAFormerSubstitute) {
   cluster.crash_and_evict(2);
   ASSERT_TRUE(cluster.wait_until_replicated());
   ASSERT_FALSE(cluster.read_block());
+  const size_t waiting_read_index = cluster.disk.get_record().requests.size() - 1;
 
   cluster.get_server(2).start();
   cluster.run_for(60s);
+  EXPECT_EQ(cluster.disk.get_record().requests[waiting_read_index].outcome,
+            check::Outcome::kSuccess);
   EXPECT_TRUE(cluster.read_block());
   expect_intact_copies(cluster);
   EXPECT_EQ(cluster.get_server(2).get_role().get_store()->get_group_bytes(0), 0);

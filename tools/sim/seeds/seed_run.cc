@@ -74,9 +74,7 @@ class SeedRun {
     if (check_progress()) {
       check_final_contents();
     }
-    if (result_.counters[Counter::kUnverifiedImageRuns] == 0) {
-      std::ranges::move(cluster_.list_safety_violations(), std::back_inserter(result_.violations));
-    }
+    check_safety();
     for (const Guest& guest : guests_) {
       check_replies(guest.get_disk().get_record());
     }
@@ -206,6 +204,15 @@ class SeedRun {
     }
   }
 
+  void check_safety() {
+    std::vector<std::string> violations = cluster_.list_safety_violations();
+    if (result_.counters[Counter::kUnverifiedImageRuns] == 0) {
+      std::ranges::move(violations, std::back_inserter(result_.violations));
+    } else if (!violations.empty()) {
+      ++result_.counters[Counter::kStaleImageRuns];
+    }
+  }
+
   /// A write that reached one member leaves each version of its range with a single copy.
   bool has_corrupted_write_in_doubt(const check::DiskRecord& record) const {
     return std::ranges::any_of(record.requests, [this](const check::Request& request) {
@@ -223,7 +230,7 @@ class SeedRun {
       if (request.error_number == ENOSPC && filler_ != nullptr) {
         ++result_.counters[Counter::kNoSpaceErrors];
       } else if (request.error_number == EIO && request.type == check::RequestType::kRead &&
-                 injector_->is_near_corruption(request)) {
+                 injector_->is_near_corruption(request) && has_corrupted_write_in_doubt(record)) {
         ++result_.counters[Counter::kUnreadableErrors];
       } else {
         expect(false, fmt::format("{}: the request {}+{} failed with errno {} at {:.6f}",

@@ -186,6 +186,12 @@ bool is_home_server(const pb::Group& group, ServerId server) {
   return std::ranges::count(group.home_servers(), server) > 0;
 }
 
+bool is_staying_member(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
+  const auto is_down = [&](ServerId home) { return !map.servers(home).is_up(); };
+  return find_member(group, server) != nullptr &&
+         (is_home_server(group, server) || std::ranges::any_of(group.home_servers(), is_down));
+}
+
 bool is_former_member(const pb::Group& group, ServerId server) {
   return group.has_former_member() && group.former_member().server() == server;
 }

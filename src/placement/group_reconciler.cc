@@ -64,6 +64,14 @@ void remove_surplus_members(const pb::ClusterMap& map, pb::Group& group) {
   });
 }
 
+/// A server that is short of space has no room for the writes of a group that it is leaving.
+void remove_leaving_partial_copies(const pb::ClusterMap& map, pb::Group& group) {
+  remove_members(group, [&](const pb::Member& member) {
+    return map.servers(member.server()).is_short_of_space() && !is_full_copy(member) &&
+           !is_staying_member(map, group, member.server()) && &member != find_successor(group);
+  });
+}
+
 void update_members(const pb::ClusterMap& map, pb::Group& group) {
   if (!has_live_full_copy(map, group)) {
     if (is_enforced(SafetyRule::kKeepLastCopy)) {
@@ -86,6 +94,7 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
     std::ranges::find_if(*group.mutable_members(), is_full_copy)->set_state(pb::Member::COMPLETE);
   }
   remove_surplus_members(map, group);
+  remove_leaving_partial_copies(map, group);
   for (const ServerId home : group.home_servers()) {
     add_backfilling_member(map, group, home);
   }

@@ -5,6 +5,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "placement/cluster_map.h"
+
 namespace flowdisk {
 namespace {
 
@@ -84,6 +86,19 @@ bool share_failure_domain(const pb::ClusterMap& map, ServerId first, ServerId se
   return first == second || (!domain.empty() && domain == map.servers(second).failure_domain());
 }
 
+bool can_move_home(const pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver) {
+  if (index >= static_cast<GroupId>(map.groups_size())) {
+    return false;
+  }
+  const pb::Group& group = map.groups(index);
+  const ServerId partner = group.home_servers(group.home_servers(0) == donor ? 1 : 0);
+  return is_home_server(group, donor) && !share_failure_domain(map, partner, receiver);
+}
+
+void move_home(pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver) {
+  std::ranges::replace(*map.mutable_groups(index)->mutable_home_servers(), donor, receiver);
+}
+
 PlacementLoad::PlacementLoad(const pb::ClusterMap& map)
     : map_(map), server_count_(map.servers_size()), pair_counts_(server_count_ * server_count_) {}
 
@@ -98,7 +113,8 @@ void PlacementLoad::add_group(const std::vector<ServerId>& servers, int count) {
 std::optional<ServerId> PlacementLoad::choose_partner(
     ServerId partner, absl::FunctionRef<bool(ServerId)> is_eligible) const {
   const auto rank = [&](ServerId server) {
-    return std::tuple(share_failure_domain(map_, server, partner), get_group_count(server),
+    return std::tuple(share_failure_domain(map_, server, partner),
+                      map_.servers(server).is_short_of_space(), get_group_count(server),
                       get_pair_count(server, partner));
   };
   std::optional<ServerId> best;
@@ -149,7 +165,8 @@ void rebalance_homes(pb::ClusterMap& map) {
   for (bool has_moved = true; has_moved;) {
     has_moved = false;
     for (int server = 0; server < map.servers_size(); ++server) {
-      has_moved |= is_active(map, server) && move_home_to(map, server, load);
+      has_moved |= is_active(map, server) && !map.servers(server).is_short_of_space() &&
+                   move_home_to(map, server, load);
     }
   }
 }

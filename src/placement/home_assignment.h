@@ -14,6 +14,11 @@ namespace flowdisk {
 /// Returns true for the same server too.
 bool share_failure_domain(const pb::ClusterMap& map, ServerId first, ServerId second);
 
+/// Returns true if `donor` is a home server of the group, and `receiver` is outside the failure
+/// domain of the other one.
+bool can_move_home(const pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver);
+void move_home(pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver);
+
 /// Counts, for each server, its groups and the groups that it shares with each other server.
 class PlacementLoad {
  public:
@@ -26,7 +31,8 @@ class PlacementLoad {
   }
 
   /// Returns the best eligible partner for `partner`: in another failure domain if there is one,
-  /// then the least loaded, then the one that shares the fewest groups with it.
+  /// then one that is not short of space, the least loaded, and the one that shares the fewest
+  /// groups with it.
   std::optional<ServerId> choose_partner(ServerId partner,
                                          absl::FunctionRef<bool(ServerId)> is_eligible) const;
 

@@ -16,19 +16,6 @@ double get_utilization(const ServerWriteLoad& load, double extra_rate) {
   return (load.rate + extra_rate) / load.capacity;
 }
 
-bool can_move_home(const pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver) {
-  if (index >= static_cast<GroupId>(map.groups_size())) {
-    return false;
-  }
-  const pb::Group& group = map.groups(index);
-  const ServerId partner = group.home_servers(group.home_servers(0) == donor ? 1 : 0);
-  return is_home_server(group, donor) && !share_failure_domain(map, partner, receiver);
-}
-
-void move_home(pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver) {
-  std::ranges::replace(*map.mutable_groups(index)->mutable_home_servers(), donor, receiver);
-}
-
 void exclude_busy_servers(const pb::ClusterMap& map, std::vector<ServerWriteLoad>& loads) {
   for (const pb::Group& group : map.groups()) {
     if (group.members_size() != 2 || count_live_copies(map, group) != 2) {

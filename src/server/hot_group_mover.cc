@@ -56,7 +56,7 @@ void HotGroupMover::evaluate_interval() {
       hot_groups.push_back(candidate);
     }
   }
-  monitor_.set_write_load(std::move(report));
+  *monitor_.get_own_report().mutable_write_load() = std::move(report);
   std::ranges::fill(counters_, GroupCounters{});
   if (total_rate > 0) {
     timer_.start_after(kInterval);

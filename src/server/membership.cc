@@ -12,6 +12,8 @@ constexpr Duration kRejoinDelay = 2s;
 /// How long a returning server waits for the hosts of its peers, whose writes would stall until
 /// they have connected. A host repeats a hanging connection attempt after about 4 s.
 constexpr Duration kHostTimeout = 8s;
+/// After a device problem, every probe must pass for this long. A throttled device allows bursts.
+constexpr Duration kProbationTime = 5s;
 constexpr uint32_t kMaxRejoinDoublings = 6;
 /// A server that has been up for this long has its evictions forgotten.
 constexpr Duration kEvictionMemory = 120s;
@@ -26,6 +28,11 @@ constexpr Duration kPositionRefreshInterval = 15s;
 constexpr Duration kWitnessTimeout = 200ms;
 constexpr Duration kProposalInterval = 20ms;
 constexpr Duration kRefusedJoinDelay = 2s;
+
+Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
+  return kRejoinDelay *
+         (1 << (std::clamp(entry.eviction_count(), 1U, kMaxRejoinDoublings + 1) - 1));
+}
 
 /// Returns true if every group is available without `server`. Otherwise it might rejoin at once.
 bool is_replaceable(const pb::ClusterMap& map, ServerId server) {
@@ -43,17 +50,17 @@ void Membership::review() {
   const bool is_up = context_.maps.is_up();
   if (std::exchange(was_up_, is_up) != is_up) {
     stable_since_ = context_.loop.now();
-    spdlog::info(
-        "this server is {} in map epoch {}",
-        is_up ? "up" : fmt::format("down ({})", context_.maps.get_own_entry().down_reason()),
-        context_.maps.get_map().epoch());
+    const pb::ServerEntry& entry = context_.maps.get_own_entry();
+    spdlog::info("this server is {} in map epoch {}",
+                 is_up ? "up"
+                 : entry.is_up()
+                     ? "starting"
+                     : fmt::format("down ({}), with a rejoin delay of {:.0f} s,",
+                                   entry.down_reason(), to_seconds(compute_rejoin_delay(entry))),
+                 context_.maps.get_map().epoch());
   }
   if (!is_up && !monitor_.get_device_problem().empty()) {
-    stable_since_ = context_.loop.now();
-    // A server that is down has no traffic that would show a recovery.
-    if (!std::exchange(is_measuring_, true)) {
-      context_.device.measure_capacity(lifetime_.guard([this] { is_measuring_ = false; }));
-    }
+    extend_probation();
   }
   if (is_proposing_ || !(is_up ? !list_evictions().empty() || should_refresh() : should_join())) {
     return;
@@ -67,6 +74,26 @@ void Membership::review() {
                               std::max(earliest_review_time_, refresh_time_ + kProposalInterval);
                           request_review();
                         });
+}
+
+void Membership::extend_probation() {
+  stable_since_ = context_.loop.now();
+  if (!std::exchange(probation_end_, stable_since_ + kProbationTime)) {
+    probe_device();
+  }
+}
+
+void Membership::probe_device() {
+  context_.device.measure_capacity(lifetime_.guard([this] {
+    if (monitor_.has_slow_writes()) {
+      extend_probation();
+    }
+    if (context_.loop.now() < probation_end_ && !context_.maps.is_up()) {
+      probe_device();
+    } else {
+      probation_end_.reset();
+    }
+  }));
 }
 
 std::optional<pb::ClusterMap> Membership::compute_next_map() {
@@ -100,7 +127,7 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
 
 bool Membership::should_join() const {
   const pb::ServerEntry& entry = context_.maps.get_own_entry();
-  if (!context_.access.is_loaded() || was_up_) {
+  if (!context_.access.is_loaded() || was_up_.value_or(false)) {
     return false;
   }
   const bool reaches_all = std::ranges::all_of(
@@ -109,8 +136,7 @@ bool Membership::should_join() const {
     return reaches_all || entry.store_id() == 0 ||
            context_.loop.now() - stable_since_ >= kWitnessTimeout;
   }
-  const uint32_t doublings = std::clamp(entry.eviction_count(), 1U, kMaxRejoinDoublings + 1) - 1;
-  const bool has_waited = context_.loop.now() - stable_since_ >= kRejoinDelay * (1 << doublings);
+  const bool has_waited = context_.loop.now() - stable_since_ >= compute_rejoin_delay(entry);
   if (is_needed_by_a_group()) {
     // A slow device is better than none.
     return has_waited ||
@@ -119,9 +145,9 @@ bool Membership::should_join() const {
   const bool has_hosts =
       context_.loop.now() - stable_since_ >= kHostTimeout ||
       std::ranges::all_of(list_up_peers(), [&](ServerId peer) {
-        return monitor_.get_host_count() >= monitor_.get_peer(peer).reply.host_count();
+        return monitor_.get_own_report().host_count() >= monitor_.get_peer(peer).reply.host_count();
       });
-  return has_waited && reaches_all && has_hosts;
+  return has_waited && reaches_all && has_hosts && !probation_end_;
 }
 
 bool Membership::is_needed_by_a_group() const {

@@ -21,6 +21,8 @@ class Membership {
  private:
   void review();
   std::optional<pb::ClusterMap> compute_next_map();
+  void extend_probation();
+  void probe_device();
   bool should_join() const;
   bool is_needed_by_a_group() const;
   std::vector<Eviction> list_evictions() const;
@@ -32,8 +34,9 @@ class Membership {
   const PeerMonitor& monitor_;
   const uint64_t recovered_position_;
   bool is_proposing_ = false;
-  bool is_measuring_ = false;
-  bool was_up_ = false;
+  /// Has a value while the device must prove itself. Probes then run without a gap.
+  std::optional<Time> probation_end_;
+  std::optional<bool> was_up_;
   /// When this process last went up or down, or was down with a problem.
   Time stable_since_ = context_.loop.now();
   Time refresh_time_ = context_.loop.now();

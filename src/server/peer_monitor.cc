@@ -25,6 +25,10 @@ constexpr double kSlowDeviceFactor = 10;
 /// deadlines, and its floor is too small to keep every other disk from stalling.
 constexpr double kSaturatedSlowDeviceFactor = 3;
 constexpr Duration kSaturationTimeout = 3s;
+/// A device that holds jobs this long is saturated even if none waits in the scheduler. The
+/// capacity estimate then comes from probe reads, which do not show a cap on writes.
+constexpr Duration kSlowJobDelay = 200ms;
+constexpr Duration kDeliveredRateTimeConstant = 1s;
 /// A faster device never counts as failed. A peak may come from the read probe, and a healthy
 /// device's durable writes can be over 10 times slower than that.
 constexpr double kMaxFailedDeviceUnits = 1000;
@@ -107,14 +111,12 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
     callbacks_.on_health_update();
   }
   const pb::ClusterMap& map = context_.maps.get_map();
-  pb::PeerHeartbeatReply reply;
+  pb::PeerHeartbeatReply reply = own_report_;
   reply.set_send_time_ns(heartbeat.send_time_ns());
   reply.set_map_epoch(map.epoch());
   reply.set_incarnation(context_.maps.get_incarnation());
   reply.set_durable_position(written_position_);
   reply.set_capacity_units(context_.device.get_statistics().device_capacity_units);
-  *reply.mutable_write_load() = write_load_;
-  reply.set_host_count(host_count_);
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
   reply.set_device_problem(device_problem_);
@@ -171,7 +173,8 @@ void PeerMonitor::send_heartbeats() {
   round_time_ = now;
   round_timer_.start_after(kRoundInterval);
   // Brief gaps in a saturation delay the diagnosis, but do not restart it.
-  const bool is_saturated = context_.device.get_statistics().deadline_lag > 0s;
+  const bool is_saturated =
+      context_.device.get_statistics().deadline_lag > 0s || job_delay_ > kSlowJobDelay;
   saturation_time_ = std::clamp<Duration>(
       saturation_time_ + (is_saturated ? kRoundInterval : -kRoundInterval), 0s, kSaturationTimeout);
   device_problem_ = diagnose_device();
@@ -239,6 +242,10 @@ void PeerMonitor::validate_capacity_estimate(Duration round_length) {
   mean_round_delay_ += (delay - mean_round_delay_) / kRoundDelaySampleCount;
   const DeviceStatistics device = context_.device.get_statistics();
   const uint64_t units = device.client_units - std::exchange(client_units_, device.client_units);
+  const uint64_t all_units =
+      units + device.background_units - std::exchange(background_units_, device.background_units);
+  delivered_rate_ = (delivered_rate_ * to_seconds(kDeliveredRateTimeConstant) + all_units) /
+                    to_seconds(kDeliveredRateTimeConstant + round_length);
   const double max_units =
       kMaxDeliveredToEstimatedRatio * device.device_capacity_units * to_seconds(round_length) +
       count_units(kMaxFragmentBytes);
@@ -255,6 +262,21 @@ Duration PeerMonitor::get_device_delay() const {
   return std::max(job_delay_, commit_delay_.value_or(0s));
 }
 
+bool PeerMonitor::has_slowed(double capacity, double earlier_capacity, double factor) const {
+  int balance = 0;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (is_responsive(server)) {
+      balance += peers_[server].reply.capacity_units() > factor * capacity ? 1 : -1;
+    }
+  }
+  return balance > 0 && earlier_capacity > factor * capacity && capacity < kMaxFailedDeviceUnits;
+}
+
+bool PeerMonitor::has_slow_writes() const {
+  return has_slowed(context_.device.get_statistics().write_capacity_units, initial_write_capacity_,
+                    kSaturatedSlowDeviceFactor);
+}
+
 std::string PeerMonitor::diagnose_device() const {
   const DeviceStatistics device = context_.device.get_statistics();
   if (get_device_delay() > get_failure_timeout()) {
@@ -264,21 +286,19 @@ std::string PeerMonitor::diagnose_device() const {
   if (drop_time_ > round_time_ - kDroppedRequestMemory) {
     return "the server dropped requests";
   }
+  if (saturation_time_ == kSaturationTimeout && job_delay_ > kSlowJobDelay &&
+      mean_round_delay_ < kMaxMeanRoundDelay &&
+      has_slowed(delivered_rate_, device.peak_capacity_units, kSaturatedSlowDeviceFactor)) {
+    return fmt::format("the device completes {:.0f} units/s, and takes over {:.1f} s for a request",
+                       delivered_rate_, to_seconds(kSlowJobDelay));
+  }
   if (!is_estimate_credible_ && device_problem_.empty()) {
     return {};
   }
   // The eviction ends the saturation, so the diagnosis lasts until the device is faster.
   const bool is_strict = saturation_time_ == kSaturationTimeout || !device_problem_.empty();
-  const double threshold =
-      device.device_capacity_units * (is_strict ? kSaturatedSlowDeviceFactor : kSlowDeviceFactor);
-  int balance = 0;
-  for (ServerId server = 0; server < peers_.size(); ++server) {
-    if (is_responsive(server)) {
-      balance += peers_[server].reply.capacity_units() > threshold ? 1 : -1;
-    }
-  }
-  if (balance > 0 && device.peak_capacity_units > threshold &&
-      device.device_capacity_units < kMaxFailedDeviceUnits) {
+  if (has_slowed(device.device_capacity_units, device.peak_capacity_units,
+                 is_strict ? kSaturatedSlowDeviceFactor : kSlowDeviceFactor)) {
     return fmt::format("the device slowed from {:.0f} to {:.0f} units/s",
                        device.peak_capacity_units, device.device_capacity_units);
   }

@@ -46,6 +46,8 @@ class PeerMonitor {
   bool is_responsive(ServerId server) const;
   /// Returns an empty string while this server's device is healthy.
   const std::string& get_device_problem() const { return device_problem_; }
+  /// Returns true if the latest probe found durable writes too slow for this server to rejoin.
+  bool has_slow_writes() const;
 
   /// Reports that a request reached this server's connection and vanished.
   void record_dropped_request() { drop_time_ = context_.loop.now(); }
@@ -60,10 +62,9 @@ class PeerMonitor {
   /// Returns the highest durable position that a peer saw in the process that the map names.
   uint64_t get_witnessed_position() const;
 
-  /// Sets what the answers to heartbeats report.
-  void set_write_load(pb::WriteLoad load) { write_load_ = std::move(load); }
-  void set_host_count(uint32_t host_count) { host_count_ = host_count; }
-  uint32_t get_host_count() const { return host_count_; }
+  /// Returns the fields that other services contribute to the answers to heartbeats.
+  pb::PeerHeartbeatReply& get_own_report() { return own_report_; }
+  const pb::PeerHeartbeatReply& get_own_report() const { return own_report_; }
   pb::PeerHeartbeatReply answer_heartbeat(ServerId sender, const pb::PeerHeartbeat& heartbeat);
   void handle_map();
 
@@ -84,15 +85,16 @@ class PeerMonitor {
   void validate_capacity_estimate(Duration round_length);
   Duration get_failure_timeout() const;
   Duration get_device_delay() const;
+  bool has_slowed(double capacity, double earlier_capacity, double factor) const;
   std::string diagnose_device() const;
 
   const ServerContext context_;
   const Duration read_lease_;
+  const double initial_write_capacity_ = context_.device.get_statistics().write_capacity_units;
   Callbacks callbacks_;
   PeerLinks links_;
   std::deque<Peer> peers_;
-  pb::WriteLoad write_load_;
-  uint32_t host_count_ = 0;
+  pb::PeerHeartbeatReply own_report_;
   uint64_t written_position_ = 0;
   std::string device_problem_;
   /// The age of the oldest device job, without the time for which this process did not run.
@@ -103,6 +105,8 @@ class PeerMonitor {
   Duration mean_round_delay_{};
   /// At the latest round.
   uint64_t client_units_ = 0;
+  uint64_t background_units_ = 0;
+  double delivered_rate_ = 0;
   bool is_estimate_credible_ = true;
   Time drop_time_ = Time::min();
   Time round_time_ = context_.loop.now();

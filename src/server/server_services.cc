@@ -30,6 +30,7 @@ void ServerServices::handle_map(bool has_server_changed) {
   monitor_.handle_map();
   planner_.handle_map();
   io_.resume_reads();
+  context_.device.purge_cancelled_jobs();
   membership_.request_review();
   // Hosts learn of other changes from their next reply.
   if (has_server_changed) {
@@ -49,7 +50,7 @@ void ServerServices::send_report() {
   if (std::exchange(was_full_, is_full(context_.store)) != is_full(context_.store)) {
     connections_.notify_hosts();
   }
-  monitor_.set_host_count(connections_.count_hosts());
+  monitor_.get_own_report().set_host_count(connections_.count_hosts());
   const DeviceStatistics device = context_.device.get_statistics();
   const SpaceUsage space = context_.store.get_space_usage();
   pb::ControlMessage message;

@@ -8,6 +8,7 @@
 #include "server/group_collector.h"
 #include "server/membership.h"
 #include "server/scrubber.h"
+#include "server/space_balancer.h"
 #include "server/storage_server.h"
 
 namespace flowdisk {
@@ -32,6 +33,7 @@ class ServerServices {
   Membership membership_;
   SyncPlanner planner_;
   GroupCollector collector_{context_};
+  SpaceBalancer space_balancer_{context_, monitor_, planner_};
   RepairQueue repairs_;
   Scrubber scrubber_;
   HotGroupMover hot_groups_{context_, monitor_};

@@ -19,12 +19,21 @@ constexpr Duration kPromotionDelay = 500ms;
 /// For a group that has no other complete member.
 constexpr Duration kUrgentPromotionDelay = 20ms;
 
+bool is_copy_urgent(const pb::ClusterMap& map, const pb::Group& group) {
+  return count_live_copies(map, group) < 2 ||
+         std::ranges::any_of(
+             group.members(),
+             [&](const pb::Member& member) {
+               return map.servers(member.server()).is_short_of_space() &&
+                      !is_home_server(group, member.server());
+             });
+}
+
 std::optional<SyncPlan> choose_plan(const pb::ClusterMap& map, GroupId index,
                                     const pb::Member& own_member) {
   const pb::Group& group = map.groups(index);
   const auto create_plan = [&](const pb::Member& source, SyncMode mode) {
-    return SyncPlan{{index, group.epoch(), source.server(), count_live_copies(map, group) < 2},
-                    mode};
+    return SyncPlan{{index, group.epoch(), source.server(), is_copy_urgent(map, group)}, mode};
   };
   const auto find_source = [&](pb::Member::State state) -> const pb::Member* {
     for (int step = 0; step < group.members_size(); ++step) {
@@ -73,6 +82,12 @@ uint64_t SyncPlanner::estimate_remaining_bytes() const {
     byte_count += entry.is_synchronized ? 0 : entry.remaining_bytes;
   }
   return byte_count;
+}
+
+uint64_t SyncPlanner::estimate_missing_bytes(GroupId group) const {
+  const auto entry = entries_.find(group);
+  const uint64_t source_bytes = entry == entries_.end() ? 0 : entry->second.source_bytes;
+  return source_bytes - std::min(source_bytes, context_.store.get_group_bytes(group));
 }
 
 void SyncPlanner::handle_map() {
@@ -154,7 +169,8 @@ void SyncPlanner::handle_fences(ServerId source, const pb::SyncReply& reply) {
         entry.plan->source.group_epoch == reply.groups(index).epoch()) {
       entry.has_copied_fences = true;
       entry.fences = fences;
-      entry.remaining_bytes = reply.group_bytes(index);
+      entry.source_bytes = reply.group_bytes(index);
+      entry.remaining_bytes = entry.source_bytes;
       work_timer_.start_soon();
     }
   }

@@ -21,6 +21,8 @@ class SyncPlanner {
   bool has_copied_fences(GroupId group) const;
   uint64_t get_copied_bytes() const { return copied_bytes_; }
   uint64_t estimate_remaining_bytes() const;
+  /// Returns by how much the source's copy of `group` was larger than the local one is.
+  uint64_t estimate_missing_bytes(GroupId group) const;
   void handle_map();
 
  private:
@@ -35,6 +37,7 @@ class SyncPlanner {
     std::unique_ptr<GroupSync> sync;
     bool is_synchronized = false;
     Time retry_time;
+    uint64_t source_bytes = 0;
     uint64_t remaining_bytes = 0;
   };
 

@@ -184,6 +184,19 @@ TEST(FailureDetection, EvictsASlowedDeviceOnlyIfReservationsFillIt) {
   EXPECT_TRUE(cluster.wait_until(is_up, 20s));
 }
 
+TEST(FailureDetection, AServerWithThrottledWritesStaysOutUntilTheyAreFastAgain) {
+  SimCluster cluster;
+  cluster.add_disk({.reservation = 1000})
+      .start_workload({.rate = 1000, .queue_depth = 128, .write_share = 1});
+  cluster.run_for(1s);
+  cluster.get_server(1).device.throttle_writes(2 * kMiB, 2s);
+  const auto is_up = [&] { return cluster.get_map().servers(1).is_up(); };
+  EXPECT_TRUE(cluster.wait_until([&] { return !is_up(); }, 10s));
+  EXPECT_FALSE(cluster.wait_until(is_up, 20s));
+  cluster.get_server(1).device.throttle_writes(0);
+  EXPECT_TRUE(cluster.wait_until(is_up, 8s));
+}
+
 TEST(FailureDetection, KeepsAServerThatIsShortOfCpuTime) {
   SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 5000}}});
   for (int index = 0; index < 8; ++index) {

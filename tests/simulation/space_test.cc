@@ -1,7 +1,7 @@
 // Full and nearly full pools.
 #include <gmock/gmock.h>
 
-#include "sim/cluster/cluster.h"
+#include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -38,6 +38,49 @@ TEST_P(SlowSpace, ReservationsHoldWhileAPool80PercentFullIsOverwritten) {
 }
 
 INSTANTIATE_TEST_SUITE_P(StormAlignment, SlowSpace, testing::Values(kSectorBytes, 4 * kKiB));
+
+/// The last 20% of the small device take about 5 s to fill. On a real one they take minutes.
+constexpr DeviceModelConfig kSlowDevice{.units_per_second = 200};
+constexpr uint64_t kSmallDeviceBytes = 64 * kMiB;
+
+/// Gives server 0 a blank device, and waits until the pool has settled.
+void replace_device(SimCluster& cluster, uint64_t device_bytes) {
+  ServerNode& server = cluster.get_server(0);
+  server.crash();
+  server.device.wipe();
+  server.device.set_size(device_bytes);
+  server.start();
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.wait_until_replicated());
+}
+
+TEST(Space, ASmallServerMovesGroupsAwayBeforeItIsFull) {
+  SimCluster cluster({.server = {.device_model = kSlowDevice}});
+  const uint32_t even_group_count = count_memberships(cluster.get_map(), 0);
+  replace_device(cluster, kSmallDeviceBytes);
+  SimDisk& disk = cluster.add_disk({.size_bytes = 128 * kMiB});
+  EXPECT_TRUE(disk.write_range({0, disk.get_size()}));
+
+  cluster.get_server(1).crash();
+  expect_intact_copies(cluster);
+  EXPECT_TRUE(disk.write_range({0, 8 * kMiB}));
+  cluster.get_server(1).start();
+  cluster.run_for(10s);
+
+  replace_device(cluster, cluster.get_options().device_bytes);
+  EXPECT_EQ(count_memberships(cluster.get_map(), 0), even_group_count);
+  EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
+}
+
+TEST(Space, AServerReturnsWithADeviceThatIsTooSmallForItsGroups) {
+  SimCluster cluster({.server = {.device_model = kSlowDevice}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = 128 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  disk.start_workload({.rate = 200, .write_share = 1});
+  replace_device(cluster, kSmallDeviceBytes);
+  EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
+  expect_intact_copies(cluster);
+}
 
 TEST(Space, WritesInFlightFitIntoTheReserve) {
   SimCluster cluster({.device_bytes = 32 * kMiB});

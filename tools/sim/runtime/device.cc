@@ -74,13 +74,15 @@ class SimDevice::Handle final : public Storage {
     check_range(operation.offset, operation.bytes);
     ++device_.counters_.write_count;
     device_.counters_.written_bytes += operation.bytes.size();
-    submit(std::move(operation), device_.options_.write_latency);
+    const Duration delay = device_.charge_throttle(operation.bytes.size());
+    submit(std::move(operation), device_.options_.write_latency, delay);
   }
 
-  void submit(PendingOperation operation, DurationRange latency) {
+  void submit(PendingOperation operation, DurationRange latency, Duration delay = {}) {
     if (!process_.has_crashed()) {
       operations_.emplace(next_id_, std::move(operation));
-      schedule_completion(next_id_++, device_.simulation_.get_random().generate_duration(latency));
+      schedule_completion(next_id_++,
+                          delay + device_.simulation_.get_random().generate_duration(latency));
     }
   }
 
@@ -139,6 +141,16 @@ std::unique_ptr<Storage> SimDevice::open(SimProcess& process) {
     }
   }));
   return handle;
+}
+
+Duration SimDevice::charge_throttle(uint64_t byte_count) {
+  if (write_rate_ == 0) {
+    return {};
+  }
+  const Time now = simulation_.now();
+  throttle_end_ =
+      std::max(throttle_end_, now - write_burst_time_) + from_seconds(byte_count / write_rate_);
+  return std::max(throttle_end_, now) - now;
 }
 
 void SimDevice::set_stuck(bool is_stuck) {

@@ -49,6 +49,11 @@ class SimDevice {
   void set_failing(bool is_failing) { is_failing_ = is_failing; }
   /// While set, no operation completes.
   void set_stuck(bool is_stuck);
+  /// Caps the written bytes per second, as a cloud volume does after a burst. 0 removes the cap.
+  void throttle_writes(double bytes_per_second, Duration burst_time = {}) {
+    write_rate_ = bytes_per_second;
+    write_burst_time_ = burst_time;
+  }
   /// Silently inverts one bit.
   void flip_bit(uint64_t offset, unsigned bit_index = 0);
 
@@ -66,6 +71,8 @@ class SimDevice {
     durable_page_observer_ = std::move(observer);
   }
   uint64_t get_size() const { return size_; }
+  /// Requires a blank device that no process has open.
+  void set_size(uint64_t size) { size_ = size; }
   DeviceOptions& get_options() { return options_; }
   const DeviceCounters& get_counters() const { return counters_; }
 
@@ -77,6 +84,8 @@ class SimDevice {
     uint64_t write_sequence;
   };
 
+  /// Returns the delay of a write of `byte_count` bytes that starts now.
+  Duration charge_throttle(uint64_t byte_count);
   void copy_range(uint64_t offset, const Buffer& destination) const;
   void apply_write(uint64_t offset, const Buffer& source, bool is_durable);
   void store_durable_page(uint64_t page_index, Buffer bytes);
@@ -94,6 +103,9 @@ class SimDevice {
   bool fails_next_sync_ = false;
   bool is_failing_ = false;
   bool is_stuck_ = false;
+  double write_rate_ = 0;
+  Duration write_burst_time_{};
+  Time throttle_end_;
   std::vector<Task> stuck_operations_;
   DeviceCounters counters_;
   Callback<void(ByteSpan)> durable_page_observer_;

@@ -15,6 +15,8 @@ EXAMPLES = REPOSITORY / "packaging/examples"
 KERNEL_DIRECTORY = REPOSITORY / "build/guest-kernel"
 MIB = 1 << 20
 BOOT_OFFSET, DATA_OFFSET, IMAGE_SIZE = 1 * MIB, 32 * MIB, 128 * MIB
+# Under TCG, QEMU 7.2 loses guest writes in a migration if the size is a multiple of 256 KiB.
+MEMORY_BYTES = 512 * MIB + 8192
 
 
 def build_initramfs(directory):
@@ -77,7 +79,7 @@ class VirtualMachine:
     def count_verified_rounds(self):
         console = self.read_console()
         assert not re.search("I/O error|EXT4-fs error|exit status", console)
-        assert self.process.poll() is None
+        assert self.process.poll() is None, "the guest has ended"
         return console.count(" verified")
 
     def wait_for_progress(self):
@@ -91,6 +93,7 @@ class QemuMachine(VirtualMachine):
         directory.mkdir()
         console = f"socket,id=console,path={directory}/console,logfile={directory}/console.log"
         command = [EXAMPLES / "run-vm.sh", socket_path, "-accel", "tcg", "-no-reboot", *options]
+        command += ["-m", f"{MEMORY_BYTES}B"]
         command += ["-chardev", f"{console},server=on,wait=off", "-serial", "chardev:console"]
         super().__init__(directory, command + ["-qmp", f"unix:{directory}/qmp,server=on,wait=off"])
 

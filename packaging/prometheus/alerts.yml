@@ -36,6 +36,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A reservation was missed in the last 10 minutes. See `flowdisk event list`.
+      - alert: FlowdiskDisksStalled
+        expr: max without (instance) (flowdisk_stalled_flows) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} disks have a request that has waited over 10 s. See `flowdisk top`."
+      - alert: FlowdiskLongWaits
+        expr: max without (instance) (flowdisk_longest_wait_seconds) > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests wait up to {{ $value | humanizeDuration }}. Add servers, or limit the busiest disks."
       - alert: FlowdiskOvercommitted
         expr: max without (instance) (flowdisk_reserved_iops / flowdisk_capacity_iops) > 0.9
         for: 5m

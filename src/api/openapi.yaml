@@ -391,7 +391,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, group_count, degraded_groups, unavailable_groups, moving_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, flows]
+      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, group_count, degraded_groups, unavailable_groups, moving_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, longest_wait_seconds, stalled_flows, flows]
       properties:
         health: {type: string, enum: [ok, degraded, unavailable]}
         problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
@@ -422,6 +422,8 @@ components:
         coordinator_count: {type: integer}
         coordinators_connected: {type: integer}
         disk_count: {type: integer}
+        longest_wait_seconds: {type: number, description: The highest `wait_seconds` of any flow.}
+        stalled_flows: {type: integer, description: The flows whose `wait_seconds` is 10 or more.}
         flows:
           type: object
           additionalProperties: false
@@ -519,7 +521,7 @@ components:
       type: object
       description: Under an aggregated policy the three rates are the disk's current share.
       additionalProperties: false
-      required: [disk, host, status, reason, path, iops, device_iops, bytes_per_second, reservation, limit, bandwidth, weight, policy, policy_state]
+      required: [disk, host, status, reason, path, iops, device_iops, bytes_per_second, wait_seconds, reservation, limit, bandwidth, weight, policy, policy_state]
       properties:
         disk: {type: string}
         host: {type: string}
@@ -527,11 +529,12 @@ components:
         reason:
           type: string
           description: Why the flow is unmet, throttled or unknown.
-          enum: [none, overcommitted, slow_server, failover, coordinator_capacity, host_stalled, limit, bandwidth, fair_share, host_silent, not_serving]
+          enum: [none, overcommitted, slow_server, failover, coordinator_capacity, host_stalled, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving]
         path: {type: string, enum: [direct, redirected]}
         iops: {type: number}
         device_iops: {type: number}
         bytes_per_second: {type: number}
+        wait_seconds: {type: number, description: "The age of the oldest incomplete request, without its wait for the disk's own limits."}
         reservation: {type: integer}
         limit: {type: integer}
         bandwidth: {type: integer}
@@ -545,7 +548,7 @@ components:
       properties:
         sequence: {type: integer}
         time: {type: string, format: date-time}
-        type: {type: string, enum: [reservation_unmet, server_down, server_up, leader_elected, disk_force_attached]}
+        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, leader_elected, disk_force_attached]}
         disk: {type: string, nullable: true}
         node: {type: string}
         message: {type: string}

@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <limits>
 
-#include "protocol/lease.h"
-
 namespace flowdisk::host {
 namespace {
 
 constexpr Duration kOwnershipRequestInterval = 100ms;
+/// Each change restarts the reservation clock, so a share ignores a decrease of less than this.
+constexpr double kShareTolerance = 0.02;
 
 bool is_lower_limit(uint64_t new_limit, uint64_t old_limit) {
   return new_limit != 0 && new_limit < old_limit;
@@ -35,7 +35,7 @@ Result<> AttachedDisk::start() {
   if (Result<> result = export_.listen(context_.network, address_.socket_path); !result) {
     return result;
   }
-  pipeline_.set_policy(get_attachment().policy());
+  apply_policy();
   pipeline_.get_gate().restart(std::chrono::microseconds(stored_.max_lead_us()));
   if (stored_.has_clients()) {
     pipeline_.expect_reconnection();
@@ -63,11 +63,7 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
     status_timer_.start_after(pipeline_.get_gate().compute_lead());
   }
   export_.set_size(attachment.size_bytes());
-  pipeline_.set_policy(policy);
-  if (flow_) {
-    flow_->set_share(get_share());
-    apply_grant();
-  }
+  apply_policy();
   if (attachment.is_standby() && !previous.is_standby()) {
     pending_open_.reset();
     is_draining_ = true;
@@ -87,6 +83,51 @@ void AttachedDisk::apply_grant() {
     FlowGrant grant = *context_.grant_per_weight;
     grant.surplus_units *= get_share().weight;
     flow_->set_grant(grant);
+  }
+}
+
+double AttachedDisk::clamp_to_limit(double rate) const {
+  const uint64_t limit = get_attachment().policy().limit();
+  return limit == 0 ? rate : std::min(rate, static_cast<double>(limit));
+}
+
+double AttachedDisk::take_demand(Time start_time) {
+  return clamp_to_limit(pipeline_.get_meter().take_demand(start_time, context_.loop.now()));
+}
+
+void AttachedDisk::set_reservation_share(double share) {
+  if (share > reservation_share_ || share < (1 - kShareTolerance) * reservation_share_) {
+    reservation_share_ = share;
+  }
+  apply_reservation();
+}
+
+std::optional<FlowMeter::Sample> AttachedDisk::take_sample(bool was_host_stalled) {
+  std::optional<FlowMeter::Sample> sample = pipeline_.take_sample(was_host_stalled, is_exclusive_);
+  if (sample && get_attachment().has_shared_reservation()) {
+    sample->report.set_reservation_share(static_cast<uint64_t>(get_share().reservation));
+  }
+  return sample;
+}
+
+void AttachedDisk::apply_policy() {
+  const pb::FlowPolicy& policy = get_attachment().policy();
+  const uint64_t shared_reservation = get_attachment().shared_reservation().reservation();
+  reservation_share_ = std::min(reservation_share_, static_cast<double>(shared_reservation));
+  pipeline_.set_limits({policy.limit(), policy.bandwidth_bytes(),
+                        std::max(policy.reservation(), shared_reservation)});
+  apply_reservation();
+  apply_grant();
+}
+
+void AttachedDisk::apply_reservation() {
+  const FlowShare share = get_share();
+  const bool is_withheld =
+      clamp_to_limit(reservation_share_) < (1 - kShareTolerance) * reservation_share_ &&
+      !context_.manager.is_connected();
+  pipeline_.get_meter().set_policy(get_attachment().policy(), share.reservation, is_withheld);
+  if (flow_) {
+    flow_->set_share(share);
   }
 }
 
@@ -118,14 +159,18 @@ void AttachedDisk::acquire_ownership() {
 
 void AttachedDisk::open_session(bool is_first) {
   const pb::Attachment& attachment = get_attachment();
+  const bool is_predecessor_released =
+      attachment.is_predecessor_released() ||
+      stored_.exclusive_attach_epoch() == attachment.attach_epoch();
+  // Groups that were fenced early serve requests while the predecessor's lease is still valid.
+  pipeline_.get_gate().set_suspended(!is_predecessor_released);
   session_ = context_.pool.open_session({
       .disk = attachment.disk(),
       .attach_epoch = attachment.attach_epoch(),
       .counter = stored_.session_counter(),
       .is_first = is_first,
       .token = attachment.token(),
-      .is_predecessor_released = attachment.is_predecessor_released() ||
-                                 stored_.exclusive_attach_epoch() == attachment.attach_epoch(),
+      .is_predecessor_released = is_predecessor_released,
       .on_unknown_predecessor = [this] { handle_lost_state(); },
       .on_exclusive = [this] { handle_exclusive(); },
       .on_fenced = [this] { handle_fenced(); },
@@ -145,20 +190,23 @@ void AttachedDisk::handle_lost_state() {
 }
 
 void AttachedDisk::handle_exclusive() {
-  const Session session = session_->get_session();
-  LimitGate& gate = pipeline_.get_gate();
-  if (!is_draining_ && !get_attachment().is_predecessor_released() &&
-      stored_.exclusive_attach_epoch() != session.attach_epoch) {
-    // The fence was `kReadLeaseWait` ago, and the predecessor may have replied for one more lease.
-    gate.restart(std::max(gate.compute_lead(),
-                          gate.compute_worst_lead() + OwnershipLease::kDuration - kReadLeaseWait));
-  }
+  resume_replies();
   is_exclusive_ = true;
-  stored_.set_exclusive_attach_epoch(session.attach_epoch);
+  stored_.set_exclusive_attach_epoch(session_->get_session().attach_epoch);
   context_.store.save_state();
 }
 
+void AttachedDisk::resume_replies() {
+  LimitGate& gate = pipeline_.get_gate();
+  if (gate.is_suspended() && gate.is_limited()) {
+    gate.restart(std::max(gate.compute_lead(),
+                          OwnershipLease::compute_remaining_lead(gate.compute_worst_lead())));
+  }
+  gate.set_suspended(false);
+}
+
 void AttachedDisk::handle_fenced() {
+  resume_replies();
   if (is_draining_) {
     return;
   }
@@ -208,7 +256,7 @@ Duration AttachedDisk::get_predecessor_lead() const {
 FlowShare AttachedDisk::get_share() const {
   const pb::FlowPolicy& policy = get_attachment().policy();
   constexpr uint32_t kMaxWeight = std::numeric_limits<uint16_t>::max();
-  return {static_cast<double>(policy.reservation()),
+  return {std::max(static_cast<double>(policy.reservation()), reservation_share_),
           static_cast<uint16_t>(std::clamp(policy.weight(), 1U, kMaxWeight))};
 }
 

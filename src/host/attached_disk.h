@@ -28,20 +28,29 @@ class AttachedDisk {
   /// Applies `HostContext::grant_per_weight`.
   void apply_grant();
 
+  /// Returns `rate`, or the disk's IOPS limit if that is lower.
+  double clamp_to_limit(double rate) const;
+  /// See `FlowMeter::take_demand`. The result is at most the limit.
+  double take_demand(Time start_time);
+  /// Sets the disk's part of a shared reservation. It keeps at least its even share.
+  void set_reservation_share(double share);
+
   const pb::Attachment& get_attachment() const { return stored_.attachment(); }
   pb::StoredDisk get_stored_state() const;
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;
 
-  std::optional<FlowMeter::Sample> take_sample(bool was_host_stalled) {
-    return pipeline_.take_sample(was_host_stalled, is_exclusive_);
-  }
+  std::optional<FlowMeter::Sample> take_sample(bool was_host_stalled);
 
  private:
+  void apply_policy();
+  void apply_reservation();
   void acquire_ownership();
   void open_session(bool is_first);
   void handle_lost_state();
   void handle_exclusive();
+  /// Ends the suspension of the replies, once the predecessor can no longer renew its lease.
+  void resume_replies();
   void handle_fenced();
   void handle_drained();
   void request_ownership();
@@ -57,6 +66,7 @@ class AttachedDisk {
   bool is_draining_ = false;
   /// True while an open session is exclusive.
   bool is_exclusive_ = false;
+  double reservation_share_ = 0;
   RequestPipeline pipeline_;
   nbd::Export export_;
   std::unique_ptr<DiskSession> session_;

@@ -49,14 +49,20 @@ void CauseAnalyzer::sample_pool(bool was_host_stalled, Time now) {
   }
 }
 
-pb::UnmetCause CauseAnalyzer::find_cause(Time recovery_time, Time now) const {
+pb::UnmetCause CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) const {
   const auto is_recent = [now](Time time) { return time >= now - kIncidentDuration; };
+  if (sample.is_withheld) {
+    return pb::CAUSE_MANAGER_UNAVAILABLE;
+  }
   if (is_recent(last_stall_time_)) {
     return pb::CAUSE_HOST_STALLED;
   }
-  if (is_recent(recovery_time) || is_recent(last_unresponsive_time_) ||
+  if (is_recent(sample.recovery_time) || is_recent(last_unresponsive_time_) ||
       is_recent(pool_.get_last_failover_time().value_or(Time::min()))) {
     return pb::CAUSE_FAILOVER;
+  }
+  if (sample.is_limit_bound && !is_recent(last_saturation_time_)) {
+    return pb::CAUSE_LIMIT;
   }
   if (is_recent(last_slow_server_time_)) {
     return pb::CAUSE_SLOW_SERVER;

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "protocol/control.pb.h"
+#include "host/flow_meter.h"
 #include "replication/pool_client.h"
 
 namespace flowdisk::host {
@@ -14,8 +14,7 @@ class CauseAnalyzer {
 
   /// Call once per report period.
   void sample_pool(bool was_host_stalled, Time now);
-  /// `recovery_time` is the latest time at which the disk waited for its session.
-  pb::UnmetCause find_cause(Time recovery_time, Time now) const;
+  pb::UnmetCause find_cause(const FlowMeter::Sample& sample, Time now) const;
 
  private:
   bool has_slow_server(size_t live_server_count) const;

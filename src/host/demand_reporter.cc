@@ -23,6 +23,11 @@ DemandReporter::DemandReporter(HostContext& context, const DiskTable& disks, Eve
   context.meters.request_report = [this](bool is_urgent) { request_report(is_urgent); };
 }
 
+void DemandReporter::handle_manager_connected() {
+  filter_ = {};
+  request_report(/*is_urgent=*/true);
+}
+
 void DemandReporter::request_report(bool is_urgent) {
   const Duration delay = is_urgent ? kUrgentReportDelay : kReportPeriod;
   report_time_ = std::min(report_time_, context_.loop.now() + delay);
@@ -59,16 +64,22 @@ void DemandReporter::send_report() {
     }
     sample->report.set_disk(id);
     if (sample->unmet_rate) {
-      const pb::UnmetCause cause = causes_.find_cause(sample->recovery_time, now);
+      const pb::UnmetCause cause = causes_.find_cause(*sample, now);
       sample->report.set_unmet_cause(cause);
-      missed_windows.push_back(
-          {id, disk->get_attachment().policy().reservation(), *sample->unmet_rate, cause});
+      sample->report.set_unmet_rate(*sample->unmet_rate);
+      const pb::Attachment& attachment = disk->get_attachment();
+      const uint64_t reservation =
+          std::max(attachment.policy().reservation(), sample->report.reservation_share());
+      missed_windows.push_back({&attachment, reservation, *sample->unmet_rate, cause});
     }
     *report.add_flows() = std::move(sample->report);
   }
-  context_.manager.send(message);
+  const bool has_flows = !report.flows().empty();
+  if (filter_.admit_report(report)) {
+    context_.manager.send(message);
+  }
   events_.record_windows(missed_windows, stall_duration);
-  if (!report.flows().empty()) {
+  if (has_flows) {
     request_report(/*is_urgent=*/false);
   } else {
     idle_timer_.start_at(idle_check_time_ = now + kIdleCheckPeriod);

@@ -5,6 +5,7 @@
 #include "host/cause_analyzer.h"
 #include "host/disk_table.h"
 #include "host/event_outbox.h"
+#include "protocol/report_filter.h"
 
 namespace flowdisk::host {
 
@@ -13,9 +14,10 @@ class DemandReporter {
   /// Sets `context.meters.request_report`.
   DemandReporter(HostContext& context, const DiskTable& disks, EventOutbox& events);
 
-  void request_report(bool is_urgent);
+  void handle_manager_connected();
 
  private:
+  void request_report(bool is_urgent);
   void check_idle_host();
   void send_report();
   /// Returns a report with only the fields about servers and forwarders.
@@ -25,6 +27,7 @@ class DemandReporter {
   const DiskTable& disks_;
   EventOutbox& events_;
   CauseAnalyzer causes_;
+  ReportFilter filter_;
   const uint64_t incarnation_;
   /// `Time::max()` while no report is scheduled.
   Time report_time_ = Time::max();

@@ -30,14 +30,22 @@ void EventOutbox::record_windows(std::span<const MissedWindow> windows, Duration
   const Time now = context_.loop.now();
   auto previous_runs = std::exchange(runs_, {});
   for (const MissedWindow& window : windows) {
-    Run& run = runs_[window.disk] = std::exchange(previous_runs[window.disk], {});
+    const DiskId disk = window.attachment->disk();
+    Run& run = runs_[disk] = std::exchange(previous_runs[disk], {});
     if (!run.summary) {
       run.start_time = now - stall_duration;
-      run.summary.emplace().set_disk(window.disk);
+      run.summary.emplace().set_id(context_.loop.generate_random());
+      run.summary->set_disk(disk);
+      run.summary->set_disk_name(window.attachment->name());
+      run.summary->set_event_token(window.attachment->event_token());
       run.summary->set_time_ms((context_.loop.get_wall_time().time_since_epoch() - stall_duration) /
                                1ms);
       run.summary->set_delivered_units(window.delivered_rate);
+      if (!run.has_event) {
+        context_.store.save_state();
+      }
     }
+    context_.store.save_state_lazily();
     pb::UnmetEvent& event = *run.summary;
     event.set_duration_ms((now - run.start_time) / 1ms);
     event.set_delivered_units(std::min(event.delivered_units(), window.delivered_rate));
@@ -56,9 +64,6 @@ void EventOutbox::record_windows(std::span<const MissedWindow> windows, Duration
 }
 
 void EventOutbox::add_event(pb::UnmetEvent event) {
-  if (event.id() == 0) {
-    event.set_id(context_.loop.generate_random() | 1);
-  }
   if (events_.size() >= kMaxPendingEventCount) {
     const auto earlier =
         std::ranges::find(events_.rbegin(), events_.rend(), event.disk(), &pb::UnmetEvent::disk);
@@ -72,6 +77,15 @@ void EventOutbox::add_event(pb::UnmetEvent event) {
   events_.push_back(std::move(event));
   send_timer_.start_soon();
   context_.store.save_state_lazily();
+}
+
+void EventOutbox::store_events(pb::HostState& state) const {
+  state.mutable_events()->Add(events_.begin(), events_.end());
+  for (const auto& [disk, run] : runs_) {
+    if (run.summary) {
+      *state.add_events() = *run.summary;
+    }
+  }
 }
 
 void EventOutbox::handle_acknowledgement(const pb::EventAcknowledgement& acknowledgement) {

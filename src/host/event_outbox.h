@@ -12,7 +12,7 @@ namespace flowdisk::host {
 inline constexpr size_t kMaxPendingEventCount = 4096;
 
 struct MissedWindow {
-  DiskId disk = 0;
+  const pb::Attachment* attachment = nullptr;
   uint64_t reservation = 0;
   /// Units per second.
   double delivered_rate = 0;
@@ -31,7 +31,8 @@ class EventOutbox {
   void add_event(pb::UnmetEvent event);
   void handle_acknowledgement(const pb::EventAcknowledgement& acknowledgement);
   void send_events();
-  const std::deque<pb::UnmetEvent>& get_events() const { return events_; }
+  /// Adds the events that no manager has stored, those of unfinished runs included.
+  void store_events(pb::HostState& state) const;
 
  private:
   struct Run {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "qos/allocator.h"
+
 namespace flowdisk::host {
 namespace {
 
@@ -12,20 +14,29 @@ constexpr uint64_t kMinJumpUnits = 32;
 constexpr uint64_t kJumpFactor = 4;
 /// A reservation that equals the limit is met within 1%.
 constexpr double kOwedLimitFraction = 0.99;
+/// A flow is saturated once it has had pending requests for this long at this part of its
+/// reservation.
+constexpr Duration kMinBusyTime = 10ms;
+constexpr double kSaturatedFraction = 0.9;
 
 }  // namespace
 
-void FlowMeter::set_policy(const pb::FlowPolicy& policy) {
-  const auto reservation = static_cast<double>(policy.reservation());
-  detector_.set_reservation(policy.limit() == 0
-                                ? reservation
-                                : std::min(reservation, kOwedLimitFraction * policy.limit()));
+void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, bool is_withheld) {
+  reservation_ = policy.limit() == 0 ? reservation
+                                     : std::min(reservation, kOwedLimitFraction * policy.limit());
+  is_withheld_ = is_withheld;
+  detector_.set_reservation(is_withheld ? kOwedLimitFraction * reservation : reservation_);
+  detector_.set_bandwidth(kOwedLimitFraction * policy.bandwidth_bytes());
 }
 
-void FlowMeter::record_arrival(RequestCost cost, Time now) {
+Time FlowMeter::record_arrival(RequestCost cost, Time now) {
   if (!std::exchange(is_reported_, true)) {
     detector_.evaluate_window(now);
     context_.request_report(/*is_urgent=*/false);
+  }
+  if (pending_units_ == 0) {
+    busy_start_time_ = now;
+    busy_units_ = 0;
   }
   pending_units_ += cost.units;
   const uint64_t jump_units = std::max(kMinJumpUnits, kJumpFactor * previous_peak_units_);
@@ -33,26 +44,23 @@ void FlowMeter::record_arrival(RequestCost cost, Time now) {
     context_.request_report(/*is_urgent=*/true);
   }
   peak_units_ = std::max(peak_units_, pending_units_);
+  return detector_.record_arrival(cost, now);
 }
 
-FlowMeter::Dispatch FlowMeter::record_dispatch(RequestCost cost, Time now) {
-  return {now, detector_.record_dispatch(cost.units, now)};
-}
-
-void FlowMeter::record_completion(Operation operation, RequestCost cost, const Dispatch& dispatch,
-                                  bool is_success, Time now) {
-  if (is_success) {
-    context_.idle_latency.record_latency(operation, now - dispatch.time);
-  }
-  if (now > dispatch.overdue_time) {
+void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_success,
+                                 Time overdue_time, Time now) {
+  if (now > overdue_time) {
     detector_.record_overdue();
   }
-  detector_.record_completion(cost.units,
-                              context_.idle_latency.get_allowance(operation, cost.units), now);
-}
-
-void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_success) {
+  // A full queue of requests that are refused in time is no backlog.
+  detector_.record_completion(
+      cost,
+      is_success ? context_.idle_latency.get_allowance(operation, cost.units) : kOverdueTolerance,
+      now);
   pending_units_ -= cost.units;
+  recent_units_ += cost.units;
+  busy_units_ += cost.units;
+  departure_time_ = now;
   if (!is_success) {
     return;
   }
@@ -74,10 +82,29 @@ std::optional<FlowMeter::Sample> FlowMeter::take_sample(bool was_host_stalled, T
     detector_.record_overdue();
   }
   Sample sample{counters_, detector_.evaluate_window(now)};
+  unthrottled_time_ =
+      counters_.throttle() == pb::FlowReport::THROTTLE_NONE ? now : unthrottled_time_;
+  withheld_time_ = is_withheld_ ? now : withheld_time_;
+  sample.is_limit_bound = unthrottled_time_ < now - kPolicyWindow;
+  // A returning manager needs up to two seconds to raise the share.
+  sample.is_withheld = withheld_time_ > now - kPolicyWindow - 2s;
   counters_.clear_throttle();
   previous_peak_units_ = std::exchange(peak_units_, pending_units_);
   is_reported_ = was_active || sample.unmet_rate;
   return is_reported_ ? std::optional(std::move(sample)) : std::nullopt;
+}
+
+double FlowMeter::take_demand(Time start_time, Time now) {
+  const double rate = std::exchange(recent_units_, 0) / to_seconds(now - start_time);
+  const uint64_t busy_units = std::exchange(busy_units_, 0);
+  if (pending_units_ == 0 || now - busy_start_time_ < kMinBusyTime) {
+    return rate;
+  }
+  const Time busy_time = std::max(start_time, busy_start_time_);
+  const bool is_saturated =
+      departure_time_ <= busy_time ||
+      busy_units >= kSaturatedFraction * reservation_ * to_seconds(now - busy_time);
+  return estimate_demand(rate, is_saturated);
 }
 
 }  // namespace flowdisk::host

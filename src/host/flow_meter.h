@@ -18,11 +18,6 @@ struct MeterContext {
 
 class FlowMeter {
  public:
-  struct Dispatch {
-    Time time;
-    Time overdue_time;
-  };
-
   struct Sample {
     /// Without the disk and the unmet cause.
     pb::FlowReport report;
@@ -30,24 +25,31 @@ class FlowMeter {
     std::optional<double> unmet_rate;
     /// The latest time at which a request was overdue because the disk changed sessions.
     Time recovery_time = Time::min();
+    /// The flow waited for its own limits in each period of the window.
+    bool is_limit_bound = false;
+    /// During the window, the flow was owed more than its share of an aggregated limit.
+    bool is_withheld = false;
   };
 
   FlowMeter(MeterContext& context, Time now) : context_(context), detector_(now) {}
 
-  void set_policy(const pb::FlowPolicy& policy);
+  /// `reservation` replaces that of `policy`. With `is_withheld` it is owed in spite of the limit.
+  void set_policy(const pb::FlowPolicy& policy, double reservation, bool is_withheld);
 
-  /// Each request arrives and departs. In between it may be dispatched, and then completes.
-  void record_arrival(RequestCost cost, Time now);
-  Dispatch record_dispatch(RequestCost cost, Time now);
-  void record_completion(Operation operation, RequestCost cost, const Dispatch& dispatch,
-                         bool is_success, Time now);
-  void record_departure(Operation operation, RequestCost cost, bool is_success);
+  /// Each request arrives and departs. Returns the time after which it is overdue.
+  Time record_arrival(RequestCost cost, Time now);
+  void record_departure(Operation operation, RequestCost cost, bool is_success, Time overdue_time,
+                        Time now);
 
   void record_overdue() { detector_.record_overdue(); }
+  void record_resend() { detector_.record_resend(); }
   void record_throttle(pb::FlowReport::Throttle throttle) { counters_.set_throttle(throttle); }
 
   /// Ends a report period. Returns nothing if the flow was idle in it and is not unmet.
   std::optional<Sample> take_sample(bool was_host_stalled, Time now);
+  /// Returns the units per second that the flow has asked for since the previous call, which was
+  /// at `start_time`. That is unbounded if a higher reservation would have given it more.
+  double take_demand(Time start_time, Time now);
 
  private:
   MeterContext& context_;
@@ -59,6 +61,17 @@ class FlowMeter {
   /// The maximum of `pending_units_` in this period and in the previous one.
   uint64_t peak_units_ = 0;
   uint64_t previous_peak_units_ = 0;
+  double reservation_ = 0;
+  bool is_withheld_ = false;
+  /// The ends of the latest periods with `is_withheld_`, and without a wait for a limit.
+  Time withheld_time_ = Time::min();
+  Time unthrottled_time_ = Time::min();
+  /// When `pending_units_` last rose from 0, and the latest reply.
+  Time busy_start_time_;
+  Time departure_time_;
+  /// The units completed since `take_demand`, and those of them since `busy_start_time_`.
+  uint64_t recent_units_ = 0;
+  uint64_t busy_units_ = 0;
 };
 
 }  // namespace flowdisk::host

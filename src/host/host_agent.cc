@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "host/demand_reporter.h"
+#include "host/reservation_sharing.h"
 
 namespace flowdisk {
 namespace host {
@@ -66,6 +67,7 @@ class Agent final : public HostAgent {
     for (const pb::UnmetEvent& event : state->events()) {
       events_.add_event(event);
     }
+    sharing_.handle_attachments_changed();
     return {};
   }
 
@@ -80,18 +82,19 @@ class Agent final : public HostAgent {
     for (const auto& [id, disk] : disks_.get_disks()) {
       *state.add_disks() = disk->get_stored_state();
     }
-    state.mutable_events()->Add(events_.get_events().begin(), events_.get_events().end());
+    events_.store_events(state);
     return state;
   }
 
   void handle_manager_connected() {
-    reporter_.request_report(/*is_urgent=*/true);
+    reporter_.handle_manager_connected();
     events_.send_events();
   }
 
   void handle_message(const pb::ControlMessage& message) {
     if (message.has_attachment_update()) {
       disks_.apply_update(message.attachment_update());
+      sharing_.handle_attachments_changed();
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());
     } else if (message.has_event_acknowledgement()) {
@@ -132,6 +135,7 @@ class Agent final : public HostAgent {
   DiskTable disks_{context_};
   EventOutbox events_{context_};
   DemandReporter reporter_{context_, disks_, events_};
+  ReservationSharing sharing_{context_, disks_};
   Timer restore_timer_;
 };
 

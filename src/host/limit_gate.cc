@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMinDeliveryCheckInterval = 10ms;
 constexpr Duration kMaxDeliveryCheckInterval = 500ms;
+constexpr Duration kMinConfirmationInterval = 1ms;
 
 }  // namespace
 
@@ -27,6 +28,25 @@ void LimitGate::restart(Duration lead) {
   lead_bound_.ensure_covers(lead);
 }
 
+void LimitGate::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  retry_timer_.start_soon();
+}
+
+void LimitGate::record_arrival() {
+  has_arrival_ = true;
+  if (!limiter_.is_tight() || loop_.now() < next_confirmation_time_) {
+    return;
+  }
+  const bool has_unread_replies = has_unread_replies_();
+  const Time now = loop_.now();
+  next_confirmation_time_ = now + kMinConfirmationInterval;
+  if (!has_unread_replies) {
+    // A client may pause between its read and its timestamp, so only a later request confirms.
+    limiter_.confirm_replies(std::exchange(read_time_, now), now);
+  }
+}
+
 pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestCost cost,
                                                   Time arrival_time, Time dispatch_time) {
   if (!limiter_.is_limited()) {
@@ -36,7 +56,7 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   const bool is_reply = stage == Limiter::Stage::kReply;
   Limiter::Release release = limiter_.get_release(stage, cost, arrival_time, now);
   if (is_reply && now - std::max({release.time, dispatch_time, wait_end_time_}) > kReadLease) {
-    // After such a stall, an evicted server may have renewed the lease of a deposed host.
+    // During such a stall, another agent process may have started to use the budget.
     restart(Duration::zero());
     release = limiter_.get_release(stage, cost, arrival_time, now);
   }
@@ -48,7 +68,7 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
     return release.is_bandwidth_bound ? pb::FlowReport::THROTTLE_BANDWIDTH
                                       : pb::FlowReport::THROTTLE_LIMIT;
   }
-  if (is_reply && !lead_bound_.ensure_covers(limiter_.compute_max_lead(cost))) {
+  if (is_reply && (is_suspended_ || !lead_bound_.ensure_covers(compute_max_lead(cost)))) {
     return pb::FlowReport::THROTTLE_LIMIT;
   }
   limiter_.charge(stage, cost, now);

@@ -20,14 +20,19 @@ class LimitGate {
   /// Returns the end of the delay that `restart` imposed.
   Time get_start_time() const { return start_time_; }
 
+  /// While set, a limited disk sends no reply.
+  void set_suspended(bool is_suspended);
+  bool is_suspended() const { return is_suspended_; }
+
   /// Records that a client has sent a request.
-  void record_arrival() { has_arrival_ = true; }
+  void record_arrival();
   /// Charges the request and returns `THROTTLE_NONE`, or returns what it must wait for.
   /// `dispatch_time` matters at the reply stage only.
   pb::FlowReport::Throttle admit_request(Limiter::Stage stage, RequestCost cost, Time arrival_time,
                                          Time dispatch_time);
 
   Duration compute_lead() const { return limiter_.compute_lead(loop_.now()); }
+  Duration compute_max_lead(RequestCost cost) const { return limiter_.compute_max_lead(cost); }
   /// Returns the lead to assume for a predecessor that left no record.
   Duration compute_worst_lead() const;
   /// Returns the value to store.
@@ -49,6 +54,10 @@ class LimitGate {
   Time last_check_time_;
   /// Since `last_check_time_`.
   bool has_arrival_ = false;
+  bool is_suspended_ = false;
+  /// The latest arrival that found no unread reply, and the earliest time to look for another.
+  Time read_time_;
+  Time next_confirmation_time_;
   Timer delivery_timer_;
 };
 

@@ -3,7 +3,23 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/lease.h"
+
 namespace flowdisk::host {
+namespace {
+
+/// The lease lasts this long from the dispatch of a request that succeeded.
+constexpr Duration kDuration = 1s;
+/// An evicted server answers reads for up to `kReadLeaseWait` after the fence, so a read covers
+/// only replies up to this lead. Every other operation needs all members of its group.
+constexpr Duration kMaxUnconfirmedLead = 500ms;
+
+}  // namespace
+
+Duration OwnershipLease::compute_remaining_lead(Duration worst_lead) {
+  return kDuration +
+         std::max(worst_lead - kReadLeaseWait, std::min(worst_lead, kMaxUnconfirmedLead));
+}
 
 OwnershipLease::OwnershipLease(EventLoop& loop, const PoolClient& pool, DiskId disk,
                                Callback<void(IoResult)> on_probe_done)
@@ -14,13 +30,16 @@ void OwnershipLease::set_session(DiskSession& session) {
   is_probing_ = false;
 }
 
-void OwnershipLease::record_success(Time dispatch_time) {
+void OwnershipLease::record_success(Operation operation, Time dispatch_time) {
   expiry_ = std::max(expiry_, dispatch_time + kDuration);
+  if (operation != Operation::kRead) {
+    confirmed_expiry_ = std::max(confirmed_expiry_, dispatch_time + kDuration);
+  }
 }
 
-bool OwnershipLease::ensure_valid(uint64_t offset) {
+bool OwnershipLease::ensure_valid(Duration lead, uint64_t offset) {
   const Time now = loop_.now();
-  if (now < expiry_) {
+  if (now < (lead > kMaxUnconfirmedLead ? confirmed_expiry_ : expiry_)) {
     return true;
   }
   if (std::exchange(is_probing_, true)) {
@@ -35,7 +54,7 @@ bool OwnershipLease::ensure_valid(uint64_t offset) {
                     .on_done = [this, now](IoResult result, const Buffer&) {
                       is_probing_ = false;
                       if (result == IoResult::kOk) {
-                        record_success(now);
+                        record_success(Operation::kBlockStatus, now);
                       }
                       on_probe_done_(result);
                     }});

@@ -8,9 +8,9 @@ namespace flowdisk::host {
 
 class OwnershipLease {
  public:
-  /// The lease lasts this long from the dispatch of a request that succeeded, so it ends at most
-  /// this long after a fence.
-  static constexpr Duration kDuration = 1s;
+  /// Returns the lead that a predecessor may still have when its successor's session becomes
+  /// exclusive. `worst_lead` is that of the largest reply.
+  static Duration compute_remaining_lead(Duration worst_lead);
 
   /// `on_probe_done` receives the result of each probe.
   OwnershipLease(EventLoop& loop, const PoolClient& pool, DiskId disk,
@@ -18,9 +18,10 @@ class OwnershipLease {
 
   /// `session` must be valid in each later call of `ensure_valid`. It replaces a destroyed one.
   void set_session(DiskSession& session);
-  void record_success(Time dispatch_time);
-  /// Returns true if the lease is valid. Otherwise probes a server of the sector at `offset`.
-  bool ensure_valid(uint64_t offset);
+  void record_success(Operation operation, Time dispatch_time);
+  /// Returns true if the lease covers a reply that leaves the disk `lead` ahead of its limit.
+  /// Otherwise probes a server of the sector at `offset`.
+  bool ensure_valid(Duration lead, uint64_t offset);
 
  private:
   EventLoop& loop_;
@@ -29,6 +30,8 @@ class OwnershipLease {
   Callback<void(IoResult)> on_probe_done_;
   DiskSession* session_ = nullptr;
   Time expiry_ = Time::min();
+  /// The same, from the requests that every member of a group has confirmed.
+  Time confirmed_expiry_ = Time::min();
   bool is_probing_ = false;
 };
 

@@ -39,14 +39,17 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_requ
 void RequestPipeline::submit(nbd::Request request) {
   const Time now = context_.loop.now();
   const RequestCost cost = compute_cost(request);
-  meter_.record_arrival(cost, now);
+  const Time overdue_time = meter_.record_arrival(cost, now);
   gate_.record_arrival();
   if (now < resend_end_time_) {
     recovery_time_ = now;
-    meter_.record_overdue();
+    meter_.record_resend();
   }
   Queue& queue = mode_ == Mode::kServing ? waiting_ : held_;
-  queue.push_back({.request = std::move(request), .cost = cost, .arrival_time = now});
+  queue.push_back({.request = std::move(request),
+                   .cost = cost,
+                   .arrival_time = now,
+                   .overdue_time = overdue_time});
   if (queue.size() > 1) {
     return;
   }
@@ -81,9 +84,8 @@ void RequestPipeline::set_has_clients(bool has_clients) {
   }
 }
 
-void RequestPipeline::set_policy(const pb::FlowPolicy& policy) {
-  gate_.set_limits({policy.limit(), policy.bandwidth_bytes(), policy.reservation()});
-  meter_.set_policy(policy);
+void RequestPipeline::set_limits(const Limits& limits) {
+  gate_.set_limits(limits);
   advance_timer_.start_soon();
 }
 
@@ -129,6 +131,7 @@ std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool was_host_stal
   std::optional<FlowMeter::Sample> sample = meter_.take_sample(was_host_stalled, now);
   if (sample) {
     sample->recovery_time = recovery_time_;
+    sample->report.set_wait_ms(measure_wait(now) / 1ms);
   }
   if (sample && flow_ != nullptr) {
     add_flow_statistics(sample->report, now);
@@ -154,7 +157,7 @@ void RequestPipeline::advance_queues() {
   if (mode_ == Mode::kRejecting) {
     fail_fenced_requests();
   }
-  send_replies();
+  send_replies(context_.loop.now());
   dispatch_requests();
   if (on_drained_ && waiting_.empty() && dispatched_.empty() && completed_.empty()) {
     flow_ = nullptr;
@@ -164,7 +167,7 @@ void RequestPipeline::advance_queues() {
 
 bool RequestPipeline::pass_limiter(Limiter::Stage stage, const Entry& entry) {
   const auto throttle =
-      gate_.admit_request(stage, entry.cost, entry.arrival_time, entry.dispatch.time);
+      gate_.admit_request(stage, entry.cost, entry.arrival_time, entry.dispatch_time);
   if (throttle == pb::FlowReport::THROTTLE_NONE) {
     return true;
   }
@@ -176,7 +179,7 @@ void RequestPipeline::dispatch_requests() {
   while (!waiting_.empty() && pass_limiter(Limiter::Stage::kDispatch, waiting_.front())) {
     const auto entry = waiting_.begin();
     dispatched_.splice(dispatched_.end(), waiting_, entry);
-    entry->dispatch = meter_.record_dispatch(entry->cost, context_.loop.now());
+    entry->dispatch_time = context_.loop.now();
     flow_->submit({
         .operation = entry->request.operation,
         .range = entry->request.header.range,
@@ -188,14 +191,14 @@ void RequestPipeline::dispatch_requests() {
 }
 
 void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) {
-  const bool is_success = reply.result == IoResult::kOk;
-  meter_.record_completion(entry->request.operation, entry->cost, entry->dispatch, is_success,
-                           context_.loop.now());
-  if (is_success) {
-    lease_.record_success(entry->dispatch.time);
+  if (reply.result == IoResult::kOk) {
+    const Time now = context_.loop.now();
+    const Operation operation = entry->request.operation;
+    context_.meters.idle_latency.record_latency(operation, now - entry->dispatch_time);
+    lease_.record_success(operation, entry->dispatch_time);
     entry->reply = std::move(reply);
     completed_.splice(completed_.end(), dispatched_, entry);
-    send_replies();
+    send_replies(now);
   } else if (reply.result == IoResult::kFenced && mode_ == Mode::kHolding) {
     hold_fenced_request(dispatched_, entry);
   } else {
@@ -226,15 +229,17 @@ void RequestPipeline::handle_probe_result(IoResult result) {
 }
 
 bool RequestPipeline::admit_reply(const Entry& entry) {
-  return (!gate_.is_limited() || lease_.ensure_valid(entry.request.header.range.offset)) &&
+  return (!gate_.is_limited() || lease_.ensure_valid(gate_.compute_max_lead(entry.cost),
+                                                     entry.request.header.range.offset)) &&
          pass_limiter(Limiter::Stage::kReply, entry);
 }
 
-void RequestPipeline::send_replies() {
+void RequestPipeline::send_replies(Time now) {
   while (!completed_.empty() && admit_reply(completed_.front())) {
     Entry& entry = completed_.front();
     const nbd::Request& request = entry.request;
-    meter_.record_departure(request.operation, entry.cost, /*is_success=*/true);
+    meter_.record_departure(request.operation, entry.cost, /*is_success=*/true, entry.overdue_time,
+                            now);
     if (request.operation == Operation::kBlockStatus) {
       request.client->send_block_status(request, entry.reply.allocated_ranges);
     } else {
@@ -246,7 +251,8 @@ void RequestPipeline::send_replies() {
 
 void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry,
                                    const nbd::RequestError& error) {
-  meter_.record_departure(entry->request.operation, entry->cost, /*is_success=*/false);
+  meter_.record_departure(entry->request.operation, entry->cost, /*is_success=*/false,
+                          entry->overdue_time, context_.loop.now());
   entry->request.client->send_error(entry->request, error);
   queue.erase(entry);
 }
@@ -266,7 +272,9 @@ void RequestPipeline::detect_overdue_requests(bool is_session_exclusive, Time no
   const auto has_waited_until = [](const Queue& queue, Time end_time) {
     return !queue.empty() && queue.front().arrival_time + kOverdueTolerance < end_time;
   };
-  const bool is_late = !dispatched_.empty() && dispatched_.front().dispatch.overdue_time < now;
+  const bool is_late = std::ranges::any_of(
+      std::array{&waiting_, &dispatched_, &completed_},
+      [now](const Queue* queue) { return !queue->empty() && queue->front().overdue_time < now; });
   const bool is_recovering = (is_late && !is_session_exclusive) || has_waited_until(held_, now) ||
                              has_waited_until(waiting_, std::min(now, gate_.get_start_time()));
   if (is_recovering) {
@@ -277,11 +285,14 @@ void RequestPipeline::detect_overdue_requests(bool is_session_exclusive, Time no
   }
 }
 
+Duration RequestPipeline::measure_wait(Time now) const {
+  return now - std::min(held_.empty() ? now : held_.front().arrival_time,
+                        dispatched_.empty() ? now : dispatched_.front().dispatch_time);
+}
+
 void RequestPipeline::add_flow_statistics(pb::FlowReport& report, Time now) {
   const FlowStatistics statistics = flow_->get_statistics();
   report.set_completed_device_units(statistics.completed_device_units);
-  report.set_queued_device_units(statistics.queued_device_units);
-  report.set_outstanding_device_units(statistics.outstanding_device_units);
   report.set_grant_wait_us(statistics.grant_wait_time / 1us);
   report.set_credit_wait_us(statistics.credit_wait_time / 1us);
   const Duration wait_time = statistics.grant_wait_time + statistics.credit_wait_time;

@@ -30,7 +30,8 @@ class RequestPipeline final : public nbd::Backend {
   /// Declares that the previous process had clients, which may be waiting to resend requests.
   void expect_reconnection() { is_reconnection_expected_ = true; }
 
-  void set_policy(const pb::FlowPolicy& policy);
+  void set_limits(const Limits& limits);
+  FlowMeter& get_meter() { return meter_; }
   LimitGate& get_gate() { return gate_; }
   const LimitGate& get_gate() const { return gate_; }
 
@@ -53,7 +54,8 @@ class RequestPipeline final : public nbd::Backend {
     nbd::Request request;
     RequestCost cost;
     Time arrival_time;
-    FlowMeter::Dispatch dispatch;
+    Time overdue_time;
+    Time dispatch_time;
     DiskReply reply;
   };
   using Queue = std::list<Entry>;
@@ -69,12 +71,14 @@ class RequestPipeline final : public nbd::Backend {
   void handle_probe_result(IoResult result);
   /// Like `pass_limiter`, and also requires the lease of a limited disk.
   bool admit_reply(const Entry& entry);
-  void send_replies();
+  void send_replies(Time now);
   void fail_request(Queue& queue, Queue::iterator entry, const nbd::RequestError& error);
   void fail_fenced_requests();
   void fail_undispatched_requests(absl::FunctionRef<bool(const nbd::Request&)> predicate,
                                   const nbd::RequestError& error);
   void detect_overdue_requests(bool is_session_exclusive, Time now);
+  /// See `pb::FlowReport::wait_ms`.
+  Duration measure_wait(Time now) const;
   void add_flow_statistics(pb::FlowReport& report, Time now);
 
   HostContext& context_;

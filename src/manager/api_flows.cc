@@ -12,7 +12,8 @@ constexpr std::string_view kFlowOrders[] = {"name", "attention"};
 constexpr std::string_view kEventOrders[] = {"oldest", "newest"};
 /// Indexed by `pb::EventRecord::Type`.
 constexpr std::array<std::string_view, pb::EventRecord::Type_ARRAYSIZE> kEventTypes = {
-    "reservation_unmet", "server_down", "server_up", "leader_elected", "disk_force_attached"};
+    "reservation_unmet", "server_down",         "server_up",
+    "leader_elected",    "disk_force_attached", "reservation_unknown"};
 
 struct FlowRow {
   FlowRow(const LeaderState& state, DiskId id, const FlowActivity& activity)
@@ -28,8 +29,10 @@ struct FlowRow {
 };
 
 bool needs_more_attention(const FlowRow& left, const FlowRow& right) {
-  const auto order =
-      std::pair(left.status.state, right.iops) <=> std::pair(right.status.state, left.iops);
+  const auto get_rank = [](const FlowRow& row) {
+    return std::tuple(row.status.state, -std::floor(row.status.wait_seconds), -row.iops);
+  };
+  const auto order = get_rank(left) <=> get_rank(right);
   return order != 0 ? order < 0 : left.disk->name() < right.disk->name();
 }
 
@@ -45,6 +48,10 @@ Json describe_flow(const LeaderState& state, const FlowRow& row) {
   item["iops"] = round_rate(row.iops);
   item["device_iops"] = row.status.has_rates() ? round_rate(row.flow->device_iops) : 0;
   item["bytes_per_second"] = row.status.has_rates() ? round_rate(row.flow->bytes_per_second) : 0;
+  item["wait_seconds"] = row.status.wait_seconds;
+  if (row.status.has_rates()) {
+    item["reservation"] = static_cast<uint64_t>(row.flow->reservation);
+  }
   item["policy"] = make_nullable(row.disk->policy_name());
   return item;
 }

@@ -42,6 +42,8 @@ Result<Json> show_status(const ApiCall& call) {
               {"coordinator_count", status.coordinator_count},
               {"coordinators_connected", status.connected_coordinator_count},
               {"disk_count", state.catalog.get_disks().size()},
+              {"longest_wait_seconds", status.longest_wait_seconds},
+              {"stalled_flows", status.stalled_flow_count},
               {"flows", std::move(flow_counts)}};
 }
 

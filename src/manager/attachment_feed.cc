@@ -105,6 +105,13 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   attachment.set_attach_epoch(disk.attach_epoch());
   attachment.set_revision(catalog_.get_attachment_revision(disk));
   *attachment.mutable_policy() = catalog_.get_enforced_rates(disk);
+  attachment.set_event_token(compute_event_token(secret_, disk.id(), disk.name(), host));
+  if (const uint64_t reservation = catalog_.get_configured_rates(disk).reservation();
+      reservation > 0 && catalog_.is_aggregated(disk)) {
+    pb::SharedReservation& shared = *attachment.mutable_shared_reservation();
+    shared.set_policy_token(compute_policy_token(secret_, disk.policy_name()));
+    shared.set_reservation(reservation);
+  }
   if (!is_owner || is_held) {
     attachment.set_is_standby(true);
     return;

@@ -1,6 +1,7 @@
 #include "manager/event_log.h"
 
 #include "manager/catalog_keys.h"
+#include "protocol/attachment_token.h"
 
 namespace flowdisk {
 namespace {
@@ -11,12 +12,12 @@ constexpr size_t kMaxBatchEventCount = kMaxLeaderMutations / 2;
 
 }  // namespace
 
-EventLog::EventLog(EventLoop& loop, Leadership& leadership, const Catalog& catalog,
-                   PeerTable& peers, std::map<uint64_t, pb::EventRecord> events)
+EventLog::EventLog(EventLoop& loop, Leadership& leadership, PeerTable& peers, std::string secret,
+                   std::map<uint64_t, pb::EventRecord> events)
     : loop_(loop),
       leadership_(leadership),
-      catalog_(catalog),
       peers_(peers),
+      secret_(std::move(secret)),
       events_(std::move(events)),
       next_sequence_(events_.empty() ? 1 : events_.rbegin()->first + 1) {
   for (const auto& [sequence, event] : events_) {
@@ -28,37 +29,71 @@ EventLog::EventLog(EventLoop& loop, Leadership& leadership, const Catalog& catal
 
 void EventLog::add_event(pb::EventRecord::Type type, const std::string& node_name,
                          std::string message, const std::string& disk_name) {
+  pb::EventRecord event = make_event(type, loop_.now(), node_name, disk_name);
+  event.set_message(std::move(message));
+  queue_event(std::move(event));
+  commit_batch();
+}
+
+void EventLog::add_host_loss(const FlowActivity& flow) {
+  const pb::DiskRecord& disk = *flow.disk;
+  pb::EventRecord event = make_event(pb::EventRecord::RESERVATION_UNKNOWN, flow.host->report_time,
+                                     disk.host(), disk.name());
+  if (flow.unmet_cause != pb::CAUSE_NONE) {
+    pb::EventRecord miss = event;
+    miss.set_type(pb::EventRecord::RESERVATION_UNMET);
+    pb::UnmetEvent& unmet = *miss.mutable_unmet();
+    unmet.set_id(loop_.generate_random());
+    unmet.set_delivered_units(flow.unmet_rate);
+    unmet.set_reservation(static_cast<uint64_t>(flow.reservation));
+    unmet.set_cause(flow.unmet_cause);
+    queue_event(std::move(miss));
+  }
+  event.set_message(fmt::format("host {} stopped reporting while disk {} used its reservation",
+                                disk.host(), disk.name()));
+  queue_event(std::move(event));
+  commit_batch();
+}
+
+pb::EventRecord EventLog::make_event(pb::EventRecord::Type type, Time time,
+                                     const std::string& node_name,
+                                     const std::string& disk_name) const {
+  pb::EventRecord event;
+  event.set_type(type);
+  event.set_time_ms((loop_.get_wall_time() - (loop_.now() - time)).time_since_epoch() / 1ms);
+  event.set_node_name(node_name);
+  event.set_disk_name(disk_name);
+  return event;
+}
+
+void EventLog::queue_event(pb::EventRecord event) {
   if (queue_.size() >= kMaxEventCount) {
     return;
   }
-  pb::EventRecord& event = queue_.emplace_back();
-  event.set_type(type);
-  event.set_time_ms(loop_.get_wall_time().time_since_epoch() / 1ms);
-  event.set_node_name(node_name);
-  event.set_disk_name(disk_name);
-  event.set_message(std::move(message));
-  commit_batch();
+  if (event.has_unmet()) {
+    unmet_ids_[event.unmet().id()] = false;
+  }
+  queue_.push_back(std::move(event));
 }
 
 void EventLog::handle_report(const std::string& host, const pb::EventReport& report) {
   pb::ControlMessage reply;
   for (const pb::UnmetEvent& unmet : report.events()) {
-    const pb::DiskRecord* disk = catalog_.find_disk(unmet.disk());
-    const bool is_own = disk != nullptr && (host == disk->host() || host == disk->standby_host() ||
-                                            host == disk->previous_host());
+    const bool is_own = are_tokens_equal(
+        unmet.event_token(), compute_event_token(secret_, unmet.disk(), unmet.disk_name(), host));
     const bool* is_durable = find_value(unmet_ids_, unmet.id());
     if (!is_own || (is_durable != nullptr && *is_durable)) {
       reply.mutable_event_acknowledgement()->add_ids(unmet.id());
     } else if (is_durable == nullptr && queue_.size() < kMaxQueuedEventCount) {
-      unmet_ids_[unmet.id()] = false;
-      pb::EventRecord& event = queue_.emplace_back();
-      event.set_type(pb::EventRecord::RESERVATION_UNMET);
+      pb::EventRecord event =
+          make_event(pb::EventRecord::RESERVATION_UNMET, loop_.now(), host, unmet.disk_name());
       event.set_time_ms(unmet.time_ms());
-      event.set_node_name(host);
-      event.set_disk_name(disk->name());
-      *event.mutable_unmet() = unmet;
+      pb::UnmetEvent& stored = *event.mutable_unmet() = unmet;
+      stored.clear_disk_name();
+      stored.clear_event_token();
       // Unknown fields would let a host choose the size of the transaction.
-      event.mutable_unmet()->DiscardUnknownFields();
+      stored.DiscardUnknownFields();
+      queue_event(std::move(event));
     }
   }
   if (reply.has_event_acknowledgement()) {

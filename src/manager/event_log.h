@@ -4,8 +4,7 @@
 #include <deque>
 #include <map>
 
-#include "manager/catalog.h"
-#include "manager/leadership.h"
+#include "manager/flow_table.h"
 #include "manager/peer_table.h"
 
 namespace flowdisk {
@@ -14,7 +13,7 @@ inline constexpr size_t kMaxEventCount = 10'000;
 
 class EventLog {
  public:
-  EventLog(EventLoop& loop, Leadership& leadership, const Catalog& catalog, PeerTable& peers,
+  EventLog(EventLoop& loop, Leadership& leadership, PeerTable& peers, std::string secret,
            std::map<uint64_t, pb::EventRecord> events);
 
   /// Adds an event that the manager itself has observed.
@@ -23,6 +22,9 @@ class EventLog {
   /// Acknowledges each event once it is durable. Events beyond the queue's bound stay with the
   /// host.
   void handle_report(const std::string& host, const pb::EventReport& report);
+  /// For a reserved flow whose host has lost its connection. The host may be dead, so this records
+  /// the miss in its last report, if there is one, and that later windows are unknown.
+  void add_host_loss(const FlowActivity& flow);
 
   /// The durable events, by sequence number.
   const std::map<uint64_t, pb::EventRecord>& get_events() const { return events_; }
@@ -30,13 +32,18 @@ class EventLog {
   uint64_t get_unmet_count() const { return unmet_count_; }
 
  private:
+  /// `time` is on the loop's monotonic clock.
+  pb::EventRecord make_event(pb::EventRecord::Type type, Time time, const std::string& node_name,
+                             const std::string& disk_name) const;
+  /// Drops `event` while `kMaxEventCount` events wait for their commit.
+  void queue_event(pb::EventRecord event);
   void commit_batch();
   void handle_committed(size_t added_count, size_t removed_count);
 
   EventLoop& loop_;
   Leadership& leadership_;
-  const Catalog& catalog_;
   PeerTable& peers_;
+  const std::string secret_;
   std::map<uint64_t, pb::EventRecord> events_;
   std::deque<pb::EventRecord> queue_;
   /// The identifiers of the unmet events in `events_` and `queue_`, and whether each is durable.

@@ -30,6 +30,10 @@ std::string_view get_cause_name(pb::UnmetCause cause) {
       return "coordinator_capacity";
     case pb::CAUSE_HOST_STALLED:
       return "host_stalled";
+    case pb::CAUSE_LIMIT:
+      return "limit";
+    case pb::CAUSE_MANAGER_UNAVAILABLE:
+      return "manager_unavailable";
     default:
       return "none";
   }
@@ -39,14 +43,16 @@ FlowStatus get_flow_status(const LeaderState& state, DiskId disk, const FlowActi
   if (!state.flows.is_current(*flow.host)) {
     return {FlowState::kUnknown, "host_silent"};
   }
+  const double wait_seconds = flow.wait_ms / 1000.0;
   if (flow.is_active() && flow.unmet_cause != pb::CAUSE_NONE) {
-    return {FlowState::kUnmet, get_cause_name(flow.unmet_cause)};
+    return {FlowState::kUnmet, get_cause_name(flow.unmet_cause), wait_seconds};
   }
   if (!state.feed.is_serving(disk)) {
     return {FlowState::kUnknown, "not_serving"};
   }
-  return flow.is_active() ? FlowStatus{FlowState::kOk, get_throttle_name(flow.throttle)}
-                          : FlowStatus{FlowState::kIdle};
+  return flow.is_active()
+             ? FlowStatus{FlowState::kOk, get_throttle_name(flow.throttle), wait_seconds}
+             : FlowStatus{FlowState::kIdle};
 }
 
 }  // namespace flowdisk

@@ -13,9 +13,14 @@ enum class FlowState : uint8_t { kUnmet, kUnknown, kOk, kIdle };
 inline constexpr std::array<std::string_view, 4> kFlowStateNames = {"unmet", "unknown", "ok",
                                                                     "idle"};
 
+/// A flow is stalled while a request has waited this long, which is the bound of P3.
+inline constexpr double kStallSeconds = 10;
+
 struct FlowStatus {
   FlowState state = FlowState::kUnknown;
   std::string_view reason = "none";
+  /// The age of the oldest incomplete request, without its wait for the disk's own limits.
+  double wait_seconds = 0;
 
   /// Returns true if the flow's reported rates are current.
   bool has_rates() const { return state == FlowState::kOk || state == FlowState::kUnmet; }

@@ -54,6 +54,11 @@ FlowDemand apply_flow_report(FlowActivity& flow, const pb::FlowReport& report,
   flow.report_index = host.report_index;
   flow.throttle = report.throttle();
   flow.unmet_cause = report.unmet_cause();
+  flow.unmet_rate = static_cast<float>(report.unmet_rate());
+  flow.wait_ms = report.wait_ms();
+  if (report.reservation_share() > 0) {
+    flow.reservation = std::min<double>(report.reservation_share(), flow.policy_reservation);
+  }
 
   const bool is_throttled = report.throttle() == pb::FlowReport::THROTTLE_FAIR_SHARE ||
                             wait_us > period.seconds * 1e6 / 2;
@@ -111,6 +116,8 @@ void FlowTable::handle_disk_changed(const pb::DiskRecord* before, const pb::Disk
   flow.disk = after;
   const pb::FlowPolicy& rates = catalog_.get_enforced_rates(*after);
   flow.reservation = static_cast<double>(rates.reservation());
+  flow.policy_reservation =
+      static_cast<double>(catalog_.get_configured_rates(*after).reservation());
   flow.limit = static_cast<double>(rates.limit());
   flow.weight = rates.weight();
 }

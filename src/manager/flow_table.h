@@ -40,7 +40,9 @@ struct HostActivity {
 struct FlowActivity {
   const pb::DiskRecord* disk = nullptr;
   const HostActivity* host = nullptr;
+  /// Under an aggregated policy: the disk's latest part of `policy_reservation`.
   double reservation = 0;
+  double policy_reservation = 0;
   double limit = 0;
   double weight = 1;
 
@@ -52,6 +54,8 @@ struct FlowActivity {
   uint64_t wait_counter_us = 0;
   pb::FlowReport::Throttle throttle = pb::FlowReport::THROTTLE_NONE;
   pb::UnmetCause unmet_cause = pb::CAUSE_NONE;
+  float unmet_rate = 0;
+  uint32_t wait_ms = 0;
 
   /// Smoothed over about a second. Valid while the flow is active.
   double iops = 0;

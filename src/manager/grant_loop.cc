@@ -5,14 +5,14 @@
 namespace flowdisk {
 namespace {
 
-/// With the hosts' 250 ms between reports, this keeps a reaction under 500 ms.
+/// Hosts report a change within 250 ms, so this keeps a reaction under 500 ms.
 constexpr Duration kAllocationInterval = 125ms;
 /// A rate needs two reports. Before that, a new leader would take a saturated pool for an idle one.
 constexpr Duration kFirstAllocationDelay = 350ms;
 constexpr Duration kGrantValidity = 2s;
 constexpr Duration kGrantRefreshInterval = 500ms;
 /// A smaller relative change of a grant waits for the refresh.
-constexpr double kGrantTolerance = 0.02;
+constexpr double kGrantTolerance = 0.1;
 /// The weight, in device units, of the even spread that a host's measured shares start from.
 constexpr double kPriorUnits = 64;
 

@@ -14,7 +14,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
             {.on_connected = std::bind_front(&LeaderState::handle_connected, this),
              .on_disconnected = std::bind_front(&LeaderState::handle_disconnected, this),
              .on_message = std::bind_front(&LeaderState::handle_message, this)}),
-      events(loop, leadership, catalog, peers, std::move(stored.events)),
+      events(loop, leadership, peers, stored.secret, std::move(stored.events)),
       pool(loop, metadata, leadership, events, std::move(stored.map)),
       flows(loop, leadership, catalog, config.report_delay),
       feed(loop, catalog, peers, stored.secret),
@@ -30,16 +30,25 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
 
 void LeaderState::handle_connected(const Identity& peer) {
   if (peer.role == Role::kHost) {
-    flows.reset_host(peer.name);
+    // The connection may replace one whose end this manager has not seen.
+    handle_disconnected(peer);
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);
   }
 }
 
 void LeaderState::handle_disconnected(const Identity& peer) {
-  if (peer.role == Role::kHost) {
-    flows.reset_host(peer.name);
+  if (peer.role != Role::kHost) {
+    return;
   }
+  for (const DiskId disk : catalog.get_host_disks(peer.name)) {
+    const FlowActivity* flow = flows.find_flow(disk);
+    if (flow != nullptr && flow->disk->host() == peer.name && flow->is_active() &&
+        flow->reservation > 0) {
+      events.add_host_loss(*flow);
+    }
+  }
+  flows.reset_host(peer.name);
 }
 
 Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMessage& message) {

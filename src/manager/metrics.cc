@@ -59,6 +59,10 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
   metrics.add_sample("moving_groups", "Groups in a planned move.", status.groups.moving_count);
   metrics.add_sample("unmet_events_total", "Unmet reservation events that this leader has stored.",
                      state.events.get_unmet_count());
+  metrics.add_sample("longest_wait_seconds", "Age of the oldest request that waits for the pool.",
+                     status.longest_wait_seconds);
+  metrics.add_sample("stalled_flows", "Flows with a request that has waited over 10 s.",
+                     status.stalled_flow_count);
   for (size_t index = 0; index < kFlowStateNames.size(); ++index) {
     metrics.add_sample("flows", "Number of flows by status.", status.flow_counts[index],
                        {{"status", std::string(kFlowStateNames[index])}});
@@ -151,6 +155,17 @@ void add_flow_metrics(MetricSet& metrics, const LeaderState& state) {
   }
 }
 
+void add_wait_metrics(MetricSet& metrics, const LeaderState& state) {
+  size_t exported_count = 0;
+  for (const auto& [id, flow] : state.flows.get_flows()) {
+    const double wait_seconds = get_flow_status(state, id, flow).wait_seconds;
+    if (wait_seconds >= 1 && ++exported_count <= kMaxExportedFlowCount) {
+      metrics.add_sample("flow_wait_seconds", "Age of the flow's oldest waiting request, from 1 s.",
+                         wait_seconds, {{"disk", flow.disk->name()}, {"host", flow.disk->host()}});
+    }
+  }
+}
+
 }  // namespace
 
 std::string render_metrics(const LeaderState* state) {
@@ -161,6 +176,7 @@ std::string render_metrics(const LeaderState* state) {
     add_server_metrics(metrics, *state);
     add_client_metrics(metrics, *state);
     add_flow_metrics(metrics, *state);
+    add_wait_metrics(metrics, *state);
   }
   return metrics.serialize();
 }

@@ -47,6 +47,8 @@ void add_clients(const LeaderState& state, PoolStatus& status) {
   for (const auto& [disk, flow] : state.flows.get_flows()) {
     const FlowStatus flow_status = get_flow_status(state, disk, flow);
     ++status.flow_counts[std::to_underlying(flow_status.state)];
+    status.stalled_flow_count += flow_status.wait_seconds >= kStallSeconds ? 1 : 0;
+    status.longest_wait_seconds = std::max(status.longest_wait_seconds, flow_status.wait_seconds);
   }
 }
 
@@ -56,6 +58,7 @@ void add_counted_problems(PoolStatus& status) {
       {status.groups.degraded_count, "groups with fewer than two complete copies"},
       {status.flow_counts[std::to_underlying(FlowState::kUnmet)], "unmet reservations"},
       {status.flow_counts[std::to_underlying(FlowState::kUnknown)], "flows in an unknown state"},
+      {status.stalled_flow_count, "disks with a request that has waited over 10 s"},
       {status.host_count - status.connected_host_count, "disconnected hosts"},
       {status.redirected_host_count, "redirected hosts"},
       {status.coordinator_count - status.connected_coordinator_count, "disconnected coordinators"},

@@ -38,6 +38,8 @@ struct PoolStatus {
   size_t connected_coordinator_count = 0;
   /// Indexed by `FlowState`.
   std::array<size_t, kFlowStateNames.size()> flow_counts{};
+  size_t stalled_flow_count = 0;
+  double longest_wait_seconds = 0;
 };
 
 /// Omits removed servers.

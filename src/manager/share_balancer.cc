@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "manager/share_division.h"
-#include "qos/reservation_clock.h"
 
 namespace flowdisk {
 namespace {
@@ -139,14 +138,9 @@ ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
   if (flow != nullptr && flow->is_active()) {
     const bool is_limited = flow->throttle == pb::FlowReport::THROTTLE_LIMIT ||
                             flow->throttle == pb::FlowReport::THROTTLE_BANDWIDTH;
-    // Requests beyond the reservation may wait in the servers, which no throttle shows.
-    const bool exceeds_reservation = flow->throttle != pb::FlowReport::THROTTLE_NONE ||
-                                     flow->unmet_cause != pb::CAUSE_NONE ||
-                                     flow->iops > flow->reservation;
-    member.demand = {
-        estimate_demand(kLimitHeadroom * flow->iops, is_limited),
-        estimate_demand(kLimitHeadroom * flow->bytes_per_second, is_limited),
-        estimate_demand(std::ceil(kReservationMargin * flow->iops), exceeds_reservation)};
+    // The hosts divide the reservation by demand. Each disk starts from an even share.
+    member.demand = {estimate_demand(kLimitHeadroom * flow->iops, is_limited),
+                     estimate_demand(kLimitHeadroom * flow->bytes_per_second, is_limited), 0};
   }
   return member;
 }

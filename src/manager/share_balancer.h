@@ -1,4 +1,4 @@
-// Keeps the shares of each aggregated policy in line with its disks' demand.
+// Keeps the shares of each aggregated limit in line with its disks' demand.
 //
 // A share is an ordinary limit that the host stores and enforces by itself, so the policy's limit
 // holds with every manager down. journal/aggregated-policies.md compares the alternatives.

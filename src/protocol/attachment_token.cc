@@ -7,10 +7,9 @@
 #include "base/error.h"
 
 namespace flowdisk {
+namespace {
 
-std::string compute_attachment_token(std::string_view secret, DiskId disk, uint32_t attach_epoch,
-                                     std::string_view host_name) {
-  const std::string claim = fmt::format("attach-v1:{}:{}:{}", disk, attach_epoch, host_name);
+std::string sign_claim(std::string_view secret, const std::string& claim) {
   std::string token(SHA256_DIGEST_LENGTH, '\0');
   FLOWDISK_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
                       reinterpret_cast<const unsigned char*>(claim.data()), claim.size(),
@@ -18,9 +17,28 @@ std::string compute_attachment_token(std::string_view secret, DiskId disk, uint3
   return token;
 }
 
+}  // namespace
+
+std::string compute_attachment_token(std::string_view secret, DiskId disk, uint32_t attach_epoch,
+                                     std::string_view host_name) {
+  return sign_claim(secret, fmt::format("attach-v1:{}:{}:{}", disk, attach_epoch, host_name));
+}
+
 bool verify_attachment_token(std::string_view token, std::string_view secret, DiskId disk,
                              uint32_t attach_epoch, std::string_view host_name) {
-  const std::string expected = compute_attachment_token(secret, disk, attach_epoch, host_name);
+  return are_tokens_equal(token, compute_attachment_token(secret, disk, attach_epoch, host_name));
+}
+
+std::string compute_event_token(std::string_view secret, DiskId disk, std::string_view disk_name,
+                                std::string_view host_name) {
+  return sign_claim(secret, fmt::format("event-v1:{}:{}:{}", disk, disk_name, host_name));
+}
+
+std::string compute_policy_token(std::string_view secret, std::string_view policy_name) {
+  return sign_claim(secret, fmt::format("policy-v1:{}", policy_name));
+}
+
+bool are_tokens_equal(std::string_view token, std::string_view expected) {
   return token.size() == expected.size() &&
          CRYPTO_memcmp(token.data(), expected.data(), expected.size()) == 0;
 }

@@ -16,4 +16,12 @@ std::string compute_attachment_token(std::string_view secret, DiskId disk, uint3
 bool verify_attachment_token(std::string_view token, std::string_view secret, DiskId disk,
                              uint32_t attach_epoch, std::string_view host_name);
 
+/// Returns the token with which `host_name` proves to a manager that it has exported the disk.
+std::string compute_event_token(std::string_view secret, DiskId disk, std::string_view disk_name,
+                                std::string_view host_name);
+/// Returns the identifier of an aggregated policy that only a holder of `secret` can derive.
+std::string compute_policy_token(std::string_view secret, std::string_view policy_name);
+/// Compares in constant time.
+bool are_tokens_equal(std::string_view token, std::string_view expected);
+
 }  // namespace flowdisk

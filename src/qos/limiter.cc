@@ -6,28 +6,22 @@
 namespace flowdisk {
 namespace {
 
-constexpr Duration kBurst = 100ms;
-/// The ledger answers a burst with an equally long pause one window later. A flow whose
-/// reservation is near its limit can afford only this much.
-constexpr Duration kReservedBurst = 10ms;
 constexpr double kNearLimitFraction = 0.95;
 
 }  // namespace
 
 void Limiter::set_limits(const Limits& limits, Time now) {
-  const bool is_near_limit =
-      limits.units != 0 && limits.reserved_units > kNearLimitFraction * limits.units;
-  burst_ = is_near_limit ? kReservedBurst : kBurst;
+  is_tight_ = limits.units != 0 && limits.reserved_units > kNearLimitFraction * limits.units;
   is_limited_ = limits.units != 0 || limits.bytes != 0;
   Budgets& dispatch = stages_[std::to_underlying(Stage::kDispatch)];
   Budgets& reply = stages_[std::to_underlying(Stage::kReply)];
   // A flow near its limit dispatches one burst per window more than it replies. Completed requests
   // then wait for their reply, which hides a rise of the servers' latency.
-  const uint64_t extra_units = is_near_limit ? limits.units / (kPolicyWindow / kBurst) : 0;
-  dispatch.units.set_rate(limits.units + extra_units, extra_units > 0 ? kBurst : burst_, now);
-  dispatch.bytes.set_rate(limits.bytes, burst_, now);
-  reply.units.set_rate(limits.units, burst_, now);
-  reply.bytes.set_rate(limits.bytes, burst_, now);
+  const uint64_t extra_units = is_tight_ ? limits.units / (kPolicyWindow / kLimitBurst) : 0;
+  dispatch.units.set_rate(limits.units + extra_units, is_tight_ && extra_units == 0, now);
+  dispatch.bytes.set_rate(limits.bytes, /*is_tight=*/false, now);
+  reply.units.set_rate(limits.units, is_tight_, now);
+  reply.bytes.set_rate(limits.bytes, /*is_tight=*/false, now);
 }
 
 void Limiter::restart(Duration lead, Time now) {
@@ -56,6 +50,10 @@ void Limiter::postpone_replies(Time start_time, Time now) {
   budgets.bytes.postpone_charges(start_time, now);
 }
 
+void Limiter::confirm_replies(Time end_time, Time now) {
+  stages_[std::to_underlying(Stage::kReply)].units.confirm_charges(end_time, now);
+}
+
 Duration Limiter::compute_lead(Time now) const {
   const Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
   return std::max(budgets.units.compute_lead(now), budgets.bytes.compute_lead(now));
@@ -66,8 +64,9 @@ Duration Limiter::compute_max_lead(RequestCost cost) const {
     return Duration::zero();
   }
   const Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
-  return std::min(kLedgerWindow, burst_ + std::max(budgets.units.get_cost(cost.units),
-                                                   budgets.bytes.get_cost(cost.bytes)));
+  const Duration burst = kLimitBurst + (is_tight_ ? kLedgerWindow - kPolicyWindow : 0ms);
+  return std::min(kLedgerWindow, burst + std::max(budgets.units.get_cost(cost.units),
+                                                  budgets.bytes.get_cost(cost.bytes)));
 }
 
 }  // namespace flowdisk

@@ -16,7 +16,7 @@ struct RequestCost {
 struct Limits {
   uint64_t units = 0;
   uint64_t bytes = 0;
-  /// A reservation near the limit selects a smaller burst.
+  /// A reservation near the limit makes the budget tight.
   uint64_t reserved_units = 0;
 };
 
@@ -34,6 +34,8 @@ class Limiter {
 
   void set_limits(const Limits& limits, Time now);
   bool is_limited() const { return is_limited_; }
+  /// See `RateBudget::set_rate`.
+  bool is_tight() const { return is_tight_; }
   /// Starts empty after a predecessor whose lead (see `RateBudget`) is at most `lead`.
   void restart(Duration lead, Time now);
 
@@ -42,6 +44,8 @@ class Limiter {
   void charge(Stage stage, RequestCost cost, Time now);
   /// Counts the replies since `start_time` as sent at `now`.
   void postpone_replies(Time start_time, Time now);
+  /// Records that the client has seen the replies up to `end_time`.
+  void confirm_replies(Time end_time, Time now);
 
   /// Returns the lead of the replies so far.
   Duration compute_lead(Time now) const;
@@ -56,7 +60,7 @@ class Limiter {
 
   /// Indexed by `Stage`.
   std::array<Budgets, 2> stages_;
-  Duration burst_{};
+  bool is_tight_ = false;
   bool is_limited_ = false;
 };
 

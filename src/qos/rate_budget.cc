@@ -9,17 +9,24 @@ namespace {
 /// A whole budget, with room for floating-point rounding.
 constexpr double kFullFraction = 1 + 1e-11;
 constexpr int kHistoryStepCount = 1000;
+/// A confirmed charge expires after this time. The excess allows for a slewed clock.
+constexpr Duration kConfirmedWindow = kPolicyWindow + 3ms;
+/// A window lacks what was charged during the ledger's margin, which these two keep below 1% of the
+/// budget.
+constexpr double kPeakRateFactor = 1.2;
+constexpr Duration kPeakBurst = 5ms;
 
 }  // namespace
 
-void RateBudget::set_rate(uint64_t rate, Duration burst, Time now) {
-  burst_ = burst;
+void RateBudget::set_rate(uint64_t rate, bool is_tight, Time now) {
+  is_tight_ = is_tight;
   const uint64_t previous_rate = std::exchange(rate_, rate);
   if (previous_rate == 0 || rate == 0) {
     restart(Duration::zero(), now);
   } else if (rate > previous_rate) {
     const double ratio = static_cast<double>(previous_rate) / static_cast<double>(rate);
     pacing_time_ = now + from_seconds(to_seconds(pacing_time_ - now) * ratio);
+    peak_time_ = {};
     fill_history(ratio, Duration::zero(), now);
   }
   // After a decrease the ledger keeps its fractions, so the flow slows down without a pause.
@@ -29,6 +36,7 @@ void RateBudget::restart(Duration lead, Time now) {
   ledger_.clear();
   used_fraction_ = 0;
   pacing_time_ = now + lead;
+  peak_time_ = {};
   if (rate_ != 0) {
     fill_history(0, lead, now);
   }
@@ -41,8 +49,8 @@ Time RateBudget::get_release_time(uint64_t amount, Time arrival_time, Time now) 
   }
   expire_entries(now);
   const Duration cost = convert_to_duration(fraction);
-  Time release_time =
-      fraction > kFullFraction ? std::max(pacing_time_, arrival_time) + cost : pacing_time_;
+  Time release_time = fraction > kFullFraction ? std::max(pacing_time_, arrival_time) + cost
+                                               : std::max(pacing_time_, peak_time_);
   double excess = used_fraction_ + fraction - kFullFraction;
   for (auto entry = ledger_.begin(); excess > 0 && entry != ledger_.end(); ++entry) {
     excess -= entry->fraction;
@@ -59,8 +67,12 @@ void RateBudget::charge(uint64_t amount, Time now) {
   if (fraction > kFullFraction) {
     fraction = 1;
     pacing_time_ = now;
+  } else if (is_tight_) {
+    const double seconds = fraction * to_seconds(kConfirmedWindow);
+    pacing_time_ = std::max(pacing_time_, now - kLimitBurst) + from_seconds(seconds);
+    peak_time_ = std::max(peak_time_, now - kPeakBurst) + from_seconds(seconds / kPeakRateFactor);
   } else {
-    pacing_time_ = std::max(pacing_time_, now - burst_) + convert_to_duration(fraction);
+    pacing_time_ = std::max(pacing_time_, now - kLimitBurst) + convert_to_duration(fraction);
   }
   append_entry(now + kLedgerWindow, fraction);
 }
@@ -74,6 +86,15 @@ void RateBudget::postpone_charges(Time start_time, Time now) {
   if (fraction > 0) {
     used_fraction_ -= fraction;
     append_entry(now + kLedgerWindow, fraction);
+  }
+}
+
+void RateBudget::confirm_charges(Time end_time, Time now) {
+  const Time expiry = std::chrono::ceil<std::chrono::milliseconds>(now + kConfirmedWindow);
+  for (auto entry = ledger_.rbegin(); entry != ledger_.rend() && entry->expiry > expiry; ++entry) {
+    if (entry->expiry < end_time + kLedgerWindow + 1ms) {
+      entry->expiry = expiry;
+    }
   }
 }
 

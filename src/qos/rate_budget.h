@@ -13,6 +13,8 @@ inline constexpr Duration kPolicyWindow = 5s;
 /// One window's budget is spread over this time. The excess absorbs variation in the delay between
 /// a reply and the client's timestamp, and leaves a saturating flow 99.3% of its limit.
 inline constexpr Duration kLedgerWindow = kPolicyWindow + 35ms;
+/// Pacing keeps up to this much unused time as credit.
+inline constexpr Duration kLimitBurst = 100ms;
 
 /// Pacing spreads the requests evenly, and a sliding ledger keeps every window within the budget
 /// exactly. After a start or a raise, the ledger counts the part of the past window that the disk
@@ -22,8 +24,9 @@ inline constexpr Duration kLedgerWindow = kPolicyWindow + 35ms;
 /// successor that starts empty after that delay exceeds no window that spans both histories.
 class RateBudget {
  public:
-  /// `rate` is per second; 0 means none. Pacing keeps up to `burst` of unused time as credit.
-  void set_rate(uint64_t rate, Duration burst, Time now);
+  /// `rate` is per second; 0 means none. `is_tight` is for a flow that is owed nearly the whole
+  /// budget in every window. It is paced at 99.9%, and spends its credit gradually.
+  void set_rate(uint64_t rate, bool is_tight, Time now);
   /// Forgets the history, and starts empty after a predecessor whose lead is at most `lead`.
   void restart(Duration lead, Time now);
 
@@ -34,6 +37,8 @@ class RateBudget {
   void charge(uint64_t amount, Time now);
   /// Moves the charges since `start_time` to `now`.
   void postpone_charges(Time start_time, Time now);
+  /// Shortens the margin of the charges up to `end_time`, which the client has seen by `now`.
+  void confirm_charges(Time end_time, Time now);
 
   /// Returns the time in which the rate earns `amount`.
   Duration get_cost(uint64_t amount) const { return convert_to_duration(get_fraction(amount)); }
@@ -57,8 +62,10 @@ class RateBudget {
   void fill_history(double owned_fraction, Duration lead, Time now);
 
   uint64_t rate_ = 0;
-  Duration burst_{};
+  bool is_tight_ = false;
   Time pacing_time_;
+  /// The same for the peak rate of a tight budget.
+  Time peak_time_;
   /// At most one entry per millisecond.
   std::deque<Entry> ledger_;
   double used_fraction_ = 0;

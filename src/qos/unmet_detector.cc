@@ -24,6 +24,11 @@ constexpr int kTypicalLatencyFactor = 2;
 constexpr Duration kLatencyMargin = 500us;
 constexpr Duration kTransferTimePerUnit = 20us;
 
+/// Whole requests complete, so `units` may be short by one without any lack of service.
+bool is_short(uint64_t units, uint64_t request_units, double rate, Duration length) {
+  return units + request_units < rate * to_seconds(length);
+}
+
 }  // namespace
 
 void IdleLatencyEstimator::record_latency(Operation operation, Duration latency) {
@@ -42,9 +47,10 @@ void UnmetDetector::set_reservation(double reservation) {
       current_.max_depth == 0 ? reservation : std::min(current_.reservation, reservation);
 }
 
-Time UnmetDetector::record_dispatch(uint64_t units, Time now) {
+Time UnmetDetector::record_arrival(RequestCost cost, Time now) {
   advance_time(now);
-  outstanding_units_ += units;
+  outstanding_.units += cost.units;
+  outstanding_.bytes += cost.bytes;
   if (++depth_ > current_.max_depth) {
     current_.max_depth = depth_;
     current_.time_at_max_depth = {};
@@ -52,16 +58,18 @@ Time UnmetDetector::record_dispatch(uint64_t units, Time now) {
   if (reservation_ == 0) {
     return Time::max();
   }
-  const auto get_service_time = [this](uint64_t unit_count) {
-    return from_seconds(static_cast<double>(unit_count) / reservation_);
-  };
-  reference_time_ = std::min(std::max(reference_time_, now) + get_service_time(units),
-                             now + get_service_time(outstanding_units_));
-  return reference_time_ + kOverdueTolerance - estimate_client_wait(units, now);
+  reference_time_ = std::min(std::max(reference_time_, now) + compute_service_time(cost),
+                             now + compute_service_time(outstanding_));
+  return reference_time_ + kOverdueTolerance - estimate_client_wait(cost.units, now);
+}
+
+Duration UnmetDetector::compute_service_time(RequestCost cost) const {
+  return from_seconds(
+      std::max(cost.units / reservation_, bandwidth_ > 0 ? cost.bytes / bandwidth_ : 0));
 }
 
 Duration UnmetDetector::estimate_client_wait(uint64_t units, Time now) {
-  if (depth_ > queue_depth_ || (full_queue_ && ++full_queue_->dispatch_count > queue_depth_)) {
+  if (depth_ > queue_depth_ || (full_queue_ && ++full_queue_->arrival_count > queue_depth_)) {
     full_queue_.reset();
   }
   queue_depth_ = std::max(queue_depth_, depth_);
@@ -84,17 +92,19 @@ Duration UnmetDetector::estimate_client_wait(uint64_t units, Time now) {
   return {};
 }
 
-void UnmetDetector::record_completion(uint64_t units, Duration latency_allowance, Time now) {
+void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowance, Time now) {
   advance_time(now);
   if (2 * --depth_ < queue_depth_) {
     full_queue_.reset();
   }
   if (reservation_ > 0) {
-    history_.record_completion(units, now);
+    history_.record_completion(cost.units, now);
   }
-  outstanding_units_ -= units;
-  current_.completed_units += units;
-  current_.max_request_units = std::max(current_.max_request_units, units);
+  outstanding_.units -= cost.units;
+  outstanding_.bytes -= cost.bytes;
+  current_.completed_units += cost.units;
+  current_.completed_bytes += cost.bytes;
+  current_.max_request_units = std::max(current_.max_request_units, cost.units);
   current_.latency_allowance += latency_allowance;
 }
 
@@ -108,7 +118,7 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   }
   const Interval sum = sum_intervals(now);
   queue_depth_ = sum.max_depth;
-  mean_rate_ = std::min(reservation_, sum.completed_units / to_seconds(now - sum.start_time));
+  mean_rate_ = std::min(reservation_, sum.completed_units / to_seconds(now - sum.start_time + 1ns));
   update_backlog_lag();
   const size_t backlogged_count = std::ranges::count_if(
       intervals_, [&](const Interval& interval) { return interval.is_backlogged(queue_depth_); });
@@ -119,7 +129,13 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
                              intervals_.front().is_backlogged(queue_depth_) &&
                              intervals_.back().is_backlogged(queue_depth_));
   const std::optional<double> shortfall = is_demanding ? find_shortfall(sum) : std::nullopt;
-  previous_reservation_ = mean_rate_ >= sum.reservation ? sum.reservation : 0;
+  // Under a bandwidth cap, windows with other request sizes are owed other rates.
+  const bool is_comparable =
+      sum.start_time <= now - kPolicyWindow && compute_owed_rate(sum) == sum.reservation;
+  previous_reservation_ = is_comparable && !is_short(sum.completed_units, sum.max_request_units,
+                                                     sum.reservation, now - sum.start_time)
+                              ? sum.reservation
+                              : 0;
   history_.erase_before(now - kPolicyWindow);
   return shortfall;
 }
@@ -136,8 +152,8 @@ void UnmetDetector::update_backlog_lag() {
   const bool has_demand_risen =
       ++backlog_interval_count_ > kBriefBacklogIntervalCount ||
       latest.completed_units > kRisenDemandFactor * mean_rate_ * to_seconds(length);
-  const double rate =
-      has_demand_risen ? latest.reservation : std::min(latest.reservation, mean_rate_);
+  const double owed_rate = compute_owed_rate(latest);
+  const double rate = has_demand_risen ? owed_rate : std::min(owed_rate, mean_rate_);
   backlog_lag_ = std::max(0ns, backlog_lag_ + length - from_seconds(latest.completed_units / rate));
   latest.has_overdue_request |=
       backlog_lag_ > kOverdueTolerance + from_seconds(latest.max_request_units / rate);
@@ -165,12 +181,14 @@ void UnmetDetector::advance_time(Time now) {
 }
 
 UnmetDetector::Interval UnmetDetector::sum_intervals(Time now) const {
-  Interval sum{.start_time = now - kPolicyWindow, .end_time = now, .reservation = reservation_};
+  Interval sum{.start_time = now, .end_time = now, .reservation = reservation_};
   for (const Interval& interval : intervals_) {
     if (interval.max_depth > 0) {
-      sum.start_time = std::min(sum.start_time, interval.start_time);
+      sum.start_time = std::min({sum.start_time, interval.start_time,
+                                 interval.has_resent_request ? now - kPolicyWindow : now});
       sum.reservation = std::min(sum.reservation, interval.reservation);
       sum.completed_units += interval.completed_units;
+      sum.completed_bytes += interval.completed_bytes;
       sum.max_request_units = std::max(sum.max_request_units, interval.max_request_units);
       sum.max_depth = std::max(sum.max_depth, interval.max_depth);
     }
@@ -178,19 +196,28 @@ UnmetDetector::Interval UnmetDetector::sum_intervals(Time now) const {
   return sum;
 }
 
+double UnmetDetector::compute_owed_rate(const Interval& interval) const {
+  if (bandwidth_ == 0 || interval.completed_bytes == 0) {
+    return interval.reservation;
+  }
+  return std::min(interval.reservation,
+                  bandwidth_ * interval.completed_units / interval.completed_bytes);
+}
+
 std::optional<double> UnmetDetector::find_shortfall(const Interval& sum) const {
-  // Whole requests complete, so a window may be short by one without any lack of service.
-  const auto is_short = [&](uint64_t units, double reservation, Duration length) {
-    return units + sum.max_request_units < reservation * to_seconds(length);
-  };
   const std::optional<uint64_t> lowest_units =
       history_.count_lowest_window(intervals_.back().start_time - kPolicyWindow, sum.end_time);
-  if (lowest_units &&
-      is_short(*lowest_units, std::min(sum.reservation, previous_reservation_), kPolicyWindow)) {
+  if (lowest_units && is_short(*lowest_units, sum.max_request_units,
+                               std::min(sum.reservation, previous_reservation_), kPolicyWindow)) {
     return *lowest_units / to_seconds(kPolicyWindow);
   }
   const Duration length = sum.end_time - sum.start_time;
-  if (is_short(sum.completed_units, sum.reservation, length)) {
+  // A flow's first requests are due only after the tolerance.
+  const Duration owed_length = length < kPolicyWindow ? length - kOverdueTolerance : length;
+  // A bandwidth cap can withhold one request at each end of the window.
+  const double owed_rate = compute_owed_rate(sum);
+  const uint64_t request_units = (owed_rate < sum.reservation ? 2 : 1) * sum.max_request_units;
+  if (is_short(sum.completed_units, request_units, owed_rate, owed_length)) {
     return sum.completed_units / to_seconds(length);
   }
   return std::nullopt;

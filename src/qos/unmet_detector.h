@@ -6,7 +6,7 @@
 //   estimated wait in a client whose queue is full; or
 // - the client kept its queue full, and would have completed more at the idle pool's latency.
 //
-// Requests count from the time at which the limiter releases them.
+// Requests count from their arrival to their reply, as they do for the client.
 #pragma once
 
 #include <array>
@@ -15,6 +15,7 @@
 
 #include "base/types.h"
 #include "qos/completion_history.h"
+#include "qos/limiter.h"
 
 namespace flowdisk {
 
@@ -40,17 +41,21 @@ class UnmetDetector {
 
   /// Units per second; 0 means none. A window is held to the lowest value in it.
   void set_reservation(double reservation);
+  /// The flow is owed at most this many bytes per second; 0 means no bound.
+  void set_bandwidth(double bandwidth) { bandwidth_ = bandwidth; }
 
   /// Returns the time after which the request is overdue.
-  Time record_dispatch(uint64_t units, Time now);
+  Time record_arrival(RequestCost cost, Time now);
   /// `latency_allowance` is from `IdleLatencyEstimator`.
-  void record_completion(uint64_t units, Duration latency_allowance, Time now);
+  void record_completion(RequestCost cost, Duration latency_allowance, Time now);
   /// Records that a request is overdue, complete or not.
   void record_overdue() { current_.has_overdue_request = true; }
+  /// Records a request that has waited for a previous agent process, for an unknown time.
+  void record_resend() { current_.has_overdue_request = current_.has_resent_request = true; }
 
   /// Ends the current interval. If the window that ends at `now` is a miss, returns its delivered
   /// units per second. Call it a few times per second while the flow is active, and before the
-  /// first dispatch after idle time.
+  /// first arrival after idle time.
   std::optional<double> evaluate_window(Time now);
 
  private:
@@ -59,6 +64,7 @@ class UnmetDetector {
     Time end_time;
     double reservation = 0;
     uint64_t completed_units = 0;
+    uint64_t completed_bytes = 0;
     uint64_t max_request_units = 0;
     uint32_t max_depth = 0;
     Duration time_at_max_depth{};
@@ -66,6 +72,7 @@ class UnmetDetector {
     Duration depth_integral{};
     Duration latency_allowance{};
     bool has_overdue_request = false;
+    bool has_resent_request = false;
 
     /// Returns true if the client kept `queue_depth` requests in flight, and they took longer than
     /// on an idle pool.
@@ -77,21 +84,26 @@ class UnmetDetector {
     /// When the latest request would have arrived at `mean_rate_`.
     Time expected_arrival_time;
     /// Since the queue was last full.
-    uint32_t dispatch_count = 0;
+    uint32_t arrival_count = 0;
   };
 
   void advance_time(Time now);
-  /// Returns how long the request that has just been dispatched may have waited in its client.
+  /// Returns the time that the dedicated device needs for `cost`.
+  Duration compute_service_time(RequestCost cost) const;
+  /// Returns how long the request that has just arrived may have waited in its client.
   Duration estimate_client_wait(uint64_t units, Time now);
   /// Detects a client whose queue is full for whole intervals, and whose demand may have risen.
   void update_backlog_lag();
-  /// Returns the sum of the active intervals, extended to a whole window.
+  /// Returns the reservation, as far as the bandwidth allows it at the interval's request sizes.
+  double compute_owed_rate(const Interval& interval) const;
+  /// Returns the sum of the active intervals, from the first one until `now`.
   Interval sum_intervals(Time now) const;
   /// Returns the units per second of the lowest window since the previous evaluation, if they are
   /// below the reservation.
   std::optional<double> find_shortfall(const Interval& sum) const;
 
   double reservation_ = 0;
+  double bandwidth_ = 0;
   std::deque<Interval> intervals_;
   Interval current_;
   Time last_event_time_;
@@ -108,7 +120,7 @@ class UnmetDetector {
   /// The reservation of the previous evaluation's window if that window delivered it, else 0.
   double previous_reservation_ = 0;
   uint32_t depth_ = 0;
-  uint64_t outstanding_units_ = 0;
+  RequestCost outstanding_;
 };
 
 }  // namespace flowdisk

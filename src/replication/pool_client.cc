@@ -32,6 +32,15 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   }
   std::optional<Time> get_last_failover_time() const override { return last_failover_time_; }
   void set_progress_callback(Task on_progress) override { on_progress_ = std::move(on_progress); }
+  void set_demands_callback(Callback<void(const pb::PolicyDemands&)> on_demands) override {
+    on_demands_ = std::move(on_demands);
+  }
+
+  void send_policy_demands(ServerId server, pb::PolicyDemands demands) override {
+    pb::ClientMessage message;
+    *message.mutable_policy_demands() = std::move(demands);
+    pool_.links[server]->send_message(message);
+  }
 
   std::unique_ptr<DiskSession> open_session(SessionOptions options) override {
     auto session = std::make_unique<ReplicatedSession>(pool_, std::move(options),
@@ -113,6 +122,12 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     pool_.links[server]->set_server(std::move(description), is_up);
   }
 
+  void handle_policy_demands(const pb::PolicyDemands& demands) override {
+    if (on_demands_) {
+      on_demands_(demands);
+    }
+  }
+
   void handle_route_change() override {
     for (ReplicatedSession* session : sessions_) {
       if (Replicator* replicator = session->get_replicator()) {
@@ -166,6 +181,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   std::optional<Time> last_failover_time_;
   Time next_ping_round_time_;
   Task on_progress_;
+  Callback<void(const pb::PolicyDemands&)> on_demands_;
   Timer map_timer_{pool_.loop, [this] { request_map(); }};
   Timer watermark_timer_{pool_.loop, [this] { send_watermarks(sessions_); }};
   Timer progress_timer_{pool_.loop, [this] { report_progress(); }};

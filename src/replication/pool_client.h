@@ -13,6 +13,7 @@
 #include "base/types.h"
 #include "placement/cluster_map.h"
 #include "placement/striping.h"
+#include "protocol/client.pb.h"
 #include "protocol/frame.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
@@ -144,6 +145,10 @@ class PoolClient {
   virtual std::optional<Time> get_last_failover_time() const = 0;
   /// Sets the task that runs after the map has changed or `outstanding_units` has dropped.
   virtual void set_progress_callback(Task on_progress) = 0;
+  /// The message or its answer may be lost.
+  virtual void send_policy_demands(ServerId server, pb::PolicyDemands demands) = 0;
+  /// Sets the receiver of the answers.
+  virtual void set_demands_callback(Callback<void(const pb::PolicyDemands&)> on_demands) = 0;
   /// Allowed before the map is known. At most one session per disk; each is destroyed before the
   /// client.
   virtual std::unique_ptr<DiskSession> open_session(SessionOptions options) = 0;

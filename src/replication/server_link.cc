@@ -192,6 +192,8 @@ Result<> ServerLink::handle_frame(const Route& route, Frame& frame) {
   if (message.has_notice()) {
     state_.is_full = message.notice().is_full();
     observer_.handle_reply(server_, message.notice().map_epoch());
+  } else if (message.has_policy_demands()) {
+    observer_.handle_policy_demands(message.policy_demands());
   } else if (message.has_open_reply()) {
     handle_open_reply(*message.mutable_open_reply());
   }

@@ -32,6 +32,7 @@ class ServerLink {
     /// The server answered a request or a ping.
     virtual void handle_reply(ServerId server, Epoch map_epoch) = 0;
     virtual Result<> handle_map_reply(const pb::MapReply& reply) = 0;
+    virtual void handle_policy_demands(const pb::PolicyDemands& demands) = 0;
     /// `ServerState::route` has changed.
     virtual void handle_route_change() = 0;
     /// Requests were outstanding on a route that failed.

@@ -112,6 +112,13 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     io_.handle_overdue_report(*connection, message.overdue_report());
     return {};
   }
+  if (message.has_policy_demands() && !connection->host_name.empty()) {
+    pb::ClientMessage reply;
+    *reply.mutable_policy_demands() =
+        policy_demands_.exchange_demands(connection->host_name, message.policy_demands());
+    connection->send(MessageType::kClient, reply);
+    return {};
+  }
   return answer_client_message(context_, connection, message);
 }
 

@@ -6,6 +6,7 @@
 
 #include "forwarding/forwarder.h"
 #include "server/io_service.h"
+#include "server/policy_demand_table.h"
 
 namespace flowdisk {
 
@@ -37,6 +38,7 @@ class ConnectionTable {
   IoService& io_;
   PeerMonitor& monitor_;
   Forwarder forwarder_;
+  PolicyDemandTable policy_demands_{context_.loop};
   std::map<uint64_t, SharedConnection> connections_;
   uint64_t next_id_ = 0;
   Timer sweep_timer_{context_.loop, [this] { close_silent_connections(); }};

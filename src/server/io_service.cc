@@ -58,10 +58,12 @@ class IoService::Job final : public DeviceJob {
                : service_.check_request(request_, connection.host_name);
   }
 
+  /// A block status is also a host's probe of its ownership, which no evicted server may answer.
   bool check_lease() {
     return changes_data(request_.operation) ||
            service_.monitor_.check_read_lease(
-               service_.context_.maps.get_map().groups(request_.group), arrival_time_);
+               service_.context_.maps.get_map().groups(request_.group), arrival_time_,
+               request_.operation == Operation::kBlockStatus);
   }
 
   JobTag create_tag() const {

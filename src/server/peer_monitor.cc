@@ -59,12 +59,12 @@ bool PeerMonitor::is_responsive(ServerId server) const {
   return peers_[server].reply_time > round_time_ - get_failure_timeout();
 }
 
-bool PeerMonitor::check_read_lease(const pb::Group& group, Time time) {
+bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, bool needs_confirmation) {
+  const Time earliest_time = needs_confirmation ? time : time - read_lease_;
   bool is_valid = true;
   for (const pb::Member& member : group.members()) {
     Peer& peer = peers_[member.server()];
-    if (member.server() != context_.maps.get_own_id() &&
-        peer.confirmation_time < time - read_lease_) {
+    if (member.server() != context_.maps.get_own_id() && peer.confirmation_time < earliest_time) {
       is_valid = false;
       // One extra heartbeat per peer is in flight at most.
       if (peer.request_time <= peer.confirmation_time) {

@@ -53,8 +53,9 @@ class PeerMonitor {
   void record_dropped_request() { drop_time_ = context_.loop.now(); }
 
   /// Returns true if no later owner can have written to `group` before `time`. Otherwise asks the
-  /// other members for a confirmation.
-  bool check_read_lease(const pb::Group& group, Time time);
+  /// other members for a confirmation. With `needs_confirmation`, only one from after `time`
+  /// counts.
+  bool check_read_lease(const pb::Group& group, Time time, bool needs_confirmation);
   /// Records that the store's durable position now covers a host's write.
   void record_durable_write() { written_position_ = context_.store.get_durable_position(); }
   /// Copies the known durable positions into `map`. Returns true if one has grown.

@@ -96,5 +96,101 @@ TEST(AggregatedPolicy, GivesOneDemandingDiskTheWholeReservationInAStorm) {
   }
 }
 
+/// Three disks share a reservation of 4,000 in a storm, with every manager down. The parameter is
+/// the number of hosts that they are on.
+class AggregatedReservation : public testing::TestWithParam<size_t> {
+ protected:
+  static constexpr uint64_t kReservation = 4000;
+
+  AggregatedReservation() {
+    call_api_checked(
+        cluster, "POST", "/v1/policies",
+        {{"name", "tenant"}, {"type", "aggregated"}, {"reservation", kReservation}, {"weight", 1}});
+    for (size_t index = 0; index < 3; ++index) {
+      members.push_back(&cluster.add_disk({.host = index % GetParam(), .policy = "tenant"}));
+    }
+    for (size_t index = 0; index < 6; ++index) {
+      start_reads(cluster.add_disk({.host = index % 3}));
+    }
+    start_reads(*members[0]);
+    cluster.run_for(2s);
+    crash_managers(cluster);
+  }
+
+  static void start_reads(SimDisk& disk, double rate = 0) {
+    disk.start_workload(
+        {.rate = rate, .queue_depth = 64, .write_share = 0, .sizes = {{kSectorBytes}}});
+  }
+
+  /// Expects the members' rates in the next window, and that they add up to the reservation.
+  void expect_rates(const std::array<double, 3>& expected_rates) {
+    const check::Period period = cluster.run_period(5s);
+    double total_rate = 0;
+    for (size_t index = 0; index < members.size(); ++index) {
+      const double rate = members[index]->measure_period(period).units_per_second;
+      EXPECT_NEAR(rate, expected_rates[index], 0.05 * kReservation) << "disk " << index;
+      total_rate += rate;
+    }
+    EXPECT_GE(total_rate, kReservation);
+  }
+
+  SimCluster cluster{{.host_count = 3}};
+  std::vector<SimDisk*> members;
+};
+
+INSTANTIATE_TEST_SUITE_P(HostCounts, AggregatedReservation, testing::Values(1, 3));
+
+TEST_P(AggregatedReservation, FollowsDemandFromTheFirstWindowWithoutAManager) {
+  members[0]->stop_workloads();
+  cluster.run_for(1s);
+  start_reads(*members[1]);
+  expect_rates({0, 4000, 0});
+  start_reads(*members[2], 600);
+  expect_rates({0, 3400, 600});
+  start_reads(*members[0]);
+  expect_rates({1700, 1700, 600});
+  members[1]->stop_workloads();
+  expect_rates({3400, 0, 600});
+}
+
+TEST_P(AggregatedReservation, FollowsDemandWhicheverServerIsDown) {
+  for (size_t index = 0; index < cluster.get_servers().size(); ++index) {
+    cluster.get_server(index).crash();
+    members[index % 3]->stop_workloads();
+    SimDisk& disk = *members[(index + 1) % 3];
+    start_reads(disk);
+    cluster.run_for(2s);
+    EXPECT_GE(measure_rate(cluster, disk, 1s), kReservation) << "server " << index;
+    cluster.get_server(index).start();
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_map().servers(index).is_up(); }));
+    ASSERT_TRUE(cluster.wait_until_replicated());
+  }
+}
+
+TEST(AggregatedPolicy, ReportsAReservationThatAFrozenLimitShareWithholds) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, "limit", 2000);
+  call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"reservation", 1000}});
+  const auto& disks = cluster.get_disks();
+  disks[0]->start_workload(kSectorFlood);
+  cluster.run_for(8s);
+  crash_managers(cluster);
+  // The first disk still gets the policy's whole reservation.
+  disks[1]->start_workload(kSectorFlood);
+  cluster.run_for(20s);
+  disks[0]->stop_workloads();
+  cluster.run_for(7s);
+  cluster.get_manager(0).start();
+  cluster.run_for(12s);
+  double unmet_seconds = 0;
+  const Json page = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  for (const Json& event : page.at("items")) {
+    EXPECT_EQ(event.at("disk"), disks[1]->get_name());
+    EXPECT_EQ(event.at("cause"), "manager_unavailable");
+    unmet_seconds += event.at("duration_seconds").get<double>();
+  }
+  EXPECT_THAT(unmet_seconds, testing::AllOf(testing::Gt(1), testing::Lt(15)));
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

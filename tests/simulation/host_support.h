@@ -16,6 +16,13 @@ inline void crash_managers(SimCluster& cluster) {
   }
 }
 
+/// `node` is a `Node` or a `SimProcess`.
+void pause_node(SimCluster& cluster, auto& node, Duration duration) {
+  node.set_paused(true);
+  cluster.run_for(duration);
+  node.set_paused(false);
+}
+
 inline double measure_rate(SimCluster& cluster, const SimDisk& disk, Duration duration) {
   return disk.measure_period(cluster.run_period(duration)).units_per_second;
 }

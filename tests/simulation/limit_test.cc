@@ -1,5 +1,6 @@
 // P4, measured at the NBD clients.
 #include "check/limits.h"
+#include "check/reservations.h"
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
@@ -40,6 +41,55 @@ TEST(LimitSlow, ReservationEqualToTheLimitHoldsBothBounds) {
     EXPECT_GE(disk->measure_period(period).units_per_second, 0.99 * disk->get_record().info.limit);
   }
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
+/// Disks whose reservation equals their limit. The parameter tells whether a pause hits their
+/// clients or their agent.
+class ReservationAtTheLimit : public testing::TestWithParam<bool> {
+ protected:
+  ReservationAtTheLimit() {
+    for (const uint64_t rate : {500, 2000}) {
+      cluster.add_disk({.reservation = rate, .limit = rate});
+    }
+    cluster.run_for(6s);
+    for (const auto& disk : cluster.get_disks()) {
+      disk->start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});
+    }
+    cluster.run_for(6s);
+  }
+
+  void pause_process(Duration duration) {
+    if (GetParam()) {
+      pause_node(cluster, cluster.get_client_environment().process, duration);
+    } else {
+      pause_node(cluster, cluster.get_host(0), duration);
+    }
+  }
+
+  SimCluster cluster;
+};
+
+INSTANTIATE_TEST_SUITE_P(Limit, ReservationAtTheLimit, testing::Bool());
+
+TEST_P(ReservationAtTheLimit, MissesNoWindowAfterPausesOf35Milliseconds) {
+  // The period moves the pauses across the 100 ms steps of the check.
+  for (int index = 0; index < 5; ++index) {
+    pause_process(35ms);
+    cluster.run_for(1785ms);
+  }
+  cluster.run_for(11s);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
+TEST_P(ReservationAtTheLimit, MakesUpForALongerPause) {
+  pause_process(80ms);
+  cluster.run_for(11s);
+  for (const auto& disk : cluster.get_disks()) {
+    const check::DiskRecord& record = disk->get_record();
+    const check::WindowScores scores = check::score_windows(cluster.get_plan(), record);
+    EXPECT_LE(check::check_reservation(cluster.get_plan(), record.info, scores).missed_count, 5);
+    EXPECT_EQ(check::check_limits(record).exceeded_count, 0);
+  }
 }
 
 TEST(Limit, NoBurstFollowsIdleTimeAnAgentPauseOrAPathStall) {

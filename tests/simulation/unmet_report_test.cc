@@ -172,6 +172,168 @@ TEST_F(UnmetReport, EventCoversTheWholeStallOfAHost) {
   EXPECT_NEAR(events.at("items").at(0).at("duration_seconds").get<double>(), 20, 0.5);
 }
 
+TEST_F(UnmetReport, RepliesThatWaitForTheOwnershipLeaseCount) {
+  SimDisk& disk = cluster.add_disk({.reservation = 300, .limit = 400});
+  disk.start_workload({.queue_depth = 32, .write_share = 1, .sizes = {{8 * kKiB}, {32 * kKiB}}});
+  cluster.run_for(8s);
+  // Requests stall for longer than the lease, and then the probe is slow.
+  const double end_seconds = cluster.get_seconds() + 1.22;
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = [&](const Identity&, const Frame& frame) -> Duration {
+      if (frame.type != MessageType::kIoRequest) {
+        return kDeliverFrame;
+      }
+      return frame.decode<IoRequest>()->operation == Operation::kBlockStatus ? 150ms
+                                                                             : kDeliverFrame;
+    };
+    server->device.set_stuck(true);
+  }
+  cluster.run_for(1220ms);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->device.set_stuck(false);
+  }
+  cluster.run_for(7s);
+  ASSERT_LT(disk.measure_period({end_seconds - 4.85, end_seconds + 0.15}).units_per_second, 298);
+  EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
+}
+
+TEST_F(UnmetReport, ShortPauseOfADiskWhoseReservationEqualsItsLimit) {
+  cluster.add_disk({.reservation = 500, .limit = 500}).start_workload(kSectorFlood);
+  cluster.run_for(8s);
+  pause_node(cluster, cluster.get_host(0), 80ms);
+  cluster.run_for(7s);
+  EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("limit")));
+}
+
+TEST_F(UnmetReport, DisksAtTheirOwnLimitsAreNotUnmet) {
+  cluster.add_disk({.reservation = 1000, .bandwidth = kMiB})
+      .start_workload({.sizes = {{4 * kKiB}, {64 * kKiB}}});
+  cluster.add_disk({.reservation = 300, .limit = 300})
+      .start_workload({.sizes = {{4 * kKiB}, {64 * kKiB}}});
+  cluster.add_disk({.reservation = 10, .limit = 10})
+      .start_workload({.queue_depth = 2, .sizes = {{kMiB}}});
+  cluster.run_for(40s);
+  EXPECT_THAT(call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet").at("items"),
+              IsEmpty());
+}
+
+TEST_F(UnmetReport, StallOfAnUnreservedDiskShowsInStatusAndMetrics) {
+  cluster.add_disk({.name = "stalled"}).start_workload({.rate = 10});
+  cluster.add_disk({.name = "throttled", .host = 1, .limit = 1}).start_workload(kSectorFlood);
+  cluster.run_for(1s);
+  for (const auto& node : cluster.get_nodes()) {
+    if (!node->get_name().starts_with("manager")) {
+      cluster.get_network().block_both_ways({"host-0", node->get_name()});
+    }
+  }
+  cluster.run_for(12s);
+  const auto status = call_api_checked(cluster, "GET", "/v1/status");
+  EXPECT_EQ(status.at("health"), "degraded");
+  EXPECT_EQ(status.at("stalled_flows"), 1);
+  EXPECT_NEAR(status.at("longest_wait_seconds").get<double>(), 11.6, 0.4);
+  const auto flows = call_api_checked(cluster, "GET", "/v1/flows?order=attention").at("items");
+  EXPECT_GT(flows.at(0).at("wait_seconds"), 11);
+  EXPECT_LT(flows.at(1).at("wait_seconds"), 0.1);
+  EXPECT_THAT(
+      call_api_checked(cluster, "GET", "/metrics").get<std::string>(),
+      testing::HasSubstr(R"(flowdisk_flow_wait_seconds{disk="stalled",host="host-0"} 11.)"));
+  cluster.get_network().heal_all();
+  cluster.run_for(4s);
+  EXPECT_EQ(call_api_checked(cluster, "GET", "/v1/status").at("stalled_flows"), 0);
+}
+
+TEST_F(UnmetReport, ManagerStoresTheMissOfAHostThatLosesPower) {
+  start_flow(1000, 800);
+  cluster.run_for(8s);
+  cluster.get_server(1).set_paused(true);
+  ASSERT_TRUE(cluster.wait_until([&] { return get_flow_state().starts_with("unmet"); }, 1s));
+  cluster.get_host(0).crash(CrashKind::kPowerLoss);
+  cluster.run_for(3s);
+  EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
+}
+
+TEST_F(UnmetReport, MissSurvivesAPowerLossOfItsHostWhileTheManagerIsDown) {
+  start_flow(1000, 800);
+  cluster.run_for(8s);
+  crash_managers(cluster);
+  pause_node(cluster, cluster.get_server(1), 400ms);
+  cluster.get_host(0).crash(CrashKind::kPowerLoss);
+  cluster.get_disks()[0]->close_clients(cluster.get_host(0).config.socket_directory);
+  cluster.get_host(0).start();
+  cluster.get_manager(0).start();
+  cluster.run_for(8s);
+  EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
+}
+
+TEST_F(UnmetReport, SilentHostLeavesAnUnknownEventForEachActiveReservation) {
+  const SimDisk& disk = start_flow(1000, 800);
+  cluster.add_disk({.reservation = 100});
+  cluster.add_disk().start_workload({.rate = 100});
+  cluster.run_for(2s);
+  cluster.get_network().block_both_ways({"host-0", "manager-0"});
+  cluster.run_for(3s);
+  const auto page = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unknown");
+  ASSERT_EQ(page.at("items").size(), 1);
+  EXPECT_EQ(page.at("items").at(0).at("disk"), disk.get_name());
+  EXPECT_THAT(list_event_causes(), IsEmpty());
+}
+
+TEST_F(UnmetReport, EventOfAFormerHostIsStoredAfterTheDiskIsDeleted) {
+  SimDisk& disk = start_flow(1000, 800);
+  cluster.run_for(2s);
+  cluster.get_network().block_both_ways({"host-0", "manager-0"});
+  pause_node(cluster, cluster.get_server(1), 1s);
+  cluster.stop_workloads();
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  call_api_checked(cluster, "POST", "/v1/disks/" + disk.get_name() + "/detach");
+  call_api_checked(cluster, "DELETE", "/v1/disks/" + disk.get_name());
+  ASSERT_THAT(list_event_causes(), IsEmpty());
+  cluster.get_network().heal_all();
+  cluster.run_for(6s);
+  EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
+}
+
+/// Expects an event for each disk that missed a window, and none for a disk without a delay.
+void expect_agreement(SimCluster& cluster) {
+  for (const auto& disk : cluster.get_disks()) {
+    const auto result =
+        check::check_reservation(cluster.get_plan(), disk->get_record().info,
+                                 check::score_windows(cluster.get_plan(), disk->get_record()));
+    const bool is_reported =
+        !call_api_checked(cluster, "GET", "/v1/events?disk=" + disk->get_name())
+             .at("items")
+             .empty();
+    EXPECT_TRUE(is_reported || result.missed_count == 0)
+        << disk->get_name() << " got " << result.lowest_ratio;
+    const Duration max_latency = disk->measure_period({0, cluster.get_seconds()}).max_latency;
+    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms) << disk->get_name();
+  }
+}
+
+/// The parameter is the seed.
+class LimitedUnmetAgreement : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LimitedUnmetAgreement, testing::Range(1, 5));
+
+TEST_P(LimitedUnmetAgreement, EventsMatchTheClientsRecordOfTwoStalls) {
+  SimCluster cluster({.seed = static_cast<uint64_t>(GetParam())});
+  for (const uint64_t limit : {300, 320, 340, 360, 380, 400}) {
+    cluster.add_disk({.reservation = 300, .limit = limit});
+  }
+  cluster.run_for(6s);
+  for (const auto& disk : cluster.get_disks()) {
+    disk->start_workload({.queue_depth = 32, .sizes = {{8 * kKiB}, {16 * kKiB}, {32 * kKiB}}});
+  }
+  cluster.run_for(6s);
+  Random& random = cluster.get_simulation().get_random();
+  for (int index = 0; index < 2; ++index) {
+    pause_node(cluster, cluster.get_server(1), random.generate_duration({100ms, 900ms}));
+    cluster.run_for(random.generate_duration({1s, 5s}));
+  }
+  cluster.run_for(7s);
+  expect_agreement(cluster);
+}
+
 /// The parameter is the seed.
 class UnmetAgreement : public testing::TestWithParam<int> {};
 
@@ -202,18 +364,7 @@ TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
     }
     cluster.run_for(is_slow ? random.generate_duration({20ms, 1500ms}) : 7s);
   }
-  for (const auto& disk : cluster.get_disks()) {
-    const auto result =
-        check::check_reservation(cluster.get_plan(), disk->get_record().info,
-                                 check::score_windows(cluster.get_plan(), disk->get_record()));
-    const bool is_reported =
-        !call_api_checked(cluster, "GET", "/v1/events?disk=" + disk->get_name())
-             .at("items")
-             .empty();
-    EXPECT_TRUE(is_reported || result.missed_count == 0) << disk->get_name();
-    const Duration max_latency = disk->measure_period({0, cluster.get_seconds()}).max_latency;
-    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms) << disk->get_name();
-  }
+  expect_agreement(cluster);
 }
 
 }  // namespace

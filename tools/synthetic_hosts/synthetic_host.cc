@@ -18,7 +18,8 @@ SyntheticHost::SyntheticHost(EventLoop& loop, Network& network, std::vector<Node
       report_time_(loop.now()),
       link_(create_manager_link(
           loop, network, std::move(managers),
-          {.on_message = std::bind_front(&SyntheticHost::handle_message, this)})) {
+          {.on_connected = [this] { filter_ = {}; },
+           .on_message = std::bind_front(&SyntheticHost::handle_message, this)})) {
   // Real hosts do not report in phase, so the manager wakes up for each report.
   report_timer_.start_after(loop.generate_jitter(kReportInterval));
 }
@@ -142,7 +143,9 @@ void SyntheticHost::send_report() {
   if (!forwarder_name.empty()) {
     report.add_forwarder_names(forwarder_name);
   }
-  link_->send(message);
+  if (filter_.admit_report(report)) {
+    link_->send(message);
+  }
 }
 
 }  // namespace flowdisk

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "protocol/manager_link.h"
+#include "protocol/report_filter.h"
 
 namespace flowdisk {
 
@@ -62,6 +63,7 @@ class SyntheticHost {
   std::vector<pb::AttachmentUpdate> held_updates_;
   Time report_time_;
   Timer report_timer_{loop_, [this] { send_report(); }};
+  ReportFilter filter_;
   std::unique_ptr<ManagerLink> link_;
 };
 

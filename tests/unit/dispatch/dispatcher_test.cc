@@ -37,6 +37,8 @@ class FakePool final : public PoolClient {
   const ServerState& get_server_state(ServerId server) const override { return states[server]; }
   std::optional<Time> get_last_failover_time() const override { return {}; }
   void set_progress_callback(Task task) override { on_progress = std::move(task); }
+  void send_policy_demands(ServerId /*server*/, pb::PolicyDemands /*demands*/) override {}
+  void set_demands_callback(Callback<void(const pb::PolicyDemands&)> /*on_demands*/) override {}
   std::unique_ptr<DiskSession> open_session(SessionOptions) override { return nullptr; }
 
   pb::ClusterMap map =

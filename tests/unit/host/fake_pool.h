@@ -87,6 +87,8 @@ class FakePool final : public PoolClient {
   const ServerState& get_server_state(ServerId /*server*/) const override { return server_; }
   std::optional<Time> get_last_failover_time() const override { return std::nullopt; }
   void set_progress_callback(Task on_progress) override { on_progress_ = std::move(on_progress); }
+  void send_policy_demands(ServerId /*server*/, pb::PolicyDemands /*demands*/) override {}
+  void set_demands_callback(Callback<void(const pb::PolicyDemands&)> /*on_demands*/) override {}
   std::unique_ptr<DiskSession> open_session(SessionOptions options) override {
     return std::make_unique<FakeSession>(loop_, state_, std::move(options), on_progress_);
   }

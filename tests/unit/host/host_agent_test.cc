@@ -345,14 +345,17 @@ TEST_F(HostAgentTest, KeepsUnmetEventsThroughARestartUntilTheyAreAcknowledged) {
   restart_agent();
   manager.emplace(peer_process, *peer_network);
   simulation.run_for(2s);
-  ASSERT_EQ(manager->events.size(), 1);
-  const pb::UnmetEvent event = std::exchange(manager->events, {}).begin()->second;
-  EXPECT_EQ(event.disk(), 7);
-  EXPECT_EQ(event.reservation(), 100);
+  // The run's first event, and the windows from that until the restart.
+  ASSERT_EQ(manager->events.size(), 2);
+  const auto events = std::exchange(manager->events, {});
   simulation.run_for(3s);
-  EXPECT_EQ(manager->events.erase(event.id()), 1);
   pb::ControlMessage message;
-  message.mutable_event_acknowledgement()->add_ids(event.id());
+  for (const auto& [id, event] : events) {
+    EXPECT_EQ(event.disk(), 7);
+    EXPECT_EQ(event.reservation(), 100);
+    EXPECT_EQ(manager->events.erase(id), 1);
+    message.mutable_event_acknowledgement()->add_ids(id);
+  }
   manager->send_message(message);
   simulation.run_for(5s);
   EXPECT_TRUE(manager->events.empty());

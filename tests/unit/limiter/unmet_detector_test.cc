@@ -13,7 +13,7 @@ class UnmetDetectorTest : public testing::Test {
   UnmetDetectorTest() { detector.set_reservation(2000); }
 
   void submit_request(Task on_done) {
-    const Time overdue_time = detector.record_dispatch(1, simulation.now());
+    const Time overdue_time = detector.record_arrival({.units = 1}, simulation.now());
     pool_free_time = std::max(pool_free_time, simulation.now()) + service_time;
     const Duration jitter =
         latency * static_cast<int>(simulation.get_random().generate() % 50) / 100;
@@ -22,7 +22,7 @@ class UnmetDetectorTest : public testing::Test {
                              if (simulation.now() > overdue_time) {
                                detector.record_overdue();
                              }
-                             detector.record_completion(1, 1ms, simulation.now());
+                             detector.record_completion({.units = 1}, 1ms, simulation.now());
                              on_done();
                            });
   }

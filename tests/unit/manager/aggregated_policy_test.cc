@@ -54,7 +54,8 @@ TEST_F(AggregatedPolicy, MovesTheSharesToTheDemandingDisks) {
   demands["a"] = {5000};
   run_and_expect_limit(1500ms);
   EXPECT_GE(get_share("a").limit(), 0.95 * kLimit);
-  EXPECT_GE(get_share("a").reservation(), 570U);
+  EXPECT_EQ(get_share("a").reservation(), 200U);
+  EXPECT_EQ(get_host("a").find_attachment("a")->shared_reservation().reservation(), 600U);
   demands["b"] = {5000};
   run_and_expect_limit(1500ms);
   EXPECT_NEAR(get_share("b").limit(), 590, 10);

@@ -16,7 +16,10 @@ class Reporting : public ControlPlaneTest {
     for (uint64_t id = first_id; id < first_id + count; ++id) {
       pb::UnmetEvent& event = *message.mutable_event_report()->add_events();
       event.set_id(id);
-      event.set_disk(get_host("a").find_attachment("d")->disk());
+      const pb::Attachment& attachment = *get_host("a").find_attachment("d");
+      event.set_disk(attachment.disk());
+      event.set_disk_name(attachment.name());
+      event.set_event_token(attachment.event_token());
       event.set_time_ms(86'400'250);
       event.set_delivered_units(static_cast<double>(id));
       event.set_reservation(500);

@@ -1,0 +1,68 @@
+// P4 across a forced attach during which servers fail.
+#include "check/limits.h"
+#include "simulation/host_support.h"
+
+namespace flowdisk::sim {
+namespace {
+
+void expect_limit_held(SimDisk& disk) {
+  const check::LimitResult result = check::check_limits(disk.get_record());
+  EXPECT_EQ(result.exceeded_count, 0) << result.peak_ratio << " at " << result.peak_time;
+  EXPECT_GE(result.peak_ratio, 0.95);
+}
+
+/// The parameter is the number of milliseconds from the partition to the old owner's last read.
+class EvictedServer : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Limit, EvictedServer, testing::Range(1600, 2001, 50));
+
+TEST_P(EvictedServer, DoesNotRenewTheLeaseOfADeposedHost) {
+  SimCluster cluster({.layout = {.group_count = 1}});
+  // One window's budget is one fragment and two sectors.
+  SimDisk& disk = cluster.add_disk({.bandwidth = 13 * kKiB});
+  DiskClient& old_client = disk.get_client();
+  cluster.run_for(12s);
+  cluster.isolate_machines({"host-0", "server-0"});
+  const double read_seconds = cluster.get_seconds() + GetParam() / 1000.0;
+  for (int index = 0; index < 2; ++index) {
+    old_client.submit_request(check::RequestType::kRead, {0, kSectorBytes});
+  }
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  disk.start_workload({.write_share = 0, .sizes = {{kSectorBytes}}});
+  cluster.run_for(from_seconds(read_seconds - cluster.get_seconds()));
+  old_client.submit_request(check::RequestType::kRead, {0, kMaxFragmentBytes});
+  cluster.run_for(1ms);
+  pause_node(cluster, cluster.get_host(0), 990ms);
+  cluster.run_for(15s);
+  expect_limit_held(disk);
+}
+
+TEST(Limit, SuccessorWaitsForTheLeaseAfterItsLastGroupIsFenced) {
+  SimCluster cluster({.server_count = 5, .layout = {.group_count = 5}});
+  SimDisk& disk = cluster.add_disk({.limit = 2});
+  const uint64_t stripe_bytes = cluster.get_map().stripe_bytes();
+  const auto start_workloads = [&](uint64_t request_bytes) {
+    for (uint64_t stripe = 0; stripe < 5; ++stripe) {
+      disk.start_workload({.queue_depth = 1,
+                           .sizes = {{request_bytes}},
+                           .range = {stripe * stripe_bytes, stripe_bytes}});
+    }
+  };
+  start_workloads(kMaxFragmentBytes);
+  cluster.run_for(6s);
+  cluster.isolate_machines({"host-0", "server-0", "server-1"});
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  start_workloads(kUnitBytes);
+  cluster.run_for(6s);
+  // The old owner keeps one group for longer than the lease after the others are fenced.
+  ASSERT_GT(measure_rate(cluster, disk, 6s), 1);
+  cluster.get_network().heal_all();
+  for (const char* node : {"manager-0", "server-2", "server-3", "server-4"}) {
+    cluster.get_network().block_both_ways({"host-0", node});
+  }
+  cluster.run_for(15s);
+  expect_limit_held(disk);
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

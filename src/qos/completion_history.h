@@ -15,6 +15,8 @@ class CompletionHistory {
   void erase_before(Time time);
   /// Returns the fewest units in a policy window between the two times, if one fits.
   std::optional<uint64_t> count_lowest_window(Time start_time, Time end_time) const;
+  /// Returns the cumulative units. Exact if `time` is a multiple of 10 ms.
+  uint64_t count_units_before(Time time) const;
 
  private:
   struct Bucket {
@@ -22,8 +24,6 @@ class CompletionHistory {
     /// The cumulative units of the earlier buckets.
     uint64_t earlier_units;
   };
-
-  uint64_t count_units_before(Time time) const;
 
   /// Only those with a completion.
   std::deque<Bucket> buckets_;

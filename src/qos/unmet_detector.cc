@@ -19,6 +19,11 @@ constexpr double kShallowQueueMeanFraction = 0.85;
 /// completes this multiple of its mean rate.
 constexpr int kBriefBacklogIntervalCount = 2;
 constexpr double kRisenDemandFactor = 1.5;
+/// A client that holds requests sends one within this time of a completion.
+constexpr Duration kMaxRefillDelay = 10ms;
+/// Allows for the sockets' delay and for the error of an estimated arrival time.
+constexpr Duration kEstimatedOverdueTolerance = kOverdueTolerance - 7ms;
+constexpr Duration kLagSampleInterval = 10ms;
 /// The ratio of the idle pool's typical latency to its minimum.
 constexpr int kTypicalLatencyFactor = 2;
 constexpr Duration kLatencyMargin = 500us;
@@ -60,7 +65,8 @@ Time UnmetDetector::record_arrival(RequestCost cost, Time now) {
   }
   reference_time_ = std::min(std::max(reference_time_, now) + compute_service_time(cost),
                              now + compute_service_time(outstanding_));
-  return reference_time_ + kOverdueTolerance - estimate_client_wait(cost.units, now);
+  update_full_queue(now);
+  return reference_time_ + kOverdueTolerance;
 }
 
 Duration UnmetDetector::compute_service_time(RequestCost cost) const {
@@ -68,34 +74,59 @@ Duration UnmetDetector::compute_service_time(RequestCost cost) const {
       std::max(cost.units / reservation_, bandwidth_ > 0 ? cost.bytes / bandwidth_ : 0));
 }
 
-Duration UnmetDetector::estimate_client_wait(uint64_t units, Time now) {
-  if (depth_ > queue_depth_ || (full_queue_ && ++full_queue_->arrival_count > queue_depth_)) {
+void UnmetDetector::update_full_queue(Time now) {
+  if (depth_ > queue_depth_) {
+    queue_depth_ = depth_;
     full_queue_.reset();
   }
-  queue_depth_ = std::max(queue_depth_, depth_);
-  if (mean_rate_ == 0 || current_.depth_integral < current_.latency_allowance) {
-    full_queue_.reset();
-    return {};
-  }
-  const Time arrival_time =
-      full_queue_
-          ? std::min(now, full_queue_->expected_arrival_time + from_seconds(units / mean_rate_))
-          : now;
-  if (depth_ == queue_depth_ && depth_ >= kMinDeepQueueDepth) {
-    full_queue_ = FullQueuePeriod{arrival_time};
-    return now - arrival_time;
+  if (depth_ < std::max(queue_depth_, kMinDeepQueueDepth)) {
+    if (full_queue_ && ++full_queue_->arrival_count > queue_depth_) {
+      end_full_queue(now);
+    }
+  } else if (full_queue_) {
+    full_queue_->arrival_count = 0;
+  } else {
+    full_queue_ =
+        FullQueuePeriod{now, history_.count_units_before(Time::max()) + outstanding_.units};
   }
   if (full_queue_) {
-    full_queue_->expected_arrival_time = arrival_time;
+    full_queue_->vacancy_time.reset();
   }
-  // The gap before a request that does not fill the queue may be one between two batches.
-  return {};
+}
+
+void UnmetDetector::end_full_queue(Time end_time) {
+  const FullQueuePeriod period =
+      std::exchange(full_queue_, std::nullopt).value_or(FullQueuePeriod{});
+  const auto count_later_units = [&](Time time) {
+    return static_cast<int64_t>(history_.count_units_before(time) - period.earlier_units);
+  };
+  const Duration length = end_time - period.start_time;
+  const int64_t arrived_units =
+      count_later_units(Time::max()) + static_cast<int64_t>(outstanding_.units);
+  // A longer period is a backlog, which the intervals show.
+  if (arrived_units <= 0 || length >= kPolicyWindow || reservation_ == 0) {
+    return;
+  }
+  // The period's total demand is now known, and an even spread is the best estimate of its timing.
+  const double rate = std::min(reservation_, arrived_units / to_seconds(length + 1ns));
+  const double request_units = static_cast<double>(outstanding_.units) / std::max(depth_, 1U);
+  for (Time time = period.start_time - period.start_time.time_since_epoch() % kLagSampleInterval;
+       time < end_time; time += kLagSampleInterval) {
+    const int64_t units = count_later_units(time);
+    const Time oldest_arrival_time =
+        period.start_time + from_seconds((units + request_units) / rate);
+    current_.has_overdue_request |=
+        units >= 0 && time - oldest_arrival_time > kEstimatedOverdueTolerance;
+  }
 }
 
 void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowance, Time now) {
   advance_time(now);
-  if (2 * --depth_ < queue_depth_) {
-    full_queue_.reset();
+  --depth_;
+  if (full_queue_ && 2 * depth_ < queue_depth_) {
+    end_full_queue(now);
+  } else if (full_queue_ && !full_queue_->vacancy_time) {
+    full_queue_->vacancy_time = now;
   }
   if (reservation_ > 0) {
     history_.record_completion(cost.units, now);
@@ -178,6 +209,10 @@ void UnmetDetector::advance_time(Time now) {
   if (depth_ == current_.max_depth) {
     current_.time_at_max_depth += elapsed;
   }
+  if (full_queue_ && full_queue_->vacancy_time &&
+      now > *full_queue_->vacancy_time + kMaxRefillDelay) {
+    end_full_queue(*full_queue_->vacancy_time);
+  }
 }
 
 UnmetDetector::Interval UnmetDetector::sum_intervals(Time now) const {
@@ -212,12 +247,14 @@ std::optional<double> UnmetDetector::find_shortfall(const Interval& sum) const {
     return *lowest_units / to_seconds(kPolicyWindow);
   }
   const Duration length = sum.end_time - sum.start_time;
-  // A flow's first requests are due only after the tolerance.
-  const Duration owed_length = length < kPolicyWindow ? length - kOverdueTolerance : length;
-  // A bandwidth cap can withhold one request at each end of the window.
   const double owed_rate = compute_owed_rate(sum);
-  const uint64_t request_units = (owed_rate < sum.reservation ? 2 : 1) * sum.max_request_units;
-  if (is_short(sum.completed_units, request_units, owed_rate, owed_length)) {
+  const bool is_capped = owed_rate < sum.reservation;
+  // A flow's first requests are due only after the tolerance. A bandwidth cap can withhold its
+  // burst, and one request at each end of the window.
+  const Duration owed_length =
+      length - (length < kPolicyWindow ? kOverdueTolerance : 0ms) - (is_capped ? kLimitBurst : 0ms);
+  if (is_short(sum.completed_units, (is_capped ? 2 : 1) * sum.max_request_units, owed_rate,
+               owed_length)) {
     return sum.completed_units / to_seconds(length);
   }
   return std::nullopt;

@@ -81,8 +81,11 @@ class UnmetDetector {
 
   /// A period in which the client keeps refilling its queue to `queue_depth_`.
   struct FullQueuePeriod {
-    /// When the latest request would have arrived at `mean_rate_`.
-    Time expected_arrival_time;
+    Time start_time;
+    /// The cumulative units that had arrived by then.
+    uint64_t earlier_units = 0;
+    /// The first completion since the latest arrival.
+    std::optional<Time> vacancy_time;
     /// Since the queue was last full.
     uint32_t arrival_count = 0;
   };
@@ -90,8 +93,10 @@ class UnmetDetector {
   void advance_time(Time now);
   /// Returns the time that the dedicated device needs for `cost`.
   Duration compute_service_time(RequestCost cost) const;
-  /// Returns how long the request that has just arrived may have waited in its client.
-  Duration estimate_client_wait(uint64_t units, Time now);
+  /// Call it after an arrival.
+  void update_full_queue(Time now);
+  /// Detects requests that were overdue in their client, which held none at `end_time`.
+  void end_full_queue(Time end_time);
   /// Detects a client whose queue is full for whole intervals, and whose demand may have risen.
   void update_backlog_lag();
   /// Returns the reservation, as far as the bandwidth allows it at the interval's request sizes.

@@ -1,5 +1,6 @@
 // P4 across a forced attach during which servers fail.
 #include "check/limits.h"
+#include "placement/striping.h"
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
@@ -37,24 +38,29 @@ TEST_P(EvictedServer, DoesNotRenewTheLeaseOfADeposedHost) {
   expect_limit_held(disk);
 }
 
-TEST(Limit, SuccessorWaitsForTheLeaseAfterItsLastGroupIsFenced) {
+/// The parameter is the number of seconds for which one group cannot be fenced.
+class LateFence : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Limit, LateFence, testing::Range(12, 17));
+
+TEST_P(LateFence, SuccessorWaitsForTheLeaseAfterItsLastGroup) {
   SimCluster cluster({.server_count = 5, .layout = {.group_count = 5}});
   SimDisk& disk = cluster.add_disk({.limit = 2});
-  const uint64_t stripe_bytes = cluster.get_map().stripe_bytes();
-  const auto start_workloads = [&](uint64_t request_bytes) {
-    for (uint64_t stripe = 0; stripe < 5; ++stripe) {
-      disk.start_workload({.queue_depth = 1,
-                           .sizes = {{request_bytes}},
-                           .range = {stripe * stripe_bytes, stripe_bytes}});
+  const auto start_workload = [&](GroupId group, uint64_t request_bytes) {
+    const uint64_t stripe_bytes = cluster.get_map().stripe_bytes();
+    const Striping striping(disk.get_id(), cluster.get_map().groups_size(), stripe_bytes);
+    ByteRange range{0, request_bytes};
+    while (striping.locate_fragment(range).group != group) {
+      range.offset += stripe_bytes;
     }
+    disk.start_workload({.queue_depth = 1, .sizes = {{request_bytes}}, .range = range});
   };
-  start_workloads(kMaxFragmentBytes);
+  start_workload(0, kMaxFragmentBytes);
   cluster.run_for(6s);
   cluster.isolate_machines({"host-0", "server-0", "server-1"});
   ASSERT_TRUE(cluster.attach_disk(disk, 1));
-  start_workloads(kUnitBytes);
-  cluster.run_for(6s);
-  // The old owner keeps one group for longer than the lease after the others are fenced.
+  start_workload(2, kUnitBytes);
+  cluster.run_for(GetParam() * 1s - 6s);
   ASSERT_GT(measure_rate(cluster, disk, 6s), 1);
   cluster.get_network().heal_all();
   for (const char* node : {"manager-0", "server-2", "server-3", "server-4"}) {

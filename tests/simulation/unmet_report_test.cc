@@ -208,7 +208,7 @@ TEST_F(UnmetReport, ShortPauseOfADiskWhoseReservationEqualsItsLimit) {
 TEST_F(UnmetReport, DisksAtTheirOwnLimitsAreNotUnmet) {
   cluster.add_disk({.reservation = 1000, .bandwidth = kMiB})
       .start_workload({.sizes = {{4 * kKiB}, {64 * kKiB}}});
-  cluster.add_disk({.reservation = 300, .limit = 300})
+  cluster.add_disk({.reservation = 1000, .limit = 1000})
       .start_workload({.sizes = {{4 * kKiB}, {64 * kKiB}}});
   cluster.add_disk({.reservation = 10, .limit = 10})
       .start_workload({.queue_depth = 2, .sizes = {{kMiB}}});
@@ -339,7 +339,8 @@ class UnmetAgreement : public testing::TestWithParam<int> {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UnmetAgreement, testing::Range(1, 7));
 /// Brief full queues, and a shortfall between two evaluations.
-INSTANTIATE_TEST_SUITE_P(Marginal, UnmetAgreement, testing::Values(45, 109, 153, 219, 353));
+INSTANTIATE_TEST_SUITE_P(Marginal, UnmetAgreement,
+                         testing::Values(45, 109, 153, 219, 353, 596, 617));
 
 TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
   SimCluster cluster(

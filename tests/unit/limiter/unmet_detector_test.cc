@@ -112,6 +112,57 @@ TEST_F(UnmetDetectorTest, StallIsMetIfTheWindowStillDeliversTheReservation) {
   EXPECT_EQ(count_missed_windows(10s), 0);
 }
 
+/// A client of depth 16 that asks for 500 units per second, and whose pool is slow for 400 ms.
+/// No request is in the pool for 100 ms.
+class FullClientQueue : public UnmetDetectorTest {
+ protected:
+  /// `demand` and `pool_rate` apply while the pool is slow.
+  int count_reported_windows(double demand, double pool_rate) {
+    generate_request();
+    count_missed_windows(6s);
+    rate_ = demand;
+    service_time = from_seconds(1 / pool_rate);
+    simulation.schedule_after(400ms, [this] {
+      rate_ = 500;
+      service_time = 200us;
+    });
+    return count_missed_windows(2s);
+  }
+
+  Duration max_latency{};
+
+ private:
+  void generate_request() {
+    arrival_times_.push_back(simulation.now());
+    fill_queue();
+    simulation.schedule_after(from_seconds(1 / rate_), [this] { generate_request(); });
+  }
+
+  void fill_queue() {
+    for (; depth_ < 16 && !arrival_times_.empty(); ++depth_, arrival_times_.pop_front()) {
+      submit_request([this, arrival_time = arrival_times_.front()] {
+        max_latency = std::max(max_latency, simulation.now() - arrival_time);
+        --depth_;
+        fill_queue();
+      });
+    }
+  }
+
+  double rate_ = 500;
+  int depth_ = 0;
+  std::deque<Time> arrival_times_;
+};
+
+TEST_F(FullClientQueue, DemandAboveItsMeanIsUnmetIfARequestWaitsTooLong) {
+  EXPECT_GT(count_reported_windows(600, 420), 0);
+  EXPECT_GT(max_latency, kOverdueTolerance);
+}
+
+TEST_F(FullClientQueue, DemandBelowItsMeanIsMetIfNoRequestWaitsTooLong) {
+  EXPECT_EQ(count_reported_windows(400, 325), 0);
+  EXPECT_LT(max_latency, kOverdueTolerance);
+}
+
 TEST(CompletionHistory, FindsTheLowestWindowBetweenTwoEvaluations) {
   CompletionHistory history;
   const Time start_time(100s);

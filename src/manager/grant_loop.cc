@@ -10,7 +10,8 @@ constexpr Duration kAllocationInterval = 125ms;
 /// A rate needs two reports. Before that, a new leader would take a saturated pool for an idle one.
 constexpr Duration kFirstAllocationDelay = 350ms;
 constexpr Duration kGrantValidity = 2s;
-constexpr Duration kGrantRefreshInterval = 500ms;
+constexpr Duration kGrantRefreshInterval = 650ms;
+constexpr Duration kSteadyAllocationInterval = 375ms;
 /// A smaller relative change of a grant waits for the refresh.
 constexpr double kGrantTolerance = 0.1;
 /// The weight, in device units, of the even spread that a host's measured shares start from.
@@ -48,11 +49,11 @@ GrantLoop::GrantLoop(EventLoop& loop, const FlowTable& flows, const PoolMonitor&
                      PeerTable& peers, uint64_t leader_epoch)
     : loop_(loop), flows_(flows), pool_(pool), peers_(peers), leader_epoch_(leader_epoch) {}
 
-void GrantLoop::handle_demand_changed() {
+void GrantLoop::handle_report(bool is_steady) {
   if (next_allocation_time_ == Time{}) {
     next_allocation_time_ = loop_.now() + kFirstAllocationDelay;
   }
-  timer_.start_no_later_than(next_allocation_time_);
+  timer_.start_no_later_than(next_allocation_time_ + (is_steady ? kGrantRefreshInterval : 0ms));
 }
 
 std::vector<ResourceShare> GrantLoop::compute_shares(
@@ -113,7 +114,7 @@ void GrantLoop::allocate() {
     send_grant(*host_names[index], allocation.hosts[index].surplus_per_weight);
   }
   if (!demands.empty()) {
-    timer_.start_at(next_allocation_time_);
+    timer_.start_after(kSteadyAllocationInterval);
   }
 }
 

@@ -12,8 +12,8 @@ class GrantLoop {
   GrantLoop(EventLoop& loop, const FlowTable& flows, const PoolMonitor& pool, PeerTable& peers,
             uint64_t leader_epoch);
 
-  /// Schedules an allocation. Without reports the loop is idle.
-  void handle_demand_changed();
+  /// Schedules an allocation, soon unless the demand `is_steady`. Without reports the loop is idle.
+  void handle_report(bool is_steady);
   /// The host has lost any grant that was in flight.
   void handle_host_connected(const std::string& host) { sent_grants_.erase(host); }
   /// Below 1 in overload.

@@ -20,7 +20,8 @@ void log_replaced_connection(std::string_view name) {
 }
 
 PeerTable::PeerTable(EventLoop& loop, uint64_t leader_epoch, Callbacks callbacks)
-    : leader_epoch_(leader_epoch),
+    : loop_(loop),
+      leader_epoch_(leader_epoch),
       callbacks_(std::move(callbacks)),
       arena_block_(kArenaBlockBytes),
       tick_timer_(loop, [this] { handle_tick(); }) {
@@ -76,7 +77,7 @@ void PeerTable::send(Peer& peer, const pb::ControlMessage& message) {
   peer.is_overflowed |= peer.channel->get_queued_bytes() > kMaxQueuedBytes;
   if (!peer.is_overflowed) {
     peer.channel->send(MessageType::kControl, message);
-    peer.has_sent_since_tick = true;
+    peer.send_time = loop_.now();
   }
 }
 
@@ -103,10 +104,9 @@ void PeerTable::handle_tick() {
         entry = peers.erase(entry);
         continue;
       }
-      if (!peer.has_sent_since_tick) {
+      if (loop_.now() >= peer.send_time + kHeartbeatIdleTime) {
         send(peer, heartbeat);
       }
-      peer.has_sent_since_tick = false;
       ++entry;
     }
   }

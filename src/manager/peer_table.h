@@ -35,15 +35,16 @@ class PeerTable {
  private:
   struct Peer {
     std::unique_ptr<Channel> channel;
-    bool has_sent_since_tick = false;
+    Time send_time;
     bool is_overflowed = false;
     int silent_tick_count = 0;
   };
 
-  static void send(Peer& peer, const pb::ControlMessage& message);
+  void send(Peer& peer, const pb::ControlMessage& message);
   Result<> handle_frame(const Identity& identity, Peer& peer, const Frame& frame);
   void handle_tick();
 
+  EventLoop& loop_;
   const uint64_t leader_epoch_;
   Callbacks callbacks_;
   std::map<Role, NameMap<Peer>> peers_;

@@ -30,7 +30,7 @@ class ReconnectingManagerLink final : public ManagerLink {
   void send(const pb::ControlMessage& message) override {
     if (is_connected() && leader_->channel->get_queued_bytes() < kMaxQueuedBytes) {
       leader_->channel->send(MessageType::kControl, message);
-      has_sent_since_tick_ = true;
+      send_time_ = loop_.now();
     }
   }
 
@@ -115,12 +115,11 @@ class ReconnectingManagerLink final : public ManagerLink {
       disconnect(*leader_);
       return;
     }
-    if (!has_sent_since_tick_) {
+    if (loop_.now() >= send_time_ + kHeartbeatIdleTime) {
       pb::ControlMessage message;
       message.mutable_heartbeat();
       send(message);
     }
-    has_sent_since_tick_ = false;
     tick_timer_.start_after(kHeartbeatInterval);
   }
 
@@ -130,7 +129,7 @@ class ReconnectingManagerLink final : public ManagerLink {
   std::deque<Candidate> candidates_;
   Candidate* leader_ = nullptr;
   uint64_t highest_leader_epoch_ = 0;
-  bool has_sent_since_tick_ = false;
+  Time send_time_ = Time::min();
   int silent_tick_count_ = 0;
   Timer tick_timer_{loop_, [this] { handle_tick(); }};
 };

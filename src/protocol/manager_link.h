@@ -9,8 +9,10 @@
 
 namespace flowdisk {
 
-/// Each side of a control connection sends a heartbeat after such an interval without a message.
+/// At this interval, each side of a control connection sends a heartbeat if it has sent nothing
+/// for `kHeartbeatIdleTime`. Periodic reports and grants therefore replace the heartbeats.
 inline constexpr Duration kHeartbeatInterval = 500ms;
+inline constexpr Duration kHeartbeatIdleTime = 800ms;
 /// Each side closes a control connection that has been silent for this long.
 inline constexpr Duration kControlSilenceTimeout = 2s;
 

@@ -3,14 +3,15 @@
 #include <cmath>
 #include <numeric>
 #include <set>
+#include <utility>
 
 #include "base/types.h"
 
 namespace flowdisk {
 namespace {
 
-/// Between one and two of the host's report periods.
-constexpr Duration kMaxOmissionTime = 375ms;
+/// Between two and three of the host's report periods.
+constexpr Duration kMaxOmissionTime = 625ms;
 /// A host's rate is steady within this fraction plus this many device units per second.
 constexpr double kRelativeTolerance = 0.25;
 constexpr double kAbsoluteTolerance = 100;
@@ -21,19 +22,22 @@ bool ReportFilter::admit_report(pb::DemandReport& report) {
   State state = extract_state(report);
   const auto& counters = report.server_completed_units();
   const uint64_t completed_units = std::accumulate(counters.begin(), counters.end(), uint64_t{0});
-  const Duration elapsed = std::chrono::microseconds(report.time_us() - time_us_);
-  const double rate = (completed_units - completed_units_) / to_seconds(elapsed + 1us);
+  const uint64_t elapsed_us = report.time_us() - std::exchange(previous_time_us_, report.time_us());
+  const double rate =
+      1e6 * (completed_units - std::exchange(previous_units_, completed_units)) / (elapsed_us + 1);
   if (state.has_flows) {
     add_omitted_flows(report);
   }
-  if (state.has_flows && state == state_ && elapsed < kMaxOmissionTime &&
-      std::abs(rate - rate_) <= kRelativeTolerance * rate_ + kAbsoluteTolerance) {
+  report.set_is_steady(state.has_flows && state == state_ &&
+                       std::abs(rate - rate_) <= kRelativeTolerance * rate_ + kAbsoluteTolerance);
+  // The report after a change is the first whose rates do not include the earlier demand.
+  if (report.is_steady() && was_steady_ && (report.time_us() - time_us_) * 1us < kMaxOmissionTime) {
     omitted_flows_.Swap(report.mutable_flows());
     return false;
   }
+  report.set_is_steady(std::exchange(was_steady_, report.is_steady()) && report.is_steady());
   state_ = std::move(state);
   time_us_ = report.time_us();
-  completed_units_ = completed_units;
   rate_ = rate;
   omitted_flows_.Clear();
   return true;

@@ -1,4 +1,4 @@
-// Omits every second demand report of a host whose demand is steady. The manager's CPU time grows
+// Omits two of three demand reports of a host whose demand is steady. The manager's CPU time grows
 // with the number of reports (journal/manager-control-loop.md).
 #pragma once
 
@@ -29,11 +29,14 @@ class ReportFilter {
   static State extract_state(const pb::DemandReport& report);
   void add_omitted_flows(pb::DemandReport& report);
 
-  /// These four describe the latest admitted report. The last two count device units.
+  /// These four describe the latest admitted report. `rate_` is in device units per second.
   State state_;
   uint64_t time_us_ = 0;
-  uint64_t completed_units_ = 0;
   double rate_ = 0;
+  bool was_steady_ = false;
+  /// These two describe the previous report, admitted or not.
+  uint64_t previous_time_us_ = 0;
+  uint64_t previous_units_ = 0;
   google::protobuf::RepeatedPtrField<pb::FlowReport> omitted_flows_;
 };
 

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kOwnershipRequestInterval = 100ms;
 /// Each change restarts the reservation clock, so a share ignores a decrease of less than this.
 constexpr double kShareTolerance = 0.02;
+/// The event of an outage starts at most this long before the previous process ended.
+constexpr Duration kActivitySaveInterval = 2s;
 
 bool is_lower_limit(uint64_t new_limit, uint64_t old_limit) {
   return new_limit != 0 && new_limit < old_limit;
@@ -106,6 +108,15 @@ std::optional<FlowMeter::Sample> AttachedDisk::take_sample(bool was_host_stalled
   std::optional<FlowMeter::Sample> sample = pipeline_.take_sample(was_host_stalled, is_exclusive_);
   if (sample && get_attachment().has_shared_reservation()) {
     sample->report.set_reservation_share(static_cast<uint64_t>(get_share().reservation));
+  }
+  const int64_t now_ms = context_.loop.get_wall_time().time_since_epoch() / 1ms;
+  if (sample && !std::exchange(has_sample_, true) && stored_.active_time_ms() != 0) {
+    sample->outage_duration = std::max(0ms, (now_ms - stored_.active_time_ms()) * 1ms);
+  }
+  const int64_t active_time_ms = sample && get_share().reservation > 0 ? now_ms : 0;
+  if (has_sample_ && active_time_ms != stored_.active_time_ms()) {
+    stored_.set_active_time_ms(active_time_ms);
+    context_.store.save_state_lazily(kActivitySaveInterval);
   }
   return sample;
 }

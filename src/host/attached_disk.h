@@ -66,6 +66,7 @@ class AttachedDisk {
   bool is_draining_ = false;
   /// True while an open session is exclusive.
   bool is_exclusive_ = false;
+  bool has_sample_ = false;
   double reservation_share_ = 0;
   RequestPipeline pipeline_;
   nbd::Export export_;

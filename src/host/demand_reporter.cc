@@ -70,7 +70,8 @@ void DemandReporter::send_report() {
       const pb::Attachment& attachment = disk->get_attachment();
       const uint64_t reservation =
           std::max(attachment.policy().reservation(), sample->report.reservation_share());
-      missed_windows.push_back({&attachment, reservation, *sample->unmet_rate, cause});
+      missed_windows.push_back({&attachment, reservation, *sample->unmet_rate, cause,
+                                std::max(stall_duration, sample->outage_duration)});
     }
     *report.add_flows() = std::move(sample->report);
   }
@@ -78,7 +79,7 @@ void DemandReporter::send_report() {
   if (filter_.admit_report(report)) {
     context_.manager.send(message);
   }
-  events_.record_windows(missed_windows, stall_duration);
+  events_.record_windows(missed_windows);
   if (has_flows) {
     request_report(/*is_urgent=*/false);
   } else {

@@ -26,19 +26,19 @@ void merge_earlier_event(pb::UnmetEvent& event, const pb::UnmetEvent& earlier) {
 EventOutbox::EventOutbox(HostContext& context)
     : context_(context), send_timer_(context.loop, [this] { send_events(); }) {}
 
-void EventOutbox::record_windows(std::span<const MissedWindow> windows, Duration stall_duration) {
+void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
   const Time now = context_.loop.now();
   auto previous_runs = std::exchange(runs_, {});
   for (const MissedWindow& window : windows) {
     const DiskId disk = window.attachment->disk();
     Run& run = runs_[disk] = std::exchange(previous_runs[disk], {});
     if (!run.summary) {
-      run.start_time = now - stall_duration;
+      run.start_time = now - window.delay;
       run.summary.emplace().set_id(context_.loop.generate_random());
       run.summary->set_disk(disk);
       run.summary->set_disk_name(window.attachment->name());
       run.summary->set_event_token(window.attachment->event_token());
-      run.summary->set_time_ms((context_.loop.get_wall_time().time_since_epoch() - stall_duration) /
+      run.summary->set_time_ms((context_.loop.get_wall_time().time_since_epoch() - window.delay) /
                                1ms);
       run.summary->set_delivered_units(window.delivered_rate);
       if (!run.has_event) {

@@ -17,6 +17,8 @@ struct MissedWindow {
   /// Units per second.
   double delivered_rate = 0;
   pb::UnmetCause cause = pb::CAUSE_NONE;
+  /// How late the evaluation is. The windows that ended meanwhile count as misses too.
+  Duration delay{};
 };
 
 class EventOutbox {
@@ -24,9 +26,8 @@ class EventOutbox {
   explicit EventOutbox(HostContext& context);
 
   /// `windows` has an entry for every disk whose window that ends now is a miss. A run of misses
-  /// gives an event within a second, and then one every few seconds. `stall_duration` is how late
-  /// the call is; the windows that ended meanwhile count as misses too.
-  void record_windows(std::span<const MissedWindow> windows, Duration stall_duration);
+  /// gives an event within a second, and then one every few seconds.
+  void record_windows(std::span<const MissedWindow> windows);
   /// Above `kMaxPendingEventCount`, merges `event` with the latest one of its disk.
   void add_event(pb::UnmetEvent event);
   void handle_acknowledgement(const pb::EventAcknowledgement& acknowledgement);

@@ -25,6 +25,8 @@ class FlowMeter {
     std::optional<double> unmet_rate;
     /// The latest time at which a request was overdue because the disk changed sessions.
     Time recovery_time = Time::min();
+    /// In the first sample after a restart: the time since the previous process last stored one.
+    Duration outage_duration{};
     /// The flow waited for its own limits in each period of the window.
     bool is_limit_bound = false;
     /// During the window, the flow was owed more than its share of an aggregated limit.

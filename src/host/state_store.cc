@@ -6,7 +6,6 @@ namespace flowdisk::host {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-constexpr Duration kLazySaveDelay = 500ms;
 
 uint32_t compute_checksum(const std::string& bytes) {
   return compute_crc32c(std::as_bytes(std::span(bytes)));
@@ -16,7 +15,8 @@ uint32_t compute_checksum(const std::string& bytes) {
 
 StateStore::StateStore(EventLoop& loop, StateFile& file, Callback<pb::HostState()> get_state,
                        Callback<void(const Error&)> on_error)
-    : file_(file),
+    : loop_(loop),
+      file_(file),
       get_state_(std::move(get_state)),
       on_error_(std::move(on_error)),
       write_timer_(loop, [this] { write_file(); }),
@@ -54,10 +54,8 @@ void StateStore::save_state(Task on_durable) {
   write_timer_.start_soon();
 }
 
-void StateStore::save_state_lazily() {
-  if (!lazy_timer_.is_pending()) {
-    lazy_timer_.start_after(kLazySaveDelay);
-  }
+void StateStore::save_state_lazily(Duration delay) {
+  lazy_timer_.start_no_later_than(loop_.now() + delay);
 }
 
 void StateStore::write_file() {

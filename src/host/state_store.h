@@ -21,14 +21,15 @@ class StateStore {
   /// Runs `on_durable`, if set, once a state no older than this call is durable. Concurrent calls
   /// share one write, and their tasks run in order.
   void save_state(Task on_durable = {});
-  /// Saves within half a second. For frequent changes on which no guarantee depends.
-  void save_state_lazily();
+  /// Saves within `delay`. For frequent changes on which no guarantee depends.
+  void save_state_lazily(Duration delay = 500ms);
   /// Protects the file from the partial state of an agent that failed to start.
   void disable_writes() { is_disabled_ = true; }
 
  private:
   void write_file();
 
+  EventLoop& loop_;
   StateFile& file_;
   Callback<pb::HostState()> get_state_;
   Callback<void(const Error&)> on_error_;

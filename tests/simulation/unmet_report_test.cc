@@ -265,6 +265,22 @@ TEST_F(UnmetReport, MissSurvivesAPowerLossOfItsHostWhileTheManagerIsDown) {
   EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
 }
 
+TEST_F(UnmetReport, EventAfterARestartCoversTheLastWindowsOfThePreviousProcess) {
+  start_flow(1000, 800, 8);
+  cluster.run_for(8s);
+  crash_managers(cluster);
+  cluster.get_host(0).set_paused(true);
+  cluster.run_for(5s);
+  cluster.get_host(0).crash();
+  cluster.run_for(5s);
+  cluster.get_host(0).start();
+  cluster.get_manager(0).start();
+  cluster.run_for(8s);
+  const auto events = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  EXPECT_THAT(events.at("items").at(0).at("duration_seconds").get<double>(),
+              testing::AllOf(testing::Gt(10), testing::Lt(13.5)));
+}
+
 TEST_F(UnmetReport, SilentHostLeavesAnUnknownEventForEachActiveReservation) {
   const SimDisk& disk = start_flow(1000, 800);
   cluster.add_disk({.reservation = 100});

@@ -17,7 +17,7 @@ constexpr double kDeepQueueMeanFraction = 0.6;
 constexpr double kShallowQueueMeanFraction = 0.85;
 /// A backlogged client is assumed to ask for its reservation after this many intervals, or when it
 /// completes this multiple of its mean rate.
-constexpr int kBriefBacklogIntervalCount = 2;
+constexpr int kBriefBacklogIntervalCount = 6;
 constexpr double kRisenDemandFactor = 1.5;
 /// A client that holds requests sends one within this time of a completion.
 constexpr Duration kMaxRefillDelay = 10ms;
@@ -123,9 +123,7 @@ void UnmetDetector::end_full_queue(Time end_time) {
 void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowance, Time now) {
   advance_time(now);
   --depth_;
-  if (full_queue_ && 2 * depth_ < queue_depth_) {
-    end_full_queue(now);
-  } else if (full_queue_ && !full_queue_->vacancy_time) {
+  if (full_queue_ && !full_queue_->vacancy_time) {
     full_queue_->vacancy_time = now;
   }
   if (reservation_ > 0) {

@@ -322,7 +322,8 @@ void expect_agreement(SimCluster& cluster) {
     EXPECT_TRUE(is_reported || result.missed_count == 0)
         << disk->get_name() << " got " << result.lowest_ratio;
     const Duration max_latency = disk->measure_period({0, cluster.get_seconds()}).max_latency;
-    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms) << disk->get_name();
+    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms)
+        << disk->get_name() << " waited " << max_latency / 1ms << " ms";
   }
 }
 

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMinDeliveryCheckInterval = 10ms;
 constexpr Duration kMaxDeliveryCheckInterval = 500ms;
 constexpr Duration kMinConfirmationInterval = 1ms;
+constexpr Duration kMargin = kLedgerWindow - kPolicyWindow;
 
 }  // namespace
 
@@ -34,7 +35,12 @@ void LimitGate::set_suspended(bool is_suspended) {
 }
 
 void LimitGate::record_arrival() {
-  has_arrival_ = true;
+  if (delivery_timer_.is_pending()) {
+    postpone_unseen_replies(loop_.now());
+  }
+  if (!unseen_replies_.empty()) {
+    unseen_replies_.pop_front();
+  }
   if (!limiter_.is_tight() || loop_.now() < next_confirmation_time_) {
     return;
   }
@@ -73,9 +79,13 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   }
   limiter_.charge(stage, cost, now);
   if (is_reply && !delivery_timer_.is_pending()) {
-    undelivered_time_ = last_check_time_ = now;
-    has_arrival_ = false;
+    std::erase_if(unseen_replies_,
+                  [now](const Reply& reply) { return reply.time < now - kMargin; });
+    undelivered_time_ = now;
     delivery_timer_.start_at(now + kMinDeliveryCheckInterval);
+  }
+  if (is_reply) {
+    unseen_replies_.push_back({now, cost});
   }
   return pb::FlowReport::THROTTLE_NONE;
 }
@@ -84,20 +94,31 @@ Duration LimitGate::compute_worst_lead() const {
   return limiter_.compute_max_lead({count_units(kMaxRequestBytes), kMaxRequestBytes});
 }
 
-void LimitGate::check_delivery() {
-  // A paused client reads its replies together, so they count from when it does.
-  const Time now = loop_.now();
-  if (now - undelivered_time_ > kLedgerWindow - kPolicyWindow) {
-    limiter_.postpone_replies(undelivered_time_, now);
-    lead_bound_.ensure_covers(limiter_.compute_lead(now));
-  }
-  if (!has_unread_replies_()) {
+void LimitGate::postpone_unseen_replies(Time now) {
+  if (unseen_replies_.empty() || unseen_replies_.front().time >= now - kMargin) {
     return;
   }
-  if (std::exchange(has_arrival_, false)) {
-    undelivered_time_ = last_check_time_;
+  RequestCost total;
+  for (Reply& reply : unseen_replies_) {
+    reply.time = now;
+    total.units += reply.cost.units;
+    total.bytes += reply.cost.bytes;
   }
-  last_check_time_ = now;
+  limiter_.postpone_replies(total, now);
+  lead_bound_.ensure_covers(limiter_.compute_lead(now));
+}
+
+void LimitGate::check_delivery() {
+  const bool has_unread_replies = has_unread_replies_();
+  const Time now = loop_.now();
+  postpone_unseen_replies(now);
+  if (!has_unread_replies) {
+    // The client may have paused between its last read and that reply's timestamp.
+    while (unseen_replies_.size() > 1) {
+      unseen_replies_.pop_front();
+    }
+    return;
+  }
   delivery_timer_.start_after(std::clamp((now - undelivered_time_) / 8, kMinDeliveryCheckInterval,
                                          kMaxDeliveryCheckInterval));
 }

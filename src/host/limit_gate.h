@@ -2,6 +2,8 @@
 // limit also holds across crashes and pauses (journal/limiter.md).
 #pragma once
 
+#include <deque>
+
 #include "host/lead_bound.h"
 #include "qos/limiter.h"
 
@@ -39,6 +41,14 @@ class LimitGate {
   Duration get_lead_bound() const { return lead_bound_.get_value(); }
 
  private:
+  struct Reply {
+    /// As the limiter counts it.
+    Time time;
+    RequestCost cost;
+  };
+
+  /// A paused or slow client sees its replies late, so they count from when it does.
+  void postpone_unseen_replies(Time now);
   void check_delivery();
 
   EventLoop& loop_;
@@ -49,15 +59,15 @@ class LimitGate {
   Time start_time_;
   /// The end of the latest wait that the limiter imposed on replies.
   Time wait_end_time_;
-  /// While `delivery_timer_` is pending, the client may not have read the replies since this time.
-  Time undelivered_time_;
-  Time last_check_time_;
-  /// Since `last_check_time_`.
-  bool has_arrival_ = false;
+  /// The replies that the client may not have seen. Each new request removes the oldest, so the
+  /// NBD server's bound on requests applies.
+  std::deque<Reply> unseen_replies_;
   bool is_suspended_ = false;
   /// The latest arrival that found no unread reply, and the earliest time to look for another.
   Time read_time_;
   Time next_confirmation_time_;
+  /// The timer is pending from this reply until the sockets are empty.
+  Time undelivered_time_;
   Timer delivery_timer_;
 };
 

@@ -44,10 +44,10 @@ void Limiter::charge(Stage stage, RequestCost cost, Time now) {
   budgets.bytes.charge(cost.bytes, now);
 }
 
-void Limiter::postpone_replies(Time start_time, Time now) {
+void Limiter::postpone_replies(RequestCost cost, Time now) {
   Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
-  budgets.units.postpone_charges(start_time, now);
-  budgets.bytes.postpone_charges(start_time, now);
+  budgets.units.postpone_charges(cost.units, now);
+  budgets.bytes.postpone_charges(cost.bytes, now);
 }
 
 void Limiter::confirm_replies(Time end_time, Time now) {

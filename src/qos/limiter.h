@@ -42,8 +42,8 @@ class Limiter {
   /// `arrival_time` is when the client's request arrived, at either stage.
   Release get_release(Stage stage, RequestCost cost, Time arrival_time, Time now);
   void charge(Stage stage, RequestCost cost, Time now);
-  /// Counts the replies since `start_time` as sent at `now`.
-  void postpone_replies(Time start_time, Time now);
+  /// Counts the latest replies, up to `cost`, as sent at `now`.
+  void postpone_replies(RequestCost cost, Time now);
   /// Records that the client has seen the replies up to `end_time`.
   void confirm_replies(Time end_time, Time now);
 

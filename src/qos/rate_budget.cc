@@ -77,11 +77,16 @@ void RateBudget::charge(uint64_t amount, Time now) {
   append_entry(now + kLedgerWindow, fraction);
 }
 
-void RateBudget::postpone_charges(Time start_time, Time now) {
+void RateBudget::postpone_charges(uint64_t amount, Time now) {
   double fraction = 0;
-  while (!ledger_.empty() && ledger_.back().expiry >= start_time + kLedgerWindow) {
-    fraction += ledger_.back().fraction;
-    ledger_.pop_back();
+  for (double remainder = get_fraction(amount); remainder > 0 && !ledger_.empty();) {
+    const double moved = std::min(remainder, ledger_.back().fraction);
+    remainder -= moved;
+    fraction += moved;
+    ledger_.back().fraction -= moved;
+    if (ledger_.back().fraction == 0) {
+      ledger_.pop_back();
+    }
   }
   if (fraction > 0) {
     used_fraction_ -= fraction;

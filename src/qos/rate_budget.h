@@ -35,8 +35,8 @@ class RateBudget {
   Time get_release_time(uint64_t amount, Time arrival_time, Time now);
   /// Requires that the release time has come.
   void charge(uint64_t amount, Time now);
-  /// Moves the charges since `start_time` to `now`.
-  void postpone_charges(Time start_time, Time now);
+  /// Moves the latest charges, up to `amount`, to `now`.
+  void postpone_charges(uint64_t amount, Time now);
   /// Shortens the margin of the charges up to `end_time`, which the client has seen by `now`.
   void confirm_charges(Time end_time, Time now);
 

@@ -123,7 +123,9 @@ void UnmetDetector::end_full_queue(Time end_time) {
 void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowance, Time now) {
   advance_time(now);
   --depth_;
-  if (full_queue_ && !full_queue_->vacancy_time) {
+  if (full_queue_ && 2 * depth_ < queue_depth_) {
+    end_full_queue(now);
+  } else if (full_queue_ && !full_queue_->vacancy_time) {
     full_queue_->vacancy_time = now;
   }
   if (reservation_ > 0) {
@@ -184,8 +186,10 @@ void UnmetDetector::update_backlog_lag() {
   const double owed_rate = compute_owed_rate(latest);
   const double rate = has_demand_risen ? owed_rate : std::min(owed_rate, mean_rate_);
   backlog_lag_ = std::max(0ns, backlog_lag_ + length - from_seconds(latest.completed_units / rate));
+  // The end of a full queue gives a better estimate, which decides the marginal cases.
+  const Duration tolerance = (full_queue_ && !has_demand_risen ? 2 : 1) * kOverdueTolerance;
   latest.has_overdue_request |=
-      backlog_lag_ > kOverdueTolerance + from_seconds(latest.max_request_units / rate);
+      backlog_lag_ > tolerance + from_seconds(latest.max_request_units / rate);
 }
 
 bool UnmetDetector::Interval::is_backlogged(uint32_t queue_depth) const {

@@ -135,7 +135,7 @@ TEST(Limit, RepliesThatABusyClientReadsLateStayWithinTheLimit) {
   cluster.add_disk({.limit = 500}).start_workload(kSectorFlood);
   for (const Duration latency : {0ms, 80ms, 0ms}) {
     cluster.get_network().get_options().unix_latency = {latency + 5us, latency + 10us};
-    cluster.run_for(6s);
+    cluster.run_for(12s);
   }
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
 }

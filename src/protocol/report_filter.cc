@@ -12,8 +12,9 @@ namespace {
 
 /// Between two and three of the host's report periods.
 constexpr Duration kMaxOmissionTime = 625ms;
-/// A host's rate is steady within this fraction plus this many device units per second.
-constexpr double kRelativeTolerance = 0.25;
+/// Two rates are alike within this fraction of the higher one, plus this many device units per
+/// second. The grants' headroom and the servers' fair queuing absorb such a change.
+constexpr double kRelativeTolerance = 0.5;
 constexpr double kAbsoluteTolerance = 100;
 
 }  // namespace
@@ -29,7 +30,8 @@ bool ReportFilter::admit_report(pb::DemandReport& report) {
     add_omitted_flows(report);
   }
   report.set_is_steady(state.has_flows && state == state_ &&
-                       std::abs(rate - rate_) <= kRelativeTolerance * rate_ + kAbsoluteTolerance);
+                       std::abs(rate - rate_) <=
+                           kRelativeTolerance * std::max(rate, rate_) + kAbsoluteTolerance);
   // The report after a change is the first whose rates do not include the earlier demand.
   if (report.is_steady() && was_steady_ && (report.time_us() - time_us_) * 1us < kMaxOmissionTime) {
     omitted_flows_.Swap(report.mutable_flows());

@@ -19,32 +19,35 @@ constexpr int kBisectionStepCount = 32;
 /// One host's surplus consumption as a function of the level, which is the surplus per weight.
 class SurplusCurve {
  public:
-  explicit SurplusCurve(std::span<const FlowDemand> flows) {
+  explicit SurplusCurve(std::span<const FlowDemand> flows) : flows_(flows) {
     for (const FlowDemand& flow : flows) {
       if (flow.demand == kUnboundedDemand) {
         unbounded_weight_ += flow.weight;
       } else if (flow.demand > flow.reservation) {
-        bounded_flows_.push_back({flow.demand - flow.reservation, flow.weight});
+        bounded_surplus_ += flow.demand - flow.reservation;
+        satisfying_level_ =
+            std::max(satisfying_level_, (flow.demand - flow.reservation) / flow.weight);
       }
     }
   }
 
   double get_surplus(double level) const {
-    double surplus = unbounded_weight_ * level;
-    for (const auto& [demand, weight] : bounded_flows_) {
-      surplus += std::min(demand, weight * level);
+    if (level >= satisfying_level_) {
+      return unbounded_weight_ * level + bounded_surplus_;
+    }
+    double surplus = 0;
+    for (const FlowDemand& flow : flows_) {
+      surplus += std::clamp(flow.demand - flow.reservation, 0.0, flow.weight * level);
     }
     return surplus;
   }
 
  private:
-  struct BoundedFlow {
-    double surplus_demand;
-    double weight;
-  };
-
+  std::span<const FlowDemand> flows_;
   double unbounded_weight_ = 0;
-  std::vector<BoundedFlow> bounded_flows_;
+  /// From this level on, the bounded flows consume their whole demand, `bounded_surplus_`.
+  double satisfying_level_ = 0;
+  double bounded_surplus_ = 0;
 };
 
 /// Progressive filling: raises one level for all hosts until a resource saturates, fixes the level

@@ -1,4 +1,4 @@
-"""The fio jobs. Every sector holds its offset and a checksum, and every read verifies both."""
+"""The fio jobs. Every sector holds its offset and a checksum, which each read job verifies."""
 
 import json
 import random
@@ -18,6 +18,7 @@ class Job:
     extra_options: str = ""
 
 
+SECTOR_CHECKSUMS = "--verify=crc32c --verify_interval=512"
 ZIPF = "--random_distribution=zipf:1.2"
 JOBS = {
     "read": Job("randread"),
@@ -77,7 +78,7 @@ def run_fio(system: StorageSystem, job: Job, options: str) -> FioRun:
 
 
 def prefill_disks(system: StorageSystem) -> None:
-    run_fio(system, JOBS["write-1m"], "--verify=crc32c --verify_interval=512")
+    run_fio(system, JOBS["write-1m"], SECTOR_CHECKSUMS)
 
 
 def verify_overwrites(system: StorageSystem) -> None:
@@ -88,8 +89,13 @@ def verify_overwrites(system: StorageSystem) -> None:
 
 def run_job(system: StorageSystem, job: Job, seconds: int) -> Measurement:
     direction = job.pattern.removeprefix("rand")
-    options = f"""--norandommap --verify=crc32c --verify_interval=512 --lat_percentiles=1
-        --do_verify={int(direction == "read")}"""
+    options = "--norandommap --lat_percentiles=1"
+    if direction == "read":
+        # fio 3.33 ends a verifying read job after one pass, despite --time_based. That pass takes
+        # under a second, so it is not timed.
+        run_fio(system, job, f"{options} {SECTOR_CHECKSUMS}")
+    else:
+        options += f" {SECTOR_CHECKSUMS} --do_verify=0"
     start_cpu = system.read_cpu_seconds()
     run = run_fio(system, job, f"{options} --time_based --runtime={seconds}")
     cpu = {role: total - start_cpu[role] for role, total in system.read_cpu_seconds().items()}
@@ -97,6 +103,8 @@ def run_job(system: StorageSystem, job: Job, seconds: int) -> Measurement:
         startup = run_fio(system, job, f"{options} --number_ios=1")
         cpu["library"] = run.other_cpu_seconds - startup.other_cpu_seconds
     results = run.report[direction]
+    if results["runtime"] < 1000 * seconds:
+        raise RuntimeError(f"{job} ran for {results['runtime']} ms, expected {seconds} s")
     percentiles = results["lat_ns"]["percentile"]
     return Measurement(
         iops=results["iops"],

@@ -13,4 +13,12 @@ inline ByteSpan take_prefix(ByteSpan& bytes, size_t max_size) {
   return prefix;
 }
 
+/// Moves as many bytes as fit from the start of `bytes` to `destination`. Returns their number.
+inline size_t copy_prefix(ByteSpan& bytes, std::span<std::byte> destination) {
+  const ByteSpan prefix = take_prefix(bytes, destination.size());
+  // libstdc++ 12 compiles std::ranges::copy of a span to a loop instead of memmove.
+  std::copy_n(prefix.data(), prefix.size(), destination.data());
+  return prefix.size();
+}
+
 }  // namespace flowdisk

@@ -89,6 +89,8 @@ class FaultyConnection final : public Connection, private ConnectionHandler {
     release_held_events();
   }
 
+  std::shared_ptr<StreamDecoder> get_decoder() override { return handler_->get_decoder(); }
+
   void handle_data(ByteSpan bytes) override {
     // After a drop, the data may arrive before the timer has released `handle_connected`.
     const std::weak_ptr<void> token = lifetime_.get_token();

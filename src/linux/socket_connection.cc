@@ -9,6 +9,9 @@
 namespace flowdisk {
 namespace {
 
+/// An I/O thread delays no event, so it transfers several batches for one wake-up.
+constexpr int kOffloadedBatchCount = 4;
+
 enum class TransferState : uint8_t { kIdle, kScheduled, kRunning };
 
 /// The state of a connection. Its scheduled and running transfers keep it alive. I/O threads touch
@@ -61,28 +64,54 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   struct Receiver final : Transfer {
     explicit Receiver(Stream& owner) : stream(owner) {}
     bool prepare() override { return stream.prepare_receive(); }
-    bool should_offload(bool is_loop_overloaded) const override {
+    bool choose_offload(bool is_loop_overloaded) override {
+      const bool is_tls_in_use = stream.is_tls_in_use(stream.send_state_);
+      if (!is_loop_overloaded && !is_tls_in_use) {
+        return false;
+      }
+      decoder = stream.get_handler().get_decoder();
       // Fetching plaintext from another core's cache costs the loop as much as receiving it.
-      return (is_loop_overloaded && stream.transport_->is_encrypted()) ||
-             stream.is_tls_in_use(stream.send_state_);
+      return decoder || stream.transport_->is_encrypted();
     }
     void run(TransferBuffers& buffers, bool is_offloaded) override {
-      result = stream.transport_->receive(buffers, is_offloaded);
+      for (int batch_count = 1;; ++batch_count) {
+        Result<ReceivedBytes>& received = result.emplace(stream.transport_->receive(buffers));
+        if (!received || !is_offloaded) {
+          return;
+        }
+        if (decoder) {
+          decoder->consume(received->plaintext);
+        }
+        storage = Buffer::copy_from(received->plaintext);
+        received->plaintext = storage.span();
+        if (!storage.empty() || !received->may_have_more || batch_count == kOffloadedBatchCount) {
+          return;
+        }
+      }
     }
     void finish() override { stream.finish_receive(); }
 
     Stream& stream;
-    /// Stays set if reading was disabled while an I/O thread ran the transfer.
+    // These stay set if reading was disabled while an I/O thread ran the transfer.
+    std::shared_ptr<StreamDecoder> decoder;
+    /// Follows the bytes that `decoder` has consumed.
     std::optional<Result<ReceivedBytes>> result;
+    /// Owns the bytes of an offloaded `result`.
+    Buffer storage;
   };
 
   struct Sender final : Transfer {
     explicit Sender(Stream& owner) : stream(owner) {}
     bool prepare() override { return stream.prepare_send(); }
-    bool should_offload(bool is_loop_overloaded) const override {
+    bool choose_offload(bool is_loop_overloaded) override {
       return is_loop_overloaded || stream.is_tls_in_use(stream.receive_state_);
     }
-    void run(TransferBuffers& buffers, bool) override { result = stream.transport_->send(buffers); }
+    void run(TransferBuffers& buffers, bool is_offloaded) override {
+      int batch_count = is_offloaded ? kOffloadedBatchCount : 1;
+      do {
+        result = stream.transport_->send(buffers);
+      } while (--batch_count > 0 && result == true && stream.transport_->get_unsent_bytes() > 0);
+    }
     void finish() override { stream.finish_send(result); }
 
     Stream& stream;
@@ -127,6 +156,15 @@ class Stream final : public std::enable_shared_from_this<Stream> {
       is_readable_ = true;
       return;
     }
+    const bool was_decoded = std::exchange(receiver_.decoder, nullptr) != nullptr;
+    if (was_decoded && !*receiver_.result) {
+      // The next round reports the error.
+      is_readable_ = true;
+      schedule_receive();
+      get_handler().handle_data({});
+      return;
+    }
+    const Buffer storage = std::move(receiver_.storage);
     const Result<ReceivedBytes> received = *std::exchange(receiver_.result, std::nullopt);
     if (!received) {
       fail(received.error());
@@ -135,7 +173,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     // A short read has drained the socket, but no further wake-up follows the end of the stream.
     is_readable_ |= received->may_have_more || is_peer_done_;
     schedule_receive();
-    if (!received->plaintext.empty()) {
+    if (was_decoded || !received->plaintext.empty()) {
       get_handler().handle_data(received->plaintext);
     }
   }

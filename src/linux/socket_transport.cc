@@ -14,7 +14,7 @@ constexpr size_t kMaxVectorCount = 256;
 
 }  // namespace
 
-Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers, bool needs_storage) {
+Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers) {
   const ssize_t size = recv(get_descriptor(), buffers.ciphertext.data(), kBatchBytes, 0);
   if (size < 0 && errno == EAGAIN) {
     return ReceivedBytes();
@@ -28,20 +28,12 @@ Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers, bool ne
   const ByteSpan input(buffers.ciphertext.data(), size);
   ReceivedBytes received{.plaintext = input, .may_have_more = size == kBatchBytes};
   if (socket_.tls) {
-    std::span<std::byte> output = buffers.plaintext;
-    if (needs_storage) {
-      received.storage = Buffer::allocate(size + TlsStream::kMaxRecordBytes);
-      output = {received.storage.data(), received.storage.size()};
-    }
     const std::lock_guard lock(tls_mutex_);
-    const Result<size_t> plaintext_size = socket_.tls->decrypt(input, output);
+    const Result<size_t> plaintext_size = socket_.tls->decrypt(input, buffers.plaintext);
     if (!plaintext_size) {
       return std::unexpected(plaintext_size.error());
     }
-    received.plaintext = output.first(*plaintext_size);
-  } else if (needs_storage) {
-    received.storage = Buffer::copy_from(input);
-    received.plaintext = received.storage.span();
+    received.plaintext = ByteSpan(buffers.plaintext).first(*plaintext_size);
   }
   return received;
 }

@@ -36,8 +36,6 @@ struct TransferBuffers {
 struct ReceivedBytes {
   /// Empty if the socket had no bytes or no complete TLS record.
   ByteSpan plaintext;
-  /// Owns `plaintext`. If empty, `plaintext` is in the `TransferBuffers`.
-  Buffer storage;
   /// False if the socket was drained.
   bool may_have_more = false;
 };
@@ -50,8 +48,8 @@ class SocketTransport {
   int get_descriptor() const { return socket_.descriptor.get(); }
   bool is_encrypted() const { return socket_.tls != nullptr; }
 
-  /// With `needs_storage`, the result does not refer to `buffers`. End of stream is an error.
-  Result<ReceivedBytes> receive(TransferBuffers& buffers, bool needs_storage);
+  /// The result refers to `buffers`. End of stream is an error.
+  Result<ReceivedBytes> receive(TransferBuffers& buffers);
 
   /// Takes the contents of `queue` if all earlier bytes are sent.
   void refill_from(SendQueue& queue);

@@ -46,7 +46,7 @@ void TransferExecutor::run_batch(Batch& scheduled) {
     if (!transfer->prepare()) {
       continue;
     }
-    if (transfer->should_offload(is_overloaded)) {
+    if (transfer->choose_offload(is_overloaded)) {
       offloaded_batch_.push_back(std::move(transfer));
     } else {
       run_transfer(*transfer, *buffers_, false);

@@ -24,8 +24,8 @@ class Transfer {
 
   /// Runs on the loop's thread. Returns false to skip `run` and `finish`.
   virtual bool prepare() = 0;
-  /// Returns true if `run` belongs on an I/O thread.
-  virtual bool should_offload(bool is_loop_overloaded) const = 0;
+  /// Runs on the loop's thread. Returns true if `run` belongs on an I/O thread.
+  virtual bool choose_offload(bool is_loop_overloaded) = 0;
   /// Runs on any thread. Unless `is_offloaded`, `buffers` stay unchanged until `finish`.
   virtual void run(TransferBuffers& buffers, bool is_offloaded) = 0;
   /// Runs on the loop's thread.

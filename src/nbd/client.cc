@@ -11,6 +11,8 @@ namespace {
 
 /// The payload of a refused write is skipped up to this size; a longer one ends the connection.
 constexpr uint64_t kMaxSkippedPayloadBytes = 2 * kMaxRequestBytes;
+/// Below this size, most bytes of a receive belong to later requests, which need admission first.
+constexpr uint64_t kMinDecodedPayloadBytes = 256 * kKiB;
 constexpr uint64_t kBlockStatusMemoryBytes = 1 * kMiB;
 constexpr uint64_t kMinStatusSpanBytes = 1 * kMiB;
 constexpr uint64_t kStatusSpanGrowthFactor = 8;
@@ -41,6 +43,19 @@ Operation get_operation(Command command) {
 }
 
 }  // namespace
+
+struct Client::PayloadDecoder final : StreamDecoder {
+  explicit PayloadDecoder(Buffer data, size_t offset)
+      : payload(std::move(data)), received_bytes(offset) {}
+
+  void consume(ByteSpan& bytes) override {
+    received_bytes +=
+        copy_prefix(bytes, std::span(payload.data(), payload.size()).subspan(received_bytes));
+  }
+
+  const Buffer payload;
+  size_t received_bytes;
+};
 
 Client::Client(uint64_t id, std::unique_ptr<Connection> connection, ExportContext& context)
     : id_(id),
@@ -94,7 +109,17 @@ void Client::resume() {
   }
 }
 
+std::shared_ptr<StreamDecoder> Client::get_decoder() {
+  if (state_ == State::kPayload && incoming_.data.size() >= kMinDecodedPayloadBytes) {
+    payload_decoder_ = std::make_shared<PayloadDecoder>(incoming_.data, received_bytes_);
+  }
+  return payload_decoder_;
+}
+
 void Client::handle_data(ByteSpan bytes) {
+  if (payload_decoder_) {
+    received_bytes_ = std::exchange(payload_decoder_, nullptr)->received_bytes;
+  }
   consume(bytes);
   if (connection_ && state_ == State::kAdmission) {
     deferred_input_.assign(bytes.begin(), bytes.end());
@@ -117,7 +142,7 @@ void Client::consume(ByteSpan& bytes) {
       const size_t payload_bytes = header.command == Command::kWrite ? header.range.length : 0;
       const ByteSpan part = take_prefix(bytes, payload_bytes - received_bytes_);
       if (!incoming_.data.empty()) {
-        std::ranges::copy(part, incoming_.data.data() + received_bytes_);
+        std::copy_n(part.data(), part.size(), incoming_.data.data() + received_bytes_);
       }
       received_bytes_ += part.size();
       if (received_bytes_ < payload_bytes) {
@@ -152,9 +177,7 @@ Result<> Client::consume_handshake(ByteSpan& bytes) {
 }
 
 Result<> Client::consume_header(ByteSpan& bytes) {
-  const ByteSpan part = take_prefix(bytes, kRequestHeaderBytes - received_bytes_);
-  std::ranges::copy(part, header_bytes_.begin() + received_bytes_);
-  received_bytes_ += part.size();
+  received_bytes_ += copy_prefix(bytes, std::span(header_bytes_).subspan(received_bytes_));
   if (received_bytes_ < kRequestHeaderBytes) {
     return {};
   }

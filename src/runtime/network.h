@@ -36,11 +36,22 @@ struct NodeAddress {
   std::string address;
 };
 
+/// The part of a handler's work that is proportional to the bytes, and that any thread may do.
+class StreamDecoder {
+ public:
+  virtual ~StreamDecoder() = default;
+  /// Consumes a prefix of `bytes`.
+  virtual void consume(ByteSpan& bytes) = 0;
+};
+
 class ConnectionHandler {
  public:
   virtual ~ConnectionHandler() = default;
   /// Outgoing connections only: the peer is authenticated.
   virtual void handle_connected() {}
+  /// The connection may pass the next received bytes to the result, on an I/O thread. The handler
+  /// must not use it before the next `handle_data`, which gets the remaining bytes, possibly none.
+  virtual std::shared_ptr<StreamDecoder> get_decoder() { return nullptr; }
   /// `bytes` is valid during the call only.
   virtual void handle_data(ByteSpan bytes) = 0;
   /// `get_queued_bytes()` has dropped to 0.

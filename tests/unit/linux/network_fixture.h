@@ -2,10 +2,23 @@
 
 #include <deque>
 
+#include "base/byte_prefix.h"
 #include "linux/socket_network.h"
 #include "unit/linux/loop_fixture.h"
 
 namespace flowdisk {
+
+/// Consumes up to `remaining_bytes`.
+struct RecordingDecoder final : StreamDecoder {
+  void consume(ByteSpan& bytes) override {
+    const ByteSpan prefix = take_prefix(bytes, remaining_bytes);
+    consumed.append(reinterpret_cast<const char*>(prefix.data()), prefix.size());
+    remaining_bytes -= prefix.size();
+  }
+
+  size_t remaining_bytes = 0;
+  std::string consumed;
+};
 
 /// Owns a connection and records its events.
 struct RecordedConnection final : ConnectionHandler {
@@ -18,7 +31,20 @@ struct RecordedConnection final : ConnectionHandler {
   void handle_connected() override { is_connected = true; }
   void handle_drained() override { ++drain_count; }
 
+  std::shared_ptr<StreamDecoder> get_decoder() override {
+    if (decoder_limit_bytes > 0) {
+      EXPECT_EQ(decoder, nullptr) << "expected handle_data after each use of a decoder";
+      decoder = std::make_shared<RecordingDecoder>();
+      decoder->remaining_bytes = decoder_limit_bytes;
+    }
+    return decoder;
+  }
+
   void handle_data(ByteSpan bytes) override {
+    if (decoder) {
+      decoded_bytes += decoder->consumed.size();
+      received += std::exchange(decoder, nullptr)->consumed;
+    }
     received.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
     if (on_data) {
       on_data();
@@ -32,6 +58,10 @@ struct RecordedConnection final : ConnectionHandler {
 
   std::unique_ptr<Connection> connection;
   Task on_data;
+  /// The bytes that each decoder consumes at most. With 0, there is no decoder.
+  size_t decoder_limit_bytes = 0;
+  std::shared_ptr<RecordingDecoder> decoder;
+  size_t decoded_bytes = 0;
   bool is_connected = false;
   int drain_count = 0;
   std::string received;

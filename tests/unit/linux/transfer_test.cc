@@ -92,6 +92,29 @@ TEST_P(TransferTest, DisablingReadingDuringReceivesLosesNothing) {
   run_until([&] { return accepted[0].received == sent; });
 }
 
+TEST_P(TransferTest, DecoderAndHandlerReceiveEveryByteBeforeTheEndOfStream) {
+  for (const size_t limit_bytes : {uint64_t{1000}, 300 * kKiB, kGiB}) {
+    add_connection();
+    RecordedConnection& receiver = accepted.back();
+    receiver.decoder_limit_bytes = limit_bytes;
+    bool is_reading = true;
+    receiver.on_data = [&] { EXPECT_TRUE(is_reading); };
+    Timer toggle(*loop, [&] {
+      is_reading = !is_reading;
+      receiver.connection->set_reading(is_reading);
+      toggle.start_after(loop->generate_jitter(500us));
+    });
+    toggle.start_soon();
+    const std::string sent = send_random_bytes(clients.back(), 4 * kMiB);
+    run_until([&] { return clients.back().drain_count == 1; });
+    clients.back().connection.reset();
+    wait_for_close(receiver);
+    EXPECT_TRUE(receiver.received == sent) << limit_bytes;
+    const bool is_always_offloaded = std::get<1>(GetParam()) == 0;
+    EXPECT_TRUE(receiver.decoded_bytes > 0 || !is_always_offloaded);
+  }
+}
+
 TEST_P(TransferTest, DeliversTheLastBytesBeforeTheEndOfStream) {
   accepted[0].connection->set_reading(false);
   clients[0].send_text("last");

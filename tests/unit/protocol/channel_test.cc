@@ -65,6 +65,20 @@ TEST(ChannelTest, ReassemblesFramesSplitAtAnyByte) {
   }
 }
 
+TEST(ChannelTest, DeliversTheFramesOfItsDecoderUpToACorruptOne) {
+  std::vector<std::byte> stream = encode_frames(4);
+  stream[stream.size() / 4 * 3 - 1] ^= std::byte{1};
+  for (size_t split = 0; split <= stream.size(); ++split) {
+    Endpoint receiver;
+    ByteSpan prefix = ByteSpan(stream).first(split);
+    receiver.connection->handler->get_decoder()->consume(prefix);
+    EXPECT_THAT(receiver.frames, testing::IsEmpty());
+    receiver.connection->handler->handle_data(ByteSpan(stream).subspan(split - prefix.size()));
+    EXPECT_THAT(receiver.frames, testing::ElementsAre("body|data", "body|data")) << split;
+    EXPECT_THAT(receiver.errors, testing::ElementsAre(testing::HasSubstr("wrong checksum")));
+  }
+}
+
 TEST(ChannelTest, DeliversNoFrameWithAFlippedBit) {
   const std::vector<std::byte> frame = encode_frames(1);
   for (size_t bit = 0; bit < frame.size() * 8; ++bit) {

@@ -311,7 +311,14 @@ void Socket::deliver_segment() {
     }
     inbound_bytes_ -= bytes.size();
     peer_->schedule_flush();
-    handler.handle_data(bytes.span());
+    ByteSpan remaining = bytes.span();
+    // Like an I/O thread, for about half of the segments.
+    if (const auto decoder = segment.arrival_time.time_since_epoch().count() % 2 == 0
+                                 ? handler.get_decoder()
+                                 : nullptr) {
+      decoder->consume(remaining);
+    }
+    handler.handle_data(remaining);
   }
 }
 

@@ -12,8 +12,6 @@ constexpr Duration kRejoinDelay = 2s;
 /// How long a returning server waits for the hosts of its peers, whose writes would stall until
 /// they have connected. A host repeats a hanging connection attempt after about 4 s.
 constexpr Duration kHostTimeout = 8s;
-/// After a device problem, every probe must pass for this long. A throttled device allows bursts.
-constexpr Duration kProbationTime = 5s;
 constexpr uint32_t kMaxRejoinDoublings = 6;
 /// A server that has been up for this long has its evictions forgotten.
 constexpr Duration kEvictionMemory = 120s;
@@ -60,7 +58,8 @@ void Membership::review() {
                  context_.maps.get_map().epoch());
   }
   if (!is_up && !monitor_.get_device_problem().empty()) {
-    extend_probation();
+    stable_since_ = context_.loop.now();
+    probation_.restart();
   }
   if (is_proposing_ || !(is_up ? !list_evictions().empty() || should_refresh() : should_join())) {
     return;
@@ -74,26 +73,6 @@ void Membership::review() {
                               std::max(earliest_review_time_, refresh_time_ + kProposalInterval);
                           request_review();
                         });
-}
-
-void Membership::extend_probation() {
-  stable_since_ = context_.loop.now();
-  if (!std::exchange(probation_end_, stable_since_ + kProbationTime)) {
-    probe_device();
-  }
-}
-
-void Membership::probe_device() {
-  context_.device.measure_capacity(lifetime_.guard([this] {
-    if (monitor_.has_slow_writes()) {
-      extend_probation();
-    }
-    if (context_.loop.now() < probation_end_ && !context_.maps.is_up()) {
-      probe_device();
-    } else {
-      probation_end_.reset();
-    }
-  }));
 }
 
 std::optional<pb::ClusterMap> Membership::compute_next_map() {
@@ -147,7 +126,7 @@ bool Membership::should_join() const {
       std::ranges::all_of(list_up_peers(), [&](ServerId peer) {
         return monitor_.get_own_report().host_count() >= monitor_.get_peer(peer).reply.host_count();
       });
-  return has_waited && reaches_all && has_hosts && !probation_end_;
+  return has_waited && reaches_all && has_hosts && !probation_.is_running();
 }
 
 bool Membership::is_needed_by_a_group() const {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "placement/map_transitions.h"
-#include "server/peer_monitor.h"
+#include "server/device_probation.h"
 
 namespace flowdisk {
 
@@ -21,8 +21,6 @@ class Membership {
  private:
   void review();
   std::optional<pb::ClusterMap> compute_next_map();
-  void extend_probation();
-  void probe_device();
   bool should_join() const;
   bool is_needed_by_a_group() const;
   std::vector<Eviction> list_evictions() const;
@@ -33,9 +31,8 @@ class Membership {
   const ServerContext context_;
   const PeerMonitor& monitor_;
   const uint64_t recovered_position_;
+  DeviceProbation probation_{context_, monitor_};
   bool is_proposing_ = false;
-  /// Has a value while the device must prove itself. Probes then run without a gap.
-  std::optional<Time> probation_end_;
   std::optional<bool> was_up_;
   /// When this process last went up or down, or was down with a problem.
   Time stable_since_ = context_.loop.now();

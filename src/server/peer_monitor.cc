@@ -116,11 +116,14 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_map_epoch(map.epoch());
   reply.set_incarnation(context_.maps.get_incarnation());
   reply.set_durable_position(written_position_);
-  reply.set_capacity_units(context_.device.get_statistics().device_capacity_units);
+  // Peers compare their devices with this rate, so a slowdown that most share evicts none.
+  reply.set_capacity_units(slow_job_time_ > round_time_ - kSaturationTimeout
+                               ? delivered_rate_
+                               : context_.device.get_statistics().device_capacity_units);
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
   reply.set_device_problem(device_problem_);
-  reply.set_is_stuck(get_device_delay() > get_failure_timeout());
+  reply.set_is_stuck(is_device_stuck());
   if (heartbeat.map_epoch() < map.epoch()) {
     *reply.mutable_map() = map;
   }
@@ -164,6 +167,9 @@ void PeerMonitor::send_heartbeats() {
   validate_capacity_estimate(now - round_time_);
   const Duration running_time = std::min(now - round_time_, kRoundInterval);
   job_delay_ = std::min(job_delay_ + running_time, context_.device.get_statistics().oldest_job_age);
+  if (job_delay_ > kSlowJobDelay) {
+    slow_job_time_ = now;
+  }
   if (commit_delay_) {
     *commit_delay_ += running_time;
   } else {
@@ -262,6 +268,12 @@ Duration PeerMonitor::get_device_delay() const {
   return std::max(job_delay_, commit_delay_.value_or(0s));
 }
 
+bool PeerMonitor::is_device_stuck() const {
+  // On a device that has long been slow, a job of several writes is late without being stuck.
+  return get_device_delay() >
+         (saturation_time_ == kSaturationTimeout ? kMaxFailureTimeout : get_failure_timeout());
+}
+
 bool PeerMonitor::has_slowed(double capacity, double earlier_capacity, double factor) const {
   int balance = 0;
   for (ServerId server = 0; server < peers_.size(); ++server) {
@@ -272,14 +284,13 @@ bool PeerMonitor::has_slowed(double capacity, double earlier_capacity, double fa
   return balance > 0 && earlier_capacity > factor * capacity && capacity < kMaxFailedDeviceUnits;
 }
 
-bool PeerMonitor::has_slow_writes() const {
-  return has_slowed(context_.device.get_statistics().write_capacity_units, initial_write_capacity_,
-                    kSaturatedSlowDeviceFactor);
+bool PeerMonitor::is_write_rate_slow(double units_per_second) const {
+  return has_slowed(units_per_second, initial_write_capacity_, kSaturatedSlowDeviceFactor);
 }
 
 std::string PeerMonitor::diagnose_device() const {
   const DeviceStatistics device = context_.device.get_statistics();
-  if (get_device_delay() > get_failure_timeout()) {
+  if (is_device_stuck()) {
     return fmt::format("a device request has been incomplete for {:.1f} s",
                        to_seconds(get_device_delay()));
   }

@@ -46,8 +46,8 @@ class PeerMonitor {
   bool is_responsive(ServerId server) const;
   /// Returns an empty string while this server's device is healthy.
   const std::string& get_device_problem() const { return device_problem_; }
-  /// Returns true if the latest probe found durable writes too slow for this server to rejoin.
-  bool has_slow_writes() const;
+  /// Returns true if durable writes at this rate are too slow for this server to rejoin.
+  bool is_write_rate_slow(double units_per_second) const;
 
   /// Reports that a request reached this server's connection and vanished.
   void record_dropped_request() { drop_time_ = context_.loop.now(); }
@@ -86,6 +86,7 @@ class PeerMonitor {
   void validate_capacity_estimate(Duration round_length);
   Duration get_failure_timeout() const;
   Duration get_device_delay() const;
+  bool is_device_stuck() const;
   bool has_slowed(double capacity, double earlier_capacity, double factor) const;
   std::string diagnose_device() const;
 
@@ -100,6 +101,7 @@ class PeerMonitor {
   std::string device_problem_;
   /// The age of the oldest device job, without the time for which this process did not run.
   Duration job_delay_{};
+  Time slow_job_time_ = Time::min();
   /// How long the awaited commit has taken. A fence is committed without any device job.
   std::optional<Duration> commit_delay_;
   Duration saturation_time_{};

@@ -193,8 +193,21 @@ TEST(FailureDetection, AServerWithThrottledWritesStaysOutUntilTheyAreFastAgain) 
   const auto is_up = [&] { return cluster.get_map().servers(1).is_up(); };
   EXPECT_TRUE(cluster.wait_until([&] { return !is_up(); }, 10s));
   EXPECT_FALSE(cluster.wait_until(is_up, 20s));
+  cluster.get_server(1).device.throttle_writes(4 * kMiB);
+  EXPECT_FALSE(cluster.wait_until(is_up, 12s));
   cluster.get_server(1).device.throttle_writes(0);
   EXPECT_TRUE(cluster.wait_until(is_up, 8s));
+}
+
+TEST(FailureDetection, KeepsEveryServerIfAllDevicesHaveSlowWrites) {
+  SimCluster cluster;
+  cluster.add_disk({.reservation = 1000})
+      .start_workload({.rate = 1000, .queue_depth = 128, .write_share = 1});
+  for (ServerNode* server : cluster.get_servers()) {
+    server->device.get_options().write_latency = {200ms, 300ms};
+    cluster.run_for(500ms);
+  }
+  EXPECT_FALSE(cluster.wait_until([&] { return count_down_servers(cluster.get_map()) > 0; }, 20s));
 }
 
 TEST(FailureDetection, KeepsAServerThatIsShortOfCpuTime) {

@@ -101,9 +101,6 @@ class SimDevice::Handle final : public Storage {
   }
 
   Result<> execute(const PendingOperation& operation) {
-    if (device_.is_failing_) {
-      return make_io_error();
-    }
     const bool fails = (operation.kind == Kind::kSync || operation.kind == Kind::kDurableWrite) &&
                        std::exchange(device_.fails_next_sync_, false);
     if (operation.kind == Kind::kRead) {

@@ -45,8 +45,6 @@ class SimDevice {
   /// The next `sync` or `write_durably` fails, and the writes that it covers are lost, kept or
   /// torn.
   void fail_next_sync(bool fails = true) { fails_next_sync_ = fails; }
-  /// While set, every operation fails with `ErrorCode::kIo`.
-  void set_failing(bool is_failing) { is_failing_ = is_failing; }
   /// While set, no operation completes.
   void set_stuck(bool is_stuck);
   /// Caps the written bytes per second, as a cloud volume does after a burst. 0 removes the cap.
@@ -101,7 +99,6 @@ class SimDevice {
   absl::btree_map<uint64_t, absl::InlinedVector<CachedPage, 1>> cached_pages_;
   uint64_t next_sequence_ = 0;
   bool fails_next_sync_ = false;
-  bool is_failing_ = false;
   bool is_stuck_ = false;
   double write_rate_ = 0;
   Duration write_burst_time_{};

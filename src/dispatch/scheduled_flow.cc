@@ -138,7 +138,7 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
   Fragment fragment{.operation = request.get_operation(),
                     .location = request.locate_next_fragment(*striping_),
                     .weight = share_.weight,
-                    .is_overdue = is_overdue};
+                    .flags = is_overdue ? kIoFlagOverdue : uint8_t{0}};
   SentFragment sent{.request = queue.requests.begin(),
                     .preceding_bytes = request.get_sent_bytes(),
                     .servers = choose_servers(request, fragment),
@@ -156,6 +156,9 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
       }
       return reason;
     }
+    if (clock_.has_deficit() && deadline <= now + kDeadlineHorizon) {
+      fragment.flags |= kIoFlagCatchUp;
+    }
   }
   if (deadline <= now + kDeadlineHorizon) {
     fragment.deadline = deadline;
@@ -164,7 +167,7 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
     sent.clock_charge = deadline > now ? charge : Duration{};
   }
   if (deadline < now - kRiskLateness && depth_usage_.is_high()) {
-    fragment.is_at_risk = true;
+    fragment.flags |= kIoFlagAtRisk;
     context_.credit_gate.get_congestion_limiter().tighten_target(now);
   }
   send_fragment(queue, std::move(fragment), std::move(sent));
@@ -173,9 +176,10 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
 
 ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, Time now) {
   // A grant that is out of date must not leave a device idle.
-  const bool needs_grant = std::ranges::any_of(sent.servers, [this](ServerId server) {
-    return context_.pool.get_server_state(server).load.has_backlog != 0;
-  });
+  const bool needs_grant =
+      !clock_.has_deficit() && std::ranges::any_of(sent.servers, [this](ServerId server) {
+        return context_.pool.get_server_state(server).load.has_backlog != 0;
+      });
   if (const Time ready_time = grant_.get_ready_time(now); needs_grant && ready_time > now) {
     send_timer_.start_no_later_than(ready_time);
     return WaitReason::kGrant;

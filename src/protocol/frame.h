@@ -49,6 +49,8 @@ inline constexpr uint8_t kIoFlagSparseZero = 1;
 inline constexpr uint8_t kIoFlagAtRisk = 2;
 /// The disk's oldest request has waited for seconds, so it goes first within the surplus.
 inline constexpr uint8_t kIoFlagOverdue = 4;
+/// The flow makes up reservation that a pause left unused, from a separate share of the surplus.
+inline constexpr uint8_t kIoFlagCatchUp = 8;
 
 struct IoRequest {
   uint64_t request_id;

@@ -9,7 +9,7 @@ namespace flowdisk {
 namespace {
 
 /// Indexed by `JobClass`.
-constexpr std::array<double, kJobClassCount> kClassWeights = {1, 1, 0.25, 0.02, 0.25};
+constexpr std::array<double, kJobClassCount> kClassWeights = {1, 1, 1, 0.25, 0.02, 0.25};
 constexpr double kHighMaintenanceWeight = 16;
 /// A class with few jobs in flight is often empty; it keeps this much credit for that time.
 constexpr double kClassCreditUnits = 16;

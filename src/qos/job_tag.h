@@ -9,6 +9,8 @@ namespace flowdisk {
 
 enum class JobClass : uint8_t {
   kClient,
+  /// See `kIoFlagCatchUp`.
+  kCatchUp,
   /// Backfill of a group with one complete copy, and repair: up to half of the surplus.
   kRebuild,
   /// Planned moves.
@@ -18,11 +20,11 @@ enum class JobClass : uint8_t {
   /// Compaction and checkpoints.
   kMaintenance,
 };
-inline constexpr size_t kJobClassCount = 5;
+inline constexpr size_t kJobClassCount = 6;
 
 struct JobTag {
   JobClass job_class = JobClass::kClient;
-  /// These three are for `kClient`.
+  /// These three are for `kClient` and `kCatchUp`.
   DiskId flow = 0;
   GroupId group = 0;
   uint32_t weight = 1;
@@ -31,7 +33,7 @@ struct JobTag {
   bool is_write = false;
   /// See `kIoFlagAtRisk`.
   bool is_at_risk = false;
-  /// See `kIoFlagOverdue`.
+  /// See `kIoFlagOverdue`. Only for `kClient`.
   bool is_overdue = false;
   /// The queueing delay that the sender recently saw between itself and this server.
   std::optional<Duration> transit_delay;

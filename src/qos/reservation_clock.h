@@ -39,18 +39,36 @@ class ReservationClock {
   Duration charge(Time now, Duration lag, double cost, double reservation) {
     const Duration charged =
         from_seconds(get_slowdown(lag) * cost / (kReservationMargin * reservation));
-    next_deadline_ = std::max(next_deadline_, now - lag - kMaxCredit) + charged;
+    if (const Duration unused = now - lag - kMaxCredit - next_deadline_; unused > 0s) {
+      deficit_ = unused < kMaxIdleTime ? std::min(deficit_ + unused, kMaxDeficit) : Duration{};
+      next_deadline_ += unused;
+    }
+    next_deadline_ += charged;
     return charged;
   }
 
   /// Takes back the charge of a fragment that was served from the surplus.
-  void refund(Duration charged) { next_deadline_ -= charged; }
+  void refund(Duration charged) {
+    next_deadline_ -= charged;
+    deficit_ -= std::min(deficit_, charged);
+  }
+
+  /// Returns true until the surplus has made up the reservation that a recent pause left unused.
+  bool has_deficit() const { return deficit_ > 0s; }
 
   /// Drops the charges that reach past `now`, after a change of the reservation.
-  void restart(Time now) { next_deadline_ = std::min(next_deadline_, now); }
+  void restart(Time now) {
+    next_deadline_ = std::min(next_deadline_, now);
+    deficit_ = {};
+  }
 
  private:
+  static constexpr Duration kMaxDeficit = 1s;
+  /// A flow that was inactive for longer has no window left that the surplus could rescue.
+  static constexpr Duration kMaxIdleTime = 5s;
+
   Time next_deadline_{};
+  Duration deficit_{};
 };
 
 }  // namespace flowdisk

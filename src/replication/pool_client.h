@@ -38,10 +38,8 @@ struct Fragment {
   Buffer data;
   std::optional<Time> deadline;
   uint16_t weight = 1;
-  /// See `kIoFlagAtRisk`.
-  bool is_at_risk = false;
-  /// See `kIoFlagOverdue`.
-  bool is_overdue = false;
+  /// Any of `kIoFlagAtRisk`, `kIoFlagOverdue` and `kIoFlagCatchUp`.
+  uint8_t flags = 0;
   /// For a read or block status: the complete member to try first.
   std::optional<ServerId> preferred_server;
   /// A read returns its data, or an empty buffer if all of it is zeros. A block status returns an

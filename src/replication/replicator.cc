@@ -141,19 +141,17 @@ void Replicator::start_transfer(TransferHandle transfer) {
 void Replicator::send_attempts(TransferHandle transfer) {
   transfer->retry_time.reset();
   const Fragment& fragment = transfer->fragment;
-  const IoRequest request{
-      .disk = disk_,
-      .group_epoch = transfer->group_epoch,
-      .offset = fragment.location.range.offset,
-      .length = fragment.location.range.length,
-      .sequence = transfer->sequence,
-      .watermark = get_watermark(),
-      .session = session_,
-      .group = fragment.location.group,
-      .weight = fragment.weight,
-      .operation = fragment.operation,
-      .flags = static_cast<uint8_t>(transfer->flags | (fragment.is_at_risk ? kIoFlagAtRisk : 0) |
-                                    (fragment.is_overdue ? kIoFlagOverdue : 0))};
+  const IoRequest request{.disk = disk_,
+                          .group_epoch = transfer->group_epoch,
+                          .offset = fragment.location.range.offset,
+                          .length = fragment.location.range.length,
+                          .sequence = transfer->sequence,
+                          .watermark = get_watermark(),
+                          .session = session_,
+                          .group = fragment.location.group,
+                          .weight = fragment.weight,
+                          .operation = fragment.operation,
+                          .flags = static_cast<uint8_t>(transfer->flags | fragment.flags)};
   for (Attempt& attempt : transfer->attempts) {
     if (attempt.call != 0 || attempt.has_succeeded) {
       continue;

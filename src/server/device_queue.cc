@@ -328,7 +328,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       if (entry.is_probe) {
         --probe_count_;
         ++probe_depth_;
-      } else if (entry.tag.job_class == JobClass::kClient) {
+      } else if (entry.tag.job_class <= JobClass::kCatchUp) {
         statistics_.client_units += entry.tag.units;
       } else {
         statistics_.background_units += entry.tag.units;

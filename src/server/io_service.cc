@@ -67,7 +67,9 @@ class IoService::Job final : public DeviceJob {
   }
 
   JobTag create_tag() const {
-    JobTag tag{.flow = request_.disk,
+    const bool is_catch_up = (request_.flags & (kIoFlagCatchUp | kIoFlagOverdue)) == kIoFlagCatchUp;
+    JobTag tag{.job_class = is_catch_up ? JobClass::kCatchUp : JobClass::kClient,
+               .flow = request_.disk,
                .group = request_.group,
                .weight = request_.weight,
                .units = count_device_units(request_.operation, request_.length),

@@ -93,5 +93,28 @@ TEST_P(SlowQosReservation, DuringRebuild) {
   EXPECT_TRUE(pool.wait_until_replicated());
 }
 
+/// A window that ends in the pause cannot be met. All 50 that contain it would miss without the
+/// catch-up class.
+TEST(SlowQosPause, AHostMakesUpAShortPauseAndHarmsNoOtherReservation) {
+  QosPool pool({.server_capacity = 2000, .host_count = 13});
+  pool.add_reserved_disks({.load = 0.04, .disk_count = 1, .demand = 0});
+  pool.add_reserved_disks({.load = 0.8, .demand = 0.98});
+  pool.add_storm_disks(60);
+  pool.run_storm(5s);
+  pool.get_host(0).set_paused(true);
+  const check::Period pause = pool.run_period(600ms);
+  pool.get_host(0).set_paused(false);
+  const check::Period period = pool.run_period(5s);
+
+  const SimDisk& disk = *pool.reserved_disks.front();
+  const uint64_t reservation = pool.reserved_disks.front()->get_record().info.reservation;
+  for (const double delay : {0.7, 2.0, 4.0}) {
+    const double end = pause.end + delay;
+    EXPECT_GE(disk.measure_period({end - 5, end}).units_per_second, reservation);
+  }
+  pool.reserved_disks.erase(pool.reserved_disks.begin());
+  EXPECT_EQ(pool.measure_result(period).missed_count, 0);
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

@@ -174,7 +174,7 @@ TEST_F(DispatcherTest, SendsAndReportsOnlyTheOldestRequestOfADeepQueueAsOverdue)
   simulation.run_for(20ms);
   ASSERT_EQ(session.fragments.size(), 4);
   EXPECT_THAT(session.overdue_groups, testing::ElementsAre(session.fragments[0].location.group));
-  EXPECT_EQ(std::ranges::count_if(session.fragments, &Fragment::is_overdue), 3);
+  EXPECT_EQ(std::ranges::count(session.fragments, kIoFlagOverdue, &Fragment::flags), 3);
   while (replies.empty()) {
     session.complete_oldest();
   }
@@ -188,7 +188,7 @@ TEST_F(DispatcherTest, EveryRequestOfAShallowQueueIsOverdueFromItsArrival) {
   submit_reads(3);
   simulation.run_for(3010ms);
   session.complete_oldest();
-  EXPECT_TRUE(session.fragments.at(0).is_overdue);
+  EXPECT_EQ(session.fragments.at(0).flags, kIoFlagOverdue);
 }
 
 TEST_F(DispatcherTest, DueFragmentsNeedNeitherCreditNorGrant) {

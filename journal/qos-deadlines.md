@@ -22,6 +22,21 @@ floor (3.6 ms with it delayed). The cause was deadline order itself: a burst mov
 clock further, so it waits behind everyone. Giving the same deadline to all flows with over half of their credit left
 gave 0.9 ms idle and 1.4 ms in the storm.
 
+## Making up a pause
+
+A clock keeps 100 ms of credit, so a longer pause was lost for good, and missed most windows that contain it. More credit
+would give the paused disk the earliest deadlines, at the cost of disks with shallow queues. It is made up from a class of
+the surplus instead. Windows missed of about 2,000, at 85% reserved with 100 greedy disks, in three seeds:
+
+| Pause | Without | With |
+| --- | --- | --- |
+| two hosts, 300 ms each | 13, 25, 3 | 4, 5, 3 |
+| two hosts, 600 ms each | 103, 84, 98 | 27, 18, 13 |
+| 40 pauses of 15 to 230 ms, of hosts and servers | 12, 6, 12 | 9, 6, 10 |
+| one server, 300 ms | 0, 0, 0 | 0, 0, 0 |
+
+Nothing can save a window that ends inside the pause, which is why frequent short pauses gain little.
+
 ## Reservation equal to limit
 
 The ledger leaves 15 ms of slack per window, so a rise of the latency by more than that missed windows:

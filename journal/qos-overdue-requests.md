@@ -66,9 +66,17 @@ With overdue requests in place, each further change by itself, in the first case
 The greedy disks' median rate stayed at 34 to 37 units/s, and utilization at 99.3% or more. An earlier trial of a minimum
 credit had found nothing, because it looked at greedy disks only.
 
-## Left alone
+## Reserved disks filled the slowest server
 
-A saturating reserved disk is refunded what idle servers give it. It can therefore spend its whole reservation at the one
-slow server, which then has only its floor for the others. Disks that are behind still have earlier deadlines, and overdue
-requests bound the unreserved waits. Counting that surplus against the reservation would let a clock run ahead, and
-starve the disk at the onset of a storm.
+The audit then passed, but one request took 9.7 s. A saturating reserved disk is refunded what idle servers give it, so
+it spent its whole reservation at the one slow server, and got 2.2 times its reservation. The other disks queued at that
+server's floor, which kept the remaining servers idle.
+
+Counting that surplus against the reservation would let a clock run ahead, and starve the disk at the onset of a storm.
+Instead, the host flags the early fragments of a disk that got over 1.25 times its reservation in the last 250 ms. Disks
+that are behind have earlier deadlines, so only the flagged disks pay for the larger floor.
+
+| Simulator, the audit's load, one device at 50% and a rebuild; three seeds | Without | With |
+| --- | --- | --- |
+| longest latency of a shallow queue | 5.3, 5.3, 6.3 s | 2.3, 2.5, 3.0 s |
+| the largest reserved disk's multiple of its reservation | 2.2 | 1.6 to 1.7 |

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kDeadlineHorizon = 2s;
 /// A flow that is this far behind its reservation, with all its requests in flight, is at risk.
 constexpr Duration kRiskLateness = 25ms;
+/// Bounds the lead of a clock whose reservation has shrunk to almost nothing.
+constexpr double kMaxChargeGrowth = 4;
 /// A report is lost if its route fails, or if the fragment is sent again.
 constexpr Duration kOverdueReportInterval = 250ms;
 /// A request with this many fragments outstanding needs credit for more, even if it is overdue.
@@ -72,10 +74,14 @@ void ScheduledFlow::discard_requests(uint64_t client_id, bool only_writes) {
 
 void ScheduledFlow::set_share(FlowShare share) {
   if (share.reservation != share_.reservation) {
-    clock_.restart(context_.loop.now());
+    // Dropping the charges would let a flow whose share changes often exceed it.
+    const double factor = share.reservation > 0
+                              ? std::min(kMaxChargeGrowth, share_.reservation / share.reservation)
+                              : 0;
+    clock_.rescale_charges(context_.loop.now(), factor);
     for (std::optional<SentFragment>& sent : sent_fragments_) {
       if (sent) {
-        sent->clock_charge = {};
+        sent->clock_charge = from_seconds(factor * to_seconds(sent->clock_charge));
       }
     }
   }
@@ -158,12 +164,15 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
     }
     if (clock_.has_deficit() && deadline <= now + kDeadlineHorizon) {
       fragment.flags |= kIoFlagCatchUp;
+    } else if (clock_.is_ahead(now)) {
+      fragment.flags |= kIoFlagAhead;
     }
   }
   if (deadline <= now + kDeadlineHorizon) {
     fragment.deadline = deadline;
-    const Duration charge =
-        clock_.charge(now, lag, request.get_policy_cost(fragment.location), reservation);
+    const double cost = request.get_policy_cost(fragment.location);
+    const Duration charge = clock_.charge(now, lag, cost, reservation);
+    sent.reserved_time = from_seconds(cost / reservation);
     sent.clock_charge = deadline > now ? charge : Duration{};
   }
   if (deadline < now - kRiskLateness && depth_usage_.is_high()) {
@@ -297,6 +306,7 @@ void ScheduledFlow::report_overdue_fragments() {
 
 void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
   statistics_.completed_device_units += sent.device_units;
+  clock_.record_completion(now, sent.reserved_time);
   CongestionLimiter& limiter = context_.credit_gate.get_congestion_limiter();
   limiter.record_delivery(sent.device_units);
   Duration transit_delay{};

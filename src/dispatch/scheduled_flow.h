@@ -68,6 +68,8 @@ class ScheduledFlow final : public Flow {
     Time send_time;
     /// Of all copies.
     uint32_t device_units = 0;
+    /// The policy units divided by the reservation, or 0 without one.
+    Duration reserved_time{};
     /// These two are 0 for a fragment that was due when it left.
     Duration clock_charge{};
     uint32_t grant_charge = 0;

@@ -51,6 +51,9 @@ inline constexpr uint8_t kIoFlagAtRisk = 2;
 inline constexpr uint8_t kIoFlagOverdue = 4;
 /// The flow makes up reservation that a pause left unused, from a separate share of the surplus.
 inline constexpr uint8_t kIoFlagCatchUp = 8;
+/// The flow gets much more than its reservation, so this request may yield to the surplus even
+/// after its deadline.
+inline constexpr uint8_t kIoFlagAhead = 16;
 
 struct IoRequest {
   uint64_t request_id;

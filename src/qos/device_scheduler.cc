@@ -77,7 +77,7 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
   QueuedJob& job = *jobs_by_deadline_.begin()->second;
   erase(job);
   if (surplus_class != nullptr && now - last_caught_up_time_ > kFloorDelay) {
-    const double floor_fraction = compute_floor_fraction();
+    const double floor_fraction = compute_floor_fraction(job.tag);
     floor_units_ += job.tag.units * floor_fraction / (1 - floor_fraction);
   }
   return {&job, Reason::kDue};
@@ -110,7 +110,11 @@ void DeviceScheduler::remove_job(const QueuedJob& job) {
   queued_units_ -= job.tag.units;
 }
 
-double DeviceScheduler::compute_floor_fraction() const {
+double DeviceScheduler::compute_floor_fraction(const JobTag& due_tag) const {
+  // Such a flow gets its surplus from the other servers, and spends its whole reservation here.
+  if (due_tag.is_ahead) {
+    return kMaxFloorFraction;
+  }
   if (overdue_jobs_.empty()) {
     return kMinFloorFraction;
   }

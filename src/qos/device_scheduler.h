@@ -57,7 +57,7 @@ class DeviceScheduler {
   void add_overdue_job(QueuedJob& job);
   /// Removes `job` from every index but its fair queue.
   void remove_job(const QueuedJob& job);
-  double compute_floor_fraction() const;
+  double compute_floor_fraction(const JobTag& due_tag) const;
   double get_class_weight(JobClass job_class) const;
   ClassState* select_class(bool is_floor);
   QueuedJob& pop_from_class(ClassState& state);

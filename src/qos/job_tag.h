@@ -35,6 +35,8 @@ struct JobTag {
   bool is_at_risk = false;
   /// See `kIoFlagOverdue`. Only for `kClient`.
   bool is_overdue = false;
+  /// See `kIoFlagAhead`.
+  bool is_ahead = false;
   /// The queueing delay that the sender recently saw between itself and this server.
   std::optional<Duration> transit_delay;
 };

@@ -56,19 +56,39 @@ class ReservationClock {
   /// Returns true until the surplus has made up the reservation that a recent pause left unused.
   bool has_deficit() const { return deficit_ > 0s; }
 
-  /// Drops the charges that reach past `now`, after a change of the reservation.
-  void restart(Time now) {
-    next_deadline_ = std::min(next_deadline_, now);
-    deficit_ = {};
+  /// Multiplies the charges that reach past `now` by `factor`, after a change of the reservation.
+  void rescale_charges(Time now, double factor) {
+    next_deadline_ = std::min(next_deadline_, now) +
+                     from_seconds(factor * std::max(0.0, to_seconds(next_deadline_ - now)));
+  }
+
+  /// `reserved_time` is the completed fragment's cost divided by the reservation.
+  void record_completion(Time now, Duration reserved_time) {
+    recent_service_seconds_ = get_recent_service_seconds(now) + to_seconds(reserved_time);
+    last_completion_time_ = now;
+  }
+
+  /// See `kIoFlagAhead`.
+  bool is_ahead(Time now) const {
+    return get_recent_service_seconds(now) > kAheadFactor * kServiceDecaySeconds;
   }
 
  private:
   static constexpr Duration kMaxDeficit = 1s;
   /// A flow that was inactive for longer has no window left that the surplus could rescue.
   static constexpr Duration kMaxIdleTime = 5s;
+  static constexpr double kAheadFactor = 1.25;
+  static constexpr double kServiceDecaySeconds = 0.25;
+
+  double get_recent_service_seconds(Time now) const {
+    return recent_service_seconds_ /
+           (1 + to_seconds(now - last_completion_time_) / kServiceDecaySeconds);
+  }
 
   Time next_deadline_{};
   Duration deficit_{};
+  double recent_service_seconds_ = 0;
+  Time last_completion_time_{};
 };
 
 }  // namespace flowdisk

@@ -38,7 +38,7 @@ struct Fragment {
   Buffer data;
   std::optional<Time> deadline;
   uint16_t weight = 1;
-  /// Any of `kIoFlagAtRisk`, `kIoFlagOverdue` and `kIoFlagCatchUp`.
+  /// The `IoRequest::flags` that concern scheduling.
   uint8_t flags = 0;
   /// For a read or block status: the complete member to try first.
   std::optional<ServerId> preferred_server;

@@ -75,7 +75,8 @@ class IoService::Job final : public DeviceJob {
                .units = count_device_units(request_.operation, request_.length),
                .is_write = changes_data(request_.operation),
                .is_at_risk = (request_.flags & kIoFlagAtRisk) != 0,
-               .is_overdue = (request_.flags & kIoFlagOverdue) != 0};
+               .is_overdue = (request_.flags & kIoFlagOverdue) != 0,
+               .is_ahead = (request_.flags & kIoFlagAhead) != 0};
     if (request_.deadline_delay_us != kNoDeadline) {
       tag.deadline = arrival_time_ + std::chrono::microseconds(request_.deadline_delay_us);
     }

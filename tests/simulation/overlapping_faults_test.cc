@@ -14,5 +14,15 @@ TEST(SlowOverlappingFaults, AServerThatResumesWithoutAnEvictionDoesNotReportAnOv
   cluster.expect_latency_below(1500ms, cluster.run_period(5s).start);
 }
 
+/// Without `kIoFlagAhead`, the reserved disks get twice their reservations and others wait for 5 s.
+TEST(SlowOverlappingFaults, ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringARebuild) {
+  AuditCluster cluster;
+  cluster.get_server(1).get_role().set_model_speed(0.5);
+  const double start = cluster.run_period(3s).start;
+  pause_node(cluster, cluster.get_server(3), 2500ms);
+  cluster.run_for(20s);
+  cluster.expect_latency_below(4s, start);
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

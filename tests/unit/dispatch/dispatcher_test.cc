@@ -200,6 +200,18 @@ TEST_F(DispatcherTest, DueFragmentsNeedNeitherCreditNorGrant) {
   EXPECT_NEAR(session.fragments.size(), 1000 * kReservationMargin, 2);
 }
 
+TEST_F(DispatcherTest, FrequentChangesOfTheShareGainNoDeadlines) {
+  flow->set_share({.reservation = 1000});
+  submit_reads(500);
+  complete_fragments_for(1ms);
+  for (int index = 0; index < 10; ++index) {
+    flow->set_share({.reservation = 100 + 0.01 * index});
+    submit_reads(6);
+  }
+  ASSERT_EQ(session.fragments.size(), 60);
+  EXPECT_GT(session.fragments.back().deadline, process.now() + 450ms);
+}
+
 TEST_F(DispatcherTest, EnforcesAGrantUntilItExpires) {
   flow->set_grant({.surplus_units = 100, .expiry = process.now() + 2s});
   submit_reads(1000);

@@ -115,7 +115,7 @@ class IoService::Job final : public DeviceJob {
                         .residence_ns = static_cast<uint64_t>(residence.count()),
                         .load = limit_credit_to_space(service_.context_.device.get_load(),
                                                       store_.get_space_usage()),
-                        .status = status_ ? *status_ : check_request(),
+                        .status = status_ ? *status_ : get_refusal(),
                         .is_full = is_full(store_),
                         .was_due = is_due};
     ++permit_.get_connection().io_reply_count;
@@ -124,6 +124,12 @@ class IoService::Job final : public DeviceJob {
 
  private:
   ByteRange get_range() const { return {request_.offset, request_.length}; }
+
+  /// A job that never started must not be acknowledged, whatever has changed since its refusal.
+  IoStatus get_refusal() const {
+    const IoStatus status = check_request();
+    return status == IoStatus::kOk ? IoStatus::kRetryLater : status;
+  }
 
   /// May destroy this job.
   void complete() { std::exchange(on_done_, nullptr)(); }

@@ -24,5 +24,14 @@ TEST(SlowOverlappingFaults, ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringA
   cluster.expect_latency_below(4s, start);
 }
 
+TEST(SlowOverlappingFaults, ASlowDeviceThatHoldsLastCopiesStallsNoDisk) {
+  AuditCluster cluster;
+  cluster.get_server(0).get_role().set_model_speed(0.25);
+  const double start = cluster.run_period(1400ms).start;
+  pause_node(cluster, cluster.get_server(4), 9600ms);
+  cluster.run_for(20s);
+  cluster.expect_latency_below(8s, start);
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

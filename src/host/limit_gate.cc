@@ -35,7 +35,7 @@ void LimitGate::set_suspended(bool is_suspended) {
 }
 
 void LimitGate::record_arrival() {
-  if (delivery_timer_.is_pending()) {
+  if (delivery_timer_.is_pending() || is_budget_exhausted()) {
     postpone_unseen_replies(loop_.now());
   }
   if (!unseen_replies_.empty()) {
@@ -49,7 +49,8 @@ void LimitGate::record_arrival() {
   next_confirmation_time_ = now + kMinConfirmationInterval;
   if (!has_unread_replies) {
     // A client may pause between its read and its timestamp, so only a later request confirms.
-    limiter_.confirm_replies(std::exchange(read_time_, now), now);
+    const Time unseen_time = unseen_replies_.empty() ? now : unseen_replies_.front().time - 1ms;
+    limiter_.confirm_replies(std::min(std::exchange(read_time_, now), unseen_time), now);
   }
 }
 
@@ -79,8 +80,10 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   }
   limiter_.charge(stage, cost, now);
   if (is_reply && !delivery_timer_.is_pending()) {
-    std::erase_if(unseen_replies_,
-                  [now](const Reply& reply) { return reply.time < now - kMargin; });
+    if (!unseen_replies_.empty() && unseen_replies_.front().time < now - kMargin &&
+        !is_budget_exhausted()) {
+      unseen_replies_.clear();
+    }
     undelivered_time_ = now;
     delivery_timer_.start_at(now + kMinDeliveryCheckInterval);
   }
@@ -92,6 +95,11 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
 
 Duration LimitGate::compute_worst_lead() const {
   return limiter_.compute_max_lead({count_units(kMaxRequestBytes), kMaxRequestBytes});
+}
+
+bool LimitGate::is_budget_exhausted() const {
+  return limiter_.is_tight() && !unseen_replies_.empty() &&
+         wait_end_time_ > unseen_replies_.front().time;
 }
 
 void LimitGate::postpone_unseen_replies(Time now) {

@@ -47,6 +47,9 @@ class LimitGate {
     RequestCost cost;
   };
 
+  /// Returns true if a tight budget has held a reply back since the oldest unseen one. It then
+  /// has no room for a single late timestamp.
+  bool is_budget_exhausted() const;
   /// A paused or slow client sees its replies late, so they count from when it does.
   void postpone_unseen_replies(Time now);
   void check_delivery();

@@ -133,10 +133,14 @@ TEST(Limit, RepliesThatAPausedClientReadsTogetherStayWithinTheLimit) {
 TEST(Limit, RepliesThatABusyClientReadsLateStayWithinTheLimit) {
   SimCluster cluster;
   cluster.add_disk({.limit = 500}).start_workload(kSectorFlood);
-  for (const Duration latency : {0ms, 80ms, 0ms}) {
+  cluster.run_for(6s);
+  // The client keeps sending requests while it falls 80 ms behind, and then catches up.
+  for (int step = 0; step <= 160; ++step) {
+    const Duration latency = 1ms * (step < 160 ? std::min(step, 80) : 0);
     cluster.get_network().get_options().unix_latency = {latency + 5us, latency + 10us};
-    cluster.run_for(12s);
+    cluster.run_for(100ms);
   }
+  cluster.run_for(6s);
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
 }
 

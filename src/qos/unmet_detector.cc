@@ -22,7 +22,7 @@ constexpr double kRisenDemandFactor = 1.5;
 /// A client that holds requests sends one within this time of a completion.
 constexpr Duration kMaxRefillDelay = 10ms;
 /// Allows for the sockets' delay and for the error of an estimated arrival time.
-constexpr Duration kEstimatedOverdueTolerance = kOverdueTolerance - 7ms;
+constexpr Duration kEstimatedOverdueTolerance = kOverdueTolerance - 3ms;
 constexpr Duration kLagSampleInterval = 10ms;
 /// The ratio of the idle pool's typical latency to its minimum.
 constexpr int kTypicalLatencyFactor = 2;
@@ -81,38 +81,41 @@ void UnmetDetector::update_full_queue(Time now) {
   }
   if (depth_ < std::max(queue_depth_, kMinDeepQueueDepth)) {
     if (full_queue_ && ++full_queue_->arrival_count > queue_depth_) {
-      end_full_queue(now);
+      end_full_queue(*full_queue_, now);
     }
   } else if (full_queue_) {
     full_queue_->arrival_count = 0;
   } else {
-    full_queue_ =
-        FullQueuePeriod{now, history_.count_units_before(Time::max()) + outstanding_.units};
+    full_queue_ = FullQueuePeriod{
+        now, history_.count_units_before(Time::max()) + outstanding_.units, mean_rate_};
   }
   if (full_queue_) {
     full_queue_->vacancy_time.reset();
   }
 }
 
-void UnmetDetector::end_full_queue(Time end_time) {
-  const FullQueuePeriod period =
-      std::exchange(full_queue_, std::nullopt).value_or(FullQueuePeriod{});
-  const auto count_later_units = [&](Time time) {
-    return static_cast<int64_t>(history_.count_units_before(time) - period.earlier_units);
-  };
-  const Duration length = end_time - period.start_time;
-  const int64_t arrived_units =
-      count_later_units(Time::max()) + static_cast<int64_t>(outstanding_.units);
+void UnmetDetector::end_full_queue(const FullQueuePeriod& period, Time end_time) {
+  const uint64_t arrived_units = history_.count_units_before(Time::max()) + outstanding_.units;
+  if (arrived_units > period.earlier_units) {
+    // The period's total demand is now known. An even spread is the best estimate of its timing.
+    const double seconds = to_seconds(end_time - period.start_time + 1ns);
+    detect_client_wait(period, (arrived_units - period.earlier_units) / seconds, end_time);
+  }
+  full_queue_.reset();
+}
+
+void UnmetDetector::detect_client_wait(const FullQueuePeriod& period, double demand,
+                                       Time end_time) {
+  const double rate = std::min(reservation_, demand);
   // A longer period is a backlog, which the intervals show.
-  if (arrived_units <= 0 || length >= kPolicyWindow || reservation_ == 0) {
+  if (rate == 0 || end_time - period.start_time >= kPolicyWindow) {
     return;
   }
-  // The period's total demand is now known, and an even spread is the best estimate of its timing.
-  const double rate = std::min(reservation_, arrived_units / to_seconds(length + 1ns));
   const double request_units = static_cast<double>(outstanding_.units) / std::max(depth_, 1U);
   for (Time time = period.start_time - period.start_time.time_since_epoch() % kLagSampleInterval;
        time < end_time; time += kLagSampleInterval) {
-    const int64_t units = count_later_units(time);
+    const auto units =
+        static_cast<int64_t>(history_.count_units_before(time) - period.earlier_units);
     const Time oldest_arrival_time =
         period.start_time + from_seconds((units + request_units) / rate);
     current_.has_overdue_request |=
@@ -123,8 +126,9 @@ void UnmetDetector::end_full_queue(Time end_time) {
 void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowance, Time now) {
   advance_time(now);
   --depth_;
+  completion_time_ = now;
   if (full_queue_ && 2 * depth_ < queue_depth_) {
-    end_full_queue(now);
+    end_full_queue(*full_queue_, now);
   } else if (full_queue_ && !full_queue_->vacancy_time) {
     full_queue_->vacancy_time = now;
   }
@@ -141,6 +145,11 @@ void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowan
 
 std::optional<double> UnmetDetector::evaluate_window(Time now) {
   advance_time(now);
+  // The queue of a flow that is paced near its reservation may take too long to drain.
+  if (full_queue_ && full_queue_->earlier_rate < reservation_ &&
+      kRisenDemandFactor * full_queue_->earlier_rate >= reservation_) {
+    detect_client_wait(*full_queue_, full_queue_->earlier_rate, now);
+  }
   current_.end_time = now;
   intervals_.push_back(std::exchange(
       current_, {.start_time = now, .reservation = reservation_, .max_depth = depth_}));
@@ -187,7 +196,8 @@ void UnmetDetector::update_backlog_lag() {
   const double rate = has_demand_risen ? owed_rate : std::min(owed_rate, mean_rate_);
   backlog_lag_ = std::max(0ns, backlog_lag_ + length - from_seconds(latest.completed_units / rate));
   // The end of a full queue gives a better estimate, which decides the marginal cases.
-  const Duration tolerance = (full_queue_ && !has_demand_risen ? 2 : 1) * kOverdueTolerance;
+  const bool will_drain = full_queue_ && kRisenDemandFactor * rate < owed_rate;
+  const Duration tolerance = (will_drain ? 2 : 1) * kOverdueTolerance;
   latest.has_overdue_request |=
       backlog_lag_ > tolerance + from_seconds(latest.max_request_units / rate);
 }
@@ -213,7 +223,7 @@ void UnmetDetector::advance_time(Time now) {
   }
   if (full_queue_ && full_queue_->vacancy_time &&
       now > *full_queue_->vacancy_time + kMaxRefillDelay) {
-    end_full_queue(*full_queue_->vacancy_time);
+    end_full_queue(*full_queue_, *full_queue_->vacancy_time);
   }
 }
 
@@ -242,19 +252,23 @@ double UnmetDetector::compute_owed_rate(const Interval& interval) const {
 }
 
 std::optional<double> UnmetDetector::find_shortfall(const Interval& sum) const {
+  // A flow that has stopped is owed nothing for the time since.
+  const Time end_time = depth_ == 0 ? completion_time_ : sum.end_time;
   const std::optional<uint64_t> lowest_units =
-      history_.count_lowest_window(intervals_.back().start_time - kPolicyWindow, sum.end_time);
+      history_.count_lowest_window(intervals_.back().start_time - kPolicyWindow, end_time);
   if (lowest_units && is_short(*lowest_units, sum.max_request_units,
                                std::min(sum.reservation, previous_reservation_), kPolicyWindow)) {
     return *lowest_units / to_seconds(kPolicyWindow);
   }
-  const Duration length = sum.end_time - sum.start_time;
+  const Duration length = end_time - sum.start_time;
   const double owed_rate = compute_owed_rate(sum);
   const bool is_capped = owed_rate < sum.reservation;
   // A flow's first requests are due only after the tolerance. A bandwidth cap can withhold its
   // burst, and one request at each end of the window.
   const Duration owed_length =
-      length - (length < kPolicyWindow ? kOverdueTolerance : 0ms) - (is_capped ? kLimitBurst : 0ms);
+      length -
+      (sum.end_time - sum.start_time < kPolicyWindow || depth_ == 0 ? kOverdueTolerance : 0ms) -
+      (is_capped ? kLimitBurst : 0ms);
   if (is_short(sum.completed_units, (is_capped ? 2 : 1) * sum.max_request_units, owed_rate,
                owed_length)) {
     return sum.completed_units / to_seconds(length);

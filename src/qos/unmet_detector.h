@@ -84,6 +84,8 @@ class UnmetDetector {
     Time start_time;
     /// The cumulative units that had arrived by then.
     uint64_t earlier_units = 0;
+    /// `mean_rate_` at that time.
+    double earlier_rate = 0;
     /// The first completion since the latest arrival.
     std::optional<Time> vacancy_time;
     /// Since the queue was last full.
@@ -95,8 +97,10 @@ class UnmetDetector {
   Duration compute_service_time(RequestCost cost) const;
   /// Call it after an arrival.
   void update_full_queue(Time now);
-  /// Detects requests that were overdue in their client, which held none at `end_time`.
-  void end_full_queue(Time end_time);
+  /// Resets `full_queue_`, whose value is `period`. The client held no request at `end_time`.
+  void end_full_queue(const FullQueuePeriod& period, Time end_time);
+  /// Detects requests that were overdue in a client that asked for `demand` units per second.
+  void detect_client_wait(const FullQueuePeriod& period, double demand, Time end_time);
   /// Detects a client whose queue is full for whole intervals, and whose demand may have risen.
   void update_backlog_lag();
   /// Returns the reservation, as far as the bandwidth allows it at the interval's request sizes.
@@ -112,6 +116,7 @@ class UnmetDetector {
   std::deque<Interval> intervals_;
   Interval current_;
   Time last_event_time_;
+  Time completion_time_;
   /// When the dedicated device would complete the latest request.
   Time reference_time_;
   /// How far the latest consecutive backlogged intervals have fallen behind the reservation.

@@ -357,7 +357,7 @@ class UnmetAgreement : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, UnmetAgreement, testing::Range(1, 7));
 /// Brief full queues, and a shortfall between two evaluations.
 INSTANTIATE_TEST_SUITE_P(Marginal, UnmetAgreement,
-                         testing::Values(45, 109, 153, 219, 353, 596, 617));
+                         testing::Values(45, 109, 153, 219, 353, 596, 617, 1520, 1543));
 
 TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
   SimCluster cluster(

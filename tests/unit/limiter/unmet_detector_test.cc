@@ -112,6 +112,16 @@ TEST_F(UnmetDetectorTest, StallIsMetIfTheWindowStillDeliversTheReservation) {
   EXPECT_EQ(count_missed_windows(10s), 0);
 }
 
+TEST_F(UnmetDetectorTest, FlowThatStopsAfterADelayIsMet) {
+  service_time = 480us;
+  for (int index = 0; index < 16'700; ++index) {
+    submit_request([] {});
+  }
+  count_missed_windows(6s);
+  detector.record_overdue();
+  EXPECT_EQ(count_missed_windows(4s), 0);
+}
+
 /// A client of depth 16 that asks for 500 units per second, and whose pool is slow for 400 ms.
 /// No request is in the pool for 100 ms.
 class FullClientQueue : public UnmetDetectorTest {

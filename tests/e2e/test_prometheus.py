@@ -25,6 +25,8 @@ FAULTS = {
     "FlowdiskGroupsDegraded": ("flowdisk_degraded_groups", "0+0", "3+0"),
     "FlowdiskReservationUnmet": ("flowdisk_flow_unmet", "_", "1+0"),
     "FlowdiskReservationWasUnmet": ("flowdisk_unmet_events_total", "5+0", "5+1"),
+    "FlowdiskDisksStalled": ("flowdisk_stalled_flows", "0+0", "1+0"),
+    "FlowdiskLongWaits": ("flowdisk_longest_wait_seconds", "4+0", "6+0"),
     "FlowdiskOvercommitted": ("flowdisk_reserved_iops", "89+0", "91+0"),
     "FlowdiskNoFailoverHeadroom": ("flowdisk_survives_server_loss", "1+0", "0+0"),
     "FlowdiskFlowsUnknown": ("flowdisk_flows", "0+0", "2+0"),

@@ -21,6 +21,7 @@ class RelayCoordinator final : public Coordinator {
       : loop_(loop),
         metadata_(metadata),
         servers_(std::move(config.servers)),
+        get_busy_time_(std::move(config.get_busy_time)),
         forwarder_(loop, network),
         manager_(create_manager_link(loop, network, std::move(config.managers), {})),
         listener_(network.listen(config.listen_address, LinkKind::kData,
@@ -86,15 +87,20 @@ class RelayCoordinator final : public Coordinator {
 
   void send_report() {
     report_timer_.start_after(kReportInterval);
+    CapacityMeter& meter = forwarder_.get_capacity_meter();
+    meter.end_period(loop_.now(), forwarder_.get_forwarded_units(), get_busy_time_());
     pb::ControlMessage message;
-    message.mutable_coordinator_report()->set_forwarded_units(forwarder_.get_forwarded_units());
-    message.mutable_coordinator_report()->set_connection_count(forwarder_.get_relay_count());
+    pb::CoordinatorReport& report = *message.mutable_coordinator_report();
+    report.set_capacity_units(meter.get_capacity());
+    report.set_forwarded_units(forwarder_.get_forwarded_units());
+    report.set_connection_count(forwarder_.get_relay_count());
     manager_->send(message);
   }
 
   EventLoop& loop_;
   MetadataStore& metadata_;
   std::vector<ServerDescription> servers_;
+  std::function<Duration()> get_busy_time_;
   Forwarder forwarder_;
   std::unique_ptr<ManagerLink> manager_;
   std::list<NewConnection> new_connections_;

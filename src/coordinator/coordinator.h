@@ -1,6 +1,7 @@
 // The coordinator role: forwards for hosts that have no direct path to a server.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -17,6 +18,8 @@ struct CoordinatorConfig {
   /// Used until the cluster map has been read from etcd.
   std::vector<ServerDescription> servers;
   std::vector<NodeAddress> managers;
+  /// Returns the cumulative time in which the event loop did not wait for events.
+  std::function<Duration()> get_busy_time = [] { return Duration{}; };
 };
 
 class Coordinator {

@@ -10,6 +10,10 @@ constexpr double kMaxCreditUnits = 64;
 /// A write that has waited for one server may use this multiple of the credit of the others. It
 /// would otherwise need credit on two servers at one instant, and lose every turn to reads.
 constexpr uint32_t kOverdraftFactor = 2;
+/// Above every limiter's target, the credit shrinks. A server cannot limit the writes on their way
+/// to it, and the flows' whole windows would accumulate there when it is the slowest one.
+constexpr Duration kCongestedDelay = 30ms;
+constexpr uint16_t kCongestedCreditUnits = 16;
 
 /// The target is above the servers', so that a server's own bottleneck is divided by that server,
 /// which sees all flows.
@@ -81,7 +85,10 @@ CreditGate::WaitQueue* CreditGate::find_blocking_queue(std::span<const ServerId>
 
 bool CreditGate::has_credit(ServerId server, uint32_t overdraft_factor) const {
   const ServerState& state = pool_.get_server_state(server);
-  return state.outstanding_units < uint64_t{overdraft_factor} * state.load.credit_units;
+  const uint16_t max_credit_units =
+      state.transit_delay > kCongestedDelay ? kCongestedCreditUnits : UINT16_MAX;
+  return state.outstanding_units <
+         uint64_t{overdraft_factor} * std::min(state.load.credit_units, max_credit_units);
 }
 
 bool CreditGate::check_congestion(Time now) {

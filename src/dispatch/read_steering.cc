@@ -7,8 +7,8 @@ namespace {
 
 constexpr double kMinHeadroomFraction = 0.01;
 constexpr Duration kMaxLoadAge = 500ms;
-/// The transit delay that halves a score.
-constexpr Duration kHalvingDelay = 10ms;
+/// The transit time that halves a score.
+constexpr Duration kHalvingTime = 10ms;
 /// Each score is multiplied by a random factor from 1 to this value. All hosts see the same loads,
 /// and would otherwise all move to the same server at once.
 constexpr double kMaxScoreJitter = 4;
@@ -17,6 +17,16 @@ constexpr double kMaxScoreJitter = 4;
 double get_headroom(const ServerLoad& load) {
   const double fraction = std::max(kMinHeadroomFraction, 1 - load.reserved_permille / 1000.0);
   return std::max(1U, load.capacity_units) * fraction;
+}
+
+/// Returns the divisor of a score. It is steep because a server with a slow network has an idle
+/// device.
+double get_transit_penalty(const ServerState& state, Time now) {
+  // Without a request in flight, no reply will tell that a queue has drained.
+  const Duration drain_time = state.outstanding_units == 0 ? now - state.reply_time : 0s;
+  const double ratio =
+      std::max(0.0, to_seconds(state.transit_time - drain_time)) / to_seconds(kHalvingTime);
+  return 1 + ratio * ratio * ratio * ratio;
 }
 
 }  // namespace
@@ -42,7 +52,7 @@ std::optional<ServerId> choose_read_server(EventLoop& loop, const PoolClient& po
           1 + (kMaxScoreJitter - 1) * static_cast<double>(loop.generate_random()) * 0x1p-64;
       // The square outweighs the queue lengths, and so leaves a slow server to the writes.
       score = jitter * headroom * headroom / (1 + session.get_outstanding_units(server)) /
-              (1 + to_seconds(state.transit_delay) / to_seconds(kHalvingDelay));
+              get_transit_penalty(state, loop.now());
     }
     if (score > best_score) {
       best_score = score;

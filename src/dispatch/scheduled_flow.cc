@@ -184,10 +184,12 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
 }
 
 ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, Time now) {
-  // A grant that is out of date must not leave a device idle.
+  // A grant that is out of date must not leave a device or a coordinator idle.
   const bool needs_grant =
       !clock_.has_deficit() && std::ranges::any_of(sent.servers, [this](ServerId server) {
-        return context_.pool.get_server_state(server).load.has_backlog != 0;
+        const ServerState& state = context_.pool.get_server_state(server);
+        return state.load.has_backlog != 0 ||
+               (state.route == RouteKind::kRedirected && state.transit_delay > 0s);
       });
   if (const Time ready_time = grant_.get_ready_time(now); needs_grant && ready_time > now) {
     send_timer_.start_no_later_than(ready_time);
@@ -313,10 +315,6 @@ void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
   for (const ServerId server : sent.servers) {
     const ServerState& state = context_.pool.get_server_state(server);
     context_.deadline_lag.record_value(now, state.load.deadline_lag_ms * 1ms);
-    if (state.route == RouteKind::kRedirected) {
-      // The reservations of other hosts share the forwarder, and their risk is unknown here.
-      limiter.tighten_target(now);
-    }
     limiter.record_delay(now, state.transit_delay);
     transit_delay = std::max(transit_delay, state.transit_delay);
   }

@@ -1,1 +1,1 @@
-flowdisk_add_library(forwarding flowdisk_placement)
+flowdisk_add_library(forwarding flowdisk_placement flowdisk_qos)

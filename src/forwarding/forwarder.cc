@@ -5,11 +5,13 @@ namespace {
 
 /// Above this, a relay stops reading from the opposite connection.
 constexpr size_t kMaxQueuedBytes = 1 * kMiB;
+/// Per relay. Only requests that are never answered accumulate to this.
+constexpr size_t kMaxTimedRequestCount = 65'536;
 
 }  // namespace
 
 Forwarder::Forwarder(EventLoop& loop, Network& network)
-    : network_(network), sweep_timer_(loop, [this] { close_silent_relays(); }) {
+    : loop_(loop), network_(network), sweep_timer_(loop, [this] { close_silent_relays(); }) {
   sweep_timer_.start_after(kDataLinkSilenceTimeout);
 }
 
@@ -24,42 +26,109 @@ Result<> Forwarder::start_relay(std::unique_ptr<Channel>& host_channel,
   const auto path = static_cast<uint32_t>(request.path() % server.addresses.size());
   const uint64_t id = next_id_++;
   Relay& relay = relays_[id];
+  relay.id = id;
   relay.host.channel = std::move(host_channel);
-  relay.host.channel->set_callbacks(create_callbacks(id, relay.host, relay.server));
+  relay.host.channel->set_callbacks(create_callbacks(relay, relay.host, relay.server));
   relay.server.channel = std::make_unique<Channel>(
       network_.connect(server.addresses[path],
                        {.peer = {Role::kServer, server.name}, .path = path}),
-      create_callbacks(id, relay.server, relay.host));
+      create_callbacks(relay, relay.server, relay.host));
   pb::ClientMessage introduction;
   introduction.set_forwarded_host(relay.host.channel->get_peer().name);
   relay.server.channel->send(MessageType::kClient, introduction);
   return {};
 }
 
-Channel::Callbacks Forwarder::create_callbacks(uint64_t id, Endpoint& endpoint,
+void Forwarder::schedule_request(Relay& relay, const IoRequest& request, Payload payload) {
+  const Time now = loop_.now();
+  const JobTag tag = create_job_tag(request, now);
+  if (tag.transit_delay && relay.server_side_delay) {
+    capacity_meter_.record_delay(*tag.transit_delay, *relay.server_side_delay);
+  }
+  ++relay.received_count;
+  scheduler_.submit(tag, [this, id = relay.id, request, payload = std::move(payload), now] {
+    if (const auto entry = relays_.find(id); entry != relays_.end()) {
+      forward_request(entry->second, request, payload, now);
+    }
+  });
+}
+
+void Forwarder::forward_request(Relay& relay, IoRequest request, const Payload& payload,
+                                Time arrival_time) {
+  const Time now = loop_.now();
+  if (relay.request_times.size() >= kMaxTimedRequestCount) {
+    relay.request_times.clear();
+  }
+  relay.request_times[request.request_id] = {arrival_time, now};
+  ++relay.forwarded_count;
+  forwarded_units_ += count_device_units(request.operation, request.length);
+  if (request.deadline_delay_us != kNoDeadline) {
+    request.deadline_delay_us = static_cast<int32_t>(
+        std::max<int64_t>(-kNoDeadline, request.deadline_delay_us - (now - arrival_time) / 1us));
+  }
+  // The server would take this forwarder's queue for its own, and limit the direct hosts.
+  request.transit_delay_us = kNoTransitDelay;
+  relay.server.channel->send(MessageType::kIoRequest, view_bytes(request), payload);
+  apply_backpressure(relay.host, relay.server);
+}
+
+void Forwarder::handle_host_frame(Relay& relay, Frame& frame) {
+  if (const auto request = frame.decode<IoRequest>();
+      request && frame.type == MessageType::kIoRequest) {
+    schedule_request(relay, *request, std::move(frame.payload));
+    return;
+  }
+  if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
+    if (message.has_audit()) {
+      message.mutable_audit()->set_forwarded_count(relay.forwarded_count);
+      message.mutable_audit()->set_incomplete_count(relay.received_count - relay.forwarded_count);
+      relay.server.channel->send(frame.type, message);
+      return;
+    }
+    if (message.has_overdue_report()) {
+      scheduler_.mark_overdue(message.overdue_report().disk(), message.overdue_report().group());
+    }
+  }
+  relay.server.channel->send(frame.type, frame.body, frame.payload);
+}
+
+void Forwarder::handle_server_frame(Relay& relay, Frame& frame) {
+  auto reply = frame.type == MessageType::kIoReply ? frame.decode<IoReply>() : std::nullopt;
+  if (!reply) {
+    relay.host.channel->send(frame.type, frame.body, frame.payload);
+    return;
+  }
+  if (const auto entry = relay.request_times.extract(reply->request_id)) {
+    const auto [arrival_time, send_time] = entry.mapped();
+    relay.server_side_delay =
+        relay.transit_meter.record_reply(loop_.now(), send_time, reply->residence_ns);
+    // The wait in the scheduler is not a queue in the network.
+    reply->residence_ns += (send_time - arrival_time).count();
+  }
+  relay.host.channel->send(frame.type, view_bytes(*reply), frame.payload);
+}
+
+void Forwarder::apply_backpressure(Endpoint& source, const Endpoint& destination) {
+  if (destination.channel->get_queued_bytes() > kMaxQueuedBytes &&
+      !std::exchange(source.is_paused, true)) {
+    source.channel->set_reading(false);
+  }
+}
+
+Channel::Callbacks Forwarder::create_callbacks(Relay& relay, Endpoint& endpoint,
                                                Endpoint& opposite) {
   Channel::Callbacks callbacks;
-  callbacks.on_frame = [this, &endpoint, &opposite](Frame& frame) -> Result<> {
+  callbacks.on_frame = [this, &relay, &endpoint, &opposite](Frame& frame) -> Result<> {
     endpoint.has_received_since_sweep = true;
-    if (const auto request = frame.decode<IoRequest>();
-        request && frame.type == MessageType::kIoRequest) {
-      forwarded_units_ += count_device_units(request->operation, request->length);
-      ++endpoint.request_count;
-    }
-    if (pb::ClientMessage message;
-        frame.type == MessageType::kClient && frame.parse(message) && message.has_audit()) {
-      message.mutable_audit()->set_forwarded_count(endpoint.request_count);
-      opposite.channel->send(frame.type, message);
+    if (&endpoint == &relay.host) {
+      handle_host_frame(relay, frame);
     } else {
-      opposite.channel->send(frame.type, frame.body, frame.payload);
+      handle_server_frame(relay, frame);
     }
-    if (opposite.channel->get_queued_bytes() > kMaxQueuedBytes &&
-        !std::exchange(endpoint.is_paused, true)) {
-      endpoint.channel->set_reading(false);
-    }
+    apply_backpressure(endpoint, opposite);
     return {};
   };
-  callbacks.on_closed = [this, id](const Error&) { relays_.erase(id); };
+  callbacks.on_closed = [this, id = relay.id](const Error&) { relays_.erase(id); };
   callbacks.on_drained = [&opposite] {
     if (std::exchange(opposite.is_paused, false)) {
       opposite.channel->set_reading(true);

@@ -1,15 +1,19 @@
-// Relays frames between hosts and servers, on one pair of connections per host and server. It keeps
-// no queue of its own, so each fragment reaches the server's scheduler with its deadline, and the
-// server's credits bound the surplus in transit as they do on a direct path.
+// Relays frames between hosts and servers, on one pair of connections per host and server.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "forwarding/capacity_meter.h"
+#include "forwarding/relay_scheduler.h"
 #include "placement/cluster_map.h"
 #include "protocol/channel.h"
 #include "protocol/client.pb.h"
+#include "qos/transit_meter.h"
 #include "runtime/event_loop.h"
 
 namespace flowdisk {
@@ -28,27 +32,46 @@ class Forwarder {
 
   uint64_t get_forwarded_units() const { return forwarded_units_; }
   size_t get_relay_count() const { return relays_.size(); }
+  CapacityMeter& get_capacity_meter() { return capacity_meter_; }
 
  private:
   struct Endpoint {
     std::unique_ptr<Channel> channel;
-    /// The I/O requests that this endpoint has received.
-    uint64_t request_count = 0;
     bool is_paused = false;
     bool has_received_since_sweep = true;
   };
+  struct RequestTimes {
+    Time arrival_time;
+    Time send_time;
+  };
   struct Relay {
+    uint64_t id = 0;
     Endpoint host;
     Endpoint server;
+    /// I/O requests. The difference waits in the scheduler.
+    uint64_t received_count = 0;
+    uint64_t forwarded_count = 0;
+    /// Of the unanswered requests, by identifier.
+    absl::flat_hash_map<uint64_t, RequestTimes> request_times;
+    TransitMeter transit_meter;
+    std::optional<Duration> server_side_delay;
   };
 
-  Channel::Callbacks create_callbacks(uint64_t id, Endpoint& endpoint, Endpoint& opposite);
+  static void apply_backpressure(Endpoint& source, const Endpoint& destination);
+  Channel::Callbacks create_callbacks(Relay& relay, Endpoint& endpoint, Endpoint& opposite);
+  void handle_host_frame(Relay& relay, Frame& frame);
+  void handle_server_frame(Relay& relay, Frame& frame);
+  void schedule_request(Relay& relay, const IoRequest& request, Payload payload);
+  void forward_request(Relay& relay, IoRequest request, const Payload& payload, Time arrival_time);
   void close_silent_relays();
 
+  EventLoop& loop_;
   Network& network_;
   std::map<uint64_t, Relay> relays_;
   uint64_t next_id_ = 0;
   uint64_t forwarded_units_ = 0;
+  RelayScheduler scheduler_{loop_};
+  CapacityMeter capacity_meter_;
   Timer sweep_timer_;
 };
 

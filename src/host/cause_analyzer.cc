@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "qos/rate_budget.h"
 
@@ -15,6 +16,10 @@ constexpr double kBacklogDecay = 0.75;
 /// Striping spreads requests evenly, so they accumulate at a server that is slower than the rest.
 /// Such a server has this multiple of the other servers' mean backlog.
 constexpr double kSlowServerFactor = 6;
+/// Pings time out behind a queue this long, although the server keeps answering. After a pause or a
+/// partition, the transit time is long for fewer samples.
+constexpr Duration kSlowTransitTime = 50ms;
+constexpr int kSlowTransitSampleCount = 3;
 
 }  // namespace
 
@@ -44,8 +49,28 @@ void CauseAnalyzer::sample_pool(bool was_host_stalled, Time now) {
       last_redirect_time_ = now;
     }
   }
+  sample_transit_times(now);
   if (has_slow_server(live_server_count)) {
     last_slow_server_time_ = now;
+  }
+}
+
+void CauseAnalyzer::sample_transit_times(Time now) {
+  slow_transit_counts_.resize(backlogs_.size());
+  const Time previous_sample_time = std::exchange(sample_time_, now);
+  size_t slow_server_count = 0;
+  bool has_lasting_delay = false;
+  for (ServerId server = 0; server < backlogs_.size(); ++server) {
+    const ServerState& state = pool_.get_server_state(server);
+    int& count = slow_transit_counts_[server];
+    if (state.reply_time > previous_sample_time) {
+      count = state.transit_time > kSlowTransitTime ? count + 1 : 0;
+      has_lasting_delay |= count >= kSlowTransitSampleCount;
+    }
+    slow_server_count += state.transit_time > kSlowTransitTime / 2 ? 1 : 0;
+  }
+  if (slow_server_count == 1 && has_lasting_delay) {
+    last_slow_transit_time_ = now;
   }
 }
 
@@ -56,6 +81,9 @@ pb::UnmetCause CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time n
   }
   if (is_recent(last_stall_time_)) {
     return pb::CAUSE_HOST_STALLED;
+  }
+  if (is_recent(last_slow_transit_time_)) {
+    return pb::CAUSE_SLOW_SERVER;
   }
   if (is_recent(sample.recovery_time) || is_recent(last_unresponsive_time_) ||
       is_recent(pool_.get_last_failover_time().value_or(Time::min()))) {

@@ -119,6 +119,7 @@ class UringLoop final : public LinuxLoop {
   void add_receive_task(Task task) override { receive_tasks_.push_back(std::move(task)); }
   void add_flush_task(Task task) override { flush_tasks_.push_back(std::move(task)); }
   double get_utilization() const override { return utilization_; }
+  Duration get_busy_time() const override { return busy_time_; }
 
  private:
   /// Returns a time before which every I/O event has been collected.
@@ -145,8 +146,9 @@ class UringLoop final : public LinuxLoop {
   }
 
   void update_utilization(Time time, bool was_busy) {
-    const double weight = to_seconds(time - std::exchange(utilization_time_, time)) /
-                          to_seconds(kUtilizationTimeConstant);
+    const Duration elapsed = time - std::exchange(utilization_time_, time);
+    busy_time_ += was_busy ? elapsed : Duration{};
+    const double weight = to_seconds(elapsed) / to_seconds(kUtilizationTimeConstant);
     utilization_ = (utilization_ + (was_busy ? weight : 0)) / (1 + weight);
   }
 
@@ -219,6 +221,7 @@ class UringLoop final : public LinuxLoop {
   bool is_stopping_ = false;
   bool should_poll_ = false;
   double utilization_ = 0;
+  Duration busy_time_{};
   Time utilization_time_ = now();
 
   alignas(64) std::mutex posted_mutex_;

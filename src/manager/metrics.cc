@@ -119,6 +119,9 @@ void add_client_metrics(MetricSet& metrics, const LeaderState& state) {
     if (coordinator.is_connected) {
       metrics.add_sample("coordinator_forwarded_units_total", "Forwarded device units.",
                          coordinator.activity.report.forwarded_units(), labels);
+      metrics.add_sample("coordinator_capacity_device_iops",
+                         "Measured device units per second; 0 while unknown.",
+                         coordinator.activity.report.capacity_units(), labels);
     }
   }
 }

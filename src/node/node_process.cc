@@ -131,7 +131,8 @@ class NodeProcess {
         start_coordinator(*loop_, *network_, *metadata,
                           {.listen_address = self_.endpoints.front().get_listen_address(),
                            .servers = cluster_.list_servers(),
-                           .managers = cluster_.list_addresses(NodeRole::kManager)}));
+                           .managers = cluster_.list_addresses(NodeRole::kManager),
+                           .get_busy_time = [this] { return loop_->get_busy_time(); }}));
     run_loop();
   }
 

@@ -55,16 +55,19 @@ CapacityEstimator::Sample CapacityEstimator::find_median(std::deque<Sample> samp
   return samples[samples.size() / 2];
 }
 
+// The samples of a real device vary by more than the tolerance.
+bool CapacityEstimator::is_expected_rate(double rate) const {
+  const auto [lowest, highest] = std::ranges::minmax(samples_, {}, &Sample::rate);
+  return rate >= (1 - kVerificationTolerance) * lowest.rate &&
+         rate <= (1 + kVerificationTolerance) * highest.rate;
+}
+
 void CapacityEstimator::add_sample(Sample sample) {
   if (is_probing_writes()) {
     add_write_sample(sample);
     return;
   }
-  if (state_ == State::kVerifying) {
-    if (std::abs(sample.rate - capacity_) <= kVerificationTolerance * capacity_) {
-      state_ = State::kPassive;
-      return;
-    }
+  if (state_ == State::kVerifying && !is_expected_rate(sample.rate)) {
     state_ = State::kMeasuringReads;
     samples_.clear();
   }

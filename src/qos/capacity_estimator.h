@@ -45,6 +45,7 @@ class CapacityEstimator {
   };
 
   static Sample find_median(std::deque<Sample> samples);
+  bool is_expected_rate(double rate) const;
   void add_sample(Sample sample);
   void add_write_sample(Sample sample);
 

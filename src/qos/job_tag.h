@@ -39,6 +39,12 @@ struct JobTag {
   bool is_ahead = false;
   /// The queueing delay that the sender recently saw between itself and this server.
   std::optional<Duration> transit_delay;
+
+  uint32_t get_network_units() const { return job_class < JobClass::kScrub ? units : 0; }
 };
+
+struct IoRequest;
+
+JobTag create_job_tag(const IoRequest& request, Time arrival_time);
 
 }  // namespace flowdisk

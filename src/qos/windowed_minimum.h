@@ -26,6 +26,8 @@ class WindowedMinimum {
     return std::min(current_, previous_);
   }
 
+  void clear() { *this = {period_, min_sample_count_}; }
+
  private:
   Duration period_;
   uint32_t min_sample_count_;

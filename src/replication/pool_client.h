@@ -118,6 +118,8 @@ struct ServerState {
   bool was_due = false;
   /// The queueing delay that the latest answered request met outside the server.
   Duration transit_delay{};
+  /// The same, including the round trip of an idle network.
+  Duration transit_time{};
   /// Device units of this host's requests that the server has not answered.
   uint32_t outstanding_units = 0;
   /// Cumulative device units that the server has completed for this host.

@@ -217,9 +217,8 @@ Result<> ServerLink::handle_io_reply(const Route& route, const IoReply& reply, B
                       data.size(), reply.request_id);
   }
   Call call = remove_call(entry);
-  const Duration round_trip = now - call.send_time;
-  const Duration residence(std::min<uint64_t>(reply.residence_ns, round_trip.count()));
-  state_.transit_delay = transit_meter_.record_transit(now, round_trip - residence);
+  state_.transit_delay = transit_meter_.record_reply(now, call.send_time, reply.residence_ns);
+  state_.transit_time = transit_meter_.get_transit_time();
   state_.completed_units += reply.status == IoStatus::kOk ? call.units : 0;
   std::get<IoCall>(call.body).on_reply(reply.status, std::move(data));
   return {};

@@ -129,7 +129,8 @@ void ConnectionTable::answer_audit(InboundConnection& connection, pb::ClientMess
           connection.io_reply_count + connection.get_incomplete_count()) {
     monitor_.record_dropped_request();
   }
-  message.mutable_audit()->set_incomplete_count(connection.get_incomplete_count());
+  message.mutable_audit()->set_incomplete_count(message.audit().incomplete_count() +
+                                                connection.get_incomplete_count());
   connection.send(MessageType::kClient, message);
 }
 

@@ -10,6 +10,7 @@
 #include "qos/congestion_limiter.h"
 #include "qos/device_scheduler.h"
 #include "qos/inflight_window.h"
+#include "qos/surplus_ramp.h"
 #include "server/load_tracker.h"
 #include "server/maintenance_runner.h"
 #include "store/device_model.h"
@@ -40,10 +41,6 @@ constexpr CongestionLimiter::Options kCongestionOptions{
 constexpr uint32_t kInitialProbeDepth = 4;
 /// A probe write occupies the device for about this long, as a group commit does.
 constexpr Duration kProbeWriteTime = 1ms;
-
-uint32_t count_network_units(const JobTag& tag) {
-  return tag.job_class < JobClass::kScrub ? tag.units : 0;
-}
 
 class ProbeJob final : public DeviceJob {
  public:
@@ -85,14 +82,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     if (!is_model_behind(entry.arrival_time)) {
       admit_arrivals(Time::max());
     }
-    // Hosts send when replies reach them, so arrivals measure a bottleneck in either direction.
-    congestion_limiter_.record_delivery(count_network_units(tag));
-    if (tag.is_at_risk) {
-      congestion_limiter_.tighten_target(entry.arrival_time);
-    }
-    if (tag.transit_delay) {
-      congestion_limiter_.record_delay(entry.arrival_time, *tag.transit_delay);
-    }
+    congestion_limiter_.record_arrival(entry.arrival_time, tag);
     batch_timer_.start_soon();
   }
 
@@ -110,11 +100,13 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   DeviceStatistics get_statistics() const override {
     DeviceStatistics statistics = statistics_;
-    statistics.capacity_units = std::min(
-        statistics.device_capacity_units,
-        congestion_limiter_.get_capacity(loop_.now()).value_or(statistics.device_capacity_units));
+    statistics.capacity_units = get_capacity(loop_.now());
     statistics.read_capacity_units = estimator_.get_read_capacity();
     statistics.write_capacity_units = estimator_.get_write_capacity();
+    statistics.proved_capacity_units =
+        std::min(statistics.capacity_units, congestion_limiter_.get_peak_throughput());
+    statistics.overloaded_network_units =
+        congestion_limiter_.get_overloaded_throughput(loop_.now());
     statistics.deadline_lag = scheduler_.get_deadline_lag();
     if (!started_entries_.empty()) {
       const auto& oldest = static_cast<const Entry&>(started_entries_.front());
@@ -146,6 +138,12 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
     bool operator>(const ModelCompletion& other) const { return time > other.time; }
   };
+
+  double get_capacity(Time now) const {
+    const double device_capacity = statistics_.device_capacity_units;
+    return std::min(device_capacity,
+                    congestion_limiter_.get_capacity(now).value_or(device_capacity));
+  }
 
   Entry& allocate_entry(const JobTag& tag, std::unique_ptr<DeviceJob> job) {
     if (free_entries_.empty()) {
@@ -191,7 +189,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       start_jobs(now);
     } while (complete_model_job(now));
     update_capacity(now);
-    load_tracker_.update_load(now, scheduler_, statistics_.device_capacity_units);
+    load_tracker_.update_load(now, scheduler_, get_capacity(now));
     start_wake_timer(now);
   }
 
@@ -204,6 +202,11 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   bool is_model_behind(Time now) const {
     return !model_completions_.empty() && model_completions_.top().time <= now;
+  }
+
+  /// Returns the earliest time at which the network may carry another surplus job.
+  Time get_surplus_time(Time now) {
+    return std::max(congestion_limiter_.get_ready_time(now), surplus_ramp_.get_ready_time(now));
   }
 
   bool has_room(bool has_priority) const {
@@ -229,7 +232,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       for (; !is_log_full && !held_writes_.empty(); held_writes_.pop_front()) {
         scheduler_.push(*held_writes_.front(), now);
       }
-      const bool allows_surplus = has_room(false) && congestion_limiter_.get_ready_time(now) <= now;
+      const bool allows_surplus = get_surplus_time(now) <= now && has_room(false);
       const auto [job, reason] = scheduler_.pop(now, allows_surplus);
       if (job == nullptr) {
         start_probe_jobs(now);
@@ -272,7 +275,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       entry.job->is_due = true;
       load_tracker_.record_due_units(tag.units);
     }
-    congestion_limiter_.charge(entry.is_probe ? 0 : count_network_units(tag));
+    const uint32_t network_units = entry.is_probe ? 0 : tag.get_network_units();
+    congestion_limiter_.charge(network_units);
+    surplus_ramp_.charge(network_units, reason == Reason::kDue);
     entry.pending_stage_count = model_ ? 2 : 1;
     entry.store_slot = {now, tag.units, tag.is_write, reason != Reason::kSurplus};
     store_window_.acquire(entry.store_slot);
@@ -348,6 +353,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     statistics_.peak_capacity_units = peak_capacity;
     scheduler_.set_surplus_rate(capacity * (1 - get_load().reserved_permille / 1000.0));
     congestion_limiter_.set_device_rate(capacity);
+    surplus_ramp_.set_device_rate(capacity);
     store_window_.set_capacity(capacity, peak_capacity);
     model_window_.set_capacity(capacity, peak_capacity);
 
@@ -366,7 +372,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       const Duration min_delay = scheduler_.get_queued_units() > 0 ? kModelCoalescingTime : 0ns;
       wake_timer_.start_no_later_than(std::max(model_completions_.top().time, now + min_delay));
     }
-    if (const Time ready_time = congestion_limiter_.get_ready_time(now);
+    if (const Time ready_time = get_surplus_time(now);
         ready_time > now && scheduler_.get_queued_units() > 0) {
       wake_timer_.start_no_later_than(std::max(ready_time, now + CongestionLimiter::kMinWait));
     }
@@ -390,6 +396,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   boost::intrusive::list<QueuedJob> started_entries_;
   std::deque<Entry*> completed_entries_;
   CongestionLimiter congestion_limiter_{kCongestionOptions};
+  SurplusRamp surplus_ramp_;
   InflightWindow store_window_;
 
   std::optional<DeviceModel> model_;

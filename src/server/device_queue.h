@@ -38,6 +38,10 @@ struct DeviceStatistics {
   double write_capacity_units = 0;
   /// The highest sustained `device_capacity_units` of this process.
   double peak_capacity_units = 0;
+  /// The part of `capacity_units` that has passed the network in about the last minute.
+  double proved_capacity_units = 0;
+  /// See `CongestionLimiter::get_overloaded_throughput`.
+  std::optional<double> overloaded_network_units;
   /// Cumulative.
   uint64_t client_units = 0;
   uint64_t background_units = 0;

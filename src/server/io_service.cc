@@ -66,25 +66,7 @@ class IoService::Job final : public DeviceJob {
                request_.operation == Operation::kBlockStatus);
   }
 
-  JobTag create_tag() const {
-    const bool is_catch_up = (request_.flags & (kIoFlagCatchUp | kIoFlagOverdue)) == kIoFlagCatchUp;
-    JobTag tag{.job_class = is_catch_up ? JobClass::kCatchUp : JobClass::kClient,
-               .flow = request_.disk,
-               .group = request_.group,
-               .weight = request_.weight,
-               .units = count_device_units(request_.operation, request_.length),
-               .is_write = changes_data(request_.operation),
-               .is_at_risk = (request_.flags & kIoFlagAtRisk) != 0,
-               .is_overdue = (request_.flags & kIoFlagOverdue) != 0,
-               .is_ahead = (request_.flags & kIoFlagAhead) != 0};
-    if (request_.deadline_delay_us != kNoDeadline) {
-      tag.deadline = arrival_time_ + std::chrono::microseconds(request_.deadline_delay_us);
-    }
-    if (request_.transit_delay_us != kNoTransitDelay) {
-      tag.transit_delay = std::chrono::microseconds(request_.transit_delay_us);
-    }
-    return tag;
-  }
+  JobTag create_tag() const { return create_job_tag(request_, arrival_time_); }
 
   bool is_cancelled() const override {
     // A fence or a map may have passed while the job was queued.

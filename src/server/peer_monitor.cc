@@ -32,6 +32,10 @@ constexpr Duration kDeliveredRateTimeConstant = 1s;
 /// A faster device never counts as failed. A peak may come from the read probe, and a healthy
 /// device's durable writes can be over 10 times slower than that.
 constexpr double kMaxFailedDeviceUnits = 1000;
+/// A network or CPU this much slower than the median peer's counts as failed once it has delayed
+/// reservations for `kSaturationTimeout`. Only traffic can show a recovery, hence the memory.
+constexpr double kSlowNetworkFactor = 2.5;
+constexpr Duration kSlowNetworkMemory = 5min;
 /// A process whose timers run this late on average measures its share of a CPU, not its device.
 constexpr Duration kMaxMeanRoundDelay = 10ms;
 constexpr int kRoundDelaySampleCount = 16;
@@ -116,10 +120,12 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_map_epoch(map.epoch());
   reply.set_incarnation(context_.maps.get_incarnation());
   reply.set_durable_position(written_position_);
+  const DeviceStatistics device = context_.device.get_statistics();
   // Peers compare their devices with this rate, so a slowdown that most share evicts none.
   reply.set_capacity_units(slow_job_time_ > round_time_ - kSaturationTimeout
                                ? delivered_rate_
-                               : context_.device.get_statistics().device_capacity_units);
+                               : device.device_capacity_units);
+  reply.set_proved_capacity_units(device.proved_capacity_units);
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
   reply.set_device_problem(device_problem_);
@@ -183,6 +189,7 @@ void PeerMonitor::send_heartbeats() {
       context_.device.get_statistics().deadline_lag > 0s || job_delay_ > kSlowJobDelay;
   saturation_time_ = std::clamp<Duration>(
       saturation_time_ + (is_saturated ? kRoundInterval : -kRoundInterval), 0s, kSaturationTimeout);
+  check_network_speed();
   device_problem_ = diagnose_device();
   links_.broadcast_heartbeat(create_heartbeat());
   callbacks_.on_health_update();
@@ -274,18 +281,37 @@ bool PeerMonitor::is_device_stuck() const {
          (saturation_time_ == kSaturationTimeout ? kMaxFailureTimeout : get_failure_timeout());
 }
 
-bool PeerMonitor::has_slowed(double capacity, double earlier_capacity, double factor) const {
+bool PeerMonitor::are_most_peers_faster(double (pb::PeerHeartbeatReply::*get_rate)() const,
+                                        double threshold) const {
   int balance = 0;
   for (ServerId server = 0; server < peers_.size(); ++server) {
     if (is_responsive(server)) {
-      balance += peers_[server].reply.capacity_units() > factor * capacity ? 1 : -1;
+      balance += (peers_[server].reply.*get_rate)() > threshold ? 1 : -1;
     }
   }
-  return balance > 0 && earlier_capacity > factor * capacity && capacity < kMaxFailedDeviceUnits;
+  return balance > 0;
+}
+
+bool PeerMonitor::has_slowed(double capacity, double earlier_capacity, double factor) const {
+  return are_most_peers_faster(&pb::PeerHeartbeatReply::capacity_units, factor * capacity) &&
+         earlier_capacity > factor * capacity && capacity < kMaxFailedDeviceUnits;
 }
 
 bool PeerMonitor::is_write_rate_slow(double units_per_second) const {
   return has_slowed(units_per_second, initial_write_capacity_, kSaturatedSlowDeviceFactor);
+}
+
+void PeerMonitor::check_network_speed() {
+  const DeviceStatistics device = context_.device.get_statistics();
+  const bool is_slow = device.overloaded_network_units &&
+                       are_most_peers_faster(&pb::PeerHeartbeatReply::proved_capacity_units,
+                                             kSlowNetworkFactor * *device.overloaded_network_units);
+  network_delay_time_ = std::clamp<Duration>(
+      network_delay_time_ + (is_slow ? kRoundInterval : -kRoundInterval), 0s, kSaturationTimeout);
+  // Heartbeats may time out in the same queue first, and the server would then rejoin at once.
+  if (network_delay_time_ >= (context_.maps.is_up() ? kSaturationTimeout : kRoundInterval)) {
+    slow_network_time_ = round_time_;
+  }
 }
 
 std::string PeerMonitor::diagnose_device() const {
@@ -302,6 +328,9 @@ std::string PeerMonitor::diagnose_device() const {
       has_slowed(delivered_rate_, device.peak_capacity_units, kSaturatedSlowDeviceFactor)) {
     return fmt::format("the device completes {:.0f} units/s, and takes over {:.1f} s for a request",
                        delivered_rate_, to_seconds(kSlowJobDelay));
+  }
+  if (slow_network_time_ > round_time_ - kSlowNetworkMemory) {
+    return "the server's network or CPU is too slow for the reservations";
   }
   if (!is_estimate_credible_ && device_problem_.empty()) {
     return {};

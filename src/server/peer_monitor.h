@@ -87,7 +87,11 @@ class PeerMonitor {
   Duration get_failure_timeout() const;
   Duration get_device_delay() const;
   bool is_device_stuck() const;
+  /// Returns true if `get_rate` exceeds `threshold` for most responsive peers.
+  bool are_most_peers_faster(double (pb::PeerHeartbeatReply::*get_rate)() const,
+                             double threshold) const;
   bool has_slowed(double capacity, double earlier_capacity, double factor) const;
+  void check_network_speed();
   std::string diagnose_device() const;
 
   const ServerContext context_;
@@ -111,6 +115,8 @@ class PeerMonitor {
   uint64_t background_units_ = 0;
   double delivered_rate_ = 0;
   bool is_estimate_credible_ = true;
+  Duration network_delay_time_{};
+  Time slow_network_time_ = Time::min();
   Time drop_time_ = Time::min();
   Time round_time_ = context_.loop.now();
   Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};

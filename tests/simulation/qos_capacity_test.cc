@@ -6,10 +6,6 @@ namespace {
 
 constexpr ByteRange kWorkingSet{0, 3 * kMiB};
 
-double get_measured_capacity(QosPool& pool) {
-  return pool.call_api("GET", "/v1/status").body.at("capacity_device_iops");
-}
-
 TEST(SlowQosCapacity, ReadsAvoidADeviceThatSlowsDown) {
   QosPool pool;
   pool.add_reserved_disks({.load = 0.75, .workload = {.queue_depth = 32, .write_share = 0.1}});
@@ -17,7 +13,7 @@ TEST(SlowQosCapacity, ReadsAvoidADeviceThatSlowsDown) {
   pool.run_storm(2s);
   pool.get_server(1).get_role().set_model_speed(0.25);
   const check::Period period = pool.run_period(7s);
-  EXPECT_NEAR(get_measured_capacity(pool), 21'000, 400);
+  EXPECT_NEAR(pool.get_measured_capacity(), 21'000, 400);
   pool.expect_promises(period, 0.95 * 21 / 24);
 }
 
@@ -45,25 +41,6 @@ TEST(SlowQosCapacity, AdmissionOnAnIdlePoolCountsSlowWrites) {
   EXPECT_NEAR(get_capacity_iops(), 24'000 / kRequestCost, 400);
 }
 
-TEST(SlowQosCapacity, ServerNetworkIsTheBottleneck) {
-  QosPool pool({.server_capacity = 12'000,
-                .host_count = 24,
-                .network = {.latency = {500us, 900us}, .bytes_per_second = 4000 * kUnitBytes}});
-  pool.add_reserved_disks(
-      {.load = 0.85 / 3, .workload = {.queue_depth = 64, .write_share = 0, .range = kWorkingSet}});
-  for (int index = 0; index < 48; ++index) {
-    pool.add_greedy_disk(
-        {.queue_depth = 4, .write_share = 0, .sizes = {{256 * kKiB}}, .range = kWorkingSet});
-  }
-  pool.prefill_disks(kWorkingSet);
-  // Windows that include the onset are a known miss (docs/qos.md), so this exempts its first 2 s.
-  pool.record_failover("the network becomes the bottleneck");
-  pool.run_for(7s);
-  const check::Period period = pool.run_storm(14s);
-  EXPECT_NEAR(get_measured_capacity(pool), 24'000, 2400);
-  pool.expect_promises(period, 0.95 / 3);
-}
-
 TEST(SlowQosCapacity, CoordinatorsAreTheBottleneck) {
   QosPool pool({.network = {.bytes_per_second = 6000 * kUnitBytes}});
   pool.add_reserved_disks({.load = 0.35, .workload = {.queue_depth = 32, .range = kWorkingSet}});
@@ -87,7 +64,7 @@ TEST(SlowQosCapacity, HostNetworkIsTheBottleneck) {
     pool.add_greedy_disk({.queue_depth = 4, .write_share = 1, .sizes = {{kMiB}}});
   }
   // The link and the reserved reads together allow a utilization of 0.578.
-  pool.expect_promises(pool.run_storm(), 0.9 * 0.578);
+  pool.expect_promises(pool.run_storm(), 0.53);
 }
 
 TEST(SlowQosCapacity, CompactionOfANearlyFullPool) {

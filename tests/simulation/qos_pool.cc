@@ -12,6 +12,7 @@ ClusterOptions make_cluster_options(const QosPoolOptions& options) {
       .seed = 1 + static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
       .server_count = options.server_count,
       .host_count = options.host_count,
+      .coordinator_count = options.coordinator_count,
       .layout = {.stripe_bytes = options.stripe_bytes},
       .device_bytes = options.device_bytes,
       .server = {.device_model = DeviceModelConfig{.units_per_second = options.server_capacity,
@@ -39,8 +40,8 @@ void PrintTo(ManagerMode mode, std::ostream* stream) {
 QosPool::QosPool(const QosPoolOptions& options)
     : SimCluster(make_cluster_options(options)), manager_mode_(options.manager_mode) {}
 
-SimDisk& QosPool::add_disk_to_next_host(DiskOptions options) {
-  options.host = get_disks().size() % get_hosts().size();
+SimDisk& QosPool::add_disk_to_host(DiskOptions options, std::optional<size_t> host) {
+  options.host = host.value_or(get_disks().size() % get_hosts().size());
   return add_disk(std::move(options));
 }
 
@@ -56,10 +57,10 @@ void QosPool::add_reserved_disks(const ReservedDisks& disks) {
   for (const double share : shares) {
     const auto reservation = static_cast<uint64_t>(share * rate_per_share);
     reserved_disks.push_back(
-        &add_disk_to_next_host({.name = fmt::format("reserved-{}", reserved_disks.size()),
-                                .size_bytes = disks.size_bytes,
-                                .reservation = reservation,
-                                .limit = disks.is_limited_to_reservation ? reservation : 0}));
+        &add_disk_to_host({.name = fmt::format("reserved-{}", reserved_disks.size()),
+                           .size_bytes = disks.size_bytes,
+                           .reservation = reservation,
+                           .limit = disks.is_limited_to_reservation ? reservation : 0}));
     reserved_groups_.push_back(disks);
   }
 }
@@ -76,11 +77,12 @@ void QosPool::add_storm_disks(int disk_count) {
   }
 }
 
-SimDisk& QosPool::add_greedy_disk(const WorkloadOptions& workload, DiskOptions options) {
+SimDisk& QosPool::add_greedy_disk(const WorkloadOptions& workload, DiskOptions options,
+                                  std::optional<size_t> host) {
   options.name = fmt::format("greedy-{}", greedy_disks.size());
   options.size_bytes = kGiB;
   greedy_workloads_.push_back(workload);
-  return *greedy_disks.emplace_back(&add_disk_to_next_host(std::move(options)));
+  return *greedy_disks.emplace_back(&add_disk_to_host(std::move(options), host));
 }
 
 void QosPool::prefill_disks(ByteRange range) {
@@ -122,6 +124,10 @@ check::Period QosPool::run_storm(Duration duration) {
   run_for(1s);
   start_greedy_disks();
   return run_period(duration);
+}
+
+double QosPool::get_measured_capacity() {
+  return call_api("GET", "/v1/status").body.at("capacity_device_iops");
 }
 
 QosResult QosPool::measure_result(check::Period period) {

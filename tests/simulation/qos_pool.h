@@ -18,6 +18,7 @@ struct QosPoolOptions {
   double server_capacity = 4000;
   double write_cost_factor = 1;
   uint32_t host_count = 6;
+  uint32_t coordinator_count = 2;
   uint32_t stripe_bytes = PoolLayout{}.stripe_bytes;
   uint64_t device_bytes = 4 * kGiB;
   NetworkOptions network;
@@ -51,7 +52,8 @@ class QosPool : public SimCluster {
   void add_reserved_disks(const ReservedDisks& disks);
   /// Adds 1 MiB sequential readers and writers, and test VMs with mixed sizes.
   void add_storm_disks(int disk_count = 24);
-  SimDisk& add_greedy_disk(const WorkloadOptions& workload, DiskOptions options = {});
+  SimDisk& add_greedy_disk(const WorkloadOptions& workload, DiskOptions options = {},
+                           std::optional<size_t> host = {});
 
   /// Writes `range` of every disk. A read of unwritten sectors puts no data on the network.
   void prefill_disks(ByteRange range);
@@ -62,6 +64,8 @@ class QosPool : public SimCluster {
   /// Starts the reserved disks, 1 s later the greedy ones, and returns the period from there.
   check::Period run_storm(Duration duration = 7s);
 
+  /// Returns the device units per second that status shows.
+  double get_measured_capacity();
   /// Prints the result too. The windows and stalls are those of the whole run.
   QosResult measure_result(check::Period period);
   /// Expects P1 to P5 and `min_utilization` in `period`.
@@ -71,7 +75,7 @@ class QosPool : public SimCluster {
   std::vector<SimDisk*> greedy_disks;
 
  private:
-  SimDisk& add_disk_to_next_host(DiskOptions options);
+  SimDisk& add_disk_to_host(DiskOptions options, std::optional<size_t> host = {});
   void apply_manager_mode();
 
   ManagerMode manager_mode_;

@@ -89,7 +89,7 @@ TEST_P(SlowQosReservation, DuringRebuild) {
   const check::Period period = pool.run_period(6s);
   EXPECT_FALSE(pool.is_fully_replicated());
   // The rebuild takes half of the surplus, which does not count as utilization.
-  pool.expect_promises(period, 0.92);
+  pool.expect_promises(period, 0.93);
   EXPECT_TRUE(pool.wait_until_replicated());
 }
 

@@ -1,1 +1,1 @@
-flowdisk_add_test(scheduling flowdisk_qos)
+flowdisk_add_test(scheduling flowdisk_qos flowdisk_forwarding)

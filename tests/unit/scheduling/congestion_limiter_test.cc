@@ -61,6 +61,12 @@ TEST_F(CongestionLimiterTest, IgnoresJitterAndShortPauses) {
   EXPECT_FALSE(limiter.get_capacity(now));
 }
 
+TEST_F(CongestionLimiterTest, DrainsAGrowingQueueWithoutWaitingForItToLast) {
+  run_link(200'000, 5s);
+  run_link(30'000, 300ms);
+  EXPECT_LT(run_link(30'000, 200ms).max_delay, 10ms);
+}
+
 TEST_F(CongestionLimiterTest, AllowsALongerQueueWhileNoReservationIsAtRisk) {
   is_at_risk = false;
   run_link(30'000, 2s);

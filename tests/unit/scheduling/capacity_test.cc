@@ -1,0 +1,49 @@
+#include <gtest/gtest.h>
+
+#include "forwarding/capacity_meter.h"
+#include "qos/capacity_estimator.h"
+
+namespace flowdisk {
+namespace {
+
+TEST(CapacityMeter, ExtrapolatesTheBusyTimeUntilAQueueShowsTheLimit) {
+  CapacityMeter meter;
+  int period_count = 0;
+  // 4,000 units/s keep the event loop busy for a tenth of the time.
+  const auto run_periods = [&](int count, Duration host_side_delay, Duration server_side_delay) {
+    for (const int end = period_count + count; period_count < end;) {
+      for (int index = 0; index < 100; ++index) {
+        meter.record_delay(host_side_delay + server_side_delay, server_side_delay);
+      }
+      ++period_count;
+      meter.end_period(Time(period_count * 250ms), period_count * uint64_t{1000},
+                       period_count * 25ms);
+    }
+    return meter.get_capacity();
+  };
+  EXPECT_EQ(meter.get_capacity(), 0);
+  EXPECT_NEAR(run_periods(8, 10ms, 0ms), 40'000, 1);
+  EXPECT_NEAR(run_periods(8, 0ms, 10ms), 40'000, 1);
+  EXPECT_NEAR(run_periods(8, 2ms, 2ms), 4000, 1);
+  EXPECT_NEAR(run_periods(200, 0ms, 0ms), 4000, 1);
+  EXPECT_NEAR(run_periods(50, 0ms, 0ms), 40'000, 1);
+}
+
+TEST(CapacityEstimator, RarelyProbesADeviceWhoseSamplesVary) {
+  CapacityEstimator estimator;
+  estimator.start_probe();
+  int probe_step_count = 0;
+  constexpr int kStepCount = 50'000;
+  for (int step = 0; step < kStepCount; ++step) {
+    const bool is_probing = estimator.is_probing();
+    probe_step_count += is_probing ? 1 : 0;
+    const uint64_t units = 800 + 100 * (probe_step_count * 2 % 5);
+    estimator.record_progress(Time(step * 20ms), {units, estimator.is_probing_writes() ? units : 0},
+                              is_probing);
+  }
+  EXPECT_NEAR(estimator.get_capacity(), 50'000, 5000);
+  EXPECT_LT(probe_step_count, kStepCount / 100);
+}
+
+}  // namespace
+}  // namespace flowdisk

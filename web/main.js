@@ -86,7 +86,8 @@ function renderSnapshot(snapshot) {
   main.classList.remove('stale');
   plottedDisk = snapshot.flowHistory && snapshot.flowHistory.flow.disk;
   selectedDisk = plottedDisk && selectedDisk;
-  document.getElementById('flow-note').textContent = 'unmet and unknown first, then the busiest' +
+  document.getElementById('flow-note').textContent =
+      'unmet and unknown first, then by wait and rate' +
       (snapshot.flows.length === FLOW_ROW_COUNT ? `; at most ${FLOW_ROW_COUNT}` : '');
   renderStatus(snapshot.status);
   renderPoolChart(snapshot.status, snapshot.poolHistory);

@@ -39,6 +39,10 @@ export function renderFlows(flows) {
     defineCountColumn('Reservation', 'reservation'),
     defineCountColumn('Limit', 'limit'),
     ['Throughput', (flow) => `${formatBytes(flow.bytes_per_second)}/s`, 'number'],
+    [
+      'Wait', (flow) => flow.wait_seconds < 0.05 ? '–' : `${flow.wait_seconds.toFixed(1)} s`,
+      'number'
+    ],
     ['Policy', describePolicy],
     ['Host', (flow) => flow.host],
     ['Path', (flow) => flow.path === 'direct' ? flow.path : createBadge(flow.path)],

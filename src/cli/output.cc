@@ -8,6 +8,13 @@
 #include "config/values.h"
 
 namespace flowdisk {
+namespace {
+
+std::string format_optional_seconds(const Document& value) {
+  return value < 0.05 ? "-" : fmt::format("{:.1f}s", value.get<double>());
+}
+
+}  // namespace
 
 const Columns kFlowColumns{{"DISK", "disk"},
                            {"HOST", "host"},
@@ -17,6 +24,7 @@ const Columns kFlowColumns{{"DISK", "disk"},
                            {"LIMIT", "limit", format_optional_rate},
                            {"THROUGHPUT", "bytes_per_second", format_optional_bandwidth},
                            {"BANDWIDTH", "bandwidth", format_optional_bandwidth},
+                           {"WAIT", "wait_seconds", format_optional_seconds},
                            {"PATH", "path"},
                            {"REASON", "reason"}};
 

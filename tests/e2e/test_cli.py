@@ -3,6 +3,7 @@
 import os
 import signal
 
+import nbd
 import pytest
 from local_cluster import run_flowdisk, wait_until
 from verified_workload import VerifiedWorkload, verify_contents, write_random_contents
@@ -138,6 +139,20 @@ def test_top_shows_why_a_flow_is_throttled(shared_cluster):
         shared_cluster.run("disk", "set-policy", "throttled", limit=5)
         wait_until(lambda: get_last_column() == "limit", "top names the limit")
         shared_cluster.run("disk", "set-policy", "throttled", limit=0)
+
+
+def test_flow_list_shows_the_wait_of_a_stalled_disk(start_cluster):
+    def get_wait_seconds():
+        headings, cells = map(str.split, cluster.run("flow", "list").stdout.splitlines())
+        return float(cells[headings.index("WAIT")].strip("-s") or 0)
+
+    cluster = start_cluster(servers=2, managers=1, etcd=1)
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.create_attached_disk("stalled"))
+    assert get_wait_seconds() == 0
+    cluster.control("pause", "server-0", "server-1")
+    handle.aio_pread(nbd.Buffer(512), 0)
+    wait_until(lambda: get_wait_seconds() >= 1, "WAIT shows the stall")
 
 
 def test_process_controls(cluster):

@@ -1,0 +1,1 @@
+flowdisk_add_test(reservation_sharing flowdisk_server flowdisk_sim_runtime)

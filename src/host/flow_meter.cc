@@ -14,6 +14,8 @@ constexpr uint64_t kMinJumpUnits = 32;
 constexpr uint64_t kJumpFactor = 4;
 /// A reservation that equals the limit is met within 1%.
 constexpr double kOwedLimitFraction = 0.99;
+/// A pause can look 10 ms longer to the client than to the detector, which decides such a miss.
+constexpr double kReportedLimitFraction = 0.992;
 /// A flow is saturated once it has had pending requests for this long at this part of its
 /// reservation.
 constexpr Duration kMinBusyTime = 10ms;
@@ -22,8 +24,9 @@ constexpr double kSaturatedFraction = 0.9;
 }  // namespace
 
 void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, bool is_withheld) {
-  reservation_ = policy.limit() == 0 ? reservation
-                                     : std::min(reservation, kOwedLimitFraction * policy.limit());
+  reservation_ = policy.limit() == 0
+                     ? reservation
+                     : std::min(reservation, kReportedLimitFraction * policy.limit());
   is_withheld_ = is_withheld;
   detector_.set_reservation(is_withheld ? kOwedLimitFraction * reservation : reservation_);
   detector_.set_bandwidth(kOwedLimitFraction * policy.bandwidth_bytes());

@@ -24,6 +24,8 @@ constexpr Duration kMaxRefillDelay = 10ms;
 /// Allows for the sockets' delay and for the error of an estimated arrival time.
 constexpr Duration kEstimatedOverdueTolerance = kOverdueTolerance - 3ms;
 constexpr Duration kLagSampleInterval = 10ms;
+/// A flow without a request for longer than this has been idle.
+constexpr Duration kMaxActiveGap = 50ms;
 /// The ratio of the idle pool's typical latency to its minimum.
 constexpr int kTypicalLatencyFactor = 2;
 constexpr Duration kLatencyMargin = 500us;
@@ -54,6 +56,10 @@ void UnmetDetector::set_reservation(double reservation) {
 
 Time UnmetDetector::record_arrival(RequestCost cost, Time now) {
   advance_time(now);
+  if (depth_ == 0 && now - completion_time_ > kMaxActiveGap) {
+    active_start_time_ = now;
+    idle_duration_ = now - completion_time_;
+  }
   outstanding_.units += cost.units;
   outstanding_.bytes += cost.bytes;
   if (++depth_ > current_.max_depth) {
@@ -156,19 +162,27 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   while (intervals_.front().end_time <= now - kPolicyWindow) {
     intervals_.pop_front();
   }
-  const Interval sum = sum_intervals(now);
+  Interval sum = sum_intervals(now);
   queue_depth_ = sum.max_depth;
   mean_rate_ = std::min(reservation_, sum.completed_units / to_seconds(now - sum.start_time + 1ns));
   update_backlog_lag();
   const size_t backlogged_count = std::ranges::count_if(
       intervals_, [&](const Interval& interval) { return interval.is_backlogged(queue_depth_); });
+  const bool is_mostly_backlogged = 2 * backlogged_count > intervals_.size();
   const bool was_always_active = intervals_.front().start_time <= now - kPolicyWindow &&
                                  std::ranges::count(intervals_, 0U, &Interval::max_depth) == 0;
   const bool is_demanding = std::ranges::any_of(intervals_, &Interval::has_overdue_request) ||
-                            (was_always_active && 2 * backlogged_count > intervals_.size() &&
+                            (was_always_active && is_mostly_backlogged &&
                              intervals_.front().is_backlogged(queue_depth_) &&
                              intervals_.back().is_backlogged(queue_depth_));
-  const std::optional<double> shortfall = is_demanding ? find_shortfall(sum) : std::nullopt;
+  Time search_start_time = intervals_.back().start_time - kPolicyWindow;
+  if (is_mostly_backlogged) {
+    // A client that otherwise keeps its queue full asked for nothing while it was idle.
+    sum.start_time += std::clamp(active_start_time_ - sum.start_time, 0ns, idle_duration_);
+    search_start_time = std::max(search_start_time, active_start_time_);
+  }
+  const std::optional<double> shortfall =
+      is_demanding ? find_shortfall(sum, search_start_time) : std::nullopt;
   // Under a bandwidth cap, windows with other request sizes are owed other rates.
   const bool is_comparable =
       sum.start_time <= now - kPolicyWindow && compute_owed_rate(sum) == sum.reservation;
@@ -251,11 +265,12 @@ double UnmetDetector::compute_owed_rate(const Interval& interval) const {
                   bandwidth_ * interval.completed_units / interval.completed_bytes);
 }
 
-std::optional<double> UnmetDetector::find_shortfall(const Interval& sum) const {
+std::optional<double> UnmetDetector::find_shortfall(const Interval& sum,
+                                                    Time search_start_time) const {
   // A flow that has stopped is owed nothing for the time since.
   const Time end_time = depth_ == 0 ? completion_time_ : sum.end_time;
   const std::optional<uint64_t> lowest_units =
-      history_.count_lowest_window(intervals_.back().start_time - kPolicyWindow, end_time);
+      history_.count_lowest_window(search_start_time, end_time);
   if (lowest_units && is_short(*lowest_units, sum.max_request_units,
                                std::min(sum.reservation, previous_reservation_), kPolicyWindow)) {
     return *lowest_units / to_seconds(kPolicyWindow);

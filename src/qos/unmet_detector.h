@@ -107,9 +107,9 @@ class UnmetDetector {
   double compute_owed_rate(const Interval& interval) const;
   /// Returns the sum of the active intervals, from the first one until `now`.
   Interval sum_intervals(Time now) const;
-  /// Returns the units per second of the lowest window since the previous evaluation, if they are
+  /// Returns the units per second of the lowest window since `search_start_time`, if they are
   /// below the reservation.
-  std::optional<double> find_shortfall(const Interval& sum) const;
+  std::optional<double> find_shortfall(const Interval& sum, Time search_start_time) const;
 
   double reservation_ = 0;
   double bandwidth_ = 0;
@@ -117,6 +117,9 @@ class UnmetDetector {
   Interval current_;
   Time last_event_time_;
   Time completion_time_;
+  /// The first arrival after the latest idle time, and the length of that time.
+  Time active_start_time_;
+  Duration idle_duration_{};
   /// When the dedicated device would complete the latest request.
   Time reference_time_;
   /// How far the latest consecutive backlogged intervals have fallen behind the reservation.

@@ -205,6 +205,17 @@ TEST_F(UnmetReport, ShortPauseOfADiskWhoseReservationEqualsItsLimit) {
   EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("limit")));
 }
 
+TEST_F(UnmetReport, IdleTimeBetweenTwoWorkloadsIsNotUnmet) {
+  SimDisk& disk = cluster.add_disk({.reservation = 500, .limit = 500});
+  for (int index = 0; index < 4; ++index) {
+    disk.start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});
+    cluster.run_for(6s);
+    disk.stop_workloads();
+    cluster.run_for(270ms);
+  }
+  EXPECT_THAT(list_event_causes(), IsEmpty());
+}
+
 TEST_F(UnmetReport, DisksAtTheirOwnLimitsAreNotUnmet) {
   cluster.add_disk({.reservation = 1000, .bandwidth = kMiB})
       .start_workload({.sizes = {{4 * kKiB}, {64 * kKiB}}});

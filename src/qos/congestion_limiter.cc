@@ -98,7 +98,7 @@ std::optional<double> CongestionLimiter::get_capacity(Time now) const {
   if (congested_seconds_ < kCapacitySeconds || now - congestion_time_ > kCapacityLifetime) {
     return std::nullopt;
   }
-  return std::max(capacity_, throughput_);
+  return std::max(capacity_, mean_throughput_);
 }
 
 std::optional<double> CongestionLimiter::get_overloaded_throughput(Time now) const {

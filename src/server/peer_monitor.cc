@@ -33,9 +33,11 @@ constexpr Duration kDeliveredRateTimeConstant = 1s;
 /// device's durable writes can be over 10 times slower than that.
 constexpr double kMaxFailedDeviceUnits = 1000;
 /// A network or CPU this much slower than the median peer's counts as failed once it has delayed
-/// reservations for `kSaturationTimeout`. Only traffic can show a recovery, hence the memory.
+/// reservations for `kSaturationTimeout`. Only traffic can show a recovery, so the diagnosis lasts
+/// for `kSlowNetworkMemory`, doubled for each earlier eviction.
 constexpr double kSlowNetworkFactor = 2.5;
-constexpr Duration kSlowNetworkMemory = 5min;
+constexpr Duration kSlowNetworkMemory = 30s;
+constexpr int kMaxSlowNetworkDoublings = 5;
 /// A process whose timers run this late on average measures its share of a CPU, not its device.
 constexpr Duration kMaxMeanRoundDelay = 10ms;
 constexpr int kRoundDelaySampleCount = 16;
@@ -310,7 +312,11 @@ void PeerMonitor::check_network_speed() {
       network_delay_time_ + (is_slow ? kRoundInterval : -kRoundInterval), 0s, kSaturationTimeout);
   // Heartbeats may time out in the same queue first, and the server would then rejoin at once.
   if (network_delay_time_ >= (context_.maps.is_up() ? kSaturationTimeout : kRoundInterval)) {
-    slow_network_time_ = round_time_;
+    const int earlier_count = static_cast<int>(context_.maps.get_own_entry().eviction_count()) -
+                              (context_.maps.is_up() ? 0 : 1);
+    slow_network_expiry_ =
+        round_time_ +
+        kSlowNetworkMemory * (1 << std::clamp(earlier_count, 0, kMaxSlowNetworkDoublings));
   }
 }
 
@@ -329,7 +335,7 @@ std::string PeerMonitor::diagnose_device() const {
     return fmt::format("the device completes {:.0f} units/s, and takes over {:.1f} s for a request",
                        delivered_rate_, to_seconds(kSlowJobDelay));
   }
-  if (slow_network_time_ > round_time_ - kSlowNetworkMemory) {
+  if (round_time_ < slow_network_expiry_) {
     return "the server's network or CPU is too slow for the reservations";
   }
   if (!is_estimate_credible_ && device_problem_.empty()) {

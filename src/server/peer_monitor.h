@@ -116,7 +116,7 @@ class PeerMonitor {
   double delivered_rate_ = 0;
   bool is_estimate_credible_ = true;
   Duration network_delay_time_{};
-  Time slow_network_time_ = Time::min();
+  Time slow_network_expiry_ = Time::min();
   Time drop_time_ = Time::min();
   Time round_time_ = context_.loop.now();
   Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};

@@ -189,6 +189,16 @@ TEST_F(SlowQosSlowMachine, ThatLosesHalfOfItsThroughputInAStormKeepsReservations
   pool.expect_promises(pool.run_period(6s), 0.95 * 30 / 32);
 }
 
+TEST_F(SlowQosSlowMachine, ThatOnlyPausedRejoinsSoon) {
+  add_disks(0.8);
+  pool.run_storm(1s);
+  pool.get_server(1).set_paused(true);
+  pool.run_for(3s);
+  pool.get_server(1).set_paused(false);
+  EXPECT_FALSE(pool.get_map().servers(1).is_up());
+  EXPECT_TRUE(pool.wait_until([&] { return pool.get_map().servers(1).is_up(); }, 10s));
+}
+
 /// The parameter is the machine's units per second. The reserved writes need 1,300.
 class SlowQosTooSlowMachine : public SlowQosSlowMachine,
                               public testing::WithParamInterface<uint64_t> {};
@@ -207,6 +217,8 @@ TEST_P(SlowQosTooSlowMachine, IsReportedAndEvicted) {
   EXPECT_FALSE(pool.get_map().servers(1).is_up());
   EXPECT_EQ(pool.get_map().servers(1).eviction_count(), 1);
   pool.expect_promises(period, 0.95 * 7 / 8);
+  slow_down_machine({});
+  EXPECT_TRUE(pool.wait_until([&] { return pool.get_map().servers(1).is_up(); }, 40s));
 }
 
 }  // namespace

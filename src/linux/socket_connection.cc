@@ -65,13 +65,13 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     explicit Receiver(Stream& owner) : stream(owner) {}
     bool prepare() override { return stream.prepare_receive(); }
     bool choose_offload(bool is_loop_overloaded) override {
-      const bool is_tls_in_use = stream.is_tls_in_use(stream.send_state_);
-      if (!is_loop_overloaded && !is_tls_in_use) {
-        return false;
+      // Unencrypted receives gain no throughput on I/O threads (journal/io-threads.md).
+      const bool is_offloaded = (is_loop_overloaded && stream.transport_->is_encrypted()) ||
+                                stream.is_tls_in_use(stream.send_state_);
+      if (is_offloaded) {
+        decoder = stream.get_handler().get_decoder();
       }
-      decoder = stream.get_handler().get_decoder();
-      // Fetching plaintext from another core's cache costs the loop as much as receiving it.
-      return decoder || stream.transport_->is_encrypted();
+      return is_offloaded;
     }
     void run(TransferBuffers& buffers, bool is_offloaded) override {
       for (int batch_count = 1;; ++batch_count) {

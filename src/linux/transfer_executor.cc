@@ -46,7 +46,8 @@ void TransferExecutor::run_batch(Batch& scheduled) {
     if (!transfer->prepare()) {
       continue;
     }
-    if (transfer->choose_offload(is_overloaded)) {
+    if (transfer->choose_offload(is_overloaded &&
+                                 transfer->expected_duration_ >= threshold_.transfer_duration)) {
       offloaded_batch_.push_back(std::move(transfer));
     } else {
       run_transfer(*transfer, *buffers_, false);

@@ -11,8 +11,6 @@ namespace {
 
 /// The payload of a refused write is skipped up to this size; a longer one ends the connection.
 constexpr uint64_t kMaxSkippedPayloadBytes = 2 * kMaxRequestBytes;
-/// Below this size, most bytes of a receive belong to later requests, which need admission first.
-constexpr uint64_t kMinDecodedPayloadBytes = 256 * kKiB;
 constexpr uint64_t kBlockStatusMemoryBytes = 1 * kMiB;
 constexpr uint64_t kMinStatusSpanBytes = 1 * kMiB;
 constexpr uint64_t kStatusSpanGrowthFactor = 8;
@@ -43,19 +41,6 @@ Operation get_operation(Command command) {
 }
 
 }  // namespace
-
-struct Client::PayloadDecoder final : StreamDecoder {
-  explicit PayloadDecoder(Buffer data, size_t offset)
-      : payload(std::move(data)), received_bytes(offset) {}
-
-  void consume(ByteSpan& bytes) override {
-    received_bytes +=
-        copy_prefix(bytes, std::span(payload.data(), payload.size()).subspan(received_bytes));
-  }
-
-  const Buffer payload;
-  size_t received_bytes;
-};
 
 Client::Client(uint64_t id, std::unique_ptr<Connection> connection, ExportContext& context)
     : id_(id),
@@ -109,17 +94,7 @@ void Client::resume() {
   }
 }
 
-std::shared_ptr<StreamDecoder> Client::get_decoder() {
-  if (state_ == State::kPayload && incoming_.data.size() >= kMinDecodedPayloadBytes) {
-    payload_decoder_ = std::make_shared<PayloadDecoder>(incoming_.data, received_bytes_);
-  }
-  return payload_decoder_;
-}
-
 void Client::handle_data(ByteSpan bytes) {
-  if (payload_decoder_) {
-    received_bytes_ = std::exchange(payload_decoder_, nullptr)->received_bytes;
-  }
   consume(bytes);
   if (connection_ && state_ == State::kAdmission) {
     deferred_input_.assign(bytes.begin(), bytes.end());

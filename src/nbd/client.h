@@ -75,9 +75,7 @@ class Client final : private ConnectionHandler {
 
  private:
   enum class State { kHeader, kAdmission, kPayload, kDisconnecting };
-  struct PayloadDecoder;
 
-  std::shared_ptr<StreamDecoder> get_decoder() override;
   void handle_data(ByteSpan bytes) override;
   void handle_drained() override;
   void handle_closed(const Error& error) override;
@@ -108,8 +106,6 @@ class Client final : private ConnectionHandler {
   size_t received_bytes_ = 0;
   Request incoming_;
   std::optional<RequestError> incoming_error_;
-  /// Fills `incoming_.data` from `received_bytes_`, until the next `handle_data`.
-  std::shared_ptr<PayloadDecoder> payload_decoder_;
   /// Received before reading was disabled; consumed from `deferred_offset_`.
   std::vector<std::byte> deferred_input_;
   size_t deferred_offset_ = 0;

@@ -27,8 +27,9 @@ namespace flowdisk {
 namespace {
 
 constexpr int kSecretBytes = 32;
-/// A host's cores belong to its VMs, so its agent uses I/O threads only when it is saturated.
-constexpr double kHostOffloadUtilization = 0.97;
+/// A host's cores belong to its VMs, so its agent uses I/O threads only when it is saturated, and
+/// only for transfers that take longer than the wake-ups that they add.
+constexpr OffloadThreshold kHostOffloadThreshold{.utilization = 0.97, .transfer_duration = 120us};
 
 std::string generate_secret() {
   std::string secret(kSecretBytes, '\0');
@@ -69,7 +70,7 @@ class NodeProcess {
       network_config.io_thread_count = 0;
     }
     if (self_.role == NodeRole::kHost) {
-      network_config.offload_threshold.utilization = kHostOffloadUtilization;
+      network_config.offload_threshold = kHostOffloadThreshold;
     }
     network_ = get_or_throw(create_socket_network(*loop_, network_config));
   }

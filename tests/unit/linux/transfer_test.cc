@@ -110,8 +110,11 @@ TEST_P(TransferTest, DecoderAndHandlerReceiveEveryByteBeforeTheEndOfStream) {
     clients.back().connection.reset();
     wait_for_close(receiver);
     EXPECT_TRUE(receiver.received == sent) << limit_bytes;
-    const bool is_always_offloaded = std::get<1>(GetParam()) == 0;
-    EXPECT_TRUE(receiver.decoded_bytes > 0 || !is_always_offloaded);
+    if (!host_config.is_data_encrypted) {
+      EXPECT_EQ(receiver.decoded_bytes, 0) << "expected unencrypted receives on the loop's thread";
+    } else if (host_config.offload_threshold.batch_duration == 0us) {
+      EXPECT_GT(receiver.decoded_bytes, 0);
+    }
   }
 }
 

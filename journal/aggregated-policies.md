@@ -35,3 +35,23 @@ separately.
 
 The cost: without a manager, a disk that wakes up has almost no reservation. Giving idle disks an even share on top
 could commit twice the reservation, at other tenants' expense.
+
+## Dividing the reservation without a manager
+
+P5 does not excuse a manager outage. With every manager down, a disk that took over from another got 256 of its policy's
+4,000 reserved IOPS in a storm (`AggregatedReservation`, simulator).
+
+| Option | Verdict |
+| --- | --- |
+| share among the disks of one host | no help across hosts; not built |
+| one reservation clock per policy in each server | a server does not know its fraction of a policy's traffic; not built |
+| a server divides the reservation from all disks' demands | the work per message grows with the policy's disks; not built |
+| a server sums three counters per host, and each host computes the max-min level | chosen (c084c4e) |
+
+The counters are the rate of the satisfied disks, the number of saturated disks and the number of active ones. The
+manager's division of the reservation was removed, so that one mechanism runs with and without it. The first window after
+each change of demand now delivers at least 4,000, on one host and on three, with each disk within 200 of its max-min share.
+
+The limit's shares still need the manager. Lending them within a host looks safe but is not: the manager may move the
+lender off a silent host and give its share to the new owner, while the borrower keeps using it. A disk that a frozen
+share holds below the policy's reservation is reported instead.

@@ -70,3 +70,48 @@ With requests that are large against the budget, a saturating flow gets less tha
 (`docs/limits.md`). For 1 MiB at a limit of 100, three requests fit into 500 units and four do not,
 so 76.8% is the most that P4 allows. Letting small requests overtake a blocked large one might recover
 part of the loss of mixed sizes. It was not tried, because it can starve the large request.
+
+## A reservation at the limit
+
+A window must hold 99% to 100% of the budget, so the ledger's margin and a pause share 50 ms. The margin of 35 ms left
+15 ms. The burst of 10 ms also lost the rest of each pause, so every window that contained it missed.
+
+A window of a full ledger lacks only what was sent during one margin. Two changes follow (c084c4e), which were not
+measured separately:
+
+- A reply's margin falls to 3 ms once the socket is empty and a later request has arrived.
+- The flow keeps 100 ms of credit, and spends it at 1.2 times the limit, so no margin holds a burst.
+
+| Simulator, windows missed per disk | Before | After |
+| --- | --- | --- |
+| five pauses of 35 ms | 99 to 122 of 260 | 0 |
+| one pause of 80 ms | 50 to 99 | at most 5 |
+
+`reservation-equals-limit.toml` has 2,912 windows. It ran on 12 cores beside 20 overloaded ones, alternately within each of
+the first two pairs of rows.
+
+| Build | Windows missed | Limit windows exceeded (highest) |
+| --- | --- | --- |
+| before | 47, 160, 1,919 | 0, 0, 467 (100.56%) |
+| c084c4e | 0, 56, 1,187 | 0, 6, 296 (100.76%) |
+| before | 63, 675, 0 | 0, 0, 0 |
+| 6836fe8 | 9, 2, 51 | 0, 0, 1 (100.04%) |
+| 412692c | 0, 1, 0, 14, 0, 9, 0 | none |
+
+The first row showed an older fault. Any request passed for proof that the client had read the earlier replies, but a busy
+client sends requests while it stays far behind. The simulator gave 101.2% for a lag of 80 ms. Each request now accounts
+for one reply (6836fe8). One window was still over by one unit, probably from a client that paused between a read and its
+timestamp. A reply that no request has accounted for now keeps its margin, or is postponed (412692c). No simulator test covers that
+last case, because the simulated client reads and timestamps in one step.
+
+## Server failures during a forced attach
+
+Both suspected overlaps of the ownership lease were real (`tests/simulation/limit_takeover_test.cc`).
+
+| Case | Highest window | Fix |
+| --- | --- | --- |
+| One group is fenced long after the others, which then serve at once. | 120% | The successor holds its replies until its session is exclusive. |
+| An evicted server answers a read under its read lease. | 101.5% | A read covers only replies with a lead of up to 0.5 s, and the successor waits for those. Others need a write or a probe, which all members confirm. |
+
+Waiting 2.2 s longer in every case would raise the longest stall from 6.5 to 8.7 s. Never counting reads would make every
+read-only disk probe. Neither was built. The chosen rule costs nothing at limits below about 1,600, and up to 1.5 s above (calculated).

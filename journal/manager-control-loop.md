@@ -3,7 +3,7 @@
 Goals: new grants within 500 ms of a change in demand, under 10% of a core at 12,000 active flows, and under one
 core at 120,000.
 
-## Design
+## First design
 
 Each host sends one report every 250 ms, or 100 ms after a jump in demand. The manager allocates every 125 ms and
 sends each host one number, the surplus per weight, when it changes by 2% or is 500 ms old. A grant per flow was not
@@ -45,3 +45,20 @@ It now scans the flows and consults a set of unserved disks that is normally emp
 handshake (one run each). The dashboard's flow query fell from 157 to 55 ms, and a scrape from 223 to 90 ms.
 
 Creating and attaching 12,000 disks takes 2.2 to 5.4 s, at 125 disks per etcd transaction.
+
+## Fewer messages
+
+The leader used 14% of a core with 400 real hosts, and 8 to 9% with synthetic ones on an idle machine. These runs had 12
+cores beside 20 overloaded ones. Each figure is the median of three samples of 3 s, and each run followed one of the old build.
+
+| Variant | % of a core | Old build |
+| --- | --- | --- |
+| steady hosts report every 500 ms; a grant changes from 10% (c084c4e) | 8.7 | 11.3 |
+| every 750 ms, in place of heartbeats; a steady report starts no allocation (c32d88d) | 7.7, 8.0, 8.0 | 11.3, 12.7, 12.3 |
+| a rate is steady within a factor of 2 instead of 25%; the allocator sums satisfied flows once (ac77d28) | 6.7, 6.3, 7.0 | 12.7, 13.3, 10.7 |
+
+The second step gained little because one changed host of 400 starts an allocation, which stayed at 19% of the profile.
+The goal of 10% is met; an aim of 6% was missed on this machine. At 120,000 flows the leader used 22%. Real hosts were not
+measured again. Grants reach every host after 0.23 to 0.48 s, because a change of any flow's throttle is reported at once.
+
+The cost: a healthy link can be silent for 1.3 s instead of 1 s, against a timeout of 2 s.

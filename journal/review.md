@@ -99,8 +99,3 @@ greeting, and matches only new log lines that name that host.
   space. A log-structured store needs free space for every overwrite, so flowdisk cannot promise that.
 - No coordinator sets `CoordinatorReport.capacity_units`. The allocator can treat a coordinator as a
   bottleneck, but never does in production; only the hosts' congestion limiter divides it.
-- The ownership lease can overlap the successor's first replies in two cases that need a server
-  failure during the move: an evicted server renews it under its read lease, or the last group is
-  fenced more than 1.2 s after the first. Neither is tested.
-- The manager discards an unmet event from a host that is neither the disk's current nor its previous
-  one.

@@ -73,3 +73,58 @@ Until the path timeout, a paused server looks like a slow one, and the first eve
 said `slow_server`. The first event of a run now waits 700 ms. The manager's reservation scale was
 tried as the sign of overcommitment, but a rise in network latency alone lowered it, which hid
 `coordinator_capacity`. The servers' deadline lag is used instead.
+
+## Counting replies instead of completions
+
+The audit found 8 unreported windows, up to 1.7% short, on a disk with a reservation of 300 and a limit of 400. The
+record was gone. The detector counted the servers' completions, but up to 80 units of that disk, 5% of a window, can wait
+in the host for the limiter or the ownership lease. `RepliesThatWaitForTheOwnershipLeaseCount` gives such a silent miss
+with the same policy; that it was the audit's cause is a guess. Requests now count from arrival to reply (c084c4e).
+
+That made waits for a limit visible, and each of these then gave false events:
+
+| Input | Rule |
+| --- | --- |
+| a bandwidth cap below the reservation | the owed rate follows the window's request sizes, less one burst and two requests |
+| the first 5 s of a flow | the window starts at its first interval, unless requests were resent after a restart |
+| the end of a workload, or a gap between two (all 32 disks of `reservation-equals-limit`) | idle time is not owed |
+
+In one of four runs on processes, 10 of 14 misses of one window, at most 0.21% short, still had no event. That is 10 ms,
+the history's resolution. A disk at its limit is now held to 99.2%. Three more runs had no silent miss, of 6, but one
+with no miss had 81 events at 99.0 to 99.2%. Those disks asked for more than they got, and P5 ranks silence as the worse error.
+
+## Estimating the wait in a client afterwards
+
+Extrapolating the mean rate has an error that grows with the length of a full queue. When the queue drains, the number
+of requests that arrived meanwhile is known, and only their spread is not. Seeds 100 to 999 had five failures with
+extrapolation: one silent miss and five false events. Their records were replayed with an even spread. The table has the
+1,124 flows of the first two kinds without an overdue request in the host; 142 of them missed.
+
+| Threshold of the estimated lag | 80 ms | 90 ms | 95 ms | 100 ms | 110 ms | 120 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| silent misses | 0 | 0 | 0 | 1 | 3 | 11 |
+| false events | 10 | 2 | 0 | 0 | 0 | 0 |
+
+The scheduler changed between the following sweeps, so they are not strictly comparable.
+
+| Detector | Seeds | Silent misses | False events |
+| --- | --- | --- | --- |
+| even spread, 93 ms (71be89b) | 1,000 to 1,399 | 0 | 1 |
+| the rule for backlogged intervals yields to it, for seed 596 | 1,400 to 1,799 | 2, paced at 98% | 2, closed loops |
+| a flow paced near its reservation is also judged while its queue is full; 97 ms, for seed 596 | 1,800 to 2,399 | 2, Poisson | 0 |
+
+The two closed loops were not examined. No threshold removes both errors: two clients with different arrival times can
+send the same requests. `FullClientQueue` tests both errors without a scheduler, and fails with extrapolation.
+
+## A host that dies
+
+| Option | Verdict |
+| --- | --- |
+| send the first event at once, and correct its cause later | needs updates of stored events; not built |
+| store unfinished events in the state file, the first at once | chosen; works without a manager |
+| the manager calls each active reserved disk of a silent host unmet | false for a host that has only lost the manager; not built |
+| the manager stores the last reported miss, and `reservation_unknown` | chosen |
+| the state file has the time of the disk's last activity, and the next process's event starts there | chosen (e274810); costs a write every 2 s |
+
+The manager accepted events only from a disk's current and previous host. A longer list would still have a bound, and
+no entry for a deleted disk. Each attachment now has a token for the host, the disk and its name.

@@ -1,5 +1,7 @@
 # Bottlenecks outside the device
 
+[qos-network.md](qos-network.md) continues this entry, the onset included.
+
 ## Problem
 
 The device scheduler can reorder only what has reached it. When the network, a coordinator or a CPU is

@@ -5,7 +5,8 @@ one seed each unless stated. The losing designs below were tried in a working tr
 
 ## Running processes
 
-`scenarios/network/`, seeds 1 to 3. "Before" is a build from before these changes. Seeds 2 and 3 ran alternately.
+`scenarios/network/`, seeds 1 to 3. "Before" is a build from before these changes. Seeds 2 and 3 ran alternately,
+at 4cc26e7; seed 1 ran before that commit's last rebase.
 
 | Scenario | Windows met before | After | Device units/s before | After |
 | --- | --- | --- | --- | --- |
@@ -46,7 +47,7 @@ A longer credit for reserved flows was not tried: it cannot help a window that e
 
 A wrong guess: a standing queue would become the 60 s minimum of the round trip, and so hide itself. In a storm of 200 s
 the queue emptied often enough, and a periodic drain changed nothing. That test (3 servers of 2,000 units/s, 12 greedy
-disks) used 88 to 93% of the network, and 89% before the changes: one fragment is 4 ms there, above the target.
+disks) used 88 to 90% of the network at depth 12, and 89% before the changes: one fragment is 4 ms there, above the target.
 
 **Unsolved.** On 6 tunnelled servers and 10 hosts, which saturated at 118,000 to 120,000 units/s with about 78% CPU on
 both sides, status showed over 300,000. With 87% reserved, 98.1% of the windows were met. The capacity stayed constant

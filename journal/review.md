@@ -97,5 +97,3 @@ greeting, and matches only new log lines that name that host.
 
 - NBD requires that a range zeroed with `NO_HOLE`, or reported as allocated, never fails for lack of
   space. A log-structured store needs free space for every overwrite, so flowdisk cannot promise that.
-- No coordinator sets `CoordinatorReport.capacity_units`. The allocator can treat a coordinator as a
-  bottleneck, but never does in production; only the hosts' congestion limiter divides it.

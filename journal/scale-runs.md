@@ -61,7 +61,7 @@ TCP connection to a closed port. It was the planned victim of the power loss, wh
 faults in the last run. The two rows are therefore not the same timeline, and part of the gain is that machine's
 earlier removal. Ten seconds after it lost power, status showed no unmet flow.
 
-Open: a server with a slow network and a healthy device is not evicted, and it delays the writes of every disk.
+A server with a slow network and a healthy device delayed the writes of every disk. See [network bottlenecks](qos-network.md).
 
 P3 stayed broken. Scaling the devices down by 9.4 without scaling the 500 greedy disks left each 16 units/s.
 Per-server fair queuing adds to that: a request needs a turn on each of its servers, and a round on the busiest

@@ -113,7 +113,7 @@ bool Membership::should_join() const {
       list_up_peers(), [&](ServerId peer) { return monitor_.is_responsive(peer); });
   if (entry.is_up()) {
     return reaches_all || entry.store_id() == 0 ||
-           context_.loop.now() - stable_since_ >= kWitnessTimeout;
+           context_.loop.now() - start_time_ >= kWitnessTimeout;
   }
   const bool has_waited = context_.loop.now() - stable_since_ >= compute_rejoin_delay(entry);
   if (is_needed_by_a_group()) {

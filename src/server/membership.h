@@ -31,6 +31,7 @@ class Membership {
   const ServerContext context_;
   const PeerMonitor& monitor_;
   const uint64_t recovered_position_;
+  const Time start_time_ = context_.loop.now();
   DeviceProbation probation_{context_, monitor_};
   bool is_proposing_ = false;
   std::optional<bool> was_up_;

@@ -275,6 +275,23 @@ TEST(SlowFailureDetection, ReadmitsAFlappingServerLessAndLessOften) {
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_server(1).is_serving(); }, 600s));
 }
 
+TEST(FailureDetection, RestartedServersJoinAlthoughTheyHaveDroppedRequests) {
+  SingleGroupCluster cluster;
+  cluster.get_metadata().set_available(false);
+  cluster.crash_all_servers();
+  for (const ServerId server : {0, 1}) {
+    cluster.get_server(server).frame_filter = drop_io_request;
+    cluster.get_server(server).start();
+  }
+  ASSERT_FALSE(cluster.write_block());
+  cluster.run_for(5s);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = nullptr;
+  }
+  cluster.get_metadata().set_available(true);
+  EXPECT_TRUE(cluster.write_block());
+}
+
 TEST(FailureDetection, KeepsAServerThatDroppedRequestsWhileAGroupNeedsIt) {
   SingleGroupCluster cluster;
   cluster.crash_and_evict(2);

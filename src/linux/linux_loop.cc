@@ -1,6 +1,5 @@
 #include "linux/linux_loop.h"
 
-#include <malloc.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
@@ -28,10 +27,6 @@ constexpr int kMaxTimerRounds = 4;
 constexpr Duration kMaxTimerLead = 50ms;
 
 constexpr Duration kUtilizationTimeConstant = 2ms;
-
-/// By default, glibc returns the buffers of large requests and commits to the kernel, and the next
-/// ones fault their pages in again.
-constexpr int kRetainedHeapBytes = 16 * kMiB;
 
 std::atomic<uint64_t> pending_signals;
 std::atomic<int> signal_event_descriptor = -1;
@@ -245,8 +240,6 @@ Result<std::unique_ptr<LinuxLoop>> create_linux_loop(const LoopConfig& config) {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  mallopt(M_TRIM_THRESHOLD, kRetainedHeapBytes);
-  mallopt(M_MMAP_THRESHOLD, kRetainedHeapBytes);
 
   FileDescriptor event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!event.is_open()) {

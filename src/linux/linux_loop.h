@@ -45,7 +45,7 @@ class LinuxLoop : public EventLoop {
   virtual Duration get_busy_time() const = 0;
 };
 
-/// Also ignores SIGPIPE, raises the soft limit of open files to the hard limit, and tunes malloc.
+/// Also ignores SIGPIPE and raises the soft limit of open files to the hard limit.
 Result<std::unique_ptr<LinuxLoop>> create_linux_loop(const LoopConfig& config = {});
 
 }  // namespace flowdisk

@@ -98,7 +98,8 @@ std::optional<double> CongestionLimiter::get_capacity(Time now) const {
   if (congested_seconds_ < kCapacitySeconds || now - congestion_time_ > kCapacityLifetime) {
     return std::nullopt;
   }
-  return std::max(capacity_, mean_throughput_);
+  // `throughput_` overshoots in a burst, and `mean_throughput_` after a slowdown.
+  return std::max(capacity_, std::min(throughput_, mean_throughput_));
 }
 
 std::optional<double> CongestionLimiter::get_overloaded_throughput(Time now) const {

@@ -144,7 +144,8 @@ def run_workload(connection: Connection, generator: random.Random, stop: Event) 
     while not stop.is_set():
         now = time.monotonic()
         arrival_time = max(arrival_time, now - MAX_BACKLOG_SECONDS) if disk.request_rate else now
-        while len(connection.pending) < disk.queue_depth and arrival_time <= now:
+        is_idle = disk.idle_period > 0 and now // disk.idle_period % 2 == 1
+        while not is_idle and len(connection.pending) < disk.queue_depth and arrival_time <= now:
             connection.submit_request(generate_request(disk, generator), arrival_time)
             if disk.request_rate and disk.reservation:
                 arrival_time += 1 / disk.request_rate

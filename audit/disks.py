@@ -23,7 +23,11 @@ class Disk:
     zero_fraction: float = 0.0
     # Mean seconds until the client closes its socket with requests in flight; 0 never does.
     reconnect_period: float = 0.0
+    # The client alternately sends and idles for this many seconds; 0 never idles.
+    idle_period: float = 0.0
     movable: bool = False
+    # The disks that name one policy have the same rates, and share them.
+    aggregated_policy: str = ""
     reservation: int = 0
     limit: int = 0
     bandwidth: int = 0
@@ -47,4 +51,6 @@ DISKS = (
     Disk("reserved-paced", 32768, 16, 8, 64, request_rate=150, reservation=200, weight=1),
     Disk("storm-read", 64 * SECTORS_PER_MIB, 1024, 128, read_fraction=0.9),
     Disk("storm-write", 64 * SECTORS_PER_MIB, 512, 128, 16, read_fraction=0.2),
+    Disk("tenant-moved", 2048, 16, limit=200, aggregated_policy="tenant", movable=True),
+    Disk("tenant-periodic", 2048, 16, limit=200, aggregated_policy="tenant", idle_period=3.5),
 )

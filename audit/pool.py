@@ -60,9 +60,15 @@ def create_disks(pool: Pool) -> dict[str, str]:
     """Returns each host's socket path, with `{disk}` for the disk's name."""
     owners = assign_owners(pool.list_hosts())
     socket_patterns = {}
+    created_policies = set()
     for disk in DISKS:
         rates = ("reservation", "limit", "bandwidth", "weight")
         options = [f"--{name}={getattr(disk, name)}" for name in rates]
+        if policy := disk.aggregated_policy:
+            if policy not in created_policies:
+                pool.run_command("policy", "create", policy, "--type=aggregated", *options)
+                created_policies.add(policy)
+            options = [f"--policy={policy}"]
         pool.run_command("disk", "create", disk.name, "--size=1G", "--allow-overcommit", *options)
         uri = pool.run_command("disk", "attach", disk.name, "--host", owners[disk.name])
         prefix, _, suffix = uri.partition("socket=")[2].rpartition(disk.name)

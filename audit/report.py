@@ -3,8 +3,10 @@
 import functools
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
+
+import numpy as np
 
 from audit.check_data import check_data
 from audit.check_rates import check_limits, check_reservation
@@ -49,15 +51,29 @@ def check_disk(
     return violations, statistics
 
 
+def check_aggregated_policy(
+    record_directory: Path, disks: tuple[Disk, ...], policy: str
+) -> tuple[list[Violation], dict[str, float]]:
+    """Checks the limits on the requests of all disks of `policy` together."""
+    histories = [
+        load_history(record_directory, disk) for disk in disks if disk.aggregated_policy == policy
+    ]
+    requests = np.concatenate([history.requests for history in histories])
+    combined_disk = replace(histories[0].disk, name=policy)
+    return check_limits(replace(histories[0], disk=combined_disk, requests=requests))
+
+
 def check_record(record_directory: Path, disks: tuple[Disk, ...] = DISKS) -> Report:
     timeline = load_timeline(record_directory)
     reserved_device_iops = sum(disk.reservation * (2 - disk.read_fraction) for disk in disks)
     check = functools.partial(check_disk, record_directory, timeline, reserved_device_iops)
     with ProcessPoolExecutor(PROCESS_COUNT) as executor:
-        results = list(executor.map(check, disks))
-    violations = [violation for violations, _ in results for violation in violations]
+        results = {disk.name: result for disk, result in zip(disks, executor.map(check, disks))}
+    for policy in sorted({disk.aggregated_policy for disk in disks} - {""}):
+        results[policy] = check_aggregated_policy(record_directory, disks, policy)
+    violations = [violation for violations, _ in results.values() for violation in violations]
     violations.sort(key=lambda violation: violation.time)
-    return Report(timeline, violations, {disk.name: row[1] for disk, row in zip(disks, results)})
+    return Report(timeline, violations, {name: result[1] for name, result in results.items()})
 
 
 def format_report(report: Report) -> str:

@@ -41,7 +41,7 @@ class Record:
         offset, length = options.get("sectors", (0, SECTOR_COUNT))
         earliest_end = options.get("earliest_end", end) + origin
         start, end = start + origin, end + origin
-        with (host_directory / "disk.log").open("a") as log:
+        with (host_directory / f"{options.get('disk', 'disk')}.log").open("a") as log:
             log.write(f"S {request_id} {operation:d} {offset} {length} {start} {start}\n")
             log.write(
                 f"C {request_id} {outcome:d} {earliest_end} {end} {options.get('runs', '')}\n"
@@ -188,6 +188,19 @@ def test_one_request_over_the_budget_of_two_owners_breaks_p4(record, policy, ext
         record.add_read(3, 3.03 + index * 0.099, connection=index // 30)
     expected = {"P4"} if extra_count else set()
     assert record.find_broken_promises(connection=1, **policy) == expected
+
+
+@pytest.mark.parametrize("policy", ["", "tenant"])
+@pytest.mark.parametrize("extra_count", [0, 1])
+def test_one_request_over_an_aggregated_budget_breaks_p4(record, policy, extra_count):
+    disks = [replace(record.disk, name=name, limit=10, aggregated_policy=policy) for name in "ab"]
+    for index in range(50 + extra_count):
+        record.add_read(3, 3.03 + index * 0.099, connection=index % 2, disk=disks[index % 2].name)
+    for index, disk in enumerate(disks):
+        record.add_read(DURATION, DURATION + 1, connection=index, disk=disk.name)
+    violations = check_record(record.directory, tuple(disks)).violations
+    expected = [("P4", policy)] if policy and extra_count else []
+    assert [(violation.promise, violation.disk) for violation in violations] == expected
 
 
 def test_replies_that_a_late_client_sees_at_once_keep_p4(record):

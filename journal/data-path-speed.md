@@ -106,3 +106,56 @@ the default, and the check remains for sites that do not trust their clocks.
 - OpenSSL 3.0 takes 16% of the profile with TLS. A faster cipher library would need a record layer of our own.
 - On ext4, 1 MiB writes reach two thirds of Ceph's rate. The likely cause is that a server has one commit in
   flight. Overlapping commits would change recovery, and was not tried.
+
+## The read benchmarks ran for under a second
+
+A profile of a 3 s read job held almost no samples. fio 3.33 ends a verifying read job after one pass, despite
+`--time_based`. So the saturated read figures above cover 1 GiB, including the flow window's slow start and a capacity
+probe on each server. b466e68 verifies in a separate pass and fails a job that ends early. Both systems moved: Ceph's
+1 MiB reads rose from 3,969 to 6,012 MiB/s, and its CPU per 8 KiB read from 97 to 124 us. Ratios to Ceph before and
+after that commit are not comparable. Repeating the pass with `--nrfiles` works for NBD, but with the rbd engine
+fio created the files in the working directory.
+
+## Large requests
+
+48aa21b against b7f930c, alternately, with the corrected benchmark. `io-threads.md` has each change's own gain.
+
+| Job | Before, IOPS | After | CPU us before | After |
+| --- | --- | --- | --- | --- |
+| 8 KiB read | 224,500 (223,000-241,800) | 235,500 (221,900-236,100) | 24.3 (23.0-24.9) | 19.4 (19.3-20.7) |
+| 8 KiB write | 143,700 (137,800-145,300) | 134,800 (123,500-135,200) | 42.3 (42.1-45.5) | 38.6 (37.4-39.7) |
+| 1 MiB read | 2,762 (2,648-2,896) | 2,936 (2,690-3,006) | 2,521 (2,472-2,681) | 2,390 (2,354-2,531) |
+| 1 MiB write | 1,769 (1,701-1,890) | 1,831 (1,811-1,869) | 4,200 (3,732-4,262) | 3,303 (3,250-3,368) |
+| TLS, 8 KiB read | 162,100 (153,700-168,600) | 158,500 (154,000-171,100) | 35.6 (34.1-37.3) | 33.1 (31.1-34.9) |
+| TLS, 8 KiB write | 94,100 (90,200-102,600) | 100,400 (99,600-102,500) | 70.2 (64.3-73.9) | 69.8 (68.3-70.0) |
+| TLS, 1 MiB read | 1,767 (1,662-1,819) | 2,427 (2,421-2,526) | 3,565 (3,472-3,597) | 3,983 (3,851-4,044) |
+| TLS, 1 MiB write | 1,220 (1,198-1,248) | 1,318 (1,302-1,468) | 7,299 (7,129-7,458) | 7,326 (6,553-7,528) |
+
+Without I/O threads, the two agents' loops bound unencrypted 1 MiB requests: they use 1.99 cores at 3,113 MiB/s of
+reads and at 1,791 MiB/s of writes. With threads, about 80% of an agent's profile is in the kernel: socket copies
+(20-25%), wake-ups (20-23%) and the allocation of socket buffers. Checksums take 3-5%. More offloading raised the
+CPU time per request about as much as it added cores. The cause of that is not established; the machine has no
+hardware counters. One event loop for each group of disks would avoid the hand-overs, and was not built.
+
+Single runs of 2 s on disks of 64 MiB, with tcmalloc, and offloading from 50% utilization and 120 us on every node:
+
+| Variant | 1 MiB read, MiB/s; CPU us | 1 MiB write | 8 KiB read, CPU us | 8 KiB write |
+| --- | --- | --- | --- | --- |
+| none | 3,148; 2,948 | 1,740; 3,273 | 20.8 | 39.3 |
+| glibc | 3,304; 3,138 | 1,658; 4,945 | 21.2 | 40.8 |
+| glibc with huge pages, no trimming | 3,215; 2,860 | 1,819; 3,583 | 21.4 | 43.4 |
+| batches of 1 MiB instead of 256 KiB | 3,267; 3,133 | 1,489; 5,999 | 17.4 | 36.9 |
+| no minimum duration | 3,615; 2,899 | 1,524; 6,421 | 26.3 | 46.1 |
+| I/O threads in `SCHED_BATCH` | 3,357; 2,615 | 1,714; 3,662 | 19.8 | 39.4 |
+| 3 I/O threads | 3,270; 2,577 | 1,816; 3,441 | 19.6 | 39.5 |
+| no I/O threads | 3,113; 1,595 | 1,791; 2,889 | 18.2 | 35.5 |
+| CUBIC instead of the machine's BBR | 3,439; 2,425 | 1,817; 2,958 | 18.3 | 38.5 |
+
+- The first three rows suggested that glibc's heap trimming slowed large writes. That guess was wrong. Retaining
+  16 MiB (b7f930c) cost 3,303 us per MiB (3,250-3,368) against 3,181 (3,088-3,331) without, and 5f8f8e2 removed it.
+- The congestion control stays the machine's choice, because it also affects the QoS results on real networks.
+- libstdc++ 12 compiles `std::ranges::copy` of a span to a loop. Payloads now use `memmove`; that change was not
+  timed by itself.
+- intel-ipsec-mb encrypts 8 KiB in 0.8 us against OpenSSL's 3.1, on a busy machine. It needs x86-64 and a TLS record
+  layer of our own, and was not adopted.
+- Link-time optimization was not measured.

@@ -55,6 +55,31 @@ TLS receives are still offloaded, for large requests and for servers with one re
 | 97% | 146,800 (142,300-151,500) | 36.9 | 96,500 (93,800-97,800) | 66.4 |
 | 80% | 149,300 (146,000-174,800) | 52.9 | 108,800 (103,000-111,700) | 79.7 |
 
+## Decoding on I/O threads, and a minimum duration
+
+After an offloaded TLS receive, the loop still copied and checksummed every byte from another core's cache. Since
+f5e3387 the I/O thread does both, and transfers up to four batches for one wake-up. Since b7f930c a host offloads only
+transfers of 120 us or more, because wake-ups were a fifth of its profile. Each row removes one change from b7f930c.
+Three alternating runs:
+
+| Removed | Job | With, IOPS | Without | CPU us with | Without |
+| --- | --- | --- | --- | --- | --- |
+| decoding | TLS, 1 MiB read | 2,427 (2,421-2,526) | 2,018 (1,988-2,136) | 3,983 | 4,514 |
+| | TLS, 1 MiB write | 1,318 (1,302-1,468) | 1,217 (1,091-1,433) | 7,326 | 7,899 |
+| | TLS, 8 KiB read | 158,500 (154,000-171,100) | 157,600 (157,200-160,100) | 33.1 | 32.3 |
+| | TLS, 8 KiB write | 100,400 (99,600-102,500) | 95,800 (94,500-96,600) | 69.8 | 71.2 |
+| minimum | 8 KiB read | 235,500 (221,900-236,100) | 233,000 (230,400-245,100) | 19.4 | 22.9 |
+| | 8 KiB write | 134,800 (123,500-135,200) | 149,400 (133,900-151,100) | 38.6 | 41.4 |
+| | 1 MiB read | 2,936 (2,690-3,006) | 3,161 (2,981-3,190) | 2,390 | 2,639 |
+| | 1 MiB write | 1,831 (1,811-1,869) | 1,897 (1,864-2,045) | 3,303 | 3,928 |
+
+The minimum is a trade-off: up to 10% of a saturated agent's rate for 13-26% of its CPU time per request. It stays
+because a host's cores belong to its VMs.
+
+f5e3387 also offloaded unencrypted receives, and filled large NBD payloads on I/O threads. In single runs, no
+threshold raised 1 MiB writes above 1,819 MiB/s, against 1,791 without threads, and the best 1 MiB read rate was 16%
+higher at 82% more CPU time (`data-path-speed.md`). b7f930c removed both.
+
 ## Wrong guess
 
 The profile showed I/O threads and the loop contending for glibc's arena lock. Freeing sent buffers on the loop

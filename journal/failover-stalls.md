@@ -75,3 +75,20 @@ In `faults/triple-role.toml`, on running processes, all 200 routes are found sil
 handshakes then take 0.6 to 0.8 s on 12 shared cores. A third of the routes meanwhile try a second coordinator, which looked like
 the cause. Doubling that delay gave stalls of 1.13 and 1.04 s, against 1.25, 1.02 and 1.06 s, so it was not kept. Standby
 connections would remove the handshakes, at the cost of two idle connections for each host and server. They were not built.
+
+## Result on running processes
+
+All changes are included, with those of the scheduler. The earlier runs shared their cores with more work, so this is not a
+controlled comparison.
+
+| Longest stall of any disk | Before | At 5f8f8e2 |
+| --- | --- | --- |
+| paused server | 2.51 s | 1.72 s |
+| stuck device | 2.47 s | 1.44 s |
+| wiped server | 1.22 s | 0.61 s |
+| 40 hosts redirected | 1.02, 0.99 s | 1.12, 0.99, 0.97 s |
+| then four roles killed | 1.81, 1.66 s | 2.11, 1.48, 1.28 s |
+
+`faults/rebuild-at-85-percent.toml` met 99.99%, 99.95% and 99.56% of its windows, and only 85% at 95b832f under a load average of 60.
+In that run its paced disks had a median latency of 20 ms, against 2 ms in a simulator copy, whose closed loops got 107% of their
+reservation. Those loops need a mean latency under 16 ms, so scheduling delays are the likely cause of the remaining misses.

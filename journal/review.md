@@ -80,7 +80,7 @@ greeting, and matches only new log lines that name that host.
 | The simulator's stall goals use the same measure | Kept, for the same reason. Both figures are published. |
 | `ServerNetworkIsTheBottleneck` exempts the storm's onset, and its queue depth went from 32 to 64 | Restored ([network bottlenecks](qos-network.md)). |
 | QoS simulator bounds that were loosened after failures: utilization during a rebuild from 0.93 to 0.92 and behind a host's network from 0.53 to 0.52; capacity tolerance from 6% to 10%; fairness as 10% of the mean over 29 s | The first three are restored. The fairness bound is **not restored**. |
-| The simulator's 40-host tests use greedy disks of depth 8, and devices of 1,000 units/s for redirection | **Not restored.** At 500 units/s, one seed in 8 stalled for 1.1 s. |
+| The simulator's 40-host tests use greedy disks of depth 8, and devices of 1,000 units/s for redirection | Restored in df87bba. At 500 units/s, one seed in 8 had stalled for 1.1 s ([failover stalls](failover-stalls.md)). |
 | `UnmetReport.SlowServer` restores the device after 2.5 s | Kept: it asserts the same cause, and a longer slowdown now ends in an eviction, which has its own test. |
 
 ## Checked without a finding

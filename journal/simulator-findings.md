@@ -83,3 +83,18 @@ At 390b023, 99,995 passed. Seeds 48184, 59210 and 95710 showed the stuck device 
 violation of P1 or P2. Nine runs were not judged on those two, because an old image lost its partner.
 
 The second sweep, at 5d1acf0, passed all 100,000, and so did the third, at cf5278a.
+
+## What the sweeps had excused
+
+**14 failed reads.** Any `EIO` near a flipped bit was excused, which was too wide. If the intact copy is on a down server, P3
+requires the read to wait. It now does (66aa405). The remaining excuse needs an unacknowledged write near a damaged block, which
+leaves each version with one copy. No wrong data is returned in either case, so P1 and P2 were not affected.
+
+**11 runs with an old image.** P1 covers crashes, and no crash takes back a synced write. P2 has no such condition, so a stale
+read in such a run would break it as worded. The pool cannot tell that image from a plain restart followed by the partner's
+failure, for which P3 requires service. Only the hosts could, if replies carried the log position. That was not built, and the fault
+model keeps its assumption. These runs had not been checked at all. They are now, and those that lose a write are counted.
+
+Seeds 10,000 to 72,999 then ran, at 25a7e4b and, from 34,000, at fe486da. Four runs had an unverified old image, and none of them lost a
+write. Three reads were excused. Seed 33606 failed: after a restart of every server, none joined for 60 s. The memory of dropped
+requests restarted their wait for witnesses in every round. That wait now counts from the process's start (fe486da).

@@ -64,10 +64,14 @@ greeting, and matches only new log lines that name that host.
 | Other test | Assumption | Change |
 | --- | --- | --- |
 | The packaged demo asserted P4. | The client is never late. Its limited disk reaches 100.00% of the limit, and with five pauses of 100 ms the client counted 100.04% and 100.12% in two runs of two. | `test_no_window_exceeds_the_limit` bounds each reply by its request's issue and completion, which holds at any delay. The shortest span is 5.04 s, so it detects an excess of 0.8%. |
-| Live migration, which failed once in 10 runs with a panic of the guest | QEMU migrates memory correctly. Under TCG, 7.2 keeps stale TLB entries when it collects the dirty pages of a RAM block whose size is a multiple of 256 KiB. With qemu-nbd instead of flowdisk, 6 of 176 migrations crashed or hung the guest. | The guest has 8 KiB more memory, which selects QEMU's other code path: 0 of 190. |
+| Live migration, which failed once with a panic of the guest | QEMU migrates memory correctly. Under TCG, 7.2 keeps stale TLB entries when it collects the dirty pages of a RAM block whose size is a multiple of 256 KiB. With qemu-nbd instead of flowdisk, 6 of 176 migrations crashed or hung the guest. | The guest has 8 KiB more memory, which selects QEMU's other code path: 0 of 190. |
 | The kill of every process was followed at once by `cluster up`. | A killed process has released its lock. | It waits for the processes to end. |
 | Every cluster fixture | `cluster up` returns a ready pool. After 20 s it accepts a degraded one. | The fixture waits until the pool is ready. |
 | Another host's read had to fail with any status. | The group's epoch is current; a stale one passed too. | It expects the status of an unauthorized session. |
+
+The end-to-end tests ran 17 times in random order on successive commits, on 20 cores at a load average of 34 to 91.
+One run met the migration bug. Two failed because new alert rules had no test case yet. No unit test with real time failed.
+Every test still assumes that no process stalls for 2 s, which would cause an eviction or an election.
 
 ## Tests that had been weakened
 

@@ -131,6 +131,10 @@ fio created the files in the working directory.
 | TLS, 1 MiB read | 1,767 (1,662-1,819) | 2,427 (2,421-2,526) | 3,565 (3,472-3,597) | 3,983 (3,851-4,044) |
 | TLS, 1 MiB write | 1,220 (1,198-1,248) | 1,318 (1,302-1,468) | 7,299 (7,129-7,458) | 7,326 (6,553-7,528) |
 
+8 KiB writes lost throughput: 6% above, which matches the minimum duration's cost, and 16% on ext4. There, b977330
+reached 83,600 IOPS (71,000-93,000) at 52.0 us against 48aa21b's 99,500 (99,000-104,200) at 48.1 us. The commits between
+them also hold QoS work, and the cause on ext4 is not isolated.
+
 Without I/O threads, the two agents' loops bound unencrypted 1 MiB requests: they use 1.99 cores at 3,113 MiB/s of
 reads and at 1,791 MiB/s of writes. With threads, about 80% of an agent's profile is in the kernel: socket copies
 (20-25%), wake-ups (20-23%) and the allocation of socket buffers. Checksums take 3-5%. More offloading raised the
@@ -158,4 +162,6 @@ Single runs of 2 s on disks of 64 MiB, with tcmalloc, and offloading from 50% ut
   timed by itself.
 - intel-ipsec-mb encrypts 8 KiB in 0.8 us against OpenSSL's 3.1, on a busy machine. It needs x86-64 and a TLS record
   layer of our own, and was not adopted.
-- Link-time optimization was not measured.
+- With `-flto=thin`, b977330 took 20.2 us per 8 KiB read (19.9-20.4) against 20.5 (19.5-21.2), and 37.7 us per write
+  (36.8-39.8) against 40.6 (39.3-42.3). 1 MiB reads reached 3,075 MiB/s (2,959-3,079) against 2,918 (2,768-2,921).
+  The program builds in 49 s on 32 cores. It is not enabled: the tests have not been built or run with it.

@@ -16,7 +16,8 @@ another NBD client. `src/` was read only to explain a violation. All verdicts he
 
 ## Runs
 
-The machine had 32 cores and a load average of 45 to 80 from other work.
+The machine had 32 cores and a load average of up to 80 from other work. From 4ee28b9 on, each run was pinned to 4
+cores that builds did not use, at normal priority.
 
 | Build | Seconds, faults | P1, P2, P4 | P3 | P5 windows missed | Unreported windows |
 | --- | --- | --- | --- | --- | --- |
@@ -27,6 +28,17 @@ The machine had 32 cores and a load average of 45 to 80 from other work.
 | with the change of 69894dd, raised priority | 228, 21 | held | latency of 12.6 s | 0 of 2,710 | 0 |
 | cf65800, raised priority, median load 28 | 1,819, 197 | held | latency of 12.1 s | 0 of 31,685 | 0 |
 | cf65800 on 12 other machines | 687, 63 | held | held | 113 of 17,332 | 10 |
+| cf5278a, seed 23, raised priority | 1,834, 185 | held | latency of 16.5 s | 0 of 29,023 | 8 |
+| 4ee28b9, seed 23 | 1,044, 109 | held | held, 9.7 s | 0 of 17,539 | 0 |
+| 95b832f, seed 31 | 864, 87 | held | held, 6.1 s | 0 of 11,575 | 0 |
+| 4cc26e7, seed 33, eight of the fault kinds | 591, 51 | held | held, 6.1 s | 0 of 11,998 | 0 |
+| b977330, seed 23 | 1,822, 183 | held | held, 8.1 s | 0 of 28,774 | 0 |
+| b977330, seed 47 | 1,847, 190 | held | latency of 15.2 s | 33 of 26,679 | 0 |
+| b977330 on 12 other machines | 629, 60 | held | held, 2.4 s | 0 of 15,734 | 0 |
+
+A run of seed 32 at 5875000 was stopped unchecked within a minute, to audit a newer commit. Seeds 31, 33 and 47 and
+the last run on 12 machines include an aggregated limit; its fullest window was at 99.7%. That run logs 10% packet
+loss on a server as packet loss, which exempts nothing. The earlier one logged it as a partition.
 
 ## Findings in the product
 
@@ -50,26 +62,46 @@ was not built: with thousands of unreserved disks those waits are long in a heal
 take from reservations that fit. The eviction keeps the existing bound of 1,000 units/s, because a peak from the read
 probe overstates a fast device's writes. A faster slow device therefore stays, and its misses are only reported.
 
-**Open: with every device at 20%, unreserved requests wait over 10 s.** Reservations are then 1.6 to 2 times the
-capacity. The cause is the same, and there is no device to evict. Unreserved disks get 2 to 5 units/s. P3 does not
-count the draining of a deep queue as a stall, and no disk went over 6.8 s without a completion in the 1,819 s run.
-The audit's bound of 1 MiB for a deep queue was chosen before the first run, and was not changed to pass.
+**With every device at 20%, unreserved requests waited over 10 s.** Reservations are then 1.6 to 2 times the
+capacity. The cause was the same, and there is no device to evict. Unreserved disks got 2 to 5 units/s. A floor of 7% did
+not cure it: seed 23 at cf5278a broke P3 18 times in four episodes, two of them with only one slowed device. The audit's
+bound of 1 MiB for a deep queue was chosen before the first run, and was not changed to pass. With
+[overdue requests](qos-overdue-requests.md), the longest latency of an unreserved disk without a limit at that seed fell
+from 16.5 s to 9.7 s (4ee28b9). In that episode a reserved disk of weight 1 got 2.2 times its reservation beside a
+device at half speed. At b977330, which includes 5875000 for that case, it is 4.3 s. These are single runs.
 
-**Open: a throttled disk rejoins while it is still slow.** Capped at 2 MiB/s on separate machines, a server was
-evicted, returned after 3.4 s and after 5.3 s, and was evicted again each time. The likely cause, not confirmed, is
-that the read probe of an idle device does not show the cap. The device model slows reads and writes alike, so no
-local run showed this. A longer first rejoin delay would make the trials rarer; only a sustained write probe would
-avoid them. Neither is built.
+**A throttled disk rejoined while it was still slow.** Capped at 2 MiB/s on separate machines, a server was evicted,
+returned after 3.4 s and after 5.3 s, and was evicted again each time. The device model slows reads and writes alike,
+so no local run showed this. A server now passes sustained writes before it returns (f4e7904). Under a cap of 35 s it
+was evicted once, after 2 s, and returned 6 s after the cap ended.
 
-**Open: a host that loses power cannot report its last half second.** Ten windows, at most 4.4% short, had no report.
-A host holds the first event of a miss for 700 ms to learn its cause.
+**A host that lost power could not report its last half second.** Ten windows, at most 4.4% short, had no report,
+because a host held the first event of a miss for 700 ms to learn its cause. A miss is now stored when it starts
+(c084c4e), and the same sequence of power losses left no window unreported.
 
 The deployment page's steps without systemd worked unchanged on 12 machines. Its package, systemd and block device
 steps were not tried there.
 
-**Open: another seed, at cf5278a, broke P3 18 times in four episodes**, with waits of up to 16.5 s. The floor of 7% did
-not cure the overload. Two episodes had only one slowed device, just after another server's pause, so the fault is wider
-than the first runs suggested. Their cause was not examined. `docs/audit.md` lists them.
+**Open: in an overload, a limited disk can hold its replies until the overload ends.** At 1,712 s of seed 47, every
+device ran at 20% just after one server's wipe and another's restart. Three limited disks on two hosts completed
+nothing for 13 to 14 s, and resumed together when the devices did. Their status was `ok` with a `wait_seconds` of 0,
+which does not count a request that only awaits its reply. The likely cause, from the record and the code and not
+reproduced, is `OwnershipLease`. It lasts 1 s from when its probe was sent. The probe queues with the due requests,
+whose median latency was 0.85 to 1 s, so on a slightly slower server each probe returns after its lease has expired.
+
+**Open: without an etcd quorum, a slow device costs reservations.** At 1,280 s of seed 47, etcd had been paused for
+15 s. One server could not rejoin, and a device at 25% could not be evicted. Two reserved disks got 66 and 67% of their
+reservation, with a report. P3 has an exception for the quorum and P5 has none, so the audit counts these windows.
+
+**Open: packet loss is reported as `overcommitted`.** Under 1% loss, the paced disk got its 150 units/s with a few
+requests of 0.2 s. It was `unmet` for about 20 s with that cause, which is the default, in a pool that was 32% reserved.
+
+## Findings from reading the changes
+
+| Finding | Outcome |
+| --- | --- |
+| The reply to a cancelled job evaluated its checks again, and would have acknowledged a write that was never made if they had passed. No caller could reach that. | Such a job is always refused. |
+| One slow round of 250 ms kept an evicted server out for 5 minutes. | 30 s, doubled for each recent eviction (8f532cc) |
 
 ## Errors of the audit
 

@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+from audit.disks import DISKS
 from audit.local_run import record_local_run
 from audit.report import check_record, format_report
 
@@ -16,4 +17,7 @@ def test_data_promises_hold_under_faults(tmp_path):
     report = check_record(directory)
     broken_promises = {violation.promise for violation in report.violations}
     assert broken_promises.isdisjoint({"P1", "P2"}), format_report(report)
-    assert all(counts["reads"] and counts["writes"] for counts in report.statistics.values())
+    for disk in DISKS:
+        counts = report.statistics[disk.name]
+        assert counts["reads"] and counts["writes"], disk.name
+    assert report.statistics["tenant"]["peak_share_of_limit"] > 0

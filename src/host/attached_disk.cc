@@ -9,7 +9,7 @@ namespace flowdisk::host {
 namespace {
 
 constexpr Duration kOwnershipRequestInterval = 100ms;
-/// Each change restarts the reservation clock, so a share ignores a decrease of less than this.
+/// Each change rescales the outstanding charges, so a share ignores a decrease of less than this.
 constexpr double kShareTolerance = 0.02;
 /// The event of an outage starts at most this long before the previous process ended.
 constexpr Duration kActivitySaveInterval = 2s;

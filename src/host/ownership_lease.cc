@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/lease.h"
+#include "qos/reservation_clock.h"
 
 namespace flowdisk::host {
 namespace {
@@ -13,6 +14,15 @@ constexpr Duration kDuration = 1s;
 /// An evicted server answers reads for up to `kReadLeaseWait` after the fence, so a read covers
 /// only replies up to this lead. Every other operation needs all members of its group.
 constexpr Duration kMaxUnconfirmedLead = 500ms;
+
+Duration get_deadline_lag(const PoolClient& pool, GroupId group) {
+  Duration lag{};
+  for (const pb::Member& member : pool.get_map()->groups(static_cast<int>(group)).members()) {
+    lag =
+        std::max<Duration>(lag, pool.get_server_state(member.server()).load.deadline_lag_ms * 1ms);
+  }
+  return lag;
+}
 
 }  // namespace
 
@@ -40,17 +50,23 @@ void OwnershipLease::record_success(Operation operation, Time dispatch_time) {
 bool OwnershipLease::ensure_valid(Duration lead, uint64_t offset) {
   const Time now = loop_.now();
   if (now < (lead > kMaxUnconfirmedLead ? confirmed_expiry_ : expiry_)) {
+    wait_start_time_ = Time::max();
     return true;
   }
+  wait_start_time_ = std::min(wait_start_time_, now);
   if (std::exchange(is_probing_, true)) {
     return false;
   }
   const pb::ClusterMap& map = *pool_.get_map();
   const Striping striping(disk_, map.groups_size(), map.stripe_bytes());
-  // The probe bypasses the flow and has a deadline, because a backlog may exceed `kDuration`.
+  const Striping::Location location = striping.locate_fragment({offset, kSectorBytes});
+  // The probe overtakes the flow and the servers' due jobs. Either backlog may exceed `kDuration`,
+  // and the lease would then expire before each reply.
+  const Time deadline =
+      now - get_deadline_lag(pool_, location.group) - 2 * ReservationClock::kMaxCredit;
   session_->submit({.operation = Operation::kBlockStatus,
-                    .location = striping.locate_fragment({offset, kSectorBytes}),
-                    .deadline = now,
+                    .location = location,
+                    .deadline = deadline,
                     .on_done = [this, now](IoResult result, const Buffer&) {
                       is_probing_ = false;
                       if (result == IoResult::kOk) {

@@ -22,6 +22,8 @@ class OwnershipLease {
   /// Returns true if the lease covers a reply that leaves the disk `lead` ahead of its limit.
   /// Otherwise probes a server of the sector at `offset`.
   bool ensure_valid(Duration lead, uint64_t offset);
+  /// Returns since when `ensure_valid` has failed, or `Time::max()` if its latest call succeeded.
+  Time get_wait_start_time() const { return wait_start_time_; }
 
  private:
   EventLoop& loop_;
@@ -32,6 +34,7 @@ class OwnershipLease {
   Time expiry_ = Time::min();
   /// The same, from the requests that every member of a group has confirmed.
   Time confirmed_expiry_ = Time::min();
+  Time wait_start_time_ = Time::max();
   bool is_probing_ = false;
 };
 

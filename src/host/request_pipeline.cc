@@ -286,8 +286,11 @@ void RequestPipeline::detect_overdue_requests(bool is_session_exclusive, Time no
 }
 
 Duration RequestPipeline::measure_wait(Time now) const {
-  return now - std::min(held_.empty() ? now : held_.front().arrival_time,
-                        dispatched_.empty() ? now : dispatched_.front().dispatch_time);
+  return now - std::min({held_.empty() ? now : held_.front().arrival_time,
+                         dispatched_.empty() ? now : dispatched_.front().dispatch_time,
+                         completed_.empty() ? now
+                                            : std::clamp(lease_.get_wait_start_time(),
+                                                         completed_.front().dispatch_time, now)});
 }
 
 void RequestPipeline::add_flow_statistics(pb::FlowReport& report, Time now) {

@@ -33,5 +33,15 @@ TEST(SlowOverlappingFaults, ASlowDeviceThatHoldsLastCopiesStallsNoDisk) {
   cluster.expect_latency_below(8s, start);
 }
 
+/// Due requests then wait for longer than an ownership lease lasts.
+TEST(SlowOverlappingFaults, LimitedDisksRenewTheirLeasesInADeepOverload) {
+  AuditCluster cluster;
+  for (ServerNode* server : cluster.get_servers()) {
+    server->get_role().set_model_speed(0.06);
+  }
+  cluster.run_for(30s);
+  EXPECT_LT(cluster.get_longest_stall(), 10);
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

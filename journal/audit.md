@@ -82,12 +82,13 @@ because a host held the first event of a miss for 700 ms to learn its cause. A m
 The deployment page's steps without systemd worked unchanged on 12 machines. Its package, systemd and block device
 steps were not tried there.
 
-**Open: in an overload, a limited disk can hold its replies until the overload ends.** At 1,712 s of seed 47, every
+**In an overload, a limited disk held its replies until the overload ended.** At 1,712 s of seed 47, every
 device ran at 20% just after one server's wipe and another's restart. Three limited disks on two hosts completed
 nothing for 13 to 14 s, and resumed together when the devices did. Their status was `ok` with a `wait_seconds` of 0,
-which does not count a request that only awaits its reply. The likely cause, from the record and the code and not
-reproduced, is `OwnershipLease`. It lasts 1 s from when its probe was sent. The probe queues with the due requests,
-whose median latency was 0.85 to 1 s, so on a slightly slower server each probe returns after its lease has expired.
+which did not count a request that only awaited its reply. The cause was `OwnershipLease`. It lasts 1 s from when its
+probe was sent. The probe queued with the due requests, whose median latency was 0.85 to 1 s, so each probe returned an
+expired lease. Its deadline now precedes the server's lag (fe298af). With the simulator's devices at 6%, the stall fell
+from the whole 30 s to 3.7 to 6.2 s in four seeds. No overload test had included a limited disk.
 
 **Open: without an etcd quorum, a slow device costs reservations.** At 1,280 s of seed 47, etcd had been paused for
 15 s. One server could not rejoin, and a device at 25% could not be evicted. Two reserved disks got 66 and 67% of their

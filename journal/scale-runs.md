@@ -80,3 +80,19 @@ waited 10 to 16 s.
 The plan was to measure saturated throughput on 40 servers, and to repeat the 16-server profile at 89% on the fastest
 machines. Adding the machines took twice the expected time, and one attempt was lost to a start time that had already
 passed, so the machine budget ended first.
+
+## Afterwards: the simulator and 20 machines
+
+The simulator had not shown the stalls because no test had many greedy disks of mixed sizes in a small surplus.
+With them, it reproduced the stalls in 40 s of one core. The whole profile runs there in 85 minutes
+(`flowdisk-sim-dunvale`), against about 9 core-hours for each minute on machines. That run should have come first.
+
+Five runs then used 20 machines, at 874f626:
+
+| Run | Result |
+| --- | --- |
+| 89% reserved; managers, paths and a coordinator fail | All windows met. The verdict on P3 was void: the pool was shut down while the clients were still draining their queues. |
+| `throughput.toml` | 118,000 units/s, while status showed 302,000 to 372,000 |
+| a server loses power and returns | Every promise held. No group finished its rebuild in the first 28 s. |
+| 87% of the 118,000 reserved | 98.1% of the windows. Servers and hosts were both about 78% busy. The likely cause, not confirmed, is that neither saw a standing queue of 10 ms by itself. |
+| the first again | Every promise held. |

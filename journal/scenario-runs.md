@@ -27,6 +27,8 @@ eight servers is descheduled they all wait, and the surplus fills the other seve
 | ee62544 | | 59 | 74.4% | 97.5% |
 | 9f0c23b | | 69 | 53.3% | 98.4% |
 | 38dd70f | three seeds, no other load | 22 to 28 | 100%, 100%, 100% | 98.3%, 98.3%, 98.2% |
+| 48aa21b | another idle machine, whose threads waited 322, 222 and 183 s for the hypervisor | | 19.7%, 91.6%, 98.8% | 84.9%, 98.3%, 98.3% |
+| b977330 | alternating with the previous row; 322, 201 and 171 s | | 81.2%, 99.8%, 100% | 95.7%, 98.4%, 98.3% |
 
 The first guess for the low utilization was contention for the CPU, but it was lowest on the
 quietest machine. The second was the congestion limiters, but disabling them changed nothing. The

@@ -89,6 +89,8 @@ which did not count a request that only awaited its reply. The cause was `Owners
 probe was sent. The probe queued with the due requests, whose median latency was 0.85 to 1 s, so each probe returned an
 expired lease. Its deadline now precedes the server's lag (fe298af). With the simulator's devices at 6%, the stall fell
 from the whole 30 s to 3.7 to 6.2 s in four seeds. No overload test had included a limited disk.
+At fe298af, seed 47's longest gap was 6.0 s, and its P5 episode below remained. The new seed 53 kept P3, and missed two
+windows by at most 0.5%. Another 460 s on 12 machines kept every promise.
 
 **Open: without an etcd quorum, a slow device costs reservations.** At 1,280 s of seed 47, etcd had been paused for
 15 s. One server could not rejoin, and a device at 25% could not be evicted. Two reserved disks got 66 and 67% of their

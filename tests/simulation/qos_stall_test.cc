@@ -1,10 +1,9 @@
 // P3 for unreserved disks when reservations leave little surplus.
+#include "check/stalls.h"
 #include "simulation/qos_pool.h"
 
 namespace flowdisk::sim {
 namespace {
-
-constexpr double kMaxStallSeconds = 10;
 
 double get_max_latency_seconds(const std::vector<SimDisk*>& disks) {
   Duration max_latency{};
@@ -44,8 +43,8 @@ class SlowQosStall : public testing::TestWithParam<ManagerMode> {
     ASSERT_TRUE(pool.stop_workloads());
     const double latency = get_max_latency_seconds(shallow_disks);
     fmt::print("longest latency {:.2f} s; ", latency);
-    EXPECT_LT(pool.measure_result(period).longest_stall_seconds, kMaxStallSeconds);
-    EXPECT_LT(latency, kMaxStallSeconds);
+    EXPECT_LT(pool.measure_result(period).longest_stall_seconds, check::kMaxStallSeconds);
+    EXPECT_LT(latency, check::kMaxStallSeconds);
   }
 };
 

@@ -40,14 +40,18 @@ function createFlowTile({unmet, unknown, ok, idle}) {
       `${formatCount(ok)} flows ok, ${formatCount(idle)} idle`, `${formatCount(unknown)} unknown`);
 }
 
-function createRebuildTile({rebuild, degraded_groups: degraded, group_count: total}) {
-  const note = `${degraded} of ${total} groups degraded`;
+function createRebuildTile(status) {
+  const {rebuild, colocated_groups: colocated} = status;
+  const notes = [`${status.degraded_groups} of ${status.group_count} groups degraded`];
+  if (colocated > 0) {
+    notes.push(createElement('span', 'warning', `${colocated} with both copies on one machine`));
+  }
   if (!rebuild) {
-    return createTile('Rebuild', 'None', '', note);
+    return createTile('Rebuild', 'None', '', ...notes);
   }
   return createTile(
       'Rebuild', formatPercent(rebuild.progress), createBar(rebuild.progress, 1, 'warning'),
-      formatRebuild(rebuild), note);
+      formatRebuild(rebuild), ...notes);
 }
 
 export function renderStatus(status) {

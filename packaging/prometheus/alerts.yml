@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} groups have fewer than two complete copies."
+      - alert: FlowdiskCopiesShareMachine
+        expr: max without (instance) (flowdisk_colocated_groups) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have both copies on one machine."
       - alert: FlowdiskReservationUnmet
         expr: max without (instance) (flowdisk_flow_unmet) > 0
         labels: {severity: critical}

@@ -391,7 +391,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, group_count, degraded_groups, unavailable_groups, moving_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, longest_wait_seconds, stalled_flows, flows]
+      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, longest_wait_seconds, stalled_flows, flows]
       properties:
         health: {type: string, enum: [ok, degraded, unavailable]}
         problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
@@ -413,6 +413,7 @@ components:
         degraded_groups: {type: integer}
         unavailable_groups: {type: integer}
         moving_groups: {type: integer}
+        colocated_groups: {type: integer, description: Groups with both copies on one machine.}
         rebuild: {$ref: "#/components/schemas/Rebuild"}
         server_count: {type: integer}
         servers_up: {type: integer}

@@ -116,6 +116,9 @@ std::string format_status(const Document& status) {
                   format_bytes(status.at("used_bytes")), format_bytes(status.at("capacity_bytes")));
   text += fmt::format("groups    {}: {} degraded, {} unavailable, {} moving\n", get("group_count"),
                       get("degraded_groups"), get("unavailable_groups"), get("moving_groups"));
+  if (const int count = status.value("colocated_groups", 0); count > 0) {
+    text += fmt::format("copies    {} groups have both copies on one machine\n", count);
+  }
   if (!status.at("rebuild").is_null()) {
     text += fmt::format("rebuild   {}\n", format_rebuild(status.at("rebuild")));
   }

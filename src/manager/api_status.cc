@@ -33,6 +33,7 @@ Result<Json> show_status(const ApiCall& call) {
               {"degraded_groups", status.groups.degraded_count},
               {"unavailable_groups", status.groups.unavailable_count},
               {"moving_groups", status.groups.moving_count},
+              {"colocated_groups", status.colocated_group_count},
               {"rebuild", describe_rebuild(state.pool.get_rebuild())},
               {"server_count", status.server_count},
               {"servers_up", status.up_server_count},

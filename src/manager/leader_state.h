@@ -3,6 +3,7 @@
 
 #include "manager/attachment_feed.h"
 #include "manager/catalog_writer.h"
+#include "manager/copy_separator.h"
 #include "manager/event_log.h"
 #include "manager/flow_table.h"
 #include "manager/grant_loop.h"
@@ -29,6 +30,7 @@ struct LeaderState {
   PeerTable peers;
   EventLog events;
   PoolMonitor pool;
+  CopySeparator separator{loop, pool};
   FlowTable flows;
   AttachmentFeed feed;
   RestoreReconciler reconciler;

@@ -27,6 +27,8 @@ struct ManagerConfig {
   /// Listed as disconnected until they connect. Other nodes with valid credentials may join too.
   std::vector<std::string> host_names;
   std::vector<std::string> coordinator_names;
+  /// A test cluster runs on one machine, so copies that share it are no problem of its health.
+  bool is_test_cluster = false;
   /// For experiments: demand reports reach the allocator this much later. Gains nothing in
   /// production; it shows that no guarantee waits for the manager
   /// (journal/manager-control-loop.md).

@@ -1,6 +1,7 @@
 #include "manager/pool_status.h"
 
 #include "manager/admission.h"
+#include "placement/machines.h"
 
 namespace flowdisk {
 namespace {
@@ -134,12 +135,17 @@ std::string find_server_problem(const LeaderState& state, ServerId server) {
 PoolStatus collect_pool_status(const LeaderState& state) {
   PoolStatus status{.load = measure_pool(state.pool),
                     .groups = summarize_groups(state.pool.get_map()),
+                    .colocated_group_count = count_colocated_groups(state.pool.get_map()),
                     .reserved_iops = state.catalog.get_total_reservation()};
   status.capacity_iops = convert_to_policy_iops(state, status.load.capacity);
   status.reserved_device_iops = status.reserved_iops * state.flows.get_reserved_unit_cost();
   const bool are_servers_healthy = add_servers(state, status);
   add_clients(state, status);
   add_counted_problems(status);
+  if (status.colocated_group_count > 0 && !state.config.is_test_cluster) {
+    status.problems.push_back(
+        fmt::format("groups with both copies on one machine: {}", status.colocated_group_count));
+  }
   if (state.pool.is_measured() &&
       !check_reservations_fit(state, status.reserved_iops, status.load.capacity)) {
     status.problems.push_back(fmt::format("overcommitted: {} IOPS are reserved of {:.0f}",

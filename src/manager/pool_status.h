@@ -23,6 +23,7 @@ struct PoolStatus {
   bool is_ready = false;
   PoolSample load;
   GroupSummary groups;
+  uint32_t colocated_group_count = 0;
   double capacity_iops = 0;
   uint64_t reserved_iops = 0;
   double reserved_device_iops = 0;

@@ -149,6 +149,7 @@ class NodeProcess {
                        .initial_secret = generate_secret(),
                        .host_names = list_names(cluster_, NodeRole::kHost),
                        .coordinator_names = list_names(cluster_, NodeRole::kCoordinator),
+                       .is_test_cluster = cluster_.is_test_cluster,
                        .report_delay = cluster_.report_delay,
                        .is_granting = cluster_.is_granting}));
     const auto api_server = get_or_throw(

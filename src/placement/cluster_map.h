@@ -21,7 +21,7 @@ struct ServerDescription {
   std::string name;
   /// One "host:port" per network; one or two.
   std::vector<std::string> addresses;
-  /// Empty puts the server in a failure domain of its own.
+  /// Optional. Machines are separated without it (placement/machines.h).
   std::string failure_domain;
 };
 

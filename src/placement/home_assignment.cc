@@ -1,11 +1,11 @@
 #include "placement/home_assignment.h"
 
 #include <algorithm>
-#include <map>
 #include <numeric>
 #include <tuple>
 
 #include "placement/cluster_map.h"
+#include "placement/machines.h"
 
 namespace flowdisk {
 namespace {
@@ -24,12 +24,16 @@ void replace_home(pb::Group& group, int slot, ServerId server, PlacementLoad& lo
   load.add_group(list_homes(group));
 }
 
-/// Returns the servers in an order in which neighbours are in different failure domains.
+/// Returns the servers in an order in which neighbours are in different failure domains, or on
+/// different machines if they have none.
 std::vector<ServerId> interleave_domains(const pb::ClusterMap& map) {
-  std::map<std::string, int> domain_sizes;
-  std::vector<int> ranks;
-  for (const pb::ServerEntry& server : map.servers()) {
-    ranks.push_back(server.failure_domain().empty() ? 0 : domain_sizes[server.failure_domain()]++);
+  std::vector<int> ranks(map.servers_size());
+  for (ServerId server = 0; server < ranks.size(); ++server) {
+    const std::string& domain = map.servers(server).failure_domain();
+    for (ServerId earlier = 0; earlier < server; ++earlier) {
+      ranks[server] += domain.empty() ? share_machine(map, earlier, server)
+                                      : domain == map.servers(earlier).failure_domain();
+    }
   }
   std::vector<ServerId> order(ranks.size());
   std::iota(order.begin(), order.end(), 0);
@@ -62,10 +66,8 @@ bool move_home_to(pb::ClusterMap& map, ServerId receiver, PlacementLoad& load) {
     for (const int slot : {0, 1}) {
       const ServerId donor = map.groups(index).home_servers(slot);
       const ServerId partner = map.groups(index).home_servers(1 - slot);
-      const bool loses_separation = share_failure_domain(map, receiver, partner) &&
-                                    !share_failure_domain(map, donor, partner);
-      if (partner == receiver || loses_separation ||
-          load.get_group_count(donor) < load.get_group_count(receiver) + 2) {
+      if (load.get_group_count(donor) < load.get_group_count(receiver) + 2 ||
+          !can_move_home(map, index, donor, receiver)) {
         continue;
       }
       const std::tuple candidate(-load.get_group_count(donor), -distances[index],
@@ -81,18 +83,14 @@ bool move_home_to(pb::ClusterMap& map, ServerId receiver, PlacementLoad& load) {
 
 }  // namespace
 
-bool share_failure_domain(const pb::ClusterMap& map, ServerId first, ServerId second) {
-  const std::string& domain = map.servers(first).failure_domain();
-  return first == second || (!domain.empty() && domain == map.servers(second).failure_domain());
-}
-
 bool can_move_home(const pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver) {
   if (index >= static_cast<GroupId>(map.groups_size())) {
     return false;
   }
   const pb::Group& group = map.groups(index);
   const ServerId partner = group.home_servers(group.home_servers(0) == donor ? 1 : 0);
-  return is_home_server(group, donor) && !share_failure_domain(map, partner, receiver);
+  return is_home_server(group, donor) &&
+         get_overlap(map, partner, receiver) <= get_overlap(map, partner, donor);
 }
 
 void move_home(pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver) {
@@ -113,9 +111,8 @@ void PlacementLoad::add_group(const std::vector<ServerId>& servers, int count) {
 std::optional<ServerId> PlacementLoad::choose_partner(
     ServerId partner, absl::FunctionRef<bool(ServerId)> is_eligible) const {
   const auto rank = [&](ServerId server) {
-    return std::tuple(share_failure_domain(map_, server, partner),
-                      map_.servers(server).is_short_of_space(), get_group_count(server),
-                      get_pair_count(server, partner));
+    return std::tuple(get_overlap(map_, server, partner), map_.servers(server).is_short_of_space(),
+                      get_group_count(server), get_pair_count(server, partner));
   };
   std::optional<ServerId> best;
   for (ServerId server = 0; server < server_count_; ++server) {
@@ -131,13 +128,19 @@ void create_groups(pb::ClusterMap& map, uint32_t group_count) {
   const size_t server_count = order.size();
   for (uint32_t index = 0; index < group_count; ++index) {
     const ServerId first = order[index % server_count];
-    std::vector<ServerId> separated;
-    std::vector<ServerId> others;
+    std::vector<ServerId> partners;
+    Overlap least_overlap = Overlap::kSameServer;
     for (size_t step = 1; step < server_count; ++step) {
       const ServerId server = order[(index + step) % server_count];
-      (share_failure_domain(map, first, server) ? others : separated).push_back(server);
+      const Overlap overlap = get_overlap(map, first, server);
+      if (overlap < least_overlap) {
+        least_overlap = overlap;
+        partners.clear();
+      }
+      if (overlap == least_overlap) {
+        partners.push_back(server);
+      }
     }
-    const std::vector<ServerId>& partners = separated.empty() ? others : separated;
     pb::Group& group = *map.add_groups();
     group.add_home_servers(first);
     group.add_home_servers(partners[index / server_count % partners.size()]);
@@ -157,7 +160,7 @@ void rebalance_homes(pb::ClusterMap& map) {
       const ServerId partner = group.home_servers(1 - slot);
       const ServerId best = load.choose_partner(partner, is_eligible).value();
       if (!is_active(map, home) ||
-          (share_failure_domain(map, home, partner) && !share_failure_domain(map, best, partner))) {
+          get_overlap(map, best, partner) < get_overlap(map, home, partner)) {
         replace_home(group, slot, best, load);
       }
     }

@@ -1,4 +1,5 @@
-// Chooses the servers of each group: evenly, across failure domains and with few moves.
+// Chooses the servers of each group: evenly, across machines and failure domains, and with few
+// moves.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -11,11 +12,8 @@
 
 namespace flowdisk {
 
-/// Returns true for the same server too.
-bool share_failure_domain(const pb::ClusterMap& map, ServerId first, ServerId second);
-
-/// Returns true if `donor` is a home server of the group, and `receiver` is outside the failure
-/// domain of the other one.
+/// Returns true if `donor` is a home server of the group, and `receiver` has no more in common with
+/// the other one than `donor` has.
 bool can_move_home(const pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver);
 void move_home(pb::ClusterMap& map, GroupId index, ServerId donor, ServerId receiver);
 
@@ -30,7 +28,7 @@ class PlacementLoad {
     return pair_counts_[first * server_count_ + second];
   }
 
-  /// Returns the best eligible partner for `partner`: in another failure domain if there is one,
+  /// Returns the best eligible partner for `partner`: the one with the least `Overlap`,
   /// then one that is not short of space, the least loaded, and the one that shares the fewest
   /// groups with it.
   std::optional<ServerId> choose_partner(ServerId partner,

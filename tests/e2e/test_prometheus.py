@@ -22,6 +22,7 @@ FAULTS = {
     "FlowdiskNoLeader": ("flowdisk_manager_leader", "1+0", "0+0"),
     "FlowdiskManagerDown": ("up", "1+0", "0+0"),
     "FlowdiskGroupsUnavailable": ("flowdisk_unavailable_groups", "0+0", "3+0"),
+    "FlowdiskCopiesShareMachine": ("flowdisk_colocated_groups", "0+0", "3+0"),
     "FlowdiskGroupsDegraded": ("flowdisk_degraded_groups", "0+0", "3+0"),
     "FlowdiskReservationUnmet": ("flowdisk_flow_unmet", "_", "1+0"),
     "FlowdiskReservationWasUnmet": ("flowdisk_unmet_events_total", "5+0", "5+1"),

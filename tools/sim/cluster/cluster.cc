@@ -19,9 +19,12 @@ std::vector<NodeAddress> list_addresses(std::string_view role, uint32_t count) {
   return addresses;
 }
 
-ServerDescription describe_server(size_t index) {
-  const std::string name = fmt::format("server-{}", index);
-  return {name, {name + ":7000", name + ":7001"}};
+ServerDescription describe_server(size_t index, size_t servers_per_machine) {
+  const size_t slot = index % servers_per_machine;
+  const auto format_address = [&](size_t path) {
+    return fmt::format("server-{}:{}", index - slot, 7000 + 2 * slot + path);
+  };
+  return {fmt::format("server-{}", index), {format_address(0), format_address(1)}};
 }
 
 /// For example "@7 0C 2B former 1": the group epoch, then each member's server and state.
@@ -102,7 +105,7 @@ void SimCluster::create_nodes() {
   config.layout = options_.layout;
   config.initial_secret = std::string(32, 's');
   for (size_t index = 0; index < options_.server_count; ++index) {
-    config.servers.push_back(describe_server(index));
+    config.servers.push_back(describe_server(index, options_.servers_per_machine));
   }
   std::ranges::transform(hosts, std::back_inserter(config.host_names), &NodeAddress::name);
   std::ranges::transform(coordinators, std::back_inserter(config.coordinator_names),
@@ -143,7 +146,8 @@ ServerNode& SimCluster::create_server(const ServerDescription& description) {
 }
 
 ServerNode& SimCluster::add_server(Duration timeout) {
-  const ServerDescription description = describe_server(servers_.size());
+  const ServerDescription description =
+      describe_server(servers_.size(), options_.servers_per_machine);
   call_api("POST", "/v1/servers",
            {{"name", description.name}, {"addresses", description.addresses}}, timeout);
   return create_server(description);

@@ -26,6 +26,8 @@ namespace flowdisk::sim {
 struct ClusterOptions {
   uint64_t seed = 1;
   uint32_t server_count = 4;
+  /// Consecutive servers share the host of their addresses. Faults still select each by its name.
+  uint32_t servers_per_machine = 1;
   uint32_t host_count = 2;
   uint32_t coordinator_count = 2;
   uint32_t manager_count = 1;

@@ -1,0 +1,25 @@
+// Which servers fail together. Servers whose addresses have a host in common are on one machine, so
+// the cluster map needs no field for it.
+#pragma once
+
+#include <vector>
+
+#include "base/types.h"
+#include "protocol/cluster_map.pb.h"
+
+namespace flowdisk {
+
+/// What two servers have in common, from the safest pair to the least safe.
+enum class Overlap : uint8_t { kNone, kDomain, kMachine, kMachineAndDomain, kSameServer };
+
+/// Returns true for the same server too.
+bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second);
+Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second);
+
+/// Returns the servers of each machine, without removed servers.
+std::vector<std::vector<ServerId>> list_machines(const pb::ClusterMap& map);
+
+/// Counts the groups that have two or more live complete copies, all on one machine.
+uint32_t count_colocated_groups(const pb::ClusterMap& map);
+
+}  // namespace flowdisk

@@ -1,0 +1,107 @@
+"""The upgrade of a pool that release 0.1.0 created, one node at a time, while its disks are in use.
+
+scripts/test builds the released program. FLOWDISK_RELEASED_PROGRAM names another copy of it."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+from local_cluster import FLOWDISK, REPOSITORY, connect_nbd, wait_until
+from qemu_workload import QemuWorkload
+from verified_workload import verify_contents, write_random_contents
+
+RELEASED_PROGRAM = Path(
+    os.environ.get("FLOWDISK_RELEASED_PROGRAM", REPOSITORY / "build/release-0.1.0/flowdisk")
+)
+NODE_ORDERS = {
+    "documented": "etcd-0 etcd-1 etcd-2 manager-0 manager-1 coordinator-0 "
+    "server-0 server-1 server-2 server-3 host-0 host-1",
+    "hosts_first": "host-1 host-0 server-3 server-0 etcd-2 server-2 server-1 "
+    "coordinator-0 manager-1 etcd-0 manager-0 etcd-1",
+}
+CATALOG_FIELDS = ("name", "size_bytes", "host", "policy", "reservation", "limit", "weight")
+
+
+def move_to_second_machine(cluster, names):
+    """Gives the servers another loopback address. The released program ignores machines."""
+    cluster_file = cluster.directory / "cluster.toml"
+    text = cluster_file.read_text()
+    for name in names:
+        for address in cluster.run_json("server", "show", name)["addresses"]:
+            host, port = address.split(":")
+            network, _, number = host.rpartition(".")
+            text = text.replace(address, f"{network}.{int(number) % 254 + 1}:{port}")
+    cluster_file.write_text(text)
+    cluster.run("config", "generate", cluster_file, output=cluster.directory)
+    cluster.control("stop", *names)
+    for name in names:
+        cluster.run("server", "update", name)
+    cluster.control("start", *names)
+    cluster.wait_until_ready()
+
+
+def write_detached_disk(cluster):
+    """Returns the contents of the disk "detached", which has a trimmed range."""
+    uri = cluster.create_attached_disk("detached", policy="bronze")
+    contents = write_random_contents(uri, 8 << 20)
+    with connect_nbd(uri) as handle:
+        handle.trim(1 << 20, 1536)
+    contents[1536 : 1536 + (1 << 20)] = bytes(1 << 20)
+    cluster.run("disk", "detach", "detached")
+    return contents
+
+
+def read_catalog(cluster):
+    disks = cluster.run_json("disk", "list")
+    return [{field: disk[field] for field in CATALOG_FIELDS} for disk in disks]
+
+
+def restart_node(cluster, name):
+    cluster.control("stop", name)
+    # Until then, the status may describe the server's previous process.
+    pattern = "this server is up" if name.startswith("server") else ""
+    with cluster.expect_log_message(name, pattern):
+        cluster.control("start", name)
+    cluster.run("wait", timeout=120)
+
+
+@pytest.mark.parametrize("order", NODE_ORDERS)
+def test_released_pool_is_upgraded_without_a_failed_request(start_cluster, order):
+    assert RELEASED_PROGRAM.exists(), f"run 'scripts/test e2e', which builds {RELEASED_PROGRAM}"
+    cluster = start_cluster(program=RELEASED_PROGRAM, managers=2, coordinators=1)
+    assert sorted(NODE_ORDERS[order].split()) == sorted(cluster.list_node_names())
+    move_to_second_machine(cluster, ["server-2", "server-3"])
+    cluster.run("policy", "create", "bronze", limit=5000)
+    detached_contents = write_detached_disk(cluster)
+    uris = {
+        "direct": cluster.create_attached_disk("direct", reservation=500, limit=3000),
+        "redirected": cluster.create_attached_disk("redirected", host="host-1", policy="bronze"),
+    }
+    catalog = read_catalog(cluster)
+    cluster.control("cut-path", "host-1", path="all", mode="reset")
+
+    with contextlib.ExitStack() as stack:
+        workloads = [
+            stack.enter_context(QemuWorkload(uri, cluster.directory / f"{name}.sock"))
+            for name, uri in uris.items()
+        ]
+        cluster.program = FLOWDISK
+        # The hosts restart again, from the state file that the new program has written.
+        for name in NODE_ORDERS[order].split() + ["host-0", "host-1"]:
+            restart_node(cluster, name)
+            for workload in workloads:
+                workload.wait_for_progress()
+        for node in cluster.list_nodes():
+            assert node["role"] == "etcd" or FLOWDISK.samefile(f"/proc/{node['pid']}/exe")
+        wait_until(lambda: cluster.get_status()["colocated_groups"] == 0, "copies are separated")
+    assert read_catalog(cluster) == catalog
+
+    # Each machine now has a whole copy, which survives a restart of the pool.
+    cluster.control("down")
+    cluster.control("up")
+    cluster.wait_until_ready()
+    cluster.control("wipe", "server-0", "server-1")
+    for uri, workload in zip(uris.values(), workloads):
+        verify_contents(uri, workload.expected)
+    verify_contents(cluster.attach_disk("detached", host="host-1"), detached_contents)

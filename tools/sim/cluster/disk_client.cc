@@ -1,6 +1,7 @@
 #include "sim/cluster/disk_client.h"
 
 #include <array>
+#include <cstring>
 
 namespace flowdisk::sim {
 namespace {
@@ -55,6 +56,11 @@ void DiskClient::cancel_queued_requests() {
   }
 }
 
+void DiskClient::disable_stamps() {
+  uses_stamps_ = false;
+  history_.on_write_acknowledged = nullptr;
+}
+
 void DiskClient::mark_deposed() {
   is_deposed_ = true;
   for (const QueuedRequest& request : queued_) {
@@ -89,8 +95,9 @@ void DiskClient::handle_reply(uint64_t cookie, uint32_t error_number, ByteSpan d
   auto entry = in_flight_.extract(index);
   FLOWDISK_CHECK(!entry.empty());
   get_request(index).error_number = error_number;
-  history_.complete_request(
-      index, error_number == 0 ? check::Outcome::kSuccess : check::Outcome::kError, data);
+  history_.complete_request(index,
+                            error_number == 0 ? check::Outcome::kSuccess : check::Outcome::kError,
+                            uses_stamps_ ? data : ByteSpan{});
   if (entry.mapped()) {
     entry.mapped()(get_request(index));
   }
@@ -123,8 +130,17 @@ void DiskClient::send_queued_requests() {
     request.owner = owner_;
     connection_->send_request(
         kCommands.at(std::to_underlying(request.type)), index, {request.offset, request.length},
-        request.type == check::RequestType::kWrite ? history_.create_write_data(index) : Buffer{});
+        request.type == check::RequestType::kWrite ? create_write_data(index) : Buffer{});
   }
+}
+
+Buffer DiskClient::create_write_data(uint32_t index) {
+  if (uses_stamps_) {
+    return history_.create_write_data(index);
+  }
+  Buffer data = Buffer::allocate(get_request(index).length);
+  std::memset(data.data(), 0, data.size());
+  return data;
 }
 
 }  // namespace flowdisk::sim

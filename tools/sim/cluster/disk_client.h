@@ -36,6 +36,9 @@ class DiskClient final : private NbdConnection::Observer {
   /// Requests beyond `queue_depth` wait in the client.
   void set_queue_depth(size_t queue_depth);
   void cancel_queued_requests();
+  /// From now on writes hold zeros and reads are not recorded, which saves time and memory. The
+  /// checks of P1 and P2 then mean nothing for this disk.
+  void disable_stamps();
   /// From now on this client's requests may fail or wait, because the disk has another owner.
   void mark_deposed();
   /// Drops the connection, connects again at once and resends the requests in flight.
@@ -57,6 +60,7 @@ class DiskClient final : private NbdConnection::Observer {
   void handle_reply(uint64_t cookie, uint32_t error_number, ByteSpan data) override;
   void handle_disconnected() override;
   void send_queued_requests();
+  Buffer create_write_data(uint32_t index);
   check::Request& get_request(uint32_t index) { return history_.record.requests[index]; }
 
   ClientEnvironment environment_;
@@ -65,6 +69,7 @@ class DiskClient final : private NbdConnection::Observer {
   uint16_t owner_;
   uint32_t connection_number_ = 0;
   size_t queue_depth_ = 16;
+  bool uses_stamps_ = true;
   bool is_deposed_ = false;
   bool is_closed_ = false;
   std::deque<QueuedRequest> queued_;

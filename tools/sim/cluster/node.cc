@@ -78,6 +78,9 @@ void HostNode::destroy_role() {
 }
 
 void CoordinatorNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
+  config.get_busy_time = [&cpu = process.get_simulation().get_cpu(get_name())] {
+    return cpu.get_busy_time();
+  };
   service = start_coordinator(process, network, metadata, config).value();
 }
 

@@ -183,6 +183,7 @@ SimNetworkInterface::SimNetworkInterface(SimNetwork& network, SimProcess& proces
     : network_(network),
       machine_(process.get_machine()),
       owner_id_(process.get_owner_id()),
+      cpu_(process.get_simulation().get_cpu(machine_)),
       identity_(std::move(identity)) {
   process.add_crash_observer(
       lifetime_.guard([this](CrashKind kind) { network_.detach(*this, kind); }));

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,6 +11,7 @@
 
 #include "base/lifetime.h"
 #include "runtime/network.h"
+#include "sim/runtime/link.h"
 #include "sim/runtime/process.h"
 
 namespace flowdisk::sim {
@@ -72,6 +74,7 @@ class SimNetwork {
   void set_machine_conditions(const std::string& machine, MachineConditions conditions) {
     slow_machines_[machine].conditions = conditions;
   }
+  Link& get_link(const std::string& machine) { return links_[machine]; }
 
   /// Silently holds the matching traffic, as TCP does under total packet loss.
   PartitionId block_one_way(LinkFilter filter);
@@ -128,6 +131,7 @@ class SimNetwork {
   absl::btree_map<std::string, Binding> bindings_;
   std::vector<Partition> partitions_;
   absl::btree_map<std::string, SlowMachine> slow_machines_;
+  std::map<std::string, Link> links_;
   std::vector<std::string> unpowered_machines_;
   std::vector<std::string> hanging_machines_;
   std::vector<std::weak_ptr<Socket>> sockets_;
@@ -157,6 +161,7 @@ class SimNetworkInterface final : public Network {
   SimNetwork& network_;
   std::string machine_;
   Simulation::OwnerId owner_id_;
+  Cpu& cpu_;
   Identity identity_;
   bool is_detached_ = false;
   Time transmit_end_time_;

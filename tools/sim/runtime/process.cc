@@ -41,7 +41,7 @@ EventLoop::TimerId SimProcess::add_timer(Time deadline, Task task) {
       global_deadline += 1ns;
     }
   }
-  return simulation_.schedule_at(global_deadline, std::move(task), owner_id_);
+  return simulation_.schedule_at(global_deadline, std::move(task), owner_id_, LoopPhase::kTimer);
 }
 
 void SimProcess::cancel_timer(TimerId id) {

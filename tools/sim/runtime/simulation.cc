@@ -1,6 +1,7 @@
 #include "sim/runtime/simulation.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/error.h"
@@ -13,7 +14,8 @@ constexpr uint64_t kMaxEventsWithoutTimeAdvance = 5'000'000;
 
 }  // namespace
 
-Simulation::EventId Simulation::schedule_at(Time deadline, Task task, OwnerId owner) {
+Simulation::EventId Simulation::schedule_at(Time deadline, Task task, OwnerId owner,
+                                            LoopPhase phase) {
   if (owners_[owner].is_dropped) {
     return ~EventId{0};
   }
@@ -26,6 +28,7 @@ Simulation::EventId Simulation::schedule_at(Time deadline, Task task, OwnerId ow
   Slot& slot = slots_[index];
   slot.task = std::move(task);
   slot.owner = owner;
+  slot.phase = phase;
   const EventId id = EventId{slot.generation} << 32 | index;
   queue_.push({std::max(deadline, now_), next_sequence_++, id});
   return id;
@@ -56,7 +59,8 @@ bool Simulation::run_until(absl::FunctionRef<bool()> predicate, Duration timeout
 }
 
 Simulation::OwnerId Simulation::create_owner(std::string name) {
-  owners_.push_back({std::move(name)});
+  Cpu& cpu = get_cpu(name);
+  owners_.push_back({std::move(name), &cpu});
   return owners_.size() - 1;
 }
 
@@ -66,6 +70,7 @@ void Simulation::set_paused(OwnerId owner, bool is_paused) {
     for (const EventId id : std::exchange(owners_[owner].deferred_events, {})) {
       queue_.push({now_, next_sequence_++, id});
     }
+    schedule_dispatch(owner, now_);
   }
 }
 
@@ -90,16 +95,49 @@ Task Simulation::release_slot(Slot& slot) {
   return std::exchange(slot.task, nullptr);
 }
 
+void Simulation::schedule_dispatch(OwnerId owner, Time time) {
+  Owner& state = owners_[owner];
+  if (!state.is_dispatch_scheduled && !state.ready_events.is_empty()) {
+    state.is_dispatch_scheduled = true;
+    queue_.push({state.cpu->reserve_start_time(time), next_sequence_++, owner});
+  }
+}
+
+Simulation::Slot* Simulation::dispatch_ready_event(OwnerId owner) {
+  Owner& state = owners_[owner];
+  state.is_dispatch_scheduled = false;
+  Slot* slot = nullptr;
+  while (slot == nullptr && !state.is_paused && !state.ready_events.is_empty()) {
+    slot = find_slot(state.ready_events.pop_event());
+  }
+  return slot;
+}
+
+Simulation::Slot* Simulation::admit_event(const QueueEntry& entry) {
+  Slot* slot = find_slot(entry.id);
+  if (slot == nullptr) {
+    return nullptr;
+  }
+  Owner& owner = owners_[slot->owner];
+  if (owner.is_paused) {
+    owner.deferred_events.push_back(entry.id);
+    return nullptr;
+  }
+  if (owner.is_dispatch_scheduled || (owner.cpu != nullptr && owner.cpu->is_enabled())) {
+    owner.ready_events.push_event(slot->phase, entry.id);
+    schedule_dispatch(slot->owner, entry.deadline);
+    return nullptr;
+  }
+  return slot;
+}
+
 bool Simulation::run_next_event(Time deadline) {
   while (!queue_.empty() && queue_.top().deadline <= deadline) {
     const QueueEntry entry = queue_.top();
     queue_.pop();
-    Slot* slot = find_slot(entry.id);
+    const bool is_dispatch = entry.id <= std::numeric_limits<OwnerId>::max();
+    Slot* slot = is_dispatch ? dispatch_ready_event(entry.id) : admit_event(entry);
     if (slot == nullptr) {
-      continue;
-    }
-    if (Owner& owner = owners_[slot->owner]; owner.is_paused) {
-      owner.deferred_events.push_back(entry.id);
       continue;
     }
     events_at_current_time_ = entry.deadline == now_ ? events_at_current_time_ + 1 : 0;
@@ -110,6 +148,9 @@ bool Simulation::run_next_event(Time deadline) {
     running_owner_ = slot->owner;
     release_slot (*slot)();
     running_owner_ = kNoOwner;
+    if (is_dispatch) {
+      schedule_dispatch(entry.id, now_);
+    }
     return true;
   }
   now_ = deadline;

@@ -3,12 +3,16 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+#include <map>
 #include <queue>
 #include <string>
 #include <vector>
 
 #include "base/types.h"
+#include "sim/runtime/cpu.h"
 #include "sim/runtime/random.h"
+#include "sim/runtime/run_queue.h"
 
 namespace flowdisk::sim {
 
@@ -32,8 +36,10 @@ class Simulation {
   Duration get_elapsed() const { return now_ - kStartTime; }
   Random& get_random() { return random_; }
 
-  /// Events with equal deadlines run in the order of scheduling.
-  EventId schedule_at(Time deadline, Task task, OwnerId owner = kNoOwner);
+  /// Events with equal deadlines run in the order of scheduling. If the CPU of `owner` is enabled,
+  /// an event only becomes ready at its deadline, and then waits for its turn in `phase`.
+  EventId schedule_at(Time deadline, Task task, OwnerId owner = kNoOwner,
+                      LoopPhase phase = LoopPhase::kInput);
   EventId schedule_after(Duration delay, Task task, OwnerId owner = kNoOwner) {
     return schedule_at(now_ + delay, std::move(task), owner);
   }
@@ -44,7 +50,13 @@ class Simulation {
   /// Evaluates `predicate` after each event. Returns false if `timeout` elapses first.
   bool run_until(absl::FunctionRef<bool()> predicate, Duration timeout = 60s);
 
+  /// Owners of the same name use the same CPU.
   OwnerId create_owner(std::string name = {});
+  /// Applies at once, to the current and later processes of `machine`.
+  void set_cpu_options(const std::string& machine, const CpuOptions& options) {
+    get_cpu(machine).set_options(now_, options, random_.generate());
+  }
+  Cpu& get_cpu(const std::string& machine) { return cpus_[machine]; }
   /// Returns the name of the running event's owner, or an empty string.
   const std::string& get_running_owner_name() const { return owners_[running_owner_].name; }
   /// Events of a paused owner that become due run when it resumes.
@@ -61,10 +73,12 @@ class Simulation {
     Task task;
     OwnerId owner = kNoOwner;
     uint32_t generation = 1;
+    LoopPhase phase = LoopPhase::kInput;
   };
   struct QueueEntry {
     Time deadline;
     uint64_t sequence;
+    /// An `OwnerId` instead, which is lower than every event's id, runs that owner's next event.
     EventId id;
 
     bool operator>(const QueueEntry& other) const {
@@ -73,13 +87,20 @@ class Simulation {
   };
   struct Owner {
     std::string name;
+    Cpu* cpu = nullptr;
     bool is_paused = false;
     bool is_dropped = false;
     std::vector<EventId> deferred_events;
+    RunQueue ready_events;
+    bool is_dispatch_scheduled = false;
   };
 
   Slot* find_slot(EventId id);
   Task release_slot(Slot& slot);
+  void schedule_dispatch(OwnerId owner, Time time);
+  /// These two return the event that runs now, or null.
+  Slot* dispatch_ready_event(OwnerId owner);
+  Slot* admit_event(const QueueEntry& entry);
   /// Returns false if no event is due by `deadline`.
   bool run_next_event(Time deadline);
 
@@ -92,7 +113,8 @@ class Simulation {
   uint64_t events_at_current_time_ = 0;
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slots_;
-  std::vector<Owner> owners_{1};
+  std::map<std::string, Cpu> cpus_;
+  std::deque<Owner> owners_{1};
   std::priority_queue<QueueEntry, std::vector<QueueEntry>, std::greater<>> queue_;
 };
 

@@ -1,12 +1,15 @@
 #include "sim/runtime/socket.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace flowdisk::sim {
 namespace {
 
 constexpr size_t kMinReferencedBufferBytes = 2 * kKiB;
+/// As in src/linux/socket_transport.h.
+constexpr size_t kBatchBytes = 256 * kKiB;
 
 Error make_close_error(ErrorCode code, const std::string& address) {
   const char* reason = code == ErrorCode::kConnectionRefused  ? "was refused"
@@ -23,7 +26,7 @@ class Socket::Handle final : public Connection {
   ~Handle() override { socket_->close(true); }
 
   void set_handler(ConnectionHandler& handler) override { socket_->handler_ = &handler; }
-  void send(ByteSpan bytes) override { socket_->queue_bytes(bytes); }
+  void send(ByteSpan bytes) override { socket_->queue_span(bytes); }
   void send(Buffer buffer) override { socket_->queue_buffer(std::move(buffer)); }
   size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
   bool has_undelivered_bytes() const override {
@@ -106,6 +109,14 @@ void Socket::resume_after_partition() {
   }
 }
 
+void Socket::queue_span(ByteSpan bytes) {
+  if (state_ != State::kClosed && !bytes.empty()) {
+    interface_->cpu_.charge_transfer(network_.simulation_.now(), 0, 1, 0);
+    peer_->send_call_offsets_.push_back(send_offset_ + queued_bytes_);
+    queue_bytes(bytes);
+  }
+}
+
 void Socket::queue_bytes(ByteSpan bytes) {
   if (state_ != State::kClosed && !bytes.empty()) {
     copied_bytes_.insert(copied_bytes_.end(), bytes.begin(), bytes.end());
@@ -135,8 +146,9 @@ void Socket::seal_copied_bytes() {
 void Socket::schedule_flush() {
   if (state_ == State::kOpen && queued_bytes_ > 0 && !std::exchange(is_flush_scheduled_, true)) {
     // One nanosecond later, so that the timers that are already due run before the flush.
-    network_.simulation_.schedule_after(
-        1ns, [self = shared_from_this()] { self->flush(); }, interface_->owner_id_);
+    network_.simulation_.schedule_at(
+        network_.simulation_.now() + 1ns, [self = shared_from_this()] { self->flush(); },
+        interface_->owner_id_, LoopPhase::kFlush);
   }
 }
 
@@ -173,13 +185,19 @@ void Socket::duplicate_batch() {
 
 void Socket::transmit_window() {
   const size_t window_bytes = network_.options_.window_bytes;
-  size_t byte_count =
-      std::min(queued_bytes_, window_bytes - std::min(window_bytes, peer_->inbound_bytes_));
+  size_t byte_count = std::min({queued_bytes_, get_batch_bytes(),
+                                window_bytes - std::min(window_bytes, peer_->inbound_bytes_)});
   if (byte_count == 0 || peer_->is_reset_) {
     return;
   }
-  const Time arrival_time = compute_arrival_time(byte_count);
+  interface_->cpu_.charge_transfer(network_.simulation_.now(), 1, 0, byte_count);
+  const bool is_buffered = uses_links();
+  const Time arrival_time = is_buffered ? Time{} : compute_arrival_time(byte_count);
   queued_bytes_ -= byte_count;
+  send_offset_ += byte_count;
+  if (byte_count == get_batch_bytes()) {
+    schedule_flush();
+  }
   peer_->inbound_bytes_ += byte_count;
   network_.sent_bytes_ += route_.is_unix ? 0 : byte_count;
   while (byte_count > 0) {
@@ -191,8 +209,10 @@ void Socket::transmit_window() {
       send_queue_.pop_front();
     }
     byte_count -= buffer.size();
-    peer_->inbound_.push_back({SegmentKind::kData, arrival_time, std::move(buffer)});
+    (is_buffered ? socket_buffer_ : peer_->inbound_)
+        .push_back({SegmentKind::kData, arrival_time, std::move(buffer)});
   }
+  transmit_packets();
   peer_->schedule_receive();
 }
 
@@ -219,9 +239,28 @@ Time Socket::compute_arrival_time(size_t byte_count) {
 void Socket::transmit_control(SegmentKind kind, ErrorCode close_code) {
   if (peer_ && !has_sent_close_) {
     has_sent_close_ = kind == SegmentKind::kClose;
-    peer_->inbound_.push_back({kind, compute_arrival_time(0), {}, close_code});
-    peer_->schedule_receive();
+    if (uses_links()) {
+      socket_buffer_.push_back({kind, {}, {}, close_code});
+      transmit_packets();
+    } else {
+      peer_->inbound_.push_back({kind, compute_arrival_time(0), {}, close_code});
+      peer_->schedule_receive();
+    }
   }
+}
+
+size_t Socket::get_batch_bytes() const {
+  return interface_->cpu_.is_enabled() ? kBatchBytes : std::numeric_limits<size_t>::max();
+}
+
+void Socket::charge_receive(size_t byte_count) {
+  receive_offset_ += byte_count;
+  size_t send_call_count = 0;
+  for (; !send_call_offsets_.empty() && send_call_offsets_.front() < receive_offset_;
+       ++send_call_count) {
+    send_call_offsets_.pop_front();
+  }
+  interface_->cpu_.charge_transfer(network_.simulation_.now(), 0, send_call_count, byte_count);
 }
 
 void Socket::schedule_receive() {
@@ -255,11 +294,16 @@ void Socket::receive() {
     }
     return;
   }
-  while (state_ != State::kClosed && !inbound_.empty() && inbound_.front().arrival_time <= now) {
+  if (is_reading_) {
+    interface_->cpu_.charge_transfer(now, 1, 0, 0);
+  }
+  const uint64_t start_offset = receive_offset_;
+  while (state_ != State::kClosed && !inbound_.empty() && inbound_.front().arrival_time <= now &&
+         receive_offset_ - start_offset < get_batch_bytes()) {
     if (!is_reading_ && inbound_.front().kind == SegmentKind::kData) {
       return;
     }
-    deliver_segment();
+    deliver_segment(get_batch_bytes() - (receive_offset_ - start_offset));
   }
   if (peer_) {
     schedule_receive();
@@ -288,7 +332,7 @@ void Socket::accept() {
   }
 }
 
-void Socket::deliver_segment() {
+void Socket::deliver_segment(size_t max_bytes) {
   FLOWDISK_CHECK(handler_ != nullptr);
   ConnectionHandler& handler = *handler_;
   Segment segment = std::move(inbound_.front());
@@ -303,13 +347,17 @@ void Socket::deliver_segment() {
   } else {
     Buffer& bytes = segment.bytes;
     Random& random = network_.simulation_.get_random();
-    if (bytes.size() > 1 && random.generate_bool(network_.options_.split_probability)) {
-      const size_t length = random.generate_between(1, bytes.size() - 1);
+    size_t length = std::min(bytes.size(), max_bytes);
+    if (length > 1 && random.generate_bool(network_.options_.split_probability)) {
+      length = random.generate_between(1, length - 1);
+    }
+    if (length < bytes.size()) {
       inbound_.push_front(
           {SegmentKind::kData, segment.arrival_time, bytes.slice(length, bytes.size() - length)});
       bytes = bytes.slice(0, length);
     }
     inbound_bytes_ -= bytes.size();
+    charge_receive(bytes.size());
     peer_->schedule_flush();
     ByteSpan remaining = bytes.span();
     // Like an I/O thread, for about half of the segments.

@@ -23,7 +23,11 @@ struct Route {
 /// The two ends own each other until both are closed, so bytes in flight outlive their sender.
 class Socket : public std::enable_shared_from_this<Socket> {
  public:
-  Socket(SimNetwork& network, Route route) : network_(network), route_(std::move(route)) {}
+  Socket(SimNetwork& network, Route route)
+      : network_(network),
+        route_(std::move(route)),
+        local_link_(network.get_link(route_.local_machine)),
+        remote_link_(network.get_link(route_.remote_machine)) {}
 
   static std::unique_ptr<Connection> connect(SimNetworkInterface& interface, Route route,
                                              Identity expected_peer);
@@ -51,6 +55,16 @@ class Socket : public std::enable_shared_from_this<Socket> {
     ErrorCode close_code = ErrorCode::kUnavailable;
   };
 
+  struct Packet {
+    std::vector<Segment> segments;
+    size_t byte_count = 0;
+  };
+  struct Acknowledgement {
+    Time time;
+    size_t byte_count;
+  };
+
+  void queue_span(ByteSpan bytes);
   void queue_bytes(ByteSpan bytes);
   void queue_buffer(Buffer buffer);
   void seal_copied_bytes();
@@ -61,13 +75,25 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Time compute_arrival_time(size_t byte_count);
   void transmit_control(SegmentKind kind, ErrorCode close_code = ErrorCode::kUnavailable);
 
+  bool uses_links() const;
+  /// Transmits as much of `socket_buffer_` as the congestion window allows.
+  void transmit_packets();
+  void transmit_packet();
+  /// Passes the oldest packet to the receive queue of the remote machine.
+  void forward_packet();
+
+  /// Returns the most bytes that one read or write transfers.
+  size_t get_batch_bytes() const;
+  void charge_receive(size_t byte_count);
   void schedule_receive();
   void receive();
   void accept();
-  void deliver_segment();
+  void deliver_segment(size_t max_bytes);
 
   SimNetwork& network_;
   Route route_;
+  Link& local_link_;
+  Link& remote_link_;
   State state_ = State::kUnaccepted;
   SimNetworkInterface* interface_ = nullptr;
   ConnectionHandler* handler_ = nullptr;
@@ -84,9 +110,24 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_flush_scheduled_ = false;
   bool has_sent_close_ = false;
 
+  /// The stream offset of the next byte that the sender queues.
+  uint64_t send_offset_ = 0;
+
+  /// Only with `uses_links()`: written by the process and not yet transmitted.
+  std::deque<Segment> socket_buffer_;
+  /// Transmitted, and not yet at the remote machine.
+  std::deque<Packet> packets_;
+  Time last_packet_time_;
+  std::deque<Acknowledgement> acknowledgements_;
+  size_t unacknowledged_bytes_ = 0;
+  bool is_awaiting_acknowledgement_ = false;
+
   /// In flight to this end, or arrived and unread.
   std::deque<Segment> inbound_;
   size_t inbound_bytes_ = 0;
+  /// The stream offsets of the next byte to read, and of each unread `send(ByteSpan)`.
+  uint64_t receive_offset_ = 0;
+  std::deque<uint64_t> send_call_offsets_;
   Simulation::EventId receive_event_ = 0;
   bool is_reading_ = true;
   bool is_partitioned_ = false;

@@ -1,0 +1,208 @@
+#include "sim/qos/case_run.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "check/summary.h"
+#include "sim/qos/case_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+constexpr check::Period kReachPeriod{0.6, 1.2};
+constexpr double kReportDelaySeconds = 2;
+
+double measure_units(const check::DiskRecord& record, check::Period period) {
+  uint64_t units = 0;
+  for (const check::Request& request : record.requests) {
+    if (request.outcome == check::Outcome::kSuccess &&
+        period.contains(to_seconds(request.completed))) {
+      units += request.get_units();
+    }
+  }
+  return static_cast<double>(units) / period.get_length();
+}
+
+/// Returns the reservation of each disk with `shares_reservation`, from a run without a storm.
+uint64_t measure_shared_reservation(const QosCase& qos_case, uint64_t seed) {
+  QosCase first_run = qos_case;
+  first_run.slowdown = {};
+  std::erase_if(first_run.groups, [](const auto& entry) {
+    return !entry.second.shares_reservation || entry.second.count == 0;
+  });
+  if (first_run.groups.empty()) {
+    return 0;
+  }
+  for (auto& [name, group] : first_run.groups) {
+    group.start = 0;
+  }
+  CaseCluster cluster(first_run, seed, 0);
+  cluster.start_case();
+  cluster.run_until_time(kReachPeriod.end);
+  const std::vector<check::DiskRecord> records = cluster.collect_records();
+  double units = 0;
+  for (const check::DiskRecord& record : records) {
+    units += measure_units(record, kReachPeriod);
+  }
+  const double remaining_share = 1 - (1 - qos_case.slowdown.speed) / qos_case.server_count;
+  return static_cast<uint64_t>(qos_case.reserved_share * remaining_share * units /
+                               static_cast<double>(records.size()));
+}
+
+check::CheckPlan make_plan(const QosCase& qos_case) {
+  check::CheckPlan plan{.duration = qos_case.duration,
+                        .idle = {0, qos_case.idle_end},
+                        .storm = {qos_case.storm_start, qos_case.duration}};
+  if (qos_case.slowdown.speed != 1) {
+    plan.faults.push_back({.time = qos_case.slowdown.time, .is_failover = true});
+  }
+  return plan;
+}
+
+double measure_p99(const check::DiskRecord& record, check::Period period) {
+  check::LatencyHistogram histogram;
+  for (const check::Request& request : record.requests) {
+    if (period.contains(to_seconds(request.scheduled))) {
+      histogram.add_sample(std::min(request.completed, record.end_time) - request.scheduled);
+    }
+  }
+  return histogram.get_quantile(0.99);
+}
+
+std::vector<TimelinePoint> build_timeline(const std::vector<check::DiskRecord>& records,
+                                          const std::string& group, double duration) {
+  std::vector<TimelinePoint> points(from_seconds(duration) / kTimelineInterval);
+  std::vector<double> request_counts(points.size());
+  for (const check::DiskRecord& record : records) {
+    if (record.info.group != group) {
+      continue;
+    }
+    for (const check::Request& request : record.requests) {
+      const size_t index = request.completed / kTimelineInterval;
+      if (request.outcome == check::Outcome::kSuccess && index < points.size()) {
+        TimelinePoint& point = points[index];
+        point.units_per_second +=
+            static_cast<double>(request.get_units()) / to_seconds(kTimelineInterval);
+        point.device_units_per_second +=
+            static_cast<double>(request.get_device_units()) / to_seconds(kTimelineInterval);
+        point.mean_latency_seconds +=
+            (to_seconds(request.completed - request.issued) - point.mean_latency_seconds) /
+            ++request_counts[index];
+      }
+    }
+  }
+  return points;
+}
+
+void add_reporting(const check::DiskSummary& disk, const check::UnmetEvents& events,
+                   CaseResult& result) {
+  const auto [first, last] = events.equal_range(disk.info.name);
+  for (const check::Period& miss : disk.reservation.missed_periods) {
+    result.unreported_miss_count += std::none_of(first, last, [&](const auto& event) {
+      return event.second.overlaps({miss.start, miss.end + kReportDelaySeconds});
+    });
+  }
+  result.falsely_reported_disk_count += first != last && disk.reservation.missed_periods.empty();
+}
+
+void add_violations(const check::DiskSummary& disk, CaseResult& result) {
+  const check::StallHistory& history = disk.stall_history;
+  if (history.error_count + history.unanswered_count + disk.limits.exceeded_count > 0) {
+    result.violations.push_back(fmt::format(
+        "{}: {} requests failed, {} have no reply, and {} windows exceed the limit", disk.info.name,
+        history.error_count, history.unanswered_count, disk.limits.exceeded_count));
+  }
+}
+
+void add_disk(const check::DiskSummary& disk, CaseResult& result) {
+  const double units = disk.storm_device_units;
+  GroupResult& group =
+      result.groups.try_emplace(disk.info.group, GroupResult{.min_device_units = units})
+          .first->second;
+  group.reservation = disk.info.reservation;
+  group.window_count += disk.reservation.window_count;
+  group.missed_count += disk.reservation.missed_count;
+  group.lowest_ratio = std::min(group.lowest_ratio, disk.reservation.lowest_ratio);
+  group.device_units += units;
+  group.min_device_units = std::min(group.min_device_units, units);
+  group.max_device_units = std::max(group.max_device_units, units);
+  result.window_count += disk.reservation.window_count;
+  result.missed_count += disk.reservation.missed_count;
+  result.lowest_ratio = std::min(result.lowest_ratio, group.lowest_ratio);
+  result.longest_stall_seconds =
+      std::max(result.longest_stall_seconds, disk.stalls.longest_stall.get_length());
+  result.delivered_units += units;
+  result.greedy_units += disk.info.reservation == 0 ? units : 0;
+}
+
+void add_fairness(const check::Summary& summary, CaseResult& result) {
+  std::vector<double> shares;
+  for (const check::DiskSummary& disk : summary.disks) {
+    if (disk.info.reservation == 0) {
+      shares.push_back(disk.storm_device_units / disk.info.weight);
+    }
+  }
+  if (result.greedy_units > 0) {
+    const double mean =
+        std::reduce(shares.begin(), shares.end()) / static_cast<double>(shares.size());
+    result.lowest_deviation = std::ranges::min(shares) / mean - 1;
+    result.highest_deviation = std::ranges::max(shares) / mean - 1;
+  }
+}
+
+/// Runs the storm, and fills in what only the running cluster can tell.
+CaseResult run_workloads(CaseCluster& cluster, const QosCase& qos_case) {
+  CaseResult result;
+  cluster.start_case();
+  cluster.run_until_time(qos_case.storm_start);
+  const std::vector<double> busy_at_start = cluster.measure_busy_seconds();
+  cluster.run_until_time(qos_case.duration);
+  const std::vector<double> busy_at_end = cluster.measure_busy_seconds();
+  for (size_t index = 0; index < busy_at_end.size(); ++index) {
+    result.utilization =
+        std::max(result.utilization, (busy_at_end[index] - busy_at_start[index]) /
+                                         (qos_case.duration - qos_case.storm_start));
+  }
+  result.map_change_count = cluster.get_map_change_count();
+  if (!qos_case.are_managers_dead) {
+    const nlohmann::json status = cluster.call_api("GET", "/v1/status").body;
+    result.reported_capacity = status.at("capacity_device_iops");
+    result.reservation_scale = status.at("reservation_scale");
+  }
+  cluster.stop_workloads();
+  if (qos_case.verifies_data) {
+    result.violations = cluster.list_safety_violations();
+  }
+  return result;
+}
+
+}  // namespace
+
+CaseResult run_case(const QosCase& qos_case, uint64_t seed) {
+  CaseCluster cluster(qos_case, seed, measure_shared_reservation(qos_case, seed));
+  CaseResult result = run_workloads(cluster, qos_case);
+  const std::vector<check::DiskRecord> records = cluster.collect_records();
+  const check::UnmetEvents events = cluster.collect_unmet_events();
+  const check::Summary summary = check::summarize_records(make_plan(qos_case), records);
+  for (const check::DiskSummary& disk : summary.disks) {
+    add_disk(disk, result);
+    add_reporting(disk, events, result);
+    add_violations(disk, result);
+  }
+  add_fairness(summary, result);
+  for (const check::DiskRecord& record : records) {
+    if (record.info.is_paced) {
+      result.idle_p99 = std::max(result.idle_p99, measure_p99(record, summary.plan.idle));
+      result.storm_p99 = std::max(result.storm_p99, measure_p99(record, summary.plan.storm));
+    }
+  }
+  for (auto& [name, group] : result.groups) {
+    group.timeline = build_timeline(records, name, qos_case.duration);
+  }
+  if (qos_case.bottleneck == "device") {
+    result.utilization = result.delivered_units / cluster.get_device_capacity();
+  }
+  return result;
+}
+
+}  // namespace flowdisk::sim

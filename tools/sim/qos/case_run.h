@@ -1,0 +1,70 @@
+// Runs a `QosCase`, and measures it at the clients.
+//
+//   QosCase qos_case = list_cases().at("server-cpu/d16/r89/alive");
+//   qos_case.groups.at("backup").count = 16;
+//   EXPECT_EQ(run_case(qos_case, 1).missed_count, 0);
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sim/qos/case.h"
+
+namespace flowdisk::sim {
+
+inline constexpr Duration kTimelineInterval = 100ms;
+
+/// The successful requests that completed in one `kTimelineInterval`.
+struct TimelinePoint {
+  double units_per_second = 0;
+  double device_units_per_second = 0;
+  /// From the client's send, so without the wait of a paced request for a free slot.
+  double mean_latency_seconds = 0;
+};
+
+struct GroupResult {
+  uint64_t reservation = 0;
+  uint64_t window_count = 0;
+  uint64_t missed_count = 0;
+  double lowest_ratio = 1;
+  /// In the storm: the sum over the disks, and those of the slowest and the fastest disk.
+  double device_units = 0;
+  double min_device_units = 0;
+  double max_device_units = 0;
+  std::vector<TimelinePoint> timeline;
+};
+
+/// Rates are device units per second in the storm.
+struct CaseResult {
+  /// Without the windows that overlap the 10 s after a slowdown.
+  uint64_t window_count = 0;
+  uint64_t missed_count = 0;
+  /// The worst window's share of what it owed.
+  double lowest_ratio = 1;
+  double longest_stall_seconds = 0;
+  double delivered_units = 0;
+  /// Of the groups without a reservation.
+  double greedy_units = 0;
+  double utilization = 0;
+  /// Of the worst paced disk, in seconds.
+  double idle_p99 = 0;
+  double storm_p99 = 0;
+  /// The extreme deviations of a greedy disk's rate per weight from their mean, as fractions.
+  double lowest_deviation = 0;
+  double highest_deviation = 0;
+  /// From the status at the end of the storm; 0 without a manager.
+  double reported_capacity = 0;
+  double reservation_scale = 0;
+  /// Runs of missed windows that have no event, and disks with an event and no missed window.
+  uint64_t unreported_miss_count = 0;
+  uint64_t falsely_reported_disk_count = 0;
+  uint64_t map_change_count = 0;
+  /// Failed or unanswered requests and exceeded limits; with `verifies_data`, also P1 and P2.
+  std::vector<std::string> violations;
+  std::map<std::string, GroupResult> groups;
+};
+
+CaseResult run_case(const QosCase& qos_case, uint64_t seed);
+
+}  // namespace flowdisk::sim

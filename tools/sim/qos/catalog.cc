@@ -1,0 +1,255 @@
+#include "sim/qos/catalog.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+namespace flowdisk::sim {
+namespace {
+
+using Cases = std::map<std::string, QosCase>;
+
+constexpr std::array kBottlenecks{"device",   "server-cpu",   "server-network",
+                                  "host-cpu", "host-network", "coordinator"};
+/// The device units per second at the bottleneck of most cases. A run's time grows with it.
+constexpr double kPoolUnits = 20'000;
+/// What a server of speed 1 delivers in a storm.
+constexpr double kServerUnitsPerCpuSpeed = 120'000;
+constexpr double kHighShare = 0.89;
+
+DiskGroup make_backups(uint32_t count, uint32_t first_host, uint32_t host_count) {
+  return {.count = count,
+          .first_host = first_host,
+          .host_count = host_count,
+          .depth = 8,
+          .sizes = {{64 * kKiB, 60}, {256 * kKiB, 30}, {kMiB, 10}},
+          .is_sequential = true,
+          .working_set_mib = 3,
+          .start = 2};
+}
+
+/// Adds `count` paced disks, which start at once, and as many closed loops, which start later.
+void add_reserved_groups(QosCase& qos_case, uint32_t count, uint32_t host_count, uint32_t depth) {
+  DiskGroup group{
+      .count = count, .host_count = host_count, .shares_reservation = true, .depth = depth};
+  group.demand = 0.95;
+  qos_case.groups["paced"] = group;
+  group.demand = 0;
+  group.start = qos_case.idle_end;
+  qos_case.groups["closed"] = group;
+}
+
+/// Makes `resource` of every server the bottleneck, at about `units` each.
+void limit_servers(QosCase& qos_case, const std::string& resource, double units) {
+  if (resource == "device") {
+    qos_case.device_units = units;
+    return;
+  }
+  qos_case.bottleneck = "server_" + resource;
+  if (resource == "cpu") {
+    qos_case.server.cpu_speed = units / kServerUnitsPerCpuSpeed;
+  } else {
+    qos_case.server.link_units = units;
+    qos_case.server.is_half_duplex = true;
+  }
+}
+
+/// Four reserved disks and twelve backups, which all pass `bottleneck`.
+QosCase make_storm(const std::string& bottleneck, uint32_t depth, double reserved_share) {
+  QosCase qos_case{.reserved_share = reserved_share};
+  if (bottleneck.starts_with("host-")) {
+    qos_case.host_count = qos_case.special_host_count = 1;
+    if (bottleneck == "host-cpu") {
+      qos_case.bottleneck = "special_host_cpu";
+      qos_case.special_host.cpu_speed = 0.2;
+    } else {
+      qos_case.bottleneck = "special_host_network";
+      qos_case.special_host.link_units = 0.54 * kPoolUnits;
+    }
+  } else if (bottleneck == "coordinator") {
+    qos_case.bottleneck = "coordinator_cpu";
+    qos_case.redirected_host_count = qos_case.host_count;
+    qos_case.coordinator.cpu_speed = 0.25;
+  } else {
+    limit_servers(qos_case, bottleneck.substr(bottleneck.find('-') + 1),
+                  kPoolUnits / qos_case.server_count);
+  }
+  add_reserved_groups(qos_case, 2, std::min(2U, qos_case.host_count), depth);
+  qos_case.groups["backup"] = make_backups(12, 0, qos_case.host_count);
+  return qos_case;
+}
+
+void add_storm_cases(Cases& cases) {
+  for (const std::string bottleneck : kBottlenecks) {
+    for (const uint32_t depth : {4, 16, 64}) {
+      for (const int percent : {20, 89}) {
+        const std::string name = fmt::format("{}/d{}/r{}/", bottleneck, depth, percent);
+        QosCase qos_case = make_storm(bottleneck, depth, percent / 100.0);
+        cases[name + "alive"] = qos_case;
+        qos_case.are_managers_dead = true;
+        cases[name + "dead"] = qos_case;
+      }
+    }
+    // Without the closed loops the pool is not saturated before the storm.
+    QosCase onset = make_storm(bottleneck, 16, kHighShare);
+    onset.groups["closed"].demand = 0.95;
+    cases["onset/" + bottleneck] = onset;
+  }
+}
+
+/// 33 virtual machines whose tunnels and CPUs are the bottleneck.
+QosCase make_network_bound() {
+  const MachineModel machine{.cpu_speed = 0.5,
+                             .link_units = 42'000,
+                             .is_half_duplex = true,
+                             .congestion_window_kib = 1024,
+                             .jitter_ms = 1,
+                             .steal_fraction = 0.05,
+                             .steal_pause_ms = 8};
+  QosCase qos_case{.host_count = 24,
+                   .coordinator_count = 2,
+                   .group_count = 480,
+                   .server = machine,
+                   .coordinator = machine,
+                   .host = machine,
+                   .storm_start = 3,
+                   .duration = 9,
+                   .bottleneck = "server_network"};
+  DiskGroup reserved{.count = 4,
+                     .host_count = 4,
+                     .reservation = 2000,
+                     .depth = 64,
+                     .demand = 0.9,
+                     .write_share = 0.35,
+                     .working_set_mib = 16,
+                     .idle_latency_ms = 2.5};
+  qos_case.groups["payment"] = reserved;
+  reserved.first_host = 4;
+  reserved.depth = 16;
+  reserved.demand = 0;
+  qos_case.groups["settlement"] = reserved;
+  DiskGroup& backups = qos_case.groups["backup"] = make_backups(32, 8, 16);
+  backups.working_set_mib = 8;
+  backups.start = 1;
+  return qos_case;
+}
+
+void add_slow_server_cases(Cases& cases) {
+  for (const std::string resource : {"device", "cpu", "network"}) {
+    QosCase qos_case{.server_count = 16,
+                     .group_count = 480,
+                     .slowdown = {.resource = resource, .time = 3},
+                     .reserved_share = kHighShare,
+                     .storm_start = 13,
+                     .duration = 20};
+    limit_servers(qos_case, resource, kPoolUnits / qos_case.server_count);
+    add_reserved_groups(qos_case, 8, qos_case.host_count, 16);
+    qos_case.groups["backup"] = make_backups(8, 0, qos_case.host_count);
+    // At speed 100, nothing may move.
+    for (const int percent : {20, 40, 60, 80, 100}) {
+      qos_case.slowdown.speed = percent / 100.0;
+      cases[fmt::format("slow-server/{}/s{}", resource, percent)] = qos_case;
+    }
+  }
+}
+
+/// One disk is late for a reason that less surplus does not remove.
+void add_late_disk_cases(Cases& cases) {
+  QosCase qos_case = make_storm("device", 16, 0.2);
+  qos_case.groups["closed"].demand = 0.95;
+  cases["late-disk/none"] = qos_case;
+  qos_case.groups["late"] = {.count = 1, .reservation = 3000, .depth = 1, .start = 1};
+  cases["late-disk/depth-1"] = qos_case;
+
+  for (auto& [name, group] : qos_case.groups) {
+    group.first_host = name == "late" ? 0 : 1;
+  }
+  ++qos_case.host_count;
+  qos_case.groups["late"].depth = 16;
+  qos_case.special_host_count = 1;
+  qos_case.special_host.cpu_speed = 0.03;
+  cases["late-disk/slow-host"] = qos_case;
+  qos_case.special_host = {.jitter_ms = 8};
+  cases["late-disk/distant-host"] = qos_case;
+}
+
+void add_fairness_cases(Cases& cases) {
+  for (const std::string bottleneck : kBottlenecks) {
+    QosCase qos_case = make_storm(bottleneck, 16, 0.2);
+    qos_case.groups["closed"].demand = 0.95;
+    qos_case.groups.erase("backup");
+    qos_case.duration = 12;
+    // The hosts have unequal numbers of greedy disks.
+    const auto add_group = [&](const char* name, uint64_t bytes, uint32_t depth, double write_share,
+                               uint32_t host_count) {
+      qos_case.groups[name] = {.count = 3,
+                               .host_count = std::min(host_count, qos_case.host_count),
+                               .depth = depth,
+                               .write_share = write_share,
+                               .sizes = {{bytes, 1}},
+                               .start = 1};
+    };
+    add_group("small", 8 * kKiB, 64, 0.3, 3);
+    add_group("medium", 64 * kKiB, 16, 0.5, 1);
+    add_group("large-read", kMiB, 4, 0, 2);
+    add_group("large-write", kMiB, 4, 1, 3);
+    cases["fairness/sizes/" + bottleneck] = qos_case;
+  }
+  for (const std::string bottleneck : {"device", "server-cpu", "server-network"}) {
+    QosCase qos_case = make_storm(bottleneck, 16, 0.2);
+    qos_case.groups["closed"].demand = 0.95;
+    qos_case.coordinator_count = 2;
+    qos_case.redirected_host_count = 4;
+    qos_case.duration = 12;
+    qos_case.groups["redirected"] = make_backups(4, 0, 4);
+    qos_case.groups["backup"] = make_backups(4, 4, 4);
+    cases["fairness/redirected/" + bottleneck] = qos_case;
+  }
+}
+
+/// One fragment of each host is a long queue at a server.
+void add_many_host_cases(Cases& cases) {
+  for (const std::string bottleneck : {"device", "server-cpu", "server-network"}) {
+    QosCase qos_case = make_storm(bottleneck, 16, 0.2);
+    limit_servers(qos_case, bottleneck.substr(bottleneck.find('-') + 1), kPoolUnits / 2);
+    qos_case.host_count = 400;
+    qos_case.duration = 14;
+    DiskGroup& backups = qos_case.groups["backup"] = make_backups(398, 2, 398);
+    backups.working_set_mib = 1;
+    cases["400-hosts/" + bottleneck] = qos_case;
+  }
+}
+
+void add_overload_cases(Cases& cases) {
+  for (const std::string bottleneck : {"device", "server-cpu", "server-network"}) {
+    QosCase overload = make_storm(bottleneck, 64, 1.5);
+    overload.duration = 14;
+    cases["overload/" + bottleneck] = overload;
+
+    QosCase writers = make_storm(bottleneck, 16, kHighShare);
+    writers.host_count = 20;
+    writers.duration = 18;
+    DiskGroup& backups = writers.groups["backup"] = make_backups(40, 0, 20);
+    backups.write_share = 1;
+    backups.sizes = {{kMiB, 1}};
+    backups.depth = 2;
+    backups.working_set_mib = 2;
+    cases["large-writers/" + bottleneck] = writers;
+  }
+}
+
+}  // namespace
+
+std::map<std::string, QosCase> list_cases() {
+  Cases cases;
+  add_storm_cases(cases);
+  cases["network-bound"] = make_network_bound();
+  add_slow_server_cases(cases);
+  add_late_disk_cases(cases);
+  add_fairness_cases(cases);
+  add_many_host_cases(cases);
+  add_overload_cases(cases);
+  return cases;
+}
+
+}  // namespace flowdisk::sim

@@ -105,9 +105,11 @@ CaseCluster::CaseCluster(QosCase qos_case, uint64_t seed, uint64_t shared_reserv
 
 void CaseCluster::apply_model(const Node& node, const MachineModel& model) {
   const Duration pause = from_seconds(model.steal_pause_ms / 1000);
-  get_simulation().set_cpu_options(node.get_name(), {.speed = model.cpu_speed,
-                                                     .steal_fraction = model.steal_fraction,
-                                                     .steal_pause = {pause / 5, pause}});
+  get_simulation().set_cpu_options(node.get_name(),
+                                   {.speed = model.cpu_speed,
+                                    .system_call_cost = from_seconds(model.system_call_us / 1e6),
+                                    .steal_fraction = model.steal_fraction,
+                                    .steal_pause = {pause / 5, pause}});
   get_network().get_link(node.get_name()).options = {
       .bytes_per_second = model.link_units * kUnitBytes,
       .is_half_duplex = model.is_half_duplex,
@@ -153,7 +155,11 @@ void CaseCluster::measure_idle_latency(SimDisk& disk, const DiskGroup& group) {
 
 void CaseCluster::start_case() {
   start_time_ = get_elapsed();
-  on_map_change = [this](const pb::ClusterMap&) { ++map_change_count_; };
+  on_map_change = [this](const pb::ClusterMap&) {
+    map_change_count_ += std::ranges::any_of(get_map().groups(), [this](const pb::Group& group) {
+      return group.revision() == get_map().epoch();
+    });
+  };
   if (case_.are_managers_dead) {
     for (ManagerNode* manager : get_managers()) {
       manager->crash();

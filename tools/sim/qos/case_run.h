@@ -59,6 +59,7 @@ struct CaseResult {
   /// Runs of missed windows that have no event, and disks with an event and no missed window.
   uint64_t unreported_miss_count = 0;
   uint64_t falsely_reported_disk_count = 0;
+  /// The committed maps that changed a group.
   uint64_t map_change_count = 0;
   /// Failed or unanswered requests and exceeded limits; with `verifies_data`, also P1 and P2.
   std::vector<std::string> violations;

@@ -143,6 +143,8 @@ void add_slow_server_cases(Cases& cases) {
                      .storm_start = 13,
                      .duration = 20};
     limit_servers(qos_case, resource, kPoolUnits / qos_case.server_count);
+    // These servers are scaled down to 1% of a core, but their latency at idle must not be.
+    qos_case.server.system_call_us = 0.3;
     add_reserved_groups(qos_case, 8, qos_case.host_count, 16);
     qos_case.groups["backup"] = make_backups(8, 0, qos_case.host_count);
     // At speed 100, nothing may move.

@@ -10,6 +10,7 @@
 
 #include "config/failure.h"
 #include "node/etcd_member.h"
+#include "node/token_ballot.h"
 
 namespace flowdisk {
 namespace {
@@ -57,8 +58,9 @@ void LocalCluster::create(const Path& root, const ClusterShape& shape) {
   const Path socket_root = generate_socket_root();
   const ClusterConfig config = generate_cluster(format_local_cluster_file(shape, socket_root),
                                                 directory.get_cluster_file(), directory);
+  const std::string token = generate_cluster_token();
   for (const NodeEntry* member : config.list_nodes(NodeRole::kEtcd)) {
-    allow_etcd_bootstrap(load_node_config(directory.get_node_file(member->name)));
+    allow_etcd_bootstrap(load_node_config(directory.get_node_file(member->name)), token);
   }
   const nlohmann::json description{{"shape", shape}, {"socket_root", socket_root.string()}};
   write_private_file(get_description_path(root), description.dump(2));

@@ -4,17 +4,13 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <nlohmann/json.hpp>
-
 #include "config/certificate_authority.h"
 #include "config/failure.h"
 #include "config/generator.h"
-#include "metadata/https_client.h"
+#include "node/etcd_admission.h"
 
 namespace flowdisk {
 namespace {
-
-using nlohmann::json;
 
 Path get_data_directory(const NodeConfig& config) { return config.self.state_directory / "etcd"; }
 
@@ -27,7 +23,7 @@ bool has_data(const NodeConfig& config) {
 }
 
 /// Returns the value of --initial-cluster.
-std::string format_members(const std::vector<const NodeEntry*>& members) {
+std::string format_members(const EtcdMembers& members) {
   std::vector<std::string> entries;
   entries.reserve(members.size());
   for (const NodeEntry* member : members) {
@@ -36,53 +32,30 @@ std::string format_members(const std::vector<const NodeEntry*>& members) {
   return fmt::format("{}", fmt::join(entries, ","));
 }
 
-/// Asks `peer` to replace this node's entry in the member list. Returns the new list.
-std::vector<const NodeEntry*> replace_member(const NodeConfig& config, const NodeEntry& peer) {
-  HttpsClient client(CredentialPaths(config.directory).get_etcd_files(), {});
-  const auto call_peer = [&](const std::string& operation, const json& body) {
-    const HttpsResponse response = client.send_and_wait(
-        {peer.endpoints.front().to_url() + "/v3/cluster/member/" + operation, body.dump(), 5s});
-    if (response.status != 200) {
-      throw Failure("member {} on {}: {}", operation, peer.name, response.body);
+EtcdAdmission obtain_admission(const NodeConfig& config) {
+  const EtcdMembers members = config.cluster.list_nodes(NodeRole::kEtcd);
+  if (has_data(config)) {
+    if (const NodeEntry* peer = EtcdPeers(config).find_peer_without_start_record()) {
+      spdlog::error(
+          "{} has no record of this member's start. If etcd was bootstrapped while this member was "
+          "off, the others refuse it: stop it, erase '{}' and start it again",
+          peer->name, config.self.state_directory.string());
     }
-    return json::parse(response.body).at("members");
-  };
-  const json peer_urls = json::array({config.self.get_peer_endpoint().to_url()});
-  for (const json& member : call_peer("list", json::object())) {
-    if (member.at("peerURLs") == peer_urls || member.value("name", "") == config.self.name) {
-      call_peer("remove", {{"ID", member.at("ID")}});
-    }
+    return {members};
   }
-  std::vector<const NodeEntry*> members;
-  for (const json& member : call_peer("add", {{"peerURLs", peer_urls}})) {
-    for (const NodeEntry* node : config.cluster.list_nodes(NodeRole::kEtcd)) {
-      if (member.at("peerURLs").at(0) == node->get_peer_endpoint().to_url()) {
-        members.push_back(node);
-      }
-    }
+  if (std::filesystem::exists(get_bootstrap_marker(config))) {
+    const std::string token = read_file(get_bootstrap_marker(config));
+    return token.empty() ? create_or_join_cluster(config) : EtcdAdmission{members, token};
   }
-  return members;
-}
-
-std::vector<const NodeEntry*> join_running_cluster(const NodeConfig& config) {
-  std::vector<const NodeEntry*> peers = config.cluster.list_nodes(NodeRole::kEtcd);
-  std::erase(peers, config.cluster.find_node(config.self.name));
   const std::string problem = fmt::format(
       "'{}' has no data; for a new cluster, run 'flowdisk etcd bootstrap --config FILE' before the "
       "start",
       get_data_directory(config).string());
-  if (peers.empty()) {
+  if (members.size() == 1) {
     throw Failure("{}", problem);
   }
   spdlog::warn("{}", problem);
-  for (size_t attempt = 0;; ++attempt) {
-    try {
-      return replace_member(config, *peers[attempt % peers.size()]);
-    } catch (const Failure& failure) {
-      spdlog::warn("cannot join the running etcd cluster yet: {}", failure.what());
-      std::this_thread::sleep_for(1s);
-    }
-  }
+  return join_running_cluster(config);
 }
 
 std::vector<std::string> list_options(const NodeConfig& config) {
@@ -121,24 +94,25 @@ std::vector<std::string> list_options(const NodeConfig& config) {
 
 }  // namespace
 
-void allow_etcd_bootstrap(const NodeConfig& config) {
+void allow_etcd_bootstrap(const NodeConfig& config, std::string_view token) {
   if (has_data(config)) {
     throw Failure("'{}' already holds the data of an etcd cluster",
                   get_data_directory(config).string());
   }
   create_directory_tree(config.self.state_directory);
-  write_private_file(get_bootstrap_marker(config), "");
+  write_private_file(get_bootstrap_marker(config), token);
 }
 
 void execute_etcd_member(const NodeConfig& config) {
   create_directory_tree(config.self.state_directory);
-  const bool is_new_cluster = std::filesystem::remove(get_bootstrap_marker(config));
-  const auto members = is_new_cluster || has_data(config)
-                           ? config.cluster.list_nodes(NodeRole::kEtcd)
-                           : join_running_cluster(config);
+  const auto [members, token] = obtain_admission(config);
+  const bool had_marker = std::filesystem::remove(get_bootstrap_marker(config));
   std::vector<std::string> options = list_options(config);
   options.push_back("--initial-cluster=" + format_members(members));
-  options.push_back(fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"));
+  options.push_back(fmt::format("--initial-cluster-state={}", token.empty() ? "existing" : "new"));
+  if (!token.empty()) {
+    options.push_back("--initial-cluster-token=" + token);
+  }
   std::string program = "etcd";
   std::vector<char*> arguments{program.data()};
   for (std::string& option : options) {
@@ -147,8 +121,8 @@ void execute_etcd_member(const NodeConfig& config) {
   arguments.push_back(nullptr);
   execvp(program.c_str(), arguments.data());
   const std::string cause = describe_errno();
-  if (is_new_cluster) {
-    allow_etcd_bootstrap(config);
+  if (had_marker) {
+    write_private_file(get_bootstrap_marker(config), token);
   }
   throw Failure("cannot execute 'etcd' (Debian package etcd-server): {}", cause);
 }

@@ -6,7 +6,8 @@
 namespace flowdisk {
 
 /// Lets the member's next start create a new, empty etcd cluster. Throws if the member has data.
-void allow_etcd_bootstrap(const NodeConfig& config);
+/// `token` is new, and the same for all members. If it is empty, they agree on one when they start.
+void allow_etcd_bootstrap(const NodeConfig& config, std::string_view token = {});
 
 /// Replaces this process with etcd. A member without data that may not bootstrap has lost its log
 /// and must not vote under its old identity, so it first waits until the others give it a new one.

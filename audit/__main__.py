@@ -65,7 +65,7 @@ def record_host(options: argparse.Namespace) -> None:
     host_directory = options.directory / options.host
     host_directory.mkdir(parents=True, exist_ok=True)
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
-    with run_clients(options.socket_pattern, host_directory, multiprocessing.Event()):
+    with run_clients(options.socket_directory, host_directory, multiprocessing.Event()):
         arguments = (options.clock, host_directory)
         threading.Thread(target=sample_reference_time, args=arguments, daemon=True).start()
         signal.sigwait(STOP_SIGNALS)
@@ -101,7 +101,7 @@ def parse_options() -> argparse.Namespace:
     observe.add_argument("--server-iops", type=int, default=SERVER_IOPS)
     observe.add_argument("--move-period", type=float, default=15, help="seconds between moves")
     record.add_argument("--host", required=True, help="the host agent's name")
-    record.add_argument("--socket-pattern", required=True, help="a socket path with {disk} in it")
+    record.add_argument("--socket-directory", type=Path, required=True, help="the agent's sockets")
     return parser.parse_args()
 
 

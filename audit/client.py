@@ -168,7 +168,13 @@ def read_whole_disk(connection: Connection) -> None:
         connection.poll_socket(POLL_TIMEOUT)
 
 
-def run_client(disk: Disk, socket_path: str, log_path: Path, stop: Event) -> None:
+def find_socket(disk: Disk, socket_directory: Path) -> Path:
+    """Returns the socket of the disk's latest export. A lost state file can leave older ones."""
+    paths = socket_directory.glob(f"{disk.name}.*-*.sock")
+    return max(paths, key=lambda path: int(path.stem.rpartition("-")[2], 16))
+
+
+def run_client(disk: Disk, socket_directory: Path, log_path: Path, stop: Event) -> None:
     """Uses the disk whenever this host exports it. After `stop`, reads it back and returns."""
     # Linux divides a busy machine's CPU time among sessions, and would starve clients in one.
     os.setsid()
@@ -176,8 +182,8 @@ def run_client(disk: Disk, socket_path: str, log_path: Path, stop: Event) -> Non
     with log_path.open("a") as log:
         while not stop.is_set():
             try:
-                connection = Connection(disk, socket_path, log)
-            except nbd.Error:
+                connection = Connection(disk, str(find_socket(disk, socket_directory)), log)
+            except (nbd.Error, ValueError, FileNotFoundError):
                 time.sleep(CONNECT_PERIOD)
                 continue
             try:

@@ -38,11 +38,11 @@ def record_local_run(
         pool.run_command("cluster", "up", "--dir", cluster_directory, *CLUSTER_OPTIONS)
         with ExitStack() as stack:
             stop = multiprocessing.Event()
-            for host, socket_pattern in create_disks(pool).items():
+            for host, socket_directory in create_disks(pool).items():
                 host_directory = record_directory / host
                 host_directory.mkdir()
                 write_exact_sample(host_directory)
-                stack.enter_context(run_clients(socket_pattern, host_directory, stop))
+                stack.enter_context(run_clients(socket_directory, host_directory, stop))
             driver = FaultDriver(pool, record_directory, seed, time_scale)
             with observe_pool(pool, record_directory, ETCD_COUNT, SERVER_IOPS):
                 time.sleep(WARM_UP_SECONDS * time_scale)

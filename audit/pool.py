@@ -56,10 +56,10 @@ def assign_owners(hosts: list[str]) -> dict[str, str]:
     return {disk.name: hosts[index % len(hosts)] for index, disk in enumerate(DISKS)}
 
 
-def create_disks(pool: Pool) -> dict[str, str]:
-    """Returns each host's socket path, with `{disk}` for the disk's name."""
+def create_disks(pool: Pool) -> dict[str, Path]:
+    """Returns each host's socket directory."""
     owners = assign_owners(pool.list_hosts())
-    socket_patterns = {}
+    socket_directories = {}
     created_policies = set()
     for disk in DISKS:
         rates = ("reservation", "limit", "bandwidth", "weight")
@@ -71,9 +71,8 @@ def create_disks(pool: Pool) -> dict[str, str]:
             options = [f"--policy={policy}"]
         pool.run_command("disk", "create", disk.name, "--size=1G", "--allow-overcommit", *options)
         uri = pool.run_command("disk", "attach", disk.name, "--host", owners[disk.name])
-        prefix, _, suffix = uri.partition("socket=")[2].rpartition(disk.name)
-        socket_patterns[owners[disk.name]] = prefix + "{disk}" + suffix
-    return socket_patterns
+        socket_directories[owners[disk.name]] = Path(uri.partition("socket=")[2]).parent
+    return socket_directories
 
 
 def sample_status(pool: Pool, record_directory: Path, stop: threading.Event) -> None:

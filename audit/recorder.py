@@ -14,14 +14,14 @@ READ_BACK_TIMEOUT = 120
 
 
 @contextmanager
-def run_clients(socket_pattern: str, host_directory: Path, stop: Event) -> Iterator[None]:
+def run_clients(socket_directory: Path, host_directory: Path, stop: Event) -> Iterator[None]:
     """On exit, sets `stop` and waits for the clients to read their disks back."""
     processes = [
         multiprocessing.Process(
             target=run_client,
             args=(
                 disk,
-                socket_pattern.replace("{disk}", disk.name),
+                socket_directory,
                 host_directory / f"{disk.name}.log",
                 stop,
             ),

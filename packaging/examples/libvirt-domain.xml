@@ -1,4 +1,5 @@
-<!-- A VM that boots from a flowdisk disk. Replace the name and server.path. -->
+<!-- A VM that boots from a flowdisk disk. Replace the name, and replace SOCKET with the path that
+     `flowdisk disk attach` prints. Each attachment has a new path. -->
 <domain type="kvm" xmlns:qemu="http://libvirt.org/schemas/domain/qemu/1.0">
   <name>payments</name>
   <memory unit="MiB">512</memory>
@@ -15,7 +16,7 @@
        host agent fails the requests in flight. -->
   <qemu:commandline>
     <qemu:arg value="-blockdev"/>
-    <qemu:arg value="nbd,node-name=nbd0,server.type=unix,server.path=/run/flowdisk/host-0/payments.sock,reconnect-delay=600,discard=unmap"/>
+    <qemu:arg value="nbd,node-name=nbd0,server.type=unix,server.path=SOCKET,reconnect-delay=600,discard=unmap"/>
     <qemu:arg value="-blockdev"/>
     <qemu:arg value="raw,node-name=disk0,file=nbd0,discard=unmap"/>
     <qemu:arg value="-device"/>

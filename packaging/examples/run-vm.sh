@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: run-vm.sh SOCKET [QEMU_OPTION...]
 # Boots a VM from the flowdisk disk behind SOCKET, the path in the URI that `disk attach` prints.
+# Each attachment has a new path, so do not store it beyond the attachment.
 set -euo pipefail
 
 socket=${1:?usage: run-vm.sh SOCKET [QEMU_OPTION...]}

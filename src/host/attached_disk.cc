@@ -13,30 +13,47 @@ constexpr Duration kOwnershipRequestInterval = 100ms;
 constexpr double kShareTolerance = 0.02;
 /// The event of an outage starts at most this long before the previous process ended.
 constexpr Duration kActivitySaveInterval = 2s;
+constexpr Duration kMaxCounterWait = 2s;
 
 bool is_lower_limit(uint64_t new_limit, uint64_t old_limit) {
   return new_limit != 0 && new_limit < old_limit;
+}
+
+pb::StoredDisk complete_export_name(pb::StoredDisk stored) {
+  if (stored.export_name().empty()) {
+    stored.set_export_name(stored.attachment().name());
+  }
+  return stored;
 }
 
 }  // namespace
 
 AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored)
     : context_(context),
-      stored_(std::move(stored)),
-      address_(make_export_address(context.socket_directory, get_attachment().name(),
-                                   get_attachment().disk())),
+      stored_(complete_export_name(std::move(stored))),
+      address_(make_export_address(context.socket_directory, stored_.export_name(),
+                                   get_attachment().disk(), stored_.export_generation())),
       pipeline_(
           context, get_attachment().disk(), [this] { request_ownership(); },
           [this] { return export_.has_unread_replies(); }),
-      export_(context.loop, pipeline_, {get_attachment().name(), get_attachment().size_bytes()},
+      export_(context.loop, pipeline_, {stored_.export_name(), get_attachment().size_bytes()},
               context.nbd_memory),
       status_timer_(context.loop, [this] { report_status(); }),
-      ownership_timer_(context.loop, [this] { request_ownership(); }) {}
+      ownership_timer_(context.loop, [this] { request_ownership(); }) {
+  pipeline_.get_gate().set_lead_fallback(
+      [this](Task on_done) { invalidate_stored_lead(std::move(on_done)); });
+}
 
-Result<> AttachedDisk::start() {
-  if (Result<> result = export_.listen(context_.network, address_.socket_path); !result) {
-    return result;
+void AttachedDisk::start() {
+  if (const Result<> result = export_.listen(context_.network, address_.socket_path); !result) {
+    if (std::exchange(listen_error_, result.error().message) != result.error().message) {
+      spdlog::error("disk {}: {}", get_attachment().name(), listen_error_);
+      report_status();
+    }
+    listen_timer_.start_after(kFileRetryInterval);
+    return;
   }
+  is_listening_ = true;
   apply_policy();
   pipeline_.get_gate().restart(std::chrono::microseconds(stored_.max_lead_us()));
   if (stored_.has_clients()) {
@@ -46,12 +63,11 @@ Result<> AttachedDisk::start() {
     acquire_ownership();
   }
   report_status();
-  return {};
 }
 
 bool AttachedDisk::can_apply(const pb::Attachment& attachment) const {
   const pb::Attachment& current = get_attachment();
-  return attachment.name() == current.name() &&
+  return is_listening_ && !is_replaced_by(attachment) &&
          (attachment.attach_epoch() == current.attach_epoch() || attachment.is_standby() ||
           current.is_standby());
 }
@@ -68,10 +84,12 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
   apply_policy();
   if (attachment.is_standby() && !previous.is_standby()) {
     pending_open_.reset();
+    open_timer_.cancel();
     is_draining_ = true;
     pipeline_.drain([this] { handle_drained(); });
   } else if (!attachment.is_standby() && previous.is_standby()) {
     stored_.clear_session_counter();
+    stored_.clear_covered_session_counter();
     stored_.clear_is_fenced();
     if (!is_draining_) {
       acquire_ownership();
@@ -144,6 +162,9 @@ void AttachedDisk::apply_reservation() {
 
 pb::StoredDisk AttachedDisk::get_stored_state() const {
   pb::StoredDisk stored = stored_;
+  if (!is_listening_) {
+    return stored;
+  }
   stored.set_max_lead_us(pipeline_.get_gate().get_lead_bound() / 1us);
   stored.set_has_clients(pipeline_.has_clients());
   return stored;
@@ -158,17 +179,30 @@ void AttachedDisk::acquire_ownership() {
     pipeline_.reject_requests();
     return;
   }
-  const bool is_first = stored_.session_counter() == 0;
-  if (is_first) {
+  if (stored_.session_counter() == 0) {
     pipeline_.get_gate().restart(get_predecessor_lead());
   }
-  stored_.set_session_counter(is_first ? choose_first_counter(context_.loop)
-                                       : stored_.session_counter() + 1);
+  if (!stored_.has_covered_session_counter()) {
+    stored_.set_covered_session_counter(stored_.session_counter());
+  }
+  stored_.set_session_counter(
+      std::max(stored_.session_counter() + 1, choose_first_counter(context_.loop)));
   context_.store.save_state(
-      pending_open_.emplace().guard([this, is_first] { open_session(is_first); }));
+      pending_open_.emplace().guard([this](bool is_durable) { handle_counter_saved(is_durable); }));
 }
 
-void AttachedDisk::open_session(bool is_first) {
+void AttachedDisk::handle_counter_saved(bool is_durable) {
+  if (is_durable) {
+    open_session();
+    return;
+  }
+  // Once the wall clock has reached the counter, every later process chooses a higher one.
+  const Duration remaining_time =
+      stored_.session_counter() * 1s - context_.loop.get_wall_time().time_since_epoch();
+  open_timer_.start_after(std::clamp(remaining_time, Duration::zero(), kMaxCounterWait));
+}
+
+void AttachedDisk::open_session() {
   const pb::Attachment& attachment = get_attachment();
   const bool is_predecessor_released =
       attachment.is_predecessor_released() ||
@@ -179,7 +213,7 @@ void AttachedDisk::open_session(bool is_first) {
       .disk = attachment.disk(),
       .attach_epoch = attachment.attach_epoch(),
       .counter = stored_.session_counter(),
-      .is_first = is_first,
+      .recorded_counter = stored_.covered_session_counter(),
       .token = attachment.token(),
       .is_predecessor_released = is_predecessor_released,
       .on_unknown_predecessor = [this] { handle_lost_state(); },
@@ -191,7 +225,40 @@ void AttachedDisk::open_session(bool is_first) {
   pipeline_.start(*flow_, *session_);
 }
 
-/// The state file was lost or rolled back, and with it the bound on the lead.
+void AttachedDisk::invalidate_stored_lead(Task on_done) {
+  on_lead_invalidated_ = std::move(on_done);
+  ++invalidation_count_;
+  raise_session_counter();
+}
+
+/// A process that finds a counter on the servers above the stored one calls `handle_lost_state`.
+void AttachedDisk::raise_session_counter() {
+  if (!on_lead_invalidated_ || !session_) {
+    return;
+  }
+  if (session_->is_fenced()) {
+    // The servers already have a higher session.
+    std::exchange(on_lead_invalidated_, {})();
+    return;
+  }
+  if (!is_exclusive_ || std::exchange(is_raising_counter_, true)) {
+    return;
+  }
+  if (!is_draining_) {
+    stored_.set_session_counter(session_->get_session().counter + 1);
+    context_.store.save_state();
+  }
+  session_->raise_counter([this, count = invalidation_count_] {
+    is_raising_counter_ = false;
+    if (count == invalidation_count_) {
+      std::exchange(on_lead_invalidated_, {})();
+    } else {
+      raise_session_counter();
+    }
+  });
+}
+
+/// The state file was lost or is outdated, and with it the bound on the lead.
 void AttachedDisk::handle_lost_state() {
   if (!is_draining_) {
     stored_.set_session_counter(session_->get_session().counter);
@@ -204,7 +271,9 @@ void AttachedDisk::handle_exclusive() {
   resume_replies();
   is_exclusive_ = true;
   stored_.set_exclusive_attach_epoch(session_->get_session().attach_epoch);
+  stored_.clear_covered_session_counter();
   context_.store.save_state();
+  raise_session_counter();
 }
 
 void AttachedDisk::resume_replies() {
@@ -218,6 +287,7 @@ void AttachedDisk::resume_replies() {
 
 void AttachedDisk::handle_fenced() {
   resume_replies();
+  raise_session_counter();
   if (is_draining_) {
     return;
   }
@@ -235,6 +305,7 @@ void AttachedDisk::handle_drained() {
   flow_.reset();
   session_.reset();
   is_exclusive_ = false;
+  is_raising_counter_ = false;
   is_draining_ = false;
   if (!get_attachment().is_standby()) {
     acquire_ownership();
@@ -277,11 +348,17 @@ pb::AttachmentStatus AttachedDisk::make_status(pb::AttachmentStatus::State state
   status.set_attach_epoch(get_attachment().attach_epoch());
   status.set_revision(get_attachment().revision());
   status.set_state(state);
+  status.set_export_generation(stored_.export_generation());
+  if (state == pb::AttachmentStatus::FAILED) {
+    status.set_error(listen_error_);
+    return status;
+  }
   status.set_nbd_uri(address_.nbd_uri);
   if (state == pb::AttachmentStatus::STANDBY || state == pb::AttachmentStatus::RELEASED) {
     pb::LimiterState limiter_state;
     limiter_state.set_lead_us(pipeline_.get_gate().compute_lead() / 1us);
-    status.set_released_attach_epoch(stored_.exclusive_attach_epoch());
+    // Without an export, the limiter has not taken over the previous process's lead.
+    status.set_released_attach_epoch(is_listening_ ? stored_.exclusive_attach_epoch() : 0);
     status.set_limiter_state(limiter_state.SerializeAsString());
   }
   return status;
@@ -291,8 +368,9 @@ void AttachedDisk::report_status() {
   if (is_draining_ || status_timer_.is_pending()) {
     return;
   }
-  context_.report_status(make_status(get_attachment().is_standby() ? pb::AttachmentStatus::STANDBY
-                                     : stored_.is_fenced()         ? pb::AttachmentStatus::FENCED
+  context_.report_status(make_status(!is_listening_                  ? pb::AttachmentStatus::FAILED
+                                     : get_attachment().is_standby() ? pb::AttachmentStatus::STANDBY
+                                     : stored_.is_fenced()           ? pb::AttachmentStatus::FENCED
                                                            : pb::AttachmentStatus::SERVING));
 }
 

@@ -14,12 +14,18 @@ namespace flowdisk::host {
 /// The destructor closes the export and the session, which leaves incomplete writes in doubt.
 class AttachedDisk {
  public:
-  /// `stored` comes from the state file, or has only an attachment from the manager.
+  /// `stored` comes from the state file, or has only an attachment and the export's identity.
   AttachedDisk(HostContext& context, pb::StoredDisk stored);
 
-  /// Opens the export, and the session unless the disk stands by. Reports the status.
-  Result<> start();
+  /// Opens the export, and then the session unless the disk stands by. Reports the status. Retries
+  /// for as long as the socket cannot be created.
+  void start();
+  bool is_listening() const { return is_listening_; }
 
+  /// Returns true if the export of `attachment` began after everything that this disk has seen.
+  bool is_replaced_by(const pb::Attachment& attachment) const {
+    return attachment.export_generation() > get_attachment().revision();
+  }
   /// Returns false if `attachment` belongs to another period of ownership. The disk must then be
   /// replaced, because its queued writes predate whatever the owners in between wrote.
   bool can_apply(const pb::Attachment& attachment) const;
@@ -27,6 +33,7 @@ class AttachedDisk {
   void apply_attachment(const pb::Attachment& attachment);
   /// Applies `HostContext::grant_per_weight`.
   void apply_grant();
+  void report_status();
 
   /// Returns `rate`, or the disk's IOPS limit if that is lower.
   double clamp_to_limit(double rate) const;
@@ -46,7 +53,11 @@ class AttachedDisk {
   void apply_policy();
   void apply_reservation();
   void acquire_ownership();
-  void open_session(bool is_first);
+  void handle_counter_saved(bool is_durable);
+  void open_session();
+  /// See `LeadBound::set_fallback`.
+  void invalidate_stored_lead(Task on_done);
+  void raise_session_counter();
   void handle_lost_state();
   void handle_exclusive();
   /// Ends the suspension of the replies, once the predecessor can no longer renew its lease.
@@ -57,15 +68,21 @@ class AttachedDisk {
   Duration get_predecessor_lead() const;
   FlowShare get_share() const;
   pb::AttachmentStatus make_status(pb::AttachmentStatus::State state) const;
-  void report_status();
 
   HostContext& context_;
   pb::StoredDisk stored_;
   const ExportAddress address_;
+  bool is_listening_ = false;
+  /// Why the socket cannot be created.
+  std::string listen_error_;
   /// True from an order to stand by until the session is closed.
   bool is_draining_ = false;
   /// True while an open session is exclusive.
   bool is_exclusive_ = false;
+  bool is_raising_counter_ = false;
+  /// The callback of an `invalidate_stored_lead` that is incomplete.
+  Task on_lead_invalidated_;
+  uint64_t invalidation_count_ = 0;
   bool has_sample_ = false;
   double reservation_share_ = 0;
   RequestPipeline pipeline_;
@@ -75,6 +92,9 @@ class AttachedDisk {
   /// Pending while a lowered limit is not yet enforced for every window.
   Timer status_timer_;
   Timer ownership_timer_;
+  Timer listen_timer_{context_.loop, [this] { start(); }};
+  /// Pending while a session waits for the wall clock to reach its counter.
+  Timer open_timer_{context_.loop, [this] { open_session(); }};
   /// Exists while a session waits for its counter to become durable.
   std::optional<Lifetime> pending_open_;
 };

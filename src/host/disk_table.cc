@@ -18,18 +18,26 @@ DiskTable::DiskTable(HostContext& context)
   context.report_status = [this](pb::AttachmentStatus status) { queue_status(std::move(status)); };
 }
 
-Result<> DiskTable::add_disk(const pb::StoredDisk& stored) {
-  auto disk = std::make_unique<AttachedDisk>(context_, stored);
-  Result<> result = disk->start();
-  if (result) {
-    disks_[stored.attachment().disk()] = std::move(disk);
+void DiskTable::add_disk(const pb::StoredDisk& stored) {
+  const DiskId id = stored.attachment().disk();
+  saved_revisions_[id] = stored.attachment().revision();
+  (disks_[id] = std::make_unique<AttachedDisk>(context_, stored))->start();
+}
+
+void DiskTable::report_statuses() {
+  is_report_due_ = true;
+  flush_timer_.start_soon();
+  for (const auto& [id, disk] : disks_) {
+    disk->report_status();
   }
-  return result;
 }
 
 void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
   absl::btree_set<DiskId> removed_ids(update.removed_disks().begin(), update.removed_disks().end());
   if (update.is_complete()) {
+    // A new leader knows nothing of the state file, even if the host has no disk.
+    is_report_due_ |= !context_.store.get_problem().empty();
+    flush_timer_.start_soon();
     for (const auto& [id, disk] : disks_) {
       removed_ids.insert(id);
     }
@@ -37,7 +45,7 @@ void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
       removed_ids.erase(attachment.disk());
     }
   }
-  // Releases come first, because a new disk may have the name and socket of a deleted one.
+  // Releases come first, because a new disk of generation 0 has the socket of a deleted one.
   for (const DiskId id : removed_ids) {
     release_disk(id);
   }
@@ -47,25 +55,26 @@ void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
 }
 
 void DiskTable::apply_attachment(const pb::Attachment& attachment) {
+  pb::StoredDisk stored;
+  *stored.mutable_attachment() = attachment;
+  stored.set_export_generation(attachment.export_generation());
   if (const auto entry = disks_.find(attachment.disk()); entry != disks_.end()) {
-    if (entry->second->can_apply(attachment)) {
-      entry->second->apply_attachment(attachment);
+    AttachedDisk& disk = *entry->second;
+    if (disk.can_apply(attachment)) {
+      disk.apply_attachment(attachment);
       return;
+    }
+    const bool is_same_export = !disk.is_replaced_by(attachment) &&
+                                (attachment.export_generation() != 0 ||
+                                 attachment.attach_epoch() == disk.get_attachment().attach_epoch());
+    if (is_same_export) {
+      const pb::StoredDisk previous = disk.get_stored_state();
+      stored.set_export_name(previous.export_name());
+      stored.set_export_generation(previous.export_generation());
     }
     disks_.erase(entry);
   }
-  pb::StoredDisk stored;
-  *stored.mutable_attachment() = attachment;
-  if (const Result<> result = add_disk(stored); !result) {
-    spdlog::error("disk {}: {}", attachment.name(), result.error().message);
-    pb::AttachmentStatus status;
-    status.set_disk(attachment.disk());
-    status.set_attach_epoch(attachment.attach_epoch());
-    status.set_revision(attachment.revision());
-    status.set_state(pb::AttachmentStatus::FAILED);
-    status.set_error(result.error().message);
-    queue_status(std::move(status));
-  }
+  add_disk(stored);
 }
 
 void DiskTable::release_disk(DiskId id) {
@@ -73,6 +82,7 @@ void DiskTable::release_disk(DiskId id) {
     releases_.push_front(entry->second->make_release_status());
     releases_.resize(std::min(releases_.size(), kMaxRememberedReleaseCount));
     disks_.erase(entry);
+    saved_revisions_.erase(id);
   }
   const auto release = std::ranges::find(releases_, id, &pb::AttachmentStatus::disk);
   pb::AttachmentStatus status = release != releases_.end() ? *release : pb::AttachmentStatus();
@@ -88,19 +98,39 @@ void DiskTable::queue_status(pb::AttachmentStatus status) {
 }
 
 void DiskTable::flush_statuses() {
-  if (is_flushing_ || unsent_statuses_.empty()) {
+  if (is_flushing_ || (unsent_statuses_.empty() && !is_report_due_)) {
     return;
   }
   is_flushing_ = true;
+  is_report_due_ = false;
+  context_.store.save_state(
+      [this, statuses = std::exchange(unsent_statuses_, {})](bool is_durable) mutable {
+        send_statuses(std::move(statuses), is_durable);
+        is_flushing_ = false;
+        flush_timer_.start_soon();
+      });
+}
+
+void DiskTable::send_statuses(StatusMap statuses, bool is_durable) {
   pb::ControlMessage message;
-  for (auto& [id, status] : std::exchange(unsent_statuses_, {})) {
-    *message.mutable_attachment_status_report()->add_statuses() = std::move(status);
+  pb::AttachmentStatusReport& report = *message.mutable_attachment_status_report();
+  report.set_state_problem(context_.store.get_problem());
+  for (auto& [id, status] : statuses) {
+    if (const auto saved = saved_revisions_.find(id); saved != saved_revisions_.end()) {
+      if (is_durable) {
+        saved->second = std::max(saved->second, status.revision());
+      }
+      // After a restart the host would enforce the saved policy, so no later one is confirmed.
+      status.set_revision(std::min(status.revision(), saved->second));
+    }
+    if (!is_durable) {
+      // A restart would reopen the session, so the next owner must fence it as a failed host's.
+      status.clear_released_attach_epoch();
+      status.clear_limiter_state();
+    }
+    *report.add_statuses() = std::move(status);
   }
-  context_.store.save_state([this, message = std::move(message)] {
-    context_.manager.send(message);
-    is_flushing_ = false;
-    flush_timer_.start_soon();
-  });
+  context_.manager.send(message);
 }
 
 }  // namespace flowdisk::host

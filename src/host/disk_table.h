@@ -17,21 +17,30 @@ class DiskTable {
   /// Sets `context.report_status`.
   explicit DiskTable(HostContext& context);
 
-  Result<> add_disk(const pb::StoredDisk& stored);
+  void add_disk(const pb::StoredDisk& stored);
+  /// Reports every disk's status and the state file's problem.
+  void report_statuses();
   void apply_update(const pb::AttachmentUpdate& update);
   const DiskMap& get_disks() const { return disks_; }
 
  private:
+  using StatusMap = absl::btree_map<DiskId, pb::AttachmentStatus>;
+
   void apply_attachment(const pb::Attachment& attachment);
   void release_disk(DiskId id);
   void queue_status(pb::AttachmentStatus status);
   void flush_statuses();
+  void send_statuses(StatusMap statuses, bool is_durable);
 
   HostContext& context_;
   DiskMap disks_;
   /// The latest releases, for a manager that asks again.
   std::deque<pb::AttachmentStatus> releases_;
-  absl::btree_map<DiskId, pb::AttachmentStatus> unsent_statuses_;
+  /// The lowest revision that a restart can find in the state file.
+  absl::btree_map<DiskId, uint64_t> saved_revisions_;
+  StatusMap unsent_statuses_;
+  /// Causes a report even without a status.
+  bool is_report_due_ = false;
   bool is_flushing_ = false;
   Timer flush_timer_;
 };

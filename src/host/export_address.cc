@@ -30,10 +30,11 @@ std::string encode_path(std::string_view path) {
 }  // namespace
 
 ExportAddress make_export_address(std::string_view socket_directory, std::string_view name,
-                                  DiskId disk) {
-  std::string path = fmt::format("{}/{}.sock", socket_directory, name);
+                                  DiskId disk, uint64_t generation) {
+  const std::string suffix = generation == 0 ? "" : fmt::format(".{:016x}-{:x}", disk, generation);
+  std::string path = fmt::format("{}/{}{}.sock", socket_directory, name, suffix);
   if (path.size() > kMaxSocketPathBytes || !std::ranges::all_of(name, is_unreserved)) {
-    path = fmt::format("{}/_{:016x}.sock", socket_directory, disk);
+    path = fmt::format("{}/_{:016x}.sock", socket_directory, disk ^ generation);
   }
   return {path, fmt::format("nbd+unix:///{}?socket={}", encode_path(name), encode_path(path))};
 }

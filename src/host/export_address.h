@@ -12,9 +12,11 @@ struct ExportAddress {
   std::string nbd_uri;
 };
 
-/// The socket is `NAME.sock`. If the name is no plain file name, or the path would be too long for
-/// a Unix socket, `_` and the hexadecimal `disk` replace the name.
+/// The socket is `NAME.DISK-GENERATION.sock`, with hexadecimal numbers, and `NAME.sock` for
+/// generation 0. If the name is no plain file name, or the path would be too long for a Unix
+/// socket, it is `_HASH.sock`. The hash is `disk` for generation 0, and differs for each
+/// generation.
 ExportAddress make_export_address(std::string_view socket_directory, std::string_view name,
-                                  DiskId disk);
+                                  DiskId disk, uint64_t generation);
 
 }  // namespace flowdisk::host

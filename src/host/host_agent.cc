@@ -23,8 +23,7 @@ class Agent final : public HostAgent {
             {.on_connected = [this] { handle_manager_connected(); },
              .on_message = [this](const auto& message) { handle_message(message); }})),
         store_(
-            loop, state_file, [this] { return get_state(); },
-            [this](const Error& error) { report_fatal_error(error); }),
+            loop, state_file, [this] { return get_state(); }, [this] { disks_.report_statuses(); }),
         context_{.loop = loop,
                  .network = network,
                  .pool = *pool_,
@@ -34,7 +33,7 @@ class Agent final : public HostAgent {
                  .socket_directory = std::move(config.socket_directory)},
         restore_timer_(loop, [this] {
           if (const Result<> result = restore_state(); !result) {
-            report_fatal_error(result.error());
+            on_fatal_error_(result.error());
           }
         }) {
     restore_timer_.start_soon();
@@ -42,7 +41,7 @@ class Agent final : public HostAgent {
 
   bool is_exporting(std::string_view disk_name) const override {
     return std::ranges::any_of(disks_.get_disks(), [disk_name](const auto& entry) {
-      return entry.second->get_attachment().name() == disk_name;
+      return entry.second->is_listening() && entry.second->get_attachment().name() == disk_name;
     });
   }
 
@@ -51,18 +50,22 @@ class Agent final : public HostAgent {
  private:
   Result<> restore_state() {
     const Result<pb::HostState> state = store_.load_state();
-    if (!state) {
+    if (!state && state.error().code == ErrorCode::kInvalidArgument) {
       return std::unexpected(state.error());
+    }
+    if (!state) {
+      restore_timer_.start_after(kFileRetryInterval);
+      is_state_unreadable_ = true;
+      return {};
     }
     if (!state->host_name().empty() && state->host_name() != name_) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the host state file belongs to host {}, expected {}", state->host_name(),
                         name_);
     }
+    finish_restore();
     for (const pb::StoredDisk& disk : state->disks()) {
-      if (Result<> result = disks_.add_disk(disk); !result) {
-        return result;
-      }
+      disks_.add_disk(disk);
     }
     for (const pb::UnmetEvent& event : state->events()) {
       events_.add_event(event);
@@ -71,9 +74,10 @@ class Agent final : public HostAgent {
     return {};
   }
 
-  void report_fatal_error(const Error& error) {
-    store_.disable_writes();
-    on_fatal_error_(error);
+  void finish_restore() {
+    is_state_unreadable_ = false;
+    restore_timer_.cancel();
+    store_.enable_writes();
   }
 
   pb::HostState get_state() const {
@@ -93,6 +97,10 @@ class Agent final : public HostAgent {
 
   void handle_message(const pb::ControlMessage& message) {
     if (message.has_attachment_update()) {
+      if (is_state_unreadable_) {
+        // The manager's attachments replace the file, as they would a lost one.
+        finish_restore();
+      }
       disks_.apply_update(message.attachment_update());
       sharing_.handle_attachments_changed();
     } else if (message.has_grant_update()) {
@@ -136,6 +144,7 @@ class Agent final : public HostAgent {
   EventOutbox events_{context_};
   DemandReporter reporter_{context_, disks_, events_};
   ReservationSharing sharing_{context_, disks_};
+  bool is_state_unreadable_ = false;
   Timer restore_timer_;
 };
 

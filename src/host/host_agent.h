@@ -35,8 +35,8 @@ class HostAgent {
   virtual bool is_manager_connected() const = 0;
 };
 
-/// `on_fatal_error` reports an unusable state file or socket directory, never inside this call. The
-/// caller then ends the process. The references outlive the agent.
+/// `on_fatal_error` reports a state file of another host or format version, never inside this call.
+/// The caller then ends the process. The references outlive the agent.
 std::unique_ptr<HostAgent> start_host_agent(EventLoop& loop, Network& network,
                                             StateFile& state_file, HostConfig config,
                                             Callback<void(const Error&)> on_fatal_error);

@@ -21,7 +21,7 @@ struct HostContext {
   StateStore& store;
   std::string socket_directory;
   MeterContext meters;
-  /// Sends a status to the manager once the current state is durable.
+  /// Sends a status to the manager once the current state is durable, or cannot be saved.
   Callback<void(pb::AttachmentStatus)> report_status;
   /// The latest grant, for a weight of 1.
   std::optional<FlowGrant> grant_per_weight;

@@ -12,6 +12,10 @@ class LeadBound {
   /// `on_raised` runs when a higher bound has become durable.
   LeadBound(EventLoop& loop, StateStore& store, Task on_raised);
 
+  /// For a bound that the state file cannot take. `fallback` makes every later process assume the
+  /// worst lead unless it loads a state from after the call, and then runs its argument.
+  void set_fallback(Callback<void(Task)> fallback) { fallback_ = std::move(fallback); }
+
   /// Returns true if the durable bound covers `lead`. Otherwise starts to raise it.
   bool ensure_covers(Duration lead);
   /// Returns the value to store.
@@ -21,10 +25,12 @@ class LeadBound {
   /// Covers the limiter's burst and a request that costs 50 ms.
   static constexpr Duration kMinimum = 150ms;
 
+  void handle_saved(Duration saved_value, bool is_durable);
   void reset_value();
 
   StateStore& store_;
   Task on_raised_;
+  Callback<void(Task)> fallback_;
   Duration value_ = kMinimum;
   Duration durable_value_ = kMinimum;
   Timer reset_timer_;

@@ -37,6 +37,10 @@ class LimitGate {
   Duration compute_max_lead(RequestCost cost) const { return limiter_.compute_max_lead(cost); }
   /// Returns the lead to assume for a predecessor that left no record.
   Duration compute_worst_lead() const;
+  /// See `LeadBound::set_fallback`.
+  void set_lead_fallback(Callback<void(Task)> fallback) {
+    lead_bound_.set_fallback(std::move(fallback));
+  }
   /// Returns the value to store.
   Duration get_lead_bound() const { return lead_bound_.get_value(); }
 

@@ -1,4 +1,5 @@
-// Loads and saves the host agent's state file.
+// Loads and saves the host agent's state file. The agent keeps serving while the file is unusable
+// (journal/unwritable-host-state.md).
 #pragma once
 
 #include <vector>
@@ -10,35 +11,53 @@
 
 namespace flowdisk::host {
 
+/// The interval between attempts to use a state file or socket that has failed.
+inline constexpr Duration kFileRetryInterval = 1s;
+
 class StateStore {
  public:
-  /// `get_state` returns what to save. After `on_error` nothing more is saved.
-  StateStore(EventLoop& loop, StateFile& file, Callback<pb::HostState()> get_state,
-             Callback<void(const Error&)> on_error);
+  using SaveCallback = Callback<void(bool is_durable)>;
 
-  /// Returns an empty state if the file does not exist.
+  /// `get_state` returns what to save. `on_problem_changed` runs when `get_problem()` changes.
+  StateStore(EventLoop& loop, StateFile& file, Callback<pb::HostState()> get_state,
+             Task on_problem_changed);
+
+  /// Returns an empty state if the file does not exist, and `ErrorCode::kInvalidArgument` if it has
+  /// an unknown format version. A failure sets the problem.
   Result<pb::HostState> load_state();
-  /// Runs `on_durable`, if set, once a state no older than this call is durable. Concurrent calls
-  /// share one write, and their tasks run in order.
-  void save_state(Task on_durable = {});
+  /// Nothing is written before this call, so that a partial state never replaces the file.
+  void enable_writes();
+  /// Runs `on_done(true)` once a state no older than this call is durable, or `on_done(false)` once
+  /// there is a problem. The file then holds any of the states since the last durable one, and the
+  /// store retries by itself. Concurrent calls share one write, and their callbacks run in order.
+  void save_state(SaveCallback on_done = {});
   /// Saves within `delay`. For frequent changes on which no guarantee depends.
   void save_state_lazily(Duration delay = 500ms);
-  /// Protects the file from the partial state of an agent that failed to start.
-  void disable_writes() { is_disabled_ = true; }
+  /// Returns why the latest load or write failed or is overdue, or an empty string.
+  const std::string& get_problem() const { return problem_; }
 
  private:
   void write_file();
+  void handle_write_done(const Result<>& result);
+  void set_problem(std::string problem);
+  void fail_callbacks();
 
   EventLoop& loop_;
   StateFile& file_;
   Callback<pb::HostState()> get_state_;
-  Callback<void(const Error&)> on_error_;
-  std::vector<Task> waiting_tasks_;
-  bool is_disabled_ = false;
+  Task on_problem_changed_;
+  std::string problem_;
+  /// Of the write in progress, and of the next one.
+  std::vector<SaveCallback> writing_callbacks_;
+  std::vector<SaveCallback> waiting_callbacks_;
+  bool is_enabled_ = false;
   bool is_dirty_ = false;
   bool is_writing_ = false;
-  Timer write_timer_;
-  Timer lazy_timer_;
+  Time retry_time_;
+  Timer write_timer_{loop_, [this] { write_file(); }};
+  Timer lazy_timer_{loop_, [this] { save_state(); }};
+  Timer timeout_timer_;
+  Timer failure_timer_{loop_, [this] { fail_callbacks(); }};
   Lifetime lifetime_;
 };
 

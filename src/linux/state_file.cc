@@ -56,9 +56,10 @@ class LocalStateFile final : public StateFile {
 }  // namespace
 
 Result<std::unique_ptr<StateFile>> open_state_file(LinuxLoop& loop, const std::string& path) {
-  // The state file itself cannot carry the lock, because each save replaces its inode.
+  // The state file itself cannot carry the lock, because each save replaces its inode. Read
+  // access suffices for the lock, and works on a read-only file system.
   const std::string lock_path = path + ".lock";
-  FileDescriptor lock(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  FileDescriptor lock(open(lock_path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!lock.is_open()) {
     return make_system_error(errno, "cannot open", lock_path);
   }

@@ -1,5 +1,6 @@
 // Attaching and detaching disks.
 #include "manager/api_handlers.h"
+#include "manager/export_generation.h"
 
 namespace flowdisk {
 namespace {
@@ -70,16 +71,16 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     }
     pb::DiskRecord disk = **stored;
     if (disk.host().empty()) {
-      assign_owner(disk, request.host);
+      assign_owner(disk, request.host, change.get_revision());
       change.put_disk(std::move(disk));
     } else if (disk.host() == request.host) {
       if (has_failed(state_.feed.find_status(disk, request.host), disk)) {
-        assign_owner(disk, request.host);
+        assign_owner(disk, request.host, change.get_revision());
         change.put_disk(std::move(disk));
       }
     } else if (request.is_forced) {
       request.fenced_host = disk.host();
-      assign_owner(disk, request.host);
+      assign_owner(disk, request.host, change.get_revision());
       change.put_disk_and_revoke(disk, disk.attach_epoch());
     } else if (!request.is_migration) {
       return make_error(ErrorCode::kConflict,
@@ -88,6 +89,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                         quote_text(disk.name()), quote_text(disk.host()));
     } else if (disk.standby_host().empty()) {
       disk.set_standby_host(request.host);
+      set_export_generation(disk, request.host, change.get_revision());
       change.put_disk(std::move(disk));
     } else if (disk.standby_host() != request.host) {
       return make_error(ErrorCode::kConflict, "disk {} is migrating between hosts {} and {}",
@@ -220,7 +222,7 @@ Result<> plan_detachment(const ApiCall& call, CatalogChange& change) {
     disk.set_previous_host(disk.host());
     disk.clear_host();
   } else if (host == disk.host()) {
-    assign_owner(disk, disk.standby_host());
+    assign_owner(disk, disk.standby_host(), change.get_revision());
   }
   disk.clear_standby_host();
   change.put_disk_and_revoke(disk, disk.attach_epoch() + (disk.host().empty() ? 1 : 0));

@@ -1,5 +1,6 @@
 #include "manager/attachment_feed.h"
 
+#include "manager/export_generation.h"
 #include "protocol/attachment_token.h"
 
 namespace flowdisk {
@@ -13,6 +14,7 @@ constexpr Duration kForcedReleaseTimeout = 500ms;
 constexpr Duration kWaitInterval = 50ms;
 /// A larger status is ignored.
 constexpr size_t kMaxStatusBytes = 16 * kKiB;
+constexpr size_t kMaxProblemBytes = 512;
 
 bool is_exported_by(const pb::DiskRecord& disk, const std::string& host) {
   return host == disk.host() || host == disk.standby_host();
@@ -104,6 +106,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   attachment.set_size_bytes(disk.size_bytes());
   attachment.set_attach_epoch(disk.attach_epoch());
   attachment.set_revision(catalog_.get_attachment_revision(disk));
+  attachment.set_export_generation(get_export_generation(disk, host));
   *attachment.mutable_policy() = catalog_.get_enforced_rates(disk);
   attachment.set_event_token(compute_event_token(secret_, disk.id(), disk.name(), host));
   if (const uint64_t reservation = catalog_.get_configured_rates(disk).reservation();
@@ -126,6 +129,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
 
 void AttachmentFeed::handle_host_connected(const std::string& host) {
   changed_disks_.erase(host);
+  state_problems_.erase(host);
   pb::ControlMessage message;
   pb::AttachmentUpdate& update = *message.mutable_attachment_update();
   update.set_is_complete(true);
@@ -159,6 +163,11 @@ void AttachmentFeed::flush_changes() {
 
 void AttachmentFeed::handle_report(const std::string& host,
                                    const pb::AttachmentStatusReport& report) {
+  if (report.state_problem().empty()) {
+    state_problems_.erase(host);
+  } else {
+    state_problems_[host] = report.state_problem().substr(0, kMaxProblemBytes);
+  }
   for (const pb::AttachmentStatus& status : report.statuses()) {
     if (status.ByteSizeLong() <= kMaxStatusBytes) {
       handle_status(host, status);

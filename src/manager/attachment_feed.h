@@ -30,6 +30,8 @@ class AttachmentFeed {
   bool is_release_pending(DiskId disk) const;
   /// Returns true if the last host of the detached `disk` has confirmed its release.
   bool is_released(const pb::DiskRecord& disk) const;
+  /// Returns, by host, why its agent could not use its state file at its latest report.
+  const NameMap<std::string>& get_state_problems() const { return state_problems_; }
 
   /// Calls `on_done(true)` once `condition` holds, or `on_done(false)` after `timeout`. The
   /// condition is evaluated after each status and periodically. The caller bounds the waits.
@@ -69,6 +71,7 @@ class AttachmentFeed {
   /// The attached disks that their owner does not serve.
   DiskIdSet unserved_disks_;
   NameMap<DiskIdSet> changed_disks_;
+  NameMap<std::string> state_problems_;
   std::set<std::pair<Time, DiskId>> release_deadlines_;
   std::list<Waiter> waiters_;
   Timer flush_timer_{loop_, [this] { flush_changes(); }};

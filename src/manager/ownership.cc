@@ -1,5 +1,7 @@
 #include "manager/ownership.h"
 
+#include "manager/export_generation.h"
+
 namespace flowdisk {
 namespace {
 
@@ -8,13 +10,16 @@ constexpr Duration kMinOwnershipDuration = 200ms;
 
 }  // namespace
 
-void assign_owner(pb::DiskRecord& disk, std::string host) {
+void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
+  const uint64_t generation =
+      host == disk.standby_host() ? get_export_generation(disk, host) : revision;
   if (!disk.host().empty()) {
     disk.set_previous_host(disk.host());
   }
   disk.set_host(std::move(host));
   disk.clear_standby_host();
   disk.set_attach_epoch(std::max(disk.attach_epoch(), disk.attach_epoch_floor()) + 1);
+  set_export_generation(disk, disk.host(), generation);
 }
 
 MigrationArbiter::MigrationArbiter(EventLoop& loop, Catalog& catalog, CatalogWriter& writer,
@@ -47,8 +52,10 @@ void MigrationArbiter::handle_request(const std::string& host, DiskId disk) {
       [this, host, disk](CatalogChange& change) -> Result<> {
         if (const pb::DiskRecord* stored = catalog_.find_disk(disk); can_transfer(stored, host)) {
           pb::DiskRecord record = *stored;
-          assign_owner(record, host);
+          assign_owner(record, host, change.get_revision());
           record.set_standby_host(stored->host());
+          set_export_generation(record, stored->host(),
+                                get_export_generation(*stored, stored->host()));
           // No revocation: the previous owner first completes the requests that it has started.
           change.put_disk(std::move(record));
         }

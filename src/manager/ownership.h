@@ -6,8 +6,9 @@
 
 namespace flowdisk {
 
-/// Makes `host` the owner under a new attach epoch, and ends any migration.
-void assign_owner(pb::DiskRecord& disk, std::string host);
+/// Makes `host` the owner under a new attach epoch, and ends any migration. The standby host keeps
+/// its export. Any other host gets a new one, whose generation is `revision`.
+void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision);
 
 /// During a live migration, gives the disk to whichever of its two hosts has a request waiting.
 class MigrationArbiter {

@@ -63,8 +63,8 @@ struct SessionOptions {
   /// Higher than that of every earlier session of this host under `attach_epoch`. If a server
   /// knows a higher one before any fragment was sent, the session moves above it by itself.
   uint32_t counter = 1;
-  /// The host knows of no earlier session under `attach_epoch`.
-  bool is_first = false;
+  /// The host has no record of an earlier session under `attach_epoch` with a higher counter.
+  uint32_t recorded_counter = 0;
   std::string token;
   /// True if no owner under a lower attach epoch can still read: it released the disk after its
   /// own `on_exclusive`, or an earlier session under this attach epoch reached `on_exclusive`.
@@ -93,6 +93,10 @@ class DiskSession {
   /// Tells the servers, without a retry, that this disk's fragments in `group` have become
   /// overdue. That includes the writes for which an answered read is held.
   virtual void report_overdue(GroupId group) = 0;
+  /// Completes the fragments that were sent, and continues as a session with the next counter.
+  /// Other fragments wait meanwhile. Runs `on_raised` once every group is fenced. Requires that
+  /// `on_exclusive` and any earlier `on_raised` have run.
+  virtual void raise_counter(Task on_raised) = 0;
   /// Returns true once the group is fenced and its in-doubt ranges are settled.
   virtual bool is_group_ready(GroupId group) const = 0;
   virtual bool is_fenced() const = 0;

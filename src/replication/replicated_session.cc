@@ -1,12 +1,19 @@
 #include "replication/replicated_session.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/safety_rule.h"
 #include "protocol/lease.h"
 #include "protocol/session_codec.h"
 
 namespace flowdisk {
+namespace {
+
+constexpr Duration kIdleCheckInterval = 1ms;
+constexpr uint32_t kMaxCounter = std::numeric_limits<uint32_t>::max();
+
+}  // namespace
 
 ReplicatedSession::ReplicatedSession(PoolView& pool, SessionOptions options,
                                      Callback<void(ReplicatedSession*)> on_destroy)
@@ -43,6 +50,29 @@ void ReplicatedSession::report_overdue(GroupId group) {
   for (const pb::Member& member : pool_.map->groups(group).members()) {
     pool_.links[member.server()]->send_message(message);
   }
+}
+
+void ReplicatedSession::raise_counter(Task on_raised) {
+  options_.on_exclusive = std::move(on_raised);
+  options_.is_predecessor_released = true;
+  options_.recorded_counter = kMaxCounter;
+  // The session has started, so a refusal ends it.
+  has_sent_fragment_ = true;
+  ready_groups_.assign(ready_groups_.size(), false);
+  reopen_timer_.start_soon();
+}
+
+void ReplicatedSession::reopen_when_idle() {
+  if (is_fenced_) {
+    return;
+  }
+  if (!replicator_->is_idle()) {
+    reopen_timer_.start_after(kIdleCheckInterval);
+    return;
+  }
+  // With the lowest nonce, this session does not fence a later process that has the same counter.
+  session_ = {session_.attach_epoch, session_.counter + 1, 0};
+  open_groups();
 }
 
 bool ReplicatedSession::is_idle() const {
@@ -82,7 +112,8 @@ void ReplicatedSession::open_groups() {
 void ReplicatedSession::handle_opened(ServerId server, Session previous_fence) {
   replicator_->owe_watermark(server);
   if (previous_fence != session_ && previous_fence.attach_epoch == session_.attach_epoch &&
-      std::exchange(options_.is_first, false) && options_.on_unknown_predecessor) {
+      previous_fence.counter > options_.recorded_counter && options_.on_unknown_predecessor) {
+    options_.recorded_counter = kMaxCounter;
     options_.on_unknown_predecessor();
   }
 }
@@ -137,7 +168,7 @@ void ReplicatedSession::repair_exclusive_groups() {
 }
 
 void ReplicatedSession::handle_group_repaired(GroupId group) {
-  if (open_timer_.is_pending()) {
+  if (open_timer_.is_pending() || reopen_timer_.is_pending()) {
     return;
   }
   ready_groups_[group] = true;

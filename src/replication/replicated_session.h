@@ -20,6 +20,7 @@ class ReplicatedSession final : public DiskSession {
 
   void submit(Fragment fragment) override;
   void report_overdue(GroupId group) override;
+  void raise_counter(Task on_raised) override;
   bool is_group_ready(GroupId group) const override {
     return group < ready_groups_.size() && ready_groups_[group];
   }
@@ -45,6 +46,7 @@ class ReplicatedSession final : public DiskSession {
     return exclusive_group_count_ + fenced_groups_.size() >= ready_groups_.size();
   }
   void open_groups();
+  void reopen_when_idle();
   void handle_opened(ServerId server, Session previous_fence);
   void handle_refusal(Session fence);
   void handle_group_fenced(GroupId group, const std::vector<ByteRange>& in_doubt_ranges);
@@ -71,6 +73,8 @@ class ReplicatedSession final : public DiskSession {
   bool has_sent_fragment_ = false;
   bool is_fenced_ = false;
   Timer open_timer_{pool_.loop, [this] { open_groups(); }};
+  /// Pending from `raise_counter` until the fragments that were sent are complete.
+  Timer reopen_timer_{pool_.loop, [this] { reopen_when_idle(); }};
   Timer lease_timer_{pool_.loop, [this] { repair_exclusive_groups(); }};
   Timer ready_timer_{pool_.loop, [this] { options_.on_group_ready(); }};
   Timer failure_timer_{pool_.loop, [this] { deliver_failures(); }};

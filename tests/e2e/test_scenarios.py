@@ -6,9 +6,10 @@ import signal
 import subprocess
 import tempfile
 import time
+from pathlib import Path
 
 import pytest
-from local_cluster import BUILD_DIRECTORY, REPOSITORY, connect_nbd
+from local_cluster import BUILD_DIRECTORY, REPOSITORY, connect_nbd, get_socket_path
 
 LOAD_PROGRAM = BUILD_DIRECTORY / "flowdisk-load"
 
@@ -97,9 +98,10 @@ def test_merged_summaries_expose_a_sector_that_another_client_overwrote(tmp_path
     scenario = write_scenario(tmp_path)
     subprocess.run([LOAD_PROGRAM, "provision", scenario], env=cluster.environment, check=True)
     uri = cluster.run_json("disk", "show", "archive-0")["nbd_uri"]
-    template = uri.replace("archive-0", "{disk}").replace("host-0", "{host}")
+    directory = Path(get_socket_path(uri)).parent.with_name("{host}")
     start_time = time.time() + 10
-    command = [LOAD_PROGRAM, "generate", scenario, f"--start={start_time}", f"--uri={template}"]
+    command = [LOAD_PROGRAM, "generate", scenario, f"--start={start_time}"]
+    command += ["--socket-directory", directory]
     summaries = [tmp_path / "host-0", tmp_path / "host-1"]
     generators = [
         subprocess.Popen([*command, "--host", path.name, "--output", path]) for path in summaries

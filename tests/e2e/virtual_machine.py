@@ -128,7 +128,7 @@ def start_libvirt_machine(directory, socket_path):
     serial = f'<serial type="file"><source path="{directory}/console.log"/></serial>'
     for old, new in [
         ('type="kvm"', 'type="qemu"'),
-        ("/run/flowdisk/host-0/payments.sock", socket_path),
+        ("server.path=SOCKET", f"server.path={socket_path}"),
         ('<serial type="pty"/>', serial),
     ]:
         domain = domain.replace(old, new)

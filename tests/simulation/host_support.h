@@ -35,4 +35,17 @@ inline nlohmann::json call_api_checked(SimCluster& cluster, const std::string& m
   return std::move(result.body);
 }
 
+/// `body` describes a disk or an export.
+inline std::string get_socket_path(const nlohmann::json& body) {
+  const std::string uri = body.at("nbd_uri");
+  return uri.substr(uri.find('=') + 1);
+}
+
+/// Returns the socket of the standby export.
+inline std::string start_migration(SimCluster& cluster, const std::string& disk, size_t host) {
+  return get_socket_path(
+      call_api_checked(cluster, "POST", "/v1/disks/" + disk + "/attach",
+                       {{"host", cluster.get_host(host).get_name()}, {"migrate", true}}));
+}
+
 }  // namespace flowdisk::sim

@@ -16,10 +16,8 @@ class Migration : public testing::TestWithParam<int> {
   Migration() {
     disk.start_workload(kGuestWorkload);
     cluster.run_for(6s);
-    call_api_checked(cluster, "POST", "/v1/disks/vm/attach",
-                     {{"host", "host-1"}, {"migrate", true}});
     destination.emplace(cluster.get_client_environment(), disk.get_history(),
-                        cluster.get_host(1).config.socket_directory + "/vm.sock", 0);
+                        start_migration(cluster, "vm", 1), 0);
     cluster.run_for(1s);
   }
 

@@ -30,6 +30,21 @@ bool has_missed_window(const check::Summary& summary) {
   });
 }
 
+/// A load generator has no credentials for the API, so it looks for the socket itself.
+std::string find_export_uri(const Path& socket_directory, const std::string& disk_name) {
+  std::vector<Path> sockets;
+  for (const auto& entry : std::filesystem::directory_iterator(socket_directory)) {
+    if (entry.is_socket() && entry.path().stem().stem() == disk_name) {
+      sockets.push_back(entry.path());
+    }
+  }
+  if (sockets.size() != 1) {
+    throw Failure("--socket-directory '{}' has {} sockets of disk '{}', expected 1",
+                  socket_directory.string(), sockets.size(), disk_name);
+  }
+  return fmt::format("nbd+unix:///{}?socket={}", disk_name, sockets.front().string());
+}
+
 check::Summary merge_summary_files(const std::vector<std::string>& paths) {
   check::Summary total = get_or_throw(check::read_summary(paths.front()));
   for (const std::string& path : std::span(paths).subspan(1)) {
@@ -107,8 +122,9 @@ bool generate_load(const Scenario& scenario, const Options& options) {
   std::vector<DiskPlan> disks;
   for (DiskPlan& disk : plan_disks(scenario)) {
     if (disk.info.host == options.host) {
-      disk.nbd_uri = absl::StrReplaceAll(options.uri_template,
-                                         {{"{disk}", disk.info.name}, {"{host}", options.host}});
+      disk.nbd_uri =
+          find_export_uri(absl::StrReplaceAll(options.socket_directory, {{"{host}", options.host}}),
+                          disk.info.name);
       disks.push_back(std::move(disk));
     }
   }

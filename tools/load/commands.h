@@ -12,8 +12,8 @@ struct Options {
   bool is_live = false;
   Path client_config;
   std::string host;
-  /// An NBD URI in which "{disk}" and "{host}" are replaced.
-  std::string uri_template = "nbd+unix:///{disk}?socket=/run/flowdisk/{host}/{disk}.sock";
+  /// The agent's socket directory, in which "{host}" is replaced.
+  std::string socket_directory = "/run/flowdisk/{host}";
   double start_unix_time = 0;
   std::vector<std::string> summaries;
   Path faults_file;

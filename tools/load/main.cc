@@ -46,7 +46,8 @@ int run_program(int argument_count, char** arguments) {
   generate->add_option("--host", options.host, "Such as host-0")->required();
   generate->add_option("--start", options.start_unix_time, "Unix time; the prefill runs before it")
       ->required();
-  generate->add_option("--uri", options.uri_template, "NBD URI template")->capture_default_str();
+  generate->add_option("--socket-directory", options.socket_directory, "The agent's sockets")
+      ->capture_default_str();
   generate->add_option("--output", options.output, "The summary file to write")->required();
 
   CLI::App* judge = add_command("judge", "Merge summaries and print the verdict", judge_summaries);

@@ -59,6 +59,7 @@ void SyntheticHost::apply_update(const pb::AttachmentUpdate& update) {
     status.set_attach_epoch(flow.attachment.attach_epoch());
     status.set_revision(flow.attachment.revision());
     status.set_state(state);
+    status.set_export_generation(flow.attachment.export_generation());
     status.set_nbd_uri("nbd+unix:///" + flow.attachment.name() + "?socket=synthetic");
     status.set_released_attach_epoch(flow.released_attach_epoch);
   };

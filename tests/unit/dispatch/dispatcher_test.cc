@@ -15,6 +15,7 @@ class RecordingSession final : public DiskSession {
  public:
   void submit(Fragment fragment) override { fragments.push_back(std::move(fragment)); }
   void report_overdue(GroupId group) override { overdue_groups.push_back(group); }
+  void raise_counter(Task /*on_raised*/) override {}
   bool is_group_ready(GroupId) const override { return true; }
   bool is_fenced() const override { return false; }
   bool is_idle() const override { return fragments.empty(); }

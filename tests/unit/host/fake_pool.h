@@ -39,6 +39,10 @@ class FakeSession final : public DiskSession {
     fragments_.push_back(std::move(fragment));
   }
   void report_overdue(GroupId /*group*/) override {}
+  void raise_counter(Task on_raised) override {
+    ++state_.session.counter;
+    options_.on_exclusive = std::move(on_raised);
+  }
   bool is_group_ready(GroupId /*group*/) const override { return true; }
   bool is_fenced() const override { return is_fenced_; }
   bool is_idle() const override { return fragments_.empty(); }

@@ -5,8 +5,10 @@
 #include <cerrno>
 #include <map>
 
+#include "base/checksum.h"
 #include "host/export_address.h"
 #include "protocol/channel.h"
+#include "protocol/host_state.pb.h"
 #include "protocol/manager_link.h"
 #include "sim/runtime/file.h"
 #include "unit/host/fake_pool.h"
@@ -361,14 +363,113 @@ TEST_F(HostAgentTest, KeepsUnmetEventsThroughARestartUntilTheyAreAcknowledged) {
   EXPECT_TRUE(manager->events.empty());
 }
 
-TEST_F(HostAgentTest, RefusesACorruptStateFileAndLeavesItUnchanged) {
+TEST_F(HostAgentTest, LeavesACorruptStateFileUnchangedUntilAManagerReplacesIt) {
   send_update();
   file.contents[file.contents.size() / 2] ^= 1;
   const std::string expected_contents = file.contents;
   restart_agent();
-  send_update();
-  EXPECT_THAT(fatal_error, HasSubstr("corrupt"));
+  simulation.run_for(3s);
+  EXPECT_FALSE(agent->is_exporting("disk"));
   EXPECT_EQ(file.contents, expected_contents);
+  send_update();
+  restart_agent();
+  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, 0}));
+  EXPECT_EQ(fatal_error, "");
+}
+
+TEST_F(HostAgentTest, LoadsAStateFileThatWasUnreadableAtItsStart) {
+  send_update();
+  manager.reset();
+  file.is_unreadable = true;
+  restart_agent();
+  simulation.run_for(3s);
+  file.is_unreadable = false;
+  simulation.run_for(2s);
+  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, 0}));
+}
+
+TEST_F(HostAgentTest, RefusesAStateFileOfALaterVersionAndLeavesItUnchanged) {
+  pb::HostStateFile envelope;
+  envelope.set_format_version(99);
+  file.contents = envelope.SerializeAsString();
+  restart_agent();
+  send_update();
+  EXPECT_THAT(fatal_error, HasSubstr("format version 99"));
+  EXPECT_EQ(file.contents, envelope.SerializeAsString());
+}
+
+TEST_F(HostAgentTest, OpensNoSessionUntilItCanCreateTheSocket) {
+  send_update();
+  process->crash();
+  agent.reset();
+  auto other_listener = peer_network->listen_unix("/run/disk.sock", [](auto) {});
+  restart_agent();
+  send_update();
+  EXPECT_EQ(fatal_error, "");
+  EXPECT_FALSE(pool.has_session);
+  EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::FAILED);
+  other_listener->reset();
+  simulation.run_for(2s);
+  EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::SERVING);
+  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, 0}));
+}
+
+TEST_F(HostAgentTest, ConfirmsNeitherARevisionNorAReleaseThatItCannotSave) {
+  send_update();
+  file.is_unwritable = true;
+  move_ownership(/*is_standby=*/true);
+  EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::STANDBY);
+  EXPECT_EQ(manager->status.revision(), 1);
+  EXPECT_EQ(manager->status.released_attach_epoch(), 0);
+  file.is_unwritable = false;
+  simulation.run_for(2s);
+  EXPECT_EQ(manager->status.revision(), 2);
+  EXPECT_EQ(manager->status.released_attach_epoch(), 1);
+}
+
+TEST_F(HostAgentTest, NeverRepeatsASessionCounterThatItCannotSave) {
+  send_update();
+  file.is_unwritable = true;
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    const uint32_t previous_counter = pool.session.counter;
+    restart_agent();
+    ASSERT_TRUE(simulation.run_until([this] { return pool.has_session; }, 2100ms));
+    EXPECT_GT(pool.session.counter, previous_counter);
+  }
+}
+
+TEST_F(HostAgentTest, KeepsItsSocketUnderAManagerThatSendsNoGeneration) {
+  attachment.set_export_generation(1);
+  send_update();
+  attachment.clear_export_generation();
+  send_update();
+  restart_agent();
+  send_update();
+  EXPECT_THAT(manager->status.nbd_uri(), testing::EndsWith("/disk.0000000000000007-1.sock"));
+}
+
+TEST_F(HostAgentTest, KeepsTheSocketThatThePreviousVersionCreatedUnderANewManager) {
+  // Version 0.1.0 stores the generation as an unknown field of the attachment, and ignores it.
+  attachment.set_export_generation(1);
+  attachment.set_revision(1);
+  pb::HostState state;
+  *state.add_disks()->mutable_attachment() = attachment;
+  pb::HostStateFile envelope;
+  envelope.set_format_version(1);
+  envelope.set_state(state.SerializeAsString());
+  envelope.set_checksum(compute_crc32c(std::as_bytes(std::span(envelope.state()))));
+  file.contents = envelope.SerializeAsString();
+  restart_agent();
+  RawClient& client = connect_and_write();
+  send_update();
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
+  EXPECT_EQ(manager->status.nbd_uri(), "nbd+unix:///disk?socket=/run/disk.sock");
+  EXPECT_EQ(manager->status.export_generation(), 0);
+
+  attachment.set_export_generation(attachment.revision() + 1);
+  move_ownership(/*is_standby=*/true);
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_THAT(manager->status.nbd_uri(), testing::EndsWith("/disk.0000000000000007-3.sock"));
 }
 
 TEST_F(HostAgentTest, RefusesTheStateFileOfAnotherHost) {
@@ -380,11 +481,13 @@ TEST_F(HostAgentTest, RefusesTheStateFileOfAnotherHost) {
 }
 
 TEST(ExportAddress, KeepsTheSocketInItsDirectoryAndEncodesTheUri) {
-  const ExportAddress address = make_export_address("/a b&c", "../x", 0xab);
+  const ExportAddress address = make_export_address("/a b&c", "../x", 0xab, 0);
   EXPECT_EQ(address.socket_path, "/a b&c/_00000000000000ab.sock");
   EXPECT_THAT(address.nbd_uri, testing::EndsWith("?socket=/a%20b%26c/_00000000000000ab.sock"));
-  EXPECT_EQ(make_export_address("/run", std::string(100, 'x'), 1).socket_path,
+  EXPECT_EQ(make_export_address("/run", std::string(100, 'x'), 1, 0).socket_path,
             "/run/_0000000000000001.sock");
+  EXPECT_EQ(make_export_address("/run", std::string(100, 'x'), 1, 4).socket_path,
+            "/run/_0000000000000005.sock");
 }
 
 }  // namespace

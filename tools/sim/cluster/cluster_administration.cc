@@ -93,9 +93,12 @@ bool SimCluster::attach_disk(SimDisk& disk, size_t host, Duration timeout) {
   const HostConfig& config = get_host(host).config;
   if (disk.has_client()) {
     disk.get_client().mark_deposed();
+    // Attaching a disk to its own host returns the same export. Clients of all earlier attachments
+    // keep trying to reconnect.
+    if (disk.get_history().record.info.host == config.name) {
+      disk.get_client().close();
+    }
   }
-  // A former client on this host would reconnect to the new export as a second writer.
-  disk.close_clients(config.socket_directory);
   const ApiResult result = call_api("POST", fmt::format("/v1/disks/{}/attach", disk.get_name()),
                                     {{"host", config.name}, {"force", true}}, timeout);
   if (result.status == 200) {

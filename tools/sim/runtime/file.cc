@@ -12,7 +12,7 @@ class FileHandle final : public StateFile {
   FileHandle(SimFile& file, SimProcess& process) : file_(file), process_(process) {}
 
   Result<std::string> load() override {
-    if (file_.is_failing) {
+    if (file_.is_unreadable) {
       return make_error(ErrorCode::kIo, "simulated read error");
     }
     return file_.contents;
@@ -21,10 +21,10 @@ class FileHandle final : public StateFile {
   void save(std::string contents, CompletionCallback on_done) override {
     FLOWDISK_CHECK(!is_saving_);
     is_saving_ = true;
-    const bool fails = file_.is_failing;
-    const Duration latency =
-        process_.get_simulation().get_random().generate_duration(file_.save_latency);
-    if (!fails) {
+    const bool fails = file_.is_unwritable;
+    Random& random = process_.get_simulation().get_random();
+    const Duration latency = random.generate_duration(file_.save_latency);
+    if (!fails || random.generate_bool(file_.failed_save_effect_probability)) {
       process_.schedule_after(latency / 2,
                               lifetime_.guard([this, contents = std::move(contents)]() mutable {
                                 file_.contents = std::move(contents);

@@ -16,8 +16,13 @@ struct SimFile {
 
   std::string contents;
   DurationRange save_latency{200us, 2ms};
-  /// While set, `load` and `save` fail with `ErrorCode::kIo`.
-  bool is_failing = false;
+  /// While set, `load` fails with `ErrorCode::kIo`.
+  bool is_unreadable = false;
+  /// While set, `save` fails with `ErrorCode::kIo`.
+  bool is_unwritable = false;
+  /// The probability that a failed `save` has replaced the contents, as after a failed `fsync` of
+  /// the directory.
+  double failed_save_effect_probability = 0;
 };
 
 }  // namespace flowdisk::sim

@@ -1,0 +1,98 @@
+// A host agent whose state file cannot be written keeps its disks and its promises.
+#include "simulation/host_support.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using check::RequestType;
+using testing::IsEmpty;
+
+enum class Failure : uint8_t { kError, kErrorAfterWrite, kHang };
+
+class UnwritableState : public testing::TestWithParam<Failure> {
+ protected:
+  void fail_writes() {
+    file.is_unwritable = true;
+    file.failed_save_effect_probability = GetParam() == Failure::kErrorAfterWrite ? 1 : 0;
+    if (GetParam() == Failure::kHang) {
+      file.save_latency = {30s, 31s};
+    }
+  }
+
+  void restore_writes() { file = {.contents = file.contents}; }
+
+  void TearDown() override {
+    EXPECT_THAT(host.get_fatal_errors(), IsEmpty());
+    EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  }
+
+  SimCluster cluster;
+  HostNode& host = cluster.get_host(0);
+  SimFile& file = host.state_file;
+};
+
+INSTANTIATE_TEST_SUITE_P(Failures, UnwritableState,
+                         testing::Values(Failure::kError, Failure::kErrorAfterWrite,
+                                         Failure::kHang));
+
+TEST_P(UnwritableState, AgentServesAttachesAndRestarts) {
+  SimDisk& disk = cluster.add_disk({.reservation = 50, .limit = 400});
+  disk.start_workload({.rate = 50, .write_share = 0.5});
+  fail_writes();
+  cluster.add_disk().start_workload({.rate = 50, .write_share = 0.5});
+  cluster.run_for(6s);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    host.restart();
+    cluster.record_failover("host-0 restarts");
+    cluster.run_for(12s);
+  }
+  EXPECT_GE(measure_rate(cluster, disk, 2s), 49);
+}
+
+TEST_P(UnwritableState, NextProcessChargesALargeRequestThatTheFileDoesNotRecord) {
+  SimDisk& disk = cluster.add_disk({.limit = 100});
+  // The stored bound on the limiter's lead returns to its minimum after 10 s.
+  cluster.run_for(12s);
+  fail_writes();
+  ASSERT_TRUE(disk.get_client().execute_request(RequestType::kWrite, {0, 3 * kMiB}, 3s));
+  host.crash();
+  restore_writes();
+  host.start();
+  disk.start_workload(kSectorFlood);
+  cluster.run_for(10s);
+}
+
+TEST_P(UnwritableState, LargeRequestsOfALimitedDiskKeepCompleting) {
+  SimDisk& disk = cluster.add_disk({.limit = 200});
+  cluster.run_for(12s);
+  fail_writes();
+  disk.start_workload({.queue_depth = 16,
+                       .write_share = 0.5,
+                       .sizes = {{kSectorBytes, 20}, {512 * kKiB, 1}},
+                       .alignment = kSectorBytes});
+  cluster.run_for(5s);
+  EXPECT_GE(measure_rate(cluster, disk, 10s), 0.85 * 200);
+}
+
+TEST_P(UnwritableState, SourceOfAMigrationRestartsWithItsOldOwnership) {
+  SimDisk& disk = cluster.add_disk({.name = "vm", .limit = 500});
+  DiskClient destination(cluster.get_client_environment(), disk.get_history(),
+                         start_migration(cluster, "vm", 1), 0);
+  disk.start_workload({.write_share = 0.5, .range = {0, kMiB}});
+  cluster.run_for(1s);
+  fail_writes();
+  disk.stop_workloads();
+  cluster.run_for(1s);
+  disk.get_client().close();
+  {
+    const Workload workload(cluster.get_client_environment().process, destination,
+                            {.write_share = 0.5, .range = {0, kMiB}});
+    cluster.run_for(3s);
+    host.restart();
+    cluster.run_for(7s);
+  }
+  EXPECT_TRUE(destination.execute_request(RequestType::kRead, {0, kMiB}, 5s));
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -251,6 +251,7 @@ ClusterConfig parse_root(TableReader& root) {
   ClusterConfig config;
   config.is_test_cluster = root.get_boolean("test_cluster", false);
   config.is_data_plaintext = root.get_boolean("plaintext_data", false);
+  config.priority_dscp = static_cast<uint8_t>(root.get_integer("priority_dscp", 0, 0, 63));
   if (auto pool = root.find_table("pool")) {
     parse_pool(*pool, config);
   }

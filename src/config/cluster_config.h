@@ -59,6 +59,8 @@ struct ClusterConfig {
   /// Enables the fault controls.
   bool is_test_cluster = false;
   bool is_data_plaintext = false;
+  /// See `NetworkConfig`.
+  uint8_t priority_dscp = 0;
   PoolLayout layout;
   Duration read_lease = kReadLease;
   Duration scrub_period = 7 * 24h;

@@ -42,6 +42,13 @@ class OutgoingConnection final : public Connection {
     }
   }
 
+  void set_traffic_class(TrafficClass traffic_class) override {
+    traffic_class_ = traffic_class;
+    if (established_) {
+      established_->set_traffic_class(traffic_class);
+    }
+  }
+
   const Identity& get_peer() const override { return peer_; }
 
  private:
@@ -120,6 +127,7 @@ class OutgoingConnection final : public Connection {
     }
     established_ = context_.create_connection(std::move(*socket));
     established_->set_handler(*handler_);
+    established_->set_traffic_class(traffic_class_);
     established_->set_reading(is_reading_);
     early_queue_.transfer_to(*established_);
     handler_->handle_connected();
@@ -137,6 +145,7 @@ class OutgoingConnection final : public Connection {
   const Identity peer_;
   const bool is_encrypted_;
   ConnectionHandler* handler_ = nullptr;
+  TrafficClass traffic_class_ = TrafficClass::kDefault;
   bool is_reading_ = true;
   bool has_failed_ = false;
   int connect_error_number_ = ECONNREFUSED;

@@ -49,6 +49,13 @@ class FaultyConnection final : public Connection, private ConnectionHandler {
     }
   }
 
+  void set_traffic_class(TrafficClass traffic_class) override {
+    traffic_class_ = traffic_class;
+    if (inner_) {
+      inner_->set_traffic_class(traffic_class);
+    }
+  }
+
   const Identity& get_peer() const override { return options_.peer; }
 
   void update_fault() {
@@ -66,6 +73,7 @@ class FaultyConnection final : public Connection, private ConnectionHandler {
       if (!inner_) {
         inner_ = state_.network.connect(address_, options_);
         inner_->set_handler(*this);
+        inner_->set_traffic_class(traffic_class_);
       }
       held_queue_.transfer_to(*inner_);
     }
@@ -133,6 +141,7 @@ class FaultyConnection final : public Connection, private ConnectionHandler {
   std::optional<PathFault> fault_;
   SendQueue held_queue_;
   std::optional<Error> held_error_;
+  TrafficClass traffic_class_ = TrafficClass::kDefault;
   bool is_connect_held_ = false;
   bool is_connected_ = false;
   bool is_closed_ = false;

@@ -1,5 +1,6 @@
 #include "linux/socket_address.h"
 
+#include <linux/pkt_sched.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -79,6 +80,16 @@ FileDescriptor create_tcp_socket(const SocketAddress& address) {
     set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
   }
   return socket;
+}
+
+void set_dscp(int socket, uint8_t dscp) {
+  // The kernel owns the two low bits, for ECN. An IPv6 socket with an IPv4 peer uses IP_TOS.
+  const int traffic_class = dscp << 2;
+  setsockopt(socket, IPPROTO_IP, IP_TOS, &traffic_class, sizeof(traffic_class));
+  setsockopt(socket, IPPROTO_IPV6, IPV6_TCLASS, &traffic_class, sizeof(traffic_class));
+  // IP_TOS derives a priority from the obsolete TOS bits, which ranks AF41 as bulk traffic.
+  const int priority = dscp != 0 ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT;
+  setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &priority, sizeof(priority));
 }
 
 Error make_socket_error(int error_number, std::string_view action, std::string_view address) {

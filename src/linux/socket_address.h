@@ -32,6 +32,10 @@ std::string format_address(const SocketAddress& address);
 /// inherit. On failure the result is closed and `errno` is set.
 FileDescriptor create_tcp_socket(const SocketAddress& address);
 
+/// Sets the DSCP field of the packets that `socket` sends. Any value but 0 also puts them first in
+/// the local queueing discipline. Has no effect on a Unix socket.
+void set_dscp(int socket, uint8_t dscp);
+
 /// Like `make_system_error`, with the code `kConnectionRefused` or `kUnavailable`.
 Error make_socket_error(int error_number, std::string_view action, std::string_view address);
 

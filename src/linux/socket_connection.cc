@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 
 #include "linux/ring.h"
+#include "linux/socket_address.h"
 
 namespace flowdisk {
 namespace {
@@ -39,6 +40,14 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   void set_reading(bool is_enabled) {
     is_reading_ = is_enabled;
     schedule_receive();
+  }
+
+  void set_traffic_class(TrafficClass traffic_class, uint8_t priority_dscp) {
+    is_surplus_ = traffic_class == TrafficClass::kSurplus;
+    const uint8_t dscp = traffic_class == TrafficClass::kPriority ? priority_dscp : 0;
+    if (!is_closed_ && std::exchange(dscp_, dscp) != dscp) {
+      set_dscp(transport_->get_descriptor(), dscp);
+    }
   }
 
   template <typename Bytes>
@@ -132,7 +141,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   void schedule_receive() {
     if (is_readable_ && is_reading_ && !is_closed_ && receive_state_ == TransferState::kIdle) {
       receive_state_ = TransferState::kScheduled;
-      executor_.schedule_receive({shared_from_this(), &receiver_});
+      executor_.schedule_receive({shared_from_this(), &receiver_}, is_surplus_);
     }
   }
 
@@ -181,7 +190,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   void schedule_send() {
     if (send_state_ == TransferState::kIdle && !write_watch_.is_pending()) {
       send_state_ = TransferState::kScheduled;
-      executor_.schedule_send({shared_from_this(), &sender_});
+      executor_.schedule_send({shared_from_this(), &sender_}, is_surplus_);
     }
   }
 
@@ -240,6 +249,8 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   size_t transport_bytes_ = 0;
   TransferState receive_state_ = TransferState::kIdle;
   TransferState send_state_ = TransferState::kIdle;
+  uint8_t dscp_ = 0;
+  bool is_surplus_ = false;
   bool is_closed_ = false;
   bool is_reading_ = true;
   bool is_readable_ = false;
@@ -248,8 +259,11 @@ class Stream final : public std::enable_shared_from_this<Stream> {
 
 class SocketConnection final : public Connection {
  public:
-  SocketConnection(Ring& ring, TransferExecutor& executor, EstablishedSocket socket)
-      : peer_(socket.peer), stream_(std::make_shared<Stream>(ring, executor, std::move(socket))) {}
+  SocketConnection(Ring& ring, TransferExecutor& executor, EstablishedSocket socket,
+                   uint8_t priority_dscp)
+      : peer_(socket.peer),
+        priority_dscp_(priority_dscp),
+        stream_(std::make_shared<Stream>(ring, executor, std::move(socket))) {}
   ~SocketConnection() override { stream_->close(); }
 
   void set_handler(ConnectionHandler& handler) override { stream_->set_handler(handler); }
@@ -258,18 +272,24 @@ class SocketConnection final : public Connection {
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
   bool has_undelivered_bytes() const override { return stream_->has_undelivered_bytes(); }
   void set_reading(bool is_enabled) override { stream_->set_reading(is_enabled); }
+  void set_traffic_class(TrafficClass traffic_class) override {
+    stream_->set_traffic_class(traffic_class, priority_dscp_);
+  }
   const Identity& get_peer() const override { return peer_; }
 
  private:
   const Identity peer_;
+  const uint8_t priority_dscp_;
   const std::shared_ptr<Stream> stream_;
 };
 
 }  // namespace
 
 std::unique_ptr<Connection> create_socket_connection(LinuxLoop& loop, TransferExecutor& executor,
-                                                     EstablishedSocket socket) {
-  return std::make_unique<SocketConnection>(loop.get_ring(), executor, std::move(socket));
+                                                     EstablishedSocket socket,
+                                                     uint8_t priority_dscp) {
+  return std::make_unique<SocketConnection>(loop.get_ring(), executor, std::move(socket),
+                                            priority_dscp);
 }
 
 }  // namespace flowdisk

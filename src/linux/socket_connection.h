@@ -13,6 +13,7 @@ namespace flowdisk {
 
 /// `loop` and `executor` outlive the connection.
 std::unique_ptr<Connection> create_socket_connection(LinuxLoop& loop, TransferExecutor& executor,
-                                                     EstablishedSocket socket);
+                                                     EstablishedSocket socket,
+                                                     uint8_t priority_dscp);
 
 }  // namespace flowdisk

@@ -24,7 +24,8 @@ class SocketNetwork final : public Network {
                  {loop, *tls_, handshake_thread_, config_.handshake_timeout},
                  resolver_thread_,
                  [this](EstablishedSocket socket) {
-                   return create_socket_connection(context_.loop, executor_, std::move(socket));
+                   return create_socket_connection(context_.loop, executor_, std::move(socket),
+                                                   config_.priority_dscp);
                  }} {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& address, LinkKind kind,

@@ -28,6 +28,8 @@ struct NetworkConfig {
   /// False makes data links continue unencrypted after the TLS handshake, which still
   /// authenticates both ends. A connection whose ends differ in this setting fails.
   bool is_data_encrypted = true;
+  /// 0 to 63: marks the packets of `TrafficClass::kPriority`. 0 is the default class of IP.
+  uint8_t priority_dscp = 0;
   /// The permissions of Unix socket files.
   mode_t unix_socket_mode = 0600;
   /// Bounds the TLS handshake, from the moment that TCP is established.

@@ -19,44 +19,105 @@ TransferExecutor::~TransferExecutor() {
   }
 }
 
-void TransferExecutor::schedule_receive(std::shared_ptr<Transfer> transfer) {
-  if (receives_.empty()) {
+void TransferExecutor::schedule_receive(std::shared_ptr<Transfer> transfer, bool is_surplus) {
+  if (is_surplus) {
+    schedule_flush();
+  } else if (receives_.empty()) {
     loop_.add_receive_task(lifetime_.guard([this] { run_batch(receives_); }));
   }
-  receives_.push_back(std::move(transfer));
+  transfer->is_surplus_ = is_surplus;
+  (is_surplus ? surplus_receives_ : receives_).push_back(std::move(transfer));
 }
 
-void TransferExecutor::schedule_send(std::shared_ptr<Transfer> transfer) {
-  if (sends_.empty()) {
-    loop_.add_flush_task(lifetime_.guard([this] { run_batch(sends_); }));
+void TransferExecutor::schedule_send(std::shared_ptr<Transfer> transfer, bool is_surplus) {
+  schedule_flush();
+  transfer->is_surplus_ = is_surplus;
+  (is_surplus ? surplus_sends_ : sends_).push_back(std::move(transfer));
+}
+
+void TransferExecutor::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) {
+    loop_.add_flush_task(lifetime_.guard([this] { flush(); }));
   }
-  sends_.push_back(std::move(transfer));
+}
+
+void TransferExecutor::flush() {
+  is_flush_scheduled_ = false;
+  run_batch(sends_);
+  run_surplus_slice();
 }
 
 void TransferExecutor::run_batch(Batch& scheduled) {
   current_batch_.swap(scheduled);
-  Duration batch_duration{};
-  for (const auto& transfer : current_batch_) {
-    batch_duration += transfer->expected_duration_;
-  }
-  const bool is_overloaded = max_thread_count_ > 0 &&
-                             loop_.get_utilization() >= threshold_.utilization &&
-                             batch_duration >= threshold_.batch_duration;
+  const bool is_overloaded = is_loop_overloaded(current_batch_);
   for (auto& transfer : current_batch_) {
-    if (!transfer->prepare()) {
-      continue;
-    }
-    if (transfer->choose_offload(is_overloaded &&
-                                 transfer->expected_duration_ >= threshold_.transfer_duration)) {
-      offloaded_batch_.push_back(std::move(transfer));
+    start_transfer(std::move(transfer), is_overloaded);
+  }
+  current_batch_.clear();
+  offload_transfers();
+}
+
+void TransferExecutor::run_surplus_slice() {
+  if (round_.next_index == round_.transfers.size()) {
+    start_surplus_round();
+  }
+  const Time end_time = loop_.now() + kSurplusSlice;
+  const auto has_work = [this] {
+    return !surplus_results_.empty() || round_.next_index < round_.transfers.size();
+  };
+  for (bool has_time = true; has_time && has_work(); has_time = loop_.now() < end_time) {
+    if (surplus_results_.empty()) {
+      start_transfer(std::move(round_.transfers[round_.next_index++]), round_.is_loop_overloaded);
     } else {
-      run_transfer(*transfer, *buffers_, false);
+      const std::shared_ptr<Transfer> transfer = std::move(surplus_results_.front());
+      surplus_results_.pop_front();
       transfer->finish();
     }
   }
-  current_batch_.clear();
-  if (!offloaded_batch_.empty()) {
-    offload_transfers(offloaded_batch_);
+  offload_transfers();
+  if (has_work() || !surplus_receives_.empty() || !surplus_sends_.empty()) {
+    schedule_flush();
+  }
+}
+
+void TransferExecutor::start_surplus_round() {
+  round_.has_sends = surplus_receives_.empty() || (!round_.has_sends && !surplus_sends_.empty());
+  round_.transfers.clear();
+  round_.transfers.swap(round_.has_sends ? surplus_sends_ : surplus_receives_);
+  round_.next_index = 0;
+  round_.is_loop_overloaded = is_loop_overloaded(round_.transfers);
+}
+
+bool TransferExecutor::is_loop_overloaded(const Batch& transfers) const {
+  Duration batch_duration{};
+  for (const auto& transfer : transfers) {
+    batch_duration += transfer->expected_duration_;
+  }
+  return max_thread_count_ > 0 && loop_.get_utilization() >= threshold_.utilization &&
+         batch_duration >= threshold_.batch_duration;
+}
+
+void TransferExecutor::start_transfer(std::shared_ptr<Transfer> transfer, bool is_loop_overloaded) {
+  if (!transfer->prepare()) {
+    return;
+  }
+  if (transfer->choose_offload(is_loop_overloaded &&
+                               transfer->expected_duration_ >= threshold_.transfer_duration)) {
+    offloaded_batch_.push_back(std::move(transfer));
+  } else {
+    run_transfer(*transfer, *buffers_, false);
+    transfer->finish();
+  }
+}
+
+void TransferExecutor::finish_offloaded_transfers(Batch transfers) {
+  for (auto& transfer : transfers) {
+    if (transfer->is_surplus_) {
+      surplus_results_.push_back(std::move(transfer));
+      schedule_flush();
+    } else {
+      transfer->finish();
+    }
   }
 }
 
@@ -67,18 +128,22 @@ void TransferExecutor::run_transfer(Transfer& transfer, TransferBuffers& buffers
   transfer.expected_duration_ = std::chrono::steady_clock::now() - start;
 }
 
-void TransferExecutor::offload_transfers(Batch& transfers) {
+void TransferExecutor::offload_transfers() {
+  if (offloaded_batch_.empty()) {
+    return;
+  }
   std::unique_lock lock(mutex_);
-  for (auto& transfer : transfers) {
+  for (auto& transfer : offloaded_batch_) {
     queued_duration_ += transfer->expected_duration_;
-    queue_.push_back(std::move(transfer));
+    (transfer->is_surplus_ ? surplus_queue_ : queue_).push_back(std::move(transfer));
   }
   wake_thread_if_needed(lock);
-  transfers.clear();
+  offloaded_batch_.clear();
 }
 
 void TransferExecutor::wake_thread_if_needed(std::unique_lock<std::mutex>& lock) {
-  const bool is_needed = !queue_.empty() && running_thread_count_ < max_thread_count_ &&
+  const bool is_needed = !(queue_.empty() && surplus_queue_.empty()) &&
+                         running_thread_count_ < max_thread_count_ &&
                          queued_duration_ >= running_thread_count_ * threshold_.batch_duration / 2;
   const bool is_wake_needed = is_needed && running_thread_count_ < threads_.size();
   running_thread_count_ += is_needed;
@@ -94,7 +159,7 @@ void TransferExecutor::wake_thread_if_needed(std::unique_lock<std::mutex>& lock)
 
 TransferExecutor::Batch TransferExecutor::take_transfers() {
   std::unique_lock lock(mutex_);
-  while (queue_.empty() && !is_stopping_) {
+  while (queue_.empty() && surplus_queue_.empty() && !is_stopping_) {
     --running_thread_count_;
     wake_condition_.wait(lock, [this] { return pending_wake_count_ > 0 || is_stopping_; });
     --pending_wake_count_;
@@ -104,10 +169,11 @@ TransferExecutor::Batch TransferExecutor::take_transfers() {
     return transfers;
   }
   Duration duration{};
-  while (!queue_.empty() && duration <= threshold_.batch_duration / 2) {
-    duration += queue_.front()->expected_duration_;
-    transfers.push_back(std::move(queue_.front()));
-    queue_.pop_front();
+  Queue& queue = queue_.empty() ? surplus_queue_ : queue_;
+  while (!queue.empty() && duration <= threshold_.batch_duration / 2) {
+    duration += queue.front()->expected_duration_;
+    transfers.push_back(std::move(queue.front()));
+    queue.pop_front();
   }
   queued_duration_ -= duration;
   // Each thread wakes the next, so that the loop's thread pays for one wake-up per batch at most.
@@ -126,11 +192,9 @@ void TransferExecutor::run_thread() {
     for (const auto& transfer : transfers) {
       run_transfer(*transfer, *buffers, true);
     }
-    loop_.post([transfers = std::move(transfers)] {
-      for (const auto& transfer : transfers) {
-        transfer->finish();
-      }
-    });
+    loop_.post(lifetime_.guard([this, transfers = std::move(transfers)]() mutable {
+      finish_offloaded_transfers(std::move(transfers));
+    }));
   }
 }
 

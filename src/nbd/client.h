@@ -64,6 +64,11 @@ class Client final : private ConnectionHandler {
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return connection_ == nullptr && request_count_ == 0; }
   bool has_unread_replies() const { return connection_ && connection_->has_undelivered_bytes(); }
+  void set_traffic_class(TrafficClass traffic_class) {
+    if (connection_) {
+      connection_->set_traffic_class(traffic_class);
+    }
+  }
 
   /// `data` holds the consecutive pieces of a read.
   void send_success(const Request& request, std::span<Buffer> data);

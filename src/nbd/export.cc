@@ -38,8 +38,16 @@ void Export::add_connection(std::unique_ptr<Connection> connection) {
     }
     clients_.erase(evicted);
   }
+  connection->set_traffic_class(traffic_class_);
   clients_.push_back(std::make_unique<Client>(++last_client_id_, std::move(connection), context_));
   context_.backend.set_has_clients(true);
+}
+
+void Export::set_traffic_class(TrafficClass traffic_class) {
+  traffic_class_ = traffic_class;
+  for (const auto& client : clients_) {
+    client->set_traffic_class(traffic_class);
+  }
 }
 
 bool Export::has_unread_replies() const {

@@ -23,6 +23,8 @@ class Export {
   void add_connection(std::unique_ptr<Connection> connection);
   /// Open connections may use the new range, but NBD announces a size only in the handshake.
   void set_size(uint64_t size_bytes) { context_.description.size_bytes = size_bytes; }
+  /// Applies to the open connections and to later ones.
+  void set_traffic_class(TrafficClass traffic_class);
   size_t get_connection_count() const { return clients_.size(); }
   bool has_unread_replies() const;
 
@@ -31,6 +33,7 @@ class Export {
 
   Timer service_timer_;
   ExportContext context_;
+  TrafficClass traffic_class_ = TrafficClass::kDefault;
   uint64_t last_client_id_ = 0;
   std::vector<std::unique_ptr<Client>> clients_;
   std::unique_ptr<Listener> listener_;

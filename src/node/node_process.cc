@@ -62,6 +62,7 @@ class NodeProcess {
     }
     NetworkConfig network_config{.tls = credentials_.get_cluster_files(),
                                  .is_data_encrypted = !cluster_.is_data_plaintext,
+                                 .priority_dscp = cluster_.priority_dscp,
                                  .unix_socket_mode = self_.has_group_access ? 0660U : 0600U};
     if (self_.io_thread_count) {
       network_config.io_thread_count = *self_.io_thread_count;

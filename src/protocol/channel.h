@@ -29,6 +29,7 @@ class Channel final : private ConnectionHandler {
 
   /// Frames that were already received are still delivered after reading is disabled.
   void set_reading(bool is_enabled) { connection_->set_reading(is_enabled); }
+  void set_traffic_class(TrafficClass value) { connection_->set_traffic_class(value); }
   size_t get_queued_bytes() const { return connection_->get_queued_bytes(); }
   const Identity& get_peer() const { return connection_->get_peer(); }
 

@@ -60,6 +60,20 @@ class ConnectionHandler {
   virtual void handle_closed(const Error& error) = 0;
 };
 
+/// The rank of a connection's traffic in the event loop and in the network.
+enum class TrafficClass : uint8_t {
+  /// Each iteration of the loop receives and sends everything that is ready.
+  kDefault,
+  /// The same, and the packets carry the network's DSCP value.
+  kPriority,
+  /// Received and sent after the other classes and the due timers, for about `kSurplusSlice` in
+  /// each iteration. A timeout may therefore run while its reply waits in the socket.
+  kSurplus,
+};
+
+/// Ten times the cost of an iteration that polls. See journal/priority-connections.md.
+inline constexpr Duration kSurplusSlice = 200us;
+
 /// The destructor closes the connection and discards unsent bytes.
 class Connection {
  public:
@@ -78,6 +92,8 @@ class Connection {
   virtual bool has_undelivered_bytes() const { return get_queued_bytes() > 0; }
   /// While reading is disabled, `handle_data` is not called and the peer gets backpressure.
   virtual void set_reading(bool is_enabled) = 0;
+  /// Applies to this end only. Allowed at any time.
+  virtual void set_traffic_class(TrafficClass /*traffic_class*/) {}
   /// Valid for an accepted connection, and after `handle_connected`.
   virtual const Identity& get_peer() const = 0;
 };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "protocol/connection_class.h"
 #include "server/session_service.h"
 #include "server/sync_source.h"
 
@@ -119,6 +120,7 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     connection->send(MessageType::kClient, reply);
     return {};
   }
+  apply_connection_class(*connection->channel, message.ping().connection_class());
   return answer_client_message(context_, connection, message);
 }
 

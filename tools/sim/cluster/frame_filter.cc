@@ -44,6 +44,7 @@ class FilteredConnection final : public Connection, private ConnectionHandler {
   void send(Buffer buffer) override { connection_->send(std::move(buffer)); }
   size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
   void set_reading(bool is_enabled) override { connection_->set_reading(is_enabled); }
+  void set_traffic_class(TrafficClass value) override { connection_->set_traffic_class(value); }
   const Identity& get_peer() const override { return connection_->get_peer(); }
 
  private:

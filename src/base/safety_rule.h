@@ -56,9 +56,11 @@ enum class SafetyRule : uint8_t {
   kKeepLastCopy,
   /// A former member is not promoted while it holds an in-doubt write of a superseded session.
   kRefuseUnsafeMerge,
+  /// A lost write that is in doubt replaces no version that may be the acknowledged one.
+  kKeepIntactVersion,
 };
 
-inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kRefuseUnsafeMerge) + 1;
+inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kKeepIntactVersion) + 1;
 
 /// Bit `n` removes the rule with value `n`.
 inline thread_local uint64_t removed_safety_rules = 0;

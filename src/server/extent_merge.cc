@@ -51,6 +51,10 @@ bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const 
     return false;
   }
   for (const ByteRange range : ranges) {
+    if (extent.version == Version{}) {
+      store.erase(group, extent.disk, range);
+      continue;
+    }
     Extent part = extent;
     part.range = range;
     store.put(group, part,
@@ -92,7 +96,7 @@ bool is_valid_extent(const pb::Extent& message) {
   return is_valid_range({message.offset(), message.length()}) &&
          message.sequence() <= kMaxSequence &&
          message.kind() <= std::to_underlying(ExtentKind::kLost) &&
-         (message.kind() != std::to_underlying(ExtentKind::kData) ||
+         (message.kind() == std::to_underlying(ExtentKind::kZero) ||
           message.length() <= kMaxFragmentBytes);
 }
 

@@ -24,8 +24,8 @@ bool is_newer_extent(const Extent& incoming, const Extent& local);
 /// Returns the maximal parts of `range` whose stored extents satisfy `predicate`.
 RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range,
                         ExtentPredicate predicate);
-/// Stores `extent` over the stored extents that satisfy `should_replace`. Returns false, and
-/// changes nothing, if the store has no room.
+/// Stores `extent` over the stored extents that satisfy `should_replace`. An extent with the
+/// default version erases them. Returns false, and changes nothing, if the store has no room.
 bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const Buffer& data,
                   ExtentPredicate should_replace);
 

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "base/safety_rule.h"
-#include "server/extent_merge.h"
 
 namespace flowdisk {
 namespace {
@@ -116,10 +116,14 @@ bool GroupSync::compare_extent(const Extent& incoming) {
                         !is_unsafe_to_keep(local.version > incoming.version ? local : incoming));
         return should_replace(incoming, local);
       });
-  if (incoming.kind != ExtentKind::kData) {
-    const bool awaits_repair =
-        incoming.kind == ExtentKind::kLost && page_failure_count_ < kRepairAttemptCount;
-    if (!ranges.empty() && (awaits_repair || !copier_.store_extent(incoming, {}))) {
+  if (incoming.kind == ExtentKind::kLost && incoming.is_in_doubt && !ranges.empty() &&
+      is_enforced(SafetyRule::kKeepIntactVersion) && defer_lost_write(incoming, ranges)) {
+    return is_safe;
+  }
+  // A fetch of a lost extent makes the source read again after a media error.
+  if (incoming.kind == ExtentKind::kZero ||
+      (incoming.kind == ExtentKind::kLost && page_failure_count_ >= kRepairAttemptCount)) {
+    if (!ranges.empty() && !copier_.store_extent(incoming, {})) {
       has_page_failed_ = true;
     }
     return is_safe;
@@ -137,6 +141,35 @@ bool GroupSync::compare_extent(const Extent& incoming) {
   }
   callbacks_.on_progress(0, equal_bytes);
   return is_safe;
+}
+
+bool GroupSync::defer_lost_write(const Extent& incoming, const RangeList& ranges) {
+  // A full copy lacks a write only if it was never acknowledged. The range stays in doubt on the
+  // source, so its owner or the next one makes the copies equal.
+  if (is_full_copy(*context_.maps.find_own_member(plan_.source.group))) {
+    return true;
+  }
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const std::vector<ServerId> witnesses = list_witnesses(map, plan_.source);
+  if (witnesses.empty()) {
+    return false;
+  }
+  for (const ServerId witness : witnesses) {
+    if (!map.servers(witness).is_up()) {
+      if (!std::exchange(is_waiting_for_witness_, true)) {
+        spdlog::warn(
+            "group {} waits for server '{}' to return or be abandoned: it may hold the only intact "
+            "copy of disk {:x}, offset {}",
+            plan_.source.group, map.servers(witness).name(), incoming.disk, incoming.range.offset);
+      }
+      return true;
+    }
+  }
+  for (const ByteRange range : ranges) {
+    lost_writes_.push_back(incoming);
+    lost_writes_.back().range = range;
+  }
+  return true;
 }
 
 void GroupSync::continue_page() {
@@ -159,8 +192,20 @@ void GroupSync::continue_page() {
     });
   }
   if (outstanding_units_ == 0) {
-    finish_page();
+    resolve_lost_writes();
   }
+}
+
+void GroupSync::resolve_lost_writes() {
+  if (lost_writes_.empty()) {
+    return finish_page();
+  }
+  resolver_ = std::make_unique<LostWriteResolver>(
+      context_, links_, plan_.source, std::bind_front(&GroupSync::should_replace, this),
+      std::exchange(lost_writes_, {}), [this](bool is_resolved) {
+        has_page_failed_ |= !is_resolved;
+        finish_page();
+      });
 }
 
 void GroupSync::finish_page() {
@@ -170,7 +215,8 @@ void GroupSync::finish_page() {
   } else if (has_page_failed_) {
     scan_timer_.start_after(kPageRetryDelay);
   } else if (page_end_ == kLastExtentKey) {
-    context_.store.wait_until_durable(lifetime_.guard([this] { finish(true); }));
+    context_.store.wait_until_durable(
+        lifetime_.guard([this] { finish(!is_waiting_for_witness_); }));
   } else {
     page_start_ = page_end_;
     scan_timer_.start_soon();

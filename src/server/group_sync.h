@@ -7,6 +7,8 @@
 #include <deque>
 #include <memory>
 
+#include "server/extent_merge.h"
+#include "server/lost_write_resolver.h"
 #include "server/range_copier.h"
 
 namespace flowdisk {
@@ -56,7 +58,11 @@ class GroupSync {
   /// unsafe.
   bool compare_gap(ExtentKey start, ExtentKey end);
   bool compare_extent(const Extent& incoming);
+  /// Handles an in-doubt `kLost` extent that would replace `ranges`. Returns false if no other
+  /// server can hold a better version.
+  bool defer_lost_write(const Extent& incoming, const RangeList& ranges);
   void continue_page();
+  void resolve_lost_writes();
   void finish_page();
   void finish(bool is_complete);
 
@@ -73,6 +79,10 @@ class GroupSync {
   ExtentKey page_start_;
   ExtentKey page_end_;
   std::deque<DiskRange> missing_ranges_;
+  std::deque<Extent> lost_writes_;
+  std::unique_ptr<LostWriteResolver> resolver_;
+  /// A lost write needs a witness that is down. Everything else is still copied.
+  bool is_waiting_for_witness_ = false;
   uint64_t outstanding_units_ = 0;
   bool has_page_failed_ = false;
   int page_failure_count_ = 0;

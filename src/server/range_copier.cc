@@ -22,6 +22,18 @@ void encode_group_epoch(const CopySource& source, pb::GroupEpoch* message) {
   message->set_epoch(source.group_epoch);
 }
 
+pb::SyncRequest create_fetch_request(const CopySource& source, DiskId disk, ByteRange range) {
+  pb::SyncRequest request;
+  pb::FetchRequest& fetch = *request.mutable_fetch();
+  encode_group_epoch(source, fetch.mutable_group());
+  fetch.set_disk(disk);
+  fetch.set_offset(range.offset);
+  fetch.set_length(range.length);
+  fetch.set_is_urgent(source.is_urgent);
+  fetch.set_is_repair(source.is_repair);
+  return request;
+}
+
 RangeCopier::RangeCopier(const ServerContext& context, PeerLinks& links, CopySource source,
                          ReplacementRule should_replace)
     : context_(context),
@@ -30,14 +42,6 @@ RangeCopier::RangeCopier(const ServerContext& context, PeerLinks& links, CopySou
       should_replace_(std::move(should_replace)) {}
 
 void RangeCopier::copy_range(DiskId disk, ByteRange range, Callback<void(bool)> on_done) {
-  pb::SyncRequest request;
-  pb::FetchRequest& fetch = *request.mutable_fetch();
-  encode_group_epoch(source_, fetch.mutable_group());
-  fetch.set_disk(disk);
-  fetch.set_offset(range.offset);
-  fetch.set_length(range.length);
-  fetch.set_is_urgent(source_.is_urgent);
-  fetch.set_is_repair(source_.is_repair);
   auto on_reply = [this, disk, range, on_done = std::move(on_done)](pb::SyncReply reply,
                                                                     Buffer data) mutable {
     if (reply.status() != pb::SyncReply::OK) {
@@ -56,7 +60,7 @@ void RangeCopier::copy_range(DiskId disk, ByteRange range, Callback<void(bool)> 
         std::make_unique<CallbackJob<bool>>(lifetime_.get_token(), std::move(store),
                                             std::move(on_done)));
   };
-  links_.send_sync_request(source_.server, std::move(request),
+  links_.send_sync_request(source_.server, create_fetch_request(source_, disk, range),
                            lifetime_.guard(std::move(on_reply)));
 }
 

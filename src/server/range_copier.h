@@ -18,6 +18,7 @@ struct CopySource {
 };
 
 void encode_group_epoch(const CopySource& source, pb::GroupEpoch* message);
+pb::SyncRequest create_fetch_request(const CopySource& source, DiskId disk, ByteRange range);
 
 /// The destructor cancels the incomplete copies.
 class RangeCopier {
@@ -31,7 +32,8 @@ class RangeCopier {
   /// `range` has at most `kMaxFragmentBytes`. `on_done` gets true once the copy is durable, and may
   /// destroy the copier.
   void copy_range(DiskId disk, ByteRange range, Callback<void(bool)> on_done);
-  /// Applies one of the source's extents. Returns false if the store has no room.
+  /// Applies one of the source's extents; one with the default version erases. Returns false if the
+  /// store has no room.
   bool store_extent(Extent extent, const Buffer& data);
   /// Returns false if data in `range` would take space that the hosts' writes need.
   bool has_room(DiskId disk, ByteRange range) const;

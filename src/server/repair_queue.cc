@@ -1,6 +1,7 @@
 #include "server/repair_queue.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "server/extent_merge.h"
 
@@ -11,6 +12,7 @@ constexpr size_t kMaxQueuedCount = 4096;
 constexpr int kMaxRunningCount = 8;
 constexpr Duration kRetryDelayPerRound = 50ms;
 constexpr Duration kMaxRetryDelay = 5s;
+constexpr Duration kCollectInterval = 1s;
 
 /// Any server may be the source, because one version has the same contents everywhere.
 bool is_intact_copy(const Extent& incoming, const Extent& local) {
@@ -41,6 +43,22 @@ RangeList list_lost_ranges(const BlockStore& store, GroupId group, DiskId disk, 
 
 }  // namespace
 
+RepairQueue::RepairQueue(const ServerContext& context, PeerLinks& links)
+    : context_(context), links_(links) {
+  collect_timer_.start_soon();
+}
+
+void RepairQueue::collect_lost_ranges() {
+  while (repairs_.size() < kMaxQueuedCount) {
+    const std::optional<StoredRange> lost = context_.store.take_lost_range();
+    if (!lost) {
+      break;
+    }
+    add_range(lost->group, lost->disk, lost->range);
+  }
+  collect_timer_.start_after(kCollectInterval);
+}
+
 void RepairQueue::add_range(GroupId group, DiskId disk, ByteRange range) {
   if (repairs_.size() < kMaxQueuedCount) {
     repairs_[{group, disk, range}].retry_time = {};
@@ -64,7 +82,7 @@ void RepairQueue::start_repairs() {
   }
 }
 
-bool RepairQueue::start_repair(const Location& location, Repair& repair) {
+bool RepairQueue::start_repair(const StoredRange& location, Repair& repair) {
   const auto [group, disk, range] = location;
   const RangeList lost_ranges = list_lost_ranges(context_.store, group, disk, range);
   if (lost_ranges.empty()) {

@@ -39,8 +39,8 @@ void ServerServices::handle_map(bool has_server_changed) {
 }
 
 void ServerServices::handle_corruption(GroupId group, DiskId disk, ByteRange range) {
-  spdlog::error("checksum mismatch in group {}, disk {:x}, offset {}, length {}", group, disk,
-                range.offset, range.length);
+  spdlog::error("corrupt or unreadable data in group {}, disk {:x}, offset {}, length {}", group,
+                disk, range.offset, range.length);
   ++corrupt_extent_count_;
   repairs_.add_range(group, disk, range);
 }

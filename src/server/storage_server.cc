@@ -1,6 +1,7 @@
 #include "server/storage_server.h"
 
 #include "server/server_services.h"
+#include "server/store_opener.h"
 
 namespace flowdisk {
 namespace {
@@ -17,15 +18,10 @@ class StagedStorageServer final : public StorageServer {
         config_(std::move(config)),
         on_fatal_error_(std::move(on_fatal_error)) {
     FLOWDISK_CHECK(config_.read_lease <= kReadLease);
-    BlockStore::Observer observer;
-    observer.on_failure = lifetime_.guard([this](const Error& error) { fail(error); });
-    observer.on_corruption = lifetime_.guard([this](GroupId group, DiskId disk, ByteRange range) {
-      if (services_) {
-        services_->handle_corruption(group, disk, range);
-      }
-    });
-    open_block_store(loop, storage, std::move(observer),
-                     lifetime_.guard(std::bind_front(&StagedStorageServer::handle_store, this)));
+    opener_.emplace(loop, storage, metadata, config_.name,
+                    StoreOpener::Callbacks{
+                        .create_observer = [this] { return create_observer(); },
+                        .on_open = std::bind_front(&StagedStorageServer::handle_store, this)});
   }
 
   bool is_serving() const override { return services_ && maps_->is_up(); }
@@ -39,6 +35,15 @@ class StagedStorageServer final : public StorageServer {
   }
 
  private:
+  BlockStore::Observer create_observer() {
+    return {.on_failure = lifetime_.guard([this](const Error& error) { fail(error); }),
+            .on_corruption = lifetime_.guard([this](GroupId group, DiskId disk, ByteRange range) {
+              if (services_) {
+                services_->handle_corruption(group, disk, range);
+              }
+            })};
+  }
+
   void handle_store(Result<std::unique_ptr<BlockStore>> store) {
     if (!store) {
       fail(store.error());
@@ -102,6 +107,7 @@ class StagedStorageServer final : public StorageServer {
   double model_speed_ = 1;
   uint64_t recovered_position_ = 0;
   bool is_measured_ = false;
+  std::optional<StoreOpener> opener_;
   std::unique_ptr<BlockStore> store_;
   std::unique_ptr<DeviceQueue> device_;
   std::optional<AccessControl> access_;

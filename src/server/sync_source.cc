@@ -87,6 +87,7 @@ void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
     on_done({std::move(reply)});
     return;
   }
+  reply.set_map_epoch(context.maps.is_up() ? context.maps.get_map().epoch() : 0);
   const GroupId group = request.group().group();
   const ByteRange range{request.offset(), request.length()};
   context.store.visit_extents(group, {request.disk(), range.offset}, {request.disk(), range.end()},
@@ -98,6 +99,12 @@ void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
       group, request.disk(), range,
       [reply = std::move(reply), on_done = std::move(on_done)](const Result<Buffer>& data) mutable {
         reply.set_status(data ? pb::SyncReply::OK : pb::SyncReply::CORRUPT);
+        // A block that was listed as lost after a media error may have become readable.
+        for (pb::Extent& extent : *reply.mutable_extents()) {
+          if (data && extent.kind() == std::to_underlying(ExtentKind::kLost)) {
+            extent.set_kind(std::to_underlying(ExtentKind::kData));
+          }
+        }
         on_done({std::move(reply), data.value_or(Buffer())});
       });
 }

@@ -1,5 +1,7 @@
 #include "store/block_io.h"
 
+#include <ranges>
+
 #include "base/checksum.h"
 
 namespace flowdisk::store {
@@ -60,6 +62,7 @@ void BlockIo::write(const IndexedEntry& target, const Buffer& data, Placement pl
     const size_t block_bytes = std::min(data.size() - offset, max_sectors * kSectorBytes);
     entry.set_block(log_.append_block(data.slice(offset, block_bytes), placement),
                     data.span().subspan(offset, block_bytes));
+    unreadable_blocks_.erase(entry.get_block().offset);
     entries.push_back(entry);
   }
   write_entries(target, entries);
@@ -105,35 +108,44 @@ void BlockIo::start_read(const std::shared_ptr<Read>& read) {
   for (BlockBatch::Run& run : read->batch.runs_) {
     run.buffer = Buffer::allocate(run.device_range.length, kStorageAlignment);
     storage_.read(run.device_range.offset, run.buffer,
-                  lifetime_.guard([this, read](Result<> result) {
-                    if (!result) {
-                      read->result = std::move(result);
-                    }
-                    if (--read->pending_count == 0) {
-                      finish_read(*read);
+                  lifetime_.guard([this, read, &run](const Result<>& result) {
+                    if (result) {
+                      finish_run(*read);
+                    } else {
+                      salvage_run(read, run);
                     }
                   }));
   }
 }
 
-void BlockIo::finish_read(Read& read) {
-  std::vector<IndexedEntry> lost_entries;
+void BlockIo::salvage_run(const std::shared_ptr<Read>& read, BlockBatch::Run& run) {
+  salvage_read(storage_, run.device_range.offset, run.buffer,
+               lifetime_.guard([this, read, &run](Result<UnreadablePages> pages) {
+                 if (pages) {
+                   run.unreadable_pages = std::move(*pages);
+                 } else {
+                   read->result = std::unexpected(std::move(pages.error()));
+                 }
+                 finish_run(*read);
+               }));
+}
+
+void BlockIo::finish_run(Read& read) {
+  if (--read.pending_count > 0) {
+    return;
+  }
+  std::vector<IndexedEntry> damaged_entries;
   if (read.result) {
     for (BlockBatch::Part& part : read.batch.parts_) {
-      const Entry& entry = part.source.entry;
-      part.is_intact = compute_crc32c(read.batch.slice_run(part, entry.get_block()).span()) ==
-                       entry.get_checksum();
-      if (!part.is_intact) {
-        mark_lost(part.source, lost_entries);
-      }
+      verify_part(read.batch, part, damaged_entries);
     }
   } else {
     log_.fail(read.result.error());
   }
   const std::weak_ptr<void> token = lifetime_.get_token();
-  for (const IndexedEntry& lost : lost_entries) {
+  for (const IndexedEntry& damaged : damaged_entries) {
     if (!token.expired() && on_corruption_) {
-      on_corruption_(lost.group, lost.disk, lost.entry.get_range());
+      on_corruption_(damaged.group, damaged.disk, damaged.entry.get_range());
     }
   }
   if (token.expired()) {
@@ -145,13 +157,42 @@ void BlockIo::finish_read(Read& read) {
   read.on_done(std::move(read.result), read.batch);
 }
 
-void BlockIo::mark_lost(const IndexedEntry& source, std::vector<IndexedEntry>& lost_entries) {
+void BlockIo::verify_part(const BlockBatch& batch, BlockBatch::Part& part,
+                          std::vector<IndexedEntry>& damaged_entries) {
+  const ByteRange block = part.source.entry.get_block();
+  if (has_unreadable_page(batch.runs_[part.run_index].unreadable_pages, block)) {
+    if (unreadable_blocks_.try_emplace(block.offset, part.source).second) {
+      std::ranges::copy(find_all_references(part.source), std::back_inserter(damaged_entries));
+    }
+    return;
+  }
+  unreadable_blocks_.erase(block.offset);
+  part.is_intact =
+      compute_crc32c(batch.slice_run(part, block).span()) == part.source.entry.get_checksum();
+  if (!part.is_intact) {
+    std::ranges::copy(find_all_references(part.source), std::back_inserter(damaged_entries));
+    mark_lost(part.source);
+  }
+}
+
+std::vector<IndexedEntry> BlockIo::list_unreadable_blocks() {
+  absl::erase_if(unreadable_blocks_,
+                 [this](const auto& block) { return find_all_references(block.second).empty(); });
+  const auto sources = std::views::values(unreadable_blocks_);
+  return {sources.begin(), sources.end()};
+}
+
+void BlockIo::mark_lost(const IndexedEntry& source) {
+  for (const IndexedEntry& reference : find_all_references(source)) {
+    write_marker(reference, EntryKind::kLost, reference.entry.get_sector_count());
+  }
+}
+
+absl::InlinedVector<IndexedEntry, 2> BlockIo::find_all_references(
+    const IndexedEntry& source) const {
   const uint64_t sector = source.entry.sector;
   const uint64_t begin = sector - std::min<uint64_t>(sector, source.entry.skipped_sectors);
-  for (const IndexedEntry& reference : find_references(source, begin, begin + kMaxBlockSectors)) {
-    write_marker(reference, EntryKind::kLost, reference.entry.get_sector_count());
-    lost_entries.push_back(reference);
-  }
+  return find_references(source, begin, begin + kMaxBlockSectors);
 }
 
 absl::InlinedVector<IndexedEntry, 2> BlockIo::find_references(const IndexedEntry& source,

@@ -1,6 +1,7 @@
 // Moves checksummed blocks between the index and the device.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
@@ -8,6 +9,7 @@
 #include "base/lifetime.h"
 #include "store/block_store.h"
 #include "store/commit_log.h"
+#include "store/salvage_read.h"
 #include "store/store_state.h"
 
 namespace flowdisk::store {
@@ -37,6 +39,7 @@ class BlockBatch {
   struct Run {
     ByteRange device_range;
     Buffer buffer;
+    UnreadablePages unreadable_pages;
   };
 
   Buffer slice_run(const Part& part, ByteRange device_range) const;
@@ -60,13 +63,25 @@ class BlockIo {
   void write_marker(const IndexedEntry& target, EntryKind kind, uint64_t sector_count);
 
   /// Reads and verifies `batch`, which is not empty, once its blocks and commit `sequence` are
-  /// durable. Turns the entries of corrupt blocks into `kLost`. The blocks' segments are not reused
-  /// before `on_done` starts, so an entry with the same device offset then has the same block.
+  /// durable. Turns the entries of blocks that fail their checksum into `kLost`. The blocks'
+  /// segments are not reused before `on_done` starts, so an entry with the same device offset then
+  /// has the same block. Fails only if the whole device has failed.
   void read(BlockBatch batch, uint64_t sequence, ReadCallback on_done);
 
   /// Returns the entries that now refer to the block of `source`, in sectors [`begin`, `end`).
   absl::InlinedVector<IndexedEntry, 2> find_references(const IndexedEntry& source, uint64_t begin,
                                                        uint64_t end) const;
+
+  /// Returns true if the last read of `entry`'s block met a media error. The entry stays in the
+  /// index, because the error may be transient and the block may be the last copy.
+  bool is_unreadable(const Entry& entry) const {
+    return !unreadable_blocks_.empty() && entry.has_data() &&
+           unreadable_blocks_.contains(entry.get_block().offset);
+  }
+  /// Returns one entry of each unreadable block that is still referenced, in no particular order.
+  std::vector<IndexedEntry> list_unreadable_blocks();
+  /// Turns the entries that refer to the block of `source` into `kLost`.
+  void mark_lost(const IndexedEntry& source);
 
  private:
   struct Read {
@@ -77,8 +92,12 @@ class BlockIo {
   };
 
   void start_read(const std::shared_ptr<Read>& read);
-  void finish_read(Read& read);
-  void mark_lost(const IndexedEntry& source, std::vector<IndexedEntry>& lost_entries);
+  void salvage_run(const std::shared_ptr<Read>& read, BlockBatch::Run& run);
+  void finish_run(Read& read);
+  /// Sets `part.is_intact`. Appends the entries that this read found damaged to `damaged_entries`.
+  void verify_part(const BlockBatch& batch, BlockBatch::Part& part,
+                   std::vector<IndexedEntry>& damaged_entries);
+  absl::InlinedVector<IndexedEntry, 2> find_all_references(const IndexedEntry& source) const;
   void write_entries(const IndexedEntry& target, std::span<const Entry> entries);
   SegmentId get_segment(const BlockBatch::Part& part) const;
 
@@ -86,6 +105,8 @@ class BlockIo {
   StoreState& state_;
   CommitLog& log_;
   Callback<void(GroupId, DiskId, ByteRange)> on_corruption_;
+  /// By device offset. Not stored: the next read after a restart finds them again.
+  absl::flat_hash_map<uint64_t, IndexedEntry> unreadable_blocks_;
   Lifetime lifetime_;
 };
 

@@ -142,7 +142,9 @@ class LogStructuredStore final : public BlockStore {
     state_->get_index().visit(
         to_index_key(group, start), to_index_key(group, end), [&](const IndexedEntry& visited) {
           const Extent extent{visited.disk, visited.entry.get_range(), visited.get_version(),
-                              static_cast<ExtentKind>(visited.entry.kind),
+                              block_io_.is_unreadable(visited.entry)
+                                  ? ExtentKind::kLost
+                                  : static_cast<ExtentKind>(visited.entry.kind),
                               visited.entry.is_in_doubt != 0};
           if (pending && can_merge(*pending, extent)) {
             pending->range.length += extent.range.length;
@@ -156,6 +158,12 @@ class LogStructuredStore final : public BlockStore {
     if (pending) {
       visitor(*pending);
     }
+  }
+
+  std::optional<StoredRange> take_lost_range() override {
+    const std::optional<IndexedEntry> lost = state_->take_lost_entry();
+    return lost ? std::optional(StoredRange{lost->group, lost->disk, lost->entry.get_range()})
+                : std::nullopt;
   }
 
   uint64_t get_group_bytes(GroupId group) const override {
@@ -203,9 +211,20 @@ class LogStructuredStore final : public BlockStore {
     const SegmentTable& segments = state_->get_segments();
     const Geometry& geometry = segments.get_geometry();
     const uint64_t unit_count = geometry.get_start(segments.get_high_water_mark() - 1) / kUnitBytes;
-    storage_.read(geometry.get_start(1) + random % unit_count * kUnitBytes,
-                  Buffer::allocate(kUnitBytes, kStorageAlignment),
-                  create_probe_callback(std::move(on_done)));
+    const uint64_t offset = geometry.get_start(1) + random % unit_count * kUnitBytes;
+    const Buffer unit = Buffer::allocate(kUnitBytes, kStorageAlignment);
+    auto on_read = [this, offset, unit, finish = create_probe_callback(std::move(on_done))](
+                       const Result<>& result) mutable {
+      if (result) {
+        return finish({});
+      }
+      // The scrub repairs a media error, if the unit holds live data.
+      salvage_read(storage_, offset, unit,
+                   [finish = std::move(finish)](const Result<UnreadablePages>& pages) mutable {
+                     finish(pages ? Result<>() : std::unexpected(pages.error()));
+                   });
+    };
+    storage_.read(offset, unit, lifetime_.guard(std::move(on_read)));
   }
 
   void probe_write(uint64_t random, uint32_t unit_count, Task on_done) override {
@@ -233,7 +252,7 @@ class LogStructuredStore final : public BlockStore {
 
   static Result<Buffer> make_lost_error(GroupId group, DiskId disk, ByteRange range) {
     return make_error(ErrorCode::kCorrupt,
-                      "data failed its checksum: group {}, disk {:016x}, offset {}, length {}",
+                      "data is corrupt or unreadable: group {}, disk {:016x}, offset {}, length {}",
                       group, disk, range.offset, range.length);
   }
 
@@ -274,9 +293,10 @@ class LogStructuredStore final : public BlockStore {
 }  // namespace store
 
 void open_block_store(EventLoop& loop, Storage& storage, BlockStore::Observer observer,
-                      Callback<void(Result<std::unique_ptr<BlockStore>>)> on_open) {
+                      Callback<void(Result<std::unique_ptr<BlockStore>>)> on_open,
+                      OpenPolicy policy) {
   store::recover_store(
-      loop, storage,
+      loop, storage, std::move(policy),
       [&loop, &storage, observer = std::move(observer),
        on_open = std::move(on_open)](Result<store::RecoveredStore> recovered) mutable {
         if (!recovered) {

@@ -2,8 +2,9 @@
 // unconditionally and in call order.
 //
 // A mutation is visible to every later call at once, and becomes durable in call order: a crash
-// keeps a prefix of the mutations. No callback runs inside a call. After a storage error the store
-// calls `on_failure` once and completes no further write.
+// keeps a prefix of the mutations. No callback runs inside a call. After a failed write, or a
+// failed read that is not a media error, the store calls `on_failure` once and completes no further
+// write.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -25,7 +26,7 @@ enum class ExtentKind : uint8_t {
   kData,
   /// A tombstone. It reads as zeros and is kept until it is overwritten, erased or dropped.
   kZero,
-  /// The data of this version failed its checksum. Reads fail.
+  /// The data of this version failed its checksum, or the device cannot read it. Reads fail.
   kLost,
 };
 
@@ -50,6 +51,14 @@ struct Extent {
 struct GroupRange {
   GroupId group = 0;
   ByteRange range;
+};
+
+struct StoredRange {
+  GroupId group = 0;
+  DiskId disk = 0;
+  ByteRange range;
+
+  auto operator<=>(const StoredRange&) const = default;
 };
 
 struct SpaceUsage {
@@ -84,7 +93,8 @@ class BlockStore {
  public:
   struct Observer {
     Callback<void(const Error&)> on_failure;
-    /// A read or compaction found a checksum mismatch, and the range is now `kLost`.
+    /// A read or compaction met a checksum mismatch or a media error, and the range is now
+    /// `kLost`. After a media error, a later read that succeeds makes it `kData` again.
     Callback<void(GroupId, DiskId, ByteRange)> on_corruption;
   };
 
@@ -122,6 +132,9 @@ class BlockStore {
   /// `visitor` returns false. `visitor` must not mutate the store.
   virtual void visit_extents(GroupId group, ExtentKey start, ExtentKey end,
                              absl::FunctionRef<bool(const Extent&)> visitor) const = 0;
+  /// Returns each range once that was stored as `kLost`, before a restart too. It may have been
+  /// replaced since.
+  virtual std::optional<StoredRange> take_lost_range() = 0;
   /// Returns the bytes of `kData` extents in `group`.
   virtual uint64_t get_group_bytes(GroupId group) const = 0;
 
@@ -150,10 +163,23 @@ class BlockStore {
   virtual void probe_write(uint64_t random, uint32_t unit_count, Task on_done) = 0;
 };
 
+/// Optional decisions that recovery asks for before its first write to an existing store.
+struct OpenPolicy {
+  /// An error refuses the store.
+  Callback<Result<>(uint64_t store_id, const std::string& label)> check_store;
+  /// `damage` to the log has made the store unusable. Success formats the storage, and an error
+  /// refuses it.
+  Callback<Result<>(uint64_t store_id, const Error& damage)> permit_format;
+  /// The log ends at an unreadable page, which a power loss can leave. Success erases the commit
+  /// that the page may belong to.
+  Callback<Result<>(uint64_t store_id, const Error& damage)> permit_truncation;
+};
+
 /// Recovers the store on `storage`, or formats `storage` if it is blank. Refuses storage that holds
 /// anything else. Fails with `ErrorCode::kCorrupt` if metadata in the log is corrupt. The smallest
 /// supported size is 16 MiB. `loop` and `storage` outlive the store.
 void open_block_store(EventLoop& loop, Storage& storage, BlockStore::Observer observer,
-                      Callback<void(Result<std::unique_ptr<BlockStore>>)> on_open);
+                      Callback<void(Result<std::unique_ptr<BlockStore>>)> on_open,
+                      OpenPolicy policy = {});
 
 }  // namespace flowdisk

@@ -15,7 +15,7 @@ constexpr uint64_t kMaxStepBytes = 256 * kKiB;
 
 }  // namespace
 
-bool Compactor::start_round(uint64_t max_live_bytes, Placement placement) {
+bool Compactor::start_round(uint64_t max_live_bytes, Placement placement, bool is_space_low) {
   placement_ = placement;
   // A victim must not gain entries after the scan.
   log_.release_allocation_segment();
@@ -30,6 +30,15 @@ bool Compactor::start_round(uint64_t max_live_bytes, Placement placement) {
     if (!is_in_log[segment] && live_bytes > 0 && live_bytes <= max_live_bytes) {
       choices.emplace_back(live_bytes, segment);
     }
+  }
+  std::vector<bool> is_damaged(is_in_log.size());
+  for (const IndexedEntry& block : block_io_.list_unreadable_blocks()) {
+    is_damaged[segments.get_geometry().get_segment(block.entry.get_data_offset())] = true;
+  }
+  const auto is_damaged_choice = [&](const auto& choice) { return is_damaged[choice.second]; };
+  discards_unreadable_blocks_ = is_space_low && std::ranges::all_of(choices, is_damaged_choice);
+  if (!discards_unreadable_blocks_) {
+    std::erase_if(choices, is_damaged_choice);
   }
   const size_t victim_count =
       std::min(choices.size(),
@@ -127,6 +136,9 @@ uint64_t Compactor::move_blocks(const BlockBatch& batch) {
   std::vector<std::pair<IndexedEntry, Buffer>> moves;
   for (const BlockBatch::Part& part : batch.get_parts()) {
     if (!part.is_intact) {
+      if (discards_unreadable_blocks_) {
+        block_io_.mark_lost(part.source);
+      }
       continue;
     }
     const Entry& entry = part.source.entry;

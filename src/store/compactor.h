@@ -19,8 +19,9 @@ class Compactor {
       : state_(state), log_(log), block_io_(block_io) {}
 
   /// Starts a round over segments with at most `max_live_bytes`. Returns false if there is none.
-  /// Requires `!is_active()`.
-  bool start_round(uint64_t max_live_bytes, Placement placement);
+  /// Requires `!is_active()`. An unreadable block keeps its segment until it is repaired, unless
+  /// `is_space_low` and no other victim exists: then the round gives the block up.
+  bool start_round(uint64_t max_live_bytes, Placement placement, bool is_space_low);
   bool is_active() const { return !victims_.empty() || read_count_ > 0; }
   bool can_step() const { return !victims_.empty() && read_count_ < kMaxReadCount; }
   void run_step(Callback<void(MaintenanceCost)> on_done);
@@ -56,6 +57,7 @@ class Compactor {
   std::vector<Victim*> victims_by_segment_;
   IndexKey next_key_;
   Placement placement_ = Placement::kInline;
+  bool discards_unreadable_blocks_ = false;
   size_t read_count_ = 0;
 };
 

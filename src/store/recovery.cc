@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "store/replay_batch.h"
+#include "store/salvage_read.h"
 
 namespace flowdisk::store {
 namespace {
@@ -13,8 +14,9 @@ constexpr size_t kMaxRunningCheckCount = 64;
 /// Pending storage operations own the recovery.
 class Recovery : public std::enable_shared_from_this<Recovery> {
  public:
-  Recovery(EventLoop& loop, Storage& storage, Callback<void(Result<RecoveredStore>)> on_done)
-      : loop_(loop), storage_(storage), on_done_(std::move(on_done)) {}
+  Recovery(EventLoop& loop, Storage& storage, OpenPolicy policy,
+           Callback<void(Result<RecoveredStore>)> on_done)
+      : loop_(loop), storage_(storage), policy_(std::move(policy)), on_done_(std::move(on_done)) {}
 
   void start() {
     // What a crashed process wrote may be readable without being durable.
@@ -38,7 +40,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   };
   struct Check {
     ByteRange device_range;
-    Callback<Result<>(ByteSpan)> inspect;
+    Callback<void(ByteSpan)> inspect;
   };
 
   CompletionCallback continue_with(Step step) {
@@ -55,19 +57,66 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   void read_window(ByteRange range, Step step) {
     window_range_ = range;
     window_ = Buffer::allocate(range.length, kStorageAlignment);
-    storage_.read(range.offset, window_, continue_with(std::move(step)));
+    read_pages(range.offset, window_, std::move(step));
+  }
+
+  /// An unreadable page reads as zeros, so it fails the same checks as a corrupt one.
+  void read_pages(uint64_t offset, const Buffer& pages, Step step) {
+    auto on_read = [this, offset, pages,
+                    resume = continue_with(std::move(step))](const Result<>& result) mutable {
+      if (result) {
+        return resume({});
+      }
+      salvage_read(storage_, offset, pages,
+                   [this, resume = std::move(resume)](Result<UnreadablePages> found) mutable {
+                     if (!found) {
+                       return resume(std::unexpected(std::move(found.error())));
+                     }
+                     std::ranges::copy(*found, std::back_inserter(unreadable_pages_));
+                     std::ranges::sort(unreadable_pages_);
+                     resume({});
+                   });
+    };
+    storage_.read(offset, pages, std::move(on_read));
+  }
+
+  void format_storage() {
+    const Geometry geometry = choose_geometry(storage_.get_size());
+    adopt_superblock({.store_id = loop_.generate_random() | 1,
+                      .salt = loop_.generate_random() | 1,
+                      .geometry = geometry,
+                      .replay_start = {1, geometry.get_start(1)}});
+    repair_superblocks(0);
+  }
+
+  /// Ends a recovery that has found `damage_`. The new salt invalidates every old commit.
+  Result<> replace_damaged_store() {
+    if (!policy_.permit_format) {
+      return std::unexpected(*damage_);
+    }
+    FLOWDISK_RETURN_IF_ERROR(policy_.permit_format(log_.superblock.store_id, *damage_));
+    format_storage();
+    return {};
+  }
+
+  /// Records that commit `position` has lost its contents. The first damage is reported.
+  void record_damage(LogPosition position, std::string_view detail) {
+    damage_ = damage_.value_or(Error{
+        ErrorCode::kCorrupt, fmt::format("commit {} at offset {} is corrupt or unreadable: {}",
+                                         position.sequence, position.offset, detail)});
   }
 
   Result<> load_superblock() {
     if (std::ranges::all_of(window_.span(), [](std::byte value) { return value == std::byte{}; })) {
-      const Geometry geometry = choose_geometry(storage_.get_size());
-      adopt_superblock({.store_id = loop_.generate_random() | 1,
-                        .salt = loop_.generate_random() | 1,
-                        .geometry = geometry,
-                        .replay_start = {1, geometry.get_start(1)}});
-      repair_superblocks(0);
+      if (!unreadable_pages_.empty()) {
+        return make_error(ErrorCode::kIo,
+                          "the page at offset {} is unreadable, and no superblock is readable",
+                          unreadable_pages_.front());
+      }
+      format_storage();
       return {};
     }
+    superblock_pages_ = window_;
     // Slot 0 is written first, so it is never older than slot 1.
     Result<Superblock> superblock = decode_superblock(window_.span());
     if (!superblock) {
@@ -88,11 +137,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   void adopt_superblock(const Superblock& superblock) {
-    superblock_pages_ = window_;
     geometry_ = superblock.geometry;
     state_ = std::make_unique<StoreState>(geometry_);
     batch_.emplace(*state_);
-    log_.superblock = superblock;
+    log_ = {.superblock = superblock};
     advance_tail(superblock.replay_start);
     cursor_ = superblock.replay_start;
   }
@@ -121,6 +169,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   /// A commit is applied once the header of its successor proves that it was durable.
   Result<> replay_window() {
+    if (damage_) {
+      return replace_damaged_store();
+    }
     std::vector<Commit> durable_commits;
     bool has_ended = false;
     while (!has_ended && window_range_.overlaps({cursor_.offset, 1})) {
@@ -141,9 +192,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       read_log();
     }
     for (const Commit& commit : durable_commits) {
-      if (Result<> result = apply_commit(commit); !result) {
-        return result;
-      }
+      FLOWDISK_RETURN_IF_ERROR(apply_commit(commit));
     }
     return has_ended ? verify_last_commit() : Result<>();
   }
@@ -152,15 +201,17 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const LogPosition position = commit.header.position;
     const bool is_state_complete = position.sequence > log_.superblock.checkpoint_end_sequence;
     const std::optional<Buffer> records = extract_records(commit.header, commit.bytes.span());
-    Result<> result = make_error(ErrorCode::kCorrupt, "its records fail their checksum");
-    if (records) {
-      result = visit_records(
-          records->span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
-            if (header.type != RecordType::kCheckpointEntries || !is_state_complete) {
-              batch_->add_record(header, payload);
-            }
-          });
+    if (!records || damage_) {
+      record_damage(position, "its records fail their checksum");
+      return {};
     }
+    // A malformed record with a valid checksum is not damage: another program version wrote it.
+    const Result<> result = visit_records(
+        records->span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
+          if (header.type != RecordType::kCheckpointEntries || !is_state_complete) {
+            batch_->add_record(header, payload);
+          }
+        });
     if (!result) {
       return make_error(ErrorCode::kCorrupt, "commit {} at offset {} is corrupt: {}",
                         position.sequence, position.offset, result.error().message);
@@ -181,6 +232,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const std::optional<Buffer> records =
         extract_records(last_commit_->header, last_commit_->bytes.span());
     if (!records) {
+      torn_bytes_ = last_commit_->bytes.size();
       last_commit_.reset();
       return finish_replay();
     }
@@ -201,10 +253,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return;
     }
     checks_.push_back({entry.get_block(), [this, entry](ByteSpan block) {
-                         if (compute_crc32c(block) != entry.get_checksum()) {
+                         // A media error is no evidence of a torn write.
+                         if (compute_crc32c(block) != entry.get_checksum() &&
+                             !has_unreadable_page(unreadable_pages_, entry.get_block())) {
                            last_commit_.reset();
                          }
-                         return Result<>();
                        }});
   }
 
@@ -214,13 +267,13 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       const ByteRange page_range = expand_to_pages(checks_.front().device_range);
       const Buffer pages = Buffer::allocate(page_range.length, kStorageAlignment);
       ++running_check_count_;
-      storage_.read(page_range.offset, pages,
-                    continue_with([this, pages, check = std::move(checks_.front())]() mutable {
-                      --running_check_count_;
-                      const Result<> result = check.inspect(pages.span().subspan(
-                          check.device_range.offset % kPageBytes, check.device_range.length));
-                      return result ? run_checks() : result;
-                    }));
+      read_pages(page_range.offset, pages,
+                 [this, pages, check = std::move(checks_.front())]() mutable {
+                   --running_check_count_;
+                   check.inspect(pages.span().subspan(check.device_range.offset % kPageBytes,
+                                                      check.device_range.length));
+                   return run_checks();
+                 });
     }
     return running_check_count_ == 0 ? std::exchange(after_checks_, nullptr)() : Result<>();
   }
@@ -228,45 +281,54 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Result<> finish_replay() {
     const uint64_t checkpoint_end = log_.superblock.checkpoint_end_sequence;
     if (last_commit_) {
-      if (Result<> result = apply_commit(*last_commit_); !result) {
-        return result;
-      }
+      FLOWDISK_RETURN_IF_ERROR(apply_commit(*last_commit_));
     }
     batch_->apply_records();
     if (log_.tail.sequence <= checkpoint_end) {
-      return make_error(
-          ErrorCode::kCorrupt,
-          "commit {} at offset {} is corrupt, in the checkpoint that ends at commit {}",
-          log_.tail.sequence, log_.tail.offset, checkpoint_end);
+      record_damage(log_.tail,
+                    fmt::format("it is in the checkpoint that ends at commit {}", checkpoint_end));
     }
     for (uint64_t offset = cursor_.offset; offset < window_range_.end(); offset += kPageBytes) {
-      if (Result<> result = reject_later_commit(decode_header_in_window(offset)); !result) {
-        return result;
-      }
+      detect_later_commit(decode_header_in_window(offset));
     }
     for (SegmentId segment = 1; segment < geometry_.segment_count; ++segment) {
       const uint64_t offset = geometry_.get_start(segment);
       checks_.push_back({{offset, kPageBytes}, [this, offset](ByteSpan page) {
-                           return reject_later_commit(
-                               decode_commit_header(page, offset, log_.superblock));
+                           detect_later_commit(decode_commit_header(page, offset, log_.superblock));
                          }});
     }
-    after_checks_ = [this] {
+    after_checks_ = [this]() -> Result<> {
+      if (damage_) {
+        return replace_damaged_store();
+      }
+      if (policy_.check_store) {
+        FLOWDISK_RETURN_IF_ERROR(
+            policy_.check_store(log_.superblock.store_id, state_->get_label()));
+      }
+      FLOWDISK_RETURN_IF_ERROR(check_truncation());
       seal_log();
-      return Result<>();
+      return {};
     };
     return run_checks();
   }
 
-  /// A commit after the end of the replay means that corruption, not a crash, ended it.
-  Result<> reject_later_commit(const std::optional<CommitHeader>& header) const {
-    if (header && header->position.sequence > log_.tail.sequence) {
-      return make_error(ErrorCode::kCorrupt,
-                        "commit {} at offset {} is corrupt, and commit {} at offset {} follows it",
-                        log_.tail.sequence, log_.tail.offset, header->position.sequence,
-                        header->position.offset);
+  Result<> check_truncation() {
+    const uint64_t offset = log_.tail.offset;
+    if (!policy_.permit_truncation ||
+        !has_unreadable_page(unreadable_pages_, {offset, std::max(kPageBytes, torn_bytes_)})) {
+      return {};
     }
-    return {};
+    return policy_.permit_truncation(
+        log_.superblock.store_id,
+        {ErrorCode::kIo, fmt::format("the end of the log at offset {} is unreadable", offset)});
+  }
+
+  /// A commit after the end of the replay means that corruption, not a crash, ended it.
+  void detect_later_commit(const std::optional<CommitHeader>& header) {
+    if (header && header->position.sequence > log_.tail.sequence) {
+      record_damage(log_.tail, fmt::format("commit {} at offset {} follows it",
+                                           header->position.sequence, header->position.offset));
+    }
   }
 
   /// The seal also erases the header of a torn commit, which a torn rewrite of the same offset
@@ -295,18 +357,24 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   EventLoop& loop_;
   Storage& storage_;
+  OpenPolicy policy_;
   /// Null once it has been called.
   Callback<void(Result<RecoveredStore>)> on_done_;
   Geometry geometry_;
   std::unique_ptr<StoreState> state_;
   std::optional<ReplayBatch> batch_;
   LogState log_;
-  Buffer superblock_pages_;
+  Buffer superblock_pages_ = Buffer::allocate_zeroed(kSuperblockCount * kPageBytes);
+  UnreadablePages unreadable_pages_;
+  /// Set once the log is known to lack a durable commit.
+  std::optional<Error> damage_;
   Buffer window_;
   ByteRange window_range_;
   /// The position of the next header to decode.
   LogPosition cursor_;
   std::optional<Commit> last_commit_;
+  /// The size of a last commit whose records failed their checksum.
+  uint64_t torn_bytes_ = 0;
   std::deque<Check> checks_;
   size_t running_check_count_ = 0;
   Step after_checks_;
@@ -314,9 +382,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
 }  // namespace
 
-void recover_store(EventLoop& loop, Storage& storage,
+void recover_store(EventLoop& loop, Storage& storage, OpenPolicy policy,
                    Callback<void(Result<RecoveredStore>)> on_done) {
-  std::make_shared<Recovery>(loop, storage, std::move(on_done))->start();
+  std::make_shared<Recovery>(loop, storage, std::move(policy), std::move(on_done))->start();
 }
 
 }  // namespace flowdisk::store

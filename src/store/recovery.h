@@ -16,7 +16,7 @@ struct RecoveredStore {
 };
 
 /// Writes nothing to storage that it refuses. The recovered state is durable.
-void recover_store(EventLoop& loop, Storage& storage,
+void recover_store(EventLoop& loop, Storage& storage, OpenPolicy policy,
                    Callback<void(Result<RecoveredStore>)> on_done);
 
 }  // namespace flowdisk::store

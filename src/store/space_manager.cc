@@ -136,7 +136,7 @@ void SpaceManager::run_maintenance_step(Callback<void(MaintenanceCost)> on_done)
     if (should_start_round() &&
         !compactor_.start_round(scale_bytes(segment_payload_bytes_,
                                             is_space_low() ? kMaxVictimShare : kCheapVictimShare),
-                                choose_placement())) {
+                                choose_placement(), is_space_low())) {
       exhausted_generation_ = get_victim_generation();
     }
     was_last_step_checkpoint_ =

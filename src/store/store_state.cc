@@ -37,6 +37,9 @@ void StoreState::apply_entries(const RecordHeader& header, ByteSpan payload) {
   std::ranges::copy(payload, std::as_writable_bytes(std::span(entries)).begin());
   index_.assign(header.group, header.disk, header.session, entries);
   for (const Entry& entry : entries) {
+    if (entry.kind == EntryKind::kLost) {
+      lost_entries_.push_back({header.group, header.disk, header.session, entry});
+    }
     if (!entry.is_in_doubt) {
       continue;
     }
@@ -126,6 +129,15 @@ std::vector<GroupRange> StoreState::list_in_doubt(DiskId disk, Session session) 
     }
   }
   return merged;
+}
+
+std::optional<IndexedEntry> StoreState::take_lost_entry() {
+  if (lost_entries_.empty()) {
+    return std::nullopt;
+  }
+  const IndexedEntry entry = lost_entries_.front();
+  lost_entries_.pop_front();
+  return entry;
 }
 
 uint64_t StoreState::get_max_checkpoint_bytes() const {

@@ -5,6 +5,8 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -40,6 +42,8 @@ class StoreState {
   const CheckpointCursor& get_checkpoint_cursor() const { return checkpoint_cursor_; }
   /// Returns sorted, disjoint ranges.
   std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const;
+  /// Removes and returns the oldest applied `kLost` entry that no earlier call has returned.
+  std::optional<IndexedEntry> take_lost_entry();
   /// Returns an upper bound on the record bytes of a checkpoint.
   uint64_t get_max_checkpoint_bytes() const;
 
@@ -63,6 +67,7 @@ class StoreState {
   ExtentIndex index_;
   absl::btree_map<DiskId, Session> fences_;
   absl::flat_hash_map<DiskId, absl::btree_set<DoubtHint>> doubt_hints_;
+  std::deque<IndexedEntry> lost_entries_;
   std::string label_;
   std::string partial_label_;
   CheckpointCursor checkpoint_cursor_;

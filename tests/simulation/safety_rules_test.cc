@@ -244,6 +244,66 @@ void merge_successor_with_write_in_doubt(SingleGroupCluster& cluster) {
   cluster.read_block();
 }
 
+void corrupt_write_in_doubt(SingleGroupCluster& cluster) {
+  cluster.leave_write_in_doubt(0);
+  cluster.corrupt_last_write(0);
+}
+
+void merge_corrupt_write_after_power_loss(SingleGroupCluster& cluster) {
+  corrupt_write_in_doubt(cluster);
+  cluster.crash_all_servers();
+  for (ServerNode* server : cluster.get_servers()) {
+    server->start();
+  }
+  cluster.run_for(10s);
+  cluster.move_disk();
+}
+
+void verify_against_corrupt_write(SingleGroupCluster& cluster) {
+  corrupt_write_in_doubt(cluster);
+  cluster.get_metadata().set_available(false);
+  cluster.get_server(1).restart();
+  cluster.run_for(1s);
+  cluster.get_metadata().set_available(true);
+  cluster.run_for(10s);
+  cluster.move_disk();
+}
+
+void rebuild_from_corrupt_write(SingleGroupCluster& cluster) {
+  corrupt_write_in_doubt(cluster);
+  cluster.crash_and_evict(1);
+  cluster.run_for(10s);
+  cluster.get_server(1).start();
+  cluster.run_for(20s);
+  cluster.move_disk();
+}
+
+void rebuild_from_corrupt_write_after_substitute_failed(SingleGroupCluster& cluster) {
+  cluster.block_backfill(2);
+  cluster.crash_and_evict(1);
+  cluster.write_block();
+  cluster.run_for(1s);
+  SingleGroupCluster::delay_messages(cluster.get_server(2), [](const Message& message) {
+    return message.is_write || message.peer.sync_reply().has_end();
+  });
+  cluster.start_write();
+  cluster.crash_owner();
+  cluster.corrupt_last_write(0);
+  cluster.crash_and_evict(2);
+  cluster.get_server(1).start();
+  cluster.run_for(20s);
+  cluster.get_server(2).start();
+  cluster.run_for(60s);
+  cluster.move_disk();
+}
+
+void drain_partner_of_corrupt_write(SingleGroupCluster& cluster) {
+  corrupt_write_in_doubt(cluster);
+  drain_server(cluster, 1);
+  cluster.run_for(60s);
+  cluster.move_disk();
+}
+
 struct Counterexample {
   SafetyRule rule;
   const char* name;
@@ -280,6 +340,12 @@ constexpr Counterexample kCounterexamples[] = {
     {kRefuseUnsafeMerge, "RefuseUnsafeMergeOnFormerMember",
      merge_former_member_with_write_in_doubt},
     {kRefuseUnsafeMerge, "RefuseUnsafeMergeOnSuccessor", merge_successor_with_write_in_doubt},
+    {kKeepIntactVersion, "KeepIntactVersionInMerge", merge_corrupt_write_after_power_loss},
+    {kKeepIntactVersion, "KeepIntactVersionInVerification", verify_against_corrupt_write},
+    {kKeepIntactVersion, "KeepIntactVersionOfFormerMember", rebuild_from_corrupt_write},
+    {kKeepIntactVersion, "KeepIntactVersionOfSubstitute",
+     rebuild_from_corrupt_write_after_substitute_failed},
+    {kKeepIntactVersion, "KeepIntactVersionInMove", drain_partner_of_corrupt_write},
 };
 
 class SafetyRules : public testing::TestWithParam<Counterexample> {

@@ -3,6 +3,9 @@
 #include <absl/strings/str_replace.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <cerrno>
+
 #include "sim/cluster/stored_data.h"
 
 namespace flowdisk::sim {
@@ -72,6 +75,14 @@ void SingleGroupCluster::crash_all_servers() {
   }
 }
 
+void SingleGroupCluster::corrupt_last_write(ServerId server) {
+  // Damage to a commit without a seal looks like a torn write.
+  run_for(200ms);
+  SimDevice& device = get_server(server).device;
+  corrupt_sector(device, list_stored_sectors(device).back());
+  counts_unreadable_data_ = true;
+}
+
 void SingleGroupCluster::wait_until_up(ServerId server, bool is_up) {
   EXPECT_TRUE(wait_until([&] { return get_map().servers(server).is_up() == is_up; }));
 }
@@ -119,6 +130,10 @@ std::vector<std::string> SingleGroupCluster::heal_and_list_violations() {
   read_every_copy(*this, disk);
   read_every_copy(*this, disk);
   std::vector<std::string> violations = list_safety_violations();
+  if (std::ranges::count(disk.get_record().requests, EIO, &check::Request::error_number) > 0 &&
+      counts_unreadable_data_) {
+    violations.emplace_back("a read of acknowledged data failed with EIO");
+  }
   EXPECT_TRUE(is_readable || !violations.empty());
   return violations;
 }

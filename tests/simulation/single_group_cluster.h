@@ -43,6 +43,8 @@ class SingleGroupCluster : public SimCluster {
 
   void crash_and_evict(ServerId server);
   void crash_all_servers();
+  /// Flips a bit in the last sector that `server` has stored. A later `EIO` is a violation.
+  void corrupt_last_write(ServerId server);
   void wait_until_up(ServerId server, bool is_up = true);
   /// Replaces the node's filter. It also drops audits, so that hosts do not resend.
   static void delay_messages(Node& node, Callback<bool(const Message&)> matches,
@@ -58,6 +60,7 @@ class SingleGroupCluster : public SimCluster {
 
  private:
   std::optional<HostNode> clone_;
+  bool counts_unreadable_data_ = false;
 };
 
 }  // namespace flowdisk::sim

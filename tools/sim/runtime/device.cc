@@ -104,6 +104,10 @@ class SimDevice::Handle final : public Storage {
     const bool fails = (operation.kind == Kind::kSync || operation.kind == Kind::kDurableWrite) &&
                        std::exchange(device_.fails_next_sync_, false);
     if (operation.kind == Kind::kRead) {
+      if (device_.should_fail_read(operation.offset, operation.bytes.size())) {
+        ++device_.counters_.failed_read_count;
+        return make_io_error();
+      }
       device_.copy_range(operation.offset, operation.bytes);
     } else if (operation.kind == Kind::kSync) {
       device_.resolve_unsynced_writes(operation.end_sequence, fails);
@@ -167,7 +171,27 @@ void SimDevice::flip_bit(uint64_t offset, unsigned bit_index) {
   page.data()[offset % kPageBytes] ^= std::byte{1} << bit_index;
 }
 
+void SimDevice::set_unreadable(uint64_t offset, bool is_unreadable) {
+  if (is_unreadable) {
+    unreadable_pages_.insert(offset / kPageBytes);
+  } else {
+    unreadable_pages_.erase(offset / kPageBytes);
+  }
+}
+
+bool SimDevice::should_fail_read(uint64_t offset, uint64_t byte_count) {
+  for (uint64_t page = offset / kPageBytes;
+       !unreadable_pages_.empty() && page < (offset + byte_count) / kPageBytes; ++page) {
+    if (unreadable_pages_.contains(page) && !cached_pages_.contains(page)) {
+      return true;
+    }
+  }
+  return read_failure_probability_ > 0 &&
+         simulation_.get_random().generate_bool(read_failure_probability_);
+}
+
 void SimDevice::restore_image(DeviceImage image) {
+  unreadable_pages_.clear();
   durable_pages_ = std::move(image);
   cached_pages_.clear();
 }
@@ -220,6 +244,7 @@ void SimDevice::apply_write(uint64_t offset, const Buffer& source, bool is_durab
 }
 
 void SimDevice::store_durable_page(uint64_t page_index, Buffer bytes) {
+  unreadable_pages_.erase(page_index);
   if (bytes.empty()) {
     durable_pages_.erase(page_index);
     return;

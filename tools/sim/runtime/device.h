@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
@@ -29,6 +30,7 @@ struct DeviceCounters {
   uint64_t written_bytes = 0;
   uint64_t write_count = 0;
   uint64_t sync_count = 0;
+  uint64_t failed_read_count = 0;
 };
 
 class SimDevice {
@@ -54,9 +56,17 @@ class SimDevice {
   }
   /// Silently inverts one bit.
   void flip_bit(uint64_t offset, unsigned bit_index = 0);
+  /// A media error: reads of the page that holds `offset` fail until a write of it is durable.
+  void set_unreadable(uint64_t offset, bool is_unreadable = true);
+  bool is_unreadable(uint64_t offset) const {
+    return unreadable_pages_.contains(offset / kStorageAlignment);
+  }
+  /// Each read fails with this probability, wherever it is.
+  void set_read_failure_probability(double probability) { read_failure_probability_ = probability; }
 
   /// Returns the contents that would survive the loss of all unsynced writes.
   const DeviceImage& get_durable_image() const { return durable_pages_; }
+  /// Also ends every media error.
   void restore_image(DeviceImage image);
   void wipe() { restore_image({}); }
 
@@ -84,6 +94,7 @@ class SimDevice {
 
   /// Returns the delay of a write of `byte_count` bytes that starts now.
   Duration charge_throttle(uint64_t byte_count);
+  bool should_fail_read(uint64_t offset, uint64_t byte_count);
   void copy_range(uint64_t offset, const Buffer& destination) const;
   void apply_write(uint64_t offset, const Buffer& source, bool is_durable);
   void store_durable_page(uint64_t page_index, Buffer bytes);
@@ -97,6 +108,8 @@ class SimDevice {
   DeviceImage durable_pages_;
   /// Oldest write first.
   absl::btree_map<uint64_t, absl::InlinedVector<CachedPage, 1>> cached_pages_;
+  absl::flat_hash_set<uint64_t> unreadable_pages_;
+  double read_failure_probability_ = 0;
   uint64_t next_sequence_ = 0;
   bool fails_next_sync_ = false;
   bool is_stuck_ = false;

@@ -1,0 +1,168 @@
+#include "server/lost_write_resolver.h"
+
+#include <algorithm>
+
+#include "server/extent_merge.h"
+
+namespace flowdisk {
+
+std::vector<ServerId> list_witnesses(const pb::ClusterMap& map, const CopySource& source) {
+  const pb::Group& group = map.groups(source.group);
+  for (const pb::Member& member : group.members()) {
+    if (is_full_copy(member) && member.server() != source.server) {
+      return {member.server()};
+    }
+  }
+  if (!group.has_former_member()) {
+    return {};
+  }
+  if (const pb::Member* successor = find_successor(group)) {
+    return {group.former_member().server(), successor->server()};
+  }
+  // Every later write has reached a substitute, and no server drops its copy of a degraded group.
+  std::vector<ServerId> witnesses;
+  for (ServerId server = 0; server < static_cast<ServerId>(map.servers_size()); ++server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    if (server != source.server && entry.mode() != pb::ServerEntry::REMOVED &&
+        entry.store_id() != 0) {
+      witnesses.push_back(server);
+    }
+  }
+  return witnesses;
+}
+
+LostWriteResolver::LostWriteResolver(const ServerContext& context, PeerLinks& links,
+                                     CopySource source, RangeCopier::ReplacementRule should_replace,
+                                     std::deque<Extent> lost_writes, Callback<void(bool)> on_done)
+    : context_(context),
+      links_(links),
+      source_(source),
+      should_replace_(std::move(should_replace)),
+      lost_writes_(std::move(lost_writes)),
+      on_done_(std::move(on_done)) {
+  query_timer_.start_soon();
+}
+
+Extent LostWriteResolver::get_marker() const {
+  Extent marker = lost_writes_.front();
+  marker.range.length = kSectorBytes;
+  return marker;
+}
+
+void LostWriteResolver::query_servers() {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  std::vector<ServerId> servers = list_witnesses(map, source_);
+  if (servers.empty()) {
+    return finish_sector(false);
+  }
+  // The source reads its block again, in case its error was transient.
+  servers.push_back(source_.server);
+  map_epoch_ = map.epoch();
+  copies_.clear();
+  std::erase(servers, context_.maps.get_own_id());
+  pending_count_ = servers.size();
+  const Extent marker = get_marker();
+  for (const ServerId server : servers) {
+    links_.send_sync_request(
+        server,
+        create_fetch_request({.group = source_.group, .is_urgent = true, .is_repair = true},
+                             marker.disk, marker.range),
+        lifetime_.guard([this, server](const pb::SyncReply& reply, const Buffer&) {
+          handle_reply(server, reply);
+        }));
+  }
+}
+
+void LostWriteResolver::handle_reply(ServerId server, const pb::SyncReply& reply) {
+  const Extent marker = get_marker();
+  if (server == source_.server) {
+    has_failed_ |= reply.status() != pb::SyncReply::CORRUPT;
+  } else if (reply.status() == pb::SyncReply::UNAVAILABLE || reply.map_epoch() != map_epoch_) {
+    // With an older map, the witness could still acknowledge the write without this server.
+    has_failed_ = true;
+  } else {
+    Copy& copy = copies_.emplace_back(
+        server, reply.extents().empty()
+                    ? Extent{.disk = marker.disk, .range = marker.range, .kind = ExtentKind::kZero}
+                    : decode_extent(reply.extents(0)));
+    has_failed_ |= copy.extent.disk != marker.disk || copy.extent.range != marker.range ||
+                   !std::ranges::all_of(reply.extents(), is_valid_extent);
+    if (reply.status() == pb::SyncReply::CORRUPT) {
+      copy.extent.kind = ExtentKind::kLost;
+    }
+  }
+  if (--pending_count_ > 0) {
+    return;
+  }
+  if (has_failed_ || context_.maps.get_map().epoch() != map_epoch_) {
+    return finish_sector(false);
+  }
+  const ServerId own_id = context_.maps.get_own_id();
+  if (std::ranges::count(list_witnesses(context_.maps.get_map(), source_), own_id) > 0) {
+    select_ranges(context_.store, source_.group, marker.disk, marker.range,
+                  [&](const Extent& local) {
+                    copies_.push_back({own_id, local});
+                    return false;
+                  });
+  }
+  store_copy();
+}
+
+const LostWriteResolver::Copy* LostWriteResolver::choose_copy() const {
+  const Version lost_version = get_marker().version;
+  const Copy& newest = *std::ranges::max_element(copies_, {}, [&](const Copy& copy) {
+    const bool is_intact = copy.extent.kind != ExtentKind::kLost;
+    return std::tuple(is_intact && copy.extent.version == lost_version, copy.extent.version,
+                      is_intact, !copy.extent.is_in_doubt);
+  });
+  // No session after the lost write's has read the sector, because it would have rewritten it
+  // first. That write's own session may have read it without seeing an earlier owner's in-doubt
+  // write, unless the holder was a member then.
+  const pb::Member* member =
+      find_member(context_.maps.get_map().groups(source_.group), newest.server);
+  const bool may_be_hidden = newest.extent.is_in_doubt &&
+                             newest.extent.version.session < lost_version.session &&
+                             (member == nullptr || !is_full_copy(*member));
+  return newest.extent.kind == ExtentKind::kLost || may_be_hidden ? nullptr : &newest;
+}
+
+void LostWriteResolver::store_copy() {
+  const Copy* copy = choose_copy();
+  const Extent extent = copy != nullptr ? copy->extent : get_marker();
+  if (copy != nullptr && copy->server == context_.maps.get_own_id()) {
+    return finish_sector(true);
+  }
+  CopySource holder = source_;
+  holder.server = copy != nullptr ? copy->server : source_.server;
+  holder.is_repair = true;
+  copier_ = std::make_unique<RangeCopier>(
+      context_, links_, holder,
+      [this, version = extent.version](const Extent& incoming, const Extent& local) {
+        return incoming.version == version && should_replace_(incoming, local);
+      });
+  if (extent.kind != ExtentKind::kData) {
+    return finish_sector(copier_->store_extent(extent, {}));
+  }
+  copier_->copy_range(extent.disk, extent.range, [this, extent](bool is_copied) {
+    // The holder may have replaced the version since its first reply.
+    const auto is_stale = [&](const Extent& local) { return should_replace_(extent, local); };
+    finish_sector(
+        is_copied &&
+        select_ranges(context_.store, source_.group, extent.disk, extent.range, is_stale).empty());
+  });
+}
+
+void LostWriteResolver::finish_sector(bool is_resolved) {
+  ByteRange& range = lost_writes_.front().range;
+  range = {range.offset + kSectorBytes, range.length - kSectorBytes};
+  if (range.length == 0) {
+    lost_writes_.pop_front();
+  }
+  if (is_resolved && !lost_writes_.empty()) {
+    query_timer_.start_soon();
+  } else {
+    std::exchange(on_done_, nullptr)(is_resolved);
+  }
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,97 @@
+#include "server/store_opener.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/metadata_keys.h"
+#include "server/store_owner.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kRetryDelay = 2s;
+/// How long a read error at the end of the log may be transient.
+constexpr Duration kTruncationDelay = 10s;
+
+}  // namespace
+
+StoreOpener::StoreOpener(EventLoop& loop, Storage& storage, MetadataStore& metadata,
+                         std::string server_name, Callbacks callbacks)
+    : loop_(loop),
+      storage_(storage),
+      metadata_(metadata),
+      server_name_(std::move(server_name)),
+      callbacks_(std::move(callbacks)) {
+  read_map();
+}
+
+void StoreOpener::read_map() {
+  metadata_.read({.start_key = std::string(kMapKey)},
+                 lifetime_.guard([this](const Result<std::vector<MetadataEntry>>& entries) {
+                   pool_map_.reset();
+                   if (entries && !entries->empty()) {
+                     if (Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value)) {
+                       pool_map_ = std::move(*map);
+                     }
+                   }
+                   open_store();
+                 }));
+}
+
+void StoreOpener::open_store() {
+  // A recovery may outlive this object.
+  const auto guard = [token = lifetime_.get_token()](auto decide) {
+    return [token, decide](uint64_t store_id, const auto& argument) -> Result<> {
+      return token.expired() ? make_error(ErrorCode::kUnavailable, "the server has stopped")
+                             : decide(store_id, argument);
+    };
+  };
+  const auto check_store = [this](uint64_t store_id, const std::string& label) -> Result<> {
+    FLOWDISK_RETURN_IF_ERROR(check_store_server(server_name_, store_id, label, pool_map_));
+    return check_store_pool(server_name_, label, pool_map_);
+  };
+  open_block_store(
+      loop_, storage_, callbacks_.create_observer(),
+      lifetime_.guard(std::bind_front(&StoreOpener::handle_store, this)),
+      {.check_store = guard(check_store),
+       .permit_format = guard(std::bind_front(&StoreOpener::permit_format, this)),
+       .permit_truncation = guard(std::bind_front(&StoreOpener::permit_truncation, this))});
+}
+
+Result<> StoreOpener::permit_format(uint64_t store_id, const Error& damage) {
+  Result<> permission = check_store_is_expendable(server_name_, store_id, pool_map_);
+  // The first damage may be a transient read error.
+  if (!std::exchange(has_found_damage_, true) && permission) {
+    permission = make_error(ErrorCode::kUnavailable, "repeating the recovery");
+  }
+  if (!permission) {
+    return make_error(permission.error().code, "the store is damaged ({}); {}", damage.message,
+                      permission.error().message);
+  }
+  spdlog::error("formatting the damaged store {:x} ({}); other servers hold all of its data",
+                store_id, damage.message);
+  return {};
+}
+
+Result<> StoreOpener::permit_truncation(uint64_t store_id, const Error& damage) {
+  truncation_time_ = truncation_time_.value_or(loop_.now() + kTruncationDelay);
+  if (loop_.now() < *truncation_time_ &&
+      !check_store_is_expendable(server_name_, store_id, pool_map_)) {
+    return make_error(ErrorCode::kUnavailable, "{}; repeating the recovery", damage.message);
+  }
+  spdlog::warn("{}; treating it as a torn write", damage.message);
+  return {};
+}
+
+void StoreOpener::handle_store(Result<std::unique_ptr<BlockStore>> store) {
+  if (store || store.error().code != ErrorCode::kUnavailable) {
+    pool_map_.reset();
+    callbacks_.on_open(std::move(store));
+    return;
+  }
+  if (std::exchange(logged_message_, store.error().message) != store.error().message) {
+    spdlog::error("waiting to open the store: {}", logged_message_);
+  }
+  retry_timer_.start_after(kRetryDelay);
+}
+
+}  // namespace flowdisk

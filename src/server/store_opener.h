@@ -1,0 +1,50 @@
+// Opens a server's store, and writes nothing to a store that the server may not use.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/lifetime.h"
+#include "placement/cluster_map.h"
+#include "runtime/metadata_store.h"
+#include "store/block_store.h"
+
+namespace flowdisk {
+
+/// Refuses another server's store. Waits, and repeats the recovery, while the store belongs to
+/// another pool than etcd's, or while its log is damaged and a group may still need it.
+class StoreOpener {
+ public:
+  struct Callbacks {
+    /// Called for each attempt.
+    Callback<BlockStore::Observer()> create_observer;
+    /// Called once.
+    Callback<void(Result<std::unique_ptr<BlockStore>>)> on_open;
+  };
+
+  StoreOpener(EventLoop& loop, Storage& storage, MetadataStore& metadata, std::string server_name,
+              Callbacks callbacks);
+
+ private:
+  void read_map();
+  void open_store();
+  Result<> permit_format(uint64_t store_id, const Error& damage);
+  Result<> permit_truncation(uint64_t store_id, const Error& damage);
+  void handle_store(Result<std::unique_ptr<BlockStore>> store);
+
+  EventLoop& loop_;
+  Storage& storage_;
+  MetadataStore& metadata_;
+  const std::string server_name_;
+  Callbacks callbacks_;
+  /// As of the start of the current attempt.
+  std::optional<pb::ClusterMap> pool_map_;
+  bool has_found_damage_ = false;
+  std::optional<Time> truncation_time_;
+  std::string logged_message_;
+  Timer retry_timer_{loop_, [this] { read_map(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,170 @@
+// Unreadable sectors: the server keeps running, and the other copy repairs them.
+#include <gmock/gmock.h>
+
+#include "sim/cluster/stored_data.h"
+#include "simulation/single_group_cluster.h"
+#include "simulation/storm_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr ByteRange kWholeDisk{0, 3 * kMiB};
+
+/// Returns the device offset of the header of the commit that holds the first stored sector.
+uint64_t find_first_commit(const SimDevice& device) {
+  return list_stored_sectors(device).front().device_offset - kStorageAlignment;
+}
+
+uint64_t get_store_id(SimCluster& cluster, ServerId server) {
+  return cluster.get_map().servers(server).store_id();
+}
+
+class MediaError : public testing::Test {
+ protected:
+  void start_cluster(uint32_t server_count, Duration scrub_period = 1000h) {
+    ClusterOptions options{.server_count = server_count};
+    options.server.scrub_period = scrub_period;
+    cluster.emplace(options);
+    disk = &cluster->add_disk({.size_bytes = kWholeDisk.length});
+    ASSERT_TRUE(disk->write_range(kWholeDisk));
+    cluster->run_for(2s);
+  }
+
+  void damage_data(ServerId server) {
+    SimDevice& device = cluster->get_server(server).device;
+    for (const StoredSector& sector : list_stored_sectors(device)) {
+      if (sector.disk_offset % (50 * kKiB) == 0) {
+        device.set_unreadable(sector.device_offset);
+      }
+    }
+  }
+
+  void TearDown() override {
+    expect_intact_copies(*cluster);
+    EXPECT_GT(cluster->get_server(0).device.get_counters().failed_read_count, 0U);
+    EXPECT_THAT(cluster->get_server(0).get_fatal_errors(), IsEmpty());
+  }
+
+  std::optional<SimCluster> cluster;
+  SimDisk* disk = nullptr;
+};
+
+TEST_F(MediaError, AReadReturnsTheOtherCopy) {
+  start_cluster(3);
+  damage_data(0);
+  EXPECT_TRUE(disk->read_range(kWholeDisk));
+  EXPECT_GT(read_every_copy(*cluster, *disk), 0);
+  cluster->run_for(5s);
+}
+
+TEST_F(MediaError, ARestartedServerRepairsItsDataInTheScrub) {
+  start_cluster(3, 30s);
+  const uint64_t store_id = get_store_id(*cluster, 0);
+  damage_data(0);
+  cluster->get_server(0).restart();
+  cluster->run_for(90s);
+  EXPECT_EQ(get_store_id(*cluster, 0), store_id);
+}
+
+TEST_F(MediaError, ARebuildEndsAndTheReturningServerRepairsItsSource) {
+  start_cluster(4);
+  damage_data(0);
+  cluster->get_server(1).crash();
+  cluster->run_for(2s);
+  ASSERT_TRUE(cluster->wait_until_replicated());
+  cluster->get_server(1).start();
+  cluster->run_for(60s);
+  EXPECT_TRUE(disk->read_range(kWholeDisk));
+  read_every_copy(*cluster, *disk);
+  cluster->run_for(5s);
+}
+
+TEST_F(MediaError, AServerWithADamagedLogIsRebuilt) {
+  for (const uint32_t server_count : {2, 4}) {
+    start_cluster(server_count);
+    const uint64_t store_id = get_store_id(*cluster, 0);
+    ServerNode& server = cluster->get_server(0);
+    server.device.set_unreadable(find_first_commit(server.device));
+    server.restart();
+    ASSERT_TRUE(cluster->wait_until([&] { return server.is_serving(); }));
+    EXPECT_NE(get_store_id(*cluster, 0), store_id);
+    ASSERT_TRUE(cluster->wait_until_replicated());
+    EXPECT_TRUE(disk->read_range(kWholeDisk));
+  }
+}
+
+TEST(DamagedLog, IsKeptWhileItMayBeTheLastCopy) {
+  SingleGroupCluster cluster;
+  ServerNode& server = cluster.get_server(0);
+  const uint64_t offset = find_first_commit(server.device);
+  cluster.block_backfill(2);
+  cluster.crash_and_evict(1);
+  cluster.get_server(1).device.wipe();
+  server.crash();
+  server.device.set_unreadable(offset);
+  const uint64_t write_count = server.device.get_counters().write_count;
+  server.start();
+  cluster.run_for(60s);
+  EXPECT_EQ(server.device.get_counters().write_count, write_count);
+
+  server.device.set_unreadable(offset, false);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  EXPECT_THAT(server.get_fatal_errors(), IsEmpty());
+}
+
+TEST(DamagedLog, ATransientErrorAtItsEndErasesNoCommit) {
+  SingleGroupCluster cluster;
+  ServerNode& server = cluster.get_server(0);
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_all_servers();
+  const uint64_t offset = list_stored_sectors(server.device).back().device_offset /
+                              kStorageAlignment * kStorageAlignment -
+                          kUnitBytes;
+  server.device.set_unreadable(offset);
+  cluster.get_server(1).device.wipe();
+  server.start();
+  cluster.run_for(5s);
+  server.device.set_unreadable(offset, false);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST(TransientMediaError, OnTheLastCopyLosesNothing) {
+  SingleGroupCluster cluster;
+  SimDevice& device = cluster.get_server(0).device;
+  const uint64_t offset = list_stored_sectors(device).front().device_offset;
+  device.set_unreadable(offset);
+  cluster.crash_and_evict(1);
+  cluster.get_server(1).device.wipe();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  device.set_unreadable(offset, false);
+  cluster.run_for(15s);
+  // The substitute has repaired its marker without a client's read.
+  cluster.crash_and_evict(0);
+  device.wipe();
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST(LostMarker, IsRepairedAfterARestartBeforeTheIntactCopyIsDropped) {
+  SingleGroupCluster cluster;
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  SimDevice& device = cluster.get_server(0).device;
+  corrupt_sector(device, list_stored_sectors(device).front());
+  cluster.crash_and_evict(2);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.run_for(2s);
+  cluster.crash_all_servers();
+  for (const ServerId server : {0, 2, 3}) {
+    cluster.get_server(server).start();
+  }
+  cluster.run_for(90s);
+  EXPECT_EQ(cluster.get_server(2).get_role().get_store()->get_group_bytes(0), 0);
+  EXPECT_TRUE(cluster.read_block());
+  expect_intact_copies(cluster);
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

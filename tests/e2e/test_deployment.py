@@ -1,5 +1,6 @@
 """The Debian package, and the steps of docs/deployment.md on one machine."""
 
+import configparser
 import random
 import re
 import shutil
@@ -8,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from local_cluster import BUILD_DIRECTORY, REPOSITORY, Cluster, run_flowdisk
+from local_cluster import BUILD_DIRECTORY, REPOSITORY, Cluster, run_flowdisk, run_program
 from verified_workload import verify_contents, write_random_contents
 
 CLUSTER_TEMPLATE = """
@@ -156,3 +157,25 @@ def test_documented_cluster_files_are_valid(tmp_path):
         table = run_flowdisk("config", "check", tmp_path / "cluster.toml").stdout
         node_counts.append(len(table.splitlines()) - 1)
     assert node_counts == [55, 1000]
+
+
+def test_packaged_units_give_nodes_cpu_priority_over_vms(package_root, tmp_path):
+    def read_unit(name):
+        unit = configparser.ConfigParser(interpolation=None)
+        unit.read_string((tmp_path / name).read_text())
+        return unit
+
+    for path in (package_root / "usr/lib/systemd/system").iterdir():
+        text = path.read_text().replace("ExecStart=", f"ExecStart={package_root}")
+        (tmp_path / path.name).write_text(text)
+    instance = tmp_path / "flowdisk@host-0.service"
+    # systemd only warns about an unknown key or an invalid value.
+    assert "flowdisk" not in run_program("systemd-analyze", "verify", "--man=no", instance).stderr
+
+    service = read_unit("flowdisk@.service")["Service"]
+    # A dash in the name would nest the slice, and its weight would not count against machine.slice.
+    assert "-" not in service["Slice"]
+    settings = read_unit(service["Slice"])["Slice"]
+    default_weight = 100
+    assert 0.1 <= default_weight / (default_weight + int(settings["CPUWeight"])) <= 0.25
+    assert "CPUQuota" not in settings and "CPUSchedulingPolicy" not in service

@@ -6,7 +6,7 @@ import numpy as np
 
 from audit.disks import SECTOR_BYTES
 from audit.history import CONNECTION_SHIFT, History, Interval, Outcome, Table, Violation
-from audit.history import compute_units
+from audit.history import compute_transfer_sectors, compute_units
 from audit.timeline import STATUS_DELAY, Timeline, find_overlaps, merge_intervals
 
 WINDOW_SECONDS = 5.0
@@ -49,7 +49,7 @@ def check_limits(history: History) -> tuple[list[Violation], dict[str, float]]:
     statistics = {}
     for subject, rate, costs in (
         ("limit", disk.limit, compute_units(requests)),
-        ("bandwidth", disk.bandwidth, requests["length"] * SECTOR_BYTES),
+        ("bandwidth", disk.bandwidth, compute_transfer_sectors(requests) * SECTOR_BYTES),
     ):
         if rate == 0:
             continue

@@ -42,7 +42,7 @@ DISKS = (
     Disk("moved", 1024, 40, request_rate=150, zero_fraction=0.1, movable=True),
     Disk("wide", 4096, 700, alignment=7, queue_depth=4, request_rate=10, zero_fraction=0.3),
     Disk("cold", 128 * SECTORS_PER_MIB, 128, alignment=32, request_rate=20, zero_fraction=0.1),
-    Disk("limited", 8192, 48, alignment=3, limit=200),
+    Disk("limited", 8192, 48, alignment=3, zero_fraction=0.2, limit=200),
     Disk("limited-moved", 2048, 48, alignment=3, limit=150, movable=True),
     Disk("capped", 8192, 256, alignment=8, queue_depth=4, bandwidth=1 << 20),
     Disk("reserved-large", 65536, 128, 32, 32, read_fraction=0.7, reservation=1500, weight=1),

@@ -59,9 +59,15 @@ class History:
     uncertainty: float
 
 
+def compute_transfer_sectors(requests: Table) -> Table:
+    """Returns the sectors of data that each request carries."""
+    sectors: Table = np.where(requests["operation"] <= Operation.WRITE, requests["length"], 0)
+    return sectors
+
+
 def compute_units(requests: Table) -> Table:
-    """Returns the cost of reads and writes. Disks with a policy send no other request."""
-    units: Table = -(-requests["length"] // SECTORS_PER_UNIT)
+    """Returns the cost at each reply. That of a trim or write-zeroes is 1."""
+    units: Table = np.maximum(1, -(-compute_transfer_sectors(requests) // SECTORS_PER_UNIT))
     return units
 
 

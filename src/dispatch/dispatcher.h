@@ -20,14 +20,16 @@ struct DiskReply {
   std::optional<IoResult> result;
   /// For a read: consecutive pieces that add up to the request's length.
   std::vector<Buffer> data;
-  /// For a block status: the ascending, disjoint disk ranges that may hold data.
-  std::vector<ByteRange> allocated_ranges;
 };
 
 struct DiskRequest {
   Operation operation = Operation::kRead;
   /// Sector-aligned and not empty.
   ByteRange range;
+  /// A zero or block status is one fragment, and its `range` is within this group.
+  GroupId group = 0;
+  /// Added to `Fragment::flags`.
+  uint8_t flags = 0;
   /// For a write.
   Buffer data;
   /// Identifies the client connection.

@@ -42,7 +42,7 @@ ScheduledFlow::~ScheduledFlow() {
 }
 
 void ScheduledFlow::submit(DiskRequest request) {
-  const bool is_large = request.range.length > kMaxFragmentBytes;
+  const bool is_large = is_large_request(request);
   RequestQueue& queue = queues_[is_large];
   SplitRequest& queued = queue.requests.emplace_back(std::move(request), context_.loop.now());
   statistics_.queued_device_units += queued.estimate_unsent_device_units();
@@ -135,7 +135,7 @@ ScheduledFlow::RequestQueue* ScheduledFlow::find_overdue_queue(Time now) {
   const SplitRequest& oldest = *overdue_detector_.get_oldest_request();
   const bool is_overdue = oldest.get_sent_bytes() < overdue_detector_.get_overdue_bytes(now) &&
                           oldest.get_outstanding_count() < kMaxOverdueFragmentCount;
-  return is_overdue ? &queues_[oldest.get_length() > kMaxFragmentBytes] : nullptr;
+  return is_overdue ? &queues_[oldest.is_large()] : nullptr;
 }
 
 ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, bool is_overdue,
@@ -263,7 +263,7 @@ void ScheduledFlow::complete_fragment(uint32_t slot, IoResult result, Buffer dat
   }
   settle_charges(sent);
 
-  sent.request->complete_fragment(*striping_, sent.index, result, std::move(data));
+  sent.request->complete_fragment(sent.index, result, std::move(data));
   if (sent.request->is_complete()) {
     finish_request(sent_requests_, sent.request);
   }

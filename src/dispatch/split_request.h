@@ -2,12 +2,16 @@
 #pragma once
 
 #include <boost/intrusive/list_hook.hpp>
-#include <vector>
 
 #include "dispatch/dispatcher.h"
 #include "placement/striping.h"
 
 namespace flowdisk {
+
+/// Zeroes and block statuses count as large, so that small reads and writes do not wait for them.
+inline bool is_large_request(const DiskRequest& request) {
+  return request.range.length > kMaxFragmentBytes || !has_data(request.operation);
+}
 
 /// Read and write fragments are produced on demand, so a queued request has constant size.
 class SplitRequest : public boost::intrusive::list_base_hook<> {
@@ -20,22 +24,24 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
     return request_.operation == Operation::kWrite || request_.operation == Operation::kZero;
   }
   uint64_t get_client_id() const { return request_.client_id; }
-  uint64_t get_length() const { return request_.range.length; }
+  bool is_large() const { return is_large_request(request_); }
+  /// A zero or block status counts as one unit of bytes, here and in `get_sent_bytes`.
+  uint64_t get_length() const { return has_data() ? request_.range.length : kUnitBytes; }
   Time get_arrival_time() const { return arrival_time_; }
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint32_t get_outstanding_count() const { return outstanding_count_; }
-  bool has_unsent_fragments() const { return sent_bytes_ < request_.range.length; }
+  bool has_unsent_fragments() const { return sent_bytes_ < get_length(); }
   bool is_complete() const { return !has_unsent_fragments() && outstanding_count_ == 0; }
-  /// Assumes two copies, and one fragment for the rest of a zero or block status request.
+  /// Assumes two copies.
   uint64_t estimate_unsent_device_units() const;
 
   /// Requires `has_unsent_fragments()`.
-  Striping::Location locate_next_fragment(const Striping& striping);
+  Striping::Location locate_next_fragment(const Striping& striping) const;
   /// Returns the part of the request's policy units that the fragment at `location` stands for.
   double get_policy_cost(const Striping::Location& location) const;
   /// Marks the next fragment as sent and sets its data. Returns its index.
   uint32_t take_fragment(Fragment& fragment);
-  void complete_fragment(const Striping& striping, uint32_t index, IoResult result, Buffer data);
+  void complete_fragment(uint32_t index, IoResult result, Buffer data);
   /// Drops the unsent fragments. The reply has no result.
   void discard_fragments();
 
@@ -50,8 +56,6 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
   DiskRequest request_;
   Time arrival_time_;
   DiskReply reply_{.result = IoResult::kOk};
-  /// The fragments of a zero or block status request: one for each group.
-  std::vector<Striping::Location> group_locations_;
   uint64_t sent_bytes_ = 0;
   uint32_t sent_count_ = 0;
   uint32_t outstanding_count_ = 0;

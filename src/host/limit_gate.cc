@@ -79,7 +79,15 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
     return pb::FlowReport::THROTTLE_LIMIT;
   }
   limiter_.charge(stage, cost, now);
-  if (is_reply && !delivery_timer_.is_pending()) {
+  return pb::FlowReport::THROTTLE_NONE;
+}
+
+void LimitGate::record_reply(RequestCost cost) {
+  if (!limiter_.is_limited()) {
+    return;
+  }
+  const Time now = loop_.now();
+  if (!delivery_timer_.is_pending()) {
     if (!unseen_replies_.empty() && unseen_replies_.front().time < now - kMargin &&
         !is_budget_exhausted()) {
       unseen_replies_.clear();
@@ -87,10 +95,7 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
     undelivered_time_ = now;
     delivery_timer_.start_at(now + kMinDeliveryCheckInterval);
   }
-  if (is_reply) {
-    unseen_replies_.push_back({now, cost});
-  }
-  return pb::FlowReport::THROTTLE_NONE;
+  unseen_replies_.push_back({now, cost});
 }
 
 Duration LimitGate::compute_worst_lead() const {

@@ -33,6 +33,9 @@ class LimitGate {
   pb::FlowReport::Throttle admit_request(Limiter::Stage stage, RequestCost cost, Time arrival_time,
                                          Time dispatch_time);
 
+  /// Records that a client gets the reply to a request that has just passed the reply stage.
+  void record_reply(RequestCost cost);
+
   Duration compute_lead() const { return limiter_.compute_lead(loop_.now()); }
   Duration compute_max_lead(RequestCost cost) const { return limiter_.compute_max_lead(cost); }
   /// Returns the lead to assume for a predecessor that left no record.

@@ -1,12 +1,11 @@
 #include "host/request_pipeline.h"
 
-#include "placement/striping.h"
-
 namespace flowdisk::host {
 namespace {
 
 /// Keeps a client that retries each failure at once from occupying the agent.
 constexpr Duration kRejectionDelay = 50ms;
+constexpr RequestCost kStepCost{.units = 1};
 
 /// `result` is a `DiskReply::result` other than success.
 nbd::RequestError describe_failure(std::optional<IoResult> result) {
@@ -28,19 +27,35 @@ nbd::RequestError describe_failure(std::optional<IoResult> result) {
 RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_request_held,
                                  Callback<bool()> has_unread_replies)
     : context_(context),
-      disk_(disk),
       on_request_held_(std::move(on_request_held)),
       advance_timer_(context.loop, [this] { advance_queues(); }),
       gate_(context.loop, context.store, advance_timer_, std::move(has_unread_replies)),
       lease_(context.loop, context.pool, disk,
              [this](IoResult result) { handle_probe_result(result); }),
-      meter_(context.meters, context.loop.now()) {}
+      meter_(context.meters, context.loop.now()),
+      range_runner_(context.pool, disk,
+                    {.submit_step =
+                         [this](const nbd::Request& request, const RangeStep& step,
+                                RangeRunner::StepCallback on_done) {
+                           add_entry(request, kStepCost,
+                                     std::make_unique<Step>(step, std::move(on_done)));
+                         },
+                     .on_success = [this] { gate_.record_reply(kStepCost); }}) {}
 
 void RequestPipeline::submit(nbd::Request request) {
-  const Time now = context_.loop.now();
-  const RequestCost cost = compute_cost(request);
-  const Time overdue_time = meter_.record_arrival(cost, now);
   gate_.record_arrival();
+  if (has_data(request.operation)) {
+    const uint64_t length = request.header.range.length;
+    add_entry(std::move(request), {count_units(length), length});
+  } else {
+    range_runner_.submit(std::move(request));
+  }
+}
+
+void RequestPipeline::add_entry(nbd::Request request, RequestCost cost,
+                                std::unique_ptr<Step> step) {
+  const Time now = context_.loop.now();
+  const Time overdue_time = meter_.record_arrival(cost, now);
   if (now < resend_end_time_) {
     recovery_time_ = now;
     meter_.record_resend();
@@ -49,7 +64,8 @@ void RequestPipeline::submit(nbd::Request request) {
   queue.push_back({.request = std::move(request),
                    .cost = cost,
                    .arrival_time = now,
-                   .overdue_time = overdue_time});
+                   .overdue_time = overdue_time,
+                   .step = std::move(step)});
   if (queue.size() > 1) {
     return;
   }
@@ -93,6 +109,7 @@ void RequestPipeline::start(Flow& flow, DiskSession& session) {
   mode_ = Mode::kServing;
   flow_ = &flow;
   lease_.set_session(session);
+  range_runner_.set_allocation_map(&session.get_allocation_map());
   last_flow_wait_time_ = {};
   waiting_.splice(waiting_.end(), held_);
   advance_timer_.start_soon();
@@ -140,19 +157,6 @@ std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool was_host_stal
   return sample;
 }
 
-RequestCost RequestPipeline::compute_cost(const nbd::Request& request) const {
-  const ByteRange range = request.header.range;
-  if (request.operation == Operation::kRead || request.operation == Operation::kWrite) {
-    return {count_units(range.length), range.length};
-  }
-  // The other operations carry no data, and send one message per placement group.
-  const pb::ClusterMap* map = context_.pool.get_map();
-  if (map == nullptr) {
-    return {.units = 1};
-  }
-  return {.units = Striping(disk_, map->groups_size(), map->stripe_bytes()).count_groups(range)};
-}
-
 void RequestPipeline::advance_queues() {
   if (mode_ == Mode::kRejecting) {
     fail_fenced_requests();
@@ -161,6 +165,7 @@ void RequestPipeline::advance_queues() {
   dispatch_requests();
   if (on_drained_ && waiting_.empty() && dispatched_.empty() && completed_.empty()) {
     flow_ = nullptr;
+    range_runner_.set_allocation_map(nullptr);
     std::exchange(on_drained_, {})();
   }
 }
@@ -180,20 +185,26 @@ void RequestPipeline::dispatch_requests() {
     const auto entry = waiting_.begin();
     dispatched_.splice(dispatched_.end(), waiting_, entry);
     entry->dispatch_time = context_.loop.now();
-    flow_->submit({
-        .operation = entry->request.operation,
+    DiskRequest request{
+        .operation = entry->get_operation(),
         .range = entry->request.header.range,
         .data = entry->request.data,
         .client_id = entry->request.client->get_id(),
-        .on_done = [this, entry](DiskReply reply) { handle_completion(entry, std::move(reply)); },
-    });
+        .on_done = [this, entry](DiskReply reply) { handle_completion(entry, std::move(reply)); }};
+    if (entry->step) {
+      const RangeStep& step = entry->step->step;
+      request.range = step.location.range;
+      request.group = step.location.group;
+      request.flags = step.flags;
+    }
+    flow_->submit(std::move(request));
   }
 }
 
 void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) {
   if (reply.result == IoResult::kOk) {
     const Time now = context_.loop.now();
-    const Operation operation = entry->request.operation;
+    const Operation operation = entry->get_operation();
     context_.meters.idle_latency.record_latency(operation, now - entry->dispatch_time);
     lease_.record_success(operation, entry->dispatch_time);
     entry->reply = std::move(reply);
@@ -240,9 +251,10 @@ void RequestPipeline::send_replies(Time now) {
     const nbd::Request& request = entry.request;
     meter_.record_departure(request.operation, entry.cost, /*is_success=*/true, entry.overdue_time,
                             now);
-    if (request.operation == Operation::kBlockStatus) {
-      request.client->send_block_status(request, entry.reply.allocated_ranges);
+    if (entry.step) {
+      entry.step->on_done(nullptr);
     } else {
+      gate_.record_reply(entry.cost);
       request.client->send_success(request, entry.reply.data);
     }
     completed_.pop_front();
@@ -253,18 +265,29 @@ void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry,
                                    const nbd::RequestError& error) {
   meter_.record_departure(entry->request.operation, entry->cost, /*is_success=*/false,
                           entry->overdue_time, context_.loop.now());
-  entry->request.client->send_error(entry->request, error);
+  const Entry failed = std::move(*entry);
   queue.erase(entry);
+  if (failed.step) {
+    failed.step->on_done(&error);
+  } else {
+    failed.request.client->send_error(failed.request, error);
+  }
 }
 
 void RequestPipeline::fail_undispatched_requests(
     absl::FunctionRef<bool(const nbd::Request&)> predicate, const nbd::RequestError& error) {
+  range_runner_.fail_requests(predicate, error);
+  // The failure of a step may add and dispatch other steps.
+  Queue failed;
   for (Queue* queue : {&waiting_, &held_}) {
     for (auto next = queue->begin(); next != queue->end();) {
       if (const auto entry = next++; predicate(entry->request)) {
-        fail_request(*queue, entry, error);
+        failed.splice(failed.end(), *queue, entry);
       }
     }
+  }
+  while (!failed.empty()) {
+    fail_request(failed, failed.begin(), error);
   }
 }
 

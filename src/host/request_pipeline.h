@@ -2,6 +2,7 @@
 //
 //   held (no ownership) -> waiting (limiter) -> dispatched (flow) -> completed (limiter) -> reply
 //
+// A trim, write-zeroes or block status passes as the steps of a `RangeRunner`.
 // The NBD server bounds the requests of all stages together, in count and bytes.
 #pragma once
 
@@ -10,6 +11,7 @@
 #include "host/host_context.h"
 #include "host/limit_gate.h"
 #include "host/ownership_lease.h"
+#include "host/range_runner.h"
 #include "nbd/client.h"
 
 namespace flowdisk::host {
@@ -50,6 +52,10 @@ class RequestPipeline final : public nbd::Backend {
  private:
   enum class Mode : uint8_t { kHolding, kServing, kRejecting };
 
+  struct Step {
+    RangeStep step;
+    RangeRunner::StepCallback on_done;
+  };
   struct Entry {
     nbd::Request request;
     RequestCost cost;
@@ -57,10 +63,14 @@ class RequestPipeline final : public nbd::Backend {
     Time overdue_time;
     Time dispatch_time;
     DiskReply reply;
+    /// If set, the entry is one step of `request`, and gets no reply of its own.
+    std::unique_ptr<Step> step;
+
+    Operation get_operation() const { return step ? step->step.operation : request.operation; }
   };
   using Queue = std::list<Entry>;
 
-  RequestCost compute_cost(const nbd::Request& request) const;
+  void add_entry(nbd::Request request, RequestCost cost, std::unique_ptr<Step> step = nullptr);
   void advance_queues();
   /// Charges `entry` and returns true, or arranges a later `advance_queues`.
   bool pass_limiter(Limiter::Stage stage, const Entry& entry);
@@ -82,7 +92,6 @@ class RequestPipeline final : public nbd::Backend {
   void add_flow_statistics(pb::FlowReport& report, Time now);
 
   HostContext& context_;
-  const DiskId disk_;
   Task on_request_held_;
   Mode mode_ = Mode::kHolding;
   Flow* flow_ = nullptr;
@@ -99,6 +108,7 @@ class RequestPipeline final : public nbd::Backend {
   LimitGate gate_;
   OwnershipLease lease_;
   FlowMeter meter_;
+  RangeRunner range_runner_;
   Time recovery_time_ = Time::min();
   Time last_sample_time_;
   Duration last_flow_wait_time_{};

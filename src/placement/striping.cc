@@ -22,19 +22,15 @@ Striping::Location Striping::locate_fragment(ByteRange range) const {
           {get_group_offset(range.offset), length}};
 }
 
-uint32_t Striping::count_groups(ByteRange range) const {
-  if (range.length == 0) {
-    return 0;
-  }
-  const uint64_t stripe_count =
-      (range.end() - 1) / stripe_bytes_ - range.offset / stripe_bytes_ + 1;
-  return static_cast<uint32_t>(std::min(stripe_count, group_count_));
+uint64_t Striping::count_stripes(ByteRange range) const {
+  return range.length == 0 ? 0
+                           : (range.end() - 1) / stripe_bytes_ - range.offset / stripe_bytes_ + 1;
 }
 
 void Striping::visit_groups(ByteRange range,
                             absl::FunctionRef<void(const Location&)> visitor) const {
-  const uint32_t visit_count = count_groups(range);
-  for (uint32_t index = 0; index < visit_count; ++index) {
+  const uint64_t visit_count = std::min(count_stripes(range), group_count_);
+  for (uint64_t index = 0; index < visit_count; ++index) {
     const uint64_t first_stripe = range.offset / stripe_bytes_ + index;
     const uint64_t later_stripe_count = (range.end() - 1) / stripe_bytes_ - first_stripe;
     const uint64_t last_stripe = first_stripe + later_stripe_count / group_count_ * group_count_;
@@ -45,16 +41,11 @@ void Striping::visit_groups(ByteRange range,
   }
 }
 
-void Striping::visit_disk_ranges(const Location& location,
-                                 absl::FunctionRef<void(ByteRange)> visitor) const {
-  const uint64_t stripe_in_cycle = (location.group + group_count_ - first_group_) % group_count_;
-  for (uint64_t offset = location.range.offset; offset < location.range.end();) {
-    const uint64_t stripe = offset / stripe_bytes_ * group_count_ + stripe_in_cycle;
-    const uint64_t length =
-        std::min(location.range.end() - offset, stripe_bytes_ - offset % stripe_bytes_);
-    visitor({stripe * stripe_bytes_ + offset % stripe_bytes_, length});
-    offset += length;
-  }
+uint64_t Striping::get_disk_offset(GroupId group, uint64_t offset) const {
+  const uint64_t stripe_in_cycle = (group + group_count_ - first_group_) % group_count_;
+  const uint64_t stripe =
+      std::min(offset, kMaxDiskBytes) / stripe_bytes_ * group_count_ + stripe_in_cycle;
+  return std::min(kMaxDiskBytes, stripe * stripe_bytes_ + offset % stripe_bytes_);
 }
 
 }  // namespace flowdisk

@@ -23,11 +23,9 @@ class Striping {
   Location locate_fragment(ByteRange range) const;
   /// Visits the part of `range` in each group that has one, for a zero or block status operation.
   void visit_groups(ByteRange range, absl::FunctionRef<void(const Location&)> visitor) const;
-  /// Returns the number of calls that `visit_groups` makes.
-  uint32_t count_groups(ByteRange range) const;
-  /// Visits, in ascending order, the disk ranges that make up `location`.
-  void visit_disk_ranges(const Location& location,
-                         absl::FunctionRef<void(ByteRange)> visitor) const;
+  uint64_t count_stripes(ByteRange range) const;
+  /// Returns the disk offset of `offset` in `group`. Saturates at `kMaxDiskBytes`.
+  uint64_t get_disk_offset(GroupId group, uint64_t offset) const;
 
  private:
   uint64_t get_group_offset(uint64_t disk_offset) const;

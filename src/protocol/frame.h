@@ -54,6 +54,9 @@ inline constexpr uint8_t kIoFlagCatchUp = 8;
 /// The flow gets much more than its reservation, so this request may yield to the surplus even
 /// after its deadline.
 inline constexpr uint8_t kIoFlagAhead = 16;
+/// The server may end a block status after `kMaxPartialStatusExtents` stored extents.
+inline constexpr uint8_t kIoFlagPartialStatus = 32;
+inline constexpr size_t kMaxPartialStatusExtents = 128;
 
 struct IoRequest {
   uint64_t request_id;
@@ -89,6 +92,8 @@ enum class IoStatus : uint8_t {
   /// The server cannot serve the group yet, or has no log space.
   kRetryLater,
   kCorrupt,
+  /// Success of a request with `kIoFlagPartialStatus`. The last range is the unexamined remainder.
+  kPartial,
 };
 
 /// What a server tells hosts about its load, in every reply.

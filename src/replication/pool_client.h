@@ -15,6 +15,7 @@
 #include "placement/striping.h"
 #include "protocol/client.pb.h"
 #include "protocol/frame.h"
+#include "replication/allocation_map.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
@@ -22,7 +23,7 @@ namespace flowdisk {
 
 enum class IoResult : uint8_t {
   kOk,
-  /// Refused before it got a sequence, so it changed nothing.
+  /// A write to unallocated sectors was refused before it got a sequence, so it changed nothing.
   kNoSpace,
   /// The session lost the disk. A write may or may not have been applied.
   kFenced,
@@ -43,7 +44,8 @@ struct Fragment {
   /// For a read or block status: the complete member to try first.
   std::optional<ServerId> preferred_server;
   /// A read returns its data, or an empty buffer if all of it is zeros. A block status returns an
-  /// ascending array of the `ByteRange` values, within the group, that may hold data.
+  /// ascending array of the `ByteRange` values, within the group, that may hold data. With
+  /// `kIoFlagPartialStatus` it is a *query*, which only updates the session's `AllocationMap`.
   /// May submit fragments, but must not destroy the session.
   Callback<void(IoResult, Buffer)> on_done;
 };
@@ -103,6 +105,8 @@ class DiskSession {
   /// Returns true if no submitted fragment is incomplete.
   virtual bool is_idle() const = 0;
   virtual Session get_session() const = 0;
+  /// Valid for the life of the session.
+  virtual const AllocationMap& get_allocation_map() const = 0;
   /// Returns the device units of this disk's requests that `server` has not answered.
   virtual uint32_t get_outstanding_units(ServerId server) const = 0;
 };

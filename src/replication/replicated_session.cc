@@ -33,11 +33,9 @@ void ReplicatedSession::submit(Fragment fragment) {
     fail_fragment(std::move(fragment), IoResult::kFenced);
   } else if (!is_group_ready(group)) {
     waiting_fragments_[group].push_back(std::move(fragment));
-  } else if (fragment.operation == Operation::kWrite && is_group_full(group)) {
-    fail_fragment(std::move(fragment), IoResult::kNoSpace);
   } else {
     has_sent_fragment_ = true;
-    replicator_->submit(std::move(fragment));
+    space_gate_->submit(std::move(fragment));
   }
 }
 
@@ -95,10 +93,13 @@ void ReplicatedSession::open_groups() {
   ready_groups_.assign(pool_.map->groups_size(), false);
   fenced_groups_.clear();
   exclusive_group_count_ = 0;
+  allocation_map_.clear();
   replicator_.emplace(
-      pool_, options_.disk, session_,
+      pool_, options_.disk, session_, allocation_map_,
       Replicator::Callbacks{.on_fenced = [this] { lose_disk(); },
                             .on_not_open = [this](ServerId server) { opener_->reopen(server); }});
+  space_gate_.emplace(pool_, *replicator_, allocation_map_,
+                      std::bind_front(&ReplicatedSession::fail_fragment, this));
   repair_.emplace(pool_.loop, *replicator_,
                   [this](GroupId group) { handle_group_repaired(group); });
   opener_.emplace(
@@ -180,12 +181,6 @@ void ReplicatedSession::handle_group_repaired(GroupId group) {
   if (options_.on_group_ready) {
     ready_timer_.start_soon();
   }
-}
-
-bool ReplicatedSession::is_group_full(GroupId group) const {
-  return std::ranges::any_of(pool_.map->groups(group).members(), [&](const pb::Member& member) {
-    return pool_.links[member.server()]->get_state().is_full;
-  });
 }
 
 void ReplicatedSession::fail_fragment(Fragment fragment, IoResult result) {

@@ -8,6 +8,7 @@
 
 #include "replication/in_doubt_repair.h"
 #include "replication/session_opener.h"
+#include "replication/space_gate.h"
 
 namespace flowdisk {
 
@@ -27,6 +28,7 @@ class ReplicatedSession final : public DiskSession {
   bool is_fenced() const override { return is_fenced_; }
   bool is_idle() const override;
   Session get_session() const override { return session_; }
+  const AllocationMap& get_allocation_map() const override { return allocation_map_; }
   uint32_t get_outstanding_units(ServerId server) const override {
     return replicator_ ? replicator_->get_outstanding_units(server) : 0;
   }
@@ -52,7 +54,6 @@ class ReplicatedSession final : public DiskSession {
   void handle_group_fenced(GroupId group, const std::vector<ByteRange>& in_doubt_ranges);
   void repair_exclusive_groups();
   void handle_group_repaired(GroupId group);
-  bool is_group_full(GroupId group) const;
   void fail_fragment(Fragment fragment, IoResult result);
   void lose_disk();
   void deliver_failures();
@@ -61,7 +62,9 @@ class ReplicatedSession final : public DiskSession {
   SessionOptions options_;
   Callback<void(ReplicatedSession*)> on_destroy_;
   Session session_;
+  AllocationMap allocation_map_;
   std::optional<Replicator> replicator_;
+  std::optional<SpaceGate> space_gate_;
   std::optional<InDoubtRepair> repair_;
   std::optional<SessionOpener> opener_;
   /// In order of `lease_expiry`.

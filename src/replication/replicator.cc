@@ -12,6 +12,14 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 /// Gives two servers about 1.5 s to repair each other before a read fails.
 constexpr int kMaxCorruptionCount = 20;
+/// A disk without queries for this long frees its allocation map, and its writes stop updating it.
+constexpr Duration kAllocationMapLifetime = 60s;
+
+bool is_query(const Fragment& fragment) { return (fragment.flags & kIoFlagPartialStatus) != 0; }
+
+RangeState get_pending_state(const Fragment& write) {
+  return write.operation == Operation::kWrite ? RangeState::kData : RangeState::kZeroing;
+}
 
 uint32_t count_fragment_units(const Fragment& fragment) {
   return count_device_units(fragment.operation, fragment.location.range.length);
@@ -30,10 +38,12 @@ bool has_down_server(const pb::ClusterMap& map) {
 
 }  // namespace
 
-Replicator::Replicator(PoolView& pool, DiskId disk, Session session, Callbacks callbacks)
+Replicator::Replicator(PoolView& pool, DiskId disk, Session session, AllocationMap& allocation_map,
+                       Callbacks callbacks)
     : pool_(pool),
       disk_(disk),
       session_(session),
+      allocation_map_(allocation_map),
       callbacks_(std::move(callbacks)),
       group_write_counts_(pool.map->groups_size()),
       servers_(pool.links.size()) {}
@@ -42,12 +52,16 @@ Replicator::~Replicator() { abandon_fragments(); }
 
 void Replicator::submit(Fragment fragment, bool is_repair) {
   if (!changes_data(fragment.operation)) {
-    start_transfer(reads_.insert(reads_.end(), {std::move(fragment)}));
+    const uint64_t generation = is_query(fragment) ? start_query(fragment.location.group) : 0;
+    start_transfer(
+        reads_.insert(reads_.end(), {.fragment = std::move(fragment), .generation = generation}));
     return;
   }
-  const bool is_sparse = fragment.operation == Operation::kZero && !is_repair &&
-                         (!has_overlapping_write(fragment.location, next_sequence_) ||
-                          !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
+  const bool is_sparse =
+      fragment.operation == Operation::kZero && !is_repair &&
+      (!has_overlapping_write(fragment.location, next_sequence_, /*needs_data=*/true) ||
+       !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
+  allocation_map_.assign(fragment.location, get_pending_state(fragment));
   ++group_write_counts_[fragment.location.group];
   Payload payload = Payload::create(std::move(fragment.data));
   start_transfer(
@@ -204,7 +218,9 @@ void Replicator::handle_reply(TransferHandle transfer, ServerId server, IoStatus
   attempt.call = 0;
   attempt.has_succeeded = status == IoStatus::kOk;
   servers_[server].outstanding_units -= count_fragment_units(transfer->fragment);
-  if (status != IoStatus::kOk) {
+  if (is_query(transfer->fragment) && (status == IoStatus::kOk || status == IoStatus::kPartial)) {
+    complete_query(transfer, status == IoStatus::kPartial, data);
+  } else if (status != IoStatus::kOk) {
     handle_refusal(transfer, server, status);
   } else if (!changes_data(transfer->fragment.operation)) {
     complete_read(transfer, std::move(data));
@@ -280,6 +296,9 @@ void Replicator::complete_write(TransferHandle transfer) {
   transfer->payload = {};
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);
+  if (transfer->fragment.operation == Operation::kZero) {
+    record_completed_zero(transfer->fragment.location);
+  }
   for (auto next = held_reads_.begin(); next != held_reads_.end();) {
     const auto read = next++;
     if (read->fragment.location.group == group &&
@@ -292,13 +311,63 @@ void Replicator::complete_write(TransferHandle transfer) {
   }
 }
 
-bool Replicator::has_overlapping_write(const Striping::Location& location,
-                                       uint64_t max_sequence) const {
+uint64_t Replicator::start_query(GroupId group) {
+  expiry_timer_.start_after(kAllocationMapLifetime);
+  if (allocation_map_.start_tracking(group) && group_write_counts_[group] > 0) {
+    for (const Transfer& write : writes_) {
+      if (write.fragment.location.group == group) {
+        allocation_map_.assign(write.fragment.location, get_pending_state(write.fragment));
+      }
+    }
+  }
+  return allocation_map_.get_generation(group);
+}
+
+// A range that is still unknown has had no write in flight since the query started.
+void Replicator::complete_query(TransferHandle transfer, bool is_partial, const Buffer& data) {
+  const auto [group, range] = transfer->fragment.location;
+  if (transfer->generation == allocation_map_.get_generation(group)) {
+    std::vector<ByteRange> ranges = decode_block_status(data);
+    uint64_t end = range.end();
+    // A server of version 1 ignores `kIoFlagPartialStatus`.
+    if (!ranges.empty() && (is_partial || ranges.size() > kMaxPartialStatusExtents)) {
+      const size_t count = std::min(ranges.size() - 1, kMaxPartialStatusExtents);
+      end = ranges[count].offset;
+      ranges.resize(count);
+    }
+    for (const ByteRange allocated : ranges) {
+      allocation_map_.replace({group, allocated}, RangeState::kUnknown, RangeState::kData);
+    }
+    allocation_map_.replace({group, {range.offset, end - range.offset}}, RangeState::kUnknown,
+                            RangeState::kHole);
+  }
+  auto on_done = std::move(transfer->fragment.on_done);
+  reads_.erase(transfer);
+  on_done(IoResult::kOk, {});
+}
+
+void Replicator::record_completed_zero(const Striping::Location& location) {
+  if (allocation_map_.get_generation(location.group) == 0) {
+    return;
+  }
+  allocation_map_.replace(location, RangeState::kZeroing, RangeState::kHole);
+  for (const Transfer& write : writes_) {
+    const Striping::Location& other = write.fragment.location;
+    if (write.fragment.operation == Operation::kZero && other.group == location.group &&
+        other.range.overlaps(location.range)) {
+      allocation_map_.replace(other, RangeState::kHole, RangeState::kZeroing);
+    }
+  }
+}
+
+bool Replicator::has_overlapping_write(const Striping::Location& location, uint64_t max_sequence,
+                                       bool needs_data) const {
   return group_write_counts_[location.group] > 0 &&
          std::ranges::any_of(writes_, [&](const Transfer& write) {
            const Striping::Location& other = write.fragment.location;
            return write.sequence <= max_sequence && other.group == location.group &&
-                  other.range.overlaps(location.range);
+                  other.range.overlaps(location.range) &&
+                  (!needs_data || write.fragment.operation == Operation::kWrite);
          });
 }
 

@@ -7,6 +7,7 @@
 #include <list>
 #include <vector>
 
+#include "replication/allocation_map.h"
 #include "replication/pool_view.h"
 
 namespace flowdisk {
@@ -19,7 +20,9 @@ class Replicator {
     Callback<void(ServerId)> on_not_open;
   };
 
-  Replicator(PoolView& pool, DiskId disk, Session session, Callbacks callbacks);
+  /// The replicator keeps `allocation_map` up to date.
+  Replicator(PoolView& pool, DiskId disk, Session session, AllocationMap& allocation_map,
+             Callbacks callbacks);
   ~Replicator();
 
   /// With `is_repair`, a zero leaves a tombstone over its whole range on every member.
@@ -52,6 +55,8 @@ class Replicator {
     /// Of a write. For a held read: the highest sequence that it waits for.
     uint64_t sequence = 0;
     uint8_t flags = 0;
+    /// For a query: the group's generation in the allocation map at the start.
+    uint64_t generation = 0;
     Epoch group_epoch = 0;
     /// Empty while the group is unavailable.
     absl::InlinedVector<Attempt, 3> attempts;
@@ -78,13 +83,20 @@ class Replicator {
   void retry_transfers();
   void complete_read(TransferHandle transfer, Buffer data);
   void complete_write(TransferHandle transfer);
-  bool has_overlapping_write(const Striping::Location& location, uint64_t max_sequence) const;
+  /// Returns the generation for which the answer to a query in `group` is valid.
+  uint64_t start_query(GroupId group);
+  void complete_query(TransferHandle transfer, bool is_partial, const Buffer& data);
+  void record_completed_zero(const Striping::Location& location);
+  /// Ignores zeroes if `needs_data`.
+  bool has_overlapping_write(const Striping::Location& location, uint64_t max_sequence,
+                             bool needs_data = false) const;
   uint64_t get_watermark() const;
   const pb::Group& get_group(const Transfer& transfer) const;
 
   PoolView& pool_;
   const DiskId disk_;
   const Session session_;
+  AllocationMap& allocation_map_;
   Callbacks callbacks_;
   /// In sequence order.
   TransferList writes_;
@@ -94,6 +106,7 @@ class Replicator {
   uint64_t next_sequence_ = 1;
   std::vector<uint32_t> group_write_counts_;
   std::vector<ServerUsage> servers_;
+  Timer expiry_timer_{pool_.loop, [this] { allocation_map_.clear(); }};
   Timer retry_timer_{pool_.loop, [this] { retry_transfers(); }};
 };
 

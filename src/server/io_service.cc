@@ -36,6 +36,19 @@ ServerLoad limit_credit_to_space(ServerLoad load, SpaceUsage usage) {
   return load;
 }
 
+/// Returns the end of the longest prefix of the request's range that has at most `max_extent_count`
+/// stored extents.
+uint64_t find_scan_end(const BlockStore& store, const IoRequest& request, size_t max_extent_count) {
+  uint64_t end = request.offset + request.length;
+  size_t extent_count = 0;
+  store.visit_extents(request.group, {request.disk, request.offset}, {request.disk, end},
+                      [&](const Extent& extent) {
+                        end = ++extent_count > max_extent_count ? extent.range.offset : end;
+                        return extent_count <= max_extent_count;
+                      });
+  return end;
+}
+
 }  // namespace
 
 class IoService::Job final : public DeviceJob {
@@ -116,8 +129,8 @@ class IoService::Job final : public DeviceJob {
   /// May destroy this job.
   void complete() { std::exchange(on_done_, nullptr)(); }
 
-  RangeList list_allocated_ranges() const {
-    return select_ranges(store_, request_.group, request_.disk, get_range(),
+  RangeList list_allocated_ranges(ByteRange range) const {
+    return select_ranges(store_, request_.group, request_.disk, range,
                          [](const Extent& extent) { return extent.kind != ExtentKind::kZero; });
   }
 
@@ -134,11 +147,15 @@ class IoService::Job final : public DeviceJob {
   }
 
   void read_block_status() {
-    constexpr size_t kMaxRangeCount = kMaxFragmentBytes / sizeof(ByteRange);
-    RangeList ranges = list_allocated_ranges();
-    if (ranges.size() > kMaxRangeCount) {
-      ranges.resize(kMaxRangeCount);
-      ranges.back().length = get_range().end() - ranges.back().offset;
+    const bool allows_partial = (request_.flags & kIoFlagPartialStatus) != 0;
+    const size_t max_extent_count =
+        allows_partial ? kMaxPartialStatusExtents : kMaxFragmentBytes / sizeof(ByteRange) - 1;
+    const uint64_t end = find_scan_end(store_, request_, max_extent_count);
+    RangeList ranges = list_allocated_ranges({request_.offset, end - request_.offset});
+    if (end < get_range().end()) {
+      // Without `kPartial`, the host takes the remainder as a range that may hold data.
+      ranges.push_back({end, get_range().end() - end});
+      status_ = allows_partial ? IoStatus::kPartial : IoStatus::kOk;
     }
     result_ = Payload::create(Buffer::copy_from(std::as_bytes(std::span(ranges))));
     complete();
@@ -152,7 +169,7 @@ class IoService::Job final : public DeviceJob {
         .kind = request_.operation == Operation::kWrite ? ExtentKind::kData : ExtentKind::kZero,
         .is_in_doubt = true};
     if (extent.kind == ExtentKind::kZero && can_omit_tombstone()) {
-      const RangeList ranges = list_allocated_ranges();
+      const RangeList ranges = list_allocated_ranges(get_range());
       extent.range = ranges.empty() ? ByteRange{}
                                     : ByteRange{ranges.front().offset,
                                                 ranges.back().end() - ranges.front().offset};

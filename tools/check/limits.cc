@@ -58,17 +58,18 @@ LimitResult check_limits(const DiskRecord& disk) {
   }
   std::vector<const Request*> completions;
   for (const Request& request : disk.requests) {
-    if (request.outcome == Outcome::kSuccess && request.is_transfer()) {
+    if (request.outcome == Outcome::kSuccess && request.get_limit_units() > 0) {
       completions.push_back(&request);
     }
   }
   std::ranges::sort(completions, {}, &Request::completed);
   check_rate(
-      completions, disk.info.limit, [](const Request& request) { return request.get_units(); },
-      result);
+      completions, disk.info.limit,
+      [](const Request& request) { return request.get_limit_units(); }, result);
   check_rate(
       completions, disk.info.bandwidth,
-      [](const Request& request) { return uint64_t{request.length}; }, result);
+      [](const Request& request) { return request.is_transfer() ? uint64_t{request.length} : 0; },
+      result);
   return result;
 }
 

@@ -67,6 +67,8 @@ struct Request {
   /// Whether the request counts as an arrival. Its resend stands for an abandoned request.
   bool is_demand() const { return outcome != Outcome::kAbandoned && !is_deposed; }
   uint64_t get_units() const { return is_transfer() ? count_units(length) : 0; }
+  /// A trim or write-zeroes counts 1 at its reply. Its other steps are not visible to a client.
+  uint64_t get_limit_units() const { return is_mutation() && !is_transfer() ? 1 : get_units(); }
   uint64_t get_device_units() const { return get_units() * (type == RequestType::kWrite ? 2 : 1); }
 };
 

@@ -22,12 +22,15 @@ class RecordingSession final : public DiskSession {
   Session get_session() const override { return {}; }
   uint32_t get_outstanding_units(ServerId) const override { return 0; }
 
+  const AllocationMap& get_allocation_map() const override { return allocation_map; }
+
   void complete_oldest(IoResult result = IoResult::kOk, Buffer data = {}) {
     Fragment fragment = std::move(fragments.front());
     fragments.pop_front();
     fragment.on_done(result, std::move(data));
   }
 
+  AllocationMap allocation_map;
   std::deque<Fragment> fragments;
   std::vector<GroupId> overdue_groups;
 };
@@ -119,13 +122,19 @@ TEST_F(DispatcherTest, OneFailedFragmentFailsTheRequest) {
   EXPECT_EQ(replies.at(0).result, IoResult::kNoSpace);
 }
 
-TEST_F(DispatcherTest, MergesTheBlockStatusOfAllGroups) {
-  submit_request(Operation::kBlockStatus, {512, kMiB});
-  ASSERT_EQ(session.fragments.size(), 4);
-  while (!session.is_idle()) {
-    session.complete_oldest(IoResult::kOk, Buffer::copy_from(view_bytes(ByteRange{0, kGiB})));
-  }
-  EXPECT_THAT(replies.at(0).allocated_ranges, testing::ElementsAre(ByteRange{512, kMiB}));
+TEST_F(DispatcherTest, SendsABlockStatusAsOneFragmentOfItsGroup) {
+  flow->submit({.operation = Operation::kBlockStatus,
+                .range = {512, kGiB},
+                .group = 3,
+                .flags = kIoFlagPartialStatus,
+                .on_done = [this](DiskReply reply) { replies.push_back(std::move(reply)); }});
+  ASSERT_EQ(session.fragments.size(), 1);
+  EXPECT_EQ(session.fragments[0].location.group, 3);
+  EXPECT_EQ(session.fragments[0].location.range, (ByteRange{512, kGiB}));
+  EXPECT_NE(session.fragments[0].flags & kIoFlagPartialStatus, 0);
+  session.complete_oldest();
+  EXPECT_EQ(replies.at(0).result, IoResult::kOk);
+  EXPECT_EQ(flow->get_statistics().queued_device_units, 0);
 }
 
 TEST_F(DispatcherTest, HoldsRequestsUntilTheMapArrives) {

@@ -47,6 +47,7 @@ class FakeSession final : public DiskSession {
   bool is_fenced() const override { return is_fenced_; }
   bool is_idle() const override { return fragments_.empty(); }
   Session get_session() const override { return state_.session; }
+  const AllocationMap& get_allocation_map() const override { return allocation_map_; }
   uint32_t get_outstanding_units(ServerId /*server*/) const override { return 0; }
 
  private:
@@ -71,6 +72,7 @@ class FakeSession final : public DiskSession {
   SessionOptions options_;
   Task& on_progress_;
   std::vector<Fragment> fragments_;
+  AllocationMap allocation_map_;
   bool is_fenced_ = false;
   Timer timer_;
 };

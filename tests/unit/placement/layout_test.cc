@@ -55,9 +55,15 @@ TEST(Striping, GroupRangesAndFragmentsCoverARangeExactly) {
     const ByteRange range{random.generate_below(4096) * kSectorBytes,
                           random.generate_between(1, 4096) * kSectorBytes};
     std::vector<ByteRange> parts;
-    const auto append_part = [&](ByteRange part) { parts.push_back(part); };
-    striping.visit_groups(
-        range, [&](const auto& location) { striping.visit_disk_ranges(location, append_part); });
+    const auto append_parts = [&](const Striping::Location& location) {
+      for (uint64_t offset = location.range.offset; offset < location.range.end();) {
+        const uint64_t disk_offset = striping.get_disk_offset(location.group, offset);
+        const auto part = striping.locate_fragment({disk_offset, location.range.end() - offset});
+        parts.push_back({disk_offset, part.range.length});
+        offset += part.range.length;
+      }
+    };
+    striping.visit_groups(range, append_parts);
     std::ranges::sort(parts);
     uint64_t offset = range.offset;
     for (const ByteRange& part : std::exchange(parts, {})) {
@@ -66,7 +72,7 @@ TEST(Striping, GroupRangesAndFragmentsCoverARangeExactly) {
     ASSERT_EQ(offset, range.end());
 
     const Striping::Location fragment = striping.locate_fragment(range);
-    striping.visit_disk_ranges(fragment, append_part);
+    append_parts(fragment);
     ASSERT_EQ(parts, std::vector({ByteRange{range.offset, fragment.range.length}}));
   }
 }

@@ -1,0 +1,133 @@
+#include "host/range_runner.h"
+
+namespace flowdisk::host {
+namespace {
+
+/// Also bounds the ranges that a crash of the agent leaves in doubt on one member only.
+constexpr int kMaxStepCount = 32;
+
+}  // namespace
+
+void RangeRunner::submit(nbd::Request request) {
+  waiting_jobs_.push_back({std::move(request)});
+  start_steps();
+}
+
+void RangeRunner::fail_requests(absl::FunctionRef<bool(const nbd::Request&)> predicate,
+                                const nbd::RequestError& error) {
+  for (Job& job : started_jobs_) {
+    if (!job.error && predicate(job.request)) {
+      job.error = error;
+    }
+  }
+  waiting_jobs_.remove_if([&](const Job& job) {
+    const bool is_failed = predicate(job.request);
+    if (is_failed) {
+      job.request.client->send_error(job.request, error);
+    }
+    return is_failed;
+  });
+}
+
+void RangeRunner::set_allocation_map(const AllocationMap* allocation_map) {
+  allocation_map_ = allocation_map;
+  for (Job& job : started_jobs_) {
+    job.is_confirmed = false;
+  }
+}
+
+std::optional<Striping> RangeRunner::get_striping() const {
+  const pb::ClusterMap* map = pool_.get_map();
+  return map != nullptr ? std::optional(Striping(disk_, map->groups_size(), map->stripe_bytes()))
+                        : std::nullopt;
+}
+
+void RangeRunner::start_steps() {
+  while (step_count_ < kMaxStepCount) {
+    if (!started_jobs_.empty()) {
+      const auto newest = std::prev(started_jobs_.end());
+      if (start_step(newest)) {
+        continue;
+      }
+      // Requests that ran side by side would send the same queries.
+      if (!newest->error && (!newest->plan || newest->plan->has_parts())) {
+        return;
+      }
+    }
+    if (waiting_jobs_.empty()) {
+      return;
+    }
+    started_jobs_.splice(started_jobs_.end(), waiting_jobs_, waiting_jobs_.begin());
+  }
+}
+
+bool RangeRunner::start_step(JobList::iterator job) {
+  if (job->error) {
+    return false;
+  }
+  const ByteRange range = job->request.header.range;
+  const std::optional<Striping> striping = get_striping();
+  if (striping && !job->plan) {
+    job->plan.emplace(*striping, job->request.operation, range);
+  }
+  if (!job->plan || (job->plan->uses_allocation_map() && !job->is_confirmed)) {
+    if (job->step_count > 0) {
+      return false;
+    }
+    const ByteRange sector{range.offset, kSectorBytes};
+    submit_step(job, {Operation::kBlockStatus, striping ? striping->locate_fragment(sector)
+                                                        : Striping::Location{0, sector}});
+    return true;
+  }
+  const std::optional<RangeStep> step = job->plan->take_step(allocation_map_);
+  if (step) {
+    submit_step(job, *step);
+  }
+  return step.has_value();
+}
+
+void RangeRunner::submit_step(JobList::iterator job, const RangeStep& step) {
+  ++job->step_count;
+  ++step_count_;
+  callbacks_.submit_step(job->request, step,
+                         std::bind_front(&RangeRunner::complete_step, this, job, step));
+}
+
+void RangeRunner::complete_step(JobList::iterator job, const RangeStep& step,
+                                const nbd::RequestError* error) {
+  --job->step_count;
+  --step_count_;
+  if (error != nullptr) {
+    job->error = job->error.value_or(*error);
+  } else {
+    job->is_confirmed = true;
+    if (job->plan) {
+      job->plan->complete_step(step);
+    }
+  }
+  if (!start_step(job) && job->step_count == 0) {
+    send_reply(*job);
+    started_jobs_.erase(job);
+  }
+  start_steps();
+}
+
+void RangeRunner::send_reply(Job& job) {
+  nbd::Request& request = job.request;
+  if (job.error) {
+    request.client->send_error(request, *job.error);
+    return;
+  }
+  callbacks_.on_success();
+  if (request.operation == Operation::kZero) {
+    request.client->send_success(request, {});
+    return;
+  }
+  const BlockStatus status =
+      list_allocated_ranges(*get_striping(), *allocation_map_, request.header.range);
+  // NBD allows a reply that describes only a prefix of the range.
+  request.header.range.length = status.length;
+  request.client->send_block_status(request, status.allocated_ranges);
+}
+
+}  // namespace flowdisk::host

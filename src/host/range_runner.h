@@ -1,0 +1,68 @@
+// Executes one disk's trim, write-zeroes and block status requests as steps of one unit each.
+// Only a few steps are in the pipeline at a time, so other requests never wait for a whole one.
+#pragma once
+
+#include <list>
+
+#include "host/range_plan.h"
+#include "nbd/client.h"
+#include "replication/pool_client.h"
+
+namespace flowdisk::host {
+
+class RangeRunner {
+ public:
+  /// The argument is null on success.
+  using StepCallback = Callback<void(const nbd::RequestError*)>;
+
+  struct Callbacks {
+    /// Must not call `on_done` inside this call.
+    Callback<void(const nbd::Request& request, const RangeStep& step, StepCallback on_done)>
+        submit_step;
+    /// Runs before each successful reply, which always follows a step of its request at once.
+    Task on_success;
+  };
+
+  RangeRunner(const PoolClient& pool, DiskId disk, Callbacks callbacks)
+      : pool_(pool), disk_(disk), callbacks_(std::move(callbacks)) {}
+
+  void submit(nbd::Request request);
+  /// The requests that satisfy `predicate` start no more steps, and fail with `error`.
+  void fail_requests(absl::FunctionRef<bool(const nbd::Request&)> predicate,
+                     const nbd::RequestError& error);
+  /// Sets the map of the session that executes the steps, or null if there is none.
+  void set_allocation_map(const AllocationMap* allocation_map);
+
+ private:
+  struct Job {
+    nbd::Request request;
+    /// Set once the job has started and the cluster map is known.
+    std::optional<RangePlan> plan;
+    int step_count = 0;
+    /// A step has succeeded in the current session. Only then may the job rely on that session's
+    /// map: the disk may have had another owner since before the request arrived.
+    bool is_confirmed = false;
+    std::optional<nbd::RequestError> error;
+  };
+  using JobList = std::list<Job>;
+
+  std::optional<Striping> get_striping() const;
+  /// Starts steps, oldest request first, until the window is full.
+  void start_steps();
+  /// Returns false if `job` needs no step now.
+  bool start_step(JobList::iterator job);
+  void submit_step(JobList::iterator job, const RangeStep& step);
+  void complete_step(JobList::iterator job, const RangeStep& step, const nbd::RequestError* error);
+  void send_reply(Job& job);
+
+  const PoolClient& pool_;
+  const DiskId disk_;
+  Callbacks callbacks_;
+  const AllocationMap* allocation_map_ = nullptr;
+  JobList waiting_jobs_;
+  /// Each has a step in the pipeline.
+  JobList started_jobs_;
+  int step_count_ = 0;
+};
+
+}  // namespace flowdisk::host

@@ -155,6 +155,45 @@ paths:
                 required: [items]
                 properties: {items: {type: array, items: {$ref: "#/components/schemas/Export"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/orphans:
+    get:
+      summary: List the data that a metadata restore has left without a disk, by the disk's identifier.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/OrphanPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orphans/{name}/recover:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Create a detached disk that has the orphan's data. The path has the orphan's `id`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name, size_bytes]
+              properties:
+                name: {type: string}
+                size_bytes: {type: integer, description: At least the orphan's `min_size_bytes`.}
+                force: {type: boolean, description: Proceed although a disconnected host may be using the disk.}
+      responses:
+        "201": {description: The disk., content: {application/json: {schema: {$ref: "#/components/schemas/Disk"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orphans/{name}/delete:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Delete an orphan's data. The path has the orphan's `id`.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {force: {type: boolean, description: Proceed although a disconnected host may be using the disk.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/policies:
     get:
       summary: List named policies.
@@ -391,7 +430,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, longest_wait_seconds, stalled_flows, flows]
+      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
       properties:
         health: {type: string, enum: [ok, degraded, unavailable]}
         problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
@@ -423,6 +462,7 @@ components:
         coordinator_count: {type: integer}
         coordinators_connected: {type: integer}
         disk_count: {type: integer}
+        orphan_count: {type: integer, description: The length of `GET /v1/orphans`.}
         longest_wait_seconds: {type: number, description: The highest `wait_seconds` of any flow.}
         stalled_flows: {type: integer, description: The flows whose `wait_seconds` is 10 or more.}
         flows:
@@ -600,6 +640,21 @@ components:
         device_iops: {type: number}
         capacity_device_iops: {type: number}
         connection_count: {type: integer}
+    Orphan:
+      type: object
+      additionalProperties: false
+      required: [id, stored_bytes, min_size_bytes]
+      properties:
+        id: {type: string, description: The `id` that the disk had.}
+        stored_bytes: {type: integer, description: All copies are counted.}
+        min_size_bytes: {type: integer, description: The end of the last range that was written or trimmed.}
+    OrphanPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Orphan"}}
+        next: {type: string, nullable: true}
     DiskPage:
       type: object
       additionalProperties: false

@@ -14,6 +14,7 @@ Command create_event_command();
 Command create_flow_command();
 Command create_metadata_command();
 Command create_node_command();
+Command create_orphan_command();
 Command create_policy_command();
 Command create_status_command();
 Command create_top_command();

@@ -10,6 +10,7 @@
 #include "protocol/channel.h"
 #include "protocol/client.pb.h"
 #include "protocol/metadata_keys.h"
+#include "protocol/pool_id.h"
 
 namespace flowdisk {
 namespace {
@@ -141,6 +142,12 @@ std::vector<pb::ClusterMap> collect_server_maps(AdminSession& session, pb::Clust
     }
     try {
       pb::ClusterMap map = fetch_map_on_any_path(session, server);
+      if (are_different_pools(map.pool_id(), newest.pool_id())) {
+        throw Failure(
+            "the backup is of pool {1:016x}, but server '{0}' belongs to pool {2:016x}; if that "
+            "server's earlier store is gone for good, add --lost-server {0}",
+            server.name(), newest.pool_id(), map.pool_id());
+      }
       if (map.epoch() > newest.epoch()) {
         newest = map;
       }
@@ -168,19 +175,34 @@ pb::ClusterMap extract_map(const std::vector<MetadataEntry>& entries) {
   return get_or_throw(parse_cluster_map(entry->value));
 }
 
+/// Returns 0 unless `path` is an intact backup.
+uint64_t read_backup_pool_id(const Path& path) try {
+  return std::filesystem::is_regular_file(path) ? extract_map(load_backup_file(path)).pool_id() : 0;
+} catch (const Failure&) {
+  return 0;
+}
+
 void back_up_metadata(const Arguments& arguments) {
   const std::vector<MetadataEntry> entries = AdminSession(arguments).read_entries();
-  const Epoch epoch = extract_map(entries).epoch();
-  save_backup_file(arguments.get_string("FILE"), entries);
-  fmt::print("Saved {} keys at map epoch {}\n", entries.size(), epoch);
+  const pb::ClusterMap map = extract_map(entries);
+  const Path path = arguments.get_string("FILE");
+  if (const uint64_t pool_id = read_backup_pool_id(path);
+      are_different_pools(pool_id, map.pool_id())) {
+    arguments.fail(
+        "FILE",
+        fmt::format(
+            "holds a backup of pool {:016x}, but etcd holds pool {:016x}; choose another file",
+            pool_id, map.pool_id()));
+  }
+  save_backup_file(path, entries);
+  fmt::print("Saved {} keys at map epoch {}\n", entries.size(), map.epoch());
 }
 
 void restore_metadata(const Arguments& arguments) {
   std::vector<MetadataEntry> backup = load_backup_file(arguments.get_string("FILE"));
   AdminSession session(arguments);
   if (const size_t key_count = session.read_entries().size(); key_count > 0) {
-    throw Failure("etcd holds {} keys; a restore requires an empty etcd and stopped managers",
-                  key_count);
+    throw Failure("etcd holds {} keys; a restore requires an empty etcd", key_count);
   }
   const auto maps =
       collect_server_maps(session, extract_map(backup), arguments.get_strings("--lost-server"));

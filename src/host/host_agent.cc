@@ -21,7 +21,8 @@ class Agent final : public HostAgent {
         manager_(create_manager_link(
             loop, network, std::move(config.managers),
             {.on_connected = [this] { handle_manager_connected(); },
-             .on_message = [this](const auto& message) { handle_message(message); }})),
+             .on_message = [this](const auto& message) { handle_message(message); },
+             .get_pool_id = [this] { return get_pool_id(); }})),
         store_(
             loop, state_file, [this] { return get_state(); }, [this] { disks_.report_statuses(); }),
         context_{.loop = loop,
@@ -64,6 +65,9 @@ class Agent final : public HostAgent {
                         name_);
     }
     finish_restore();
+    is_incomplete_ = state->host_name().empty() || state->is_incomplete();
+    // A host without attachments has nothing to lose in another pool.
+    stored_pool_id_ = state->disks().empty() ? 0 : state->pool_id();
     for (const pb::StoredDisk& disk : state->disks()) {
       disks_.add_disk(disk);
     }
@@ -80,9 +84,20 @@ class Agent final : public HostAgent {
     store_.enable_writes();
   }
 
+  /// Returns 0 until the state file, a manager or a server has named the pool. It then never
+  /// changes.
+  uint64_t get_pool_id() const {
+    const pb::ClusterMap* map = pool_->get_map();
+    const uint64_t pool_id =
+        stored_pool_id_ != 0 ? stored_pool_id_ : manager_->get_leader_pool_id();
+    return pool_id == 0 && map != nullptr ? map->pool_id() : pool_id;
+  }
+
   pb::HostState get_state() const {
     pb::HostState state;
     state.set_host_name(name_);
+    state.set_pool_id(get_pool_id());
+    state.set_is_incomplete(is_incomplete_);
     for (const auto& [id, disk] : disks_.get_disks()) {
       *state.add_disks() = disk->get_stored_state();
     }
@@ -102,6 +117,9 @@ class Agent final : public HostAgent {
         finish_restore();
       }
       disks_.apply_update(message.attachment_update());
+      if (message.attachment_update().is_complete() && std::exchange(is_incomplete_, false)) {
+        store_.save_state();
+      }
       sharing_.handle_attachments_changed();
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());
@@ -115,6 +133,7 @@ class Agent final : public HostAgent {
   void send_inventory() {
     pb::ControlMessage message;
     pb::Inventory& inventory = *message.mutable_inventory();
+    inventory.set_is_incomplete(is_incomplete_);
     for (const auto& [id, disk] : disks_.get_disks()) {
       *inventory.add_attachments() = disk->get_attachment();
     }
@@ -145,6 +164,9 @@ class Agent final : public HostAgent {
   DemandReporter reporter_{context_, disks_, events_};
   ReservationSharing sharing_{context_, disks_};
   bool is_state_unreadable_ = false;
+  /// See `pb::HostState`.
+  bool is_incomplete_ = true;
+  uint64_t stored_pool_id_ = 0;
   Timer restore_timer_;
 };
 

@@ -43,10 +43,9 @@ class DiskPlanner {
   DiskPlanner(LeaderState& state, CatalogChange& change, bool allows_overcommit = false)
       : state_(state), change_(change), allows_overcommit_(allows_overcommit) {}
 
-  Result<> plan_creation(const Json& input) {
+  Result<> plan_creation(const Json& input, pb::DiskRecord disk = {}) {
     FieldReader fields(input);
     fields.require_fields({"name"});
-    pb::DiskRecord disk;
     disk.set_name(fields.read_name("name"));
     disk.set_size_bytes(read_size(fields));
     while (disk.id() == 0 || state_.catalog.find_disk(disk.id()) != nullptr) {
@@ -192,6 +191,11 @@ Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_v
     return disk;
   }
   return make_error(ErrorCode::kNotFound, "disk {} does not exist", quote_text(name));
+}
+
+Result<> plan_disk_creation(LeaderState& state, const Json& input, pb::DiskRecord disk,
+                            CatalogChange& change) {
+  return DiskPlanner(state, change).plan_creation(input, std::move(disk));
 }
 
 Result<Json> list_disks(const ApiCall& call) {

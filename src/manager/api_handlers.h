@@ -7,6 +7,10 @@ namespace flowdisk {
 
 // api_disks.cc
 Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name);
+/// Adds the disk that `input` describes. Keeps the other fields of `disk`, and an unused
+/// identifier.
+Result<> plan_disk_creation(LeaderState& state, const Json& input, pb::DiskRecord disk,
+                            CatalogChange& change);
 Result<Json> list_disks(const ApiCall& call);
 Result<Json> show_disk(const ApiCall& call);
 void create_disk(const ApiCall& call, ReplyCallback reply);
@@ -19,6 +23,11 @@ void delete_disk(const ApiCall& call, ReplyCallback reply);
 void attach_disk(const ApiCall& call, ReplyCallback reply);
 void attach_disks(const ApiCall& call, ReplyCallback reply);
 void detach_disk(const ApiCall& call, ReplyCallback reply);
+
+// api_orphans.cc
+Result<Json> list_orphans(const ApiCall& call);
+void recover_orphan(const ApiCall& call, ReplyCallback reply);
+void delete_orphan(const ApiCall& call, ReplyCallback reply);
 
 // api_policies.cc
 Json describe_rates(const pb::FlowPolicy& rates, bool is_enforced);

@@ -87,6 +87,7 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"GET", "/v1/status/history", show_pool_history},
     {"GET", "/v1/disks", list_disks},
     {"GET", "/v1/disks/{name}", show_disk},
+    {"GET", "/v1/orphans", list_orphans},
     {"GET", "/v1/policies", list_policies},
     {"GET", "/v1/policies/{name}", show_policy},
     {"GET", "/v1/flows", list_flows},
@@ -104,6 +105,8 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"POST", "/v1/disks/{name}/detach", nullptr, detach_disk},
     {"POST", "/v1/bulk/create", nullptr, create_disks, 201},
     {"POST", "/v1/bulk/attach", nullptr, attach_disks},
+    {"POST", "/v1/orphans/{name}/recover", nullptr, recover_orphan, 201},
+    {"POST", "/v1/orphans/{name}/delete", nullptr, delete_orphan},
     {"POST", "/v1/policies", nullptr, create_policy, 201},
     {"PUT", "/v1/policies/{name}", nullptr, update_policy},
     {"DELETE", "/v1/policies/{name}", nullptr, delete_policy},
@@ -163,8 +166,10 @@ void ApiRouter::handle_request(LeaderState* state, const ApiRequest& request, Ap
                        : make_error_response(404, "not_found", message));
   }
   if (state == nullptr) {
+    const std::string& problem = leadership_.get_election_problem();
     return on_done(make_error_response(421, "not_leader",
-                                       fmt::format("manager {} does not lead", config_.name),
+                                       fmt::format("manager {} does not lead{}{}", config_.name,
+                                                   problem.empty() ? "" : ": ", problem),
                                        get_leader_url()));
   }
   std::string name(*match_path(route->pattern, request.path));

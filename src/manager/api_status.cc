@@ -43,6 +43,7 @@ Result<Json> show_status(const ApiCall& call) {
               {"coordinator_count", status.coordinator_count},
               {"coordinators_connected", status.connected_coordinator_count},
               {"disk_count", state.catalog.get_disks().size()},
+              {"orphan_count", status.orphan_count},
               {"longest_wait_seconds", status.longest_wait_seconds},
               {"stalled_flows", status.stalled_flow_count},
               {"flows", std::move(flow_counts)}};

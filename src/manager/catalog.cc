@@ -3,6 +3,8 @@
 #include <limits>
 
 #include "manager/catalog_keys.h"
+#include "protocol/cluster_map.pb.h"
+#include "protocol/metadata_keys.h"
 
 namespace flowdisk {
 namespace {
@@ -42,6 +44,11 @@ Result<> Catalog::apply_mutation(const Mutation& mutation) {
   }
   if (key.starts_with(kPolicyPrefix)) {
     return apply_policy(key.substr(kPolicyPrefix.size()), mutation.value);
+  }
+  if (pb::Revocation revocation; key.starts_with(kRevocationPrefix) && mutation.value &&
+                                 revocation.ParseFromString(*mutation.value) &&
+                                 revocation.is_deleted()) {
+    deleted_ids_.insert(revocation.disk());
   }
   return {};
 }

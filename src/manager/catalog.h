@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <set>
@@ -34,6 +35,9 @@ class Catalog {
   const pb::DiskRecord* find_disk(std::string_view name) const;
   const pb::DiskRecord* find_disk(DiskId id) const;
   const pb::PolicyRecord* find_policy(std::string_view name) const;
+  /// Returns true if the servers were told to drop the disk's data. Covers the deletions of earlier
+  /// leaders only in a pool whose metadata was restored.
+  bool is_deleted(DiskId id) const { return deleted_ids_.contains(id); }
 
   /// The disks that each host owns or stands by for. Has no empty sets.
   const NameMap<DiskIdSet>& get_disks_by_host() const { return disks_by_host_; }
@@ -65,6 +69,7 @@ class Catalog {
   NameMap<pb::DiskRecord> disks_;
   NameMap<pb::PolicyRecord> policies_;
   absl::flat_hash_map<DiskId, const pb::DiskRecord*> disks_by_id_;
+  absl::flat_hash_set<DiskId> deleted_ids_;
   NameMap<DiskIdSet> disks_by_host_;
   NameMap<DiskIdSet> disks_by_policy_;
   uint64_t total_reservation_ = 0;

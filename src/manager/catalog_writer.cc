@@ -44,11 +44,17 @@ void CatalogChange::put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_at
 
 void CatalogChange::delete_disk(const pb::DiskRecord& disk) {
   std::vector<Mutation>& mutations = get_open_transaction();
-  // A disk that was never attached has neither data nor tokens.
-  if (disk.attach_epoch() != 0) {
+  // A disk that was never attached has neither data nor tokens. A restored record cannot show that.
+  if (disk.attach_epoch() != 0 || disk.attach_epoch_floor() != 0) {
     add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
   }
   mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
+}
+
+void CatalogChange::delete_orphan(DiskId id) {
+  pb::DiskRecord disk;
+  disk.set_id(id);
+  add_revocation(get_open_transaction(), disk, 0, true);
 }
 
 void CatalogChange::put_policy(pb::PolicyRecord policy) {

@@ -23,6 +23,8 @@ class CatalogChange {
   void put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch);
   /// Also makes the servers drop the data.
   void delete_disk(const pb::DiskRecord& disk);
+  /// Makes the servers drop the data of a disk that has no record.
+  void delete_orphan(DiskId id);
   void put_policy(pb::PolicyRecord policy);
   void delete_policy(const std::string& name);
 

@@ -10,7 +10,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       start_time(loop.now()),
       catalog(std::move(stored.catalog)),
       writer(loop, leadership, catalog),
-      peers(loop, epoch,
+      peers(loop, stored.map.pool_id(), epoch,
             {.on_connected = std::bind_front(&LeaderState::handle_connected, this),
              .on_disconnected = std::bind_front(&LeaderState::handle_disconnected, this),
              .on_message = std::bind_front(&LeaderState::handle_message, this)}),
@@ -18,7 +18,8 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       pool(loop, metadata, leadership, events, std::move(stored.map)),
       flows(loop, leadership, catalog, config.report_delay),
       feed(loop, catalog, peers, stored.secret),
-      reconciler(catalog, writer, peers, feed, stored.secret,
+      orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
+      reconciler(catalog, writer, peers, feed, orphans, stored.secret,
                  leadership.get_leader().restore_epoch()),
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows),
@@ -34,6 +35,8 @@ void LeaderState::handle_connected(const Identity& peer) {
     handle_disconnected(peer);
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);
+  } else if (peer.role == Role::kServer) {
+    orphans.schedule_scan(peer.name);
   }
 }
 
@@ -68,6 +71,9 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
     migrations.handle_request(peer.name, message.ownership_request().disk());
   } else if (peer.role == Role::kServer && message.has_server_report()) {
     pool.handle_report(peer.name, message.server_report());
+  } else if (peer.role == Role::kServer && message.has_orphan_report()) {
+    orphans.handle_report(peer.name, message.orphan_report());
+    reconciler.handle_orphan_report(message.orphan_report());
   } else if (peer.role == Role::kCoordinator && message.has_coordinator_report()) {
     pool.handle_report(peer.name, message.coordinator_report());
   } else if (message.body_case() != pb::ControlMessage::BODY_NOT_SET) {

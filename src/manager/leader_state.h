@@ -33,6 +33,7 @@ struct LeaderState {
   CopySeparator separator{loop, pool};
   FlowTable flows;
   AttachmentFeed feed;
+  OrphanTable orphans;
   RestoreReconciler reconciler;
   GrantLoop grants;
   ShareBalancer shares;

@@ -92,15 +92,31 @@ void Leadership::handle_observation(const Result<MetadataEntry>& entry) {
   if (is_new || !unchanged_since_) {
     unchanged_since_ = loop_.now();
   }
+  if (record_revision_ == 0) {
+    run_for_first_election();
+    return;
+  }
+  election_problem_.clear();
   // A record with this manager's name was written by this process or by one that has ended.
   if (record_.name().empty() || record_.name() == name_ ||
       loop_.now() >= *unchanged_since_ + kElectionTimeout) {
-    timer_.cancel();
-    run_for_election();
+    run_for_election({});
   }
 }
 
-void Leadership::run_for_election() {
+void Leadership::run_for_first_election() {
+  Result<MetadataTransaction> transaction = callbacks_.plan_first_election();
+  if (transaction) {
+    election_problem_.clear();
+    run_for_election(std::move(*transaction));
+  } else if (election_problem_ != transaction.error().message) {
+    election_problem_ = transaction.error().message;
+    spdlog::warn("{}: {}", name_, election_problem_);
+  }
+}
+
+void Leadership::run_for_election(MetadataTransaction transaction) {
+  timer_.cancel();
   pb::LeaderRecord record = record_;
   record.set_format_version(kCatalogFormatVersion);
   record.set_name(name_);
@@ -108,8 +124,10 @@ void Leadership::run_for_election() {
   record.set_epoch(record_.epoch() + 1);
   record.set_nonce(loop_.generate_random());
   const std::string key(kLeaderKey);
+  transaction.conditions.push_back({key, record_revision_});
+  transaction.mutations.push_back({key, record.SerializeAsString()});
   metadata_.commit(
-      {.conditions = {{key, record_revision_}}, .mutations = {{key, record.SerializeAsString()}}},
+      std::move(transaction),
       lifetime_.guard([this, record, start_time = loop_.now()](const Result<int64_t>& revision) {
         if (!revision) {
           timer_.start_after(kRetryDelay);
@@ -165,7 +183,7 @@ void Leadership::resolve_conflict() {
       // Revisions never return, so the condition stays false for delayed attempts too.
       finish_commit(make_error(ErrorCode::kConflict, "the key was changed concurrently"));
     } else {
-      step_down("another manager was elected");
+      step_down(entry->revision == 0 ? "etcd has lost its data" : "another manager was elected");
     }
   });
 }

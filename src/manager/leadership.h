@@ -27,6 +27,9 @@ class Leadership {
     Task on_elected;
     /// The callbacks of unfinished commits are dropped. Their outcome is unknown.
     Task on_deposed;
+    /// Returns what the first election ever commits with it, or why no election may take place. A
+    /// manager therefore leaves an empty store empty, ready for a restore.
+    Callback<Result<MetadataTransaction>()> plan_first_election;
   };
   /// The only error is `ErrorCode::kConflict`: a condition of the caller was false.
   using CommitCallback = Callback<void(Result<int64_t>)>;
@@ -40,6 +43,8 @@ class Leadership {
   const pb::LeaderRecord& get_leader() const { return record_; }
   /// Follower: returns the leader's name, or an empty one if it has missed renewals.
   std::string get_live_leader_name() const;
+  /// Follower: the latest error of `plan_first_election` while the store is empty. Otherwise empty.
+  const std::string& get_election_problem() const { return election_problem_; }
 
   /// Leader only. Transactions commit in order. Callers keep at most one each in progress.
   void commit(MetadataTransaction transaction, CommitCallback on_done);
@@ -57,7 +62,8 @@ class Leadership {
   void handle_timer();
   void read_record(Callback<void(Result<MetadataEntry>)> on_done);
   void handle_observation(const Result<MetadataEntry>& entry);
-  void run_for_election();
+  void run_for_first_election();
+  void run_for_election(MetadataTransaction transaction);
   void start_next_commit();
   void send_commit();
   void resolve_conflict();
@@ -74,6 +80,7 @@ class Leadership {
   int64_t record_revision_ = 0;
   /// Follower: since when reads have succeeded and returned `record_revision_`.
   std::optional<Time> unchanged_since_;
+  std::string election_problem_;
 
   bool is_leader_ = false;
   uint32_t revision_counter_ = 0;

@@ -2,6 +2,7 @@
 
 #include "manager/api_router.h"
 #include "manager/leader_state.h"
+#include "manager/pool_creation.h"
 #include "manager/waiting_peers.h"
 
 namespace flowdisk {
@@ -15,9 +16,14 @@ class PolicyManager final : public Manager {
       : loop_(loop),
         metadata_(metadata),
         config_(std::move(config)),
-        leadership_(
-            loop, metadata, config_.name, config_.api_url,
-            {.on_elected = [this] { load_state(); }, .on_deposed = [this] { discard_state(); }}) {}
+        leadership_(loop, metadata, config_.name, config_.api_url,
+                    {.on_elected = [this] { load_state(); },
+                     .on_deposed = [this] { discard_state(); },
+                     .plan_first_election =
+                         [this] {
+                           return plan_pool_creation(config_, waiting_peers_.get_server_pool_ids(),
+                                                     loop_.generate_random() | 1);
+                         }}) {}
 
   Result<> start_listening(Network& network) {
     auto listener = network.listen(config_.listen_address, LinkKind::kControl,
@@ -52,7 +58,7 @@ class PolicyManager final : public Manager {
   }
 
   bool can_serve(Role role) const {
-    // After the loss of etcd's data, the empty catalog would make the hosts close every export.
+    // A host commits to the pool of its first manager, so that pool must have servers.
     return is_leader() && (role != Role::kHost || has_joined_server(state_->pool.get_map()));
   }
 

@@ -19,7 +19,7 @@ struct ManagerConfig {
   std::string listen_address;
   /// "https://host:port" of this manager's REST API. Followers pass the leader's to clients.
   std::string api_url;
-  /// The first leader creates the pool from these three if the metadata store has no cluster map.
+  /// A pool is created from these three if the metadata store and these servers' stores are empty.
   std::vector<ServerDescription> servers;
   PoolLayout layout;
   /// At least 32 bytes from a cryptographic generator. Becomes the key of attachment tokens.

@@ -77,7 +77,14 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
       return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry->first);
     }
     disk.set_revision(make_revision(leader.epoch(), 0));
-    disk.set_attach_epoch_floor(raise_epoch(disk.attach_epoch(), now));
+    disk.set_attach_epoch_floor(
+        raise_epoch(std::max(disk.attach_epoch(), disk.attach_epoch_floor()), now));
+    disk.clear_unreconciled_hosts();
+    for (const std::string& host : {disk.host(), disk.standby_host()}) {
+      if (!host.empty()) {
+        disk.add_unreconciled_hosts(host);
+      }
+    }
     entry->second = disk.SerializeAsString();
   }
 

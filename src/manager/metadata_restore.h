@@ -14,7 +14,7 @@ namespace flowdisk {
 inline constexpr std::string_view kMetadataPrefix = "/flowdisk/";
 inline constexpr std::string_view kMetadataPrefixEnd = "/flowdisk0";
 
-/// Returns the entries in the order in which to write them, with every manager stopped. The cluster
+/// Returns the entries in the order in which to write them into an empty store. The cluster
 /// map comes last, so that nothing starts on a partial restore.
 ///
 /// The pool has moved on since the backup. The map is therefore the newest of the backup's and

@@ -19,8 +19,9 @@ void log_replaced_connection(std::string_view name) {
       name);
 }
 
-PeerTable::PeerTable(EventLoop& loop, uint64_t leader_epoch, Callbacks callbacks)
+PeerTable::PeerTable(EventLoop& loop, uint64_t pool_id, uint64_t leader_epoch, Callbacks callbacks)
     : loop_(loop),
+      pool_id_(pool_id),
       leader_epoch_(leader_epoch),
       callbacks_(std::move(callbacks)),
       arena_block_(kArenaBlockBytes),
@@ -51,6 +52,7 @@ void PeerTable::add_peer(std::unique_ptr<Channel> channel) {
   pb::ControlMessage message;
   message.mutable_greeting()->set_is_leader(true);
   message.mutable_greeting()->set_leader_epoch(leader_epoch_);
+  message.mutable_greeting()->set_pool_id(pool_id_);
   send(peer, message);
   callbacks_.on_connected(identity);
 }
@@ -67,8 +69,8 @@ std::vector<std::string> PeerTable::list_names(Role role) const {
   return names;
 }
 
-void PeerTable::send_to_host(std::string_view name, const pb::ControlMessage& message) {
-  if (Peer* peer = find_value(peers_.at(Role::kHost), name)) {
+void PeerTable::send_to_peer(Role role, std::string_view name, const pb::ControlMessage& message) {
+  if (Peer* peer = find_value(peers_.at(role), name)) {
     send(*peer, message);
   }
 }
@@ -88,7 +90,10 @@ Result<> PeerTable::handle_frame(const Identity& identity, Peer& peer, const Fra
     return make_error(ErrorCode::kCorrupt, "malformed control message");
   }
   peer.silent_tick_count = 0;
-  return message.has_heartbeat() ? Result<>() : callbacks_.on_message(identity, message);
+  // A claim answers a greeting from before this manager led.
+  return message.has_heartbeat() || message.has_pool_claim()
+             ? Result<>()
+             : callbacks_.on_message(identity, message);
 }
 
 void PeerTable::handle_tick() {

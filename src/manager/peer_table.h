@@ -22,15 +22,18 @@ class PeerTable {
     Callback<Result<>(const Identity&, const pb::ControlMessage&)> on_message;
   };
 
-  PeerTable(EventLoop& loop, uint64_t leader_epoch, Callbacks callbacks);
+  PeerTable(EventLoop& loop, uint64_t pool_id, uint64_t leader_epoch, Callbacks callbacks);
 
   /// Greets the peer, whose role is that of a host, server or coordinator.
   void add_peer(std::unique_ptr<Channel> channel);
   bool is_connected(Role role, std::string_view name) const;
   std::vector<std::string> list_names(Role role) const;
-  /// Drops `message` if the host is not connected. A host that does not read is disconnected, and
+  /// Drops `message` if the peer is not connected. A peer that does not read is disconnected, and
   /// gets the whole state when it returns.
-  void send_to_host(std::string_view name, const pb::ControlMessage& message);
+  void send_to_peer(Role role, std::string_view name, const pb::ControlMessage& message);
+  void send_to_host(std::string_view name, const pb::ControlMessage& message) {
+    send_to_peer(Role::kHost, name, message);
+  }
 
  private:
   struct Peer {
@@ -45,6 +48,7 @@ class PeerTable {
   void handle_tick();
 
   EventLoop& loop_;
+  const uint64_t pool_id_;
   const uint64_t leader_epoch_;
   Callbacks callbacks_;
   std::map<Role, NameMap<Peer>> peers_;

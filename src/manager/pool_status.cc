@@ -61,6 +61,7 @@ void add_counted_problems(PoolStatus& status) {
       {status.flow_counts[std::to_underlying(FlowState::kUnknown)], "flows in an unknown state"},
       {status.stalled_flow_count, "disks with a request that has waited over 10 s"},
       {status.host_count - status.connected_host_count, "disconnected hosts"},
+      {status.orphan_count, "orphans, which 'flowdisk orphan list' shows"},
       {status.redirected_host_count, "redirected hosts"},
       {status.coordinator_count - status.connected_coordinator_count, "disconnected coordinators"},
   };
@@ -141,6 +142,7 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   status.reserved_device_iops = status.reserved_iops * state.flows.get_reserved_unit_cost();
   const bool are_servers_healthy = add_servers(state, status);
   add_clients(state, status);
+  status.orphan_count = state.orphans.collect_orphans().size();
   add_counted_problems(status);
   if (status.colocated_group_count > 0 && !state.config.is_test_cluster) {
     status.problems.push_back(

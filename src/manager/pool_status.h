@@ -41,6 +41,7 @@ struct PoolStatus {
   std::array<size_t, kFlowStateNames.size()> flow_counts{};
   size_t stalled_flow_count = 0;
   double longest_wait_seconds = 0;
+  size_t orphan_count = 0;
 };
 
 /// Omits removed servers.

@@ -1,5 +1,7 @@
 #include "manager/restore_reconciler.h"
 
+#include <spdlog/spdlog.h>
+
 #include "manager/api_input.h"
 #include "manager/catalog_keys.h"
 #include "protocol/attachment_token.h"
@@ -21,15 +23,36 @@ bool is_newer(const pb::Attachment& attachment, const std::string& host,
            attachment.size_bytes() > disk.size_bytes()));
 }
 
+/// Applies the first inventory of `host` to a record that has that host from the backup.
+void confirm_host(pb::DiskRecord disk, const std::string& host, bool is_confirmed,
+                  CatalogChange& change) {
+  auto& hosts = *disk.mutable_unreconciled_hosts();
+  hosts.erase(std::ranges::find(hosts, host));
+  if (is_confirmed) {
+    change.put_disk(std::move(disk));
+    return;
+  }
+  spdlog::info("disk {} was detached from host {} after the backup", disk.name(), host);
+  disk.clear_standby_host();
+  if (host != disk.host()) {
+    change.put_disk(std::move(disk));
+    return;
+  }
+  disk.clear_host();
+  disk.clear_unreconciled_hosts();
+  change.put_disk_and_revoke(disk, disk.attach_epoch() + 1);
+}
+
 }  // namespace
 
 RestoreReconciler::RestoreReconciler(const Catalog& catalog, CatalogWriter& writer,
-                                     PeerTable& peers, AttachmentFeed& feed, std::string secret,
-                                     uint32_t restore_epoch)
+                                     PeerTable& peers, AttachmentFeed& feed, OrphanTable& orphans,
+                                     std::string secret, uint32_t restore_epoch)
     : catalog_(catalog),
       writer_(writer),
       peers_(peers),
       feed_(feed),
+      orphans_(orphans),
       secret_(std::move(secret)),
       restore_epoch_(restore_epoch) {}
 
@@ -48,6 +71,10 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
   if (awaited_hosts_.erase(host) == 0) {
     return;
   }
+  if (inventory.is_incomplete()) {
+    // The host may have written to a disk since the scans, and forgotten it.
+    orphans_.schedule_all_scans();
+  }
   writer_.submit(
       [this, host, inventory](CatalogChange& change) -> Result<> {
         plan_reconciliation(host, inventory, change);
@@ -56,10 +83,31 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
       [this, host](const Result<>&) { feed_.handle_host_connected(host); });
 }
 
+void RestoreReconciler::handle_orphan_report(const pb::OrphanReport& report) {
+  if (report.deleted_disks().empty()) {
+    return;
+  }
+  writer_.submit(
+      [this, ids = report.deleted_disks()](CatalogChange& change) -> Result<> {
+        for (const DiskId id : ids) {
+          if (const pb::DiskRecord* disk = catalog_.find_disk(id);
+              disk != nullptr && has_restored_owner(*disk)) {
+            spdlog::info("disk {} was deleted after the backup", disk->name());
+            change.delete_disk(*disk);
+          }
+        }
+        return {};
+      },
+      [](const Result<>&) {});
+}
+
+bool RestoreReconciler::has_inventory(const std::string& host) const {
+  return peers_.is_connected(Role::kHost, host) && !awaited_hosts_.contains(host);
+}
+
 std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
     const pb::Attachment& attachment) const {
-  // With a later revision, the disk was deleted after the restore.
-  if (attachment.revision() >= make_revision(restore_epoch_, 0)) {
+  if (catalog_.is_deleted(attachment.disk())) {
     return std::nullopt;
   }
   const bool is_name_free =
@@ -75,10 +123,12 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
 
 void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::Inventory& inventory,
                                             CatalogChange& change) const {
+  DiskIdSet listed_ids;
   DiskIdSet owned_ids;
   std::set<std::string> written_names;
   for (const pb::Attachment& attachment : inventory.attachments()) {
     const DiskId id = attachment.disk();
+    listed_ids.insert(id);
     if (!verify_attachment_token(attachment.token(), secret_, id, attachment.attach_epoch(),
                                  host) ||
         !owned_ids.insert(id).second) {
@@ -89,17 +139,18 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
     if (disk && is_newer(attachment, host, *disk) && written_names.insert(disk->name()).second) {
       disk->set_host(host);
       disk->clear_standby_host();
+      disk->clear_unreconciled_hosts();
       disk->set_attach_epoch(attachment.attach_epoch());
       disk->set_size_bytes(std::clamp(attachment.size_bytes(), disk->size_bytes(), kMaxDiskBytes));
       change.put_disk_and_revoke(*disk, disk->attach_epoch());
     }
   }
   for (const DiskId id : catalog_.get_host_disks(host)) {
-    pb::DiskRecord disk = *catalog_.find_disk(id);
-    if (has_restored_owner(disk) && disk.host() == host && !owned_ids.contains(id)) {
-      disk.clear_host();
-      disk.clear_standby_host();
-      change.put_disk_and_revoke(disk, disk.attach_epoch() + 1);
+    const pb::DiskRecord& disk = *catalog_.find_disk(id);
+    if (has_restored_owner(disk) && std::ranges::count(disk.unreconciled_hosts(), host) > 0 &&
+        !written_names.contains(disk.name())) {
+      const bool is_listed = (disk.host() == host ? owned_ids : listed_ids).contains(id);
+      confirm_host(disk, host, is_listed || inventory.is_incomplete(), change);
     }
   }
 }

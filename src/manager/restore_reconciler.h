@@ -2,10 +2,14 @@
 //
 // A token proves that a manager attached the disk to the host under that epoch. No new token is
 // issued, so a host with an outdated attachment cannot fence the disk's real owner.
+//
+// The absence of a disk proves less. It ends only an attachment that comes from the backup, only in
+// the host's first inventory, and only if the host has not lost its state file.
 #pragma once
 
 #include "manager/attachment_feed.h"
 #include "manager/catalog_writer.h"
+#include "manager/orphan_table.h"
 
 namespace flowdisk {
 
@@ -13,11 +17,18 @@ class RestoreReconciler {
  public:
   /// `restore_epoch` is 0 if the metadata was never restored.
   RestoreReconciler(const Catalog& catalog, CatalogWriter& writer, PeerTable& peers,
-                    AttachmentFeed& feed, std::string secret, uint32_t restore_epoch);
+                    AttachmentFeed& feed, OrphanTable& orphans, std::string secret,
+                    uint32_t restore_epoch);
 
   /// Starts the host's feed, after reconciling its inventory if the metadata was restored.
   void handle_host_connected(const std::string& host);
   void handle_inventory(const std::string& host, const pb::Inventory& inventory);
+  /// Repeats the deletions that a server has seen after the backup.
+  void handle_orphan_report(const pb::OrphanReport& report);
+
+  uint32_t get_restore_epoch() const { return restore_epoch_; }
+  /// Returns true if `host` is connected, and later catalog changes see its attachments.
+  bool has_inventory(const std::string& host) const;
 
  private:
   void plan_reconciliation(const std::string& host, const pb::Inventory& inventory,
@@ -29,6 +40,7 @@ class RestoreReconciler {
   CatalogWriter& writer_;
   PeerTable& peers_;
   AttachmentFeed& feed_;
+  OrphanTable& orphans_;
   const std::string secret_;
   const uint32_t restore_epoch_;
   std::set<std::string> awaited_hosts_;

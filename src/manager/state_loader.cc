@@ -20,12 +20,16 @@ MetadataRange make_prefix_range(std::string_view prefix) {
   return {std::string(prefix), std::move(end_key), kPageEntryCount};
 }
 
-std::vector<MetadataRange> list_ranges() {
-  return {make_prefix_range(kEventPrefix),
-          make_prefix_range(kDiskPrefix),
-          make_prefix_range(kPolicyPrefix),
-          {.start_key = std::string(kSecretKey)},
-          {.start_key = std::string(kMapKey)}};
+std::vector<MetadataRange> list_ranges(const pb::LeaderRecord& leader) {
+  std::vector<MetadataRange> ranges{make_prefix_range(kEventPrefix),
+                                    make_prefix_range(kDiskPrefix),
+                                    make_prefix_range(kPolicyPrefix),
+                                    {.start_key = std::string(kSecretKey)},
+                                    {.start_key = std::string(kMapKey)}};
+  if (leader.restore_epoch() != 0) {
+    ranges.insert(ranges.begin(), make_prefix_range(kRevocationPrefix));
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -37,7 +41,7 @@ StateLoader::StateLoader(EventLoop& loop, MetadataStore& metadata, Leadership& l
       leadership_(leadership),
       config_(config),
       on_loaded_(std::move(on_loaded)),
-      ranges_(list_ranges()) {
+      ranges_(list_ranges(leadership.get_leader())) {
   read_page();
 }
 
@@ -65,7 +69,10 @@ void StateLoader::handle_page(const Result<std::vector<MetadataEntry>>& entries)
   if (!ranges_.empty()) {
     read_page();
   } else if (state_.map.servers().empty()) {
-    create_pool();
+    restart_after_error({ErrorCode::kCorrupt,
+                         fmt::format("{} is missing from a store that is not empty; if a restore "
+                                     "was interrupted, erase etcd and repeat it",
+                                     kMapKey)});
   } else {
     auto on_loaded = std::move(on_loaded_);
     on_loaded(std::move(state_));
@@ -91,34 +98,9 @@ Result<> StateLoader::load_entry(const MetadataEntry& entry) {
   return state_.catalog.apply_mutation({entry.key, entry.value});
 }
 
-void StateLoader::create_pool() {
-  if (!state_.secret.empty() || !state_.catalog.get_disks().empty()) {
-    restart_after_error({ErrorCode::kCorrupt,
-                         fmt::format("{} is missing from a store that is not empty; a restore may "
-                                     "have been interrupted",
-                                     kMapKey)});
-    return;
-  }
-  const Result<pb::ClusterMap> map =
-      create_cluster_map(loop_.generate_random() | 1, config_.layout, config_.servers);
-  if (!map) {
-    restart_after_error(map.error());
-    return;
-  }
-  const std::string map_key(kMapKey);
-  leadership_.commit({.conditions = {{map_key, 0}},
-                      .mutations = {{map_key, map->SerializeAsString()},
-                                    {std::string(kSecretKey), config_.initial_secret}}},
-                     [this](const Result<int64_t>&) {
-                       ranges_ = list_ranges();
-                       state_ = {};
-                       read_page();
-                     });
-}
-
 void StateLoader::restart_after_error(const Error& error) {
   spdlog::error("{}: cannot load the pool: {}", config_.name, error.message);
-  ranges_ = list_ranges();
+  ranges_ = list_ranges(leadership_.get_leader());
   state_ = {};
   retry_timer_.start_after(kErrorDelay);
 }

@@ -1,4 +1,4 @@
-// Reads a new leader's state from the metadata store, and creates the pool if there is none.
+// Reads a new leader's state from the metadata store.
 #pragma once
 
 #include <map>
@@ -29,7 +29,6 @@ class StateLoader {
   void read_page();
   void handle_page(const Result<std::vector<MetadataEntry>>& entries);
   Result<> load_entry(const MetadataEntry& entry);
-  void create_pool();
   void restart_after_error(const Error& error);
 
   EventLoop& loop_;

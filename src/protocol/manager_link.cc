@@ -1,8 +1,11 @@
 #include "protocol/manager_link.h"
 
+#include <spdlog/spdlog.h>
+
 #include <deque>
 
 #include "protocol/channel.h"
+#include "protocol/pool_id.h"
 
 namespace flowdisk {
 namespace {
@@ -11,6 +14,8 @@ namespace {
 constexpr Duration kGreetingTimeout = 4s;
 /// The mean pause between two connections to one manager.
 constexpr Duration kRetryDelay = 300ms;
+/// The same after a manager has turned out to lead another pool.
+constexpr Duration kRefusalDelay = 2s;
 constexpr size_t kMaxQueuedBytes = 4 * kMiB;
 
 /// While it has no leader, the link holds a connection to every manager and waits for one of them
@@ -26,6 +31,7 @@ class ReconnectingManagerLink final : public ManagerLink {
   }
 
   bool is_connected() const override { return leader_ != nullptr; }
+  uint64_t get_leader_pool_id() const override { return leader_pool_id_; }
 
   void send(const pb::ControlMessage& message) override {
     if (is_connected() && leader_->channel->get_queued_bytes() < kMaxQueuedBytes) {
@@ -84,15 +90,31 @@ class ReconnectingManagerLink final : public ManagerLink {
   }
 
   void handle_greeting(Candidate& candidate, const pb::Greeting& greeting) {
+    const uint64_t pool_id = callbacks_.get_pool_id ? callbacks_.get_pool_id() : 0;
+    if (greeting.requests_pool_claim() && callbacks_.get_pool_id) {
+      pb::ControlMessage message;
+      message.mutable_pool_claim()->set_pool_id(pool_id);
+      candidate.channel->send(MessageType::kControl, message);
+    }
     if (!greeting.is_leader()) {
       candidate.connect_timer.start_after(kGreetingTimeout);
       return;
+    }
+    if (are_different_pools(pool_id, greeting.pool_id())) {
+      refuse_leader(candidate, pool_id, greeting.pool_id());
+      return;
+    }
+    if (are_different_pools(leader_pool_id_, greeting.pool_id())) {
+      // The epochs of two pools are unrelated.
+      highest_leader_epoch_ = 0;
     }
     if (greeting.leader_epoch() < highest_leader_epoch_) {
       disconnect(candidate);
       return;
     }
     highest_leader_epoch_ = greeting.leader_epoch();
+    leader_pool_id_ = greeting.pool_id() != 0 ? greeting.pool_id() : leader_pool_id_;
+    refused_pool_id_ = 0;
     leader_ = &candidate;
     for (Candidate& other : candidates_) {
       other.connect_timer.cancel();
@@ -104,6 +126,17 @@ class ReconnectingManagerLink final : public ManagerLink {
     if (callbacks_.on_connected) {
       callbacks_.on_connected();
     }
+  }
+
+  void refuse_leader(Candidate& candidate, uint64_t pool_id, uint64_t leader_pool_id) {
+    if (std::exchange(refused_pool_id_, leader_pool_id) != leader_pool_id) {
+      spdlog::error(
+          "refusing manager {}: it leads pool {:016x}, but this node belongs to pool {:016x}; see "
+          "'Pool identity' in operations.md",
+          candidate.manager.name, leader_pool_id, pool_id);
+    }
+    candidate.connect_timer.start_after(kRefusalDelay);
+    candidate.channel.reset();
   }
 
   /// Silence is counted in ticks, so that a pause of this process is not taken for the manager's.
@@ -129,6 +162,8 @@ class ReconnectingManagerLink final : public ManagerLink {
   std::deque<Candidate> candidates_;
   Candidate* leader_ = nullptr;
   uint64_t highest_leader_epoch_ = 0;
+  uint64_t leader_pool_id_ = 0;
+  uint64_t refused_pool_id_ = 0;
   Time send_time_ = Time::min();
   int silent_tick_count_ = 0;
   Timer tick_timer_{loop_, [this] { handle_tick(); }};

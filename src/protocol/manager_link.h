@@ -25,11 +25,16 @@ class ManagerLink {
     Task on_connected;
     /// Optional.
     Callback<void(const pb::ControlMessage&)> on_message;
+    /// Optional: returns the pool of this node's durable state, or 0 if there is none. The link
+    /// refuses the leader of any other pool.
+    Callback<uint64_t()> get_pool_id;
   };
 
   virtual ~ManagerLink() = default;
 
   virtual bool is_connected() const = 0;
+  /// Returns the pool of the latest leader that was accepted and named one, or 0.
+  virtual uint64_t get_leader_pool_id() const = 0;
   /// Drops `message` while no leader is connected or the send queue is full.
   virtual void send(const pb::ControlMessage& message) = 0;
 };

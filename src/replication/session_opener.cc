@@ -20,6 +20,7 @@ SessionOpener::SessionOpener(PoolView& pool, DiskId disk, Session session, const
   request_.set_disk(disk);
   encode_session(session, request_.mutable_session());
   request_.set_token(token);
+  request_.set_pool_id(pool.map->pool_id());
   std::iota(unfenced_groups_.begin(), unfenced_groups_.end(), 0);
   review_timer_.start_soon();
 }

@@ -25,9 +25,7 @@ AccessControl::AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStor
     : metadata_(metadata),
       store_(store),
       next_revocation_key_(kRevocationPrefix),
-      poll_timer_(loop, [this] { poll(); }) {
-  poll_timer_.start_soon();
-}
+      poll_timer_(loop, [this] { poll(); }) {}
 
 Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::string& host_name) {
   const DiskId disk = request.disk();

@@ -18,6 +18,8 @@ class AccessControl {
  public:
   AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store);
 
+  /// Starts to read etcd, which must hold this server's pool by now.
+  void start() { poll_timer_.start_soon(); }
   /// Returns true once the secret and all revocations have been read. `open_session` requires that.
   bool is_loaded() const { return is_loaded_; }
   /// Raises the disk's fence and authorizes the session on this process. Fails with

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "protocol/connection_class.h"
+#include "protocol/pool_id.h"
 #include "server/session_service.h"
 #include "server/sync_source.h"
 
@@ -153,6 +154,10 @@ void ConnectionTable::cancel_resent_requests(const InboundConnection& route,
 
 Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection,
                                               pb::PeerMessage& message) {
+  if (are_different_pools(message.pool_id(), context_.maps.get_map().pool_id())) {
+    // To the sender, this server is silent. The one whose etcd is of another pool logs the cause.
+    return {};
+  }
   if (message.has_heartbeat()) {
     // The sender is unknown until this server has the map that added it.
     if (const auto sender =

@@ -49,12 +49,12 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
         {ErrorCode::kConflict, fmt::format("server '{}' {}", server_name_, cause)});
   };
   if (map_ && map.pool_id() != map_->pool_id()) {
-    if (is_up() && !has_joined_server(map)) {
-      spdlog::error("etcd holds the new pool {:x}; restore the metadata", map.pool_id());
-      return;
+    if (std::exchange(refused_pool_id_, map.pool_id()) != map.pool_id()) {
+      spdlog::error(
+          "refusing a map of pool {:016x}: server '{}' belongs to pool {:016x}; see 'Pool "
+          "identity' in operations.md",
+          map.pool_id(), server_name_, map_->pool_id());
     }
-    fail(fmt::format("has a store of pool {:x}, but the cluster is pool {:x}", map_->pool_id(),
-                     map.pool_id()));
     return;
   }
   if (map_ && map.epoch() <= map_->epoch()) {
@@ -101,29 +101,32 @@ void MapKeeper::poll() {
     offer_map(std::move(*saved));
   }
   read_map([this](std::optional<int64_t>) {
-    poll_timer_.start_after(map_ ? kPollInterval : kFirstMapPollInterval);
+    poll_timer_.start_after(is_pool_confirmed_ ? kPollInterval : kFirstMapPollInterval);
   });
 }
 
 void MapKeeper::read_map(Callback<void(std::optional<int64_t>)> on_done) {
   metadata_.read(
       {.start_key = std::string(kMapKey)},
-      lifetime_.guard(
-          [this, on_done = std::move(on_done)](Result<std::vector<MetadataEntry>> entries) mutable {
-            if (!entries || entries->empty()) {
-              on_done(std::nullopt);
-              return;
-            }
-            Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value);
-            if (!map) {
-              callbacks_.on_fatal_error(map.error());
-              return;
-            }
-            const auto identity = std::pair(map->pool_id(), map->epoch());
-            offer_map(std::move(*map));
-            const bool is_adopted = map_ && identity == std::pair(map_->pool_id(), map_->epoch());
-            on_done(is_adopted ? std::optional(entries->front().revision) : std::nullopt);
-          }));
+      lifetime_.guard([this, on_done = std::move(on_done)](
+                          Result<std::vector<MetadataEntry>> entries) mutable {
+        if (!entries || entries->empty()) {
+          on_done(std::nullopt);
+          return;
+        }
+        Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value);
+        if (!map) {
+          callbacks_.on_fatal_error(map.error());
+          return;
+        }
+        const auto identity = std::pair(map->pool_id(), map->epoch());
+        offer_map(std::move(*map));
+        if (map_ && map_->pool_id() == identity.first && !std::exchange(is_pool_confirmed_, true)) {
+          callbacks_.on_pool_confirmed();
+        }
+        const bool is_adopted = map_ && identity == std::pair(map_->pool_id(), map_->epoch());
+        on_done(is_adopted ? std::optional(entries->front().revision) : std::nullopt);
+      }));
 }
 
 void MapKeeper::propose(Transition transition, Task on_done) {

@@ -20,6 +20,8 @@ class MapKeeper {
     Callback<void(bool has_server_changed)> on_adopted;
     /// The adopted map is one that this process committed.
     Task on_committed;
+    /// Runs once, when `is_pool_confirmed` becomes true.
+    Task on_pool_confirmed;
     Callback<void(const Error&)> on_fatal_error;
   };
   /// Computes the next map from `get_map()`, or returns nothing. May be called several times.
@@ -34,12 +36,15 @@ class MapKeeper {
   ServerId get_own_id() const { return own_id_; }
   const pb::ServerEntry& get_own_entry() const { return map_->servers(own_id_); }
   uint64_t get_incarnation() const { return incarnation_; }
+  /// Returns true once etcd has held a map of this server's pool. Until then the store, or etcd's
+  /// other keys, may be those of another pool.
+  bool is_pool_confirmed() const { return is_pool_confirmed_; }
   /// Returns true if the map lists this process as up.
   bool is_up() const;
   /// Returns null unless this process is up and a member of `group`.
   const pb::Member* find_own_member(GroupId group) const;
 
-  /// Adopts a committed map if it is newer.
+  /// Adopts a committed map if it is newer, and of the same pool.
   void offer_map(pb::ClusterMap map);
   /// Adopts etcd's map and commits the result of `transition`. `on_done` runs whatever the outcome,
   /// which the caller reads from the map.
@@ -68,6 +73,8 @@ class MapKeeper {
   const uint64_t incarnation_ = loop_.generate_random() | 1;
   std::optional<pb::ClusterMap> map_;
   ServerId own_id_ = 0;
+  bool is_pool_confirmed_ = false;
+  uint64_t refused_pool_id_ = 0;
   /// Each caller has at most one proposal here.
   std::deque<Proposal> proposals_;
   Timer poll_timer_{loop_, [this] { poll(); }};

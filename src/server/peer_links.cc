@@ -16,7 +16,8 @@ constexpr Duration kActivityTolerance = 400ms;
 PeerLinks::PeerLinks(const ServerContext& context, Network& network, Callbacks callbacks)
     : context_(context), network_(network), callbacks_(std::move(callbacks)) {}
 
-void PeerLinks::broadcast_heartbeat(const pb::PeerMessage& message) {
+void PeerLinks::broadcast_heartbeat(pb::PeerMessage message) {
+  message.set_pool_id(context_.maps.get_map().pool_id());
   const auto server_count = static_cast<size_t>(context_.maps.get_map().servers_size());
   links_.resize(std::max(links_.size(), server_count));
   // Silence is measured up to the previous broadcast, so a pause of this process closes nothing.
@@ -65,6 +66,7 @@ void PeerLinks::send_sync_request(ServerId server, pb::SyncRequest request, Sync
     return;
   }
   pb::PeerMessage message;
+  message.set_pool_id(context_.maps.get_map().pool_id());
   *message.mutable_sync_request() = std::move(request);
   link->channel->send(MessageType::kPeer, message);
 }

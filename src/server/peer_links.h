@@ -26,7 +26,7 @@ class PeerLinks {
   PeerLinks(const ServerContext& context, Network& network, Callbacks callbacks);
 
   /// Sends on every path to every server, after it has replaced the failed and silent connections.
-  void broadcast_heartbeat(const pb::PeerMessage& message);
+  void broadcast_heartbeat(pb::PeerMessage message);
   /// Sends on one path, if there is a connection.
   void send(ServerId server, const pb::PeerMessage& message);
   void broadcast_map();

@@ -7,6 +7,7 @@
 #include "server/connection_table.h"
 #include "server/group_collector.h"
 #include "server/membership.h"
+#include "server/orphan_scanner.h"
 #include "server/scrubber.h"
 #include "server/space_balancer.h"
 #include "server/storage_server.h"
@@ -40,6 +41,7 @@ class ServerServices {
   IoService io_;
   ConnectionTable connections_;
   std::unique_ptr<ManagerLink> manager_;
+  OrphanScanner orphan_scanner_{context_, *manager_};
   uint64_t corrupt_extent_count_ = 0;
   bool was_full_ = false;
   Timer report_timer_{context_.loop, [this] { send_report(); }};

@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "placement/map_delta.h"
+#include "protocol/pool_id.h"
 #include "protocol/session_codec.h"
 #include "server/io_service.h"
 
@@ -36,7 +37,8 @@ void answer_open(const ServerContext& context, const std::shared_ptr<InboundConn
   pb::OpenReply& reply = *message.mutable_open_reply();
   reply.set_request_id(request.request_id());
   reply.set_map_epoch(context.maps.get_map().epoch());
-  if (!context.maps.is_up()) {
+  if (!context.maps.is_up() ||
+      are_different_pools(request.pool_id(), context.maps.get_map().pool_id())) {
     reply.set_status(pb::OpenReply::RETRY_LATER);
     connection->send(MessageType::kClient, message);
     return;
@@ -88,8 +90,11 @@ Result<> answer_client_message(const ServerContext& context,
   const bool is_host = !connection->host_name.empty();
   if (message.has_map_request() && (is_host || role == Role::kManager || role == Role::kAdmin)) {
     pb::ClientMessage reply;
-    *reply.mutable_map_reply() =
-        encode_map_reply(context.maps.get_map(), message.map_request().known_epoch());
+    pb::MapReply& map_reply = *reply.mutable_map_reply();
+    // A host may take its pool from the first map that it gets.
+    if (!is_host || context.maps.is_pool_confirmed()) {
+      map_reply = encode_map_reply(context.maps.get_map(), message.map_request().known_epoch());
+    }
     connection->send(MessageType::kClient, reply);
   } else if (is_host && message.has_open_request()) {
     answer_open(context, connection, message.open_request());

@@ -58,7 +58,12 @@ class StagedStorageServer final : public StorageServer {
         loop_, metadata_, *store_, config_.name,
         MapKeeper::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
                              .on_committed = [this] { services_->broadcast_map(); },
+                             .on_pool_confirmed = [this] { access_->start(); },
                              .on_fatal_error = [this](const Error& error) { fail(error); }});
+    if (store_->get_label().empty()) {
+      blank_store_link_ = create_manager_link(loop_, network_, config_.managers,
+                                              {.get_pool_id = [] { return uint64_t{0}; }});
+    }
     device_->measure_capacity([this] {
       is_measured_ = true;
       start_services_if_ready();
@@ -66,6 +71,7 @@ class StagedStorageServer final : public StorageServer {
   }
 
   void handle_map(bool has_server_changed) {
+    blank_store_link_.reset();
     if (services_) {
       services_->handle_map(has_server_changed);
     } else {
@@ -112,6 +118,8 @@ class StagedStorageServer final : public StorageServer {
   std::unique_ptr<DeviceQueue> device_;
   std::optional<AccessControl> access_;
   std::optional<MapKeeper> maps_;
+  /// Until there is a map. A manager creates a pool only for servers that report a blank store.
+  std::unique_ptr<ManagerLink> blank_store_link_;
   std::optional<ServerServices> services_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   Timer failure_timer_{loop_,

@@ -8,6 +8,7 @@ import jsonschema
 import pytest
 import yaml
 from local_cluster import REPOSITORY, connect_nbd, wait_until
+from metadata_loss import create_orphans
 
 METHODS = ("get", "post", "put", "delete")
 
@@ -69,10 +70,11 @@ def exchange_bytes(cluster, request):
         return connection.makefile().read()
 
 
-def test_every_operation_matches_the_description(start_cluster):
+def test_every_operation_matches_the_description(start_cluster, tmp_path):
     cluster = start_cluster(managers=1, etcd=1)
     client = CheckedClient(cluster)
     call = client.call
+    orphan_ids = create_orphans(cluster, tmp_path / "backup.json", ["kept", "dropped"])
     call("post", "/v1/policies", body={"name": "gold", "type": "aggregated", "limit": 900})
     call("put", "/v1/policies/{name}", "gold", {"reservation": 300})
     call("post", "/v1/disks", body={"name": "a", "size_bytes": 1 << 20, "limit": 50})
@@ -92,6 +94,8 @@ def test_every_operation_matches_the_description(start_cluster):
         elif "items" in (response := call("get", path)):
             assert response["items"], path
 
+    call("post", "/v1/orphans/{name}/recover", orphan_ids[0], {"name": "c", "size_bytes": 1 << 30})
+    call("post", "/v1/orphans/{name}/delete", orphan_ids[1], {"force": False})
     call("delete", "/v1/disks/{name}", "b", expected_status=409)
     call("post", "/v1/disks/{name}/detach", "b")
     call("delete", "/v1/disks/{name}", "b")

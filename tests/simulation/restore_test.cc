@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "manager/metadata_restore.h"
+#include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
 #include "simulation/storm_cluster.h"
 
@@ -11,26 +12,11 @@ namespace {
 using Json = nlohmann::json;
 using testing::IsEmpty;
 
-std::vector<MetadataEntry> read_metadata(SimCluster& cluster) {
-  return cluster.get_metadata().read_now(
-      {std::string(kMetadataPrefix), std::string(kMetadataPrefixEnd)});
-}
-
-void erase_metadata(SimCluster& cluster) {
-  for (const MetadataEntry& entry : read_metadata(cluster)) {
-    ASSERT_TRUE(cluster.get_metadata().commit_now({.mutations = {{entry.key, std::nullopt}}}));
-  }
-}
-
-void restore_metadata(SimCluster& cluster, const std::vector<MetadataEntry>& backup,
-                      const pb::ClusterMap& server_map) {
+void run_restore(SimCluster& cluster, const std::vector<MetadataEntry>& backup,
+                 const pb::ClusterMap& server_map) {
   crash_managers(cluster);
-  const auto entries = prepare_restore(backup, {server_map}, WallTime{});
-  ASSERT_TRUE(entries);
   erase_metadata(cluster);
-  for (const MetadataEntry& entry : *entries) {
-    ASSERT_TRUE(cluster.get_metadata().commit_now({.mutations = {{entry.key, entry.value}}}));
-  }
+  ASSERT_TRUE(restore_metadata(cluster, backup, server_map));
   cluster.run_for(5s);
   cluster.get_manager(0).start();
 }
@@ -45,7 +31,7 @@ TEST(MetadataRestore, ContinuesFromTheServersMapAndAboveEveryAttachEpoch) {
   cluster.get_server(0).crash();
   ASSERT_TRUE(cluster.attach_disk(disk, 1) && cluster.attach_disk(disk, 0));
   ASSERT_TRUE(disk.write_range({0, disk.get_size()}) && cluster.wait_until_replicated());
-  restore_metadata(cluster, backup, pb::ClusterMap(cluster.get_map()));
+  run_restore(cluster, backup, pb::ClusterMap(cluster.get_map()));
 
   cluster.get_server(0).start();
   disk.start_workload({.rate = 200});
@@ -84,7 +70,7 @@ TEST(MetadataRestore, RecoversLaterAttachmentsFromTheHostsWithoutDisturbingThem)
   const Json expected_disks = list_disks();
   const std::string reused_id = get_disk("reused")["id"];
 
-  restore_metadata(cluster, backup, pb::ClusterMap(cluster.get_map()));
+  run_restore(cluster, backup, pb::ClusterMap(cluster.get_map()));
   cluster.run_for(6s);
   EXPECT_EQ(list_disks(), expected_disks);
   EXPECT_EQ(get_disk("recovered-" + reused_id)["host"], "host-1");
@@ -100,7 +86,7 @@ TEST(MetadataRestore, KeepsServingIoWhileAManagerRunsOnAnEmptyStore) {
   erase_metadata(cluster);
   cluster.get_manager(0).restart();
   cluster.run_for(15s);
-  restore_metadata(cluster, backup, server_map);
+  run_restore(cluster, backup, server_map);
   cluster.run_for(15s);
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
   EXPECT_EQ(cluster.call_api("GET", "/v1/status").body["problems"], Json::array());

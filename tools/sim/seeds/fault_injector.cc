@@ -40,6 +40,7 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kDroppedRequests, &FaultInjector::drop_requests, 1},
       {kMetadataOutage, &FaultInjector::stop_metadata, 1},
       {kMetadataTimeouts, &FaultInjector::time_out_metadata, 1},
+      {kMetadataLoss, &FaultInjector::lose_metadata, 1},
       {kStuckDevice, &FaultInjector::block_device, 2},
       {kSlowDevice, &FaultInjector::slow_device, 1},
       {kFailedSync, &FaultInjector::fail_sync, 1},

@@ -85,6 +85,7 @@ class FaultInjector {
   bool drop_requests();
   bool stop_metadata();
   bool time_out_metadata();
+  bool lose_metadata();
 
   bool block_device();
   bool slow_device();

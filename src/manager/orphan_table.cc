@@ -1,0 +1,92 @@
+#include "manager/orphan_table.h"
+
+namespace flowdisk {
+namespace {
+
+/// A request lists every disk, and all servers connect to a new leader at once.
+constexpr Duration kRequestInterval = 50ms;
+
+}  // namespace
+
+OrphanTable::OrphanTable(EventLoop& loop, const Catalog& catalog, PeerTable& peers,
+                         const PoolMonitor& pool, bool is_restored)
+    : catalog_(catalog),
+      peers_(peers),
+      pool_(pool),
+      is_restored_(is_restored),
+      request_timer_(loop, [this] { send_request(); }) {}
+
+void OrphanTable::schedule_scan(const std::string& server) {
+  if (!is_restored_) {
+    return;
+  }
+  scans_[server].request_id = ++request_count_;
+  unasked_servers_.insert(server);
+  if (!request_timer_.is_pending()) {
+    request_timer_.start_after(kRequestInterval);
+  }
+}
+
+void OrphanTable::schedule_all_scans() {
+  for (const std::string& server : peers_.list_names(Role::kServer)) {
+    schedule_scan(server);
+  }
+}
+
+void OrphanTable::send_request() {
+  const std::string server = unasked_servers_.extract(unasked_servers_.begin()).value();
+  pb::ControlMessage message;
+  pb::OrphanRequest& request = *message.mutable_orphan_request();
+  request.set_id(scans_.at(server).request_id);
+  for (const auto& [name, disk] : catalog_.get_disks()) {
+    request.add_known_disks(disk.id());
+  }
+  peers_.send_to_peer(Role::kServer, server, message);
+  if (!unasked_servers_.empty()) {
+    request_timer_.start_after(kRequestInterval);
+  }
+}
+
+void OrphanTable::handle_report(const std::string& server, const pb::OrphanReport& report) {
+  if (Scan* scan = find_value(scans_, server)) {
+    scan->report = report;
+  }
+}
+
+std::map<DiskId, pb::Orphan> OrphanTable::collect_orphans() const {
+  std::map<DiskId, pb::Orphan> orphans;
+  for (const auto& [server, scan] : scans_) {
+    if (!find_server(pool_.get_map(), server)) {
+      continue;
+    }
+    for (const pb::Orphan& part : scan.report.orphans()) {
+      if (catalog_.find_disk(part.disk()) == nullptr && !catalog_.is_deleted(part.disk())) {
+        pb::Orphan& total = orphans[part.disk()];
+        total.set_disk(part.disk());
+        total.set_attach_epoch(std::max(total.attach_epoch(), part.attach_epoch()));
+        total.set_end_offset(std::max(total.end_offset(), part.end_offset()));
+        total.set_stored_bytes(total.stored_bytes() + part.stored_bytes());
+      }
+    }
+  }
+  return orphans;
+}
+
+Result<> OrphanTable::check_scans_complete() const {
+  const pb::ClusterMap& map = pool_.get_map();
+  for (const pb::ServerEntry& server : map.servers()) {
+    const Scan* scan = find_value(scans_, server.name());
+    if (is_restored_ && server.is_up() &&
+        (scan == nullptr || scan->report.request_id() != scan->request_id)) {
+      return make_error(ErrorCode::kConflict, "server '{}' has not reported its orphans yet",
+                        server.name());
+    }
+  }
+  if (const uint32_t count = summarize_groups(map).unavailable_count; count > 0) {
+    return make_error(ErrorCode::kConflict,
+                      "the orphans' sizes are unknown while {} groups are unavailable", count);
+  }
+  return {};
+}
+
+}  // namespace flowdisk

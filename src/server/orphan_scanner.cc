@@ -1,0 +1,100 @@
+#include "server/orphan_scanner.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "placement/striping.h"
+#include "server/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+/// Together these bound the delay of requests, and the scan's share of the loop.
+constexpr size_t kSliceExtentCount = 1024;
+constexpr Duration kSliceInterval = 1ms;
+/// Keeps the report within one frame.
+constexpr size_t kMaxOrphanCount = 250'000;
+
+}  // namespace
+
+void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
+  const absl::flat_hash_set<DiskId> known_disks(request.known_disks().begin(),
+                                                request.known_disks().end());
+  report_.Clear();
+  report_.set_request_id(request.id());
+  for (const DiskId disk : request.known_disks()) {
+    if (context_.access.is_deleted(disk)) {
+      report_.add_deleted_disks(disk);
+    }
+  }
+  orphans_.clear();
+  // A disk has no extent without a fence.
+  context_.store.visit_fences([&](DiskId disk, Session fence) {
+    if (!known_disks.contains(disk)) {
+      orphans_[disk].set_disk(disk);
+      orphans_[disk].set_attach_epoch(fence.attach_epoch);
+    }
+  });
+  while (orphans_.size() > kMaxOrphanCount) {
+    orphans_.erase(std::prev(orphans_.end()));
+  }
+  group_ = 0;
+  cursor_ = {};
+  timer_.start_soon();
+}
+
+void OrphanScanner::scan_slice() {
+  for (size_t count = 0; count < kSliceExtentCount;
+       count += advance_cursor(kSliceExtentCount - count)) {
+    if (std::cmp_equal(group_, context_.maps.get_map().groups_size())) {
+      send_report();
+      return;
+    }
+  }
+  timer_.start_after(kSliceInterval);
+}
+
+size_t OrphanScanner::advance_cursor(size_t max_count) {
+  std::optional<ExtentKey> next;
+  size_t count = 1;
+  context_.store.visit_extents(group_, cursor_, kLastExtentKey, [&](const Extent& extent) {
+    const auto orphan = orphans_.lower_bound(extent.disk);
+    if (orphan == orphans_.end()) {
+      return false;
+    }
+    if (orphan->first != extent.disk) {
+      next = {orphan->first, 0};
+      return false;
+    }
+    add_extent(orphan->second, extent);
+    if (++count >= max_count) {
+      next = {extent.disk, extent.range.end()};
+    }
+    return !next;
+  });
+  group_ += next ? 0 : 1;
+  cursor_ = next.value_or(ExtentKey{});
+  return count;
+}
+
+void OrphanScanner::add_extent(pb::Orphan& orphan, const Extent& extent) const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  if (extent.kind == ExtentKind::kData) {
+    orphan.set_stored_bytes(orphan.stored_bytes() + extent.range.length);
+  }
+  const Striping striping(extent.disk, map.groups_size(), map.stripe_bytes());
+  const uint64_t last_offset = striping.get_disk_offset(group_, extent.range.end() - 1);
+  orphan.set_end_offset(std::clamp(last_offset + 1, orphan.end_offset(), kMaxDiskBytes));
+}
+
+void OrphanScanner::send_report() {
+  pb::ControlMessage message;
+  pb::OrphanReport& report = *message.mutable_orphan_report() = std::move(report_);
+  for (auto& [disk, orphan] : std::exchange(orphans_, {})) {
+    if (orphan.end_offset() > 0) {
+      *report.add_orphans() = std::move(orphan);
+    }
+  }
+  manager_.send(message);
+}
+
+}  // namespace flowdisk

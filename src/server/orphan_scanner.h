@@ -1,0 +1,37 @@
+// Finds the data in this server's store that belongs to no disk of the manager's catalog.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "protocol/manager_link.h"
+#include "server/server_context.h"
+
+namespace flowdisk {
+
+class OrphanScanner {
+ public:
+  OrphanScanner(const ServerContext& context, ManagerLink& manager)
+      : context_(context), manager_(manager) {}
+
+  /// Abandons any earlier scan. Sends an `OrphanReport` when this one has ended.
+  void start_scan(const pb::OrphanRequest& request);
+
+ private:
+  void scan_slice();
+  /// Advances the cursor by at most `max_count` extents, or to the next orphan or group. Returns
+  /// the number of extents and lookups.
+  size_t advance_cursor(size_t max_count);
+  void add_extent(pb::Orphan& orphan, const Extent& extent) const;
+  void send_report();
+
+  const ServerContext context_;
+  ManagerLink& manager_;
+  /// Gets its orphans when the scan ends.
+  pb::OrphanReport report_;
+  absl::btree_map<DiskId, pb::Orphan> orphans_;
+  GroupId group_ = 0;
+  ExtentKey cursor_;
+  Timer timer_{context_.loop, [this] { scan_slice(); }};
+};
+
+}  // namespace flowdisk

@@ -30,6 +30,7 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kOtherCrash, &FaultInjector::crash_coordinator_or_manager, 1},
       {kOtherPause, &FaultInjector::pause_any_node, 2, true},
       {kClientReconnect, &FaultInjector::reconnect_client, 1},
+      {kUnwritableState, &FaultInjector::fail_state_file, 4},
       {kLinkPartition, &FaultInjector::partition_link, 3},
       {kClusterPartition, &FaultInjector::partition_cluster, 3, true},
       {kPathLoss, &FaultInjector::cut_paths, 2},

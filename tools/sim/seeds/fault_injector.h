@@ -72,6 +72,7 @@ class FaultInjector {
   bool crash_after_partial_writes();
   bool crash_coordinator_or_manager();
   bool reconnect_client();
+  bool fail_state_file();
 
   bool partition_link();
   bool partition_cluster();

@@ -30,6 +30,8 @@ constexpr size_t kMaxHandshakeCount = 512;
 constexpr size_t kMaxClientCount = 512;
 /// Of all requests that are being read or handled.
 constexpr size_t kMaxBufferedBodyBytes = 16 * kMaxApiBodyBytes;
+/// Beyond this a new response closes the sessions with the oldest responses that are not yet sent.
+constexpr size_t kMaxUnsentResponseBytes = 64 * kMiB;
 constexpr uint32_t kMaxHeaderBytes = 16 * kKiB;
 constexpr Duration kHandshakeTimeout = 10s;
 constexpr Duration kTransferTimeout = 60s;
@@ -52,6 +54,8 @@ struct HttpSession {
   http::response<http::string_body> response;
   /// This session's part of `kMaxBufferedBodyBytes`.
   size_t reserved_bytes = 0;
+  /// The key of the response that is being sent, or 0.
+  uint64_t response_number = 0;
 };
 
 using SessionPointer = std::shared_ptr<HttpSession>;
@@ -166,7 +170,10 @@ class HttpsApiServer final : public ApiServer {
   }
 
   void read_header(const SessionPointer& session) {
+    release_response(*session);
     session->response = {};
+    // An assignment keeps the capacity of a string.
+    session->response.body().shrink_to_fit();
     session->parser.emplace();
     session->parser->header_limit(kMaxHeaderBytes);
     session->parser->body_limit(kMaxApiBodyBytes);
@@ -235,7 +242,10 @@ class HttpsApiServer final : public ApiServer {
       const std::lock_guard lock(route->mutex);
       if (HttpsApiServer* server = route->server) {
         asio::post(server->context_, [server, id, response = std::move(response)]() mutable {
-          server->send_response(server->clients_.at(id), std::move(response));
+          // A session that was closed can still have parsed a request from its buffer.
+          if (const auto client = server->clients_.find(id); client != server->clients_.end()) {
+            server->send_response(SessionPointer(client->second), std::move(response));
+          }
         });
       }
     };
@@ -260,10 +270,26 @@ class HttpsApiServer final : public ApiServer {
     if (request.method() == http::verb::head) {
       response.body().clear();
     }
+    track_response(session);
     session->set_timeout(kTransferTimeout);
     http::async_write(session->stream, response,
                       continue_with(session, response.keep_alive() ? &HttpsApiServer::read_header
                                                                    : &HttpsApiServer::end_session));
+  }
+
+  void track_response(const SessionPointer& session) {
+    unsent_response_bytes_ += session->response.body().size();
+    while (unsent_response_bytes_ > kMaxUnsentResponseBytes && !responding_sessions_.empty()) {
+      close_session(SessionPointer(responding_sessions_.begin()->second));
+    }
+    session->response_number = ++response_count_;
+    responding_sessions_[session->response_number] = session;
+  }
+
+  void release_response(HttpSession& session) {
+    if (responding_sessions_.erase(std::exchange(session.response_number, 0)) > 0) {
+      unsent_response_bytes_ -= session.response.body().size();
+    }
   }
 
   void end_session(const SessionPointer& session) {
@@ -285,6 +311,7 @@ class HttpsApiServer final : public ApiServer {
 
   void close_session(const SessionPointer& session) {
     buffered_body_bytes_ -= std::exchange(session->reserved_bytes, 0);
+    release_response(*session);
     session->stream.next_layer().close();
     handshakes_.erase(session->id);
     clients_.erase(session->id);
@@ -301,6 +328,9 @@ class HttpsApiServer final : public ApiServer {
   std::map<SessionId, SessionPointer> handshakes_;
   std::map<SessionId, SessionPointer> clients_;
   size_t buffered_body_bytes_ = 0;
+  uint64_t response_count_ = 0;
+  std::map<uint64_t, SessionPointer> responding_sessions_;
+  size_t unsent_response_bytes_ = 0;
   /// Last, so that it is joined before the other members are destroyed.
   std::jthread thread_;
 };

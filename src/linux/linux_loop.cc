@@ -236,6 +236,8 @@ class UringLoop final : public LinuxLoop {
 
 Result<std::unique_ptr<LinuxLoop>> create_linux_loop(const LoopConfig& config) {
   std::signal(SIGPIPE, SIG_IGN);
+  // A write beyond RLIMIT_FSIZE then fails with EFBIG instead of ending the process.
+  std::signal(SIGXFSZ, SIG_IGN);
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;

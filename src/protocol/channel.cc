@@ -1,5 +1,7 @@
 #include "protocol/channel.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 namespace flowdisk {
@@ -15,7 +17,7 @@ void Channel::set_callbacks(Callbacks callbacks) {
 }
 
 void Channel::send(MessageType type, ByteSpan body, const Payload& payload) {
-  FLOWDISK_CHECK(body.size() <= kMaxFrameBodyBytes && payload.data.size() <= kMaxFragmentBytes);
+  FLOWDISK_CHECK(payload.data.size() <= kMaxFragmentBytes);
   FrameHeader header{.wire_version = kWireVersion,
                      .type = type,
                      .body_bytes = static_cast<uint32_t>(body.size()),
@@ -23,6 +25,12 @@ void Channel::send(MessageType type, ByteSpan body, const Payload& payload) {
                      .data_checksum = payload.checksum};
   header.checksum = compute_frame_checksum(header, body);
   connection_->send(view_bytes(header));
+  if (body.size() > kMaxFrameBodyBytes) {
+    // The size can depend on a peer's input. The peer refuses the header and closes the connection.
+    spdlog::error("a frame of type {} has body_bytes {}; the limit is {}", std::to_underlying(type),
+                  body.size(), kMaxFrameBodyBytes);
+    return;
+  }
   connection_->send(body);
   if (!payload.data.empty()) {
     connection_->send(payload.data);

@@ -24,8 +24,9 @@ class InboundConnection {
 
   template <typename Body>
   void send(MessageType type, const Body& body, const Payload& payload = {}) {
-    if (channel) {
+    if (channel && !is_overflowed_) {
       channel->send(type, body, payload);
+      is_overflowed_ = channel->get_queued_bytes() > kMaxUnsentBytes;
       update_backpressure();
     }
   }
@@ -35,7 +36,7 @@ class InboundConnection {
     if (!channel) {
       return;
     }
-    const bool has_room = request_count_ < kMaxRequestCount &&
+    const bool has_room = !is_overflowed_ && request_count_ < kMaxRequestCount &&
                           request_bytes_ + channel->get_queued_bytes() < kMaxBytes;
     if (std::exchange(is_reading_, has_room) != has_room) {
       channel->set_reading(has_room);
@@ -47,10 +48,14 @@ class InboundConnection {
 
   static constexpr size_t kMaxRequestCount = 2048;
   static constexpr size_t kMaxBytes = 16 * kMiB;
+  /// The requests of one receive can exceed the other bounds, and each can have a large reply.
+  /// Beyond this the connection stays silent in both directions, until either side closes it.
+  static constexpr size_t kMaxUnsentBytes = 4 * kMaxBytes;
 
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
   bool is_reading_ = true;
+  bool is_overflowed_ = false;
 };
 
 /// Counts one incomplete request against the bounds of its connection.

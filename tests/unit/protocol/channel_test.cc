@@ -55,6 +55,15 @@ std::vector<std::byte> encode_frames(int count) {
   return sender.connection->sent;
 }
 
+TEST(ChannelTest, BodyAboveTheLimitClosesOnlyItsConnection) {
+  Endpoint sender;
+  sender.channel->send(MessageType::kClient, view_text(std::string(kMaxFrameBodyBytes + 1, 'x')));
+  Endpoint receiver;
+  receiver.connection->handler->handle_data(sender.connection->sent);
+  EXPECT_THAT(receiver.frames, testing::IsEmpty());
+  EXPECT_THAT(receiver.errors, testing::ElementsAre(testing::HasSubstr("body_bytes 16777217")));
+}
+
 TEST(ChannelTest, ReassemblesFramesSplitAtAnyByte) {
   const std::vector<std::byte> stream = encode_frames(2);
   for (size_t split = 0; split <= stream.size(); ++split) {

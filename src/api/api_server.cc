@@ -280,7 +280,10 @@ class HttpsApiServer final : public ApiServer {
   void track_response(const SessionPointer& session) {
     unsent_response_bytes_ += session->response.body().size();
     while (unsent_response_bytes_ > kMaxUnsentResponseBytes && !responding_sessions_.empty()) {
-      close_session(SessionPointer(responding_sessions_.begin()->second));
+      const SessionPointer oldest = responding_sessions_.begin()->second;
+      spdlog::warn("API: closing a connection of {}: unsent responses exceed {} bytes",
+                   oldest->client.name, kMaxUnsentResponseBytes);
+      close_session(oldest);
     }
     session->response_number = ++response_count_;
     responding_sessions_[session->response_number] = session;

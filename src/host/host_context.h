@@ -25,7 +25,7 @@ struct HostContext {
   Callback<void(pb::AttachmentStatus)> report_status;
   /// The latest grant, for a weight of 1.
   std::optional<FlowGrant> grant_per_weight;
-  nbd::MemoryPool nbd_memory{.capacity_bytes = nbd::kMaxBorrowedProcessBytes};
+  nbd::MemoryBudget nbd_memory{nbd::kMaxBorrowedProcessBytes};
 };
 
 }  // namespace flowdisk::host

@@ -12,6 +12,8 @@ namespace {
 /// The payload of a refused write is skipped up to this size; a longer one ends the connection.
 constexpr uint64_t kMaxSkippedPayloadBytes = 2 * kMaxRequestBytes;
 constexpr uint64_t kBlockStatusMemoryBytes = 1 * kMiB;
+/// No event announces a stall, or memory that another export has released.
+constexpr Duration kMemoryCheckInterval = 100ms;
 constexpr uint64_t kMinStatusSpanBytes = 1 * kMiB;
 constexpr uint64_t kStatusSpanGrowthFactor = 8;
 
@@ -47,7 +49,7 @@ Client::Client(uint64_t id, std::unique_ptr<Connection> connection, ExportContex
       context_(context),
       connection_(std::move(connection)),
       handshake_(std::make_unique<Handshake>(*connection_, context.description)),
-      memory_(context.export_pool, context.process_pool) {
+      memory_(kMaxConnectionBytes, kGuaranteedConnectionBytes, context.memory) {
   connection_->set_handler(*this);
 }
 
@@ -77,6 +79,18 @@ void Client::send_error(const Request& request, const RequestError& error) {
     connection_->send(encode_error_reply(request.header.cookie, error, features_).get_bytes());
   }
   release_request(request.header);
+}
+
+bool Client::is_stalled() const {
+  return connection_ && memory_.needs_parent(0) &&
+         (state_ == State::kPayload || connection_->get_queued_bytes() > 0) &&
+         context_.loop.now() >= progress_time_ + kStallTimeout;
+}
+
+void Client::close_with_error(const Error& error) {
+  spdlog::warn("disk {}: closing NBD connection {}: {}", context_.description.name, id_,
+               error.message);
+  close();
 }
 
 void Client::resume() {
@@ -130,9 +144,7 @@ void Client::consume(ByteSpan& bytes) {
     }
     if (const Result<> result = handshake_ ? consume_handshake(bytes) : consume_header(bytes);
         !result) {
-      spdlog::warn("disk {}: closing NBD connection {}: {}", context_.description.name, id_,
-                   result.error().message);
-      close();
+      close_with_error(result.error());
     }
   }
 }
@@ -178,9 +190,13 @@ Result<> Client::consume_header(ByteSpan& bytes) {
 bool Client::admit_request() {
   const uint64_t byte_count = incoming_error_ ? 0 : count_memory_bytes(incoming_.header);
   memory_.set_usage(request_bytes_ + connection_->get_queued_bytes());
-  if (request_count_ == kMaxConnectionRequestCount || !memory_.can_add(byte_count)) {
+  is_waiting_for_memory_ = false;
+  if (request_count_ == kMaxConnectionRequestCount || !memory_.is_within_maximum(byte_count) ||
+      !check_memory(byte_count)) {
     return false;
   }
+  end_starvation();
+  progress_time_ = context_.loop.now();
   if (incoming_.header.command == Command::kWrite && !incoming_error_) {
     incoming_.data = Buffer::allocate(byte_count);
   }
@@ -188,6 +204,25 @@ bool Client::admit_request() {
   request_bytes_ += byte_count;
   update_memory_usage();
   return true;
+}
+
+bool Client::check_memory(uint64_t byte_count) {
+  const bool may_borrow = context_.starved_id == 0 || context_.starved_id == id_;
+  if (may_borrow ? memory_.can_add(byte_count) : !memory_.needs_parent(byte_count)) {
+    return true;
+  }
+  if (may_borrow && memory_.get_usage() == 0) {
+    context_.starved_id = id_;
+  }
+  is_waiting_for_memory_ = context_.has_memory_waiter = true;
+  context_.service_timer.start_no_later_than(context_.loop.now() + kMemoryCheckInterval);
+  return false;
+}
+
+void Client::end_starvation() {
+  if (context_.starved_id == id_) {
+    context_.starved_id = 0;
+  }
 }
 
 void Client::submit_request() {
@@ -237,13 +272,15 @@ void Client::begin_disconnect() {
 
 void Client::release_request(const RequestHeader& header) {
   --request_count_;
+  progress_time_ = context_.loop.now();
   request_bytes_ -= count_memory_bytes(header);
   update_memory_usage();
 }
 
 void Client::update_memory_usage() {
   memory_.set_usage(request_bytes_ + (connection_ ? connection_->get_queued_bytes() : 0));
-  if (state_ == State::kAdmission || state_ == State::kDisconnecting || is_finished()) {
+  if (state_ == State::kAdmission || state_ == State::kDisconnecting || is_finished() ||
+      context_.has_memory_waiter) {
     context_.service_timer.start_soon();
   }
 }
@@ -251,6 +288,7 @@ void Client::update_memory_usage() {
 void Client::close() {
   handshake_.reset();
   connection_.reset();
+  end_starvation();
   request_bytes_ -= std::exchange(incoming_.data, {}).size();
   // Requests that precede NBD_CMD_DISC must still be carried out.
   if (state_ != State::kDisconnecting) {

@@ -15,6 +15,7 @@
 namespace flowdisk::nbd {
 
 inline constexpr size_t kMaxConnectionRequestCount = 1024;
+inline constexpr Duration kStallTimeout = 5s;
 
 class Client;
 
@@ -42,10 +43,14 @@ class Backend {
 
 /// What the connections to one export share.
 struct ExportContext {
+  EventLoop& loop;
   Backend& backend;
   ExportDescription description;
-  MemoryPool& process_pool;
-  MemoryPool export_pool{.capacity_bytes = kMaxBorrowedExportBytes};
+  MemoryBudget memory;
+  /// A connection may be waiting for `memory`.
+  bool has_memory_waiter = false;
+  /// A connection that holds no memory and waits for `memory`, or 0. No other borrows meanwhile.
+  uint64_t starved_id = 0;
   /// The newest connection that has written; 0 if none has.
   uint64_t writer_id = 0;
   /// Calls `Client::resume` on each client and destroys the finished ones.
@@ -75,6 +80,14 @@ class Client final : private ConnectionHandler {
   void send_block_status(const Request& request, std::span<const ByteRange> allocated_ranges);
   void send_error(const Request& request, const RequestError& error);
 
+  /// Returns true if the next request waits for the export's memory.
+  bool is_waiting_for_memory() const { return connection_ && is_waiting_for_memory_; }
+  /// Returns true if the connection holds the export's memory, and its peer has neither read its
+  /// replies nor completed its payload for `kStallTimeout`.
+  bool is_stalled() const;
+  /// Logs `error` as the cause.
+  void close_with_error(const Error& error);
+
   /// Continues with input that waited for memory, or ends a requested disconnect.
   void resume();
 
@@ -90,6 +103,9 @@ class Client final : private ConnectionHandler {
   Result<> consume_handshake(ByteSpan& bytes);
   Result<> consume_header(ByteSpan& bytes);
   bool admit_request();
+  /// Returns false, and arranges a later `resume`, if the request must wait.
+  bool check_memory(uint64_t byte_count);
+  void end_starvation();
   void submit_request();
   bool acquire_write_permission();
   void begin_disconnect();
@@ -119,7 +135,10 @@ class Client final : private ConnectionHandler {
   size_t request_count_ = 0;
   /// Memory of those requests and of `incoming_`.
   uint64_t request_bytes_ = 0;
-  MemoryAccount memory_;
+  MemoryBudget memory_;
+  bool is_waiting_for_memory_ = false;
+  /// Of the latest admission or reply.
+  Time progress_time_;
   /// The longest range that the next single-extent block status examines.
   uint64_t status_span_bytes_ = kMaxRequestBytes;
 };

@@ -7,11 +7,12 @@
 namespace flowdisk::nbd {
 
 Export::Export(EventLoop& loop, Backend& backend, ExportDescription description,
-               MemoryPool& process_pool)
+               MemoryBudget& process_memory)
     : service_timer_(loop, [this] { service_clients(); }),
-      context_{.backend = backend,
+      context_{.loop = loop,
+               .backend = backend,
                .description = std::move(description),
-               .process_pool = process_pool,
+               .memory = MemoryBudget(kMaxExportBytes, kGuaranteedExportBytes, process_memory),
                .service_timer = service_timer_} {}
 
 Result<> Export::listen(Network& network, const std::string& socket_path) {
@@ -54,7 +55,27 @@ bool Export::has_unread_replies() const {
   return std::ranges::any_of(clients_, &Client::has_unread_replies);
 }
 
+void Export::close_stalled_clients() {
+  if (std::ranges::none_of(clients_, [](const auto& client) {
+        return client->is_waiting_for_memory() && !client->is_stalled();
+      })) {
+    return;
+  }
+  for (const auto& client : clients_) {
+    if (client->is_stalled()) {
+      client->close_with_error(
+          {ErrorCode::kUnavailable,
+           fmt::format("it has transferred no request or reply for {} s, and another connection "
+                       "needs its memory",
+                       kStallTimeout / 1s)});
+    }
+  }
+}
+
 void Export::service_clients() {
+  if (std::exchange(context_.has_memory_waiter, false)) {
+    close_stalled_clients();
+  }
   for (const auto& client : clients_) {
     client->resume();
   }

@@ -15,9 +15,9 @@ inline constexpr size_t kMaxExportConnectionCount = 32;
 /// The destructor closes every connection and invalidates the requests that the backend holds.
 class Export {
  public:
-  /// The references outlive the export. `process_pool` is shared by all exports.
+  /// The references outlive the export. `process_memory` is shared by all exports.
   Export(EventLoop& loop, Backend& backend, ExportDescription description,
-         MemoryPool& process_pool);
+         MemoryBudget& process_memory);
 
   Result<> listen(Network& network, const std::string& socket_path);
   void add_connection(std::unique_ptr<Connection> connection);
@@ -30,6 +30,8 @@ class Export {
 
  private:
   void service_clients();
+  /// Frees the memory of stalled connections if another connection waits for it.
+  void close_stalled_clients();
 
   Timer service_timer_;
   ExportContext context_;

@@ -1,8 +1,7 @@
 // Bounds the request and reply bytes that NBD clients hold in the process.
 //
-// Each connection owns a small guaranteed allowance and borrows the rest from its export and from
-// the process. A connection is therefore only ever refused while it has work of its own in
-// progress: no client can block another one, and no wait list is needed.
+// A connection owns a small allowance and borrows the rest from its export. An export owns enough
+// for the largest request and borrows the rest from the process, so no export waits for another.
 #pragma once
 
 #include <algorithm>
@@ -11,50 +10,58 @@
 
 namespace flowdisk::nbd {
 
-/// Covers 512 requests of one unit. A connection may also always have one request of any size.
-inline constexpr uint64_t kGuaranteedConnectionBytes = 4 * kMiB;
+/// Covers 32 requests of one unit.
+inline constexpr uint64_t kGuaranteedConnectionBytes = 256 * kKiB;
 inline constexpr uint64_t kMaxConnectionBytes = 2 * kMaxRequestBytes;
-inline constexpr uint64_t kMaxBorrowedExportBytes = 128 * kMiB;
-inline constexpr uint64_t kMaxBorrowedProcessBytes = 512 * kMiB;
+/// These two are without the connections' allowances.
+inline constexpr uint64_t kGuaranteedExportBytes = kMaxRequestBytes;
+inline constexpr uint64_t kMaxExportBytes = 128 * kMiB;
+inline constexpr uint64_t kMaxBorrowedProcessBytes = 256 * kMiB;
 
-struct MemoryPool {
-  uint64_t capacity_bytes = 0;
-  uint64_t borrowed_bytes = 0;
-};
-
-/// One connection's use of the two pools, which outlive it.
-class MemoryAccount {
+/// The bytes of one connection, export or process. Those above `guaranteed_bytes` also count in the
+/// parent, which outlives it.
+class MemoryBudget {
  public:
-  MemoryAccount(MemoryPool& export_pool, MemoryPool& process_pool)
-      : pools_{&export_pool, &process_pool} {}
-  MemoryAccount(const MemoryAccount&) = delete;
-  MemoryAccount& operator=(const MemoryAccount&) = delete;
-  ~MemoryAccount() { set_usage(0); }
+  explicit MemoryBudget(uint64_t max_bytes) : max_bytes_(max_bytes) {}
+  MemoryBudget(uint64_t max_bytes, uint64_t guaranteed_bytes, MemoryBudget& parent)
+      : max_bytes_(max_bytes), guaranteed_bytes_(guaranteed_bytes), parent_(&parent) {}
+  MemoryBudget(const MemoryBudget&) = delete;
+  MemoryBudget& operator=(const MemoryBudget&) = delete;
+  ~MemoryBudget() { set_usage(0); }
+
+  uint64_t get_usage() const { return used_bytes_; }
 
   void set_usage(uint64_t byte_count) {
-    for (MemoryPool* pool : pools_) {
-      pool->borrowed_bytes += count_borrowed(byte_count) - count_borrowed(used_bytes_);
+    if (parent_ != nullptr) {
+      parent_->set_usage(parent_->used_bytes_ - count_borrowed(used_bytes_) +
+                         count_borrowed(byte_count));
     }
     used_bytes_ = byte_count;
   }
 
-  bool can_add(uint64_t byte_count) const {
-    const uint64_t total = used_bytes_ + byte_count;
-    if (used_bytes_ == 0 || total <= kGuaranteedConnectionBytes) {
-      return true;
-    }
-    const uint64_t increase = count_borrowed(total) - count_borrowed(used_bytes_);
-    return total <= kMaxConnectionBytes && std::ranges::all_of(pools_, [&](const MemoryPool* pool) {
-             return pool->borrowed_bytes + increase <= pool->capacity_bytes;
-           });
+  bool needs_parent(uint64_t added_bytes) const {
+    return parent_ != nullptr && used_bytes_ + added_bytes > guaranteed_bytes_;
+  }
+
+  bool is_within_maximum(uint64_t added_bytes) const {
+    return used_bytes_ + added_bytes <= max_bytes_;
+  }
+
+  bool can_add(uint64_t added_bytes) const {
+    return is_within_maximum(added_bytes) &&
+           (!needs_parent(added_bytes) ||
+            parent_->can_add(count_borrowed(used_bytes_ + added_bytes) -
+                             count_borrowed(used_bytes_)));
   }
 
  private:
-  static uint64_t count_borrowed(uint64_t byte_count) {
-    return byte_count - std::min(byte_count, kGuaranteedConnectionBytes);
+  uint64_t count_borrowed(uint64_t byte_count) const {
+    return byte_count - std::min(byte_count, guaranteed_bytes_);
   }
 
-  MemoryPool* pools_[2];
+  const uint64_t max_bytes_;
+  const uint64_t guaranteed_bytes_ = 0;
+  MemoryBudget* const parent_ = nullptr;
   uint64_t used_bytes_ = 0;
 };
 

@@ -13,12 +13,15 @@
 #include "config/failure.h"
 #include "coordinator/coordinator.h"
 #include "host/host_agent.h"
+#include "linux/file_allocation.h"
 #include "linux/file_storage.h"
+#include "linux/heap_trimmer.h"
 #include "linux/path_fault_network.h"
 #include "linux/socket_network.h"
 #include "linux/state_file.h"
 #include "manager/manager.h"
 #include "metadata/etcd_store.h"
+#include "node/background_log.h"
 #include "node/etcd_member.h"
 #include "node/injected_faults.h"
 #include "server/storage_server.h"
@@ -80,6 +83,12 @@ class NodeProcess {
     create_directory_tree(self_.device.parent_path());
     const auto storage =
         get_or_throw(open_file_storage(*loop_, self_.device, self_.device_size.value_or(0)));
+    // The servers of a test cluster share one file system, which their files may exceed.
+    const Result<> allocated = cluster_.is_test_cluster ? Result<>() : allocate_file(self_.device);
+    if (!allocated) {
+      spdlog::warn("{}; the server stops if the file system becomes full",
+                   allocated.error().message);
+    }
     const auto metadata = connect_metadata();
     // Two host names with one port share the wildcard address.
     std::set<std::string> addresses;
@@ -188,6 +197,11 @@ class NodeProcess {
           get_control_socket_path(config_),
           [&](std::unique_ptr<Connection>) { apply_faults(load_injected_faults(config_)); }));
     }
+    // A server's heap is mostly its index, and inspecting it would delay requests.
+    std::optional<HeapTrimmer> heap_trimmer;
+    if (self_.role != NodeRole::kServer) {
+      heap_trimmer.emplace(*loop_);
+    }
     spdlog::info("started as {}", get_role_name(self_.role));
     loop_->run();
     if (fatal_error_) {
@@ -196,6 +210,8 @@ class NodeProcess {
     spdlog::info("stopping");
   }
 
+  /// First, so that it outlives every thread that logs.
+  BackgroundLog log_;
   const NodeConfig& config_;
   const ClusterConfig& cluster_;
   const NodeEntry& self_;

@@ -37,6 +37,11 @@ def compute_crc32c(data):
     return checksum ^ 0xFFFFFFFF
 
 
+def encode_frame(frame_type: int, body: bytes) -> bytes:
+    covered = FRAME_HEADER.pack(0, WIRE_VERSION, frame_type, len(body), 0, 0)[4:] + body
+    return struct.pack("<I", compute_crc32c(covered)) + covered
+
+
 class WireClient:
     """Methods raise OSError when the peer closes the connection."""
 
@@ -47,8 +52,7 @@ class WireClient:
         assert self.reader.read(1) == ENCRYPTED_MODE
 
     def send_frame(self, frame_type, body):
-        covered = FRAME_HEADER.pack(0, WIRE_VERSION, frame_type, len(body), 0, 0)[4:] + body
-        self.connection.sendall(struct.pack("<I", compute_crc32c(covered)) + covered)
+        self.connection.sendall(encode_frame(frame_type, body))
 
     def receive_frame(self, expected_type):
         """Returns the body and the data of the next frame of expected_type."""

@@ -33,7 +33,7 @@ class NbdFuzzer final : Backend, ConnectionHandler {
       simulation_.run_for(1s);
       complete_requests();
     }
-    FLOWDISK_CHECK(export_.get_connection_count() == 0 && memory_.borrowed_bytes == 0);
+    FLOWDISK_CHECK(export_.get_connection_count() == 0 && memory_.get_usage() == 0);
   }
 
  private:
@@ -146,7 +146,7 @@ class NbdFuzzer final : Backend, ConnectionHandler {
   sim::SimNetwork network_{simulation_, {.split_probability = 0.5}};
   sim::SimProcess process_{simulation_};
   std::unique_ptr<sim::SimNetworkInterface> interface_ = network_.attach(process_, {});
-  MemoryPool memory_{.capacity_bytes = kMaxBorrowedProcessBytes};
+  MemoryBudget memory_{kMaxBorrowedProcessBytes};
   Export export_{process_, *this, {"disk", kExportBytes}, memory_};
   std::vector<Request> requests_;
   std::array<Peer, 2> peers_;

@@ -1,7 +1,11 @@
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <fstream>
+
+#include "linux/file_allocation.h"
 #include "linux/file_storage.h"
 #include "linux/state_file.h"
 #include "unit/linux/loop_fixture.h"
@@ -59,6 +63,29 @@ TEST_P(StorageTest, StorageUsesDirectIoExceptOnTmpfs) {
   struct statfs file_system{};
   ASSERT_EQ(fstatfs(descriptor, &file_system), 0);
   EXPECT_EQ((fcntl(descriptor, F_GETFL) & O_DIRECT) == 0, file_system.f_type == TMPFS_MAGIC);
+}
+
+TEST_P(StorageTest, AllocationFillsTheHolesAndKeepsTheData) {
+  const std::string path = get_path("device");
+  std::ofstream(path) << "data";
+  std::filesystem::resize_file(path, kMiB);
+  ASSERT_TRUE(allocate_file(path));
+  struct stat status{};
+  ASSERT_EQ(stat(path.c_str(), &status), 0);
+  EXPECT_GE(status.st_blocks * S_BLKSIZE, kMiB);
+  std::string contents;
+  std::getline(std::ifstream(path), contents, '\0');
+  EXPECT_EQ(contents, "data");
+}
+
+TEST_P(StorageTest, AllocationThatExceedsTheFreeSpaceChangesNothing) {
+  const std::string path = get_path("device");
+  std::ofstream(path).close();
+  std::filesystem::resize_file(path, std::filesystem::space(path).capacity);
+  EXPECT_EQ(allocate_file(path).error().code, ErrorCode::kNoSpace);
+  struct stat status{};
+  ASSERT_EQ(stat(path.c_str(), &status), 0);
+  EXPECT_EQ(status.st_blocks, 0);
 }
 
 TEST_P(StorageTest, ReadOfTruncatedStorageFails) {

@@ -49,6 +49,29 @@ class ExportTest : public testing::Test {
     return client;
   }
 
+  /// Connects a client that requests `byte_count` bytes `request_count` times and reads nothing.
+  RawClient& connect_client_that_never_reads(uint64_t byte_count, uint64_t request_count = 4) {
+    RawClient& client = connect_negotiated_client();
+    client.connection->set_reading(false);
+    for (uint64_t cookie = 0; cookie < request_count; ++cookie) {
+      client.send_request(Command::kRead, cookie, {0, byte_count});
+    }
+    return client;
+  }
+
+  /// Returns the bytes of the requests that the backend has completed.
+  uint64_t complete_requests_for(Duration duration) {
+    uint64_t byte_count = 0;
+    for (const Time end_time = process.now() + duration; process.now() < end_time;) {
+      simulation.run_for(10ms);
+      for (const Request& request : backend.requests) {
+        byte_count += request.header.range.length;
+      }
+      backend.complete_requests();
+    }
+    return byte_count;
+  }
+
   /// Returns the type of the option's final reply.
   static OptionReply execute_option(RawClient& client, Option option, const Encoder& data) {
     client.send_option(option, data);
@@ -70,7 +93,7 @@ class ExportTest : public testing::Test {
   sim::SimProcess process{simulation};
   std::unique_ptr<sim::SimNetworkInterface> interface = network.attach(process, {});
   RecordingBackend backend;
-  MemoryPool memory{.capacity_bytes = kMaxBorrowedProcessBytes};
+  MemoryBudget memory{kMaxBorrowedProcessBytes};
   Export server{process, backend, {"disk", kExportBytes}, memory};
   std::deque<RawClient> clients;
 };
@@ -185,18 +208,71 @@ TEST_F(ExportTest, BoundsTheMemoryOfAClientThatDoesNotRead) {
     simulation.run_for(1s);
     backend.complete_requests();
   }
-  EXPECT_GT(memory.borrowed_bytes, 0);
-  EXPECT_LE(memory.borrowed_bytes, kMaxConnectionBytes);
+  EXPECT_GT(memory.get_usage(), 0);
+  EXPECT_LE(memory.get_usage(), kMaxConnectionBytes);
   client.connection.reset();
   simulation.run_for(1s);
-  EXPECT_EQ(memory.borrowed_bytes, 0);
+  EXPECT_EQ(memory.get_usage(), 0);
 }
 
 TEST_F(ExportTest, AdmitsRequestsWhileOtherExportsHoldTheProcessPool) {
-  memory.borrowed_bytes = memory.capacity_bytes;
+  memory.set_usage(kMaxBorrowedProcessBytes);
   connect_negotiated_client().send_request(Command::kRead, 1, {0, kMaxRequestBytes});
   simulation.run_for(1s);
   EXPECT_EQ(backend.requests.size(), 1);
+}
+
+TEST_F(ExportTest, BoundsTheMemoryOfManyClientsThatDoNotRead) {
+  for (size_t index = 0; index < kMaxExportConnectionCount; ++index) {
+    connect_client_that_never_reads(kMaxRequestBytes);
+  }
+  EXPECT_EQ(complete_requests_for(kStallTimeout / 2), kMaxExportBytes);
+}
+
+TEST_F(ExportTest, GivesAnExportOneLargestRequestWhileOthersHoldTheProcessPool) {
+  memory.set_usage(kMaxBorrowedProcessBytes);
+  for (int index = 0; index < 4; ++index) {
+    connect_client_that_never_reads(kMaxRequestBytes);
+  }
+  EXPECT_EQ(complete_requests_for(kStallTimeout / 2), kMaxRequestBytes);
+  RawClient& client = connect_negotiated_client();
+  client.send_request(Command::kWrite, 1, {0, 64 * kKiB});
+  complete_requests_for(20ms);
+  EXPECT_EQ(client.receive_reply(10ms), (SimpleReply{1, 0}));
+}
+
+TEST_F(ExportTest, ClosesAStalledConnectionOnlyIfAnotherNeedsItsMemory) {
+  memory.set_usage(kMaxBorrowedProcessBytes);
+  connect_client_that_never_reads(kMaxRequestBytes);
+  complete_requests_for(3 * kStallTimeout);
+  EXPECT_EQ(server.get_connection_count(), 1);
+
+  // This one takes the memory, and never completes its payload.
+  connect_negotiated_client().send_fields(kRequestMagic, uint16_t{0}, Command::kWrite, uint64_t{1},
+                                          uint64_t{0}, uint32_t{kMaxRequestBytes});
+  complete_requests_for(1s);
+  RawClient& client = connect_negotiated_client();
+  client.send_request(Command::kWrite, 1, {0, kMiB});
+  complete_requests_for(kStallTimeout);
+  EXPECT_EQ(client.receive_reply(10ms), (SimpleReply{1, 0}));
+  EXPECT_EQ(server.get_connection_count(), 1);
+}
+
+TEST_F(ExportTest, BusyConnectionDoesNotStarveALargeRequest) {
+  memory.set_usage(kMaxBorrowedProcessBytes);
+  RawClient& busy_client = connect_negotiated_client();
+  RawClient& client = connect_negotiated_client();
+  for (uint64_t cookie = 0; cookie < 100; ++cookie) {
+    busy_client.send_request(Command::kWrite, cookie, {0, kMiB});
+  }
+  simulation.run_for(1s);
+  client.send_request(Command::kRead, 1, {0, kMaxRequestBytes});
+  simulation.run_for(1s);
+  backend.complete_requests();
+  simulation.run_for(1s);
+  EXPECT_TRUE(std::ranges::any_of(backend.requests, [](const Request& request) {
+    return request.operation == Operation::kRead;
+  }));
 }
 
 TEST_F(ExportTest, EvictsAnUnfinishedHandshakeAtTheConnectionLimit) {

@@ -1,1 +1,1 @@
-flowdisk_add_test(simulation flowdisk_sim_seeds)
+flowdisk_add_test(simulation flowdisk_sim_seeds flowdisk_sim_qos)

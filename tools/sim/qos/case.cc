@@ -66,7 +66,12 @@ void apply_override(QosCase& qos_case, const std::string& assignment) {
     }
     *parameter = value;
   }
-  qos_case = document;
+  try {
+    qos_case = document;
+  } catch (const Json::exception&) {
+    throw std::invalid_argument(
+        fmt::format("{}: expected [[BYTES,WEIGHT],...], got '{}'", pattern, text));
+  }
 }
 
 std::string describe_case(const QosCase& qos_case) {

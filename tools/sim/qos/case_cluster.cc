@@ -44,6 +44,12 @@ void validate_case(const QosCase& qos_case) {
     require(
         group.alignment > 0 && group.alignment % kSectorBytes == 0 && !group.sizes.empty(),
         fmt::format("groups.{}: alignment must be a multiple of 512, and sizes not empty", name));
+    for (const auto& [bytes, weight] : group.sizes) {
+      require(bytes > 0 && bytes % kSectorBytes == 0 && bytes <= kMaxRequestBytes && weight > 0,
+              fmt::format("groups.{}.sizes [{},{}]: expected a multiple of 512 up to 32 MiB, and a "
+                          "positive weight",
+                          name, bytes, weight));
+    }
   }
 }
 

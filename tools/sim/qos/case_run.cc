@@ -10,6 +10,7 @@ namespace flowdisk::sim {
 namespace {
 
 constexpr check::Period kReachPeriod{0.6, 1.2};
+constexpr uint64_t kUnreachableReservation = 200'000;
 constexpr double kReportDelaySeconds = 2;
 
 double measure_units(const check::DiskRecord& record, check::Period period) {
@@ -23,10 +24,24 @@ double measure_units(const check::DiskRecord& record, check::Period period) {
   return static_cast<double>(units) / period.get_length();
 }
 
-/// Returns the reservation of each disk with `shares_reservation`, from a run without a storm.
+/// Returns the mean units per second of the disks of `qos_case`, which each reserve `reservation`.
+double measure_reach(const QosCase& qos_case, uint64_t seed, uint64_t reservation) {
+  CaseCluster cluster(qos_case, seed, reservation);
+  cluster.start_case();
+  cluster.run_until_time(kReachPeriod.end);
+  const std::vector<check::DiskRecord> records = cluster.collect_records();
+  double units = 0;
+  for (const check::DiskRecord& record : records) {
+    units += measure_units(record, kReachPeriod);
+  }
+  return units / static_cast<double>(records.size());
+}
+
+/// Returns the reservation of each disk with `shares_reservation`, from runs without a storm.
 uint64_t measure_shared_reservation(const QosCase& qos_case, uint64_t seed) {
   QosCase first_run = qos_case;
   first_run.slowdown = {};
+  first_run.are_managers_dead = false;
   std::erase_if(first_run.groups, [](const auto& entry) {
     return !entry.second.shares_reservation || entry.second.count == 0;
   });
@@ -35,18 +50,14 @@ uint64_t measure_shared_reservation(const QosCase& qos_case, uint64_t seed) {
   }
   for (auto& [name, group] : first_run.groups) {
     group.start = 0;
+    group.demand = 0;
   }
-  CaseCluster cluster(first_run, seed, 0);
-  cluster.start_case();
-  cluster.run_until_time(kReachPeriod.end);
-  const std::vector<check::DiskRecord> records = cluster.collect_records();
-  double units = 0;
-  for (const check::DiskRecord& record : records) {
-    units += measure_units(record, kReachPeriod);
-  }
+  // With the higher of the two, a rate control that holds back one class of requests does not make
+  // its own case easier.
+  const double reach = std::max(measure_reach(first_run, seed, 0),
+                                measure_reach(first_run, seed, kUnreachableReservation));
   const double remaining_share = 1 - (1 - qos_case.slowdown.speed) / qos_case.server_count;
-  return static_cast<uint64_t>(qos_case.reserved_share * remaining_share * units /
-                               static_cast<double>(records.size()));
+  return static_cast<uint64_t>(qos_case.reserved_share * remaining_share * reach);
 }
 
 check::CheckPlan make_plan(const QosCase& qos_case) {
@@ -131,6 +142,7 @@ void add_disk(const check::DiskSummary& disk, CaseResult& result) {
   result.lowest_ratio = std::min(result.lowest_ratio, group.lowest_ratio);
   result.longest_stall_seconds =
       std::max(result.longest_stall_seconds, disk.stalls.longest_stall.get_length());
+  result.reserved_units += disk.info.reservation;
   result.delivered_units += units;
   result.greedy_units += disk.info.reservation == 0 ? units : 0;
 }

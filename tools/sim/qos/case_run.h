@@ -37,6 +37,8 @@ struct GroupResult {
 
 /// Rates are device units per second in the storm.
 struct CaseResult {
+  /// The sum of the reservations, in policy units per second.
+  uint64_t reserved_units = 0;
   /// Without the windows that overlap the 10 s after a slowdown.
   uint64_t window_count = 0;
   uint64_t missed_count = 0;

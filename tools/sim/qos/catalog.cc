@@ -97,15 +97,16 @@ void add_storm_cases(Cases& cases) {
   }
 }
 
-/// 33 virtual machines whose tunnels and CPUs are the bottleneck.
+/// 33 virtual machines whose tunnels take most of their CPU time. journal/simulator-physics.md has
+/// the calibration.
 QosCase make_network_bound() {
   const MachineModel machine{.cpu_speed = 0.5,
-                             .link_units = 42'000,
+                             .link_units = 50'000,
                              .is_half_duplex = true,
                              .congestion_window_kib = 1024,
                              .jitter_ms = 1,
-                             .steal_fraction = 0.05,
-                             .steal_pause_ms = 8};
+                             .steal_fraction = 0.12,
+                             .steal_pause_ms = 12};
   QosCase qos_case{.host_count = 24,
                    .coordinator_count = 2,
                    .group_count = 480,
@@ -114,7 +115,8 @@ QosCase make_network_bound() {
                    .host = machine,
                    .storm_start = 3,
                    .duration = 9,
-                   .bottleneck = "server_network"};
+                   .bottleneck = "server_cpu"};
+  qos_case.server.cpu_speed = 0.215;
   DiskGroup reserved{.count = 4,
                      .host_count = 4,
                      .reservation = 2000,
@@ -131,6 +133,19 @@ QosCase make_network_bound() {
   DiskGroup& backups = qos_case.groups["backup"] = make_backups(32, 8, 16);
   backups.working_set_mib = 8;
   backups.start = 1;
+  return qos_case;
+}
+
+/// Four servers share one core, and one disk reserves half of the rate that it reaches alone.
+QosCase make_one_core() {
+  QosCase qos_case{.host_count = 4,
+                   .device_units = 500'000,
+                   .server = {.cpu_speed = 0.1},
+                   .reserved_share = 0.5,
+                   .duration = 8,
+                   .bottleneck = "server_cpu"};
+  qos_case.groups["closed"] = {.count = 1, .shares_reservation = true};
+  qos_case.groups["backup"] = make_backups(12, 0, qos_case.host_count);
   return qos_case;
 }
 
@@ -246,6 +261,7 @@ std::map<std::string, QosCase> list_cases() {
   Cases cases;
   add_storm_cases(cases);
   cases["network-bound"] = make_network_bound();
+  cases["one-core"] = make_one_core();
   add_slow_server_cases(cases);
   add_late_disk_cases(cases);
   add_fairness_cases(cases);

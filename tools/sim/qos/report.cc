@@ -8,7 +8,8 @@ namespace flowdisk::sim {
 namespace {
 
 constexpr std::string_view kRowFormat =
-    "{:<35} {:>4} {:>6} {:>6} {:>5} {:>6} {:>6} {:>5} {:>13} {:>9} {:>5} {:>5} {:>5} {:>5} {:>4}\n";
+    "{:<35} {:>4} {:>8} {:>6} {:>6} {:>5} {:>6} {:>6} {:>5} {:>13} {:>9} {:>5} {:>5} {:>5} {:>5} "
+    "{:>4}\n";
 
 /// Rounds down, so that only a complete result reads 100.0.
 std::string format_percent(double fraction) {
@@ -24,14 +25,16 @@ std::string format_met_share(uint64_t window_count, uint64_t missed_count) {
 }  // namespace
 
 std::string format_heading() {
-  return fmt::format(kRowFormat, "case", "seed", "met%", "worst%", "stall", "greedy", "total",
-                     "util%", "p99 idle/storm", "fair%", "cap", "scale", "unrep", "false", "maps");
+  return fmt::format(kRowFormat, "case", "seed", "reserved", "met%", "worst%", "stall", "greedy",
+                     "total", "util%", "p99 idle/storm", "fair%", "cap", "scale", "unrep", "false",
+                     "maps");
 }
 
 std::string format_result(const std::string& name, uint64_t seed, const CaseResult& result) {
   const bool has_status = result.reported_capacity > 0;
   std::string text = fmt::format(
-      kRowFormat, name, seed, format_met_share(result.window_count, result.missed_count),
+      kRowFormat, name, seed, result.reserved_units,
+      format_met_share(result.window_count, result.missed_count),
       format_percent(result.lowest_ratio), fmt::format("{:.2f}", result.longest_stall_seconds),
       std::lround(result.greedy_units), std::lround(result.delivered_units),
       format_percent(result.utilization),

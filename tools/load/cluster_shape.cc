@@ -24,6 +24,13 @@ ClusterShape read_cluster(TableReader& root) {
       .server_iops = table->get_integer("server_iops", 10'000, 0, 100'000'000),
       .server_size_bytes = table->find_size("server_size", kMiB, kMaxDiskBytes).value_or(kGiB),
       .options = table->get_strings("options")};
+  cluster.pinning = {read_node_names(*table, "pinned_nodes", cluster, ""),
+                     table->get_integer("pinned_cores", 1, 1, 1000)};
+  for (const std::string& node : cluster.pinning.nodes) {
+    if (node == kLeadingManager || node == kBusiestCoordinator) {
+      table->fail("pinned_nodes", fmt::format("expected a fixed node, found '{}'", node));
+    }
+  }
   table->reject_unknown_keys();
   return cluster;
 }

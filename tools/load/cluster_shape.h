@@ -11,6 +11,12 @@ class TableReader;
 
 namespace flowdisk::load {
 
+/// Nodes that share `core_count` cores, which nothing else of the run uses.
+struct CorePinning {
+  std::vector<std::string> nodes;
+  int64_t core_count = 1;
+};
+
 struct ClusterShape {
   int64_t server_count = 0;
   int64_t host_count = 0;
@@ -21,6 +27,7 @@ struct ClusterShape {
   uint64_t server_size_bytes = 0;
   /// Further arguments of `flowdisk cluster up`.
   std::vector<std::string> options;
+  CorePinning pinning;
 
   /// Returns "ROLE-0", "ROLE-1" and so on; every node for the role "all"; nothing for other values.
   std::vector<std::string> list_nodes(std::string_view role) const;

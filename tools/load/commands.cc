@@ -8,6 +8,7 @@
 #include "config/failure.h"
 #include "config/table_reader.h"
 #include "load/clock.h"
+#include "load/core_pinning.h"
 #include "load/interruption.h"
 #include "load/judgement.h"
 #include "load/live_display.h"
@@ -18,6 +19,8 @@ namespace flowdisk::load {
 namespace {
 
 constexpr double kUnitsPerThread = 7500;
+/// Decides the number of threads if the servers have no device model.
+constexpr double kUnitsWithoutModel = 60'000;
 /// Lets the pool finish the background work that the prefill caused.
 constexpr Duration kSettleTime = 1s;
 /// Lets the hosts deliver their last events to a manager.
@@ -70,10 +73,12 @@ bool run_locally(const Scenario& scenario, const Options& options) {
              scenario.cluster.server_count, scenario.cluster.host_count, disks.size());
   const TestCluster cluster(options.output);
   cluster.start_cluster(scenario.cluster);
+  pin_nodes(cluster, scenario.cluster.pinning);
   cluster.get_administrator().provision_disks(disks);
 
+  const double capacity = scenario.plan.capacity > 0 ? scenario.plan.capacity : kUnitsWithoutModel;
   const auto default_thread_count =
-      static_cast<unsigned>(std::clamp(scenario.plan.capacity / kUnitsPerThread, 2.0, 16.0));
+      static_cast<unsigned>(std::clamp(capacity / kUnitsPerThread, 2.0, 16.0));
   Generator generator(scenario, std::move(disks),
                       options.thread_count > 0 ? options.thread_count : default_thread_count);
   generator.prefill_disks();

@@ -12,6 +12,8 @@ namespace {
 
 using check::RequestType;
 
+constexpr uint64_t kBlockBytes = 4 * kKiB;
+
 /// Inverts the distribution function of a density proportional to x^-exponent on [1, count + 1).
 uint64_t get_zipf_index(double fraction, uint64_t count, double exponent) {
   const double end = static_cast<double>(count) + 1;
@@ -111,7 +113,9 @@ uint64_t RequestSource::draw_offset(const Phase& phase, Duration time, uint32_t 
              phase.hot_range_bytes};
   }
   if (phase.is_sequential) {
-    const uint64_t offset = sequential_offset_ + length > range.length ? 0 : sequential_offset_;
+    const bool starts_pass = sequential_offset_ == 0 || sequential_offset_ + length > range.length;
+    const uint64_t offset =
+        starts_pass ? draw_shifted_offset(phase, 0, range.length - length) : sequential_offset_;
     sequential_offset_ = offset + length;
     return range.offset + offset;
   }
@@ -120,7 +124,20 @@ uint64_t RequestSource::draw_offset(const Phase& phase, Duration time, uint32_t 
   const uint64_t index = phase.zipf_exponent > 0
                              ? get_zipf_index(draw_fraction(), position_count, phase.zipf_exponent)
                              : random_() % position_count;
-  return range.offset + index * alignment;
+  return range.offset + draw_shifted_offset(phase, index * alignment, range.length - length);
+}
+
+uint64_t RequestSource::draw_shifted_offset(const Phase& phase, uint64_t offset,
+                                            uint64_t last_offset) {
+  if (phase.unaligned_share == 0 || draw_fraction() >= phase.unaligned_share) {
+    return offset;
+  }
+  const uint64_t shift = (1 + random_() % (kBlockBytes / kSectorBytes - 1)) * kSectorBytes;
+  const uint64_t block_offset = offset / kBlockBytes * kBlockBytes;
+  if (block_offset + shift <= last_offset) {
+    return block_offset + shift;
+  }
+  return block_offset >= shift ? block_offset - shift : offset;
 }
 
 std::vector<ByteRange> list_mutated_ranges(const check::DiskRecord& record) {

@@ -36,6 +36,8 @@ class RequestSource {
   check::RequestType draw_type(const Phase& phase);
   uint32_t draw_length(const Phase& phase);
   uint64_t draw_offset(const Phase& phase, Duration time, uint32_t length);
+  /// Returns `offset`, or for the unaligned share a nearby offset of at most `last_offset`.
+  uint64_t draw_shifted_offset(const Phase& phase, uint64_t offset, uint64_t last_offset);
 
   const DiskPlan& disk_;
   std::mt19937_64 random_;

@@ -46,6 +46,14 @@ toml::node* find_child(toml::node& parent, const std::string& key) {
   return nullptr;
 }
 
+toml::table parse_value(const std::string& text) {
+  try {
+    return toml::parse("value=" + text);
+  } catch (const toml::parse_error&) {
+    return toml::table{{"value", text}};
+  }
+}
+
 void apply_override(toml::table& root, const std::string& assignment) {
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(assignment, absl::MaxSplits('=', 1));
@@ -54,16 +62,17 @@ void apply_override(toml::table& root, const std::string& assignment) {
   for (size_t index = 0; parent != nullptr && index + 1 < keys.size(); ++index) {
     parent = find_child(*parent, keys[index]);
   }
+  toml::table parsed = parse_value(parts.second);
+  if (toml::table* element = parsed["value"].as_table(); element && parent && parent->is_array()) {
+    element->insert_or_assign("name", keys.back());
+    parent->as_array()->push_back(std::move(*element));
+    return;
+  }
   if (parts.second.empty() || parent == nullptr || !parent->is_table()) {
     throw Failure("--set '{}': expected KEY=VALUE, with KEY in a table of the scenario",
                   assignment);
   }
-  try {
-    parent->as_table()->insert_or_assign(keys.back(),
-                                         toml::parse("value=" + parts.second)["value"]);
-  } catch (const toml::parse_error&) {
-    parent->as_table()->insert_or_assign(keys.back(), parts.second);
-  }
+  parent->as_table()->insert_or_assign(keys.back(), parsed["value"]);
 }
 
 check::Period read_period(TableReader& table, const check::Period& defaults) {
@@ -123,6 +132,7 @@ Phase read_phase(TableReader& table, Phase phase) {
     table.fail("write_share", "expected the shares of the request types to add up to at most 1");
   }
   phase.is_sequential = table.get_boolean("sequential", phase.is_sequential);
+  read_number("unaligned_share", phase.unaligned_share, 0, 1);
   read_number("zipf", phase.zipf_exponent, 0, 5);
   phase.hot_range_bytes =
       table.find_size("hot_range", 0, kMaxDiskBytes).value_or(phase.hot_range_bytes);
@@ -163,7 +173,8 @@ size_t read_disk_count(TableReader& table, const Scenario& scenario, double rese
 }
 
 void read_phases(TableReader& table, const Scenario& scenario, DiskGroup& group) {
-  Phase defaults = read_phase(table, {.period = {0, scenario.plan.duration}});
+  Phase defaults = read_phase(
+      table, {.period = {0, scenario.plan.duration}, .unaligned_share = scenario.unaligned_share});
   group.disk_count = read_disk_count(
       table, scenario, static_cast<double>(group.info.reservation) * (1 + defaults.write_share));
   const double capacity_per_disk = scenario.plan.capacity / static_cast<double>(group.disk_count);
@@ -253,6 +264,7 @@ Scenario load_scenario(const Path& path, const std::vector<std::string>& overrid
   scenario.cluster = read_cluster(root);
   scenario.seed = root.get_integer("seed", 1, 0, INT64_MAX);
   scenario.drain_timeout_seconds = root.get_number("drain_timeout", 30, 11, kMaxSeconds);
+  scenario.unaligned_share = root.get_number("unaligned_share", 0, 0, 1);
   check::CheckPlan& plan = scenario.plan;
   plan.name = path.stem();
   plan.duration = root.get_number("duration", 20, 1, kMaxSeconds);

@@ -27,6 +27,8 @@ struct Phase {
   double zero_share = 0;
   double flush_share = 0;
   bool is_sequential = false;
+  /// The share of the requests, or of the sequential passes, that start inside a 4 KiB block.
+  double unaligned_share = 0;
   /// 0 means uniform offsets.
   double zipf_exponent = 0;
   /// If not 0, requests stay in a range of this size, which moves every `hot_range_seconds`.
@@ -65,6 +67,8 @@ struct Scenario {
   uint64_t seed = 0;
   /// The client gives up when no disk has completed a request for this long.
   double drain_timeout_seconds = 0;
+  /// The default of `Phase::unaligned_share`.
+  double unaligned_share = 0;
   ClusterShape cluster;
   std::vector<DiskGroup> groups;
   /// Sorted by time.
@@ -86,6 +90,7 @@ struct DiskPlan {
 };
 
 /// Each of `overrides` is "KEY=VALUE", such as "cluster.hosts=40" or "group.backup.count=8".
+/// "group.NAME={...}" adds a group.
 /// Throws `Failure`.
 Scenario load_scenario(const Path& path, const std::vector<std::string>& overrides);
 

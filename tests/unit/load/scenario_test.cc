@@ -24,10 +24,14 @@ double get_reserved_share(const Scenario& scenario) {
   return device_units / scenario.plan.capacity;
 }
 
-TEST(ScenarioTest, EveryCommittedScenarioLoads) {
+TEST(ScenarioTest, EveryCommittedScenarioHasReservedDisksOfDepth16WithUnalignedRequests) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator(SCENARIO_DIRECTORY)) {
     if (entry.path().extension() == ".toml") {
-      EXPECT_FALSE(plan_disks(load_scenario(entry.path(), {})).empty()) << entry.path();
+      const Scenario scenario = load_scenario(entry.path(), {});
+      EXPECT_TRUE(std::ranges::any_of(plan_disks(scenario), [](const DiskPlan& disk) {
+        return disk.info.reservation > 0 && disk.info.queue_depth == 16 &&
+               disk.group->phases[0].unaligned_share > 0;
+      })) << entry.path();
     }
   }
 }
@@ -42,9 +46,17 @@ TEST(ScenarioTest, DunvaleScalesWithTheCluster) {
   EXPECT_NEAR(get_reserved_share(wide), 0.885, 0.005);
 }
 
+TEST(ScenarioTest, OverrideAddsAGroup) {
+  const Scenario scenario = load_dunvale({"group.extra={count=3, reservation=7}"});
+  EXPECT_EQ(scenario.groups.size(), load_dunvale().groups.size() + 1);
+  EXPECT_EQ(plan_disks(scenario).back().info.name, "extra-2");
+}
+
 TEST(ScenarioTest, ErrorNamesTheKey) {
   for (const auto& [assignment, expected] :
        {std::pair("cluster.server=3", "server"), std::pair("group.backup.sizes=1000", "sizes"),
+        std::pair("cluster.pinned_nodes=manager-leader", "pinned_nodes"),
+        std::pair("unaligned_share=2", "unaligned_share"),
         std::pair("group.missing.count=1", "group.missing.count"),
         std::pair("group.backup.working_set=64K", "working_set"),
         std::pair("fault=[{action='kill', nodes='server-16'}]", "server-16"),
@@ -107,6 +119,24 @@ TEST(RequestSourceTest, RequestsFollowTheMixAndRate) {
   }
   EXPECT_NEAR(units / seconds / (phase.rate * disk.rate_factor), 1, 0.03);
   EXPECT_NEAR(write_count / kRequestCount, phase.write_share, 0.01);
+}
+
+TEST(RequestSourceTest, UnalignedShareStartsInsideABlockAndStaysInTheWorkingSet) {
+  constexpr int kRequestCount = 100'000;
+  const DiskPlan disk{.seed = 1, .working_set = {kMiB, 128 * kKiB}};
+  for (const bool is_sequential : {false, true}) {
+    RequestSource source(disk);
+    const Phase phase{.is_sequential = is_sequential, .unaligned_share = 0.25};
+    double unaligned_count = 0;
+    for (int index = 0; index < kRequestCount; ++index) {
+      const check::Request request = source.draw_request(phase, 0s);
+      ASSERT_GE(request.offset, disk.working_set.offset);
+      ASSERT_LE(request.offset + request.length, disk.working_set.end());
+      ASSERT_EQ(request.offset % kSectorBytes, 0U);
+      unaligned_count += request.offset % (4 * kKiB) != 0 ? 1 : 0;
+    }
+    EXPECT_NEAR(unaligned_count / kRequestCount, 0.25, 0.03) << is_sequential;
+  }
 }
 
 TEST(RequestSourceTest, BurstShorterThanTheMeanIntervalHasTheNominalRate) {

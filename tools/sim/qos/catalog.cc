@@ -116,7 +116,9 @@ QosCase make_network_bound() {
                    .storm_start = 3,
                    .duration = 9,
                    .bottleneck = "server_cpu"};
-  qos_case.server.cpu_speed = 0.215;
+  qos_case.server.cpu_speed = 0.25;
+  qos_case.server.steal_fraction = 0.24;
+  qos_case.server.steal_pause_ms = 7;
   DiskGroup reserved{.count = 4,
                      .host_count = 4,
                      .reservation = 2000,

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "forwarding/capacity_meter.h"
 #include "forwarding/forwarder.h"
 #include "protocol/manager_link.h"
 #include "protocol/metadata_keys.h"
@@ -87,11 +88,11 @@ class RelayCoordinator final : public Coordinator {
 
   void send_report() {
     report_timer_.start_after(kReportInterval);
-    CapacityMeter& meter = forwarder_.get_capacity_meter();
-    meter.end_period(loop_.now(), forwarder_.get_forwarded_units(), get_busy_time_());
+    meter_.end_period(loop_.now(), forwarder_.get_forwarded_units(), get_busy_time_(),
+                      forwarder_.get_budget().is_limiting(loop_.now()));
     pb::ControlMessage message;
     pb::CoordinatorReport& report = *message.mutable_coordinator_report();
-    report.set_capacity_units(meter.get_capacity());
+    report.set_capacity_units(meter_.get_capacity());
     report.set_forwarded_units(forwarder_.get_forwarded_units());
     report.set_connection_count(forwarder_.get_relay_count());
     manager_->send(message);
@@ -102,6 +103,7 @@ class RelayCoordinator final : public Coordinator {
   std::vector<ServerDescription> servers_;
   std::function<Duration()> get_busy_time_;
   Forwarder forwarder_;
+  CapacityMeter meter_;
   std::unique_ptr<ManagerLink> manager_;
   std::list<NewConnection> new_connections_;
   Result<std::unique_ptr<Listener>> listener_;

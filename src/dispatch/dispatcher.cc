@@ -5,9 +5,16 @@
 namespace flowdisk {
 namespace {
 
+/// See `SurplusBudget::set_nominal_rate`. An idle host can then send 1 MiB to two servers at once.
+constexpr double kNominalRate = 50'000;
+
+void release_flow(QueuedJob& job) { static_cast<ScheduledFlow&>(job).handle_release(); }
+
 class HostDispatcher final : public Dispatcher {
  public:
-  HostDispatcher(EventLoop& loop, PoolClient& pool) : context_{loop, pool} {
+  HostDispatcher(EventLoop& loop, PoolClient& pool)
+      : context_{loop, pool, {loop, {.on_release = release_flow}}} {
+    context_.gate.get_budget().set_nominal_rate(kNominalRate);
     pool.set_progress_callback([this] { resume_flows(); });
   }
   ~HostDispatcher() override {
@@ -20,14 +27,13 @@ class HostDispatcher final : public Dispatcher {
 
  private:
   void resume_flows() {
-    // After a map change, a flow may wait for the credit of a server that it no longer needs.
+    // After a map change, a flow may wait for its window at a server that it no longer needs.
     if (const pb::ClusterMap* map = context_.pool.get_map(); map && map->epoch() != map_epoch_) {
       map_epoch_ = map->epoch();
       for (const auto& [id, flow] : context_.flows) {
         flow->send_fragments();
       }
     }
-    context_.credit_gate.resume_waiters();
   }
 
   DispatchContext context_;

@@ -1,5 +1,6 @@
 // The host's scheduler: splits requests into fragments, assigns reservation deadlines, and releases
-// the other fragments within the flow's grant and the servers' credits. Limits are enforced above.
+// the other fragments within the flow's grant and window and the host's budget. Limits are enforced
+// above.
 //
 // No callback runs inside a call to these interfaces.
 #pragma once
@@ -32,6 +33,8 @@ struct DiskRequest {
   uint8_t flags = 0;
   /// For a write.
   Buffer data;
+  /// The request has waited for the disk's limit or bandwidth cap.
+  bool was_limited = false;
   /// Identifies the client connection.
   uint64_t client_id = 0;
   /// May submit requests, but must not destroy the flow.
@@ -49,17 +52,14 @@ struct FlowShare {
 struct FlowGrant {
   /// Device units per second that the flow may use above its reservation.
   double surplus_units = 0;
-  /// After this time the flow falls back to the servers' credits.
+  /// After this time the flow falls back to the servers' fair queues.
   Time expiry;
 };
 
 struct FlowStatistics {
   /// Cumulative device units of completed fragments, both copies of a write included.
   uint64_t completed_device_units = 0;
-  /// Device units that wait in the host, and that are at the servers.
-  uint64_t queued_device_units = 0;
-  uint64_t outstanding_device_units = 0;
-  /// Cumulative time during which a fragment waited for the grant, and for server credit.
+  /// Cumulative time during which a fragment waited for the grant, and for the window or the gate.
   Duration grant_wait_time{};
   Duration credit_wait_time{};
 };

@@ -12,40 +12,44 @@ namespace {
 /// A fragment whose deadline would be later than this gets none. The deadlines of a deep queue
 /// with a small reservation would otherwise all lie beyond the current window.
 constexpr Duration kDeadlineHorizon = 2s;
-/// A flow that is this far behind its reservation, with all its requests in flight, is at risk.
-constexpr Duration kRiskLateness = 25ms;
 /// Bounds the lead of a clock whose reservation has shrunk to almost nothing.
 constexpr double kMaxChargeGrowth = 4;
 /// A report is lost if its route fails, or if the fragment is sent again.
 constexpr Duration kOverdueReportInterval = 250ms;
-/// A request with this many fragments outstanding needs credit for more, even if it is overdue.
-constexpr uint32_t kMaxOverdueFragmentCount = 16;
+/// A flow's window at one server is this plus its recent completions. It keeps the flow in that
+/// server's fair queue, and the rest of its backlog in the host.
+const double kWindowUnits = tune("T_WINDOW", 4) * count_units(kMaxFragmentBytes);
+/// This much of an overdue request may be outstanding beyond the window.
+constexpr uint32_t kMaxOverdueFragmentCount = kMiB / kMaxFragmentBytes;
 
 }  // namespace
 
 ScheduledFlow::ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession& session,
                              FlowShare share)
     : context_(context),
+      id_(context.next_flow_id++),
       disk_(disk),
       session_(session),
       share_(share),
-      credit_waiter_{.id = context.next_flow_id++, .on_credit = [this] { send_fragments(); }},
       send_timer_(context.loop, [this] { send_fragments(); }),
       discard_timer_(context.loop, [this] { deliver_discarded_replies(); }),
       overdue_timer_(context.loop, [this] { report_overdue_fragments(); }) {
-  context_.flows.emplace(credit_waiter_.id, this);
+  context_.flows.emplace(id_, this);
 }
 
 ScheduledFlow::~ScheduledFlow() {
-  context_.credit_gate.cancel_wait(credit_waiter_);
-  context_.flows.erase(credit_waiter_.id);
+  leave_gate();
+  context_.flows.erase(id_);
 }
 
 void ScheduledFlow::submit(DiskRequest request) {
   const bool is_large = is_large_request(request);
   RequestQueue& queue = queues_[is_large];
+  if (request.was_limited) {
+    headroom_.record_limit_wait(context_.loop.now());
+  }
   SplitRequest& queued = queue.requests.emplace_back(std::move(request), context_.loop.now());
-  statistics_.queued_device_units += queued.estimate_unsent_device_units();
+  headroom_.add_request(queued.get_arrival_time(), count_units(queued.get_length()));
   overdue_detector_.add_request(queued);
   schedule_overdue_check();
   if (queue.requests.size() == 1) {
@@ -61,7 +65,6 @@ void ScheduledFlow::discard_requests(uint64_t client_id, bool only_writes) {
     for (auto next = queue.requests.begin(); next != queue.requests.end();) {
       const auto request = next++;
       if (request->get_client_id() == client_id && (request->is_mutation() || !only_writes)) {
-        statistics_.queued_device_units -= request->estimate_unsent_device_units();
         request->discard_fragments();
         RequestList& target = request->is_complete() ? discarded_requests_ : sent_requests_;
         target.splice(target.end(), queue.requests, request);
@@ -111,7 +114,6 @@ void ScheduledFlow::send_fragments() {
     striping_.emplace(disk_, map->groups_size(), map->stripe_bytes());
   }
   const Time now = context_.loop.now();
-  context_.credit_gate.cancel_wait(credit_waiter_);
   add_wait_time(statistics_, now);
   wait_start_ = now;
   wait_reason_ = WaitReason::kNone;
@@ -121,6 +123,15 @@ void ScheduledFlow::send_fragments() {
     const bool is_overdue = overdue_queue != nullptr;
     wait_reason_ = try_send_fragment(is_overdue ? *overdue_queue : *queue, is_overdue, now);
   }
+  if (wait_reason_ != WaitReason::kGate) {
+    leave_gate();
+  }
+}
+
+void ScheduledFlow::handle_release() {
+  is_at_gate_ = false;
+  admitted_units_ = tag.units;
+  send_fragments();
 }
 
 ScheduledFlow::RequestQueue* ScheduledFlow::select_queue() {
@@ -155,8 +166,9 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
   const double reservation = share_.reservation;
   const Duration lag = context_.deadline_lag.get_value(now);
   const Time deadline = reservation > 0 ? clock_.get_deadline(now, lag) : Time::max();
-  if (deadline > now && !is_overdue) {
-    if (const WaitReason reason = acquire_surplus(sent, now); reason != WaitReason::kNone) {
+  if (deadline > now) {
+    if (const WaitReason reason = acquire_surplus(sent, is_overdue, now);
+        reason != WaitReason::kNone) {
       if (reservation > 0) {
         send_timer_.start_no_later_than(deadline);
       }
@@ -167,48 +179,89 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
     } else if (clock_.is_ahead(now)) {
       fragment.flags |= kIoFlagAhead;
     }
+  } else {
+    context_.gate.get_budget().charge(now, sent.device_units, /*is_due=*/true);
   }
   if (deadline <= now + kDeadlineHorizon) {
-    fragment.deadline = deadline;
-    const double cost = request.get_policy_cost(fragment.location);
-    const Duration charge = clock_.charge(now, lag, cost, reservation);
-    sent.reserved_time = from_seconds(cost / reservation);
+    SurplusBudget& budget = context_.gate.get_budget();
+    fragment.schedule.deadline = deadline;
+    fragment.schedule.headroom = headroom_.compute_headroom(
+        now, kReservationMargin * reservation, clock_.get_lateness(now), budget.get_delay());
+    budget.record_headroom(now, fragment.schedule.headroom);
+    sent.policy_units = request.get_policy_cost(fragment.location);
+    sent.deadline_delay = std::max(deadline, now) - now;
+    const Duration charge = clock_.charge(now, lag, sent.policy_units, reservation);
     sent.clock_charge = deadline > now ? charge : Duration{};
-  }
-  if (deadline < now - kRiskLateness && depth_usage_.is_high()) {
-    fragment.flags |= kIoFlagAtRisk;
-    context_.credit_gate.get_congestion_limiter().tighten_target(now);
   }
   send_fragment(queue, std::move(fragment), std::move(sent));
   return WaitReason::kNone;
 }
 
-ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, Time now) {
-  // A grant that is out of date must not leave a device or a coordinator idle.
-  const bool needs_grant =
-      !clock_.has_deficit() && std::ranges::any_of(sent.servers, [this](ServerId server) {
-        const ServerState& state = context_.pool.get_server_state(server);
-        return state.load.has_backlog != 0 ||
-               (state.route == RouteKind::kRedirected && state.transit_delay > 0s);
-      });
+ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, bool is_overdue,
+                                                         Time now) {
+  // A grant that is out of date must not leave a bottleneck idle.
+  const bool needs_grant = !is_overdue && !clock_.has_deficit() &&
+                           std::ranges::any_of(sent.servers, [this](ServerId server) {
+                             return context_.pool.get_server_state(server).load.has_backlog != 0;
+                           });
   if (const Time ready_time = grant_.get_ready_time(now); needs_grant && ready_time > now) {
     send_timer_.start_no_later_than(ready_time);
     return WaitReason::kGrant;
   }
-  // A flow's only outstanding fragment needs no credit, so every flow has a turn at some server.
-  const uint64_t outstanding_units = statistics_.outstanding_device_units;
-  const std::span servers(sent.servers.data(), outstanding_units > 0 ? sent.servers.size() : 0);
-  if (outstanding_units == 0) {
-    window_.restart_if_idle(now);
+  if (!is_overdue && !has_window_room(sent, now)) {
+    return WaitReason::kWindow;
   }
-  if (outstanding_units >= window_.get_units(context_.pool.get_map()->servers_size()) ||
-      !context_.credit_gate.try_acquire(credit_waiter_, servers, sent.device_units, share_.weight,
-                                        now)) {
-    return WaitReason::kCredit;
+  if (!pass_gate(sent, is_overdue, now)) {
+    return WaitReason::kGate;
   }
   sent.grant_charge = needs_grant ? sent.device_units : 0;
   grant_.charge(sent.grant_charge);
   return WaitReason::kNone;
+}
+
+bool ScheduledFlow::has_window_room(const SentFragment& sent, Time now) const {
+  const double recent_units = completed_units_.get_sum(now);
+  // Fragments that wait in the session are at no server.
+  return outstanding_units_ <
+             kWindowUnits * context_.pool.get_map()->servers_size() + recent_units &&
+         std::ranges::all_of(
+             sent.servers,
+             [&](ServerId server) {
+               return session_.get_outstanding_units(server) < kWindowUnits + recent_units;
+             });
+}
+
+bool ScheduledFlow::pass_gate(const SentFragment& sent, bool is_overdue, Time now) {
+  if (admitted_units_ > 0) {
+    admitted_units_ -= std::min(admitted_units_, sent.device_units);
+    return true;
+  }
+  if (is_at_gate_ && tag.is_overdue == is_overdue) {
+    return false;
+  }
+  leave_gate();
+  tag = {.job_class = clock_.has_deficit() && !is_overdue ? JobClass::kCatchUp : JobClass::kClient,
+         .flow = disk_,
+         .weight = share_.weight,
+         .units = sent.device_units,
+         .is_overdue = is_overdue};
+  if (context_.gate.try_pass(tag)) {
+    return true;
+  }
+  if (is_overdue) {
+    // The gate's floor follows the overdue units that it holds.
+    const uint64_t bytes = overdue_detector_.get_overdue_bytes(now) - sent.preceding_bytes;
+    tag.units = count_units(std::min(bytes, kMiB)) * std::max<size_t>(1, sent.servers.size());
+  }
+  is_at_gate_ = true;
+  context_.gate.push(*this);
+  return false;
+}
+
+void ScheduledFlow::leave_gate() {
+  if (std::exchange(is_at_gate_, false)) {
+    context_.gate.erase(*this);
+  }
 }
 
 ScheduledFlow::ServerList ScheduledFlow::choose_servers(const SplitRequest& request,
@@ -230,13 +283,10 @@ ScheduledFlow::ServerList ScheduledFlow::choose_servers(const SplitRequest& requ
 
 void ScheduledFlow::send_fragment(RequestQueue& queue, Fragment fragment, SentFragment sent) {
   SplitRequest& request = *sent.request;
-  statistics_.queued_device_units -= request.estimate_unsent_device_units();
   sent.group = fragment.location.group;
   sent.index = request.take_fragment(fragment);
-  statistics_.queued_device_units += request.estimate_unsent_device_units();
-  statistics_.outstanding_device_units += sent.device_units;
+  outstanding_units_ += sent.device_units;
   queue.start_tag += sent.device_units;
-  context_.credit_gate.get_congestion_limiter().charge(sent.device_units);
   if (!request.has_unsent_fragments()) {
     sent_requests_.splice(sent_requests_.end(), queue.requests, sent.request);
   }
@@ -247,7 +297,7 @@ void ScheduledFlow::send_fragment(RequestQueue& queue, Fragment fragment, SentFr
   }
   const uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
-  sent_fragments_[slot] = std::move(sent);
+  fragment.schedule.timing = &sent_fragments_[slot].emplace(std::move(sent)).timing;
   fragment.on_done = [this, slot](IoResult result, Buffer data) {
     complete_fragment(slot, result, std::move(data));
   };
@@ -257,7 +307,7 @@ void ScheduledFlow::send_fragment(RequestQueue& queue, Fragment fragment, SentFr
 void ScheduledFlow::complete_fragment(uint32_t slot, IoResult result, Buffer data) {
   const SentFragment sent = *std::exchange(sent_fragments_[slot], std::nullopt);
   free_slots_.push_back(slot);
-  statistics_.outstanding_device_units -= sent.device_units;
+  outstanding_units_ -= sent.device_units;
   if (result == IoResult::kOk) {
     record_feedback(sent, context_.loop.now());
   }
@@ -274,6 +324,7 @@ void ScheduledFlow::complete_fragment(uint32_t slot, IoResult result, Buffer dat
 
 void ScheduledFlow::finish_request(RequestList& list, RequestList::iterator request) {
   overdue_detector_.remove_request(*request, context_.loop.now());
+  headroom_.remove_request(context_.loop.now(), count_units(request->get_length()));
   schedule_overdue_check();
   request->deliver_reply();
   list.erase(request);
@@ -308,32 +359,23 @@ void ScheduledFlow::report_overdue_fragments() {
 
 void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
   statistics_.completed_device_units += sent.device_units;
-  clock_.record_completion(now, sent.reserved_time);
-  CongestionLimiter& limiter = context_.credit_gate.get_congestion_limiter();
-  limiter.record_delivery(sent.device_units);
-  Duration transit_delay{};
+  completed_units_.add(now, sent.device_units);
+  context_.gate.get_budget().record_delay(sent.timing.host_delay);
   for (const ServerId server : sent.servers) {
     const ServerState& state = context_.pool.get_server_state(server);
     context_.deadline_lag.record_value(now, state.load.deadline_lag_ms * 1ms);
-    limiter.record_delay(now, state.transit_delay);
-    transit_delay = std::max(transit_delay, state.transit_delay);
   }
-  window_.record_completion(now, sent.device_units, transit_delay > limiter.get_target(now) / 2);
-  depth_usage_.record_completion(now, now - sent.send_time,
-                                 sent_fragments_.size() - free_slots_.size() + 1);
+  if (sent.policy_units > 0 && share_.reservation > 0) {
+    clock_.record_completion(now, from_seconds(sent.policy_units / share_.reservation));
+    const Duration deadline_wait = std::min(sent.timing.residence, sent.deadline_delay);
+    headroom_.record_fragment(now, sent.policy_units, now - sent.send_time - deadline_wait);
+  }
 }
 
-// A fragment that left early was charged to both the clock and the grant. It keeps one charge.
+// A fragment that left early was charged to both the clock and the grant. It keeps one charge. The
+// copy that answered last determined when a write completed.
 void ScheduledFlow::settle_charges(const SentFragment& sent) {
-  if (sent.servers.empty()) {
-    return;
-  }
-  // The copy that answered last determined when a write completed.
-  const ServerId last_server = std::ranges::max(sent.servers, {}, [this](ServerId server) {
-    const ServerState& state = context_.pool.get_server_state(server);
-    return std::pair(state.reply_time, state.was_due);
-  });
-  if (context_.pool.get_server_state(last_server).was_due) {
+  if (sent.timing.was_due) {
     grant_.refund(sent.grant_charge);
   } else {
     clock_.refund(sent.clock_charge);
@@ -349,7 +391,7 @@ void ScheduledFlow::deliver_discarded_replies() {
 void ScheduledFlow::add_wait_time(FlowStatistics& statistics, Time now) const {
   if (wait_reason_ == WaitReason::kGrant) {
     statistics.grant_wait_time += now - wait_start_;
-  } else if (wait_reason_ == WaitReason::kCredit) {
+  } else if (wait_reason_ != WaitReason::kNone) {
     statistics.credit_wait_time += now - wait_start_;
   }
 }

@@ -5,17 +5,16 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <deque>
 #include <list>
 
-#include "dispatch/credit_gate.h"
-#include "dispatch/depth_usage.h"
 #include "dispatch/dispatcher.h"
-#include "dispatch/flow_window.h"
 #include "dispatch/grant_bucket.h"
 #include "dispatch/overdue_detector.h"
-#include "dispatch/recent_maximum.h"
 #include "dispatch/split_request.h"
+#include "qos/headroom_meter.h"
 #include "qos/reservation_clock.h"
+#include "qos/surplus_gate.h"
 
 namespace flowdisk {
 
@@ -25,15 +24,17 @@ class ScheduledFlow;
 struct DispatchContext {
   EventLoop& loop;
   PoolClient& pool;
-  CreditGate credit_gate{loop, pool};
+  /// Its jobs are flows.
+  SurplusGate gate;
   /// The `ServerLoad::deadline_lag_ms` of recent replies.
-  RecentMaximum deadline_lag{250ms};
+  RecentMaximum<Duration> deadline_lag{kTrendTime / 4};
   /// Keyed by order of creation.
   absl::btree_map<uint64_t, ScheduledFlow*> flows;
   uint64_t next_flow_id = 0;
 };
 
-class ScheduledFlow final : public Flow {
+/// A flow waits at the host's gate as one job, which stands for its next fragments.
+class ScheduledFlow final : public Flow, public QueuedJob {
  public:
   ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession& session, FlowShare share);
   ~ScheduledFlow() override;
@@ -46,11 +47,13 @@ class ScheduledFlow final : public Flow {
 
   /// Sends every fragment that may leave now, and arranges to be called again for the next one.
   void send_fragments();
+  /// The host's gate has released this flow's job.
+  void handle_release();
 
  private:
   using RequestList = std::list<SplitRequest>;
   using ServerList = absl::InlinedVector<ServerId, 4>;
-  enum class WaitReason : uint8_t { kNone, kGrant, kCredit };
+  enum class WaitReason : uint8_t { kNone, kGrant, kWindow, kGate };
 
   /// Requests with unsent fragments, in arrival order.
   struct RequestQueue {
@@ -68,19 +71,24 @@ class ScheduledFlow final : public Flow {
     Time send_time;
     /// Of all copies.
     uint32_t device_units = 0;
-    /// The policy units divided by the reservation, or 0 without one.
-    Duration reserved_time{};
+    double policy_units = 0;
+    /// From `send_time`. 0 if the fragment was due or had no deadline.
+    Duration deadline_delay{};
+    ReplyTiming timing;
     /// These two are 0 for a fragment that was due when it left.
     Duration clock_charge{};
     uint32_t grant_charge = 0;
   };
 
   RequestQueue* select_queue();
-  /// Returns the queue whose next fragment is overdue and may leave without credit, or null.
+  /// Returns the queue whose next fragment is overdue and may leave beyond the window, or null.
   RequestQueue* find_overdue_queue(Time now);
   /// Returns the reason why the next fragment of `queue` has to wait, or sends it.
   WaitReason try_send_fragment(RequestQueue& queue, bool is_overdue, Time now);
-  WaitReason acquire_surplus(SentFragment& sent, Time now);
+  WaitReason acquire_surplus(SentFragment& sent, bool is_overdue, Time now);
+  bool has_window_room(const SentFragment& sent, Time now) const;
+  bool pass_gate(const SentFragment& sent, bool is_overdue, Time now);
+  void leave_gate();
   ServerList choose_servers(const SplitRequest& request, Fragment& fragment) const;
   void send_fragment(RequestQueue& queue, Fragment fragment, SentFragment sent);
   void complete_fragment(uint32_t slot, IoResult result, Buffer data);
@@ -93,6 +101,7 @@ class ScheduledFlow final : public Flow {
   void add_wait_time(FlowStatistics& statistics, Time now) const;
 
   DispatchContext& context_;
+  const uint64_t id_;
   DiskId disk_;
   DiskSession& session_;
   FlowShare share_;
@@ -103,15 +112,18 @@ class ScheduledFlow final : public Flow {
   std::array<RequestQueue, 2> queues_;
   RequestList sent_requests_;
   RequestList discarded_requests_;
-  std::vector<std::optional<SentFragment>> sent_fragments_;
+  std::deque<std::optional<SentFragment>> sent_fragments_;
   std::vector<uint32_t> free_slots_;
   OverdueDetector overdue_detector_;
 
   ReservationClock clock_;
   GrantBucket grant_;
-  CreditGate::Waiter credit_waiter_;
-  FlowWindow window_;
-  DepthUsage depth_usage_;
+  HeadroomMeter headroom_;
+  bool is_at_gate_ = false;
+  /// The device units that the host's gate has admitted, and that have not left.
+  uint32_t admitted_units_ = 0;
+  uint64_t outstanding_units_ = 0;
+  DecayingSum completed_units_{kAveragingTime};
 
   FlowStatistics statistics_;
   WaitReason wait_reason_ = WaitReason::kNone;

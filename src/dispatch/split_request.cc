@@ -10,14 +10,6 @@ Buffer get_zero_buffer(size_t size) {
 
 }  // namespace
 
-uint64_t SplitRequest::estimate_unsent_device_units() const {
-  if (!has_unsent_fragments()) {
-    return 0;
-  }
-  const uint64_t units = count_units(get_length() - sent_bytes_);
-  return is_mutation() ? 2 * units : units;
-}
-
 Striping::Location SplitRequest::locate_next_fragment(const Striping& striping) const {
   return has_data() ? striping.locate_fragment({request_.range.offset + sent_bytes_,
                                                 request_.range.length - sent_bytes_})

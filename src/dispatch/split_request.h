@@ -32,8 +32,6 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
   uint32_t get_outstanding_count() const { return outstanding_count_; }
   bool has_unsent_fragments() const { return sent_bytes_ < get_length(); }
   bool is_complete() const { return !has_unsent_fragments() && outstanding_count_ == 0; }
-  /// Assumes two copies.
-  uint64_t estimate_unsent_device_units() const;
 
   /// Requires `has_unsent_fragments()`.
   Striping::Location locate_next_fragment(const Striping& striping) const;

@@ -7,9 +7,6 @@
 namespace flowdisk {
 namespace {
 
-/// On each side. Hosts keep about 3 ms on both sides together.
-constexpr Duration kMinQueueDelay = 500us;
-constexpr uint64_t kMinDelayCount = 16;
 /// With fewer units in a period, timers and reports account for much of the busy time.
 constexpr double kMinPeriodUnits = 25;
 constexpr size_t kMinRateCount = 4;
@@ -29,14 +26,8 @@ double compute_mean_rate(const std::deque<double>& rates) {
 
 }  // namespace
 
-void CapacityMeter::record_delay(Duration total_delay, Duration server_side_delay) {
-  const Duration shorter_delay = std::min(server_side_delay, total_delay - server_side_delay);
-  ++delay_count_;
-  // The two delays are from different requests, so their difference has an error in proportion.
-  queued_count_ += shorter_delay > std::max(kMinQueueDelay, total_delay / 8) ? 1 : 0;
-}
-
-void CapacityMeter::end_period(Time now, uint64_t forwarded_units, Duration busy_time) {
+void CapacityMeter::end_period(Time now, uint64_t forwarded_units, Duration busy_time,
+                               bool is_limiting) {
   const auto units =
       static_cast<double>(forwarded_units - std::exchange(forwarded_units_, forwarded_units));
   const double rate = units / to_seconds(now - std::exchange(period_start_, now));
@@ -45,14 +36,12 @@ void CapacityMeter::end_period(Time now, uint64_t forwarded_units, Duration busy
   if (units >= kMinPeriodUnits && busy_seconds > 0) {
     append_rate(busy_rates_, units / busy_seconds);
   }
-  if (delay_count_ >= kMinDelayCount && 2 * queued_count_ > delay_count_) {
+  if (is_limiting) {
     append_rate(saturated_rates_, rate);
     saturation_time_ = now;
   } else if (now - saturation_time_ > kSaturationLifetime) {
     saturated_rates_.clear();
   }
-  delay_count_ = 0;
-  queued_count_ = 0;
 }
 
 double CapacityMeter::get_capacity() const {

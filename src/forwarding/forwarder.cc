@@ -7,11 +7,16 @@ namespace {
 constexpr size_t kMaxQueuedBytes = 1 * kMiB;
 /// Per relay. Only requests that are never answered accumulate to this.
 constexpr size_t kMaxTimedRequestCount = 65'536;
+/// Requests beyond this pass the gate at once. It bounds the data of writes at 256 MiB.
+constexpr size_t kMaxWaitingBytes = 256 * kMiB;
+/// See `SurplusBudget::set_nominal_rate`.
+constexpr double kNominalRate = 10'000;
 
 }  // namespace
 
 Forwarder::Forwarder(EventLoop& loop, Network& network)
     : loop_(loop), network_(network), sweep_timer_(loop, [this] { close_silent_relays(); }) {
+  gate_.get_budget().set_nominal_rate(kNominalRate);
   sweep_timer_.start_after(kDataLinkSilenceTimeout);
 }
 
@@ -41,30 +46,52 @@ Result<> Forwarder::start_relay(std::unique_ptr<Channel>& host_channel,
 
 void Forwarder::schedule_request(Relay& relay, const IoRequest& request, Payload payload) {
   const Time now = loop_.now();
-  const JobTag tag = create_job_tag(request, now);
-  if (tag.transit_delay && relay.server_side_delay) {
-    capacity_meter_.record_delay(*tag.transit_delay, *relay.server_side_delay);
+  // The request may be invalid. The server checks it.
+  JobTag tag = create_job_tag(request, !payload.data.empty(), now);
+  tag.units = std::clamp<uint32_t>(tag.units, 1, count_units(kMaxFragmentBytes));
+  if (tag.transit_delay) {
+    *tag.transit_delay -= relay.server_delay;
   }
   ++relay.received_count;
-  scheduler_.submit(tag, [this, id = relay.id, request, payload = std::move(payload), now] {
-    if (const auto entry = relays_.find(id); entry != relays_.end()) {
-      forward_request(entry->second, request, payload, now);
-    }
-  });
+  if (gate_.try_pass(tag) || waiting_bytes_ >= kMaxWaitingBytes) {
+    forward_request(relay, request, payload);
+    return;
+  }
+  waiting_bytes_ += sizeof(WaitingRequest) + payload.data.size();
+  WaitingRequest& waiting = waiting_requests_.emplace_front();
+  waiting.tag = tag;
+  waiting.relay_id = relay.id;
+  waiting.request = request;
+  waiting.payload = std::move(payload);
+  waiting.arrival_time = now;
+  waiting.position = waiting_requests_.begin();
+  gate_.push(waiting);
 }
 
-void Forwarder::forward_request(Relay& relay, IoRequest request, const Payload& payload,
-                                Time arrival_time) {
-  const Time now = loop_.now();
-  if (relay.request_times.size() >= kMaxTimedRequestCount) {
-    relay.request_times.clear();
+void Forwarder::release_request(WaitingRequest& waiting) {
+  if (const auto entry = relays_.find(waiting.relay_id); entry != relays_.end()) {
+    Relay& relay = entry->second;
+    IoRequest& request = waiting.request;
+    const Duration wait_time = loop_.now() - waiting.arrival_time;
+    if (relay.wait_times.size() >= kMaxTimedRequestCount) {
+      relay.wait_times.clear();
+    }
+    relay.wait_times[request.request_id] = wait_time;
+    if (request.deadline_delay_us != kNoDeadline) {
+      request.deadline_delay_us = static_cast<int32_t>(
+          std::max<int64_t>(-kNoDeadline, request.deadline_delay_us - wait_time / 1us));
+    }
+    request.flags |= waiting.tag.is_overdue ? kIoFlagOverdue : 0;
+    forward_request(relay, request, waiting.payload);
   }
-  relay.request_times[request.request_id] = {arrival_time, now};
+  waiting_bytes_ -= sizeof(WaitingRequest) + waiting.payload.data.size();
+  waiting_requests_.erase(waiting.position);
+}
+
+void Forwarder::forward_request(Relay& relay, IoRequest request, const Payload& payload) {
   ++relay.forwarded_count;
-  forwarded_units_ += count_device_units(request.operation, request.length);
-  if (request.deadline_delay_us != kNoDeadline) {
-    request.deadline_delay_us = static_cast<int32_t>(
-        std::max<int64_t>(-kNoDeadline, request.deadline_delay_us - (now - arrival_time) / 1us));
+  if (request.operation != Operation::kWrite || !payload.data.empty()) {
+    forwarded_units_ += count_device_units(request.operation, request.length);
   }
   // The server would take this forwarder's queue for its own, and limit the direct hosts.
   request.transit_delay_us = kNoTransitDelay;
@@ -86,7 +113,8 @@ void Forwarder::handle_host_frame(Relay& relay, Frame& frame) {
       return;
     }
     if (message.has_overdue_report()) {
-      scheduler_.mark_overdue(message.overdue_report().disk(), message.overdue_report().group());
+      gate_.get_scheduler().mark_overdue(message.overdue_report().disk(),
+                                         message.overdue_report().group());
     }
   }
   relay.server.channel->send(frame.type, frame.body, frame.payload);
@@ -98,13 +126,15 @@ void Forwarder::handle_server_frame(Relay& relay, Frame& frame) {
     relay.host.channel->send(frame.type, frame.body, frame.payload);
     return;
   }
-  if (const auto entry = relay.request_times.extract(reply->request_id)) {
-    const auto [arrival_time, send_time] = entry.mapped();
-    relay.server_side_delay =
-        relay.transit_meter.record_reply(loop_.now(), send_time, reply->residence_ns);
-    // The wait in the scheduler is not a queue in the network.
-    reply->residence_ns += (send_time - arrival_time).count();
+  if (const auto entry = relay.wait_times.extract(reply->request_id)) {
+    // The wait at the gate is not a queue in the network.
+    reply->residence_ns += entry.mapped().count();
   }
+  if (reply->common_delay.has_value()) {
+    relay.server_delay = reply->common_delay.get_value();
+    reply->common_delay = ShortDuration(relay.server_delay + gate_.get_budget().get_delay());
+  }
+  reply->load.has_backlog |= gate_.has_backlog() ? 1 : 0;
   relay.host.channel->send(frame.type, view_bytes(*reply), frame.payload);
 }
 

@@ -3,17 +3,16 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "forwarding/capacity_meter.h"
-#include "forwarding/relay_scheduler.h"
 #include "placement/cluster_map.h"
 #include "protocol/channel.h"
 #include "protocol/client.pb.h"
-#include "qos/transit_meter.h"
+#include "qos/surplus_gate.h"
 #include "runtime/event_loop.h"
 
 namespace flowdisk {
@@ -32,7 +31,7 @@ class Forwarder {
 
   uint64_t get_forwarded_units() const { return forwarded_units_; }
   size_t get_relay_count() const { return relays_.size(); }
-  CapacityMeter& get_capacity_meter() { return capacity_meter_; }
+  const SurplusBudget& get_budget() const { return gate_.get_budget(); }
 
  private:
   struct Endpoint {
@@ -40,21 +39,24 @@ class Forwarder {
     bool is_paused = false;
     bool has_received_since_sweep = true;
   };
-  struct RequestTimes {
-    Time arrival_time;
-    Time send_time;
-  };
   struct Relay {
     uint64_t id = 0;
     Endpoint host;
     Endpoint server;
-    /// I/O requests. The difference waits in the scheduler.
+    /// I/O requests. The difference waits at the gate.
     uint64_t received_count = 0;
     uint64_t forwarded_count = 0;
-    /// Of the unanswered requests, by identifier.
-    absl::flat_hash_map<uint64_t, RequestTimes> request_times;
-    TransitMeter transit_meter;
-    std::optional<Duration> server_side_delay;
+    /// How long each unanswered request waited at the gate, if it did.
+    absl::flat_hash_map<uint64_t, Duration> wait_times;
+    /// The server's latest `IoReply::common_delay`.
+    Duration server_delay{};
+  };
+  struct WaitingRequest : QueuedJob {
+    uint64_t relay_id = 0;
+    IoRequest request;
+    Payload payload;
+    Time arrival_time;
+    std::list<WaitingRequest>::iterator position;
   };
 
   static void apply_backpressure(Endpoint& source, const Endpoint& destination);
@@ -62,7 +64,8 @@ class Forwarder {
   void handle_host_frame(Relay& relay, Frame& frame);
   void handle_server_frame(Relay& relay, Frame& frame);
   void schedule_request(Relay& relay, const IoRequest& request, Payload payload);
-  void forward_request(Relay& relay, IoRequest request, const Payload& payload, Time arrival_time);
+  void release_request(WaitingRequest& waiting);
+  void forward_request(Relay& relay, IoRequest request, const Payload& payload);
   void close_silent_relays();
 
   EventLoop& loop_;
@@ -70,8 +73,11 @@ class Forwarder {
   std::map<uint64_t, Relay> relays_;
   uint64_t next_id_ = 0;
   uint64_t forwarded_units_ = 0;
-  RelayScheduler scheduler_{loop_};
-  CapacityMeter capacity_meter_;
+  std::list<WaitingRequest> waiting_requests_;
+  size_t waiting_bytes_ = 0;
+  SurplusGate gate_{loop_, {.on_release = [this](QueuedJob& job) {
+                      release_request(static_cast<WaitingRequest&>(job));
+                    }}};
   Timer sweep_timer_;
 };
 

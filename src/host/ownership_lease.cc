@@ -66,7 +66,7 @@ bool OwnershipLease::ensure_valid(Duration lead, uint64_t offset) {
       now - get_deadline_lag(pool_, location.group) - 2 * ReservationClock::kMaxCredit;
   session_->submit({.operation = Operation::kBlockStatus,
                     .location = location,
-                    .deadline = deadline,
+                    .schedule = {.deadline = deadline},
                     .on_done = [this, now](IoResult result, const Buffer&) {
                       is_probing_ = false;
                       if (result == IoResult::kOk) {

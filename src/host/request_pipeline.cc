@@ -189,6 +189,7 @@ void RequestPipeline::dispatch_requests() {
         .operation = entry->get_operation(),
         .range = entry->request.header.range,
         .data = entry->request.data,
+        .was_limited = std::exchange(was_dispatch_limited_, false),
         .client_id = entry->request.client->get_id(),
         .on_done = [this, entry](DiskReply reply) { handle_completion(entry, std::move(reply)); }};
     if (entry->step) {
@@ -199,6 +200,7 @@ void RequestPipeline::dispatch_requests() {
     }
     flow_->submit(std::move(request));
   }
+  was_dispatch_limited_ = !waiting_.empty();
 }
 
 void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) {

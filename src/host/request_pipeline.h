@@ -100,6 +100,7 @@ class RequestPipeline final : public nbd::Backend {
   Queue waiting_;
   Queue dispatched_;
   Queue completed_;
+  bool was_dispatch_limited_ = false;
   bool has_clients_ = false;
   bool is_reconnection_expected_ = false;
   /// A request that arrives before this time was sent to the previous process first.

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "base/types.h"
+#include "protocol/short_duration.h"
 
 namespace flowdisk {
 
@@ -45,8 +46,9 @@ inline constexpr uint32_t kNoTransitDelay = std::numeric_limits<uint32_t>::max()
 /// The range holds no unacknowledged earlier write, so a complete member need not store a
 /// tombstone over sectors that already read as zeros.
 inline constexpr uint8_t kIoFlagSparseZero = 1;
-/// The flow is behind its reservation with all its requests in flight, so it needs low latency.
-inline constexpr uint8_t kIoFlagAtRisk = 2;
+/// On a write without data: asks for the credit to send it, which `IoStatus::kCreditGranted` gives.
+/// On a write with data: it has that credit. Only for a server that sends `IoReply::common_delay`.
+inline constexpr uint8_t kIoFlagCredit = 2;
 /// The disk's oldest request has waited for seconds, so it goes first within the surplus.
 inline constexpr uint8_t kIoFlagOverdue = 4;
 /// The flow makes up reservation that a pause left unused, from a separate share of the surplus.
@@ -57,6 +59,17 @@ inline constexpr uint8_t kIoFlagAhead = 16;
 /// The server may end a block status after `kMaxPartialStatusExtents` stored extents.
 inline constexpr uint8_t kIoFlagPartialStatus = 32;
 inline constexpr size_t kMaxPartialStatusExtents = 128;
+
+/// How much latency a reserved flow can absorb. Empty unless all of its requests are in flight.
+struct Headroom {
+  /// The mean latency of its fragments, without any wait for their deadlines.
+  ShortDuration latency;
+  /// The latency at which its queue depth yields exactly its reservation.
+  ShortDuration max_latency;
+  /// Below `max_latency` while the flow has lateness to make up, and otherwise above it.
+  ShortDuration target_latency;
+  uint8_t reserved = 0;
+};
 
 struct IoRequest {
   uint64_t request_id;
@@ -75,7 +88,7 @@ struct IoRequest {
   int32_t deadline_delay_us;
   /// The queueing delay that a recent request met outside the server, or `kNoTransitDelay`.
   uint32_t transit_delay_us;
-  uint32_t reserved;
+  Headroom headroom;
   uint16_t weight;
   Operation operation;
   uint8_t flags;
@@ -94,13 +107,15 @@ enum class IoStatus : uint8_t {
   kCorrupt,
   /// Success of a request with `kIoFlagPartialStatus`. The last range is the unexamined remainder.
   kPartial,
+  /// See `kIoFlagCredit`.
+  kCreditGranted = 16,
 };
 
 /// What a server tells hosts about its load, in every reply.
 struct ServerLoad {
-  /// The units that one host may have outstanding at this server in fragments that are not due.
+  /// Only hosts of version 0.1 read this: the units that they may have outstanding beyond the due.
   uint16_t credit_units;
-  /// Non-zero while the queued jobs keep the device busy for many round trips.
+  /// Non-zero while surplus waits at the server or at a forwarder.
   uint16_t has_backlog;
   /// Measured device units per second.
   uint32_t capacity_units;
@@ -121,7 +136,9 @@ struct IoReply {
   uint8_t is_full;
   /// Non-zero if the server served the request by its deadline, and not from the surplus.
   uint8_t was_due;
-  uint8_t reserved;
+  /// The median queueing delay that hosts meet on their way to the server and back. A forwarder
+  /// adds its own.
+  ShortDuration common_delay;
 };
 
 }  // namespace flowdisk

@@ -45,6 +45,7 @@ void DeviceScheduler::push(QueuedJob& job, Time now) {
     ClassState& state = get_class(job.tag.job_class);
     state.start_tag = std::max(state.start_tag, virtual_time_ - kClassCreditUnits);
     state.queue.push(job);
+    surplus_units_ += job.tag.uses_network() ? job.tag.units : 0;
     if (job.tag.is_overdue) {
       add_overdue_job(job);
     }
@@ -98,6 +99,7 @@ void DeviceScheduler::set_surplus_rate(double units_per_second) {
 void DeviceScheduler::add_overdue_job(QueuedJob& job) {
   job.overdue_sequence = next_sequence_++;
   overdue_jobs_.emplace(job.overdue_sequence, &job);
+  overdue_units_ += job.tag.units;
 }
 
 void DeviceScheduler::remove_job(const QueuedJob& job) {
@@ -106,7 +108,9 @@ void DeviceScheduler::remove_job(const QueuedJob& job) {
   }
   if (job.is_in_fair_queue && job.tag.is_overdue) {
     overdue_jobs_.erase(job.overdue_sequence);
+    overdue_units_ -= job.tag.units;
   }
+  surplus_units_ -= job.is_in_fair_queue && job.tag.uses_network() ? job.tag.units : 0;
   queued_units_ -= job.tag.units;
 }
 

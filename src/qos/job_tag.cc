@@ -1,10 +1,8 @@
 #include "qos/job_tag.h"
 
-#include "protocol/frame.h"
-
 namespace flowdisk {
 
-JobTag create_job_tag(const IoRequest& request, Time arrival_time) {
+JobTag create_job_tag(const IoRequest& request, bool has_payload, Time arrival_time) {
   const bool is_catch_up = (request.flags & (kIoFlagCatchUp | kIoFlagOverdue)) == kIoFlagCatchUp;
   JobTag tag{.job_class = is_catch_up ? JobClass::kCatchUp : JobClass::kClient,
              .flow = request.disk,
@@ -12,9 +10,12 @@ JobTag create_job_tag(const IoRequest& request, Time arrival_time) {
              .weight = request.weight,
              .units = count_device_units(request.operation, request.length),
              .is_write = changes_data(request.operation),
-             .is_at_risk = (request.flags & kIoFlagAtRisk) != 0,
              .is_overdue = (request.flags & kIoFlagOverdue) != 0,
-             .is_ahead = (request.flags & kIoFlagAhead) != 0};
+             .is_ahead = (request.flags & kIoFlagAhead) != 0,
+             .headroom = request.headroom};
+  if (request.operation == Operation::kWrite && (request.flags & kIoFlagCredit) != 0) {
+    tag.credit_step = has_payload ? CreditStep::kPaid : CreditStep::kRequest;
+  }
   if (request.deadline_delay_us != kNoDeadline) {
     tag.deadline = arrival_time + std::chrono::microseconds(request.deadline_delay_us);
   }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/types.h"
+#include "protocol/frame.h"
 
 namespace flowdisk {
 
@@ -22,6 +23,9 @@ enum class JobClass : uint8_t {
 };
 inline constexpr size_t kJobClassCount = 6;
 
+/// The two steps of a write that needs credit. See `kIoFlagCredit`.
+enum class CreditStep : uint8_t { kNone, kRequest, kPaid };
+
 struct JobTag {
   JobClass job_class = JobClass::kClient;
   /// These three are for `kClient` and `kCatchUp`.
@@ -31,20 +35,18 @@ struct JobTag {
   std::optional<Time> deadline;
   uint32_t units = 1;
   bool is_write = false;
-  /// See `kIoFlagAtRisk`.
-  bool is_at_risk = false;
+  CreditStep credit_step = CreditStep::kNone;
   /// See `kIoFlagOverdue`. Only for `kClient`.
   bool is_overdue = false;
   /// See `kIoFlagAhead`.
   bool is_ahead = false;
   /// The queueing delay that the sender recently saw between itself and this server.
   std::optional<Duration> transit_delay;
+  Headroom headroom;
 
-  uint32_t get_network_units() const { return job_class < JobClass::kScrub ? units : 0; }
+  bool uses_network() const { return job_class < JobClass::kScrub; }
 };
 
-struct IoRequest;
-
-JobTag create_job_tag(const IoRequest& request, Time arrival_time);
+JobTag create_job_tag(const IoRequest& request, bool has_payload, Time arrival_time);
 
 }  // namespace flowdisk

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "base/types.h"
+#include "qos/control_periods.h"
 
 namespace flowdisk {
 
@@ -18,7 +18,7 @@ inline constexpr double kMaxReservedFraction = 0.95;
 class ReservationClock {
  public:
   /// The credit for idle time, and the longest delay that a flow makes up afterwards.
-  static constexpr Duration kMaxCredit = 100ms;
+  static constexpr Duration kMaxCredit = kMaxLateness;
   /// Above this deadline lag of the servers, every clock slows down in proportion, which bounds
   /// the lag in a lasting overload.
   static constexpr Duration kOverloadLag = 500ms;
@@ -33,6 +33,11 @@ class ReservationClock {
   /// them the lowest tail latency.
   Time get_deadline(Time now, Duration lag) const {
     return std::max(next_deadline_, now - lag - kMaxCredit / 2);
+  }
+
+  /// Returns the time by which the flow is behind its reservation, up to `kMaxCredit`.
+  Duration get_lateness(Time now) const {
+    return std::clamp<Duration>(now - next_deadline_, 0s, kMaxCredit);
   }
 
   /// Charges `cost` policy units at `reservation` units per second. Returns the charged time.

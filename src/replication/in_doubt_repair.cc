@@ -48,7 +48,7 @@ void InDoubtRepair::start_steps() {
     replicator_.submit({.operation = step.operation,
                         .location = step.location,
                         .data = std::move(step.data),
-                        .deadline = loop_.now(),
+                        .schedule = {.deadline = loop_.now()},
                         .on_done = std::bind_front(&InDoubtRepair::finish_step, this,
                                                    step.operation, step.location)},
                        /*is_repair=*/true);

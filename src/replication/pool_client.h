@@ -1,5 +1,5 @@
 // The host's side of replication: sessions, two-copy writes, retries and path choice. It applies no
-// rate control: a submitted fragment is sent at once.
+// rate control: a submitted fragment is sent at once, or asks its servers for credit at once.
 //
 // No callback runs inside a call to these interfaces.
 #pragma once
@@ -31,13 +31,31 @@ enum class IoResult : uint8_t {
   kDataLost,
 };
 
+/// Describes one reply of a server.
+struct ReplyTiming {
+  /// The round trip is the sum of these two.
+  Duration residence{};
+  Duration transit_time{};
+  /// The queueing delay beyond `IoReply::common_delay`. Negative if the request met less.
+  Duration host_delay{};
+  bool was_due = false;
+};
+
+/// What rate control adds to a fragment.
+struct FragmentSchedule {
+  std::optional<Time> deadline;
+  Headroom headroom;
+  /// Optional, and valid until the fragment is done. Each reply to the fragment overwrites it.
+  ReplyTiming* timing = nullptr;
+};
+
 struct Fragment {
   Operation operation = Operation::kRead;
   /// At most `kMaxFragmentBytes` for a read or write.
   Striping::Location location;
   /// For a write.
   Buffer data;
-  std::optional<Time> deadline;
+  FragmentSchedule schedule;
   uint16_t weight = 1;
   /// The `IoRequest::flags` that concern scheduling.
   uint8_t flags = 0;
@@ -120,14 +138,13 @@ struct ServerState {
   /// Requests are outstanding and no route has answered within the path timeout.
   bool is_unresponsive = false;
   bool is_full = false;
-  /// These three describe the latest reply.
-  ServerLoad load{.credit_units = 64};
+  /// These five describe the latest reply.
+  ServerLoad load{};
   Time reply_time;
-  bool was_due = false;
-  /// The queueing delay that the latest answered request met outside the server.
-  Duration transit_delay{};
-  /// The same, including the round trip of an idle network.
+  /// The round trip less the time in the server, and the part of that which was spent in queues.
   Duration transit_time{};
+  Duration transit_delay{};
+  Duration common_delay{};
   /// Device units of this host's requests that the server has not answered.
   uint32_t outstanding_units = 0;
   /// Cumulative device units that the server has completed for this host.
@@ -151,7 +168,7 @@ class PoolClient {
   virtual const ServerState& get_server_state(ServerId server) const = 0;
   /// Returns the time of the latest map change that altered a group's members, or route failure.
   virtual std::optional<Time> get_last_failover_time() const = 0;
-  /// Sets the task that runs after the map has changed or `outstanding_units` has dropped.
+  /// Sets the task that runs after the map has changed or a server has answered.
   virtual void set_progress_callback(Task on_progress) = 0;
   /// The message or its answer may be lost.
   virtual void send_policy_demands(ServerId server, pb::PolicyDemands demands) = 0;

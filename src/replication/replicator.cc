@@ -176,7 +176,7 @@ void Replicator::send_attempts(TransferHandle transfer) {
       owe_watermark(server);
     }
     attempt.call =
-        pool_.links[server]->send_io({request, transfer->payload, fragment.deadline,
+        pool_.links[server]->send_io({request, transfer->payload, fragment.schedule,
                                       [this, transfer, server](IoStatus status, Buffer data) {
                                         handle_reply(transfer, server, status, std::move(data));
                                       }});

@@ -7,6 +7,14 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kAuditInterval = 250ms;
+/// A write of this size needs no credit from a server that holds no surplus back. All 400 hosts
+/// together send 6 MiB then.
+constexpr double kFreeWriteUnits = 2;
+
+/// Such a fragment does not wait for credit, which would cost a round trip of its headroom.
+bool is_nearly_due(const FragmentSchedule& schedule, Time now) {
+  return schedule.deadline && *schedule.deadline <= now + kAveragingTime;
+}
 
 int32_t encode_deadline(std::optional<Time> deadline, const EventLoop& loop) {
   if (!deadline) {
@@ -76,6 +84,7 @@ ServerLink::Call ServerLink::remove_call(CallTable::iterator entry) {
   Call call = std::move(entry->second);
   calls_.erase(entry);
   state_.outstanding_units -= call.units;
+  uncredited_units_ -= call.is_uncredited ? call.units : 0;
   if (call.route != nullptr) {
     --call.route->request_count;
   }
@@ -91,14 +100,35 @@ void ServerLink::transmit_call(Call& call) {
   if (call.route == nullptr) {
     has_unsent_calls_ = true;
   } else if (IoCall* io = std::get_if<IoCall>(&call.body)) {
-    call.send_time = loop_.now();
-    const std::optional<Duration> delay = transit_meter_.take_report(call.send_time);
-    io->request.transit_delay_us = delay ? static_cast<uint32_t>(*delay / 1us) : kNoTransitDelay;
-    io->request.deadline_delay_us = encode_deadline(io->deadline, loop_);
-    call.route->channel->send(MessageType::kIoRequest, view_bytes(io->request), io->payload);
+    transmit_io(call, *io);
   } else {
     call.route->channel->send(MessageType::kClient, std::get<1>(call.body)->request);
   }
+}
+
+bool ServerLink::needs_credit(const Call& call, Time now) const {
+  return does_server_grant_credit_ &&
+         (state_.load.has_backlog != 0 ||
+          uncredited_units_ + call.units > kFreeWriteUnits + recent_write_units_.get_sum(now));
+}
+
+void ServerLink::transmit_io(Call& call, IoCall& io) {
+  const Time now = call.send_time = loop_.now();
+  const std::optional<Duration> delay = transit_meter_.take_report(now);
+  IoRequest request = io.request;
+  request.transit_delay_us = delay ? static_cast<uint32_t>(*delay / 1us) : kNoTransitDelay;
+  request.deadline_delay_us = encode_deadline(io.schedule.deadline, loop_);
+  request.headroom = io.schedule.headroom;
+  call.awaits_credit = false;
+  if (request.operation == Operation::kWrite && (request.flags & kIoFlagCredit) == 0 &&
+      !call.is_uncredited && !is_nearly_due(io.schedule, now)) {
+    call.awaits_credit = needs_credit(call, now);
+    call.is_uncredited = !call.awaits_credit;
+    uncredited_units_ += call.is_uncredited ? call.units : 0;
+  }
+  request.flags |= call.awaits_credit ? kIoFlagCredit : 0;
+  call.route->channel->send(MessageType::kIoRequest, view_bytes(request),
+                            call.awaits_credit ? Payload{} : io.payload);
 }
 
 void ServerLink::unassign_calls(const Route& route) {
@@ -204,21 +234,41 @@ Result<> ServerLink::handle_io_reply(const Route& route, const IoReply& reply, B
   const Time now = loop_.now();
   state_.load = reply.load;
   state_.reply_time = now;
-  state_.was_due = reply.was_due != 0;
+  does_server_grant_credit_ = reply.common_delay.has_value();
   state_.is_full = reply.is_full != 0;
   observer_.handle_reply(server_, reply.map_epoch);
   const auto entry = calls_.find(reply.request_id);
   if (entry == calls_.end() || (entry->second.route != &route && reply.status != IoStatus::kOk)) {
     return {};
   }
-  const IoCall* io = std::get_if<IoCall>(&entry->second.body);
+  IoCall* io = std::get_if<IoCall>(&entry->second.body);
+  const bool is_credit = reply.status == IoStatus::kCreditGranted;
   if (io == nullptr || !is_valid_reply_data(io->request, data)) {
     return make_error(ErrorCode::kCorrupt, "reply with {} bytes does not match request {}",
                       data.size(), reply.request_id);
   }
+  const Duration round_trip = now - entry->second.send_time;
+  const Duration residence(std::min<uint64_t>(reply.residence_ns, round_trip.count()));
+  state_.transit_time = round_trip - residence;
+  state_.transit_delay = transit_meter_.record_reply(now, state_.transit_time);
+  state_.common_delay = reply.common_delay.get_value();
+  if (is_credit) {
+    if (entry->second.awaits_credit) {
+      io->request.flags |= kIoFlagCredit;
+      --entry->second.route->request_count;
+      transmit_call(entry->second);
+    }
+    return {};
+  }
+  if (io->schedule.timing != nullptr) {
+    *io->schedule.timing = {.residence = residence,
+                            .transit_time = state_.transit_time,
+                            .host_delay = state_.transit_delay - state_.common_delay,
+                            .was_due = reply.was_due != 0};
+  }
+  recent_write_units_.add(now,
+                          io->request.operation == Operation::kWrite ? entry->second.units : 0);
   Call call = remove_call(entry);
-  state_.transit_delay = transit_meter_.record_reply(now, call.send_time, reply.residence_ns);
-  state_.transit_time = transit_meter_.get_transit_time();
   state_.completed_units += reply.status == IoStatus::kOk ? call.units : 0;
   std::get<IoCall>(call.body).on_reply(reply.status, std::move(data));
   return {};

@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "protocol/client.pb.h"
+#include "qos/decaying_sum.h"
 #include "qos/transit_meter.h"
 #include "replication/route_set.h"
 
@@ -21,7 +22,7 @@ class ServerLink {
   struct IoCall {
     IoRequest request;
     Payload payload;
-    std::optional<Time> deadline;
+    FragmentSchedule schedule;
     Callback<void(IoStatus, Buffer)> on_reply;
   };
   using OpenCallback = Callback<void(const pb::OpenReply&)>;
@@ -44,6 +45,7 @@ class ServerLink {
   ServerLink(EventLoop& loop, Network& network, ServerId server, Observer& observer);
 
   void set_server(ServerDescription description, bool is_up) {
+    does_server_grant_credit_ = false;
     routes_.set_server(std::move(description), is_up);
   }
   void ping_idle_routes() { routes_.ping_idle_routes(); }
@@ -71,12 +73,18 @@ class ServerLink {
     /// `transmission_count_` before the latest transmission.
     uint64_t transmission_index = 0;
     Time send_time;
+    /// The latest transmission asked for credit, and carried no data.
+    bool awaits_credit = false;
+    /// Part of `uncredited_units_`.
+    bool is_uncredited = false;
   };
   using CallTable = absl::flat_hash_map<CallId, Call>;
 
   CallId add_call(Call call);
   Call remove_call(CallTable::iterator entry);
   void transmit_call(Call& call);
+  void transmit_io(Call& call, IoCall& io);
+  bool needs_credit(const Call& call, Time now) const;
   void unassign_calls(const Route& route);
   void handle_routes_changed();
   Result<> handle_frame(const Route& route, Frame& frame);
@@ -92,6 +100,11 @@ class ServerLink {
   ServerState state_;
   TransitMeter transit_meter_;
   CallTable calls_;
+  /// Servers of version 0.1 do not.
+  bool does_server_grant_credit_ = false;
+  /// Of the surplus writes that left without credit, and are unanswered.
+  uint32_t uncredited_units_ = 0;
+  DecayingSum recent_write_units_{kAveragingTime};
   CallId next_id_ = 1;
   bool has_unsent_calls_ = false;
   uint64_t transmission_count_ = 0;

@@ -55,7 +55,7 @@ void SpaceGate::start_query(const Fragment& fragment, uint64_t offset) {
   replicator_.submit(
       {.operation = Operation::kBlockStatus,
        .location = AllocationMap::locate_query(group, offset),
-       .deadline = fragment.deadline,
+       .schedule = {.deadline = fragment.schedule.deadline},
        .weight = fragment.weight,
        .flags = static_cast<uint8_t>(fragment.flags | kIoFlagPartialStatus),
        .on_done = [this, group](IoResult result, const Buffer&) { resume_group(group, result); }});

@@ -7,11 +7,9 @@
 
 #include "base/lifetime.h"
 #include "qos/capacity_estimator.h"
-#include "qos/congestion_limiter.h"
 #include "qos/device_scheduler.h"
 #include "qos/inflight_window.h"
-#include "qos/surplus_ramp.h"
-#include "server/load_tracker.h"
+#include "qos/surplus_gate.h"
 #include "server/maintenance_runner.h"
 #include "store/device_model.h"
 
@@ -34,9 +32,9 @@ constexpr Duration kMaxModelCatchUp = 100ms;
 /// A saturated model delivers its completions in batches, like interrupt coalescing.
 constexpr Duration kModelCoalescingTime = 50us;
 
-/// A bottleneck of this server delays nearly all hosts. Each host handles its own bottlenecks.
-constexpr CongestionLimiter::Options kCongestionOptions{
-    .target_delay = 1ms, .quantile = 0.25, .min_peak_fraction = 0.4};
+/// The gate holds the surplus beyond what the device does in this time, which covers the round trip
+/// of a write's credit. The budget could not hold back a longer queue.
+const Duration kDeviceBacklogTime = from_seconds(tune("T_BACKLOG", 0.01));
 
 constexpr uint32_t kInitialProbeDepth = 4;
 /// A probe write occupies the device for about this long, as a group commit does.
@@ -78,15 +76,17 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) override {
     Entry& entry = allocate_entry(tag, std::move(job));
-    arrivals_.push_back(&entry);
-    if (!is_model_behind(entry.arrival_time)) {
-      admit_arrivals(Time::max());
+    if (!tag.uses_network() || gate_.try_pass(entry.tag)) {
+      accept_entry(entry);
+    } else {
+      gate_.push(entry);
     }
-    congestion_limiter_.record_arrival(entry.arrival_time, tag);
-    batch_timer_.start_soon();
   }
 
-  void mark_overdue(DiskId flow, GroupId group) override { scheduler_.mark_overdue(flow, group); }
+  void mark_overdue(DiskId flow, GroupId group) override {
+    gate_.get_scheduler().mark_overdue(flow, group);
+    scheduler_.mark_overdue(flow, group);
+  }
 
   void purge_cancelled_jobs() override { purge_timer_.start_soon(); }
 
@@ -96,7 +96,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     batch_timer_.start_soon();
   }
 
-  ServerLoad get_load() const override { return load_tracker_.get_load(); }
+  ServerLoad get_load() const override { return load_; }
+  Duration get_common_delay() const override { return gate_.get_budget().get_delay(); }
 
   DeviceStatistics get_statistics() const override {
     DeviceStatistics statistics = statistics_;
@@ -104,9 +105,10 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     statistics.read_capacity_units = estimator_.get_read_capacity();
     statistics.write_capacity_units = estimator_.get_write_capacity();
     statistics.proved_capacity_units =
-        std::min(statistics.capacity_units, congestion_limiter_.get_peak_throughput());
-    statistics.overloaded_network_units =
-        congestion_limiter_.get_overloaded_throughput(loop_.now());
+        std::min(statistics.capacity_units, peak_throughput_.get_value(loop_.now()));
+    if (const SurplusBudget& budget = gate_.get_budget(); budget.is_overloaded(loop_.now())) {
+      statistics.overloaded_network_units = budget.get_throughput(loop_.now());
+    }
     statistics.deadline_lag = scheduler_.get_deadline_lag();
     if (!started_entries_.empty()) {
       const auto& oldest = static_cast<const Entry&>(started_entries_.front());
@@ -141,8 +143,47 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   double get_capacity(Time now) const {
     const double device_capacity = statistics_.device_capacity_units;
-    return std::min(device_capacity,
-                    congestion_limiter_.get_capacity(now).value_or(device_capacity));
+    const SurplusBudget& budget = gate_.get_budget();
+    return budget.is_limiting(now) ? std::min(device_capacity, budget.get_throughput(now))
+                                   : device_capacity;
+  }
+
+  bool has_backlog_room() const {
+    const double max_units =
+        std::max(4.0 * count_units(kMaxFragmentBytes),
+                 statistics_.device_capacity_units * to_seconds(kDeviceBacklogTime));
+    return scheduler_.get_surplus_units() + arriving_units_ + credit_units_.get_sum(loop_.now()) <
+           max_units;
+  }
+
+  /// `entry` has passed the gate.
+  void accept_entry(Entry& entry) {
+    const JobTag& tag = entry.tag;
+    entry.arrival_time = loop_.now();
+    batch_timer_.start_soon();
+    if (tag.credit_step == CreditStep::kRequest) {
+      credit_units_.add(entry.arrival_time, tag.units);
+      granted_entries_.push_back(&entry);
+      return;
+    }
+    if (tag.credit_step == CreditStep::kPaid) {
+      credit_units_.add(entry.arrival_time, -static_cast<double>(tag.units));
+    }
+    arrivals_.push_back(&entry);
+    arriving_units_ += tag.units;
+    if (!is_model_behind(entry.arrival_time)) {
+      admit_arrivals(Time::max());
+    }
+  }
+
+  void grant_credits() {
+    for (; !granted_entries_.empty(); granted_entries_.pop_front()) {
+      Entry& entry = *granted_entries_.front();
+      if (!entry.job->is_cancelled()) {
+        entry.job->start([] {});
+      }
+      finish_entry(entry);
+    }
   }
 
   Entry& allocate_entry(const JobTag& tag, std::unique_ptr<DeviceJob> job) {
@@ -166,10 +207,12 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   }
 
   void finish_cancelled_jobs() {
-    for (QueuedJob* job : scheduler_.list_surplus_jobs()) {
-      if (auto& entry = static_cast<Entry&>(*job); entry.job->is_cancelled()) {
-        scheduler_.erase(entry);
-        finish_entry(entry);
+    for (DeviceScheduler* scheduler : {&gate_.get_scheduler(), &scheduler_}) {
+      for (QueuedJob* job : scheduler->list_surplus_jobs()) {
+        if (auto& entry = static_cast<Entry&>(*job); entry.job->is_cancelled()) {
+          scheduler->erase(entry);
+          finish_entry(entry);
+        }
       }
     }
   }
@@ -188,25 +231,23 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       admit_arrivals(Time::max());
       start_jobs(now);
     } while (complete_model_job(now));
+    gate_.release_jobs();
+    grant_credits();
     update_capacity(now);
-    load_tracker_.update_load(now, scheduler_, get_capacity(now));
+    update_load(now);
     start_wake_timer(now);
   }
 
   void admit_arrivals(Time end_time) {
     for (; !arrivals_.empty() && arrivals_.front()->arrival_time <= end_time;
          arrivals_.pop_front()) {
+      arriving_units_ -= arrivals_.front()->tag.units;
       scheduler_.push(*arrivals_.front(), arrivals_.front()->arrival_time);
     }
   }
 
   bool is_model_behind(Time now) const {
     return !model_completions_.empty() && model_completions_.top().time <= now;
-  }
-
-  /// Returns the earliest time at which the network may carry another surplus job.
-  Time get_surplus_time(Time now) {
-    return std::max(congestion_limiter_.get_ready_time(now), surplus_ramp_.get_ready_time(now));
   }
 
   bool has_room(bool has_priority) const {
@@ -232,8 +273,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       for (; !is_log_full && !held_writes_.empty(); held_writes_.pop_front()) {
         scheduler_.push(*held_writes_.front(), now);
       }
-      const bool allows_surplus = get_surplus_time(now) <= now && has_room(false);
-      const auto [job, reason] = scheduler_.pop(now, allows_surplus);
+      const auto [job, reason] = scheduler_.pop(now, /*allows_surplus=*/has_room(false));
       if (job == nullptr) {
         start_probe_jobs(now);
         return;
@@ -271,13 +311,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   void start_job(Entry& entry, Reason reason, Time now) {
     const JobTag& tag = entry.tag;
-    if (reason == Reason::kDue) {
-      entry.job->is_due = true;
-      load_tracker_.record_due_units(tag.units);
-    }
-    const uint32_t network_units = entry.is_probe ? 0 : tag.get_network_units();
-    congestion_limiter_.charge(network_units);
-    surplus_ramp_.charge(network_units, reason == Reason::kDue);
+    entry.job->is_due = reason == Reason::kDue;
+    due_units_.add(now, entry.job->is_due ? tag.units : 0);
     entry.pending_stage_count = model_ ? 2 : 1;
     entry.store_slot = {now, tag.units, tag.is_write, reason != Reason::kSurplus};
     store_window_.acquire(entry.store_slot);
@@ -330,6 +365,10 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       if (!model_) {
         record_completion(entry.tag);
       }
+      if (entry.job->is_due) {
+        const Time now = loop_.now();
+        gate_.get_budget().record_service_time(now, now - entry.store_slot.start_time);
+      }
       if (entry.is_probe) {
         --probe_count_;
         ++probe_depth_;
@@ -352,8 +391,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     statistics_.device_capacity_units = capacity;
     statistics_.peak_capacity_units = peak_capacity;
     scheduler_.set_surplus_rate(capacity * (1 - get_load().reserved_permille / 1000.0));
-    congestion_limiter_.set_device_rate(capacity);
-    surplus_ramp_.set_device_rate(capacity);
+    gate_.get_budget().set_nominal_rate(capacity / 2);
     store_window_.set_capacity(capacity, peak_capacity);
     model_window_.set_capacity(capacity, peak_capacity);
 
@@ -367,14 +405,21 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     }
   }
 
+  void update_load(Time now) {
+    const double capacity = get_capacity(now);
+    peak_throughput_.record_value(now, gate_.get_budget().get_throughput(now));
+    load_.capacity_units = static_cast<uint32_t>(capacity);
+    load_.deadline_lag_ms =
+        static_cast<uint16_t>(std::min<int64_t>(scheduler_.get_deadline_lag() / 1ms, UINT16_MAX));
+    load_.has_backlog = gate_.has_backlog();
+    load_.reserved_permille = static_cast<uint16_t>(
+        capacity > 0 ? 1000 * std::min(1.0, due_units_.get_rate(now) / capacity) : 0);
+  }
+
   void start_wake_timer(Time now) {
     if (!model_completions_.empty()) {
       const Duration min_delay = scheduler_.get_queued_units() > 0 ? kModelCoalescingTime : 0ns;
       wake_timer_.start_no_later_than(std::max(model_completions_.top().time, now + min_delay));
-    }
-    if (const Time ready_time = get_surplus_time(now);
-        ready_time > now && scheduler_.get_queued_units() > 0) {
-      wake_timer_.start_no_later_than(std::max(ready_time, now + CongestionLimiter::kMinWait));
     }
     if (const auto deadline = scheduler_.get_next_deadline(); deadline && has_room(true)) {
       // Completions usually come sooner. The timer matters only while the surplus jobs stall.
@@ -389,14 +434,21 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   std::vector<Entry*> free_entries_;
   /// Submitted while the model was behind the clock, and not yet in the scheduler.
   std::deque<Entry*> arrivals_;
+  uint64_t arriving_units_ = 0;
   DeviceScheduler scheduler_;
   /// Due writes that wait for log space.
   std::deque<Entry*> held_writes_;
   /// In the order of their start.
   boost::intrusive::list<QueuedJob> started_entries_;
   std::deque<Entry*> completed_entries_;
-  CongestionLimiter congestion_limiter_{kCongestionOptions};
-  SurplusRamp surplus_ramp_;
+  SurplusGate gate_{
+      loop_,
+      {.on_release = [this](QueuedJob& job) { accept_entry(static_cast<Entry&>(job)); },
+       .has_room = [this] { return has_backlog_room(); }}};
+  /// Requests for credit that have passed the gate, and await their reply.
+  std::deque<Entry*> granted_entries_;
+  /// The credit whose data has not arrived. It decays, because a host may never send it.
+  DecayingSum credit_units_{kAveragingTime};
   InflightWindow store_window_;
 
   std::optional<DeviceModel> model_;
@@ -415,7 +467,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   /// Doubles with each round trip, so that the first probe of a slow device ends soon.
   uint64_t probe_depth_ = kInitialProbeDepth;
 
-  LoadTracker load_tracker_;
+  DecayingSum due_units_{kTrendTime / 2};
+  RecentMaximum<double> peak_throughput_{30s};
+  ServerLoad load_{.credit_units = 512};
   DeviceStatistics statistics_;
   MaintenanceRunner maintenance_;
   Timer batch_timer_;

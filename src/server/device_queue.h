@@ -40,7 +40,7 @@ struct DeviceStatistics {
   double peak_capacity_units = 0;
   /// The part of `capacity_units` that has passed the network in about the last minute.
   double proved_capacity_units = 0;
-  /// See `CongestionLimiter::get_overloaded_throughput`.
+  /// The throughput, while `SurplusBudget::is_overloaded`.
   std::optional<double> overloaded_network_units;
   /// Cumulative.
   uint64_t client_units = 0;
@@ -57,7 +57,8 @@ class DeviceQueue {
  public:
   virtual ~DeviceQueue() = default;
 
-  /// Never starts `job` inside this call. The callers bound the queue.
+  /// Never starts `job` inside this call. The callers bound the queue. A request for credit starts
+  /// when it is granted, and must complete inside `DeviceJob::start`.
   virtual void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) = 0;
   /// See `DeviceScheduler::mark_overdue`.
   virtual void mark_overdue(DiskId flow, GroupId group) = 0;
@@ -67,6 +68,8 @@ class DeviceQueue {
   virtual void measure_capacity(Task on_done) = 0;
   /// Called for every reply, so it is cheap.
   virtual ServerLoad get_load() const = 0;
+  /// See `IoReply::common_delay`.
+  virtual Duration get_common_delay() const = 0;
   virtual DeviceStatistics get_statistics() const = 0;
   /// Changes the speed of the device model only; 1 is the configured speed.
   virtual void set_model_speed(double speed) = 0;

@@ -12,7 +12,8 @@ Result<> validate_request(const IoRequest& request, size_t data_bytes, GroupId g
       request.operation <= Operation::kBlockStatus && request.group < group_count &&
       request.weight > 0 && is_valid_range({request.offset, request.length}) &&
       (!has_data(request.operation) || request.length <= kMaxFragmentBytes) &&
-      data_bytes == (request.operation == Operation::kWrite ? request.length : 0) &&
+      (data_bytes == (request.operation == Operation::kWrite ? request.length : 0) ||
+       (data_bytes == 0 && (request.flags & kIoFlagCredit) != 0)) &&
       changes_data(request.operation) == (request.sequence > 0) &&
       std::max(request.sequence, request.watermark) <= kMaxSequence;
   if (!is_valid) {
@@ -79,7 +80,7 @@ class IoService::Job final : public DeviceJob {
                request_.operation == Operation::kBlockStatus);
   }
 
-  JobTag create_tag() const { return create_job_tag(request_, arrival_time_); }
+  JobTag create_tag() const { return create_job_tag(request_, !data_.empty(), arrival_time_); }
 
   bool is_cancelled() const override {
     // A fence or a map may have passed while the job was queued.
@@ -94,6 +95,9 @@ class IoService::Job final : public DeviceJob {
       read_data();
     } else if (request_.operation == Operation::kBlockStatus) {
       read_block_status();
+    } else if (request_.operation == Operation::kWrite && data_.empty()) {
+      status_ = IoStatus::kCreditGranted;
+      complete();
     } else {
       write_extent();
     }
@@ -112,7 +116,8 @@ class IoService::Job final : public DeviceJob {
                                                       store_.get_space_usage()),
                         .status = status_ ? *status_ : get_refusal(),
                         .is_full = is_full(store_),
-                        .was_due = is_due};
+                        .was_due = is_due,
+                        .common_delay = ShortDuration(service_.context_.device.get_common_delay())};
     ++permit_.get_connection().io_reply_count;
     permit_.get_connection().send(MessageType::kIoReply, view_bytes(reply), result_);
   }

@@ -20,7 +20,9 @@ class RecordingSession final : public DiskSession {
   bool is_fenced() const override { return false; }
   bool is_idle() const override { return fragments.empty(); }
   Session get_session() const override { return {}; }
-  uint32_t get_outstanding_units(ServerId) const override { return 0; }
+  uint32_t get_outstanding_units(ServerId) const override {
+    return has_full_window && !fragments.empty() ? 1'000'000 : 0;
+  }
 
   const AllocationMap& get_allocation_map() const override { return allocation_map; }
 
@@ -33,6 +35,8 @@ class RecordingSession final : public DiskSession {
   AllocationMap allocation_map;
   std::deque<Fragment> fragments;
   std::vector<GroupId> overdue_groups;
+  /// One outstanding fragment fills the flow's window.
+  bool has_full_window = false;
 };
 
 class FakePool final : public PoolClient {
@@ -49,9 +53,7 @@ class FakePool final : public PoolClient {
       *create_cluster_map(1, {4, 64 * kKiB}, {{"first", {"first:1"}}, {"second", {"second:1"}}});
   bool has_map = true;
   std::vector<ServerState> states{
-      2,
-      {.route = RouteKind::kDirect,
-       .load = {.credit_units = 64, .has_backlog = 1, .capacity_units = 10'000}}};
+      2, {.route = RouteKind::kDirect, .load = {.has_backlog = 1, .capacity_units = 10'000}}};
   Task on_progress;
 };
 
@@ -83,13 +85,6 @@ class DispatcherTest : public testing::Test {
         session.complete_oldest();
       }
     }
-  }
-
-  void set_outstanding_units(uint32_t units) {
-    for (ServerState& state : pool.states) {
-      state.outstanding_units = units;
-    }
-    pool.on_progress();
   }
 
   sim::Simulation simulation;
@@ -134,7 +129,6 @@ TEST_F(DispatcherTest, SendsABlockStatusAsOneFragmentOfItsGroup) {
   EXPECT_NE(session.fragments[0].flags & kIoFlagPartialStatus, 0);
   session.complete_oldest();
   EXPECT_EQ(replies.at(0).result, IoResult::kOk);
-  EXPECT_EQ(flow->get_statistics().queued_device_units, 0);
 }
 
 TEST_F(DispatcherTest, HoldsRequestsUntilTheMapArrives) {
@@ -147,7 +141,7 @@ TEST_F(DispatcherTest, HoldsRequestsUntilTheMapArrives) {
 }
 
 TEST_F(DispatcherTest, DiscardsOnlyTheUnsentWritesOfOneClient) {
-  set_outstanding_units(64);
+  session.has_full_window = true;
   submit_request(Operation::kWrite, {0, kMiB});
   submit_request(Operation::kWrite, {0, 512});
   submit_request(Operation::kRead, {0, 512});
@@ -161,21 +155,21 @@ TEST_F(DispatcherTest, DiscardsOnlyTheUnsentWritesOfOneClient) {
   EXPECT_TRUE(session.is_idle());
   EXPECT_EQ(replies.size(), 4);
   EXPECT_EQ(std::ranges::count(replies, IoResult::kOk, &DiskReply::result), 2);
-  EXPECT_EQ(flow->get_statistics().queued_device_units, 0);
 }
 
-TEST_F(DispatcherTest, SendsOneFragmentWithoutCreditAndTheRestWithIt) {
-  set_outstanding_units(64);
+TEST_F(DispatcherTest, HoldsFragmentsWhileTheWindowIsFull) {
+  session.has_full_window = true;
   submit_reads(5);
   EXPECT_EQ(session.fragments.size(), 1);
   simulation.run_for(1s);
-  set_outstanding_units(0);
-  EXPECT_EQ(session.fragments.size(), 5);
+  session.has_full_window = false;
+  session.complete_oldest();
+  EXPECT_EQ(session.fragments.size(), 4);
   EXPECT_EQ(flow->get_statistics().credit_wait_time, 1s);
 }
 
 TEST_F(DispatcherTest, SendsAndReportsOnlyTheOldestRequestOfADeepQueueAsOverdue) {
-  set_outstanding_units(64);
+  session.has_full_window = true;
   submit_request(Operation::kRead, {0, 256 * kKiB});
   submit_request(Operation::kRead, {0, 2 * kMiB});
   simulation.run_for(2990ms);
@@ -194,15 +188,15 @@ TEST_F(DispatcherTest, SendsAndReportsOnlyTheOldestRequestOfADeepQueueAsOverdue)
 }
 
 TEST_F(DispatcherTest, EveryRequestOfAShallowQueueIsOverdueFromItsArrival) {
-  set_outstanding_units(64);
+  session.has_full_window = true;
   submit_reads(3);
   simulation.run_for(3010ms);
   session.complete_oldest();
   EXPECT_EQ(session.fragments.at(0).flags, kIoFlagOverdue);
 }
 
-TEST_F(DispatcherTest, DueFragmentsNeedNeitherCreditNorGrant) {
-  set_outstanding_units(64);
+TEST_F(DispatcherTest, DueFragmentsNeedNeitherWindowNorGrant) {
+  session.has_full_window = true;
   flow->set_share({.reservation = 1000});
   flow->set_grant({.surplus_units = 0, .expiry = process.now() + 10s});
   submit_reads(2000);
@@ -219,7 +213,7 @@ TEST_F(DispatcherTest, FrequentChangesOfTheShareGainNoDeadlines) {
     submit_reads(6);
   }
   ASSERT_EQ(session.fragments.size(), 60);
-  EXPECT_GT(session.fragments.back().deadline, process.now() + 450ms);
+  EXPECT_GT(session.fragments.back().schedule.deadline, process.now() + 450ms);
 }
 
 TEST_F(DispatcherTest, EnforcesAGrantUntilItExpires) {
@@ -243,14 +237,14 @@ TEST_F(DispatcherTest, SurplusServiceDoesNotPostponeLaterDeadlines) {
   flow->set_share({.reservation = 100});
   for (int index = 0; index < 1000; ++index) {
     submit_reads(1);
-    EXPECT_LT(session.fragments.at(0).deadline, process.now() + 10ms);
+    EXPECT_LT(session.fragments.at(0).schedule.deadline, process.now() + 10ms);
     session.complete_oldest();
   }
 }
 
 TEST_F(DispatcherTest, SteersReadsAwayFromAServerThatReservationsFill) {
   pool.states[0].load.reserved_permille = 990;
-  set_outstanding_units(1);
+  pool.states[0].outstanding_units = pool.states[1].outstanding_units = 1;
   flow->set_share({.reservation = 100'000});
   submit_reads(1000);
   EXPECT_GT(std::ranges::count(session.fragments, ServerId{1}, &Fragment::preferred_server), 950);

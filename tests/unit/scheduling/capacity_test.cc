@@ -10,23 +10,19 @@ TEST(CapacityMeter, ExtrapolatesTheBusyTimeUntilAQueueShowsTheLimit) {
   CapacityMeter meter;
   int period_count = 0;
   // 4,000 units/s keep the event loop busy for a tenth of the time.
-  const auto run_periods = [&](int count, Duration host_side_delay, Duration server_side_delay) {
+  const auto run_periods = [&](int count, bool is_limiting) {
     for (const int end = period_count + count; period_count < end;) {
-      for (int index = 0; index < 100; ++index) {
-        meter.record_delay(host_side_delay + server_side_delay, server_side_delay);
-      }
       ++period_count;
       meter.end_period(Time(period_count * 250ms), period_count * uint64_t{1000},
-                       period_count * 25ms);
+                       period_count * 25ms, is_limiting);
     }
     return meter.get_capacity();
   };
   EXPECT_EQ(meter.get_capacity(), 0);
-  EXPECT_NEAR(run_periods(8, 10ms, 0ms), 40'000, 1);
-  EXPECT_NEAR(run_periods(8, 0ms, 10ms), 40'000, 1);
-  EXPECT_NEAR(run_periods(8, 2ms, 2ms), 4000, 1);
-  EXPECT_NEAR(run_periods(200, 0ms, 0ms), 4000, 1);
-  EXPECT_NEAR(run_periods(50, 0ms, 0ms), 40'000, 1);
+  EXPECT_NEAR(run_periods(8, false), 40'000, 1);
+  EXPECT_NEAR(run_periods(8, true), 4000, 1);
+  EXPECT_NEAR(run_periods(200, false), 4000, 1);
+  EXPECT_NEAR(run_periods(50, false), 40'000, 1);
 }
 
 TEST(CapacityEstimator, RarelyProbesADeviceWhoseSamplesVary) {

@@ -6,12 +6,13 @@
 
 namespace flowdisk {
 
-/// The largest duration that was recorded in the current or the previous period.
+/// The largest value that was recorded in the current or the previous period, or `Value{}`.
+template <typename Value>
 class RecentMaximum {
  public:
   explicit RecentMaximum(Duration period) : period_(period) {}
 
-  void record_value(Time now, Duration value) {
+  void record_value(Time now, Value value) {
     if (now >= period_end_) {
       previous_ = get_value(now);
       current_ = {};
@@ -20,18 +21,18 @@ class RecentMaximum {
     current_ = std::max(current_, value);
   }
 
-  Duration get_value(Time now) const {
+  Value get_value(Time now) const {
     if (now < period_end_) {
       return std::max(current_, previous_);
     }
-    return now < period_end_ + period_ ? current_ : Duration{};
+    return now < period_end_ + period_ ? current_ : Value{};
   }
 
  private:
   Duration period_;
   Time period_end_{};
-  Duration current_{};
-  Duration previous_{};
+  Value current_{};
+  Value previous_{};
 };
 
 }  // namespace flowdisk

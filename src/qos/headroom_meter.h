@@ -1,0 +1,43 @@
+// Derives, by Little's law, the latency that a reserved flow can absorb.
+#pragma once
+
+#include "protocol/frame.h"
+#include "qos/control_periods.h"
+#include "qos/decaying_sum.h"
+#include "qos/recent_maximum.h"
+
+namespace flowdisk {
+
+/// A flow with `n` units in flight reaches its reservation `r` while its latency is below `n / r`.
+/// That bound matters only if the client cannot raise `n`. The agent does not know the client's
+/// queue depth, and takes the recent peak for it.
+class HeadroomMeter {
+ public:
+  /// Call when a request of `units` policy units enters the flow, and when it leaves.
+  void add_request(Time now, double units);
+  void remove_request(Time now, double units);
+  /// The flow's own limit holds requests back, so more of them are ready than the flow has.
+  void record_limit_wait(Time now) { limit_wait_time_ = now; }
+  void record_fragment(Time now, double units, Duration latency);
+
+  /// `rate` is the policy units per second that the flow is due. `host_delay` is the time that
+  /// requests and replies wait unseen for a busy agent.
+  Headroom compute_headroom(Time now, double rate, Duration lateness, Duration host_delay);
+
+ private:
+  void integrate_depth(Time now);
+
+  double request_count_ = 0;
+  double request_units_ = 0;
+  Time change_time_{};
+  Time limit_wait_time_ = Time::min();
+  RecentMaximum<double> peak_count_{kMaxLateness};
+  /// Integrals over time, whose rates are the mean depth.
+  DecayingSum count_seconds_{kAveragingTime};
+  DecayingSum unit_seconds_{kAveragingTime};
+  /// Of completed fragments: their units, and those times their latency.
+  DecayingSum completed_units_{kAveragingTime};
+  DecayingSum latency_unit_seconds_{kAveragingTime};
+};
+
+}  // namespace flowdisk

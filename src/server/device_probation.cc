@@ -33,7 +33,6 @@ void DeviceProbation::probe_capacity() {
 }
 
 void DeviceProbation::submit_writes() {
-  batch_start_time_ = context_.loop.now();
   for (; pending_write_count_ < kBatchWriteCount; ++pending_write_count_) {
     auto write = [this](Callback<void(bool)> on_done) {
       context_.store.probe_write(context_.loop.generate_random(), kWriteUnits,
@@ -46,14 +45,9 @@ void DeviceProbation::submit_writes() {
 }
 
 void DeviceProbation::complete_write() {
-  if (--pending_write_count_ > 0) {
-    return;
+  if (--pending_write_count_ == 0) {
+    probe_capacity();
   }
-  const double seconds = to_seconds(context_.loop.now() - batch_start_time_);
-  if (monitor_.is_write_rate_slow(kBatchWriteCount * kWriteUnits / seconds)) {
-    restart();
-  }
-  probe_capacity();
 }
 
 }  // namespace flowdisk

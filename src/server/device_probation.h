@@ -26,7 +26,6 @@ class DeviceProbation {
   const ServerContext context_;
   const PeerMonitor& monitor_;
   std::optional<Time> end_time_;
-  Time batch_start_time_;
   int pending_write_count_ = 0;
   Lifetime lifetime_;
 };

@@ -104,9 +104,10 @@ class IoService::Job final : public DeviceJob {
   }
 
   void finish() override {
-    if (is_due && changes_data(request_.operation)) {
-      service_.hot_groups_.record_due_write(
-          request_.group, count_device_units(request_.operation, request_.length));
+    if (is_due) {
+      service_.load_shedder_.record_due_request(
+          request_.group, count_device_units(request_.operation, request_.length),
+          changes_data(request_.operation));
     }
     const Duration residence = service_.context_.loop.now() - arrival_time_;
     const IoReply reply{.request_id = request_.request_id,
@@ -224,12 +225,12 @@ class IoService::Job final : public DeviceJob {
 };
 
 IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
-                     RepairQueue& repairs, HotGroupMover& hot_groups)
+                     RepairQueue& repairs, LoadShedder& load_shedder)
     : context_(context),
       monitor_(monitor),
       planner_(planner),
       repairs_(repairs),
-      hot_groups_(hot_groups) {}
+      load_shedder_(load_shedder) {}
 
 IoService::~IoService() = default;
 

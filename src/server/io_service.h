@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "protocol/client.pb.h"
-#include "server/hot_group_mover.h"
 #include "server/inbound_connection.h"
+#include "server/load_shedder.h"
 #include "server/peer_monitor.h"
 #include "server/repair_queue.h"
 #include "server/sync_planner.h"
@@ -16,7 +16,7 @@ namespace flowdisk {
 class IoService {
  public:
   IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
-            RepairQueue& repairs, HotGroupMover& hot_groups);
+            RepairQueue& repairs, LoadShedder& load_shedder);
   ~IoService();
 
   /// Fails if the request is malformed.
@@ -37,7 +37,7 @@ class IoService {
   PeerMonitor& monitor_;
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
-  HotGroupMover& hot_groups_;
+  LoadShedder& load_shedder_;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
 };
 

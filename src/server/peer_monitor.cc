@@ -3,45 +3,14 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+
 namespace flowdisk {
 namespace {
 
-constexpr Duration kRoundInterval = 250ms;
-/// A server or device that is silent for the failure timeout counts as failed. The timeout grows
-/// with the lateness of this process's timers: on a busy machine, healthy peers are late too.
-constexpr Duration kMinFailureTimeout = 1100ms;
-/// Below `kReadLease`, so that reads continue through the eviction of a silent partner.
-constexpr Duration kMaxFailureTimeout = 1700ms;
-constexpr int kFailureTimeoutPerRoundDelay = 100;
 /// For the servers that are up in the first map: after a power loss they start at different times.
 constexpr Duration kStartTimeout = 6s;
 /// For a server of a new pool.
 constexpr Duration kFirstStartTimeout = 20s;
-/// Only traffic can show that a server no longer drops requests, and each trial stalls the hosts.
-constexpr Duration kDroppedRequestMemory = 60s;
-/// A device this much slower than both its own peak and the median peer counts as failed.
-constexpr double kSlowDeviceFactor = 10;
-/// The same for a device that reservations have filled for `kSaturationTimeout`. It misses their
-/// deadlines, and its floor is too small to keep every other disk from stalling.
-constexpr double kSaturatedSlowDeviceFactor = 3;
-constexpr Duration kSaturationTimeout = 3s;
-/// A device that holds jobs this long is saturated even if none waits in the scheduler. The
-/// capacity estimate then comes from probe reads, which do not show a cap on writes.
-constexpr Duration kSlowJobDelay = 200ms;
-constexpr Duration kDeliveredRateTimeConstant = 1s;
-/// A faster device never counts as failed. A peak may come from the read probe, and a healthy
-/// device's durable writes can be over 10 times slower than that.
-constexpr double kMaxFailedDeviceUnits = 1000;
-/// A network or CPU this much slower than the median peer's counts as failed once it has delayed
-/// reservations for `kSaturationTimeout`. Only traffic can show a recovery, so the diagnosis lasts
-/// for `kSlowNetworkMemory`, doubled for each earlier eviction.
-constexpr double kSlowNetworkFactor = 2.5;
-constexpr Duration kSlowNetworkMemory = 30s;
-constexpr int kMaxSlowNetworkDoublings = 5;
-/// A process whose timers run this late on average measures its share of a CPU, not its device.
-constexpr Duration kMaxMeanRoundDelay = 10ms;
-constexpr int kRoundDelaySampleCount = 16;
-constexpr double kMaxDeliveredToEstimatedRatio = 1.5;
 
 }  // namespace
 
@@ -62,7 +31,7 @@ bool PeerMonitor::is_suspected(ServerId server) const {
 }
 
 bool PeerMonitor::is_responsive(ServerId server) const {
-  return peers_[server].reply_time > round_time_ - get_failure_timeout();
+  return peers_[server].reply_time > round_time_ - watchdog_.get_failure_timeout();
 }
 
 bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, bool needs_confirmation) {
@@ -123,15 +92,12 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_incarnation(context_.maps.get_incarnation());
   reply.set_durable_position(written_position_);
   const DeviceStatistics device = context_.device.get_statistics();
-  // Peers compare their devices with this rate, so a slowdown that most share evicts none.
-  reply.set_capacity_units(slow_job_time_ > round_time_ - kSaturationTimeout
-                               ? delivered_rate_
-                               : device.device_capacity_units);
+  reply.set_capacity_units(device.device_capacity_units);
   reply.set_proved_capacity_units(device.proved_capacity_units);
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
-  reply.set_device_problem(device_problem_);
-  reply.set_is_stuck(is_device_stuck());
+  reply.set_device_problem(get_device_problem());
+  reply.set_is_stuck(watchdog_.get_diagnosis().is_stuck);
   if (heartbeat.map_epoch() < map.epoch()) {
     *reply.mutable_map() = map;
   }
@@ -166,33 +132,17 @@ void PeerMonitor::handle_map() {
 void PeerMonitor::send_heartbeats() {
   const Time now = context_.loop.now();
   // The time for which this process did not run is not the peers' silence.
-  if (const Duration delay = now - round_time_ - kRoundInterval; delay > kRoundInterval) {
+  if (const Duration delay = now - round_time_ - kPeerHeartbeatInterval;
+      delay > kPeerHeartbeatInterval) {
     for (Peer& peer : peers_) {
-      peer.suspicion_time = std::max(
-          peer.suspicion_time, std::min(peer.suspicion_time + delay, now + get_failure_timeout()));
+      peer.suspicion_time =
+          std::max(peer.suspicion_time,
+                   std::min(peer.suspicion_time + delay, now + watchdog_.get_failure_timeout()));
     }
   }
-  validate_capacity_estimate(now - round_time_);
-  const Duration running_time = std::min(now - round_time_, kRoundInterval);
-  job_delay_ = std::min(job_delay_ + running_time, context_.device.get_statistics().oldest_job_age);
-  if (job_delay_ > kSlowJobDelay) {
-    slow_job_time_ = now;
-  }
-  if (commit_delay_) {
-    *commit_delay_ += running_time;
-  } else {
-    commit_delay_ = 0s;
-    context_.store.wait_until_durable(lifetime_.guard([this] { commit_delay_.reset(); }));
-  }
+  watchdog_.observe_device(now - round_time_);
   round_time_ = now;
-  round_timer_.start_after(kRoundInterval);
-  // Brief gaps in a saturation delay the diagnosis, but do not restart it.
-  const bool is_saturated =
-      context_.device.get_statistics().deadline_lag > 0s || job_delay_ > kSlowJobDelay;
-  saturation_time_ = std::clamp<Duration>(
-      saturation_time_ + (is_saturated ? kRoundInterval : -kRoundInterval), 0s, kSaturationTimeout);
-  check_network_speed();
-  device_problem_ = diagnose_device();
+  round_timer_.start_after(kPeerHeartbeatInterval);
   links_.broadcast_heartbeat(create_heartbeat());
   callbacks_.on_health_update();
 }
@@ -231,7 +181,7 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
   Peer& peer = peers_[server];
   peer.reply = reply;
   peer.reply_time = context_.loop.now();
-  peer.suspicion_time = peer.reply_time + get_failure_timeout();
+  peer.suspicion_time = peer.reply_time + watchdog_.get_failure_timeout();
   if (!reply.device_problem().empty() || !context_.maps.is_up()) {
     callbacks_.on_health_update();
   }
@@ -249,106 +199,6 @@ void PeerMonitor::handle_process_exit(ServerId server) {
     peers_[server].suspicion_time = context_.loop.now();
     round_timer_.start_soon();
   }
-}
-
-void PeerMonitor::validate_capacity_estimate(Duration round_length) {
-  const Duration delay =
-      std::clamp<Duration>(round_length - kRoundInterval, 0s, kRoundInterval / 2);
-  mean_round_delay_ += (delay - mean_round_delay_) / kRoundDelaySampleCount;
-  const DeviceStatistics device = context_.device.get_statistics();
-  const uint64_t units = device.client_units - std::exchange(client_units_, device.client_units);
-  const uint64_t all_units =
-      units + device.background_units - std::exchange(background_units_, device.background_units);
-  delivered_rate_ = (delivered_rate_ * to_seconds(kDeliveredRateTimeConstant) + all_units) /
-                    to_seconds(kDeliveredRateTimeConstant + round_length);
-  const double max_units =
-      kMaxDeliveredToEstimatedRatio * device.device_capacity_units * to_seconds(round_length) +
-      count_units(kMaxFragmentBytes);
-  is_estimate_credible_ =
-      mean_round_delay_ < kMaxMeanRoundDelay && static_cast<double>(units) <= max_units;
-}
-
-Duration PeerMonitor::get_failure_timeout() const {
-  return std::min(kMaxFailureTimeout,
-                  kMinFailureTimeout + kFailureTimeoutPerRoundDelay * mean_round_delay_);
-}
-
-Duration PeerMonitor::get_device_delay() const {
-  return std::max(job_delay_, commit_delay_.value_or(0s));
-}
-
-bool PeerMonitor::is_device_stuck() const {
-  // On a device that has long been slow, a job of several writes is late without being stuck.
-  return get_device_delay() >
-         (saturation_time_ == kSaturationTimeout ? kMaxFailureTimeout : get_failure_timeout());
-}
-
-bool PeerMonitor::are_most_peers_faster(double (pb::PeerHeartbeatReply::*get_rate)() const,
-                                        double threshold) const {
-  int balance = 0;
-  for (ServerId server = 0; server < peers_.size(); ++server) {
-    if (is_responsive(server)) {
-      balance += (peers_[server].reply.*get_rate)() > threshold ? 1 : -1;
-    }
-  }
-  return balance > 0;
-}
-
-bool PeerMonitor::has_slowed(double capacity, double earlier_capacity, double factor) const {
-  return are_most_peers_faster(&pb::PeerHeartbeatReply::capacity_units, factor * capacity) &&
-         earlier_capacity > factor * capacity && capacity < kMaxFailedDeviceUnits;
-}
-
-bool PeerMonitor::is_write_rate_slow(double units_per_second) const {
-  return has_slowed(units_per_second, initial_write_capacity_, kSaturatedSlowDeviceFactor);
-}
-
-void PeerMonitor::check_network_speed() {
-  const DeviceStatistics device = context_.device.get_statistics();
-  const bool is_slow = device.overloaded_network_units &&
-                       are_most_peers_faster(&pb::PeerHeartbeatReply::proved_capacity_units,
-                                             kSlowNetworkFactor * *device.overloaded_network_units);
-  network_delay_time_ = std::clamp<Duration>(
-      network_delay_time_ + (is_slow ? kRoundInterval : -kRoundInterval), 0s, kSaturationTimeout);
-  // Heartbeats may time out in the same queue first, and the server would then rejoin at once.
-  if (network_delay_time_ >= (context_.maps.is_up() ? kSaturationTimeout : kRoundInterval)) {
-    const int earlier_count = static_cast<int>(context_.maps.get_own_entry().eviction_count()) -
-                              (context_.maps.is_up() ? 0 : 1);
-    slow_network_expiry_ =
-        round_time_ +
-        kSlowNetworkMemory * (1 << std::clamp(earlier_count, 0, kMaxSlowNetworkDoublings));
-  }
-}
-
-std::string PeerMonitor::diagnose_device() const {
-  const DeviceStatistics device = context_.device.get_statistics();
-  if (is_device_stuck()) {
-    return fmt::format("a device request has been incomplete for {:.1f} s",
-                       to_seconds(get_device_delay()));
-  }
-  if (drop_time_ > round_time_ - kDroppedRequestMemory) {
-    return "the server dropped requests";
-  }
-  if (saturation_time_ == kSaturationTimeout && job_delay_ > kSlowJobDelay &&
-      mean_round_delay_ < kMaxMeanRoundDelay &&
-      has_slowed(delivered_rate_, device.peak_capacity_units, kSaturatedSlowDeviceFactor)) {
-    return fmt::format("the device completes {:.0f} units/s, and takes over {:.1f} s for a request",
-                       delivered_rate_, to_seconds(kSlowJobDelay));
-  }
-  if (round_time_ < slow_network_expiry_) {
-    return "the server's network or CPU is too slow for the reservations";
-  }
-  if (!is_estimate_credible_ && device_problem_.empty()) {
-    return {};
-  }
-  // The eviction ends the saturation, so the diagnosis lasts until the device is faster.
-  const bool is_strict = saturation_time_ == kSaturationTimeout || !device_problem_.empty();
-  if (has_slowed(device.device_capacity_units, device.peak_capacity_units,
-                 is_strict ? kSaturatedSlowDeviceFactor : kSlowDeviceFactor)) {
-    return fmt::format("the device slowed from {:.0f} to {:.0f} units/s",
-                       device.peak_capacity_units, device.device_capacity_units);
-  }
-  return {};
 }
 
 }  // namespace flowdisk

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "server/device_watchdog.h"
 #include "server/peer_links.h"
 
 namespace flowdisk {
@@ -45,12 +46,10 @@ class PeerMonitor {
   /// Returns true if the process that the map names has answered within the failure timeout.
   bool is_responsive(ServerId server) const;
   /// Returns an empty string while this server's device is healthy.
-  const std::string& get_device_problem() const { return device_problem_; }
-  /// Returns true if durable writes at this rate are too slow for this server to rejoin.
-  bool is_write_rate_slow(double units_per_second) const;
+  const std::string& get_device_problem() const { return watchdog_.get_diagnosis().problem; }
 
   /// Reports that a request reached this server's connection and vanished.
-  void record_dropped_request() { drop_time_ = context_.loop.now(); }
+  void record_dropped_request() { watchdog_.record_dropped_request(); }
 
   /// Returns true if no later owner can have written to `group` before `time`. Otherwise asks the
   /// other members for a confirmation. With `needs_confirmation`, only one from after `time`
@@ -83,45 +82,18 @@ class PeerMonitor {
   pb::PeerMessage create_heartbeat() const;
   void handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply);
   void handle_process_exit(ServerId server);
-  void validate_capacity_estimate(Duration round_length);
-  Duration get_failure_timeout() const;
-  Duration get_device_delay() const;
-  bool is_device_stuck() const;
-  /// Returns true if `get_rate` exceeds `threshold` for most responsive peers.
-  bool are_most_peers_faster(double (pb::PeerHeartbeatReply::*get_rate)() const,
-                             double threshold) const;
-  bool has_slowed(double capacity, double earlier_capacity, double factor) const;
-  void check_network_speed();
-  std::string diagnose_device() const;
 
   const ServerContext context_;
   const Duration read_lease_;
-  const double initial_write_capacity_ = context_.device.get_statistics().write_capacity_units;
   Callbacks callbacks_;
   PeerLinks links_;
   std::deque<Peer> peers_;
   pb::PeerHeartbeatReply own_report_;
   uint64_t written_position_ = 0;
-  std::string device_problem_;
-  /// The age of the oldest device job, without the time for which this process did not run.
-  Duration job_delay_{};
-  Time slow_job_time_ = Time::min();
-  /// How long the awaited commit has taken. A fence is committed without any device job.
-  std::optional<Duration> commit_delay_;
-  Duration saturation_time_{};
-  Duration mean_round_delay_{};
-  /// At the latest round.
-  uint64_t client_units_ = 0;
-  uint64_t background_units_ = 0;
-  double delivered_rate_ = 0;
-  bool is_estimate_credible_ = true;
-  Duration network_delay_time_{};
-  Time slow_network_expiry_ = Time::min();
-  Time drop_time_ = Time::min();
+  DeviceWatchdog watchdog_{context_};
   Time round_time_ = context_.loop.now();
   Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};
   Timer confirmation_timer_{context_.loop, [this] { request_confirmations(); }};
-  Lifetime lifetime_;
 };
 
 }  // namespace flowdisk

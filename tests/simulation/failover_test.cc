@@ -167,38 +167,6 @@ TEST(FailureDetection, KeepsASlowedDeviceThatIsStillFast) {
   EXPECT_EQ(eviction_count, 0);
 }
 
-TEST(FailureDetection, EvictsASlowedDeviceOnlyIfReservationsFillIt) {
-  SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 2000}}});
-  cluster.add_disk().start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});
-  cluster.run_for(3s);
-  cluster.get_server(1).get_role().set_model_speed(0.25);
-  cluster.run_for(10s);
-  EXPECT_EQ(cluster.get_map().servers(1).eviction_count(), 0);
-
-  cluster.add_disk({.reservation = 2500})
-      .start_workload({.queue_depth = 128, .sizes = {{kSectorBytes}}});
-  const auto is_up = [&] { return cluster.get_map().servers(1).is_up(); };
-  EXPECT_TRUE(cluster.wait_until([&] { return !is_up(); }, 6s));
-  EXPECT_FALSE(cluster.wait_until(is_up, 20s));
-  cluster.get_server(1).get_role().set_model_speed(1);
-  EXPECT_TRUE(cluster.wait_until(is_up, 20s));
-}
-
-TEST(FailureDetection, AServerWithThrottledWritesStaysOutUntilTheyAreFastAgain) {
-  SimCluster cluster;
-  cluster.add_disk({.reservation = 1000})
-      .start_workload({.rate = 1000, .queue_depth = 128, .write_share = 1});
-  cluster.run_for(1s);
-  cluster.get_server(1).device.throttle_writes(2 * kMiB, 2s);
-  const auto is_up = [&] { return cluster.get_map().servers(1).is_up(); };
-  EXPECT_TRUE(cluster.wait_until([&] { return !is_up(); }, 10s));
-  EXPECT_FALSE(cluster.wait_until(is_up, 20s));
-  cluster.get_server(1).device.throttle_writes(4 * kMiB);
-  EXPECT_FALSE(cluster.wait_until(is_up, 12s));
-  cluster.get_server(1).device.throttle_writes(0);
-  EXPECT_TRUE(cluster.wait_until(is_up, 8s));
-}
-
 TEST(FailureDetection, KeepsEveryServerIfAllDevicesHaveSlowWrites) {
   SimCluster cluster;
   cluster.add_disk({.reservation = 1000})

@@ -204,7 +204,7 @@ class SlowQosTooSlowMachine : public SlowQosSlowMachine,
                               public testing::WithParamInterface<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Rates, SlowQosTooSlowMachine, testing::Values(600, 1000));
 
-TEST_P(SlowQosTooSlowMachine, IsReportedAndEvicted) {
+TEST_P(SlowQosTooSlowMachine, IsReportedAndShedsGroups) {
   add_disks(0.7);
   pool.run_storm(2s);
   slow_down_machine({.bytes_per_second = GetParam() * kUnitBytes});
@@ -214,11 +214,10 @@ TEST_P(SlowQosTooSlowMachine, IsReportedAndEvicted) {
               testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each("slow_server")));
   pool.run_for(8s);
   const check::Period period = pool.run_period(7s);
-  EXPECT_FALSE(pool.get_map().servers(1).is_up());
-  EXPECT_EQ(pool.get_map().servers(1).eviction_count(), 1);
+  EXPECT_GT(count_shed_groups(pool.get_map(), 1), 0);
   pool.expect_promises(period, 0.95 * 7 / 8);
   slow_down_machine({});
-  EXPECT_TRUE(pool.wait_until([&] { return pool.get_map().servers(1).is_up(); }, 40s));
+  EXPECT_TRUE(pool.wait_until([&] { return count_shed_groups(pool.get_map(), 1) == 0; }, 150s));
 }
 
 }  // namespace

@@ -94,6 +94,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Host {{ $labels.host }} has no direct path to a server."
+      - alert: FlowdiskHostStateFileUnusable
+        expr: min without (instance) (flowdisk_host_state_file_usable) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Host {{ $labels.host }} cannot use its state file. Check its file system."
       - alert: FlowdiskCoordinatorDown
         expr: max without (instance) (flowdisk_coordinator_connected) == 0
         for: 5m

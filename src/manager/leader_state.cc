@@ -63,6 +63,7 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
     }
   } else if (is_host && message.has_attachment_status_report()) {
     feed.handle_report(peer.name, message.attachment_status_report());
+    exports.handle_report(peer.name, message.attachment_status_report());
   } else if (is_host && message.has_inventory()) {
     reconciler.handle_inventory(peer.name, message.inventory());
   } else if (is_host && message.has_event_report()) {

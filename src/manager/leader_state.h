@@ -5,6 +5,7 @@
 #include "manager/catalog_writer.h"
 #include "manager/copy_separator.h"
 #include "manager/event_log.h"
+#include "manager/export_generation.h"
 #include "manager/flow_table.h"
 #include "manager/grant_loop.h"
 #include "manager/ownership.h"
@@ -38,6 +39,7 @@ struct LeaderState {
   GrantLoop grants;
   ShareBalancer shares;
   MigrationArbiter migrations;
+  ExportRecorder exports{catalog, writer};
   RateHistory history;
 
  private:

@@ -111,6 +111,8 @@ void add_client_metrics(MetricSet& metrics, const LeaderState& state) {
                        host.is_connected, labels);
     metrics.add_sample("host_redirected", "1 if another node forwards the host's I/O.",
                        !host.forwarder_names.empty(), labels);
+    metrics.add_sample("host_state_file_usable", "0 while the host cannot use its state file.",
+                       !state.feed.get_state_problems().contains(name), labels);
     metrics.add_sample("host_iops", "Policy units per second of the host's flows.", host.iops,
                        labels);
   }

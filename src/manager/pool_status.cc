@@ -40,6 +40,10 @@ void add_clients(const LeaderState& state, PoolStatus& status) {
     status.connected_host_count += host.is_connected ? 1 : 0;
     status.redirected_host_count += host.forwarder_names.empty() ? 0 : 1;
     status.iops += host.iops;
+    if (const std::string* problem = find_value(state.feed.get_state_problems(), name);
+        problem != nullptr && host.is_connected) {
+      status.problems.push_back(fmt::format("{}: {}", name, *problem));
+    }
   }
   for (const auto& [name, coordinator] : collect_coordinators(state)) {
     ++status.coordinator_count;

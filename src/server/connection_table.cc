@@ -44,7 +44,11 @@ void ConnectionTable::add_connection(std::unique_ptr<Connection> accepted) {
   };
   callbacks.on_drained = [connection] { connection->update_backpressure(); };
   connection->channel = std::make_unique<Channel>(std::move(accepted), std::move(callbacks));
+  connection->activity_number = ++activity_count_;
   connections_.emplace(id, connection);
+  if (peer.role == Role::kHost) {
+    limit_connections(peer.name);
+  }
 }
 
 void ConnectionTable::notify_hosts() {
@@ -69,6 +73,7 @@ uint32_t ConnectionTable::count_hosts() const {
 Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& connection,
                                        Frame& frame) {
   connection->has_received_since_sweep = true;
+  connection->activity_number = ++activity_count_;
   if (frame.type == MessageType::kIoRequest && !connection->host_name.empty()) {
     return io_.handle_request(connection, frame);
   }
@@ -100,6 +105,7 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
   if (!message.forwarded_host().empty() && connection->host_name.empty() &&
       (role == Role::kCoordinator || role == Role::kServer)) {
     connection->host_name = message.forwarded_host();
+    limit_connections(connection->host_name);
     return {};
   }
   if (message.has_audit() && !connection->host_name.empty()) {
@@ -176,6 +182,20 @@ Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection
     return valid;
   }
   return answer_sync_request(context_, connection, message.sync_request());
+}
+
+void ConnectionTable::limit_connections(const std::string& host_name) {
+  // Several times what a host uses on all its routes together.
+  constexpr size_t kMaxHostConnectionCount = 32;
+  std::vector<std::pair<uint64_t, uint64_t>> activities_and_ids;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->host_name == host_name) {
+      activities_and_ids.emplace_back(connection->activity_number, id);
+    }
+  }
+  if (activities_and_ids.size() > kMaxHostConnectionCount) {
+    close_connection(std::ranges::min(activities_and_ids).second);
+  }
 }
 
 void ConnectionTable::close_connection(uint64_t id) {

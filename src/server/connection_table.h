@@ -31,6 +31,8 @@ class ConnectionTable {
   void answer_audit(InboundConnection& connection, pb::ClientMessage message);
   void cancel_resent_requests(const InboundConnection& route, const pb::ResendNotice& notice);
   Result<> handle_peer_message(const SharedConnection& connection, pb::PeerMessage& message);
+  /// Closes the least recently active connection of a host that has too many.
+  void limit_connections(const std::string& host_name);
   void close_connection(uint64_t id);
   void close_silent_connections();
 
@@ -41,6 +43,7 @@ class ConnectionTable {
   PolicyDemandTable policy_demands_{context_.loop};
   std::map<uint64_t, SharedConnection> connections_;
   uint64_t next_id_ = 0;
+  uint64_t activity_count_ = 0;
   Timer sweep_timer_{context_.loop, [this] { close_silent_connections(); }};
 };
 

@@ -16,6 +16,8 @@ class InboundConnection {
   /// The authenticated host at the other end, or behind the forwarder there. Otherwise empty.
   std::string host_name;
   bool has_received_since_sweep = true;
+  /// Higher for a connection whose latest frame, or whose start, is more recent.
+  uint64_t activity_number = 0;
   uint64_t io_reply_count = 0;
   /// Sorted. See `pb::ResendNotice`.
   std::vector<uint64_t> resent_request_ids;

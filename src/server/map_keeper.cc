@@ -116,7 +116,9 @@ void MapKeeper::read_map(Callback<void(std::optional<int64_t>)> on_done) {
         }
         Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value);
         if (!map) {
-          callbacks_.on_fatal_error(map.error());
+          // Every server reads the same value, so an exit would stop the whole pool.
+          spdlog::error("ignoring the map in etcd: {}", map.error().message);
+          on_done(std::nullopt);
           return;
         }
         const auto identity = std::pair(map->pool_id(), map->epoch());

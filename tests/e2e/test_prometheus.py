@@ -35,6 +35,7 @@ FAULTS = {
     "FlowdiskServerNearlyFull": ("flowdisk_server_used_bytes", "79+0", "81+0"),
     "FlowdiskCorruptData": ("flowdisk_server_corrupt_extents_total", "2+0", "2+1"),
     "FlowdiskHostRedirected": ("flowdisk_host_redirected", "0+0", "1+0"),
+    "FlowdiskHostStateFileUnusable": ("flowdisk_host_state_file_usable", "1+0", "0+0"),
     "FlowdiskCoordinatorDown": ("flowdisk_coordinator_connected", "1+0", "0+0"),
 }
 

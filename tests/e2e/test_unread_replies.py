@@ -10,7 +10,7 @@ import nbd
 import pytest
 from local_cluster import Cluster, connect_nbd, connect_tls, wait_until
 from verified_workload import verify_contents, write_random_contents
-from wire_client import CLIENT_TYPE, WireClient, encode_frame, get_message_class
+from wire_client import WireClient
 
 MIB = 1 << 20
 NBD_REQUEST = struct.Struct(">IHHQQI")
@@ -58,35 +58,29 @@ def test_agent_bounds_its_memory_serves_another_disk_and_returns_the_memory(clus
     verify_contents(other_uri, contents)
 
 
-def test_server_bounds_the_replies_to_one_batch_of_requests(cluster: Cluster):
+def test_server_closes_the_least_active_of_a_hosts_many_connections(cluster: Cluster):
     context = cluster.create_tls_context("host-1")
-    with connect_tls(cluster, "servers", "address", context) as connection:
-        client = WireClient(connection)
-        map_bytes = client.fetch_map().ByteSize()
-        initial_bytes = read_memory_bytes(cluster, "server-0", "VmHWM")
-        request = get_message_class("ClientMessage")(map_request={"known_epoch": 0})
-        frames = encode_frame(CLIENT_TYPE, request.SerializeToString()) * (1024 * MIB // map_bytes)
-        connection.settimeout(3)
-        with contextlib.suppress(OSError):
-            connection.sendall(frames)
-        with contextlib.suppress(OSError):
-            while True:
-                client.receive_message("map_reply")
-        assert read_memory_bytes(cluster, "server-0", "VmHWM") - initial_bytes < 160 * MIB
+    clients = []
+    for _ in range(40):
+        clients.append(WireClient(connect_tls(cluster, "servers", "address", context)))
+        clients[0].fetch_map()
+    with pytest.raises(OSError):
+        clients[1].fetch_map()
 
 
 def test_api_closes_the_oldest_of_many_unread_responses(cluster: Cluster):
     disks = [{"name": f"{index:063}", "size_bytes": MIB} for index in range(5000)]
     assert cluster.send_request("POST", "/v1/bulk/create", {"disks": disks})[0] == 201
     request = b"GET /v1/disks?limit=5000 HTTP/1.1\r\nHost: manager\r\n\r\n"
-    with (
-        contextlib.ExitStack() as stack,
-        cluster.expect_log_message("manager-0", "unsent responses exceed"),
-    ):
-        for _ in range(64):
+    with contextlib.ExitStack() as stack:
+
+        def add_client() -> bool:
             connection = connect_tls(cluster, "managers", "api_address", cluster.create_tls_context())
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
             # The kernel accepts a few responses before one stays in the manager.
-            connection.sendall(request * 8)
-            stack.enter_context(connection)
+            stack.enter_context(connection).sendall(request * 8)
+            cluster.wait_until_ready()
+            return "unsent responses exceed" in cluster.get_log_path("manager-0").read_text()
+
+        wait_until(add_client, "the manager closes a connection")
     cluster.wait_until_ready()

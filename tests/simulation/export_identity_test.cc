@@ -1,4 +1,5 @@
 // A client that reconnects for ever reaches its own export again, and never another one.
+#include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
@@ -15,10 +16,6 @@ class ExportIdentity : public testing::Test {
 
   static bool write_sector(DiskClient& client) {
     return client.execute_request(RequestType::kWrite, {0, kSectorBytes}, 8s);
-  }
-
-  DiskClient& connect_client(size_t host, const std::string& socket_path) {
-    return disk.connect_client(cluster.get_host(host).get_name(), socket_path);
   }
 
   void detach_disk(const nlohmann::json& body = {}) {
@@ -74,7 +71,7 @@ TEST_F(ExportIdentity, ClientOfADeletedDiskDoesNotReachANewDiskWithItsName) {
 }
 
 TEST_F(ExportIdentity, DestinationOfAnAbortedMigrationDoesNotReachTheNextOne) {
-  DiskClient& destination = connect_client(1, start_migration(cluster, "vm", 1));
+  DiskClient& destination = disk.connect_client("host-1", start_migration(cluster, "vm", 1));
   detach_disk({{"host", "host-1"}});
   start_migration(cluster, "vm", 1);
   expect_no_export(destination);
@@ -93,6 +90,21 @@ TEST_F(ExportIdentity, SocketsOfAMigrationSurviveTransfersAndLostStateFiles) {
   detach_disk({{"host", "host-0"}});
   restart_without_state(1);
   EXPECT_TRUE(write_sector(destination));
+}
+
+TEST_F(ExportIdentity, RestoreKeepsTheLaterSocketAndNeverReturnsToTheBackups) {
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  ASSERT_TRUE(cluster.attach_disk(disk, 1) && cluster.attach_disk(disk, 0));
+  const pb::ClusterMap map = cluster.get_map();
+  crash_managers(cluster);
+  erase_metadata(cluster);
+  ASSERT_TRUE(restore_metadata(cluster, backup, map));
+  cluster.get_manager(0).start();
+  cluster.run_for(10s);
+  EXPECT_TRUE(write_sector(disk.get_client()));
+  restart_without_state(0);
+  EXPECT_TRUE(write_sector(disk.get_client()));
+  expect_no_export(first_client);
 }
 
 TEST_F(ExportIdentity, ForcedAttachmentToTheStandbyHostKeepsItsSocket) {

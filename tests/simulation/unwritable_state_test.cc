@@ -49,6 +49,20 @@ TEST_P(UnwritableState, AgentServesAttachesAndRestarts) {
   EXPECT_GE(measure_rate(cluster, disk, 2s), 49);
 }
 
+TEST_P(UnwritableState, StatusNamesTheHostUntilASaveSucceeds) {
+  const auto list_problems = [&] {
+    return cluster.call_api("GET", "/v1/status").body["problems"].dump();
+  };
+  fail_writes();
+  cluster.add_disk();
+  EXPECT_THAT(list_problems(), testing::HasSubstr("host-0: "));
+  cluster.get_manager(0).restart();
+  cluster.run_for(3s);
+  EXPECT_THAT(list_problems(), testing::HasSubstr("host-0: "));
+  restore_writes();
+  EXPECT_TRUE(cluster.wait_until([&] { return list_problems() == "[]"; }));
+}
+
 TEST_P(UnwritableState, NextProcessChargesALargeRequestThatTheFileDoesNotRecord) {
   SimDisk& disk = cluster.add_disk({.limit = 100});
   // The stored bound on the limiter's lead returns to its minimum after 10 s.

@@ -1,0 +1,44 @@
+"""QEMU reconnects to its own export after any restart, and never to another export."""
+
+import os
+
+import pytest
+from local_cluster import FLOWDISK, Cluster, get_socket_path, wait_until
+from qemu_workload import QemuWorkload
+from test_upgrade import RELEASED_PROGRAM, restart_node
+
+
+def test_no_socket_of_an_ended_attachment_returns(shared_cluster: Cluster):
+    cluster = shared_cluster
+    uris = [cluster.create_attached_disk("vm"), cluster.attach_disk("vm", "host-1", force=True)]
+    uris.append(cluster.attach_disk("vm", migrate=True))
+    cluster.run("disk", "detach", "vm")
+    uris.append(cluster.attach_disk("vm"))
+    cluster.run("disk", "detach", "vm")
+    cluster.run("disk", "delete", "vm")
+    current_uri = cluster.create_attached_disk("vm")
+    assert len({*uris, current_uri}) == 5
+    assert cluster.attach_disk("vm") == current_uri
+    paths = [get_socket_path(uri) for uri in uris]
+    wait_until(lambda: not any(map(os.path.exists, paths)), "the earlier sockets are removed")
+
+
+@pytest.mark.parametrize("first_node, second_node", [("manager-0", "host-0"), ("host-0", "manager-0")])
+def test_export_from_the_middle_of_an_upgrade_keeps_its_socket(
+    start_cluster, first_node: str, second_node: str
+):
+    cluster = start_cluster(
+        program=RELEASED_PROGRAM, servers=3, hosts=1, managers=1, coordinators=1, etcd=1
+    )
+    cluster.program = FLOWDISK
+    restart_node(cluster, first_node)
+    uri = cluster.create_attached_disk("vm")
+    with QemuWorkload(uri, cluster.directory / "relay.sock") as workload:
+        restart_node(cluster, second_node)
+        workload.wait_for_progress()
+        cluster.control("kill", "host-0")
+        (cluster.get_state_directory("host-0") / "host.state").unlink()
+        cluster.control("start", "host-0")
+    assert cluster.attach_disk("vm") == uri
+    cluster.run("disk", "detach", "vm")
+    assert cluster.attach_disk("vm") != uri

@@ -34,20 +34,33 @@ void ConnectionTable::add_connection(std::unique_ptr<Connection> accepted) {
   // `close_connection` breaks the reference cycle through the channel's callbacks.
   Channel::Callbacks callbacks;
   callbacks.on_frame = [this, id, connection](Frame& frame) {
-    return handle_frame(id, connection, frame);
+    return connection->defer_frame(frame) ? Result<>() : handle_frame(id, connection, frame);
   };
-  callbacks.on_closed = [this, id, name = peer.name](const Error& error) {
-    if (error.code != ErrorCode::kUnavailable) {
-      spdlog::warn("closed the connection from {}: {}", name, error.message);
-    }
-    close_connection(id);
-  };
+  callbacks.on_closed = [this, id](const Error& error) { handle_error(id, error); };
+  connection->resume_timer.emplace(context_.loop, [this, id] { resume_frames(id); });
   callbacks.on_drained = [connection] { connection->update_backpressure(); };
   connection->channel = std::make_unique<Channel>(std::move(accepted), std::move(callbacks));
   connection->activity_number = ++activity_count_;
   connections_.emplace(id, connection);
   if (peer.role == Role::kHost) {
     limit_connections(peer.name);
+  }
+}
+
+void ConnectionTable::handle_error(uint64_t id, const Error& error) {
+  if (error.code != ErrorCode::kUnavailable) {
+    spdlog::warn("closed the connection from {}: {}", connections_.at(id)->channel->get_peer().name,
+                 error.message);
+  }
+  close_connection(id);
+}
+
+void ConnectionTable::resume_frames(uint64_t id) {
+  const SharedConnection connection = connections_.at(id);
+  const Result<> result =
+      connection->resume_frames([&](Frame& frame) { return handle_frame(id, connection, frame); });
+  if (!result) {
+    handle_error(id, result.error());
   }
 }
 
@@ -201,6 +214,7 @@ void ConnectionTable::limit_connections(const std::string& host_name) {
 void ConnectionTable::close_connection(uint64_t id) {
   const SharedConnection connection = std::move(connections_.extract(id).mapped());
   connection->channel.reset();
+  connection->resume_timer->cancel();
   if (connection->get_incomplete_count() > 0) {
     context_.device.purge_cancelled_jobs();
   }

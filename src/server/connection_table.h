@@ -25,6 +25,8 @@ class ConnectionTable {
  private:
   using SharedConnection = std::shared_ptr<InboundConnection>;
 
+  void handle_error(uint64_t id, const Error& error);
+  void resume_frames(uint64_t id);
   Result<> handle_frame(uint64_t id, const SharedConnection& connection, Frame& frame);
   Result<> handle_client_message(uint64_t id, const SharedConnection& connection,
                                  const pb::ClientMessage& message);

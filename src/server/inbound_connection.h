@@ -1,10 +1,15 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "protocol/channel.h"
+#include "runtime/event_loop.h"
 
 namespace flowdisk {
 
@@ -13,6 +18,8 @@ class InboundConnection {
  public:
   /// Null after the close.
   std::unique_ptr<Channel> channel;
+  /// Its task calls `resume_frames`.
+  std::optional<Timer> resume_timer;
   /// The authenticated host at the other end, or behind the forwarder there. Otherwise empty.
   std::string host_name;
   bool has_received_since_sweep = true;
@@ -26,9 +33,8 @@ class InboundConnection {
 
   template <typename Body>
   void send(MessageType type, const Body& body, const Payload& payload = {}) {
-    if (channel && !is_overflowed_) {
+    if (channel) {
       channel->send(type, body, payload);
-      is_overflowed_ = channel->get_queued_bytes() > kMaxUnsentBytes;
       update_backpressure();
     }
   }
@@ -38,11 +44,35 @@ class InboundConnection {
     if (!channel) {
       return;
     }
-    const bool has_room = !is_overflowed_ && request_count_ < kMaxRequestCount &&
-                          request_bytes_ + channel->get_queued_bytes() < kMaxBytes;
-    if (std::exchange(is_reading_, has_room) != has_room) {
-      channel->set_reading(has_room);
+    if (has_room() && !deferred_frames_.empty()) {
+      resume_timer->start_soon();
     }
+    const bool should_read = has_room() && deferred_frames_.empty();
+    if (std::exchange(is_reading_, should_read) != should_read) {
+      channel->set_reading(should_read);
+    }
+  }
+
+  /// One receive holds thousands of requests, each of which can have a large reply. Keeps `frame`
+  /// and returns true if it arrived after reading has stopped.
+  bool defer_frame(Frame& frame) {
+    if (!is_reading_) {
+      deferred_frames_.push_back(
+          {frame.type, Buffer::copy_from(frame.body), std::move(frame.payload)});
+    }
+    return !is_reading_;
+  }
+
+  /// Passes deferred frames to `on_frame` for as long as there is room, or until it fails.
+  Result<> resume_frames(absl::FunctionRef<Result<>(Frame&)> on_frame) {
+    while (channel && has_room() && !deferred_frames_.empty()) {
+      DeferredFrame deferred = std::move(deferred_frames_.front());
+      deferred_frames_.pop_front();
+      Frame frame{deferred.type, deferred.body.span(), std::move(deferred.payload)};
+      FLOWDISK_RETURN_IF_ERROR(on_frame(frame));
+    }
+    update_backpressure();
+    return {};
   }
 
  private:
@@ -50,14 +80,22 @@ class InboundConnection {
 
   static constexpr size_t kMaxRequestCount = 2048;
   static constexpr size_t kMaxBytes = 16 * kMiB;
-  /// The requests of one receive can exceed the other bounds, and each can have a large reply.
-  /// Beyond this the connection stays silent in both directions, until either side closes it.
-  static constexpr size_t kMaxUnsentBytes = 4 * kMaxBytes;
+
+  struct DeferredFrame {
+    MessageType type;
+    Buffer body;
+    Payload payload;
+  };
+
+  bool has_room() const {
+    return request_count_ < kMaxRequestCount &&
+           request_bytes_ + channel->get_queued_bytes() < kMaxBytes;
+  }
 
   size_t request_count_ = 0;
   size_t request_bytes_ = 0;
   bool is_reading_ = true;
-  bool is_overflowed_ = false;
+  std::list<DeferredFrame> deferred_frames_;
 };
 
 /// Counts one incomplete request against the bounds of its connection.

@@ -104,9 +104,18 @@ bool GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
   return true;
 }
 
-bool GroupSync::compare_extent(const Extent& incoming) {
+bool GroupSync::compare_extent(Extent incoming) {
   if (context_.access.is_deleted(incoming.disk)) {
     return true;
+  }
+  // A failing device may lose each repaired block again, so that no scan lists it as lost.
+  const auto is_inside = [&](const DiskRange& corrupt) {
+    return corrupt.disk == incoming.disk && corrupt.range.offset >= incoming.range.offset &&
+           corrupt.range.end() <= incoming.range.end();
+  };
+  if (incoming.kind == ExtentKind::kData && page_failure_count_ >= kRepairAttemptCount &&
+      std::ranges::any_of(corrupt_ranges_, is_inside)) {
+    incoming.kind = ExtentKind::kLost;
   }
   bool is_safe = true;
   const RangeList ranges = select_ranges(
@@ -131,7 +140,9 @@ bool GroupSync::compare_extent(const Extent& incoming) {
   uint64_t equal_bytes = incoming.range.length;
   for (const ByteRange range : ranges) {
     equal_bytes -= range.length;
-    DiskRange* last = missing_ranges_.empty() ? nullptr : &missing_ranges_.back();
+    // A retry fetches each extent alone, so that a corrupt one does not block its neighbors.
+    DiskRange* last =
+        missing_ranges_.empty() || page_failure_count_ > 0 ? nullptr : &missing_ranges_.back();
     if (last != nullptr && last->disk == incoming.disk && last->range.end() == range.offset &&
         last->range.length + range.length <= kMaxFragmentBytes) {
       last->range.length += range.length;
@@ -149,21 +160,8 @@ bool GroupSync::defer_lost_write(const Extent& incoming, const RangeList& ranges
   if (is_full_copy(*context_.maps.find_own_member(plan_.source.group))) {
     return true;
   }
-  const pb::ClusterMap& map = context_.maps.get_map();
-  const std::vector<ServerId> witnesses = list_witnesses(map, plan_.source);
-  if (witnesses.empty()) {
+  if (list_witnesses(context_.maps.get_map(), plan_.source).empty()) {
     return false;
-  }
-  for (const ServerId witness : witnesses) {
-    if (!map.servers(witness).is_up()) {
-      if (!std::exchange(is_waiting_for_witness_, true)) {
-        spdlog::warn(
-            "group {} waits for server '{}' to return or be abandoned: it may hold the only intact "
-            "copy of disk {:x}, offset {}",
-            plan_.source.group, map.servers(witness).name(), incoming.disk, incoming.range.offset);
-      }
-      return true;
-    }
   }
   for (const ByteRange range : ranges) {
     lost_writes_.push_back(incoming);
@@ -181,12 +179,17 @@ void GroupSync::continue_page() {
     }
     missing_ranges_.pop_front();
     outstanding_units_ += count_units(range.length);
-    copier_.copy_range(disk, range, [this, length = range.length](bool is_copied) {
+    copier_.copy_range(disk, range, [this, copied = DiskRange{disk, range}](CopyResult result) {
+      const uint64_t length = copied.range.length;
       outstanding_units_ -= count_units(length);
-      if (is_copied) {
+      std::erase(corrupt_ranges_, copied);
+      if (result == CopyResult::kCopied) {
         callbacks_.on_progress(length, length);
       } else {
         has_page_failed_ = true;
+      }
+      if (result == CopyResult::kCorrupt) {
+        corrupt_ranges_.push_back(copied);
       }
       continue_page();
     });
@@ -203,9 +206,22 @@ void GroupSync::resolve_lost_writes() {
   resolver_ = std::make_unique<LostWriteResolver>(
       context_, links_, plan_.source, std::bind_front(&GroupSync::should_replace, this),
       std::exchange(lost_writes_, {}), [this](bool is_resolved) {
-        has_page_failed_ |= !is_resolved;
+        has_page_failed_ |= !is_resolved && !wait_for_down_witness();
         finish_page();
       });
+}
+
+bool GroupSync::wait_for_down_witness() {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  for (const ServerId witness : list_witnesses(map, plan_.source)) {
+    if (!map.servers(witness).is_up() && !std::exchange(is_waiting_for_witness_, true)) {
+      spdlog::warn(
+          "group {} waits for server '{}' to return or be abandoned: it may hold the only intact "
+          "copy of a sector",
+          plan_.source.group, map.servers(witness).name());
+    }
+  }
+  return is_waiting_for_witness_;
 }
 
 void GroupSync::finish_page() {
@@ -219,6 +235,7 @@ void GroupSync::finish_page() {
         lifetime_.guard([this] { finish(!is_waiting_for_witness_); }));
   } else {
     page_start_ = page_end_;
+    corrupt_ranges_.clear();
     scan_timer_.start_soon();
   }
 }

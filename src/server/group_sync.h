@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <memory>
+#include <vector>
 
 #include "server/extent_merge.h"
 #include "server/lost_write_resolver.h"
@@ -49,6 +50,8 @@ class GroupSync {
   struct DiskRange {
     DiskId disk;
     ByteRange range;
+
+    bool operator==(const DiskRange&) const = default;
   };
 
   void scan_page();
@@ -57,12 +60,14 @@ class GroupSync {
   /// Handles [`start`, `end`), where the source has no extent. Returns false if the merge is
   /// unsafe.
   bool compare_gap(ExtentKey start, ExtentKey end);
-  bool compare_extent(const Extent& incoming);
+  bool compare_extent(Extent incoming);
   /// Handles an in-doubt `kLost` extent that would replace `ranges`. Returns false if no other
   /// server can hold a better version.
   bool defer_lost_write(const Extent& incoming, const RangeList& ranges);
   void continue_page();
   void resolve_lost_writes();
+  /// Returns true if this synchronization cannot end, because a witness is down.
+  bool wait_for_down_witness();
   void finish_page();
   void finish(bool is_complete);
 
@@ -79,6 +84,8 @@ class GroupSync {
   ExtentKey page_start_;
   ExtentKey page_end_;
   std::deque<DiskRange> missing_ranges_;
+  /// The parts of this page whose fetch the source could not read.
+  std::vector<DiskRange> corrupt_ranges_;
   std::deque<Extent> lost_writes_;
   std::unique_ptr<LostWriteResolver> resolver_;
   /// A lost write needs a witness that is down. Everything else is still copied.

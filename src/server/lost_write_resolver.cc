@@ -75,12 +75,10 @@ void LostWriteResolver::query_servers() {
 
 void LostWriteResolver::handle_reply(ServerId server, const pb::SyncReply& reply) {
   const Extent marker = get_marker();
-  if (server == source_.server) {
-    has_failed_ |= reply.status() != pb::SyncReply::CORRUPT;
-  } else if (reply.status() == pb::SyncReply::UNAVAILABLE || reply.map_epoch() != map_epoch_) {
+  if (reply.status() == pb::SyncReply::UNAVAILABLE || reply.map_epoch() != map_epoch_) {
     // With an older map, the witness could still acknowledge the write without this server.
     has_failed_ = true;
-  } else {
+  } else if (server != source_.server || reply.status() == pb::SyncReply::OK) {
     Copy& copy = copies_.emplace_back(
         server, reply.extents().empty()
                     ? Extent{.disk = marker.disk, .range = marker.range, .kind = ExtentKind::kZero}
@@ -143,11 +141,11 @@ void LostWriteResolver::store_copy() {
   if (extent.kind != ExtentKind::kData) {
     return finish_sector(copier_->store_extent(extent, {}));
   }
-  copier_->copy_range(extent.disk, extent.range, [this, extent](bool is_copied) {
+  copier_->copy_range(extent.disk, extent.range, [this, extent](CopyResult result) {
     // The holder may have replaced the version since its first reply.
     const auto is_stale = [&](const Extent& local) { return should_replace_(extent, local); };
     finish_sector(
-        is_copied &&
+        result == CopyResult::kCopied &&
         select_ranges(context_.store, source_.group, extent.disk, extent.range, is_stale).empty());
   });
 }

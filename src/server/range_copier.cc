@@ -41,24 +41,26 @@ RangeCopier::RangeCopier(const ServerContext& context, PeerLinks& links, CopySou
       source_(source),
       should_replace_(std::move(should_replace)) {}
 
-void RangeCopier::copy_range(DiskId disk, ByteRange range, Callback<void(bool)> on_done) {
+void RangeCopier::copy_range(DiskId disk, ByteRange range, Callback<void(CopyResult)> on_done) {
   auto on_reply = [this, disk, range, on_done = std::move(on_done)](pb::SyncReply reply,
                                                                     Buffer data) mutable {
     if (reply.status() != pb::SyncReply::OK) {
-      on_done(false);
+      on_done(reply.status() == pb::SyncReply::CORRUPT ? CopyResult::kCorrupt
+                                                       : CopyResult::kFailed);
       return;
     }
     auto store = [this, disk, range, reply = std::move(reply),
-                  data = std::move(data)](Callback<void(bool)> on_stored) {
-      const bool is_stored = store_reply(disk, range, reply, data);
-      context_.store.wait_until_durable(std::bind_front(std::move(on_stored), is_stored));
+                  data = std::move(data)](Callback<void(CopyResult)> on_stored) {
+      const CopyResult result =
+          store_reply(disk, range, reply, data) ? CopyResult::kCopied : CopyResult::kFailed;
+      context_.store.wait_until_durable(std::bind_front(std::move(on_stored), result));
     };
     context_.device.submit(
         {.job_class = source_.is_urgent ? JobClass::kRebuild : JobClass::kRebalance,
          .units = count_device_units(Operation::kWrite, range.length),
          .is_write = true},
-        std::make_unique<CallbackJob<bool>>(lifetime_.get_token(), std::move(store),
-                                            std::move(on_done)));
+        std::make_unique<CallbackJob<CopyResult>>(lifetime_.get_token(), std::move(store),
+                                                  std::move(on_done)));
   };
   links_.send_sync_request(source_.server, create_fetch_request(source_, disk, range),
                            lifetime_.guard(std::move(on_reply)));
@@ -97,7 +99,15 @@ bool RangeCopier::store_extent(Extent extent, const Buffer& data) {
   if (extent.kind == ExtentKind::kData && !has_room(extent.disk, extent.range)) {
     return false;
   }
-  extent.is_in_doubt = extent.is_in_doubt && is_enforced(SafetyRule::kCopyInDoubt);
+  // A repair's source may have missed the watermark that has confirmed the version here.
+  const auto is_confirmed = [&](const Extent& local) {
+    return local.version == extent.version && !local.is_in_doubt;
+  };
+  extent.is_in_doubt =
+      extent.is_in_doubt &&
+      select_ranges(context_.store, source_.group, extent.disk, extent.range, is_confirmed)
+          .empty() &&
+      is_enforced(SafetyRule::kCopyInDoubt);
   if (is_enforced(SafetyRule::kCopyFences)) {
     context_.store.raise_fence(extent.disk, extent.version.session);
   }

@@ -17,6 +17,14 @@ struct CopySource {
   bool operator==(const CopySource&) const = default;
 };
 
+enum class CopyResult : uint8_t {
+  /// The copy is durable.
+  kCopied,
+  /// The source could not read a part of the range.
+  kCorrupt,
+  kFailed,
+};
+
 void encode_group_epoch(const CopySource& source, pb::GroupEpoch* message);
 pb::SyncRequest create_fetch_request(const CopySource& source, DiskId disk, ByteRange range);
 
@@ -29,9 +37,8 @@ class RangeCopier {
   RangeCopier(const ServerContext& context, PeerLinks& links, CopySource source,
               ReplacementRule should_replace);
 
-  /// `range` has at most `kMaxFragmentBytes`. `on_done` gets true once the copy is durable, and may
-  /// destroy the copier.
-  void copy_range(DiskId disk, ByteRange range, Callback<void(bool)> on_done);
+  /// `range` has at most `kMaxFragmentBytes`. `on_done` may destroy the copier.
+  void copy_range(DiskId disk, ByteRange range, Callback<void(CopyResult)> on_done);
   /// Applies one of the source's extents; one with the default version erases. Returns false if the
   /// store has no room.
   bool store_extent(Extent extent, const Buffer& data);

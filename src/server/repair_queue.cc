@@ -49,7 +49,8 @@ RepairQueue::RepairQueue(const ServerContext& context, PeerLinks& links)
 }
 
 void RepairQueue::collect_lost_ranges() {
-  while (repairs_.size() < kMaxQueuedCount) {
+  // A commit before the join would raise the durable position, and could hide a rollback.
+  while (context_.maps.is_up() && repairs_.size() < kMaxQueuedCount) {
     const std::optional<StoredRange> lost = context_.store.take_lost_range();
     if (!lost) {
       break;
@@ -112,7 +113,7 @@ bool RepairQueue::start_repair(const StoredRange& location, Repair& repair) {
       context_, links_,
       CopySource{.group = group, .server = source, .is_urgent = true, .is_repair = true},
       is_intact_copy);
-  repair.copier->copy_range(disk, part, [this, &repair, group, disk, part](bool) {
+  repair.copier->copy_range(disk, part, [this, &repair, group, disk, part](CopyResult) {
     --running_count_;
     if (list_lost_ranges(context_.store, group, disk, part).empty()) {
       ++repaired_count_;

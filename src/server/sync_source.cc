@@ -23,6 +23,13 @@ bool can_serve(const ServerContext& context, const pb::GroupEpoch& group) {
           !is_enforced(SafetyRule::kCheckSourceEpoch));
 }
 
+/// Returns false if the map would take this store for a replaced or rolled-back one.
+bool has_recorded_store(const ServerContext& context) {
+  const pb::ServerEntry& entry = context.maps.get_own_entry();
+  return entry.store_id() == context.store.get_store_id() &&
+         entry.durable_position() <= context.store.get_durable_position();
+}
+
 void send_reply(const RequestPermit& permit, uint64_t id, pb::SyncReply reply, Buffer data = {}) {
   reply.set_id(id);
   pb::PeerMessage message;
@@ -87,7 +94,7 @@ void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
     on_done({std::move(reply)});
     return;
   }
-  reply.set_map_epoch(context.maps.is_up() ? context.maps.get_map().epoch() : 0);
+  reply.set_map_epoch(has_recorded_store(context) ? context.maps.get_map().epoch() : 0);
   const GroupId group = request.group().group();
   const ByteRange range{request.offset(), request.length()};
   context.store.visit_extents(group, {request.disk(), range.offset}, {request.disk(), range.end()},

@@ -147,6 +147,33 @@ TEST(TransientMediaError, OnTheLastCopyLosesNothing) {
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
+TEST(PersistentMediaError, InEveryRepairedBlockDoesNotBlockARebuild) {
+  SingleGroupCluster cluster;
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  // Server 1 keeps the copy from which server 0 repairs, but cannot rejoin.
+  cluster.get_network().block_both_ways({"server-1", SimMetadata::kMachine});
+  cluster.get_server(1).start();
+  cluster.run_for(5s);
+  SimDevice& device = cluster.get_server(0).device;
+  const auto damage_all_blocks = [&] {
+    for (const StoredSector& sector : list_stored_sectors(device)) {
+      device.set_unreadable(sector.device_offset);
+    }
+  };
+  damage_all_blocks();
+  cluster.get_server(2).crash();
+  EXPECT_TRUE(cluster.wait_until(
+      [&] {
+        damage_all_blocks();
+        return cluster.is_fully_replicated();
+      },
+      10s));
+  cluster.run_for(5s);
+  EXPECT_GT(cluster.get_server(3).get_role().get_store()->get_group_bytes(0), 0);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 TEST(LostMarker, IsRepairedAfterARestartBeforeTheIntactCopyIsDropped) {
   SingleGroupCluster cluster;
   cluster.crash_and_evict(1);

@@ -3,17 +3,12 @@
 scripts/test builds the released program. FLOWDISK_RELEASED_PROGRAM names another copy of it."""
 
 import contextlib
-import os
-from pathlib import Path
 
 import pytest
-from local_cluster import FLOWDISK, REPOSITORY, connect_nbd, wait_until
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, wait_until
 from qemu_workload import QemuWorkload
 from verified_workload import verify_contents, write_random_contents
 
-RELEASED_PROGRAM = Path(
-    os.environ.get("FLOWDISK_RELEASED_PROGRAM", REPOSITORY / "build/release-0.1.0/flowdisk")
-)
 NODE_ORDERS = {
     "documented": "etcd-0 etcd-1 etcd-2 manager-0 manager-1 coordinator-0 "
     "server-0 server-1 server-2 server-3 host-0 host-1",

@@ -56,7 +56,7 @@ void ServerNode::crash(CrashKind kind) {
 }
 
 void ServerNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
-  storage_ = device.open(process);
+  storage_ = (foreign_device != nullptr ? *foreign_device : device).open(process);
   service = start_storage_server(process, network, *storage_, metadata, config,
                                  make_fatal_error_handler());
 }

@@ -96,6 +96,8 @@ class ServerNode final : public RoleNode<StorageServer, ServerConfig> {
   bool is_serving() const { return is_running() && service->is_serving(); }
 
   SimDevice device;
+  /// Optional. The next process opens this device instead, as if the device names had changed.
+  SimDevice* foreign_device = nullptr;
 
  private:
   void start_role(SimProcess& process, Network& network, MetadataStore& metadata) override;

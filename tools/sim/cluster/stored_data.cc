@@ -1,6 +1,7 @@
 #include "sim/cluster/stored_data.h"
 
 #include "placement/striping.h"
+#include "store/format.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -32,19 +33,63 @@ bool read_copy(SimCluster& cluster, SimDisk& disk, const ServerNode& server, uin
   return true;
 }
 
+std::optional<StoredSector> decode_stored_sector(const std::byte* sector, uint64_t device_offset) {
+  const std::optional<StampHeader> header = decode_stamp_header(sector);
+  if (!header) {
+    return std::nullopt;
+  }
+  return StoredSector{device_offset, header->sector * kSectorBytes, header->disk_key,
+                      static_cast<check::SectorValue>(header->value)};
+}
+
 }  // namespace
+
+std::optional<StoredSector> read_stored_sector(const SimDevice& device, uint64_t device_offset) {
+  return decode_stored_sector(device.read_now(device_offset, kSectorBytes).data(), device_offset);
+}
 
 std::vector<StoredSector> list_stored_sectors(const SimDevice& device) {
   std::vector<StoredSector> sectors;
   for (const uint64_t page_offset : device.list_page_offsets()) {
     const Buffer& page = device.get_durable_image().at(page_offset / kStorageAlignment);
     for (size_t offset = 0; offset < page.size(); offset += kSectorBytes) {
-      if (const auto header = decode_stamp_header(page.data() + offset)) {
-        sectors.push_back({page_offset + offset, header->sector * kSectorBytes});
+      if (const auto sector = decode_stored_sector(page.data() + offset, page_offset + offset)) {
+        sectors.push_back(*sector);
       }
     }
   }
   return sectors;
+}
+
+std::vector<ByteRange> list_log_tail(const SimDevice& device) {
+  using namespace store;
+  const Result<Superblock> superblock = decode_superblock(device.read_now(0, kPageBytes).span());
+  if (!superblock) {
+    return {{0, device.get_size()}};
+  }
+  CommitHeader last;
+  for (const auto& [page_index, page] : device.get_durable_image()) {
+    const auto header = decode_commit_header(page.span(), page_index * kPageBytes, *superblock);
+    if (header && header->position.sequence > last.position.sequence) {
+      last = *header;
+    }
+  }
+  const ByteRange commit{last.position.offset,
+                         get_commit_bytes(last.data_bytes, last.record_bytes)};
+  std::vector<ByteRange> ranges{commit, {last.next_offset, kPageBytes}};
+  const auto add_blocks = [&](const RecordHeader& header, ByteSpan payload) {
+    for (size_t offset = 0; header.type == RecordType::kEntries && offset < payload.size();
+         offset += sizeof(Entry)) {
+      if (const auto entry = load_value<Entry>(payload, offset); entry.has_data()) {
+        ranges.push_back(entry.get_block());
+      }
+    }
+  };
+  if (const auto records =
+          extract_records(last, device.read_now(commit.offset, commit.length).span())) {
+    FLOWDISK_CHECK(visit_records(records->span(), superblock->geometry, add_blocks).has_value());
+  }
+  return ranges;
 }
 
 void corrupt_sector(SimDevice& device, const StoredSector& sector) {

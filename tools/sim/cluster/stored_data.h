@@ -1,6 +1,7 @@
 // Access to what the servers have stored, past the protocol.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "sim/cluster/cluster.h"
@@ -11,10 +12,18 @@ namespace flowdisk::sim {
 struct StoredSector {
   uint64_t device_offset = 0;
   uint64_t disk_offset = 0;
+  /// See `StampHeader`.
+  uint64_t disk_key = 0;
+  check::SectorValue value = check::kZeroValue;
 };
 
+/// Returns the client sector at `device_offset`, if one is there.
+std::optional<StoredSector> read_stored_sector(const SimDevice& device, uint64_t device_offset);
 /// Returns the durable client sectors by ascending device offset.
 std::vector<StoredSector> list_stored_sectors(const SimDevice& device);
+/// Returns the device ranges of the log's last header and, unless that is a seal, of its commit's
+/// records and blocks. Recovery cannot tell damage there from a torn write.
+std::vector<ByteRange> list_log_tail(const SimDevice& device);
 /// Flips one bit. `list_stored_sectors` omits the sector afterwards.
 void corrupt_sector(SimDevice& device, const StoredSector& sector);
 

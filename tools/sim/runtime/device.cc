@@ -19,8 +19,6 @@ Buffer copy_page(const Buffer& page) {
   return Buffer::copy_from({get_page_bytes(page), kPageBytes});
 }
 
-Result<> make_io_error() { return make_error(ErrorCode::kIo, "simulated I/O error"); }
-
 }  // namespace
 
 class SimDevice::Handle final : public Storage {
@@ -106,7 +104,7 @@ class SimDevice::Handle final : public Storage {
     if (operation.kind == Kind::kRead) {
       if (device_.should_fail_read(operation.offset, operation.bytes.size())) {
         ++device_.counters_.failed_read_count;
-        return make_io_error();
+        return make_error(ErrorCode::kIo, "{}", kReadErrorMessage);
       }
       device_.copy_range(operation.offset, operation.bytes);
     } else if (operation.kind == Kind::kSync) {
@@ -115,7 +113,7 @@ class SimDevice::Handle final : public Storage {
       device_.apply_write(operation.offset, operation.bytes,
                           operation.kind == Kind::kDurableWrite && !fails);
     }
-    return fails ? make_io_error() : Result<>{};
+    return fails ? make_error(ErrorCode::kIo, "{}", kSyncErrorMessage) : Result<>{};
   }
 
   void abandon_operations() {

@@ -35,6 +35,9 @@ struct DeviceCounters {
 
 class SimDevice {
  public:
+  static constexpr const char* kReadErrorMessage = "simulated read error";
+  static constexpr const char* kSyncErrorMessage = "simulated sync error";
+
   SimDevice(Simulation& simulation, uint64_t size, DeviceOptions options = {})
       : simulation_(simulation), size_(size), options_(options) {}
 
@@ -49,6 +52,7 @@ class SimDevice {
   void fail_next_sync(bool fails = true) { fails_next_sync_ = fails; }
   /// While set, no operation completes.
   void set_stuck(bool is_stuck);
+  bool is_stuck() const { return is_stuck_; }
   /// Caps the written bytes per second, as a cloud volume does after a burst. 0 removes the cap.
   void throttle_writes(double bytes_per_second, Duration burst_time = {}) {
     write_rate_ = bytes_per_second;

@@ -1,6 +1,8 @@
 // The device faults of a `FaultInjector`.
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "sim/seeds/fault_injector.h"
 
 namespace flowdisk::sim {
@@ -35,45 +37,61 @@ bool FaultInjector::slow_device() {
 bool FaultInjector::fail_sync() {
   ServerNode& server = choose_server();
   server.device.fail_next_sync();
+  excuses_.allow_exits(server, {SimDevice::kSyncErrorMessage}, 1);
   return schedule_undo(server.get_name() + " fails its next sync", [&server] {
     server.device.fail_next_sync(false);
     server.start();
   });
 }
 
-bool FaultInjector::flip_bit() {
-  ServerNode* server = choose_redundant_server();
-  if (server == nullptr || !server->is_serving()) {
+bool FaultInjector::swap_devices() {
+  // A store belongs to its server once that has joined, which a member of a group has.
+  const pb::Group& group = cluster_.get_map().groups(
+      static_cast<int>(random_.generate_below(cluster_.get_map().groups_size())));
+  const pb::Group& other_group = cluster_.get_map().groups(0);
+  if (!cluster_.is_fully_replicated() ||
+      group.members(0).server() == other_group.members(1).server()) {
     return false;
   }
-  const std::vector<StoredSector> sectors = list_stored_sectors(server->device);
-  if (sectors.empty()) {
-    return false;
+  const std::array servers{&cluster_.get_server(group.members(0).server()),
+                           &cluster_.get_server(other_group.members(1).server())};
+  const auto count_writes = [servers] {
+    return servers[0]->device.get_counters().write_count +
+           servers[1]->device.get_counters().write_count;
+  };
+  for (ServerNode* server : servers) {
+    server->crash(choose_crash_kind());
   }
-  // The end of the log holds most of the live data.
-  const StoredSector sector =
-      sectors[sectors.size() - 1 - random_.generate_below(std::min<size_t>(sectors.size(), 500))];
-  const uint64_t position = server->get_role().get_store()->get_durable_position();
-  corrupted_server_ = server;
-  // Damage to the last commit looks like a torn write. That is a rollback, like an old image.
-  process_.schedule_after(300ms, [this, server, sector, position] {
-    if (server->is_serving() && cluster_.is_fully_replicated() &&
-        server->get_role().get_store()->get_durable_position() > position + 1) {
-      spdlog::info("{} has a flipped bit in its copy of byte {}", server->get_name(),
-                   sector.disk_offset);
-      corrupt_sector(server->device, sector);
-      corrupted_sectors_.push_back(sector);
-      ++counters_[Counter::kBitRot];
-    }
-  });
-  return false;
-}
-
-bool FaultInjector::is_near_corruption(const check::Request& request) const {
-  return std::ranges::any_of(corrupted_sectors_, [&](const StoredSector& sector) {
-    return sector.disk_offset + kUnitBytes > request.offset &&
-           sector.disk_offset < request.offset + request.length + kUnitBytes;
-  });
+  std::array<Task, 2> end_allowances;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    ServerNode& server = *servers[index];
+    ServerNode& owner = *servers[1 - index];
+    // The owner's device may also be failing its reads or its next sync.
+    end_allowances[index] = excuses_.allow_exits(
+        server, {fmt::format("holds the store of server '{}'", owner.get_name()),
+                 SimDevice::kReadErrorMessage, SimDevice::kSyncErrorMessage, kNoSuperblockMessage});
+    server.foreign_device = &owner.device;
+    server.start();
+  }
+  return schedule_undo(
+      fmt::format("{} and {} have each other's device", servers[0]->get_name(),
+                  servers[1]->get_name()),
+      [this, servers, count_writes, write_count = count_writes(),
+       end_allowances = std::move(end_allowances)]() mutable {
+        for (Task& end_allowance : end_allowances) {
+          end_allowance();
+        }
+        if (count_writes() != write_count) {
+          violations_.emplace_back("a server wrote to the store of another server");
+        }
+        for (ServerNode* server : servers) {
+          server->crash();
+          server->foreign_device = nullptr;
+        }
+        for (ServerNode* server : servers) {
+          server->start();
+        }
+      });
 }
 
 bool FaultInjector::replace_device(ServerNode& server, const DeviceImage& image) {
@@ -87,6 +105,7 @@ bool FaultInjector::replace_device(ServerNode& server, const DeviceImage& image)
   removed_devices_.push_back(
       {id, cluster_.get_map().servers(id).incarnation(), server.device.get_durable_image()});
   server.device.restore_image(image);
+  has_replaced_device_ = true;
   return true;
 }
 
@@ -99,12 +118,14 @@ bool FaultInjector::restore_old_image() {
   if (imaged_server_ == nullptr) {
     imaged_server_ = &choose_server();
     old_image_ = imaged_server_->device.get_durable_image();
+    image_time_ = cluster_.get_simulation().get_elapsed();
     return false;
   }
   if (corrupted_server_ != nullptr || !cluster_.is_fully_replicated()) {
     return false;
   }
   undo_faults();
+  rollback_period_ = {image_time_, cluster_.get_simulation().get_elapsed()};
   is_verifying_image_ = replace_device(*std::exchange(imaged_server_, nullptr), old_image_);
   return is_verifying_image_;
 }
@@ -121,11 +142,13 @@ void FaultInjector::detect_unverified_image(const pb::ClusterMap& previous) {
         (has_just_joined || before->state() == pb::Member::UNVERIFIED) &&
         std::ranges::count_if(map.groups(index).members(), is_full_copy) == 1) {
       counters_[Counter::kUnverifiedImageRuns] = 1;
+      excuses_.add_rollback(index, rollback_period_.first, rollback_period_.second);
     }
   }
 }
 
 void FaultInjector::return_last_copies() {
+  restore_last_log();
   const pb::ClusterMap& map = cluster_.get_map();
   std::erase_if(removed_devices_, [&](const RemovedDevice& device) {
     const auto has_only_this_copy = [&](const pb::Group& group) {

@@ -46,6 +46,10 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kSlowDevice, &FaultInjector::slow_device, 1},
       {kFailedSync, &FaultInjector::fail_sync, 1},
       {kBitRot, &FaultInjector::flip_bit, 1},
+      {kCorruptPartialWrite, &FaultInjector::corrupt_partial_write, 1.5, true},
+      {kUnreadablePage, &FaultInjector::make_page_unreadable, 2},
+      {kFailedReads, &FaultInjector::fail_reads, 1},
+      {kSwappedDevices, &FaultInjector::swap_devices, 1, true},
       {kEmptyDevice, &FaultInjector::wipe_device, 2},
       {kOldDevice, &FaultInjector::restore_old_image, 3},
   };
@@ -178,10 +182,9 @@ bool FaultInjector::crash_host(HostNode& host) {
   return true;
 }
 
-bool FaultInjector::crash_after_partial_writes() {
+bool FaultInjector::crash_after_partial_writes_to(ServerNode& receiver) {
   Guest& guest = random_.choose_element(guests_);
   HostNode& host = guest.get_host();
-  ServerNode& receiver = choose_server();
   spdlog::info("only {} receives requests until {} crashes", receiver.get_name(), host.get_name());
   for (ServerNode* server : cluster_.get_servers()) {
     if (server != &receiver) {

@@ -8,6 +8,7 @@
 #include "sim/cluster/cluster.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/counters.h"
+#include "sim/seeds/fault_excuses.h"
 #include "sim/seeds/guest.h"
 
 namespace flowdisk::sim {
@@ -24,10 +25,14 @@ class FaultInjector {
   void handle_map_change(const pb::ClusterMap& previous);
   /// Ends every fault, starts every node and injects no more.
   void heal_faults();
-  /// Returns true if `request` may share a checksum with a sector that got a flipped bit.
-  bool is_near_corruption(const check::Request& request) const;
+  const FaultExcuses& get_excuses() const { return excuses_; }
+  /// Returns what the faults' own checks have found.
+  const std::vector<std::string>& get_violations() const { return violations_; }
+  bool has_damaged_sectors() const { return corrupted_server_ != nullptr; }
 
  private:
+  static constexpr const char* kNoSuperblockMessage = "no superblock is readable";
+
   struct FaultKind {
     Counter counter;
     /// Returns false unless the fault has started.
@@ -56,6 +61,17 @@ class FaultInjector {
   Node& choose_node() { return *random_.choose_element(cluster_.get_nodes()); }
   /// Returns a server whose stored data may be destroyed, because all of it has an intact copy.
   ServerNode* choose_redundant_server();
+  /// Returns false from the replacement of a device until its groups have been rebuilt.
+  bool has_two_stored_copies();
+  /// Returns a server whose sectors may be damaged, because another server stores them too.
+  ServerNode* choose_damaged_server();
+  /// Chooses among the last `candidate_count` sectors on the device of `server`, which may be null.
+  std::optional<StoredSector> choose_damaged_sector(const ServerNode* server,
+                                                    size_t candidate_count);
+  bool flip_bit_of(ServerNode* server, size_t candidate_count);
+  bool crash_after_partial_writes_to(ServerNode& receiver);
+  /// Runs `end_allowance` once no failed read can end the process of `server` any more.
+  void end_exit_allowance(ServerNode& server, Task end_allowance);
   bool replace_device(ServerNode& server, const DeviceImage& image);
   bool crash_node(Node& node);
   bool crash_host(HostNode& host);
@@ -69,7 +85,7 @@ class FaultInjector {
   bool pause_any_node() { return pause_node(choose_node()); }
   bool cut_pool_power();
   bool crash_any_host() { return crash_host(*random_.choose_element(cluster_.get_hosts())); }
-  bool crash_after_partial_writes();
+  bool crash_after_partial_writes() { return crash_after_partial_writes_to(choose_server()); }
   bool crash_coordinator_or_manager();
   bool reconnect_client();
   bool fail_state_file();
@@ -92,10 +108,16 @@ class FaultInjector {
   bool slow_device();
   bool fail_sync();
   bool flip_bit();
+  bool corrupt_partial_write();
+  bool make_page_unreadable();
+  bool fail_reads();
+  bool swap_devices();
   bool wipe_device();
   bool restore_old_image();
   /// If a wiped server's partner was evicted first, the pool waits for the original device.
   void return_last_copies();
+  /// The same for a server whose log is unreadable.
+  void restore_last_log();
   /// Counts the run if the old image has become a complete copy for lack of a partner. Two copies
   /// cannot survive that.
   void detect_unverified_image(const pb::ClusterMap& previous);
@@ -114,12 +136,18 @@ class FaultInjector {
   uint64_t next_undo_id_ = 0;
   bool is_healed_ = false;
 
-  std::vector<StoredSector> corrupted_sectors_;
-  /// The only server with flipped bits, which may be undetected until the run ends.
+  FaultExcuses excuses_{cluster_};
+  std::vector<std::string> violations_;
+  std::vector<uint64_t> unreadable_metadata_offsets_;
+  bool has_replaced_device_ = false;
+  /// The only server with damaged sectors, which may be undetected until the run ends.
   ServerNode* corrupted_server_ = nullptr;
   std::vector<RemovedDevice> removed_devices_;
   ServerNode* imaged_server_ = nullptr;
   DeviceImage old_image_;
+  Duration image_time_{};
+  /// Of the image that is being verified.
+  std::pair<Duration, Duration> rollback_period_;
   /// No fault starts until the server with an old image has verified its copies.
   bool is_verifying_image_ = false;
 };

@@ -148,17 +148,37 @@ class SeedRun {
            fmt::format("one fault stalled a disk for {:.1f} s", stall_seconds));
   }
 
+  bool are_all_servers_up() const {
+    return std::ranges::all_of(cluster_.get_map().servers(), &pb::ServerEntry::is_up);
+  }
+
   bool check_progress() {
-    const Time heal_time = cluster_.get_simulation().now();
+    const Duration heal_time = cluster_.get_simulation().get_elapsed();
     for (const Guest& guest : guests_) {
       guest.get_disk().stop_workloads();
     }
+    Duration rejoin_time = heal_time;
     const auto has_progressed = [&](const Guest& guest) {
-      return guest.is_moving() || guest.get_disk().get_client().is_idle();
+      if (guest.is_moving() || guest.get_disk().get_client().is_idle()) {
+        return true;
+      }
+      // The read of a destroyed sector waits for as long as any server is down.
+      const Duration start_time =
+          rejoin_time > heal_time &&
+                  injector_->get_excuses().has_destroyed_sector(guest.get_disk(), heal_time)
+              ? rejoin_time
+              : heal_time;
+      result_.recovery_time =
+          std::max(result_.recovery_time, cluster_.get_simulation().get_elapsed() - start_time);
+      return false;
     };
-    cluster_.wait_until([&] { return std::ranges::all_of(guests_, has_progressed); });
-    result_.recovery_time = cluster_.get_simulation().now() - heal_time;
-    return expect(result_.recovery_time <= kProgressTimeout,
+    const bool has_ended = cluster_.wait_until([&] {
+      if (!are_all_servers_up()) {
+        rejoin_time = cluster_.get_simulation().get_elapsed();
+      }
+      return std::ranges::count_if(guests_, has_progressed) == std::ssize(guests_);
+    });
+    return expect(has_ended && result_.recovery_time <= kProgressTimeout,
                   fmt::format("requests were still pending {:.1f} s after healing",
                               to_seconds(result_.recovery_time)));
   }
@@ -183,42 +203,37 @@ class SeedRun {
                 "a group did not return to two complete members")) {
       return;
     }
-    if (result_.counters[Counter::kBitRot] > 0) {
+    if (injector_->has_damaged_sectors()) {
       // The only intact copy may be on a server that has not rejoined yet.
-      cluster_.wait_until(
-          [this] {
-            return std::ranges::all_of(cluster_.get_map().servers(), &pb::ServerEntry::is_up);
-          },
-          kReplicationTimeout);
+      cluster_.wait_until([this] { return are_all_servers_up(); }, kReplicationTimeout);
       cluster_.run_for(kRepairTime);
     }
     for (const Guest& guest : guests_) {
       SimDisk& disk = guest.get_disk();
-      if (disk.read_range({0, disk.get_size()})) {
-        read_every_copy(cluster_, disk);
-      } else {
-        expect(has_corrupted_write_in_doubt(disk.get_record()), disk.get_name() + " is unreadable");
+      // `check_replies` judges each read that fails, so one excused sector must not hide another.
+      if (!disk.read_range({0, disk.get_size()})) {
+        for (uint64_t offset = 0; offset < disk.get_size() && disk.get_client().is_idle();
+             offset += kSectorBytes) {
+          disk.read_range({offset, kSectorBytes});
+        }
       }
+      expect(disk.get_client().is_idle(), "a read of the healed pool got no reply");
+      read_every_copy(cluster_, disk);
       disk.write_range({0, kUnitBytes});
       expect(disk.get_client().is_idle(), "a request to the healed pool got no reply");
     }
   }
 
   void check_safety() {
-    std::vector<std::string> violations = cluster_.list_safety_violations();
-    if (result_.counters[Counter::kUnverifiedImageRuns] == 0) {
-      std::ranges::move(violations, std::back_inserter(result_.violations));
-    } else if (!violations.empty()) {
+    const FaultExcuses& excuses = injector_->get_excuses();
+    if (excuses.has_rollback() && !cluster_.list_safety_violations().empty()) {
       ++result_.counters[Counter::kStaleImageRuns];
+      for (const Guest& guest : guests_) {
+        excuses.remove_rolled_back_observations(guest.get_disk());
+      }
     }
-  }
-
-  /// A write that reached one member leaves each version of its range with a single copy.
-  bool has_corrupted_write_in_doubt(const check::DiskRecord& record) const {
-    return std::ranges::any_of(record.requests, [this](const check::Request& request) {
-      return request.is_mutation() && request.issued != check::kNever &&
-             request.outcome != check::Outcome::kSuccess && injector_->is_near_corruption(request);
-    });
+    std::ranges::copy(cluster_.list_safety_violations(), std::back_inserter(result_.violations));
+    std::ranges::copy(injector_->get_violations(), std::back_inserter(result_.violations));
   }
 
   void check_replies(const check::DiskRecord& record) {
@@ -230,7 +245,7 @@ class SeedRun {
       if (request.error_number == ENOSPC && filler_ != nullptr) {
         ++result_.counters[Counter::kNoSpaceErrors];
       } else if (request.error_number == EIO && request.type == check::RequestType::kRead &&
-                 injector_->is_near_corruption(request) && has_corrupted_write_in_doubt(record)) {
+                 injector_->get_excuses().is_excused_read_error(record, request)) {
         ++result_.counters[Counter::kUnreadableErrors];
       } else {
         expect(false, fmt::format("{}: the request {}+{} failed with errno {} at {:.6f}",
@@ -246,12 +261,10 @@ class SeedRun {
                        record.info.name, limits.peak_ratio, limits.peak_time));
   }
 
-  /// Only an injected I/O error may end a process.
   void check_fatal_errors() {
     for (const auto& node : cluster_.get_nodes()) {
-      for (const Error& error : node->get_fatal_errors()) {
-        expect(error.code == ErrorCode::kIo,
-               fmt::format("{} ended: {}", node->get_name(), error.message));
+      for (const Error& error : injector_->get_excuses().list_unexpected_exits(*node)) {
+        expect(false, fmt::format("{} ended: {}", node->get_name(), error.message));
       }
     }
   }

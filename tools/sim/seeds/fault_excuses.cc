@@ -1,0 +1,168 @@
+#include "sim/seeds/fault_excuses.h"
+
+#include <algorithm>
+
+#include "placement/striping.h"
+#include "store/format.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using check::Outcome;
+using check::Request;
+
+bool has_sector(const Request& request, uint64_t offset) {
+  return request.type != check::RequestType::kFlush && request.issued != check::kNever &&
+         ByteRange{request.offset, request.length}.overlaps({offset, kSectorBytes});
+}
+
+/// Returns true if a request of the sector at `offset` succeeded after `earlier` and before `read`.
+/// The sector's contents then had two copies.
+bool has_success_between(const check::DiskRecord& record, uint64_t offset, const Request& earlier,
+                         const Request& read, bool needs_mutation) {
+  return std::ranges::any_of(record.requests, [&](const Request& request) {
+    return request.outcome == Outcome::kSuccess && has_sector(request, offset) &&
+           (request.is_mutation() || !needs_mutation) && request.completed <= read.issued &&
+           (request.issued > earlier.completed || request.owner > earlier.owner);
+  });
+}
+
+uint64_t compute_disk_key(const std::string& disk_name) {
+  std::array<uint8_t, kSectorBytes> sector;
+  check::SectorStamper(kStampRunId, disk_name).stamp_sectors(sector, 0, 0);
+  return decode_stamp_header(reinterpret_cast<const std::byte*>(sector.data())).value().disk_key;
+}
+
+}  // namespace
+
+void FaultExcuses::add_damage(const SimDevice& device, ByteRange device_range) {
+  for (uint64_t offset = device_range.offset; offset < device_range.end(); offset += kSectorBytes) {
+    if (const std::optional<StoredSector> sector = read_stored_sector(device, offset)) {
+      damages_.push_back({*sector, cluster_.get_simulation().get_elapsed()});
+      add_block_neighbors(device, *sector, 1);
+      add_block_neighbors(device, *sector, -1);
+    }
+  }
+}
+
+void FaultExcuses::add_block_neighbors(const SimDevice& device, StoredSector origin, int step) {
+  const PoolLayout& layout = cluster_.get_options().layout;
+  const uint64_t stripe_gap = uint64_t{layout.group_count - 1} * layout.stripe_bytes;
+  StoredSector expected = origin;
+  for (uint64_t count = 1; count < store::kMaxBlockSectors; ++count) {
+    // A block is contiguous in its group, which skips the disk's stripes of the other groups.
+    const uint64_t boundary = expected.disk_offset + (step > 0 ? kSectorBytes : 0);
+    expected.disk_offset +=
+        step * (kSectorBytes + (boundary % layout.stripe_bytes == 0 ? stripe_gap : 0));
+    expected.device_offset += step * kSectorBytes;
+    if (expected.device_offset >= device.get_size()) {
+      return;
+    }
+    const std::optional<StoredSector> found = read_stored_sector(device, expected.device_offset);
+    // An in-doubt repair rewrites zeros too.
+    const bool is_zero =
+        std::ranges::count(device.read_now(expected.device_offset, kSectorBytes).span(),
+                           std::byte{}) == kSectorBytes;
+    if (!is_zero && (!found || found->disk_key != expected.disk_key ||
+                     found->disk_offset != expected.disk_offset)) {
+      return;
+    }
+    expected.value = found ? found->value : check::kZeroValue;
+    damages_.push_back({expected, cluster_.get_simulation().get_elapsed()});
+  }
+}
+
+bool FaultExcuses::is_excused_read_error(const check::DiskRecord& record,
+                                         const Request& read) const {
+  const uint64_t disk_key = compute_disk_key(record.info.name);
+  return std::ranges::any_of(damages_, [&](const Damage& damage) {
+    const uint64_t offset = damage.sector.disk_offset;
+    if (damage.sector.disk_key != disk_key || !has_sector(read, offset) ||
+        damage.time > read.completed) {
+      return false;
+    }
+    const Request zeros{.completed = damage.time, .owner = read.owner};
+    const Request& damaged =
+        damage.sector.value == check::kZeroValue ? zeros : record.requests[damage.sector.value - 1];
+    return !has_success_between(record, offset, damaged, read, true) &&
+           std::ranges::any_of(record.requests, [&](const Request& other) {
+             return &other != &damaged && other.is_mutation() && has_sector(other, offset) &&
+                    other.outcome != Outcome::kSuccess && other.issued < read.completed &&
+                    !has_success_between(record, offset, other, read, false);
+           });
+  });
+}
+
+bool FaultExcuses::has_destroyed_sector(SimDisk& disk, Duration time) const {
+  return is_excused_read_error(
+      disk.get_record(),
+      {.issued = time, .length = static_cast<uint32_t>(disk.get_size()), .owner = UINT16_MAX});
+}
+
+void FaultExcuses::add_rollback(GroupId group, Duration image_time, Duration restore_time) {
+  rollbacks_.push_back({group, image_time, restore_time});
+}
+
+bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t offset) const {
+  const PoolLayout& layout = cluster_.get_options().layout;
+  const GroupId group = Striping(disk.get_id(), layout.group_count, layout.stripe_bytes)
+                            .locate_fragment({offset, kSectorBytes})
+                            .group;
+  const check::DiskRecord& record = disk.get_record();
+  return std::ranges::any_of(rollbacks_, [&](const Rollback& rollback) {
+    // A write without a reply may have been settled at any later time.
+    const auto is_missing = [&](const Request& request) {
+      return request.is_mutation() && has_sector(request, offset) &&
+             request.issued <= rollback.restore_time &&
+             (request.completed >= rollback.image_time || request.outcome != Outcome::kSuccess);
+    };
+    const Request restore{.completed = rollback.restore_time, .owner = UINT16_MAX};
+    return rollback.group == group && read.completed >= rollback.restore_time &&
+           std::ranges::any_of(record.requests, is_missing) &&
+           !has_success_between(record, offset, restore, read, true);
+  });
+}
+
+void FaultExcuses::remove_rolled_back_observations(SimDisk& disk) const {
+  check::DiskRecord& record = disk.get_history().record;
+  for (const check::Observation& observation : std::exchange(record.observations, {})) {
+    for (uint64_t index = 0; index < observation.sector_count; ++index) {
+      const uint64_t sector = observation.first_sector + index;
+      if (observation.value == check::kCorruptValue ||
+          !is_rolled_back(disk, record.requests[observation.request_index],
+                          sector * kSectorBytes)) {
+        record.observations.push_back({observation.request_index, observation.value, sector, 1});
+      }
+    }
+  }
+}
+
+Task FaultExcuses::allow_exits(const Node& node, std::vector<std::string> texts, size_t max_count) {
+  exit_allowances_.push_back({&node, std::move(texts), max_count, node.get_fatal_errors().size()});
+  return [this, &node, index = exit_allowances_.size() - 1] {
+    exit_allowances_[index].end_index = node.get_fatal_errors().size();
+  };
+}
+
+std::vector<Error> FaultExcuses::list_unexpected_exits(const Node& node) const {
+  std::vector<ExitAllowance> allowances = exit_allowances_;
+  std::vector<Error> unexpected_errors;
+  for (size_t index = 0; index < node.get_fatal_errors().size(); ++index) {
+    const Error& error = node.get_fatal_errors()[index];
+    const auto allowance = std::ranges::find_if(allowances, [&](const ExitAllowance& candidate) {
+      return candidate.node == &node && candidate.first_index <= index &&
+             index < candidate.end_index && candidate.max_count > 0 &&
+             std::ranges::any_of(candidate.texts, [&](const std::string& text) {
+               return error.message.contains(text);
+             });
+    });
+    if (allowance == allowances.end()) {
+      unexpected_errors.push_back(error);
+    } else {
+      --allowance->max_count;
+    }
+  }
+  return unexpected_errors;
+}
+
+}  // namespace flowdisk::sim

@@ -1,0 +1,67 @@
+// What the fault model (docs/protocol.md) allows after the injected faults, by disk, sector and
+// time.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/cluster/cluster.h"
+#include "sim/cluster/stored_data.h"
+
+namespace flowdisk::sim {
+
+class FaultExcuses {
+ public:
+  explicit FaultExcuses(SimCluster& cluster) : cluster_(cluster) {}
+
+  /// Call before the sectors in `device_range` become corrupt or unreadable.
+  void add_damage(const SimDevice& device, ByteRange device_range);
+  /// Returns true if both copies of a sector of `read` were destroyed: one by damage, and the other
+  /// by a different write that was neither acknowledged nor settled by a later request.
+  bool is_excused_read_error(const check::DiskRecord& record, const check::Request& read) const;
+  /// Returns true if a read of all of `disk` that began at `time` could have that excuse.
+  bool has_destroyed_sector(SimDisk& disk, Duration time) const;
+
+  /// A store that lacks what it received from `image_time` to `restore_time` has become the only
+  /// full copy of `group`.
+  void add_rollback(GroupId group, Duration image_time, Duration restore_time);
+  bool has_rollback() const { return !rollbacks_.empty(); }
+  /// Removes from the history the sectors that reads returned while a rollback left them stale.
+  void remove_rolled_back_observations(SimDisk& disk) const;
+
+  /// Allows `node` to end up to `max_count` processes with an error that contains one of `texts`.
+  /// Returns a task that ends the allowance.
+  Task allow_exits(const Node& node, std::vector<std::string> texts, size_t max_count = SIZE_MAX);
+  /// Returns the errors of `node` that no fault allows.
+  std::vector<Error> list_unexpected_exits(const Node& node) const;
+
+ private:
+  struct Damage {
+    StoredSector sector;
+    Duration time;
+  };
+  struct Rollback {
+    GroupId group;
+    Duration image_time;
+    Duration restore_time;
+  };
+  struct ExitAllowance {
+    const Node* node;
+    std::vector<std::string> texts;
+    size_t max_count;
+    /// The allowed part of the node's list of errors.
+    size_t first_index;
+    size_t end_index = SIZE_MAX;
+  };
+
+  /// Adds the sectors on one side of `origin` that may share its checksum. `step` is 1 or -1.
+  void add_block_neighbors(const SimDevice& device, StoredSector origin, int step);
+  bool is_rolled_back(SimDisk& disk, const check::Request& read, uint64_t offset) const;
+
+  SimCluster& cluster_;
+  std::vector<Damage> damages_;
+  std::vector<Rollback> rollbacks_;
+  std::vector<ExitAllowance> exit_allowances_;
+};
+
+}  // namespace flowdisk::sim

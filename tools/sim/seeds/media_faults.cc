@@ -1,0 +1,172 @@
+// The faults of a `FaultInjector` that damage single sectors, or fail reads.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "sim/seeds/fault_injector.h"
+#include "store/format.h"
+
+namespace flowdisk::sim {
+namespace {
+
+/// The end of the log holds most of the live data.
+constexpr size_t kRecentSectorCount = 500;
+constexpr size_t kLatestSectorCount = 24;
+
+ByteRange get_page(uint64_t device_offset) { return store::expand_to_pages({device_offset, 1}); }
+
+/// Damage to the log's tail is a rollback, like an old image. An unsynced write would replace it.
+bool can_damage(const SimDevice& device, ByteRange page) {
+  const Buffer& durable_page = device.get_durable_image().at(page.offset / kStorageAlignment);
+  return std::ranges::equal(durable_page.span(),
+                            device.read_now(page.offset, page.length).span()) &&
+         std::ranges::none_of(list_log_tail(device),
+                              [&](ByteRange tail) { return tail.overlaps(page); });
+}
+
+}  // namespace
+
+bool FaultInjector::has_two_stored_copies() {
+  has_replaced_device_ = has_replaced_device_ && !cluster_.is_fully_replicated();
+  return !has_replaced_device_;
+}
+
+ServerNode* FaultInjector::choose_damaged_server() {
+  if (!has_two_stored_copies()) {
+    return nullptr;
+  }
+  return corrupted_server_ != nullptr ? corrupted_server_ : &choose_server();
+}
+
+std::optional<StoredSector> FaultInjector::choose_damaged_sector(const ServerNode* server,
+                                                                 size_t candidate_count) {
+  const std::vector<StoredSector> sectors =
+      server != nullptr ? list_stored_sectors(server->device) : std::vector<StoredSector>();
+  if (sectors.empty()) {
+    return std::nullopt;
+  }
+  const StoredSector sector =
+      sectors[sectors.size() - 1 -
+              random_.generate_below(std::min(sectors.size(), candidate_count))];
+  return can_damage(server->device, get_page(sector.device_offset)) ? std::optional(sector)
+                                                                    : std::nullopt;
+}
+
+bool FaultInjector::flip_bit() { return flip_bit_of(choose_damaged_server(), kRecentSectorCount); }
+
+bool FaultInjector::flip_bit_of(ServerNode* server, size_t candidate_count) {
+  const std::optional<StoredSector> sector = choose_damaged_sector(server, candidate_count);
+  if (!sector) {
+    return false;
+  }
+  spdlog::info("{} has a flipped bit in byte {} of write {}", server->get_name(),
+               sector->disk_offset, sector->value - 1);
+  corrupted_server_ = server;
+  excuses_.add_damage(server->device, {sector->device_offset, kSectorBytes});
+  corrupt_sector(server->device, *sector);
+  return true;
+}
+
+bool FaultInjector::corrupt_partial_write() {
+  ServerNode* server = choose_damaged_server();
+  if (server == nullptr) {
+    return false;
+  }
+  crash_after_partial_writes_to(*server);
+  // By then, an idle server has sealed its log.
+  process_.schedule_after(200ms, [this, server] {
+    if (!is_healed_ && has_two_stored_copies() &&
+        (corrupted_server_ == nullptr || corrupted_server_ == server) &&
+        flip_bit_of(server, kLatestSectorCount)) {
+      ++counters_[Counter::kCorruptPartialWrite];
+      if (random_.generate_bool(0.2)) {
+        cut_pool_power();
+      } else {
+        crash_server();
+      }
+    }
+  });
+  return false;
+}
+
+bool FaultInjector::make_page_unreadable() {
+  ServerNode* server = choose_damaged_server();
+  const std::optional<StoredSector> sector = choose_damaged_sector(server, kRecentSectorCount);
+  if (!sector) {
+    return false;
+  }
+  SimDevice& device = server->device;
+  ByteRange page = get_page(sector->device_offset);
+  if (random_.generate_bool(0.1)) {
+    page.offset = kStorageAlignment * random_.generate_below(store::kSuperblockCount);
+  } else if (random_.generate_bool(0.25)) {
+    const std::vector<uint64_t> offsets = device.list_page_offsets();
+    page.offset = random_.choose_element(offsets);
+  }
+  const bool is_last_superblock = page.offset < store::kSuperblockCount * kStorageAlignment &&
+                                  device.is_unreadable(page.offset ^ kStorageAlignment);
+  const bool is_transient = random_.generate_bool(0.4);
+  if (is_last_superblock || device.is_unreadable(page.offset) || !can_damage(device, page)) {
+    return false;
+  }
+  corrupted_server_ = server;
+  excuses_.add_damage(device, page);
+  if (!read_stored_sector(device, page.offset)) {
+    unreadable_metadata_offsets_.push_back(page.offset);
+  }
+  device.set_unreadable(page.offset);
+  const std::string description =
+      fmt::format("{} cannot read its page at {}", server->get_name(), page.offset);
+  if (is_transient) {
+    return schedule_undo(description,
+                         [&device, page] { device.set_unreadable(page.offset, false); });
+  }
+  spdlog::info("{}", description);
+  return true;
+}
+
+bool FaultInjector::fail_reads() {
+  ServerNode& server = choose_server();
+  const double probability = random_.generate_bool(0.3) ? 1 : 0.1;
+  server.device.set_read_failure_probability(probability);
+  // A device that returns none of its reference pages has failed.
+  Task end_allowance =
+      excuses_.allow_exits(server, {SimDevice::kReadErrorMessage, kNoSuperblockMessage});
+  return schedule_undo(
+      fmt::format("{} fails reads with probability {}", server.get_name(), probability),
+      [this, &server, end_allowance = std::move(end_allowance)]() mutable {
+        server.device.set_read_failure_probability(0);
+        server.start();
+        end_exit_allowance(server, std::move(end_allowance));
+      });
+}
+
+void FaultInjector::end_exit_allowance(ServerNode& server, Task end_allowance) {
+  // The process may still have to report an earlier failure, once its pending reads have ended.
+  const bool is_delayed = server.is_paused() || server.device.is_stuck();
+  process_.schedule_after(
+      200ms, [this, &server, is_delayed, error_count = server.get_fatal_errors().size(),
+              end_allowance = std::move(end_allowance)]() mutable {
+        if (server.get_fatal_errors().size() > error_count) {
+          server.start();
+        }
+        if (is_delayed || server.is_paused() || server.device.is_stuck()) {
+          end_exit_allowance(server, std::move(end_allowance));
+        } else {
+          end_allowance();
+        }
+      });
+}
+
+void FaultInjector::restore_last_log() {
+  if (corrupted_server_ == nullptr || corrupted_server_->is_serving() ||
+      summarize_groups(cluster_.get_map()).unavailable_count == 0) {
+    return;
+  }
+  for (const uint64_t offset : std::exchange(unreadable_metadata_offsets_, {})) {
+    spdlog::info("{} can read its page at {} again", corrupted_server_->get_name(), offset);
+    corrupted_server_->device.set_unreadable(offset, false);
+  }
+}
+
+}  // namespace flowdisk::sim

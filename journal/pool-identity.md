@@ -55,7 +55,14 @@ The release sends no id, and 0 matches every pool. A pool is therefore protected
 | --- | --- |
 | Never detach | A disk that was detached after the backup returns as a fenced export, and cannot be deleted until someone detaches it. |
 | Detach at the first inventory only | Still wrong if the state file was lost before the restore. |
-| The same, unless the host says that it started without a file | Chosen. The flag is stored, because the host may restart again before it meets a manager. |
+| The same, unless the host says that it started without a file (commit 1998b8d) | Passed the directed tests and 300 seeds, then failed 8 of 3,000. A host that cannot write its state file keeps serving; after a restart it has an intact but old file, and no way to know. |
+| Detach only if a server knows a revocation or a higher fence | Misses a detachment in the last second before the loss, as an existing test showed: servers poll the revocations. |
+| The same, or if the host remembers the release | Chosen. Nothing new is stored, and the servers' part works with agents of the release. |
+
+The third option was the wrong guess: it tried to classify the absence. The last one looks for a positive fact. If
+the host and all servers have restarted and forgotten it, the disk
+is attached again where the backup had it, which harms nothing. A standby export has no revocation, so its absence from
+the first inventory still ends the migration.
 
 ## Orphans
 
@@ -67,7 +74,7 @@ Adopting orphans automatically as `recovered-ID` disks would have needed no new 
 would be a guess, an orchestrator may delete disks that it does not know, and the disk of a host that is merely
 disconnected looks like an orphan. For the last reason, `orphan recover` and `orphan delete` wait for every host.
 
-The same exchange lists the catalog's disks that a server has dropped. Before, a disk that was deleted after the
+The same exchange carries those revocations, deletions included. Before, a disk that was deleted after the
 backup came back, and its id was usable on the servers that had restarted and refused on the others.
 
 ## Not done

@@ -22,6 +22,8 @@ class DiskTable {
   void report_statuses();
   void apply_update(const pb::AttachmentUpdate& update);
   const DiskMap& get_disks() const { return disks_; }
+  /// The latest first.
+  const std::deque<pb::AttachmentStatus>& get_releases() const { return releases_; }
 
  private:
   using StatusMap = absl::btree_map<DiskId, pb::AttachmentStatus>;

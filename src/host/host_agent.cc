@@ -65,9 +65,9 @@ class Agent final : public HostAgent {
                         name_);
     }
     finish_restore();
-    is_incomplete_ = state->host_name().empty() || state->is_incomplete();
     // A host without attachments has nothing to lose in another pool.
     stored_pool_id_ = state->disks().empty() ? 0 : state->pool_id();
+    pool_->set_pool_id(get_pool_id());
     for (const pb::StoredDisk& disk : state->disks()) {
       disks_.add_disk(disk);
     }
@@ -97,7 +97,6 @@ class Agent final : public HostAgent {
     pb::HostState state;
     state.set_host_name(name_);
     state.set_pool_id(get_pool_id());
-    state.set_is_incomplete(is_incomplete_);
     for (const auto& [id, disk] : disks_.get_disks()) {
       *state.add_disks() = disk->get_stored_state();
     }
@@ -106,6 +105,7 @@ class Agent final : public HostAgent {
   }
 
   void handle_manager_connected() {
+    pool_->set_pool_id(get_pool_id());
     reporter_.handle_manager_connected();
     events_.send_events();
   }
@@ -117,9 +117,6 @@ class Agent final : public HostAgent {
         finish_restore();
       }
       disks_.apply_update(message.attachment_update());
-      if (message.attachment_update().is_complete() && std::exchange(is_incomplete_, false)) {
-        store_.save_state();
-      }
       sharing_.handle_attachments_changed();
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());
@@ -133,9 +130,13 @@ class Agent final : public HostAgent {
   void send_inventory() {
     pb::ControlMessage message;
     pb::Inventory& inventory = *message.mutable_inventory();
-    inventory.set_is_incomplete(is_incomplete_);
     for (const auto& [id, disk] : disks_.get_disks()) {
       *inventory.add_attachments() = disk->get_attachment();
+    }
+    for (const pb::AttachmentStatus& status : disks_.get_releases()) {
+      pb::Revocation& release = *inventory.add_releases();
+      release.set_disk(status.disk());
+      release.set_minimum_attach_epoch(status.attach_epoch() + 1);
     }
     manager_->send(message);
   }
@@ -164,8 +165,6 @@ class Agent final : public HostAgent {
   DemandReporter reporter_{context_, disks_, events_};
   ReservationSharing sharing_{context_, disks_};
   bool is_state_unreadable_ = false;
-  /// See `pb::HostState`.
-  bool is_incomplete_ = true;
   uint64_t stored_pool_id_ = 0;
   Timer restore_timer_;
 };

@@ -79,12 +79,7 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
     disk.set_revision(make_revision(leader.epoch(), 0));
     disk.set_attach_epoch_floor(
         raise_epoch(std::max(disk.attach_epoch(), disk.attach_epoch_floor()), now));
-    disk.clear_unreconciled_hosts();
-    for (const std::string& host : {disk.host(), disk.standby_host()}) {
-      if (!host.empty()) {
-        disk.add_unreconciled_hosts(host);
-      }
-    }
+    disk.set_restored_standby_host(disk.standby_host());
     entry->second = disk.SerializeAsString();
   }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "protocol/catalog.pb.h"
 #include "protocol/cluster_map.pb.h"
 #include "runtime/metadata_store.h"
 
@@ -24,5 +25,10 @@ inline constexpr std::string_view kMetadataPrefixEnd = "/flowdisk0";
 Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> backup,
                                                    const std::vector<pb::ClusterMap>& server_maps,
                                                    WallTime now);
+
+/// Returns true if the disk was restored, and no owner has been assigned since.
+inline bool has_restored_owner(const pb::DiskRecord& disk) {
+  return disk.attach_epoch() < disk.attach_epoch_floor();
+}
 
 }  // namespace flowdisk

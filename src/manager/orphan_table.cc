@@ -1,5 +1,9 @@
 #include "manager/orphan_table.h"
 
+#include <limits>
+
+#include "manager/metadata_restore.h"
+
 namespace flowdisk {
 namespace {
 
@@ -40,6 +44,10 @@ void OrphanTable::send_request() {
   request.set_id(scans_.at(server).request_id);
   for (const auto& [name, disk] : catalog_.get_disks()) {
     request.add_known_disks(disk.id());
+    // A detached disk is known to have a revocation of its last attach epoch.
+    request.add_attach_epochs(has_restored_owner(disk)
+                                  ? disk.attach_epoch() + (disk.host().empty() ? 1 : 0)
+                                  : std::numeric_limits<uint32_t>::max());
   }
   peers_.send_to_peer(Role::kServer, server, message);
   if (!unasked_servers_.empty()) {

@@ -4,15 +4,11 @@
 
 #include "manager/api_input.h"
 #include "manager/catalog_keys.h"
+#include "manager/metadata_restore.h"
 #include "protocol/attachment_token.h"
 
 namespace flowdisk {
 namespace {
-
-/// Returns true if the disk was restored, and no owner has been assigned since.
-bool has_restored_owner(const pb::DiskRecord& disk) {
-  return disk.attach_epoch() < disk.attach_epoch_floor();
-}
 
 /// Returns true if `attachment` on `host` shows a change after the backup.
 bool is_newer(const pb::Attachment& attachment, const std::string& host,
@@ -23,24 +19,24 @@ bool is_newer(const pb::Attachment& attachment, const std::string& host,
            attachment.size_bytes() > disk.size_bytes()));
 }
 
-/// Applies the first inventory of `host` to a record that has that host from the backup.
-void confirm_host(pb::DiskRecord disk, const std::string& host, bool is_confirmed,
-                  CatalogChange& change) {
-  auto& hosts = *disk.mutable_unreconciled_hosts();
-  hosts.erase(std::ranges::find(hosts, host));
-  if (is_confirmed) {
-    change.put_disk(std::move(disk));
-    return;
-  }
-  spdlog::info("disk {} was detached from host {} after the backup", disk.name(), host);
-  disk.clear_standby_host();
-  if (host != disk.host()) {
-    change.put_disk(std::move(disk));
-    return;
-  }
+void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogChange& change) {
+  spdlog::info("attach epoch {} of disk {} ended after the backup", disk.attach_epoch(),
+               disk.name());
   disk.clear_host();
-  disk.clear_unreconciled_hosts();
-  change.put_disk_and_revoke(disk, disk.attach_epoch() + 1);
+  disk.clear_standby_host();
+  // A host that holds a later attachment still recovers it.
+  disk.set_attach_epoch(minimum_attach_epoch - 1);
+  change.put_disk_and_revoke(disk, minimum_attach_epoch);
+}
+
+void repeat_revocation(const pb::DiskRecord& disk, const pb::Revocation& revocation,
+                       CatalogChange& change) {
+  if (revocation.is_deleted()) {
+    spdlog::info("disk {} was deleted after the backup", disk.name());
+    change.delete_disk(disk);
+  } else if (revocation.minimum_attach_epoch() > disk.attach_epoch()) {
+    end_attachment(disk, revocation.minimum_attach_epoch(), change);
+  }
 }
 
 }  // namespace
@@ -71,29 +67,30 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
   if (awaited_hosts_.erase(host) == 0) {
     return;
   }
-  if (inventory.is_incomplete()) {
-    // The host may have written to a disk since the scans, and forgotten it.
-    orphans_.schedule_all_scans();
-  }
   writer_.submit(
       [this, host, inventory](CatalogChange& change) -> Result<> {
         plan_reconciliation(host, inventory, change);
         return {};
       },
-      [this, host](const Result<>&) { feed_.handle_host_connected(host); });
+      [this, host](const Result<>&) {
+        feed_.handle_host_connected(host);
+        // The host may have written to an orphan since the scans, and then lost its state file.
+        if (!orphans_.collect_orphans().empty()) {
+          orphans_.schedule_all_scans();
+        }
+      });
 }
 
 void RestoreReconciler::handle_orphan_report(const pb::OrphanReport& report) {
-  if (report.deleted_disks().empty()) {
+  if (report.revocations().empty()) {
     return;
   }
   writer_.submit(
-      [this, ids = report.deleted_disks()](CatalogChange& change) -> Result<> {
-        for (const DiskId id : ids) {
-          if (const pb::DiskRecord* disk = catalog_.find_disk(id);
+      [this, revocations = report.revocations()](CatalogChange& change) -> Result<> {
+        for (const pb::Revocation& revocation : revocations) {
+          if (const pb::DiskRecord* disk = catalog_.find_disk(revocation.disk());
               disk != nullptr && has_restored_owner(*disk)) {
-            spdlog::info("disk {} was deleted after the backup", disk->name());
-            change.delete_disk(*disk);
+            repeat_revocation(*disk, revocation, change);
           }
         }
         return {};
@@ -139,18 +136,30 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
     if (disk && is_newer(attachment, host, *disk) && written_names.insert(disk->name()).second) {
       disk->set_host(host);
       disk->clear_standby_host();
-      disk->clear_unreconciled_hosts();
       disk->set_attach_epoch(attachment.attach_epoch());
       disk->set_size_bytes(std::clamp(attachment.size_bytes(), disk->size_bytes(), kMaxDiskBytes));
       change.put_disk_and_revoke(*disk, disk->attach_epoch());
     }
   }
+  // The servers miss a revocation that etcd held for less than their poll interval.
+  for (const pb::Revocation& release : inventory.releases()) {
+    const pb::DiskRecord* disk = catalog_.find_disk(release.disk());
+    if (disk != nullptr && has_restored_owner(*disk) && disk->host() == host &&
+        release.minimum_attach_epoch() > disk->attach_epoch() &&
+        listed_ids.insert(disk->id()).second) {
+      // A host is trusted only with its own attachment.
+      end_attachment(*disk, disk->attach_epoch() + 1, change);
+    }
+  }
   for (const DiskId id : catalog_.get_host_disks(host)) {
-    const pb::DiskRecord& disk = *catalog_.find_disk(id);
-    if (has_restored_owner(disk) && std::ranges::count(disk.unreconciled_hosts(), host) > 0 &&
-        !written_names.contains(disk.name())) {
-      const bool is_listed = (disk.host() == host ? owned_ids : listed_ids).contains(id);
-      confirm_host(disk, host, is_listed || inventory.is_incomplete(), change);
+    pb::DiskRecord disk = *catalog_.find_disk(id);
+    if (has_restored_owner(disk) && disk.standby_host() == host &&
+        disk.restored_standby_host() == host && !written_names.contains(disk.name())) {
+      disk.clear_restored_standby_host();
+      if (!listed_ids.contains(id)) {
+        disk.clear_standby_host();
+      }
+      change.put_disk(std::move(disk));
     }
   }
 }

@@ -3,8 +3,9 @@
 // A token proves that a manager attached the disk to the host under that epoch. No new token is
 // issued, so a host with an outdated attachment cannot fence the disk's real owner.
 //
-// The absence of a disk proves less. It ends only an attachment that comes from the backup, only in
-// the host's first inventory, and only if the host has not lost its state file.
+// A host that lacks a disk may have lost its state file, or failed to write it. An owner is
+// therefore removed only if it remembers the release, or a server knows a revocation or a later
+// owner.
 #pragma once
 
 #include "manager/attachment_feed.h"
@@ -23,7 +24,7 @@ class RestoreReconciler {
   /// Starts the host's feed, after reconciling its inventory if the metadata was restored.
   void handle_host_connected(const std::string& host);
   void handle_inventory(const std::string& host, const pb::Inventory& inventory);
-  /// Repeats the deletions that a server has seen after the backup.
+  /// Repeats the revocations that a server has seen after the backup.
   void handle_orphan_report(const pb::OrphanReport& report);
 
   uint32_t get_restore_epoch() const { return restore_epoch_; }

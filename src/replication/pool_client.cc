@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "placement/map_delta.h"
+#include "protocol/pool_id.h"
 #include "replication/forwarder_choice.h"
 #include "replication/replicated_session.h"
 
@@ -26,6 +27,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     }
   }
 
+  void set_pool_id(uint64_t pool_id) override { pool_id_ = pool_id; }
   const pb::ClusterMap* get_map() const override { return pool_.map ? &*pool_.map : nullptr; }
   const ServerState& get_server_state(ServerId server) const override {
     return pool_.links[server]->get_state();
@@ -79,7 +81,8 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   }
 
   Result<> handle_map_reply(const pb::MapReply& reply) override {
-    if (reply.map().epoch() <= get_epoch()) {
+    if (reply.map().epoch() <= get_epoch() ||
+        are_different_pools(reply.map().pool_id(), pool_id_)) {
       return {};
     }
     Result<pb::ClusterMap> map = decode_map_reply(reply, get_map());
@@ -173,6 +176,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
 
   Network& network_;
   const PoolClientConfig config_;
+  uint64_t pool_id_ = 0;
   PoolView pool_;
   /// The map epoch of each server's latest reply.
   std::vector<Epoch> server_epochs_;

@@ -162,6 +162,8 @@ class PoolClient {
  public:
   virtual ~PoolClient() = default;
 
+  /// Makes the client ignore the maps of every other pool. 0 selects the pool of the first map.
+  virtual void set_pool_id(uint64_t pool_id) = 0;
   /// Returns null until a server has sent the map. Valid until control returns to the event loop.
   virtual const pb::ClusterMap* get_map() const = 0;
   /// `server` is an index into the map.

@@ -69,6 +69,12 @@ bool AccessControl::is_deleted(DiskId disk) const {
   return minimum != minimum_attach_epochs_.end() && minimum->second == kDeletedEpoch;
 }
 
+uint32_t AccessControl::get_minimum_attach_epoch(DiskId disk) const {
+  const auto minimum = minimum_attach_epochs_.find(disk);
+  return std::max(store_.get_fence(disk).attach_epoch,
+                  minimum != minimum_attach_epochs_.end() ? minimum->second : 0);
+}
+
 void AccessControl::poll() {
   if (!secret_.empty()) {
     read_revocations();

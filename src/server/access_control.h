@@ -28,6 +28,8 @@ class AccessControl {
   /// Returns `kOk`, `kNotOpen` or `kFenced`.
   IoStatus check_session(DiskId disk, Session session, const std::string& host_name) const;
   bool is_deleted(DiskId disk) const;
+  /// Returns the lowest attach epoch that neither a revocation nor the fence refuses.
+  uint32_t get_minimum_attach_epoch(DiskId disk) const;
 
  private:
   struct Owner {

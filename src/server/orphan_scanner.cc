@@ -21,9 +21,15 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
                                                 request.known_disks().end());
   report_.Clear();
   report_.set_request_id(request.id());
-  for (const DiskId disk : request.known_disks()) {
-    if (context_.access.is_deleted(disk)) {
-      report_.add_deleted_disks(disk);
+  for (int index = 0; index < std::min(request.known_disks_size(), request.attach_epochs_size());
+       ++index) {
+    const DiskId disk = request.known_disks(index);
+    if (const uint32_t minimum = context_.access.get_minimum_attach_epoch(disk);
+        minimum > request.attach_epochs(index)) {
+      pb::Revocation& revocation = *report_.add_revocations();
+      revocation.set_disk(disk);
+      revocation.set_minimum_attach_epoch(minimum);
+      revocation.set_is_deleted(context_.access.is_deleted(disk));
     }
   }
   orphans_.clear();

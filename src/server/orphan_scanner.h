@@ -1,4 +1,5 @@
-// Finds the data in this server's store that belongs to no disk of the manager's catalog.
+// Finds the data in this server's store that belongs to no disk of the manager's catalog, and the
+// revocations that the catalog has lost.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -94,6 +94,35 @@ TEST_F(RestoredPool, KeepsAnAttachmentWhenTheHostLosesItsStateBeforeTheRestore) 
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
+TEST_F(RestoredPool, KeepsAnAttachmentThatTheHostsStateFileIsTooOldToHave) {
+  HostNode& host = cluster.get_host(0);
+  detach_disk(add_written_disk("earlier", {0, 64 * kKiB}));
+  const std::string old_state = host.state_file.contents;
+  SimDisk& disk = add_written_disk("vm", {0, 64 * kKiB});
+  backup = read_metadata(cluster);
+  erase_metadata(cluster);
+  host.crash();
+  host.state_file.contents = old_state;
+  restore_backup();
+  host.start();
+  EXPECT_TRUE(disk.read_range({0, 64 * kKiB}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_F(RestoredPool, GivesADiskToItsLatestOwnerWhateverTheOrderOfTheHosts) {
+  SimDisk& disk = add_written_disk("vm", {0, 64 * kKiB});
+  backup = read_metadata(cluster);
+  ASSERT_TRUE(cluster.attach_disk(disk, 1) && disk.write_range({0, 64 * kKiB}));
+  cluster.get_host(1).crash();
+  restore_backup();
+  EXPECT_EQ(call_api("GET", "/v1/disks/vm")["host"], Json());
+  cluster.get_host(1).start();
+  cluster.run_for(3s);
+  EXPECT_EQ(call_api("GET", "/v1/disks/vm")["host"], "host-1");
+  EXPECT_TRUE(disk.read_range({0, 64 * kKiB}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 TEST_F(RestoredPool, DoesNotResumeAMigrationThatEndedAfterTheBackup) {
   cluster.add_disk({.name = "vm"});
   call_api("POST", "/v1/disks/vm/attach", {{"host", "host-1"}, {"migrate", true}});

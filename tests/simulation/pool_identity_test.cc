@@ -43,8 +43,9 @@ void create_other_pool(SimCluster& cluster) {
 }
 
 void expect_healthy_pool(SimCluster& cluster) {
-  EXPECT_TRUE(cluster.wait_until(
-      [&] { return cluster.call_api("GET", "/v1/status").body["health"] == "ok"; }));
+  EXPECT_TRUE(cluster.wait_until([&] {
+    return cluster.call_api("GET", "/v1/status").body["health"] == "ok";
+  })) << cluster.call_api("GET", "/v1/status").body["problems"];
   for (const auto& node : cluster.get_nodes()) {
     EXPECT_THAT(node->get_fatal_errors(), IsEmpty()) << node->get_name();
   }
@@ -123,6 +124,42 @@ TEST(PoolIdentity, ServerThatStartedOnAnotherPoolsStoreAcceptsTheRestoredTokens)
   cluster.run_for(5s);
   erase_metadata(cluster);
   ASSERT_TRUE(restore_metadata(cluster, backup, server_map));
+  EXPECT_TRUE(disk.read_range({0, disk.get_size()}));
+  expect_healthy_pool(cluster);
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+/// For example after a start without the file system that holds the stores and etcd's data.
+TEST(PoolIdentity, HostKeepsItsAttachmentsWhileEveryOtherNodeIsInANewPool) {
+  SimCluster cluster({.server_count = 2});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  cluster.run_for(2s);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  const pb::ClusterMap server_map = cluster.get_map();
+  std::vector<DeviceImage> images;
+  erase_metadata(cluster);
+  for (ServerNode* server : cluster.get_servers()) {
+    images.push_back(server->device.get_durable_image());
+    replace_device(*server, {});
+  }
+  cluster.get_manager(0).config.initial_secret = std::string(32, 'x');
+  cluster.get_manager(0).restart();
+  cluster.run_for(5s);
+  cluster.get_host(0).restart();
+  cluster.get_host(1).restart();
+  cluster.run_for(10s);
+  ASSERT_NE(cluster.get_map().pool_id(), server_map.pool_id());
+  EXPECT_FALSE(cluster.get_host(0).get_role().is_manager_connected());
+  EXPECT_TRUE(cluster.get_host(1).get_role().is_manager_connected());
+
+  cluster.get_manager(0).restart();
+  erase_metadata(cluster);
+  ASSERT_TRUE(restore_metadata(cluster, backup, server_map));
+  for (size_t index = 0; index < images.size(); ++index) {
+    replace_device(cluster.get_server(index), images[index]);
+  }
+  cluster.get_host(1).restart();
   EXPECT_TRUE(disk.read_range({0, disk.get_size()}));
   expect_healthy_pool(cluster);
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());

@@ -41,6 +41,7 @@ class RecordingSession final : public DiskSession {
 
 class FakePool final : public PoolClient {
  public:
+  void set_pool_id(uint64_t) override {}
   const pb::ClusterMap* get_map() const override { return has_map ? &map : nullptr; }
   const ServerState& get_server_state(ServerId server) const override { return states[server]; }
   std::optional<Time> get_last_failover_time() const override { return {}; }

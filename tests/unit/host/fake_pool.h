@@ -89,6 +89,7 @@ class FakePool final : public PoolClient {
     }
   }
 
+  void set_pool_id(uint64_t) override {}
   const pb::ClusterMap* get_map() const override { return &map_; }
   const ServerState& get_server_state(ServerId /*server*/) const override { return server_; }
   std::optional<Time> get_last_failover_time() const override { return std::nullopt; }

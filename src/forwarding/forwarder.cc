@@ -1,5 +1,7 @@
 #include "forwarding/forwarder.h"
 
+#include "protocol/connection_class.h"
+
 namespace flowdisk {
 namespace {
 
@@ -106,6 +108,8 @@ void Forwarder::handle_host_frame(Relay& relay, Frame& frame) {
     return;
   }
   if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
+    apply_connection_class(*relay.host.channel, message.ping().connection_class());
+    apply_connection_class(*relay.server.channel, message.ping().connection_class());
     if (message.has_audit()) {
       message.mutable_audit()->set_forwarded_count(relay.forwarded_count);
       message.mutable_audit()->set_incomplete_count(relay.received_count - relay.forwarded_count);

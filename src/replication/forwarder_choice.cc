@@ -37,12 +37,12 @@ std::optional<RouteTarget> select_forwarder(const PoolClientConfig& config, cons
     const uint64_t key = compute_host_key(config.host_name) + server;
     const size_t distance = rank == 0 ? 0 : 1 + (key / count + rank) % (count - 1);
     const NodeAddress& coordinator = config.coordinators[(key + distance) % count];
-    return RouteTarget{{Role::kCoordinator, coordinator.name}, coordinator.address};
+    return RouteTarget{{Role::kCoordinator, coordinator.name}, coordinator.address, {}, rank};
   }
   const pb::ServerEntry& entry =
       pool.map->servers(reachable_servers[pool.loop.generate_random() % reachable_servers.size()]);
   const auto path = static_cast<uint32_t>(pool.loop.generate_random() % entry.addresses_size());
-  return RouteTarget{{Role::kServer, entry.name()}, entry.addresses(path), path};
+  return RouteTarget{{Role::kServer, entry.name()}, entry.addresses(path), path, count};
 }
 
 }  // namespace flowdisk

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/client.pb.h"
+#include "protocol/connection_class.h"
 
 namespace flowdisk {
 namespace {
@@ -13,6 +14,8 @@ constexpr Duration kBusyCheckInterval = 50ms;
 constexpr Duration kIdleCheckInterval = 2s;
 /// A request may wait long in the device queue, so only an unanswered ping condemns a route.
 constexpr Duration kPingDelay = 100ms;
+/// Only has to keep the peer from closing the connection as silent, which takes 20 s.
+constexpr Duration kIdleSurplusPingDelay = 10s;
 constexpr Duration kMinPingTimeout = 200ms;
 constexpr Duration kMaxPingTimeout = 1s;
 constexpr Duration kCloseTimeout = 3s;
@@ -90,13 +93,31 @@ Route* RouteSet::get_best_route() {
       recovering = &route;
     }
   }
-  const std::span<Route> redirected_routes = get_redirected_routes();
-  const auto redirected = std::ranges::find_if(redirected_routes, &Route::is_responsive);
-  return redirected != redirected_routes.end() ? &*redirected : recovering;
+  Route& redirected = *std::ranges::min_element(
+      get_redirected_routes(), {},
+      [](const Route& route) { return std::pair(!route.is_responsive(), route.target.rank); });
+  return redirected.is_responsive() ? &redirected : recovering;
 }
 
-Route* RouteSet::assign_request() {
+Route& RouteSet::choose_surplus_route(Route& best) {
+  Route& sibling = get_sibling(best);
+  if (sibling.is_responsive()) {
+    return sibling;
+  }
+  for (const Route& route : get_direct_routes()) {
+    if (route.is_responsive() && route.ready_time == Time{} && get_sibling(route).is_responsive()) {
+      return get_sibling(route);
+    }
+  }
+  // A silent surplus route may only be congested, which must not spread to the priority route.
+  return sibling.has_answered ? sibling : best;
+}
+
+Route* RouteSet::assign_request(bool has_priority) {
   Route* route = get_best_route();
+  if (route != nullptr && !has_priority) {
+    route = &choose_surplus_route(*route);
+  }
   ++assigned_count_;
   if (route != nullptr && route->request_count++ == 0) {
     route->activity_time = loop_.now();
@@ -108,7 +129,7 @@ Route* RouteSet::assign_request() {
 }
 
 void RouteSet::ping_idle_routes() {
-  for (Route& route : routes_) {
+  for (Route& route : get_priority_routes()) {
     if (route.channel && !route.ping_time && loop_.now() - route.activity_time >= kPingDelay) {
       send_ping(route);
     }
@@ -124,84 +145,135 @@ void RouteSet::check_routes() {
     if (route.ready_time <= now) {
       route.ready_time = {};
       if (!route.channel) {
-        open_route(route, {{Role::kServer, description_.name}, description_.addresses[path], path});
-        send_ping(route);
+        open_route(route, {{Role::kServer, description_.name}, description_.addresses[path], path},
+                   false);
       }
     }
   }
   maintain_redirects(now);
+  open_surplus_routes(now);
   callbacks_.on_routes_changed();
   schedule_check(now);
 }
 
 void RouteSet::probe_routes(Time now) {
-  const bool was_paused = now - check_time_ > kMinPingTimeout;
-  const Duration ping_timeout = std::clamp(3 * round_trip_, kMinPingTimeout, kMaxPingTimeout);
-  // All routes are pinged together, so that a failed one has a proven alternative.
   const bool has_overdue_request = std::ranges::any_of(routes_, [&](const Route& route) {
     return route.request_count > 0 && now - route.activity_time >= kPingDelay;
   });
   for (Route& route : routes_) {
-    if (!route.channel) {
-      continue;
-    }
-    if (!route.ping_time) {
-      if (now - route.activity_time >=
-          (has_overdue_request ? kPingDelay : kIdleCheckInterval * 3 / 4)) {
-        send_ping(route);
-      }
-    } else if (was_paused) {
-      // The reply may be waiting in the socket.
-      route.ping_time = now;
-    } else if (now - *route.ping_time > kCloseTimeout) {
-      handle_closed(route, ErrorCode::kUnavailable);
-    } else if (now - *route.ping_time >= ping_timeout) {
-      route.is_silent = true;
-    } else if (now - *route.ping_time >= ping_timeout / 2 && route.request_count > 0) {
-      callbacks_.on_ping_overdue();
+    if (route.channel) {
+      probe_route(route, now, has_overdue_request);
     }
   }
-  if (get_best_route() != nullptr) {
-    for (const Route& route : routes_) {
-      if (route.is_silent && route.request_count > 0) {
-        callbacks_.on_route_failed(route);
-      }
+  Route* best = get_best_route();
+  if (best == nullptr) {
+    return;
+  }
+  for (const Route& route : routes_) {
+    const bool has_failed = is_surplus(route)
+                                ? get_sibling(route).is_silent ||
+                                      (route.is_silent && !choose_surplus_route(*best).is_silent)
+                                : route.is_silent;
+    if (has_failed && route.request_count > 0) {
+      callbacks_.on_route_failed(route);
+    }
+  }
+}
+
+void RouteSet::probe_route(Route& route, Time now, bool has_overdue_request) {
+  if (!route.ping_time) {
+    // All priority routes are pinged together, so that a failed one has a proven alternative.
+    const Duration delay = is_surplus(route)
+                               ? (route.request_count > 0 ? kPingDelay : kIdleSurplusPingDelay)
+                               : (has_overdue_request ? kPingDelay : kIdleCheckInterval * 3 / 4);
+    if (now - route.activity_time >= delay) {
+      send_ping(route);
+    }
+    return;
+  }
+  const Duration round_trip = is_surplus(route) ? surplus_round_trip_ : priority_round_trip_;
+  const Duration ping_timeout = std::clamp(3 * round_trip, kMinPingTimeout, kMaxPingTimeout);
+  // The requests of a silent surplus route may have no alternative until it is closed.
+  const bool is_blocking =
+      is_surplus(route) && route.has_answered && get_sibling(route).is_responsive();
+  if (now - check_time_ > kMinPingTimeout) {
+    // This process was paused, and the reply may be waiting in the socket.
+    route.ping_time = now;
+  } else if (now - *route.ping_time > (is_blocking ? kMaxPingTimeout : kCloseTimeout)) {
+    route.is_silent = true;
+    handle_closed(route, ErrorCode::kUnavailable);
+  } else if (now - *route.ping_time >= ping_timeout) {
+    route.is_silent = true;
+  } else if (now - *route.ping_time >= ping_timeout / 2 && route.request_count > 0) {
+    callbacks_.on_ping_overdue();
+  }
+}
+
+void RouteSet::open_surplus_routes(Time now) {
+  for (const Route& priority_route : get_priority_routes()) {
+    Route& route = get_sibling(priority_route);
+    if (priority_route.is_responsive() && !route.channel && route.ready_time <= now) {
+      open_route(route, priority_route.target, !priority_route.forwarder_name.empty());
     }
   }
 }
 
 void RouteSet::maintain_redirects(Time now) {
-  const std::span<Route> redirected_routes = get_redirected_routes();
   if (const Route* best = get_best_route(); best != nullptr || !is_up_) {
-    for (Route& route : redirected_routes) {
-      if (&route != best && route.channel && route.request_count == 0) {
+    const bool is_redirected = best != nullptr && !best->forwarder_name.empty();
+    for (Route& route : get_redirected_routes()) {
+      const bool is_needed = &route == best || route.request_count > 0 ||
+                             get_sibling(route).request_count > 0 ||
+                             (is_redirected && route.target.rank < best->target.rank);
+      if (route.channel && !is_needed) {
         close_route(route);
       }
     }
     redirect_failure_count_ = 0;
-    if (best == nullptr || best->forwarder_name.empty()) {
+    if (!is_redirected) {
       redirect_attempt_count_ = 0;
+      return;
     }
+    if (best->target.identity.role == Role::kCoordinator) {
+      redirect_attempt_count_ = best->target.rank + 1;
+    }
+    probe_preferred_forwarder(*best, now);
     return;
   }
-  const auto route =
-      std::ranges::find_if(redirected_routes, [](const Route& slot) { return !slot.channel; });
+  Route* route = find_closed_redirect();
   const bool is_reconnecting = std::ranges::any_of(get_direct_routes(), [](const Route& direct) {
     return direct.channel && !direct.is_silent && direct.failure_count == 0;
   });
-  if (route == redirected_routes.end() || is_reconnecting || now < earliest_redirect_time_) {
+  if (route == nullptr || is_reconnecting || now < earliest_redirect_time_) {
     return;
   }
   earliest_redirect_time_ = now + kRedirectInterval;
-  if (const auto forwarder = callbacks_.choose_forwarder(redirect_attempt_count_++)) {
-    open_route(*route, *forwarder);
-    route->forwarder_name = forwarder->identity.name;
-    pb::ClientMessage message;
-    message.mutable_forward_request()->set_server(server_);
-    message.mutable_forward_request()->set_path(loop_.generate_random() % kMaxPathCount);
-    route->channel->send(MessageType::kClient, message);
-    send_ping(*route);
+  if (auto forwarder = callbacks_.choose_forwarder(redirect_attempt_count_++)) {
+    open_route(*route, std::move(*forwarder), true);
   }
+}
+
+void RouteSet::probe_preferred_forwarder(const Route& best, Time now) {
+  // The other slots stay free for a failure of `best`.
+  const bool is_only_redirect =
+      std::ranges::all_of(get_redirected_routes(),
+                          [&](const Route& route) { return &route == &best || !route.channel; });
+  if (best.target.rank == 0 || !is_only_redirect || now < earliest_failback_time_) {
+    return;
+  }
+  if (auto forwarder = callbacks_.choose_forwarder(failback_attempt_count_++ % best.target.rank)) {
+    Route& route = *find_closed_redirect();
+    // It has failed before, so it must answer a test write, and a further failure is not logged.
+    route.is_suspect = true;
+    route.failure_count = 1;
+    open_route(route, std::move(*forwarder), true);
+  }
+}
+
+Route* RouteSet::find_closed_redirect() {
+  const std::span<Route> routes = get_redirected_routes();
+  const auto route = std::ranges::find_if(routes, [](const Route& slot) { return !slot.channel; });
+  return route != routes.end() ? &*route : nullptr;
 }
 
 void RouteSet::schedule_check(Time now) {
@@ -220,18 +292,38 @@ void RouteSet::schedule_check(Time now) {
   check_timer_.start_no_later_than(check_time_);
 }
 
-void RouteSet::open_route(Route& route, const RouteTarget& address) {
+void RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) {
   route.channel = std::make_unique<Channel>(
-      network_.connect(address.address, {.peer = address.identity, .path = address.path}),
+      network_.connect(target.address, {.peer = target.identity, .path = target.path}),
       Channel::Callbacks{
           .on_frame = [this, &route](Frame& frame) { return handle_frame(route, frame); },
           .on_closed =
-              [this, &route, name = address.identity.name](const Error& error) {
-                if (route.failure_count == 0) {
-                  spdlog::warn("connection to {} failed: {}", name, error.message);
+              [this, &route](const Error& error) {
+                // A lost peer closes both routes, and is logged once.
+                if (route.failure_count == 0 &&
+                    (!is_surplus(route) || error.code == ErrorCode::kCorrupt)) {
+                  spdlog::warn("connection to {} failed: {}", route.target.identity.name,
+                               error.message);
                 }
                 handle_closed(route, error.code);
               }});
+  route.target = std::move(target);
+  pb::ClientMessage message;
+  if (is_redirected) {
+    route.forwarder_name = route.target.identity.name;
+    message.mutable_forward_request()->set_server(server_);
+    message.mutable_forward_request()->set_path(loop_.generate_random() % kMaxPathCount);
+    route.channel->send(MessageType::kClient, message);
+  }
+  const pb::ConnectionClass connection_class =
+      is_surplus(route) ? pb::CLASS_SURPLUS : pb::CLASS_PRIORITY;
+  apply_connection_class(*route.channel, connection_class);
+  message.mutable_ping()->set_connection_class(connection_class);
+  route.channel->send(MessageType::kClient, message);
+  if (route.is_suspect) {
+    send_test_write(*route.channel);
+  }
+  route.ping_time = loop_.now();
 }
 
 void RouteSet::send_ping(Route& route) {
@@ -251,12 +343,13 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
   }
   route.activity_time = loop_.now();
   if (route.ping_time && route.has_answered) {
-    round_trip_ = std::max(round_trip_ / 2,
-                           std::min(route.activity_time - *route.ping_time, kMaxPingTimeout / 2));
+    Duration& round_trip = is_surplus(route) ? surplus_round_trip_ : priority_round_trip_;
+    round_trip = std::max(round_trip / 2,
+                          std::min(route.activity_time - *route.ping_time, kMaxPingTimeout / 2));
   }
   route.ping_time.reset();
   if (!route.is_responsive()) {
-    if (route.forwarder_name.empty() && get_best_route() != nullptr &&
+    if (!is_surplus(route) && route.forwarder_name.empty() && get_best_route() != nullptr &&
         (route.is_silent || route.failure_count > 0)) {
       route.ready_time =
           route.activity_time + kMinFailbackDelay + loop_.generate_jitter(kFailbackJitter);
@@ -271,6 +364,10 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
 }
 
 void RouteSet::handle_closed(Route& route, ErrorCode cause) {
+  if (is_surplus(route)) {
+    handle_surplus_closed(route, cause);
+    return;
+  }
   const Time now = loop_.now();
   const int failure_count = route.has_answered ? 0 : route.failure_count + 1;
   const bool is_direct = route.forwarder_name.empty();
@@ -282,6 +379,7 @@ void RouteSet::handle_closed(Route& route, ErrorCode cause) {
   route.is_suspect = is_direct && is_suspect;
   if (!is_direct) {
     earliest_redirect_time_ = now + compute_reconnect_delay(redirect_failure_count_++);
+    earliest_failback_time_ = now + kFaultyRouteDelay + loop_.generate_jitter(kFailbackJitter);
   } else if (cause == ErrorCode::kCorrupt) {
     route.ready_time = now + kFaultyRouteDelay;
     ++route.failure_count;
@@ -295,11 +393,29 @@ void RouteSet::handle_closed(Route& route, ErrorCode cause) {
   check_timer_.start_soon();
 }
 
+void RouteSet::handle_surplus_closed(Route& route, ErrorCode cause) {
+  const int failure_count = route.has_answered ? 0 : route.failure_count + 1;
+  const bool is_suspect = route.is_suspect || route.is_silent || cause == ErrorCode::kCorrupt;
+  if (cause == ErrorCode::kCorrupt) {
+    // The path or the peer damages or drops frames.
+    handle_closed(get_sibling(route), cause);
+  } else {
+    close_route(route);
+  }
+  route.failure_count = failure_count;
+  route.is_suspect = is_suspect;
+  route.ready_time = loop_.now() + compute_reconnect_delay(failure_count);
+  check_timer_.start_soon();
+}
+
 void RouteSet::close_route(Route& route) {
   const bool has_requests = route.request_count > 0;
   route = {.request_count = route.request_count};
   if (has_requests) {
     callbacks_.on_route_failed(route);
+  }
+  if (!is_surplus(route) && get_sibling(route).channel) {
+    close_route(get_sibling(route));
   }
 }
 

@@ -1,5 +1,8 @@
-// The connections from a host to one server: one per direct path, and through forwarders while no
+// The connections from a host to one server: on each direct path, and through forwarders while no
 // direct path answers. Detects failed routes and chooses the route of each request.
+//
+// Each target has a priority route, whose pings decide whether the target is used. Once it answers,
+// a surplus route to the same target carries the requests without priority.
 #pragma once
 
 #include <array>
@@ -11,9 +14,20 @@
 
 namespace flowdisk {
 
+struct RouteTarget {
+  Identity identity;
+  std::string address;
+  std::optional<uint32_t> path;
+  /// Of a forwarder: the lowest is preferred. Each lower rank is a coordinator, and is the attempt
+  /// in which `choose_forwarder` returns it.
+  size_t rank = 0;
+};
+
+/// One connection.
 struct Route {
   /// Null while closed.
   std::unique_ptr<Channel> channel;
+  RouteTarget target;
   /// Empty for a direct path.
   std::string forwarder_name;
   bool has_answered = false;
@@ -32,12 +46,6 @@ struct Route {
   int failure_count = 0;
 
   bool is_responsive() const { return has_answered && !is_silent; }
-};
-
-struct RouteTarget {
-  Identity identity;
-  std::string address;
-  std::optional<uint32_t> path;
 };
 
 class RouteSet {
@@ -59,30 +67,47 @@ class RouteSet {
 
   /// Called at first, and whenever the server's process or state in the map has changed.
   void set_server(ServerDescription description, bool is_up);
-  /// Returns null if no route is responsive.
+  /// Returns a priority route, or null if none is responsive.
   Route* get_best_route();
-  /// Like `get_best_route`, and counts one more request on the route.
-  Route* assign_request();
-  /// Pings each open route that has had neither a frame nor a ping recently.
+  /// Counts one more request on the result, which is null if `get_best_route()` is.
+  Route* assign_request(bool has_priority);
+  /// Pings each open priority route that has had neither a frame nor a ping recently.
   void ping_idle_routes();
 
  private:
-  static constexpr size_t kMaxRedirectCount = 3;
+  static constexpr size_t kMaxRedirectCount = 4;
+  static constexpr size_t kTargetCount = kMaxPathCount + kMaxRedirectCount;
 
+  /// Returns the route for a request without priority. `best` is `*get_best_route()`.
+  Route& choose_surplus_route(Route& best);
   void check_routes();
   void probe_routes(Time now);
+  void probe_route(Route& route, Time now, bool has_overdue_request);
+  void open_surplus_routes(Time now);
   void maintain_redirects(Time now);
+  /// Opens a route through a coordinator that is preferred to the forwarder of `best`.
+  void probe_preferred_forwarder(const Route& best, Time now);
+  /// Returns null if all are open.
+  Route* find_closed_redirect();
   void schedule_check(Time now);
-  void open_route(Route& route, const RouteTarget& address);
+  void open_route(Route& route, RouteTarget target, bool is_redirected);
   void send_ping(Route& route);
   Result<> handle_frame(Route& route, Frame& frame);
   void handle_closed(Route& route, ErrorCode cause);
+  void handle_surplus_closed(Route& route, ErrorCode cause);
+  /// A priority route is closed together with its surplus route.
   void close_route(Route& route);
 
   std::span<Route> get_direct_routes() {
     return std::span(routes_).first(description_.addresses.size());
   }
-  std::span<Route> get_redirected_routes() { return std::span(routes_).subspan(kMaxPathCount); }
+  std::span<Route> get_priority_routes() { return std::span(routes_).first(kTargetCount); }
+  std::span<Route> get_redirected_routes() { return get_priority_routes().subspan(kMaxPathCount); }
+  bool is_surplus(const Route& route) const { return &route >= &routes_[kTargetCount]; }
+  /// Returns the other route to the same target.
+  Route& get_sibling(const Route& route) {
+    return routes_[(&route - routes_.data() + kTargetCount) % routes_.size()];
+  }
 
   EventLoop& loop_;
   Network& network_;
@@ -90,13 +115,17 @@ class RouteSet {
   Callbacks callbacks_;
   ServerDescription description_;
   bool is_up_ = true;
-  std::array<Route, kMaxPathCount + kMaxRedirectCount> routes_;
+  /// The priority routes, and then the surplus routes in the same order.
+  std::array<Route, 2 * kTargetCount> routes_;
   uint64_t assigned_count_ = loop_.generate_random();
-  /// A decaying maximum of the recent ping round trips.
-  Duration round_trip_{};
+  /// Decaying maxima of the recent ping round trips.
+  Duration priority_round_trip_{};
+  Duration surplus_round_trip_{};
   size_t redirect_attempt_count_ = 0;
   int redirect_failure_count_ = 0;
   Time earliest_redirect_time_;
+  size_t failback_attempt_count_ = 0;
+  Time earliest_failback_time_;
   Time check_time_;
   bool is_checking_often_ = false;
   Timer check_timer_{loop_, [this] { check_routes(); }};

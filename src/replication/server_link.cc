@@ -1,6 +1,8 @@
 #include "replication/server_link.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <vector>
 
 namespace flowdisk {
@@ -91,8 +93,13 @@ ServerLink::Call ServerLink::remove_call(CallTable::iterator entry) {
   return call;
 }
 
+bool ServerLink::has_priority(const Call& call) const {
+  const IoCall* io = std::get_if<IoCall>(&call.body);
+  return io == nullptr || (io->deadline && *io->deadline <= loop_.now() + 20ms);
+}
+
 void ServerLink::transmit_call(Call& call) {
-  call.route = routes_.assign_request();
+  call.route = routes_.assign_request(has_priority(call));
   call.transmission_index = transmission_count_++;
   if (!audit_timer_.is_pending()) {
     audit_timer_.start_after(kAuditInterval);
@@ -141,22 +148,30 @@ void ServerLink::unassign_calls(const Route& route) {
   observer_.handle_route_failure();
 }
 
+void ServerLink::transmit_unsent_calls() {
+  std::vector<CallId> ids;
+  for (const auto& [id, call] : calls_) {
+    if (call.route == nullptr) {
+      ids.push_back(id);
+    }
+  }
+  std::ranges::sort(ids);
+  // The routes are elements of one array, so their order is reproducible.
+  std::map<const Route*, pb::ClientMessage> notices;
+  for (const CallId id : ids) {
+    Call& call = calls_.at(id);
+    transmit_call(call);
+    notices[call.route].mutable_resend_notice()->add_request_ids(id);
+  }
+  for (const auto& [route, notice] : notices) {
+    route->channel->send(MessageType::kClient, notice);
+  }
+}
+
 void ServerLink::handle_routes_changed() {
   const Route* best = routes_.get_best_route();
   if (best != nullptr && std::exchange(has_unsent_calls_, false)) {
-    std::vector<CallId> ids;
-    for (const auto& [id, call] : calls_) {
-      if (call.route == nullptr) {
-        ids.push_back(id);
-      }
-    }
-    std::ranges::sort(ids);
-    pb::ClientMessage message;
-    message.mutable_resend_notice()->mutable_request_ids()->Assign(ids.begin(), ids.end());
-    send_message(message);
-    for (const CallId id : ids) {
-      transmit_call(calls_.at(id));
-    }
+    transmit_unsent_calls();
   }
   state_.forwarder_name = best != nullptr ? best->forwarder_name : "";
   state_.is_unresponsive = best == nullptr && !calls_.empty();
@@ -174,22 +189,21 @@ void ServerLink::handle_routes_changed() {
 
 /// A request may wait long in the device queue, so its age alone is no reason to send it again.
 void ServerLink::send_audits() {
-  const Call* oldest = nullptr;
+  std::set<const Route*> routes;
   for (const auto& [id, call] : calls_) {
-    if (call.route != nullptr &&
-        (oldest == nullptr || call.transmission_index < oldest->transmission_index)) {
-      oldest = &call;
+    if (call.route != nullptr && call.transmission_index < audited_count_) {
+      routes.insert(call.route);
     }
   }
-  if (oldest == nullptr) {
-    return;
-  }
-  if (oldest->transmission_index < std::exchange(audited_count_, transmission_count_)) {
+  audited_count_ = transmission_count_;
+  for (const Route* route : routes) {
     pb::ClientMessage message;
     message.mutable_audit()->set_transmission_count(transmission_count_);
-    oldest->route->channel->send(MessageType::kClient, message);
+    route->channel->send(MessageType::kClient, message);
   }
-  audit_timer_.start_after(kAuditInterval);
+  if (!calls_.empty()) {
+    audit_timer_.start_after(kAuditInterval);
+  }
 }
 
 Result<> ServerLink::check_audit(const Route& route, const pb::RequestAudit& audit) const {

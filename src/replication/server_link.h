@@ -80,12 +80,15 @@ class ServerLink {
   };
   using CallTable = absl::flat_hash_map<CallId, Call>;
 
+  bool has_priority(const Call& call) const;
   CallId add_call(Call call);
   Call remove_call(CallTable::iterator entry);
   void transmit_call(Call& call);
   void transmit_io(Call& call, IoCall& io);
   bool needs_credit(const Call& call, Time now) const;
   void unassign_calls(const Route& route);
+  /// Requires a responsive route.
+  void transmit_unsent_calls();
   void handle_routes_changed();
   Result<> handle_frame(const Route& route, Frame& frame);
   void send_audits();

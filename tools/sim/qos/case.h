@@ -16,6 +16,7 @@ struct MachineModel {
   /// The rate of the link in each direction, in units of 8 KiB per second.
   double link_units = 300'000;
   bool is_half_duplex = false;
+  bool honors_dscp = false;
   double congestion_window_kib = 256;
   /// The upper bound of the delay that the link adds to each packet.
   double jitter_ms = 0.02;

@@ -119,6 +119,7 @@ void CaseCluster::apply_model(const Node& node, const MachineModel& model) {
   get_network().get_link(node.get_name()).options = {
       .bytes_per_second = model.link_units * kUnitBytes,
       .is_half_duplex = model.is_half_duplex,
+      .honors_dscp = model.honors_dscp,
       .congestion_window_bytes = static_cast<size_t>(model.congestion_window_kib * kKiB),
       .jitter = {0ns, from_seconds(model.jitter_ms / 1000)}};
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/types.h"
+#include "runtime/network.h"
 #include "sim/runtime/random.h"
 
 namespace flowdisk::sim {
@@ -13,6 +14,8 @@ struct LinkOptions {
   double bytes_per_second = 0;
   /// Both directions use one queue, as when the CPU time of a tunnel is the limit.
   bool is_half_duplex = false;
+  /// Packets of `TrafficClass::kPriority` wait only for each other, and delay later packets.
+  bool honors_dscp = false;
   /// Added to the size of each packet.
   size_t packet_overhead_bytes = 100;
   /// The unacknowledged bytes of one connection, like TCP's congestion window. The rest waits in
@@ -28,9 +31,11 @@ class Link {
   bool is_enabled() const { return options.bytes_per_second > 0; }
 
   /// These two return the time at which a packet that arrives at `now` has left the queue.
-  Time transmit_packet(Time now, size_t byte_count) { return enqueue(transmit_, now, byte_count); }
-  Time receive_packet(Time now, size_t byte_count) {
-    return enqueue(options.is_half_duplex ? transmit_ : receive_, now, byte_count);
+  Time transmit_packet(Time now, size_t byte_count, TrafficClass traffic_class) {
+    return enqueue(transmit_, now, byte_count, traffic_class);
+  }
+  Time receive_packet(Time now, size_t byte_count, TrafficClass traffic_class) {
+    return enqueue(options.is_half_duplex ? transmit_ : receive_, now, byte_count, traffic_class);
   }
 
   /// These two are cumulative. A half-duplex link has only the first.
@@ -43,10 +48,11 @@ class Link {
  private:
   struct Queue {
     Time end_time;
+    Time priority_end_time;
     Duration busy_time{};
   };
 
-  Time enqueue(Queue& queue, Time now, size_t byte_count) const {
+  Time enqueue(Queue& queue, Time now, size_t byte_count, TrafficClass traffic_class) const {
     if (!is_enabled()) {
       return now;
     }
@@ -54,6 +60,10 @@ class Link {
         static_cast<double>(byte_count + options.packet_overhead_bytes) / options.bytes_per_second);
     queue.busy_time += duration;
     queue.end_time = std::max(queue.end_time, now) + duration;
+    if (options.honors_dscp && traffic_class == TrafficClass::kPriority) {
+      queue.priority_end_time = std::max(queue.priority_end_time, now) + duration;
+      return queue.priority_end_time;
+    }
     return queue.end_time;
   }
 

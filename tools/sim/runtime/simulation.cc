@@ -103,12 +103,12 @@ void Simulation::schedule_dispatch(OwnerId owner, Time time) {
   }
 }
 
-Simulation::Slot* Simulation::dispatch_ready_event(OwnerId owner) {
+Simulation::Slot* Simulation::dispatch_ready_event(OwnerId owner, Time time) {
   Owner& state = owners_[owner];
   state.is_dispatch_scheduled = false;
   Slot* slot = nullptr;
   while (slot == nullptr && !state.is_paused && !state.ready_events.is_empty()) {
-    slot = find_slot(state.ready_events.pop_event());
+    slot = find_slot(state.ready_events.pop_event(time));
   }
   return slot;
 }
@@ -136,7 +136,7 @@ bool Simulation::run_next_event(Time deadline) {
     const QueueEntry entry = queue_.top();
     queue_.pop();
     const bool is_dispatch = entry.id <= std::numeric_limits<OwnerId>::max();
-    Slot* slot = is_dispatch ? dispatch_ready_event(entry.id) : admit_event(entry);
+    Slot* slot = is_dispatch ? dispatch_ready_event(entry.id, entry.deadline) : admit_event(entry);
     if (slot == nullptr) {
       continue;
     }

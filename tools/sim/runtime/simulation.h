@@ -99,7 +99,7 @@ class Simulation {
   Task release_slot(Slot& slot);
   void schedule_dispatch(OwnerId owner, Time time);
   /// These two return the event that runs now, or null.
-  Slot* dispatch_ready_event(OwnerId owner);
+  Slot* dispatch_ready_event(OwnerId owner, Time time);
   Slot* admit_event(const QueueEntry& entry);
   /// Returns false if no event is due by `deadline`.
   bool run_next_event(Time deadline);

@@ -32,6 +32,7 @@ class Socket::Handle final : public Connection {
   bool has_undelivered_bytes() const override {
     return socket_->queued_bytes_ > 0 || (socket_->peer_ && socket_->peer_->inbound_bytes_ > 0);
   }
+  void set_traffic_class(TrafficClass value) override { socket_->traffic_class_ = value; }
   const Identity& get_peer() const override { return socket_->peer_identity_; }
   void set_reading(bool is_enabled) override {
     socket_->is_reading_ = is_enabled;
@@ -148,7 +149,7 @@ void Socket::schedule_flush() {
     // One nanosecond later, so that the timers that are already due run before the flush.
     network_.simulation_.schedule_at(
         network_.simulation_.now() + 1ns, [self = shared_from_this()] { self->flush(); },
-        interface_->owner_id_, LoopPhase::kFlush);
+        interface_->owner_id_, is_surplus() ? LoopPhase::kSurplusFlush : LoopPhase::kFlush);
   }
 }
 
@@ -267,7 +268,8 @@ void Socket::schedule_receive() {
   if (receive_event_ == 0 && !inbound_.empty() && !is_partitioned_) {
     receive_event_ = network_.simulation_.schedule_at(
         inbound_.front().arrival_time, [self = shared_from_this()] { self->receive(); },
-        interface_ != nullptr ? interface_->owner_id_ : Simulation::kNoOwner);
+        interface_ != nullptr ? interface_->owner_id_ : Simulation::kNoOwner,
+        is_surplus() ? LoopPhase::kSurplusInput : LoopPhase::kInput);
   }
 }
 

@@ -33,6 +33,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
                                              Identity expected_peer);
 
   const Route& get_route() const { return route_; }
+  TrafficClass get_traffic_class() const { return traffic_class_; }
   /// Null before the accept and after the close.
   const SimNetworkInterface* get_interface() const { return interface_; }
 
@@ -64,6 +65,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
     size_t byte_count;
   };
 
+  bool is_surplus() const { return traffic_class_ == TrafficClass::kSurplus; }
   void queue_span(ByteSpan bytes);
   void queue_bytes(ByteSpan bytes);
   void queue_buffer(Buffer buffer);
@@ -95,6 +97,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Link& local_link_;
   Link& remote_link_;
   State state_ = State::kUnaccepted;
+  TrafficClass traffic_class_ = TrafficClass::kDefault;
   SimNetworkInterface* interface_ = nullptr;
   ConnectionHandler* handler_ = nullptr;
   std::shared_ptr<Socket> peer_;

@@ -53,7 +53,7 @@ void Socket::transmit_packet() {
   }
   Simulation& simulation = network_.simulation_;
   Random& random = simulation.get_random();
-  Time time = local_link_.transmit_packet(simulation.now(), packet.byte_count);
+  Time time = local_link_.transmit_packet(simulation.now(), packet.byte_count, traffic_class_);
   time += compute_arrival_time(packet.byte_count) - simulation.now();
   time += random.generate_duration(local_link_.options.jitter);
   time += random.generate_duration(remote_link_.options.jitter);
@@ -67,7 +67,8 @@ void Socket::transmit_packet() {
 void Socket::forward_packet() {
   Packet packet = std::move(packets_.front());
   packets_.pop_front();
-  const Time time = remote_link_.receive_packet(network_.simulation_.now(), packet.byte_count);
+  const Time time =
+      remote_link_.receive_packet(network_.simulation_.now(), packet.byte_count, traffic_class_);
   acknowledgements_.push_back({time + network_.options_.latency.minimum, packet.byte_count});
   if (!peer_ || (peer_->is_reset_ && peer_->state_ != State::kClosed)) {
     socket_buffer_.clear();

@@ -178,6 +178,7 @@ Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection
     return {};
   }
   if (message.has_heartbeat()) {
+    apply_connection_class(*connection->channel, message.connection_class());
     // The sender is unknown until this server has the map that added it.
     if (const auto sender =
             find_server(context_.maps.get_map(), connection->channel->get_peer().name)) {

@@ -18,8 +18,10 @@ PeerLinks::PeerLinks(const ServerContext& context, Network& network, Callbacks c
 
 void PeerLinks::broadcast_heartbeat(pb::PeerMessage message) {
   message.set_pool_id(context_.maps.get_map().pool_id());
+  message.set_connection_class(pb::CLASS_PRIORITY);
   const auto server_count = static_cast<size_t>(context_.maps.get_map().servers_size());
   links_.resize(std::max(links_.size(), server_count));
+  sync_links_.resize(links_.size());
   // Silence is measured up to the previous broadcast, so a pause of this process closes nothing.
   const Time previous_time = std::exchange(broadcast_time_, context_.loop.now());
   for (ServerId server = 0; server < server_count; ++server) {
@@ -37,6 +39,32 @@ void PeerLinks::broadcast_heartbeat(pb::PeerMessage message) {
       }
       link.channel->send(MessageType::kPeer, message);
     }
+  }
+  for (ServerId server = 0; server < sync_links_.size(); ++server) {
+    for (uint32_t path = 0; path < kMaxPathCount; ++path) {
+      maintain_sync_link(server, path, previous_time, message);
+    }
+  }
+}
+
+void PeerLinks::maintain_sync_link(ServerId server, uint32_t path, Time previous_time,
+                                   const pb::PeerMessage& heartbeat) {
+  Link& link = sync_links_[server].links[path];
+  const bool is_needed =
+      previous_time - sync_links_[server].request_time <= kSilenceTimeout ||
+      std::ranges::any_of(calls_, [&](const auto& call) { return call.second.link == &link; });
+  if (link.channel && (!is_needed || previous_time - link.activity_time > kSilenceTimeout)) {
+    close_link(link);
+  }
+  if (!link.channel && is_needed && choose_link(server) == &links_[server][path] &&
+      links_[server][path].has_answered &&
+      std::cmp_less(path, context_.maps.get_map().servers(server).addresses_size())) {
+    connect(server, path, TrafficClass::kSurplus);
+  }
+  if (link.channel) {
+    pb::PeerMessage message = heartbeat;
+    message.set_connection_class(pb::CLASS_SURPLUS);
+    link.channel->send(MessageType::kPeer, message);
   }
 }
 
@@ -59,6 +87,10 @@ void PeerLinks::broadcast_map() {
 
 void PeerLinks::send_sync_request(ServerId server, pb::SyncRequest request, SyncCallback on_reply) {
   Link* link = choose_link(server);
+  // Writes wait for the fences.
+  if (link != nullptr && !request.has_fences()) {
+    link = &choose_sync_link(server, *link);
+  }
   request.set_id(next_call_id_++);
   calls_.emplace(request.id(), SyncCall{link, std::move(on_reply)});
   if (link == nullptr) {
@@ -88,21 +120,35 @@ PeerLinks::Link* PeerLinks::choose_link(ServerId server) {
   return best;
 }
 
-void PeerLinks::connect(ServerId server, uint32_t path) {
+PeerLinks::Link& PeerLinks::choose_sync_link(ServerId server, Link& link) {
+  sync_links_[server].request_time = context_.loop.now();
+  Link& sync_link = sync_links_[server].links[&link - links_[server].data()];
+  return sync_link.has_answered ? sync_link : link;
+}
+
+void PeerLinks::connect(ServerId server, uint32_t path, TrafficClass traffic_class) {
   const pb::ServerEntry& entry = context_.maps.get_map().servers(server);
-  Link& link = links_[server][path];
+  const bool is_sync_link = traffic_class == TrafficClass::kSurplus;
+  Link& link = (is_sync_link ? sync_links_[server].links : links_[server])[path];
   link.activity_time = context_.loop.now();
   link.channel = std::make_unique<Channel>(
       network_.connect(entry.addresses(path),
                        {.peer = {Role::kServer, entry.name()}, .path = path}),
       Channel::Callbacks{
-          .on_frame = [this, server,
-                       &link](Frame& frame) { return handle_frame(server, link, frame); },
-          .on_closed = [this, server,
-                        path](const Error& error) { handle_closed(server, path, error); }});
+          .on_frame = [this, server, &link, is_sync_link](
+                          Frame& frame) { return handle_frame(server, link, is_sync_link, frame); },
+          .on_closed =
+              [this, server, path, &link, is_sync_link](const Error& error) {
+                if (is_sync_link) {
+                  close_link(link);
+                } else {
+                  handle_closed(server, path, error);
+                }
+              }});
+  link.channel->set_traffic_class(traffic_class);
 }
 
-Result<> PeerLinks::handle_frame(ServerId server, Link& link, Frame& frame) {
+Result<> PeerLinks::handle_frame(ServerId server, Link& link, bool is_sync_link, Frame& frame) {
   pb::PeerMessage message;
   if (frame.type != MessageType::kPeer || !frame.parse(message)) {
     return make_error(ErrorCode::kCorrupt, "server {} sent a malformed peer message", server);
@@ -110,6 +156,9 @@ Result<> PeerLinks::handle_frame(ServerId server, Link& link, Frame& frame) {
   link.has_answered = true;
   link.activity_time = context_.loop.now();
   if (message.has_heartbeat_reply()) {
+    if (is_sync_link) {
+      return {};  // It may have waited behind data, and is older than the other replies.
+    }
     pb::PeerHeartbeatReply& reply = *message.mutable_heartbeat_reply();
     if (reply.has_map()) {
       if (Result<> valid = validate_cluster_map(reply.map()); !valid) {

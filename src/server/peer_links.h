@@ -1,4 +1,5 @@
-// The server's outgoing connections to the other servers, one per path.
+// The server's outgoing connections to the other servers, one per path. While it copies data from
+// a server, a second connection per path keeps that data from delaying the heartbeats.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -39,6 +40,11 @@ class PeerLinks {
     /// The time of the latest frame, or of the connection attempt.
     Time activity_time;
   };
+  struct SyncLinks {
+    std::array<Link, kMaxPathCount> links;
+    /// The time of the latest scan or fetch request.
+    Time request_time;
+  };
   struct SyncCall {
     /// Null once the call has no connection.
     const Link* link;
@@ -46,8 +52,14 @@ class PeerLinks {
   };
 
   Link* choose_link(ServerId server);
-  void connect(ServerId server, uint32_t path);
-  Result<> handle_frame(ServerId server, Link& link, Frame& frame);
+  /// Returns the link for a scan or fetch that would otherwise use `link`.
+  Link& choose_sync_link(ServerId server, Link& link);
+  /// Opens, checks and closes the sync link on `path`.
+  void maintain_sync_link(ServerId server, uint32_t path, Time previous_time,
+                          const pb::PeerMessage& heartbeat);
+  void connect(ServerId server, uint32_t path,
+               TrafficClass traffic_class = TrafficClass::kPriority);
+  Result<> handle_frame(ServerId server, Link& link, bool is_sync_link, Frame& frame);
   void handle_closed(ServerId server, uint32_t path, const Error& error);
   void close_link(Link& link);
   void fail_unlinked_calls();
@@ -57,6 +69,7 @@ class PeerLinks {
   Callbacks callbacks_;
   /// Indexed by server. A deque keeps references valid as the pool grows.
   std::deque<std::array<Link, kMaxPathCount>> links_;
+  std::deque<SyncLinks> sync_links_;
   absl::btree_map<uint64_t, SyncCall> calls_;
   uint64_t next_call_id_ = 1;
   Time broadcast_time_;

@@ -129,7 +129,7 @@ Route* RouteSet::assign_request(bool has_priority) {
 }
 
 void RouteSet::ping_idle_routes() {
-  for (Route& route : get_priority_routes()) {
+  for (Route& route : routes_) {
     if (route.channel && !route.ping_time && loop_.now() - route.activity_time >= kPingDelay) {
       send_ping(route);
     }

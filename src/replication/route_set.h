@@ -71,7 +71,7 @@ class RouteSet {
   Route* get_best_route();
   /// Counts one more request on the result, which is null if `get_best_route()` is.
   Route* assign_request(bool has_priority);
-  /// Pings each open priority route that has had neither a frame nor a ping recently.
+  /// Pings each open route that has had neither a frame nor a ping recently.
   void ping_idle_routes();
 
  private:

@@ -95,7 +95,7 @@ ServerLink::Call ServerLink::remove_call(CallTable::iterator entry) {
 
 bool ServerLink::has_priority(const Call& call) const {
   const IoCall* io = std::get_if<IoCall>(&call.body);
-  return io == nullptr || (io->deadline && *io->deadline <= loop_.now() + 20ms);
+  return io == nullptr || is_nearly_due(io->schedule, loop_.now());
 }
 
 void ServerLink::transmit_call(Call& call) {

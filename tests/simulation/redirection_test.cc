@@ -43,6 +43,70 @@ TEST(Redirection, ADiskWithOneRequestInFlightWaitsForOneTimeoutOnly) {
   EXPECT_LT(disk.measure_period(cluster.run_period(5s)).max_latency, 600ms);
 }
 
+/// One host without direct paths, whose disks use all servers at queue depth 16.
+class CoordinatorFailback : public testing::TestWithParam<CrashKind> {
+ protected:
+  CoordinatorFailback() {
+    cluster.add_disk({.reservation = 500}).start_workload({.rate = 400, .alignment = kSectorBytes});
+    cluster.add_disk().start_workload({.rate = 400, .alignment = kSectorBytes});
+    cluster.cut_direct_paths(0);
+    cluster.record_failover("the host loses its direct paths");
+    cluster.run_for(2s);
+  }
+
+  /// Returns each coordinator's share of the forwarded units of one second.
+  std::vector<double> measure_shares() {
+    std::vector<double> shares = measure_forwarded_units(cluster, 1s);
+    std::ranges::transform(shares, shares.begin(),
+                           [sum = sum_units(shares)](double units) { return units / sum; });
+    return shares;
+  }
+
+  void expect_max_latency_below(check::Period period, Duration bound) {
+    for (const auto& disk : cluster.get_disks()) {
+      EXPECT_LT(disk->measure_period(period).max_latency, bound) << disk->get_name();
+    }
+  }
+
+  SimCluster cluster{{.server_count = 6, .host_count = 1, .coordinator_count = 3}};
+};
+
+TEST_P(CoordinatorFailback, ARestartedCoordinatorGetsItsShareBackWithoutAStall) {
+  cluster.get_coordinator(0).crash(GetParam());
+  cluster.record_failover("a coordinator crashes");
+  cluster.run_for(2s);
+  expect_max_latency_below(cluster.run_period(10s), 30ms);
+  cluster.get_coordinator(0).start();
+  expect_max_latency_below(cluster.run_period(10s), 30ms);
+  EXPECT_THAT(measure_shares(), testing::Each(testing::DoubleNear(1.0 / 3, 0.08)));
+  EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
+}
+
+TEST_P(CoordinatorFailback, TrafficLeavesForwardingServersForAnyCoordinator) {
+  cluster.get_network().heal_all();
+  cluster.get_network().block_both_ways({"host-0", "server-0"});
+  for (CoordinatorNode* coordinator : cluster.get_coordinators()) {
+    coordinator->crash(GetParam());
+  }
+  cluster.record_failover("all coordinators crash");
+  cluster.run_for(10s);
+  cluster.get_coordinator(1).start();
+  expect_max_latency_below(cluster.run_period(30s), 30ms);
+  // A third of the 240 writes per second has a copy on server-0.
+  EXPECT_GT(measure_forwarded_units(cluster, 2s)[1], 2 * 80 * 0.8);
+  EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
+}
+
+TEST_F(CoordinatorFailback, ACoordinatorThatDropsRequestsGetsNoTrafficBack) {
+  cluster.get_coordinator(0).frame_filter = drop_io_request;
+  cluster.record_failover("a coordinator drops requests");
+  cluster.run_for(3s);
+  expect_max_latency_below(cluster.run_period(20s), 30ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Crashes, CoordinatorFailback,
+                         testing::Values(CrashKind::kProcessExit, CrashKind::kPowerLoss));
+
 TEST(SlowRedirection, SpreadsOverCoordinatorsSurvivesTheBusiestAndFailsBack) {
   StormCluster cluster({.server_count = 8, .host_count = 40, .coordinator_count = 4}, 500);
   redirect_hosts(cluster, 4);

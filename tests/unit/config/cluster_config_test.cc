@@ -70,6 +70,17 @@ TEST(ClusterConfig, ErrorsNameTheLineKeyAndValue) {
   EXPECT_THAT(get_failure_after_edit("\"1G\"", "1G"), HasSubstr("c.toml:14:"));
 }
 
+TEST(ClusterConfig, AcceptsASixBitDscpValue) {
+  const auto parse = [](int value) {
+    return parse_cluster_config(fmt::format("priority_dscp = {}\n{}", value, kClusterText),
+                                "c.toml");
+  };
+  EXPECT_EQ(parse_cluster_config(kClusterText, "c.toml").priority_dscp, 0);
+  EXPECT_EQ(parse(63).priority_dscp, 63);
+  EXPECT_THAT([&] { parse(64); },
+              testing::ThrowsMessage<Failure>(HasSubstr("c.toml:1: priority_dscp = 64")));
+}
+
 TEST(ClusterConfig, RejectsInconsistentNodes) {
   EXPECT_THAT(get_failure_after_edit("b{4..6}", "b{4..5}"), HasSubstr("expands to 2 values"));
   EXPECT_THAT(get_failure_after_edit("b{4..6}", "b"), HasSubstr("which 'server-1' already uses"));

@@ -5,9 +5,10 @@
 namespace flowdisk {
 namespace {
 
-/// The parameters are `is_data_encrypted` and `batch_duration` in microseconds.
+/// The parameters are `is_data_encrypted`, `batch_duration` in microseconds, and whether the
+/// connections carry surplus.
 class TransferTest : public NetworkFixture,
-                     public testing::WithParamInterface<std::tuple<bool, int>> {
+                     public testing::WithParamInterface<std::tuple<bool, int, bool>> {
  protected:
   TransferTest() {
     for (NetworkConfig* config : {&server_config, &host_config}) {
@@ -23,6 +24,10 @@ class TransferTest : public NetworkFixture,
   void add_connection() {
     clients.emplace_back(host_network->connect(address, options));
     run_until([this] { return clients.back().is_connected && accepted.size() == clients.size(); });
+    if (std::get<2>(GetParam())) {
+      clients.back().connection->set_traffic_class(TrafficClass::kSurplus);
+      accepted.back().connection->set_traffic_class(TrafficClass::kSurplus);
+    }
   }
 
   /// Sends random bytes in pieces of random sizes, and returns them.
@@ -151,7 +156,8 @@ TEST_P(TransferTest, ReportsFailedSendWhileReadingIsDisabled) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Modes, TransferTest,
-                         testing::Combine(testing::Bool(), testing::Values(0, 20, 100'000'000)));
+                         testing::Combine(testing::Bool(), testing::Values(0, 20, 100'000'000),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace flowdisk

@@ -11,8 +11,10 @@ namespace {
 std::string format_unix_address(const std::string& path) { return "unix " + path; }
 
 bool matches_filter(const LinkFilter& filter, const std::string& source,
-                    const std::string& destination, std::optional<uint32_t> path) {
+                    const std::string& destination, std::optional<uint32_t> path,
+                    TrafficClass traffic_class) {
   return (!filter.path || filter.path == path) &&
+         filter.traffic_class.value_or(traffic_class) == traffic_class &&
          (filter.source.empty() || filter.source == source) &&
          (filter.destination.empty() || filter.destination == destination);
 }
@@ -45,7 +47,8 @@ SimNetwork::PartitionId SimNetwork::block_one_way(LinkFilter filter) {
 }
 
 SimNetwork::PartitionId SimNetwork::block_both_ways(const LinkFilter& filter) {
-  partitions_.push_back({next_partition_id_, {filter.destination, filter.source, filter.path}});
+  partitions_.push_back(
+      {next_partition_id_, {filter.destination, filter.source, filter.path, filter.traffic_class}});
   return block_one_way(filter);
 }
 
@@ -62,9 +65,11 @@ void SimNetwork::heal_all() {
 void SimNetwork::reset_connections(const LinkFilter& filter) {
   for (const auto& socket : list_sockets()) {
     const Route& route = socket->get_route();
-    if (!route.is_unix &&
-        (matches_filter(filter, route.local_machine, route.remote_machine, route.path) ||
-         matches_filter(filter, route.remote_machine, route.local_machine, route.path))) {
+    const TrafficClass traffic_class = socket->get_traffic_class();
+    if (!route.is_unix && (matches_filter(filter, route.local_machine, route.remote_machine,
+                                          route.path, traffic_class) ||
+                           matches_filter(filter, route.remote_machine, route.local_machine,
+                                          route.path, traffic_class))) {
       socket->reset();
     }
   }
@@ -89,10 +94,10 @@ void SimNetwork::set_connects_hanging(const std::string& machine, bool is_hangin
 }
 
 bool SimNetwork::is_blocked(const std::string& source, const std::string& destination,
-                            std::optional<uint32_t> path) const {
+                            std::optional<uint32_t> path, TrafficClass traffic_class) const {
   return std::ranges::find(unpowered_machines_, destination) != unpowered_machines_.end() ||
          (source != destination && std::ranges::any_of(partitions_, [&](const Partition& entry) {
-            return matches_filter(entry.filter, source, destination, path);
+            return matches_filter(entry.filter, source, destination, path, traffic_class);
           }));
 }
 

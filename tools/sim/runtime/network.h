@@ -53,6 +53,8 @@ struct LinkFilter {
   std::string destination;
   /// If set, matches only the connections with this `ConnectOptions::path`.
   std::optional<uint32_t> path;
+  /// If set, matches only the connections whose opener has set this class.
+  std::optional<TrafficClass> traffic_class;
 };
 
 /// Must outlive its interfaces. A listener may use any address; an address that never had a
@@ -91,7 +93,8 @@ class SimNetwork {
   void set_connects_hanging(const std::string& machine, bool is_hanging);
 
   bool is_blocked(const std::string& source, const std::string& destination,
-                  std::optional<uint32_t> path = {}) const;
+                  std::optional<uint32_t> path = {},
+                  TrafficClass traffic_class = TrafficClass::kDefault) const;
   /// The payload bytes that all connections except Unix sockets have sent.
   uint64_t get_sent_bytes() const { return sent_bytes_; }
 

@@ -101,7 +101,8 @@ void Socket::reset() {
 
 void Socket::resume_after_partition() {
   if (is_partitioned_ && peer_ &&
-      !network_.is_blocked(route_.remote_machine, route_.local_machine, route_.path)) {
+      !network_.is_blocked(route_.remote_machine, route_.local_machine, route_.path,
+                           get_traffic_class())) {
     is_partitioned_ = false;
     Simulation& simulation = network_.simulation_;
     inbound_.front().arrival_time = simulation.now() + simulation.get_random().generate_duration(
@@ -279,7 +280,8 @@ void Socket::receive() {
     return;
   }
   if (!route_.is_unix && !is_reset_ &&
-      network_.is_blocked(route_.remote_machine, route_.local_machine, route_.path)) {
+      network_.is_blocked(route_.remote_machine, route_.local_machine, route_.path,
+                          get_traffic_class())) {
     is_partitioned_ = true;
     return;
   }

@@ -33,7 +33,11 @@ class Socket : public std::enable_shared_from_this<Socket> {
                                              Identity expected_peer);
 
   const Route& get_route() const { return route_; }
-  TrafficClass get_traffic_class() const { return traffic_class_; }
+  /// Returns the class of the other end while this end has none.
+  TrafficClass get_traffic_class() const {
+    return peer_ && traffic_class_ == TrafficClass::kDefault ? peer_->traffic_class_
+                                                             : traffic_class_;
+  }
   /// Null before the accept and after the close.
   const SimNetworkInterface* get_interface() const { return interface_; }
 

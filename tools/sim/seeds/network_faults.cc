@@ -84,7 +84,16 @@ bool FaultInjector::cut_paths() {
   if (random_.generate_bool(0.5)) {
     links = {random_.choose_element(links)};
   }
-  return block_links(fmt::format("{} has lost {} direct paths", machine, links.size()), links);
+  const bool is_one_class = random_.generate_bool(0.3);
+  const bool is_surplus = random_.generate_bool(0.5);
+  for (LinkFilter& link : links) {
+    if (is_one_class) {
+      link.traffic_class = is_surplus ? TrafficClass::kSurplus : TrafficClass::kPriority;
+    }
+  }
+  const char* scope = !is_one_class ? "" : is_surplus ? " for surplus" : " for priority";
+  return block_links(fmt::format("{} has lost {} direct paths{}", machine, links.size(), scope),
+                     links);
 }
 
 bool FaultInjector::reset_connections() {

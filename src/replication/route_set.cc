@@ -105,7 +105,8 @@ Route& RouteSet::choose_surplus_route(Route& best) {
     return sibling;
   }
   for (const Route& route : get_direct_routes()) {
-    if (route.is_responsive() && route.ready_time == Time{} && get_sibling(route).is_responsive()) {
+    if (best.forwarder_name.empty() && route.is_responsive() &&
+        get_sibling(route).is_responsive()) {
       return get_sibling(route);
     }
   }

@@ -36,6 +36,7 @@ is model-labelled.
 | Step | Verifies first | Finding |
 | --- | --- | --- |
 | a pool is created | the map key is absent | unverified absence; **fixed**: every server must report a blank store |
+| a new leader sends its catalog to the hosts | it was elected | etcd could be erased between two of its reads, which gave an empty catalog; **fixed**: a commit follows the last read |
 | a restored attachment is ended | the host does not list it | unverified absence; **fixed**: the host must remember the release, or a server a revocation or a later owner |
 | a disk is deleted without a revocation | it was never attached | a restored record cannot show that; **fixed** |
 | a restore revives a deleted disk's id | nothing | **fixed** while a server remembers the deletion |

@@ -42,4 +42,9 @@ all members and skips the vote.
 ## What an old member does now
 
 It runs without a quorum, so it answers no read, and clients move to the next member. Its start logs the way out.
-`flowdisk status` does not show etcd's members, so nothing else reports the missing redundancy.
+The script then printed `health ok` for a cluster that one more failure would stop, so the manager now reads from each
+member every 2 s, and status names one that has failed three times in a row.
+
+Twelve bootstraps of three members and twelve of five, started up to a second apart on a busy machine, each gave one
+cluster with every member, and 24 different cluster ids. Erasing the old member automatically was rejected: its data may
+be the only copy of changes that the backup lacks.

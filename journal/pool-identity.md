@@ -45,6 +45,10 @@ A mismatch is ignored and logged once. Two things turned up only when the exit w
 - A server with another pool's store now stays up, so it could give its map to a host that has none. It answers hosts
   only after the same confirmation.
 
+The simulator's new fault, the loss of etcd's data under running managers, found one more in 8,000 seeds: a new leader
+read the map, etcd was erased, and the leader read an empty catalog. The pool id matched, so the hosts dropped every
+disk. The loader now ends with a transaction on the leader record.
+
 A host without attachments ignores the stored id at its start, so that a rebuilt pool needs no work on such hosts.
 
 The release sends no id, and 0 matches every pool. A pool is therefore protected once its managers are upgraded.

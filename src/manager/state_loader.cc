@@ -74,8 +74,12 @@ void StateLoader::handle_page(const Result<std::vector<MetadataEntry>>& entries)
                                      "was interrupted, erase etcd and repeat it",
                                      kMapKey)});
   } else {
-    auto on_loaded = std::move(on_loaded_);
-    on_loaded(std::move(state_));
+    // The commit proves that the leader record outlasted the reads, so that no page came from an
+    // etcd that had lost its data. Otherwise this manager steps down.
+    leadership_.commit({}, lifetime_.guard([this](const Result<int64_t>&) {
+      auto on_loaded = std::move(on_loaded_);
+      on_loaded(std::move(state_));
+    }));
   }
 }
 

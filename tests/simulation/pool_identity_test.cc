@@ -81,6 +81,27 @@ TEST(PoolIdentity, ManagerLeavesAnEmptyStoreEmptyUnlessEveryServerIsBlank) {
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
+TEST(PoolIdentity, LeaderDoesNotUseACatalogThatWasErasedWhileItWasRead) {
+  // A read takes 40 ms, so the loss falls between each two reads of the new leader.
+  for (Duration delay = 0ms; delay < 300ms; delay += 20ms) {
+    SimCluster cluster(
+        {.server_count = 2, .manager_count = 2, .metadata = {.latency = {20ms, 20ms}}});
+    cluster.add_disk({.name = "vm"});
+    const auto get_leader_epoch = [&] {
+      pb::LeaderRecord leader;
+      leader.ParseFromString(cluster.get_metadata().find_entry(std::string(kLeaderKey))->value);
+      return leader.epoch();
+    };
+    const uint32_t epoch = get_leader_epoch();
+    cluster.find_leader()->crash();
+    ASSERT_TRUE(cluster.wait_until([&] { return get_leader_epoch() > epoch; }));
+    cluster.run_for(delay);
+    erase_metadata(cluster);
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.get_host(0).get_role().is_exporting("vm")) << delay / 1ms << " ms";
+  }
+}
+
 TEST(PoolIdentity, NodesKeepServingWhileABlankServerJoinsAnotherPool) {
   SimCluster cluster({.server_count = 3});
   SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});

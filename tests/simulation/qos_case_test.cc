@@ -46,16 +46,17 @@ TEST(QosCaseTest, LimitedBackupsGetTheirLimitAndEveryWindowIsMet) {
   EXPECT_THAT(result.violations, testing::IsEmpty());
 }
 
-TEST(QosCaseTest, ReservingTwiceTheReachMissesEveryWindow) {
+TEST(QosCaseTest, ReservingTwiceTheReachMissesWindowsFromTheStart) {
   QosCase qos_case = make_small_case("device/d16/r20/alive");
   for (const char* assignment :
        {"device_units=1000", "reserved_share=2", "groups.closed.start=0"}) {
     apply_override(qos_case, assignment);
   }
   const CaseResult result = run_case(qos_case, 1);
-  EXPECT_GT(result.window_count, 0U);
-  EXPECT_EQ(result.missed_count, result.window_count);
-  EXPECT_NEAR(result.lowest_ratio, 0.47, 0.07);
+  // Each of the four disks has one window for each 100 ms of the run. The first few owe nothing.
+  EXPECT_NEAR(result.window_count, 4 * 70, 4 * 2);
+  EXPECT_NEAR(result.missed_count, 4 * 70, 4 * 4);
+  EXPECT_LT(result.lowest_ratio, 0.55);
 }
 
 }  // namespace

@@ -9,9 +9,9 @@
 
 namespace flowdisk::sim {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineModel, cpu_speed, system_call_us, link_units,
-                                   is_half_duplex, honors_dscp, congestion_window_kib, jitter_ms,
-                                   steal_fraction, steal_pause_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineModel, cpu_speed, system_call_us, send_call_us,
+                                   link_units, is_half_duplex, honors_dscp, congestion_window_kib,
+                                   jitter_ms, steal_fraction, steal_pause_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskGroup, count, first_host, host_count, shares_reservation,
                                    reservation, limit, weight, depth, demand, write_share, sizes,
                                    alignment, is_sequential, working_set_mib, start,

@@ -11,8 +11,9 @@ namespace flowdisk::sim {
 struct MachineModel {
   /// `CpuOptions::speed`.
   double cpu_speed = 1;
-  /// At speed 1. The higher it is, the more the capacity grows with the size of the batches.
+  /// At speed 1. The higher the first is, the more the capacity grows with the size of the batches.
   double system_call_us = 4;
+  double send_call_us = 1;
   /// The rate of the link in each direction, in units of 8 KiB per second.
   double link_units = 300'000;
   bool is_half_duplex = false;

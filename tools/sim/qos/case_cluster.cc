@@ -114,6 +114,7 @@ void CaseCluster::apply_model(const Node& node, const MachineModel& model) {
   get_simulation().set_cpu_options(node.get_name(),
                                    {.speed = model.cpu_speed,
                                     .system_call_cost = from_seconds(model.system_call_us / 1e6),
+                                    .send_call_cost = from_seconds(model.send_call_us / 1e6),
                                     .steal_fraction = model.steal_fraction,
                                     .steal_pause = {pause / 5, pause}});
   get_network().get_link(node.get_name()).options = {
@@ -198,16 +199,17 @@ void CaseCluster::slow_down_server() {
   apply_model(get_server(0), model);
 }
 
-std::vector<check::DiskRecord> CaseCluster::collect_records() {
+std::vector<check::DiskRecord> CaseCluster::collect_records(Duration offset) {
+  const Duration origin = start_time_ - offset;
   std::vector<check::DiskRecord> records;
   for (const auto& disk : get_disks()) {
     const check::DiskRecord& source = disk->get_record();
     check::DiskRecord& record = records.emplace_back(source.info);
-    record.end_time = source.end_time - start_time_;
+    record.end_time = source.end_time - origin;
     for (check::Request request : source.requests) {
       if (request.scheduled >= start_time_) {
         for (Duration* time : {&request.scheduled, &request.issued, &request.completed}) {
-          *time -= *time == check::kNever ? 0ns : start_time_;
+          *time -= *time == check::kNever ? 0ns : origin;
         }
         record.requests.push_back(request);
       }

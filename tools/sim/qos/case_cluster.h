@@ -20,8 +20,8 @@ class CaseCluster : public SimCluster {
   void start_case();
   void run_until_time(double time) { run_for(start_time_ + from_seconds(time) - get_elapsed()); }
 
-  /// Returns the requests since `start_case`, on the time axis of the case.
-  std::vector<check::DiskRecord> collect_records();
+  /// Returns the requests since `start_case`, on the time axis of the case plus `offset`.
+  std::vector<check::DiskRecord> collect_records(Duration offset = {});
   /// Returns the cumulative busy seconds of the case's bottleneck, averaged over its machines, for
   /// each of its queues. Empty for the devices.
   std::vector<double> measure_busy_seconds();

@@ -60,14 +60,23 @@ uint64_t measure_shared_reservation(const QosCase& qos_case, uint64_t seed) {
   return static_cast<uint64_t>(qos_case.reserved_share * remaining_share * reach);
 }
 
-check::CheckPlan make_plan(const QosCase& qos_case) {
-  check::CheckPlan plan{.duration = qos_case.duration,
-                        .idle = {0, qos_case.idle_end},
-                        .storm = {qos_case.storm_start, qos_case.duration}};
+/// The checker's time 0 is one window before the case's, so that it also scores the windows that
+/// end in the first seconds. The missed periods of the result are on the time axis of the case.
+check::Summary check_promises(CaseCluster& cluster, const QosCase& qos_case) {
+  const double offset = to_seconds(check::kWindowLength);
+  const double end = offset + qos_case.duration;
+  check::CheckPlan plan{.duration = end, .storm = {offset + qos_case.storm_start, end}};
   if (qos_case.slowdown.speed != 1) {
-    plan.faults.push_back({.time = qos_case.slowdown.time, .is_failover = true});
+    plan.faults.push_back({.time = offset + qos_case.slowdown.time, .is_failover = true});
   }
-  return plan;
+  check::Summary summary =
+      check::summarize_records(plan, cluster.collect_records(check::kWindowLength));
+  for (check::DiskSummary& disk : summary.disks) {
+    for (check::Period& miss : disk.reservation.missed_periods) {
+      miss = {miss.start - offset, miss.end - offset};
+    }
+  }
+  return summary;
 }
 
 double measure_p99(const check::DiskRecord& record, check::Period period) {
@@ -109,11 +118,15 @@ void add_reporting(const check::DiskSummary& disk, const check::UnmetEvents& eve
                    CaseResult& result) {
   const auto [first, last] = events.equal_range(disk.info.name);
   for (const check::Period& miss : disk.reservation.missed_periods) {
-    result.unreported_miss_count += std::none_of(first, last, [&](const auto& event) {
-      return event.second.overlaps({miss.start, miss.end + kReportDelaySeconds});
-    });
+    if (std::none_of(first, last, [&](const auto& event) {
+          return event.second.overlaps({miss.start, miss.end + kReportDelaySeconds});
+        })) {
+      result.unreported_misses.emplace(disk.info.name, miss);
+    }
   }
-  result.falsely_reported_disk_count += first != last && disk.reservation.missed_periods.empty();
+  if (first != last && disk.reservation.missed_periods.empty()) {
+    result.falsely_reported_disks.insert(*first);
+  }
 }
 
 void add_violations(const check::DiskSummary& disk, CaseResult& result) {
@@ -194,8 +207,8 @@ CaseResult run_case(const QosCase& qos_case, uint64_t seed) {
   CaseCluster cluster(qos_case, seed, measure_shared_reservation(qos_case, seed));
   CaseResult result = run_workloads(cluster, qos_case);
   const std::vector<check::DiskRecord> records = cluster.collect_records();
+  const check::Summary summary = check_promises(cluster, qos_case);
   const check::UnmetEvents events = cluster.collect_unmet_events();
-  const check::Summary summary = check::summarize_records(make_plan(qos_case), records);
   for (const check::DiskSummary& disk : summary.disks) {
     add_disk(disk, result);
     add_reporting(disk, events, result);
@@ -204,8 +217,9 @@ CaseResult run_case(const QosCase& qos_case, uint64_t seed) {
   add_fairness(summary, result);
   for (const check::DiskRecord& record : records) {
     if (record.info.is_paced) {
-      result.idle_p99 = std::max(result.idle_p99, measure_p99(record, summary.plan.idle));
-      result.storm_p99 = std::max(result.storm_p99, measure_p99(record, summary.plan.storm));
+      result.idle_p99 = std::max(result.idle_p99, measure_p99(record, {0, qos_case.idle_end}));
+      result.storm_p99 = std::max(result.storm_p99,
+                                  measure_p99(record, {qos_case.storm_start, qos_case.duration}));
     }
   }
   for (auto& [name, group] : result.groups) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "check/record.h"
 #include "sim/qos/case.h"
 
 namespace flowdisk::sim {
@@ -58,9 +59,10 @@ struct CaseResult {
   /// From the status at the end of the storm; 0 without a manager.
   double reported_capacity = 0;
   double reservation_scale = 0;
-  /// Runs of missed windows that have no event, and disks with an event and no missed window.
-  uint64_t unreported_miss_count = 0;
-  uint64_t falsely_reported_disk_count = 0;
+  /// Runs of missed windows that have no event, by disk.
+  std::multimap<std::string, check::Period> unreported_misses;
+  /// The windows of the first event of each disk that missed none.
+  std::map<std::string, check::Period> falsely_reported_disks;
   /// The committed maps that changed a group.
   uint64_t map_change_count = 0;
   /// Failed or unanswered requests and exceeded limits; with `verifies_data`, also P1 and P2.

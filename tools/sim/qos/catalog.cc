@@ -116,9 +116,9 @@ QosCase make_network_bound() {
                    .storm_start = 3,
                    .duration = 9,
                    .bottleneck = "server_cpu"};
-  qos_case.server.cpu_speed = 0.25;
-  qos_case.server.steal_fraction = 0.24;
-  qos_case.server.steal_pause_ms = 7;
+  qos_case.server.cpu_speed = 0.24;
+  qos_case.server.steal_fraction = 0.21;
+  qos_case.server.steal_pause_ms = 6;
   DiskGroup reserved{.count = 4,
                      .host_count = 4,
                      .reservation = 2000,
@@ -160,8 +160,10 @@ void add_slow_server_cases(Cases& cases) {
                      .storm_start = 13,
                      .duration = 20};
     limit_servers(qos_case, resource, kPoolUnits / qos_case.server_count);
-    // These servers are scaled down to 1% of a core, but their latency at idle must not be.
-    qos_case.server.system_call_us = 0.3;
+    if (resource == "cpu") {
+      // On under 1% of a core, heartbeats and small batches would dominate, so bytes take the time.
+      qos_case.server = {.cpu_speed = 0.004, .system_call_us = 0.1, .send_call_us = 0.025};
+    }
     add_reserved_groups(qos_case, 8, qos_case.host_count, 16);
     qos_case.groups["backup"] = make_backups(8, 0, qos_case.host_count);
     // At speed 100, nothing may move.

@@ -124,7 +124,8 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--list", options.lists_names, "Print the names of the cases, and run nothing");
   app.add_flag("--show", options.shows_parameters, "Print their parameters, and run nothing");
-  app.add_flag("--groups", options.shows_groups, "Also print each group of disks");
+  app.add_flag("--groups", options.shows_groups,
+               "Also print each group of disks, and wrong reports");
   app.add_flag("--timeline", options.shows_timeline, "Also print rates and latencies per 100 ms");
   CLI11_PARSE(app, argument_count, arguments);
   return run_cases(options);

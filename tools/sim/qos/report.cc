@@ -42,7 +42,8 @@ std::string format_result(const std::string& name, uint64_t seed, const CaseResu
       fmt::format("{:+.0f}/{:+.0f}", 100 * result.lowest_deviation, 100 * result.highest_deviation),
       has_status ? fmt::format("{:.2f}", result.reported_capacity / result.delivered_units) : "-",
       has_status ? fmt::format("{:.2f}", result.reservation_scale) : "-",
-      result.unreported_miss_count, result.falsely_reported_disk_count, result.map_change_count);
+      result.unreported_misses.size(), result.falsely_reported_disks.size(),
+      result.map_change_count);
   for (const std::string& violation : result.violations) {
     text += fmt::format("  {}\n", violation);
   }
@@ -58,6 +59,14 @@ std::string format_groups(const CaseResult& result) {
         name, group.reservation, format_met_share(group.window_count, group.missed_count),
         format_percent(group.lowest_ratio), group.device_units, group.min_device_units,
         group.max_device_units);
+  }
+  for (const auto& [disk, period] : result.unreported_misses) {
+    text += fmt::format("  {}: no event for the miss from {:.1f} to {:.1f} s\n", disk, period.start,
+                        period.end);
+  }
+  for (const auto& [disk, period] : result.falsely_reported_disks) {
+    text += fmt::format("  {}: no miss for the event from {:.1f} to {:.1f} s\n", disk, period.start,
+                        period.end);
   }
   return text;
 }

@@ -49,6 +49,7 @@ struct HttpSession {
   const SessionId id;
   beast::ssl_stream<beast::tcp_stream> stream;
   Identity client;
+  KeyIdentity client_key;
   beast::flat_buffer buffer{4 * kMaxHeaderBytes};
   std::optional<http::request_parser<http::string_body>> parser;
   http::response<http::string_body> response;
@@ -94,6 +95,7 @@ class HttpsApiServer final : public ApiServer {
 
   Result<> start(const ApiServerConfig& config) {
     FLOWDISK_RETURN_IF_ERROR(configure_mutual_tls(*tls_.native_handle(), config.tls));
+    revocations_ = config.revocations;
     const std::string& address = config.listen_address;
     const auto resolved = resolve_address(address, NameLookup::kBlocking);
     FLOWDISK_RETURN_IF_ERROR(resolved);
@@ -161,6 +163,7 @@ class HttpsApiServer final : public ApiServer {
     FLOWDISK_CHECK(certificate != nullptr);
     // A certificate without a valid identity gets the role that may call nothing.
     session->client = read_identity(*certificate).value_or(Identity{});
+    session->client_key = read_key_identity(*certificate).value_or(KeyIdentity{});
     handshakes_.erase(session->id);
     if (clients_.size() >= kMaxClientCount) {
       return close_session(session);
@@ -212,6 +215,11 @@ class HttpsApiServer final : public ApiServer {
 
   void handle_request(const SessionPointer& session) {
     http::request<http::string_body>& message = session->parser->get();
+    if (const Result<> admitted = revocations_->admit_key(session->client_key); !admitted) {
+      message.keep_alive(false);
+      return send_response(session,
+                           make_error_response(403, "permission_denied", admitted.error().message));
+    }
     Result<ApiRequest> request = parse_request_target(message.target());
     if (!request) {
       return send_response(session,
@@ -323,6 +331,7 @@ class HttpsApiServer final : public ApiServer {
   Manager& manager_;
   const std::function<void(Task)> post_;
   const std::shared_ptr<ReplyRoute> reply_route_ = std::make_shared<ReplyRoute>();
+  std::shared_ptr<RevocationList> revocations_;
   asio::ssl::context tls_{asio::ssl::context::tls_server};
   asio::io_context context_{1};
   tcp::acceptor acceptor_{context_};

@@ -15,6 +15,7 @@ struct ApiServerConfig {
   /// "host:port".
   std::string listen_address;
   TlsFiles tls;
+  std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
 };
 
 /// The destructor fails the requests in progress and joins the thread. It does not need the

@@ -387,6 +387,30 @@ paths:
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/CoordinatorPage"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/revocations:
+    get:
+      summary: List the nodes and clients whose earlier keys are revoked, by role and name.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/RevocationPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Revoke keys for good. A minimum_generation below the current one changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [revocations]
+              properties:
+                revocations: {type: array, maxItems: 15000, items: {$ref: "#/components/schemas/Revocation"}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       summary: Prometheus metrics. Followers answer too, with their own metrics only.
@@ -689,6 +713,21 @@ components:
       required: [items, next]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Server"}}
+        next: {type: string, nullable: true}
+    Revocation:
+      type: object
+      additionalProperties: false
+      required: [role, name, minimum_generation]
+      properties:
+        role: {type: string, enum: [host, server, coordinator, manager, admin, viewer]}
+        name: {type: string}
+        minimum_generation: {type: integer, minimum: 1, maximum: 1000000000, description: Keys of a lower generation are refused. Keys have the generations 0 and 2 and so on; an odd minimum marks a removed node or client.}
+    RevocationPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
         next: {type: string, nullable: true}
     HostPage:
       type: object

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/generation.h"
 #include "cli/output.h"
 #include "config/failure.h"
 #include "launcher/local_cluster.h"
@@ -106,9 +107,12 @@ void start_cluster(const Arguments& arguments) {
     LocalCluster::create(root, read_shape(arguments, std::nullopt));
   }
   const LocalCluster cluster(root);
-  const std::vector<LocalNode> nodes = cluster.list_nodes();
+  const ClusterDirectory& directory = cluster.get_directory();
+  std::vector<LocalNode> nodes = cluster.list_nodes();
   const bool was_down = std::ranges::none_of(
       nodes, [](const LocalNode& node) { return node.find_pid().has_value(); });
+  const ClusterConfig config = load_generated_cluster(directory).value();
+  std::erase_if(nodes, [&](const LocalNode& node) { return !config.find_node(node.get_name()); });
   try {
     cluster.start_nodes(nodes);
     wait_until_serving(cluster, nodes);
@@ -121,8 +125,9 @@ void start_cluster(const Arguments& arguments) {
     }
     throw;
   }
+  generate_and_revoke(directory.get_cluster_file(), directory);
   fmt::print("The cluster is up. Set FLOWDISK_CONFIG to {}\n",
-             std::filesystem::canonical(cluster.get_directory().get_client_file()).string());
+             std::filesystem::canonical(directory.get_client_file()).string());
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ Command create_metadata_command();
 Command create_node_command();
 Command create_orphan_command();
 Command create_policy_command();
+Command create_revocation_command();
 Command create_status_command();
 Command create_top_command();
 Command create_wait_command();

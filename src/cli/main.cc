@@ -21,6 +21,7 @@ Command create_root_command() {
           create_api_command(),
           create_cluster_command(),
           create_config_command(),
+          create_revocation_command(),
           create_metadata_command(),
           create_orphan_command(),
           create_node_command(),

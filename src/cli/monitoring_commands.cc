@@ -65,6 +65,14 @@ Command create_event_command() {
           .subcommands = {create_list_command("/v1/events", columns, filters)}};
 }
 
+Command create_revocation_command() {
+  const Columns columns{
+      {"ROLE", "role"}, {"NAME", "name"}, {"MINIMUM GENERATION", "minimum_generation"}};
+  return {.name = "revocation",
+          .description = "Show the nodes and clients whose earlier keys are revoked",
+          .subcommands = {create_list_command("/v1/revocations", columns)}};
+}
+
 std::vector<Command> create_host_subcommands() {
   return {create_list_command("/v1/hosts", {{"NAME", "name"},
                                             {"CONNECTED", "connected"},

@@ -1,7 +1,7 @@
 // The commands that configure and run nodes.
 #include "cli/commands.h"
+#include "cli/generation.h"
 #include "cli/output.h"
-#include "config/generator.h"
 #include "node/etcd_member.h"
 #include "node/node_process.h"
 
@@ -38,7 +38,10 @@ void generate_configuration(const Arguments& arguments) {
   const Path path = arguments.get_string("FILE");
   const ClusterDirectory output{arguments.get_string("--output")};
   const std::optional<ClusterConfig> previous = load_generated_cluster(output);
-  const ClusterConfig cluster = generate_cluster(read_file(path), path, output);
+  const ClusterConfig cluster =
+      generate_and_revoke(path, output,
+                          {.reissued_names = arguments.get_strings("--reissue"),
+                           .is_forced = arguments.contains("--force")});
   if (previous) {
     print_pending_changes(*previous, cluster);
   }
@@ -73,14 +76,18 @@ Command create_config_command() {
   const Parameter file{"FILE", "The cluster file", Parameter::Kind::kRequired};
   const Parameter output{"--output", "Output directory; existing keys in it are kept",
                          Parameter::Kind::kRequired};
+  const Parameter reissue{"--reissue", "A node or client that gets a new key; revokes its old ones",
+                          Parameter::Kind::kList};
+  const Parameter force{"--force", "Revoke a removed node's key although the node is in use",
+                        Parameter::Kind::kFlag};
   return {
       .name = "config",
       .description = "Prepare a deployment from a cluster file",
       .subcommands = {
           {"check", "Validate the file and list its nodes", {file, kJsonFlag}, check_configuration},
           {"generate",
-           "Write the configuration and credentials of every node and client",
-           {file, output},
+           "Write the files of every node and client, and revoke the keys of removed ones",
+           {file, output, reissue, force},
            generate_configuration},
       }};
 }

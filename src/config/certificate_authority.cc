@@ -7,6 +7,7 @@
 #include <openssl/x509v3.h>
 
 #include <set>
+#include <span>
 
 #include "config/failure.h"
 
@@ -24,6 +25,7 @@ struct Deleter {
 };
 using Key = std::unique_ptr<EVP_PKEY, Deleter<EVP_PKEY_free>>;
 using Certificate = std::unique_ptr<X509, Deleter<X509_free>>;
+using Crl = std::unique_ptr<X509_CRL, Deleter<X509_CRL_free>>;
 using Bio = std::unique_ptr<BIO, Deleter<BIO_free>>;
 
 void check_openssl(bool is_success, std::string_view action) {
@@ -34,7 +36,7 @@ void check_openssl(bool is_success, std::string_view action) {
 }
 
 template <typename Object>
-Object load_pem(const Path& path, auto read_function) {
+Object load_object(const Path& path, auto read_function) {
   const std::string text = read_file(path);
   const Bio input(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
   Object object(read_function(input.get(), nullptr, nullptr, nullptr));
@@ -42,7 +44,7 @@ Object load_pem(const Path& path, auto read_function) {
   return object;
 }
 
-void save_pem(const Path& path, auto write_function) {
+void save_object(const Path& path, auto write_function) {
   const Bio output(BIO_new(BIO_s_mem()));
   check_openssl(write_function(output.get()) == 1, fmt::format("encode '{}'", path.string()));
   char* data = nullptr;
@@ -51,16 +53,16 @@ void save_pem(const Path& path, auto write_function) {
 }
 
 void save_certificate(const Path& path, X509* certificate) {
-  save_pem(path, [&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+  save_object(path, [&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
 }
 
 Key load_or_create_key(const Path& path) {
   if (std::filesystem::exists(path)) {
-    return load_pem<Key>(path, PEM_read_bio_PrivateKey);
+    return load_object<Key>(path, PEM_read_bio_PrivateKey);
   }
   Key key(EVP_EC_gen("P-256"));
   check_openssl(key != nullptr, "generate a P-256 key");
-  save_pem(path, [&](BIO* output) {
+  save_object(path, [&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
   return key;
@@ -87,7 +89,9 @@ Certificate create_unsigned(const CertificateSubject& subject, EVP_PKEY* key, in
           X509_time_adj_ex(X509_getm_notBefore(raw), -kBackdateDays, 0, nullptr) != nullptr &&
           X509_time_adj_ex(X509_getm_notAfter(raw), lifetime_days, 0, nullptr) != nullptr &&
           X509_set_pubkey(raw, key) == 1 && add_name("O", "flowdisk") &&
-          add_name("OU", subject.role) && add_name("CN", subject.name),
+          add_name("OU", subject.role) && add_name("CN", subject.name) &&
+          (subject.key_generation == 0 ||
+           add_name("generationQualifier", std::to_string(subject.key_generation))),
       fmt::format("create the certificate of '{}'", subject.name));
   return certificate;
 }
@@ -133,7 +137,43 @@ bool is_reusable(X509* existing, X509* replacement, EVP_PKEY* issuer_key) {
                          X509_EXTENSION_get_data(get_alternative_names(replacement))) == 0;
 }
 
+std::string format_serial_number(const ASN1_INTEGER* serial_number) {
+  return fmt::format("{:02x}", fmt::join(std::span(ASN1_STRING_get0_data(serial_number),
+                                                   ASN1_STRING_length(serial_number)),
+                                         ""));
+}
+
+std::set<std::string> list_serial_numbers(X509_CRL* list) {
+  const STACK_OF(X509_REVOKED)* entries = X509_CRL_get_REVOKED(list);
+  std::set<std::string> serial_numbers;
+  for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
+    serial_numbers.insert(format_serial_number(
+        X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index))));
+  }
+  return serial_numbers;
+}
+
+void add_revocation(X509_CRL* list, const std::string& serial_number, ASN1_TIME* time) {
+  const std::unique_ptr<ASN1_INTEGER, Deleter<ASN1_INTEGER_free>> number(
+      s2i_ASN1_INTEGER(nullptr, ("0x" + serial_number).c_str()));
+  check_openssl(number != nullptr, fmt::format("parse the serial number '{}'", serial_number));
+  X509_REVOKED* entry = X509_REVOKED_new();
+  check_openssl(X509_CRL_add0_revoked(list, entry) == 1 &&
+                    X509_REVOKED_set_serialNumber(entry, number.get()) == 1 &&
+                    X509_REVOKED_set_revocationDate(entry, time) == 1,
+                fmt::format("revoke the serial number '{}'", serial_number));
+}
+
 }  // namespace
+
+CertificateSummary load_certificate_summary(const Path& path) {
+  const auto certificate = load_object<Certificate>(path, PEM_read_bio_X509);
+  Result<KeyIdentity> key = read_key_identity(*certificate);
+  if (!key) {
+    throw Failure("'{}': {}", path.string(), key.error().message);
+  }
+  return {std::move(*key), format_serial_number(X509_get0_serialNumber(certificate.get()))};
+}
 
 struct CertificateAuthority::State {
   Key key;
@@ -145,8 +185,8 @@ CertificateAuthority::CertificateAuthority(const Path& directory, const std::str
   const Path key_path = directory / (name + ".key");
   const Path certificate_path = directory / (name + ".crt");
   if (std::filesystem::exists(certificate_path)) {
-    state_->key = load_pem<Key>(key_path, PEM_read_bio_PrivateKey);
-    state_->certificate = load_pem<Certificate>(certificate_path, PEM_read_bio_X509);
+    state_->key = load_object<Key>(key_path, PEM_read_bio_PrivateKey);
+    state_->certificate = load_object<Certificate>(certificate_path, PEM_read_bio_X509);
     check_openssl(X509_check_private_key(state_->certificate.get(), state_->key.get()) == 1,
                   fmt::format("use '{}' with '{}'", key_path.string(), certificate_path.string()));
     return;
@@ -181,11 +221,35 @@ void CertificateAuthority::issue_certificate(const CertificateSubject& subject,
   add_extension(certificate.get(), issuer, NID_subject_alt_name, format_alternative_names(subject));
   sign_certificate(certificate.get(), issuer, state_->key.get());
   if (std::filesystem::exists(certificate_path) &&
-      is_reusable(load_pem<Certificate>(certificate_path, PEM_read_bio_X509).get(),
+      is_reusable(load_object<Certificate>(certificate_path, PEM_read_bio_X509).get(),
                   certificate.get(), state_->key.get())) {
     return;
   }
   save_certificate(certificate_path, certificate.get());
+}
+
+void CertificateAuthority::export_revocations(const std::vector<std::string>& serial_numbers,
+                                              const Path& path) const {
+  const Crl list(X509_CRL_new());
+  X509* issuer = state_->certificate.get();
+  const std::unique_ptr<ASN1_TIME, Deleter<ASN1_TIME_free>> now(X509_gmtime_adj(nullptr, 0));
+  for (const std::string& serial_number : serial_numbers) {
+    add_revocation(list.get(), serial_number, now.get());
+  }
+  const auto read_list = [](BIO* input, auto...) { return d2i_X509_CRL_bio(input, nullptr); };
+  if (std::filesystem::exists(path) &&
+      list_serial_numbers(load_object<Crl>(path, read_list).get()) ==
+          list_serial_numbers(list.get())) {
+    return;
+  }
+  check_openssl(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) == 1 &&
+                    X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(issuer)) == 1 &&
+                    X509_CRL_set1_lastUpdate(list.get(), now.get()) == 1 &&
+                    X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(issuer)) == 1 &&
+                    X509_CRL_sign(list.get(), state_->key.get(), EVP_sha256()) > 0,
+                "sign a certificate revocation list");
+  // Later versions of etcd accept DER only.
+  save_object(path, [&](BIO* output) { return i2d_X509_CRL_bio(output, list.get()); });
 }
 
 }  // namespace flowdisk

@@ -17,7 +17,8 @@ struct CredentialPaths {
         certificate(directory / "identity.crt"),
         authority(directory / "ca.crt"),
         etcd_certificate(directory / "etcd.crt"),
-        etcd_authority(directory / "etcd-ca.crt") {}
+        etcd_authority(directory / "etcd-ca.crt"),
+        etcd_revocations(directory / "etcd.crl") {}
 
   TlsFiles get_cluster_files() const { return {authority, certificate, key}; }
   TlsFiles get_etcd_files() const { return {etcd_authority, etcd_certificate, key}; }
@@ -29,6 +30,8 @@ struct CredentialPaths {
   /// etcd trusts an authority of its own, because it accepts every certificate of that authority.
   Path etcd_certificate;
   Path etcd_authority;
+  /// Only for an etcd member, which reads it for each new connection.
+  Path etcd_revocations;
 };
 
 struct CertificateSubject {
@@ -38,7 +41,17 @@ struct CertificateSubject {
   std::string name;
   /// Their hosts become subject alternative names.
   std::vector<Endpoint> endpoints;
+  uint32_t key_generation = 0;
 };
+
+struct CertificateSummary {
+  KeyIdentity key;
+  /// In hexadecimal.
+  std::string serial_number;
+};
+
+/// Throws `Failure`.
+CertificateSummary load_certificate_summary(const Path& path);
 
 /// Issues X.509 certificates for P-256 keys. All methods throw `Failure`.
 class CertificateAuthority {
@@ -53,6 +66,8 @@ class CertificateAuthority {
   /// issuer differs or it is past half of its lifetime.
   void issue_certificate(const CertificateSubject& subject, const Path& key_path,
                          const Path& certificate_path) const;
+  /// Writes a certificate revocation list, unless `path` has one with these entries.
+  void export_revocations(const std::vector<std::string>& serial_numbers, const Path& path) const;
 
  private:
   struct State;

@@ -10,11 +10,52 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
+KeyOwner get_key_owner(const NodeEntry& node) {
+  return {std::string(get_role_name(node.role)), node.name};
+}
+
+KeyOwner get_key_owner(const ClientEntry& client) {
+  return {client.is_admin ? "admin" : "viewer", client.name};
+}
+
+/// Adds the certificates in the directory of one node or client.
+void record_certificates(const Path& directory, KeyRegistry& registry) {
+  const CredentialPaths paths(directory);
+  for (const Path& path : {paths.certificate, paths.etcd_certificate}) {
+    if (!std::filesystem::exists(path)) {
+      continue;
+    }
+    const auto [key, serial_number] = load_certificate_summary(path);
+    // All etcd members have one common name.
+    const bool is_member = key.owner.name == kEtcdMemberCommonName;
+    KeyRecord& record =
+        registry
+            .records[{key.owner.role, is_member ? directory.filename().string() : key.owner.name}];
+    record.generation = std::max(record.generation, key.generation);
+    if (path == paths.etcd_certificate) {
+      record.etcd_certificates[serial_number] = key.generation;
+    }
+  }
+}
+
+/// Returns true if `directory` holds the key `expected`, with its certificate.
+bool has_key(const Path& directory, const KeyIdentity& expected) {
+  const CredentialPaths paths(directory);
+  const bool is_member = expected.owner.role == get_role_name(NodeRole::kEtcd);
+  const Path& certificate = is_member ? paths.etcd_certificate : paths.certificate;
+  if (!std::filesystem::exists(paths.key) || !std::filesystem::exists(certificate)) {
+    return false;
+  }
+  const KeyIdentity key = load_certificate_summary(certificate).key;
+  return key.owner.role == expected.owner.role && key.generation == expected.generation;
+}
+
 class Generator {
  public:
-  Generator(const ClusterConfig& config, const ClusterDirectory& output)
+  Generator(const ClusterConfig& config, const ClusterDirectory& output, KeyRegistry& registry)
       : config_(config),
         output_(output),
+        registry_(registry),
         cluster_authority_(output.get_authority_directory(), "cluster"),
         etcd_authority_(output.get_authority_directory(), "etcd") {}
 
@@ -22,18 +63,23 @@ class Generator {
     const Path directory = output_.get_node_directory(node.name);
     create_directory_tree(directory);
     const std::string role(get_role_name(node.role));
+    const uint32_t generation = select_generation(get_key_owner(node), directory);
     if (node.role == NodeRole::kEtcd) {
       // The JSON gateway connects to the member's own gRPC service, on loopback if the member
       // listens on the wildcard address.
       std::vector<Endpoint> endpoints = node.endpoints;
       endpoints.push_back({"127.0.0.1"});
-      issue_etcd_credentials({role, std::string(kEtcdMemberCommonName), endpoints}, directory);
+      issue_etcd_credentials({role, std::string(kEtcdMemberCommonName), endpoints, generation},
+                             directory);
+      etcd_authority_.export_revocations(registry_.list_revoked_etcd_certificates(),
+                                         CredentialPaths(directory).etcd_revocations);
     } else {
-      issue_cluster_credentials({role, node.name, node.endpoints}, directory);
+      issue_cluster_credentials({role, node.name, node.endpoints, generation}, directory);
       if (node.role != NodeRole::kHost) {
-        issue_etcd_credentials({role, node.name}, directory);
+        issue_etcd_credentials({role, node.name, {}, generation}, directory);
       }
     }
+    record_certificates(directory, registry_);
     write_private_file(output_.get_node_file(node.name),
                        fmt::format("# Generated: the cluster file, with one node selected.\n"
                                    "node = {}\n\n{}",
@@ -43,11 +89,14 @@ class Generator {
   void generate_client(const ClientEntry& client) const {
     const Path directory = output_.get_client_directory(client.name);
     create_directory_tree(directory);
-    const CertificateSubject subject{client.is_admin ? "admin" : "viewer", client.name};
+    const KeyOwner owner = get_key_owner(client);
+    const CertificateSubject subject{
+        owner.role, owner.name, {}, select_generation(owner, directory)};
     issue_cluster_credentials(subject, directory);
     if (client.is_admin) {
       issue_etcd_credentials(subject, directory);
     }
+    record_certificates(directory, registry_);
     write_client_file(directory / "client.toml", client.is_admin, ".");
   }
 
@@ -64,6 +113,25 @@ class Generator {
   }
 
  private:
+  /// Returns the generation of the owner's key. Deletes the key in `directory` if it needs a new
+  /// one.
+  uint32_t select_generation(const KeyOwner& owner, const Path& directory) const {
+    const auto record = registry_.records.find(owner);
+    if (record == registry_.records.end()) {
+      // The key is that of the name's earlier role, which may have been revoked.
+      if (std::filesystem::exists(CredentialPaths(directory).certificate)) {
+        std::filesystem::remove(CredentialPaths(directory).key);
+      }
+      return 0;
+    }
+    const uint32_t generation = record->second.generation;
+    if (record->second.has_valid_key() && has_key(directory, {owner, generation})) {
+      return generation;
+    }
+    std::filesystem::remove(CredentialPaths(directory).key);
+    return record->second.get_next_generation();
+  }
+
   void issue_cluster_credentials(const CertificateSubject& subject, const Path& directory) const {
     const CredentialPaths paths(directory);
     cluster_authority_.issue_certificate(subject, paths.key, paths.certificate);
@@ -78,6 +146,7 @@ class Generator {
 
   const ClusterConfig& config_;
   const ClusterDirectory& output_;
+  KeyRegistry& registry_;
   CertificateAuthority cluster_authority_;
   CertificateAuthority etcd_authority_;
 };
@@ -97,15 +166,52 @@ std::optional<ClusterConfig> load_generated_cluster(const ClusterDirectory& outp
   return parse_cluster_config(read_file(path), path);
 }
 
+std::set<KeyOwner> list_key_owners(const ClusterConfig& config) {
+  std::set<KeyOwner> owners;
+  for (const NodeEntry& node : config.nodes) {
+    owners.insert(get_key_owner(node));
+  }
+  for (const ClientEntry& client : config.clients) {
+    owners.insert(get_key_owner(client));
+  }
+  return owners;
+}
+
+KeyRegistry collect_issued_keys(const ClusterDirectory& output) {
+  KeyRegistry registry = load_key_registry(output.get_key_registry_file());
+  // Release 0.1.0 kept no registry, and a generation may have been interrupted.
+  if (const std::optional<ClusterConfig> previous = load_generated_cluster(output)) {
+    for (const KeyOwner& owner : list_key_owners(*previous)) {
+      registry.records[owner];
+    }
+  }
+  for (const Path& parent : {output.get_node_directory(""), output.get_client_directory("")}) {
+    if (std::filesystem::exists(parent)) {
+      for (const auto& entry : std::filesystem::directory_iterator(parent)) {
+        record_certificates(entry.path(), registry);
+      }
+    }
+  }
+  return registry;
+}
+
 ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
                                const ClusterDirectory& output) {
+  KeyRegistry registry = collect_issued_keys(output);
+  return generate_cluster(cluster_text, source_path, output, registry);
+}
+
+ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
+                               const ClusterDirectory& output, KeyRegistry& registry) {
   ClusterConfig config = parse_cluster_config(cluster_text, source_path);
 
   const Path authority_directory = output.get_authority_directory();
-  if (std::filesystem::exists(output.root / "nodes") &&
-      !std::filesystem::exists(authority_directory)) {
-    throw Failure("'{}' is missing; a new authority would invalidate the existing nodes",
-                  authority_directory.string());
+  for (const char* name : {"cluster.crt", "etcd.crt"}) {
+    if (std::filesystem::exists(output.root / "nodes") &&
+        !std::filesystem::exists(authority_directory / name)) {
+      throw Failure("'{}' is missing; a new authority would invalidate the existing nodes",
+                    (authority_directory / name).string());
+    }
   }
   if (!std::filesystem::exists(authority_directory) &&
       std::filesystem::exists(output.get_cluster_file()) &&
@@ -115,12 +221,13 @@ ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source
   }
   create_directory_tree(output.root);
   create_directory_tree(authority_directory);
+  save_key_registry(output.get_key_registry_file(), registry);
   write_private_file(output.get_cluster_file(), cluster_text);
   write_private_file(get_generation_record(output), cluster_text);
   if (cluster_text.starts_with(kByteOrderMark)) {
     cluster_text.remove_prefix(kByteOrderMark.size());
   }
-  const Generator generator(config, output);
+  const Generator generator(config, output, registry);
   for (const NodeEntry& node : config.nodes) {
     generator.generate_node(node, cluster_text);
   }
@@ -128,6 +235,7 @@ ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source
     generator.generate_client(client);
   }
   generator.write_client_file(output.get_client_file(), true, "clients/admin");
+  save_key_registry(output.get_key_registry_file(), registry);
   return config;
 }
 

@@ -1,9 +1,11 @@
 // Generates the configuration and credentials of every node and client from the cluster file.
 #pragma once
 
+#include <set>
 #include <string_view>
 
 #include "config/cluster_config.h"
+#include "config/key_registry.h"
 
 namespace flowdisk {
 
@@ -18,6 +20,7 @@ struct ClusterDirectory {
   /// A copy of the cluster file.
   Path get_cluster_file() const { return root / "cluster.toml"; }
   Path get_authority_directory() const { return root / "authority"; }
+  Path get_key_registry_file() const { return get_authority_directory() / "keys.json"; }
   Path get_node_directory(std::string_view name) const { return root / "nodes" / name; }
   Path get_node_file(std::string_view name) const { return get_node_directory(name) / "node.toml"; }
   Path get_client_directory(std::string_view name) const { return root / "clients" / name; }
@@ -28,8 +31,16 @@ struct ClusterDirectory {
 /// Returns the cluster of the last generation into `output`, if there was one.
 std::optional<ClusterConfig> load_generated_cluster(const ClusterDirectory& output);
 
-/// Keeps the authorities, keys and valid certificates that `output` already holds. Throws
-/// `Failure`; an invalid `cluster_text` changes nothing.
+std::set<KeyOwner> list_key_owners(const ClusterConfig& config);
+/// Returns the registry of `output`, completed from its certificates and its last cluster file.
+KeyRegistry collect_issued_keys(const ClusterDirectory& output);
+
+/// Keeps the authorities, keys and valid certificates that `output` already holds, and replaces the
+/// keys that `registry` has revoked. Updates and saves `registry`. Throws `Failure`; an invalid
+/// `cluster_text` changes nothing.
+ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
+                               const ClusterDirectory& output, KeyRegistry& registry);
+/// Uses the result of `collect_issued_keys`.
 ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
                                const ClusterDirectory& output);
 

@@ -5,6 +5,7 @@
 
 #include "host/demand_reporter.h"
 #include "host/reservation_sharing.h"
+#include "protocol/revocation_store.h"
 
 namespace flowdisk {
 namespace host {
@@ -15,6 +16,7 @@ class Agent final : public HostAgent {
   Agent(EventLoop& loop, Network& network, StateFile& state_file, HostConfig config,
         std::unique_ptr<PoolClient> pool, Callback<void(const Error&)> on_fatal_error)
       : name_(std::move(config.name)),
+        revocations_(std::move(config.revocations)),
         on_fatal_error_(std::move(on_fatal_error)),
         pool_(std::move(pool)),
         dispatcher_(create_dispatcher(loop, *pool_)),
@@ -118,6 +120,9 @@ class Agent final : public HostAgent {
       }
       disks_.apply_update(message.attachment_update());
       sharing_.handle_attachments_changed();
+    } else if (message.has_revoked_keys()) {
+      revocations_->merge_minimums(
+          decode_revocations(message.revoked_keys()).value_or(MinimumGenerations()));
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());
     } else if (message.has_event_acknowledgement()) {
@@ -154,6 +159,7 @@ class Agent final : public HostAgent {
   }
 
   const std::string name_;
+  const std::shared_ptr<RevocationList> revocations_;
   Callback<void(const Error&)> on_fatal_error_;
   std::unique_ptr<PoolClient> pool_;
   std::unique_ptr<Dispatcher> dispatcher_;

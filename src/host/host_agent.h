@@ -11,6 +11,7 @@
 #include "replication/pool_client.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "runtime/revocation_list.h"
 #include "runtime/storage.h"
 
 namespace flowdisk {
@@ -24,6 +25,8 @@ struct HostConfig {
   /// Asked for the first cluster map, which then supplies all servers.
   std::vector<ServerDescription> servers;
   std::vector<NodeAddress> coordinators;
+  /// The process's list, which its network enforces. The manager adds to it.
+  std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
 };
 
 class HostAgent {

@@ -5,6 +5,7 @@
 #include <openssl/x509.h>
 
 #include <array>
+#include <charconv>
 #include <system_error>
 
 namespace flowdisk {
@@ -42,22 +43,30 @@ std::optional<Role> parse_certificate_role(std::string_view name) {
   return std::nullopt;
 }
 
-Result<Identity> read_identity(const X509& certificate) {
+Result<KeyIdentity> read_key_identity(const X509& certificate) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const std::optional<std::string> role_name =
-      read_unique_field(subject, NID_organizationalUnitName);
+  std::optional<std::string> role_name = read_unique_field(subject, NID_organizationalUnitName);
   std::optional<std::string> name = read_unique_field(subject, NID_commonName);
   if (!role_name || !name) {
     return make_error(ErrorCode::kPermissionDenied,
                       "the certificate subject needs exactly one OU and one CN");
   }
-  const std::optional<Role> role = parse_certificate_role(*role_name);
+  KeyIdentity key{{std::move(*role_name), std::move(*name)}};
+  const std::string generation = read_unique_field(subject, NID_generationQualifier).value_or("");
+  std::from_chars(generation.data(), generation.data() + generation.size(), key.generation);
+  return key;
+}
+
+Result<Identity> read_identity(const X509& certificate) {
+  const Result<KeyIdentity> key = read_key_identity(certificate);
+  FLOWDISK_RETURN_IF_ERROR(key);
+  const std::optional<Role> role = parse_certificate_role(key->owner.role);
   if (!role) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "the certificate of '{}' has OU '{}', which is not a role", *name,
-                      *role_name);
+                      "the certificate of '{}' has OU '{}', which is not a role", key->owner.name,
+                      key->owner.role);
   }
-  return Identity{*role, std::move(*name)};
+  return Identity{*role, key->owner.name};
 }
 
 Result<> configure_mutual_tls(SSL_CTX& context, const TlsFiles& files) {

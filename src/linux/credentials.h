@@ -1,4 +1,5 @@
-// Node certificates. The subject's OU is the role name and its CN is the node name.
+// Node certificates. The subject's OU is the role name and its CN is the node name. Its
+// generationQualifier is the generation of the key, and is absent for generation 0.
 #pragma once
 
 #include <openssl/types.h>
@@ -9,6 +10,7 @@
 
 #include "base/error.h"
 #include "runtime/network.h"
+#include "runtime/revocation_list.h"
 
 namespace flowdisk {
 
@@ -24,7 +26,9 @@ std::string_view get_role_name(Role role);
 /// The inverse of `get_role_name`. No certificate has the role "local".
 std::optional<Role> parse_certificate_role(std::string_view name);
 
-/// Fails unless the subject has exactly one OU, which is a role name, and exactly one CN.
+/// Fails unless the subject has exactly one OU and one CN.
+Result<KeyIdentity> read_key_identity(const X509& certificate);
+/// Also fails unless the OU is a role name.
 Result<Identity> read_identity(const X509& certificate);
 
 /// Makes `context` use TLS 1.3 only, present the certificate in `files`, and require a peer

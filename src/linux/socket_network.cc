@@ -21,7 +21,7 @@ class SocketNetwork final : public Network {
         handshake_thread_(loop, "tls-handshake", 1 + config_.io_thread_count / 2),
         resolver_thread_(loop, "resolver"),
         context_{loop,
-                 {loop, *tls_, handshake_thread_, config_.handshake_timeout},
+                 {loop, *tls_, handshake_thread_, config_.handshake_timeout, *config_.revocations},
                  resolver_thread_,
                  [this](EstablishedSocket socket) {
                    return create_socket_connection(context_.loop, executor_, std::move(socket),

@@ -25,6 +25,8 @@ struct OffloadThreshold {
 
 struct NetworkConfig {
   TlsFiles tls;
+  /// A peer with a revoked key cannot connect, and loses its open connections.
+  std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
   /// False makes data links continue unencrypted after the TLS handshake, which still
   /// authenticates both ends. A connection whose ends differ in this setting fails.
   bool is_data_encrypted = true;

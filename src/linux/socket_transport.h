@@ -10,6 +10,7 @@
 #include "linux/send_queue.h"
 #include "linux/tls_stream.h"
 #include "runtime/network.h"
+#include "runtime/revocation_list.h"
 
 namespace flowdisk {
 
@@ -20,6 +21,8 @@ struct EstablishedSocket {
   Identity peer;
   /// For error messages.
   std::string address;
+  /// Shuts the socket down when the peer's key is revoked. Ends before `descriptor` is closed.
+  RevocationList::Watch revocation_watch;
 };
 
 /// Scratch memory for the transfers of one thread.

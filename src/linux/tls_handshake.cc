@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <cerrno>
 
@@ -22,8 +23,10 @@ std::string_view describe_mode(char mode) {
 
 class TlsHandshake::Session {
  public:
-  Session(SSL_CTX& context, HandshakeRequest request)
-      : request_(std::move(request)), tls_(SSL_new(&context)) {
+  Session(const HandshakeContext& context, HandshakeRequest request)
+      : revocations_(context.revocations),
+        request_(std::move(request)),
+        tls_(SSL_new(&context.tls)) {
     FLOWDISK_CHECK(tls_ != nullptr);
     // Without read-ahead, OpenSSL leaves the bytes after the mode byte in the socket.
     SSL_set_fd(tls_.get(), get_descriptor());
@@ -82,14 +85,18 @@ class TlsHandshake::Session {
   }
 
   EstablishedSocket take_socket() {
+    // The connection then sees the end of the stream, and the kernel refuses further bytes.
+    RevocationList::Watch watch = revocations_.watch_key(
+        std::move(peer_key_), [descriptor = get_descriptor()] { shutdown(descriptor, SHUT_RDWR); });
     return {std::move(request_.descriptor),
             request_.is_encrypted ? std::make_unique<TlsStream>(std::move(tls_)) : nullptr,
-            std::move(*peer_), std::move(request_.address)};
+            std::move(*peer_), std::move(request_.address), std::move(watch)};
   }
 
  private:
   Result<> verify_peer() {
-    Result<Identity> peer = read_identity(*SSL_get0_peer_certificate(tls_.get()));
+    const X509& certificate = *SSL_get0_peer_certificate(tls_.get());
+    Result<Identity> peer = read_identity(certificate);
     if (!peer) {
       return std::unexpected(peer.error());
     }
@@ -99,6 +106,8 @@ class TlsHandshake::Session {
                         get_role_name(peer->role), peer->name, get_role_name(expected->role),
                         expected->name);
     }
+    peer_key_ = read_key_identity(certificate).value();
+    FLOWDISK_RETURN_IF_ERROR(revocations_.admit_key(peer_key_));
     peer_ = std::move(*peer);
     return {};
   }
@@ -124,16 +133,18 @@ class TlsHandshake::Session {
                       request_.address, reason);
   }
 
+  RevocationList& revocations_;
   HandshakeRequest request_;
   SslPointer tls_;
   std::optional<Identity> peer_;
+  KeyIdentity peer_key_;
   bool is_mode_sent_ = false;
 };
 
 TlsHandshake::TlsHandshake(const HandshakeContext& context, HandshakeRequest request,
                            Callback<void(Result<EstablishedSocket>)> on_done)
     : thread_(context.thread),
-      session_(std::make_shared<Session>(context.tls, std::move(request))),
+      session_(std::make_shared<Session>(context, std::move(request))),
       on_done_(std::move(on_done)),
       watch_(context.loop.get_ring(), [this](uint32_t) { start_step(); }),
       timeout_timer_(context.loop, [this, timeout = context.timeout] {

@@ -18,6 +18,7 @@ struct HandshakeContext {
   /// Runs the public-key operations, so that a burst of connections does not delay I/O.
   BackgroundThread& thread;
   Duration timeout;
+  RevocationList& revocations;
 };
 
 struct HandshakeRequest {

@@ -48,6 +48,10 @@ void change_server(const ApiCall& call, ReplyCallback reply);
 void declare_server_lost(const ApiCall& call, ReplyCallback reply);
 void delete_server(const ApiCall& call, ReplyCallback reply);
 
+// api_revocations.cc
+Result<Json> list_revocations(const ApiCall& call);
+void revoke_keys(const ApiCall& call, ReplyCallback reply);
+
 // api_flows.cc
 Result<Json> list_flows(const ApiCall& call);
 Result<Json> show_flow_history(const ApiCall& call);

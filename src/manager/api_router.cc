@@ -97,6 +97,8 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"GET", "/v1/servers/{name}", show_server},
     {"GET", "/v1/hosts", list_hosts},
     {"GET", "/v1/coordinators", list_coordinators},
+    {"GET", "/v1/revocations", list_revocations},
+    {"POST", "/v1/revocations", nullptr, revoke_keys},
     {"POST", "/v1/disks", nullptr, create_disk, 201},
     {"DELETE", "/v1/disks/{name}", nullptr, delete_disk},
     {"PUT", "/v1/disks/{name}/policy", nullptr, set_disk_policy},

@@ -24,7 +24,8 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows),
       migrations(loop, catalog, writer, peers, feed),
-      history(loop, flows, pool) {
+      history(loop, flows, pool),
+      revocation_store(metadata, *config.revocations) {
   events.add_event(pb::EventRecord::LEADER_ELECTED, config.name,
                    fmt::format("manager {} leads with epoch {}", config.name, epoch));
 }
@@ -33,6 +34,7 @@ void LeaderState::handle_connected(const Identity& peer) {
   if (peer.role == Role::kHost) {
     // The connection may replace one whose end this manager has not seen.
     handle_disconnected(peer);
+    revocation_feed.handle_host_connected(peer.name);
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);
   } else if (peer.role == Role::kServer) {

@@ -12,8 +12,10 @@
 #include "manager/pool_monitor.h"
 #include "manager/rate_history.h"
 #include "manager/restore_reconciler.h"
+#include "manager/revocation_feed.h"
 #include "manager/share_balancer.h"
 #include "manager/state_loader.h"
+#include "protocol/revocation_store.h"
 
 namespace flowdisk {
 
@@ -41,6 +43,8 @@ struct LeaderState {
   MigrationArbiter migrations;
   ExportRecorder exports{catalog, writer};
   RateHistory history;
+  RevocationStore revocation_store;
+  RevocationFeed revocation_feed{loop, *config.revocations, peers};
 
  private:
   void handle_connected(const Identity& peer);

@@ -10,6 +10,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"
 #include "runtime/network.h"
+#include "runtime/revocation_list.h"
 
 namespace flowdisk {
 
@@ -27,6 +28,8 @@ struct ManagerConfig {
   /// Listed as disconnected until they connect. Other nodes with valid credentials may join too.
   std::vector<std::string> host_names;
   std::vector<std::string> coordinator_names;
+  /// The process's list, which its network enforces.
+  std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
   /// A test cluster runs on one machine, so copies that share it are no problem of its health.
   bool is_test_cluster = false;
   /// For experiments: demand reports reach the allocator this much later. Gains nothing in

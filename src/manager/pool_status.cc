@@ -91,7 +91,9 @@ NameMap<ServerId> index_servers(const pb::ClusterMap& map) {
 NameMap<HostStatus> collect_hosts(const LeaderState& state) {
   NameMap<HostStatus> hosts;
   for (const std::string& name : state.config.host_names) {
-    hosts[name];
+    if (!state.config.revocations->is_removed({"host", name})) {
+      hosts[name];
+    }
   }
   for (const auto& [name, disks] : state.catalog.get_disks_by_host()) {
     hosts[name].disk_count = disks.size();
@@ -111,7 +113,9 @@ NameMap<HostStatus> collect_hosts(const LeaderState& state) {
 NameMap<CoordinatorStatus> collect_coordinators(const LeaderState& state) {
   NameMap<CoordinatorStatus> coordinators;
   for (const std::string& name : state.config.coordinator_names) {
-    coordinators[name];
+    if (!state.config.revocations->is_removed({"coordinator", name})) {
+      coordinators[name];
+    }
   }
   for (const std::string& name : state.peers.list_names(Role::kCoordinator)) {
     const CoordinatorActivity* activity = find_value(state.pool.get_coordinators(), name);

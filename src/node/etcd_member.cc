@@ -89,6 +89,11 @@ std::vector<std::string> list_options(const NodeConfig& config) {
     options.push_back(prefix + "cert-file=" + credentials.etcd_certificate.string());
     options.push_back(prefix + "key-file=" + credentials.key.string());
   }
+  // Release 0.1.0 generated no list, and etcd refuses every connection if the file is missing.
+  if (std::filesystem::exists(credentials.etcd_revocations)) {
+    options.push_back("--client-crl-file=" + credentials.etcd_revocations.string());
+    options.push_back("--peer-crl-file=" + credentials.etcd_revocations.string());
+  }
   return options;
 }
 

@@ -24,6 +24,7 @@
 #include "node/background_log.h"
 #include "node/etcd_member.h"
 #include "node/injected_faults.h"
+#include "node/revocation_keeper.h"
 #include "server/storage_server.h"
 
 namespace flowdisk {
@@ -63,7 +64,11 @@ class NodeProcess {
     for (const int signal_number : {SIGTERM, SIGINT}) {
       loop_->handle_signal(signal_number, [this] { loop_->stop(); });
     }
+    revocations_.emplace(*loop_, config,
+                         self_.role == NodeRole::kHost ? nullptr : connect_metadata(),
+                         [this](const Error& error) { stop_with_error(error); });
     NetworkConfig network_config{.tls = credentials_.get_cluster_files(),
+                                 .revocations = revocations_->get_list(),
                                  .is_data_encrypted = !cluster_.is_data_plaintext,
                                  .priority_dscp = cluster_.priority_dscp,
                                  .unix_socket_mode = self_.has_group_access ? 0660U : 0600U};
@@ -124,7 +129,8 @@ class NodeProcess {
                           .socket_directory = self_.socket_directory,
                           .managers = cluster_.list_addresses(NodeRole::kManager),
                           .servers = cluster_.list_servers(),
-                          .coordinators = cluster_.list_addresses(NodeRole::kCoordinator)},
+                          .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
+                          .revocations = revocations_->get_list()},
                          [this](const Error& error) { stop_with_error(error); });
     run_loop([&](const InjectedFaults& faults) {
       if (faults.cut_paths.empty()) {
@@ -159,12 +165,14 @@ class NodeProcess {
                        .initial_secret = generate_secret(),
                        .host_names = list_names(cluster_, NodeRole::kHost),
                        .coordinator_names = list_names(cluster_, NodeRole::kCoordinator),
+                       .revocations = revocations_->get_list(),
                        .is_test_cluster = cluster_.is_test_cluster,
                        .report_delay = cluster_.report_delay,
                        .is_granting = cluster_.is_granting}));
     const auto api_server = get_or_throw(
         start_api_server({.listen_address = self_.get_api_endpoint().get_listen_address(),
-                          .tls = credentials_.get_cluster_files()},
+                          .tls = credentials_.get_cluster_files(),
+                          .revocations = revocations_->get_list()},
                          *manager, [this](Task task) { loop_->post(std::move(task)); }));
     run_loop();
   }
@@ -217,6 +225,7 @@ class NodeProcess {
   const NodeEntry& self_;
   const CredentialPaths credentials_;
   std::unique_ptr<LinuxLoop> loop_;
+  std::optional<RevocationKeeper> revocations_;
   std::unique_ptr<Network> network_;
   std::optional<Error> fatal_error_;
 };

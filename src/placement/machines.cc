@@ -1,6 +1,7 @@
 #include "placement/machines.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 
@@ -11,7 +12,7 @@ namespace {
 
 bool have_same_host(const std::string& first_address, const std::string& second_address) {
   const auto get_host = [](const std::string& address) {
-    return absl::string_view(address).substr(0, address.rfind(':'));
+    return absl::StripSuffix(absl::string_view(address).substr(0, address.rfind(':')), ".");
   };
   return absl::EqualsIgnoreCase(get_host(first_address), get_host(second_address));
 }

@@ -13,5 +13,7 @@ inline constexpr std::string_view kSecretKey = "/flowdisk/secret";
 /// `pb::Revocation`. A disk's new revocation may delete its previous one.
 inline constexpr std::string_view kRevocationPrefix = "/flowdisk/revocations/";
 inline constexpr std::string_view kRevocationPrefixEnd = "/flowdisk/revocations0";
+/// Followed by the serial number of the cluster's authority. A serialized `pb::RevokedKeys`.
+inline constexpr std::string_view kRevokedKeysPrefix = "/flowdisk/revoked-keys/";
 
 }  // namespace flowdisk

@@ -83,6 +83,8 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/bulk/attach", body={"attachments": [{"disk": "b", "host": "host-1"}]})
     export = call("post", "/v1/disks/{name}/attach", "a", {"host": "host-0"})
     call("post", "/v1/disks/{name}/resize", "a", {"size_bytes": 2 << 20})
+    revocation = {"role": "host", "name": "retired", "minimum_generation": 1}
+    call("post", "/v1/revocations", body={"revocations": [revocation]})
     with connect_nbd(export["nbd_uri"]) as handle:
         assert handle.get_size() == 2 << 20
 

@@ -1,13 +1,14 @@
 """A minimal client of the protocol between hosts and servers (src/protocol/frame.h)."""
 
 import functools
+import socket
 import struct
 import subprocess
 
 from google.protobuf import descriptor_pb2, message_factory
 from local_cluster import REPOSITORY
 
-ENCRYPTED_MODE = b"E"
+ENCRYPTED_MODE, PLAINTEXT_MODE = b"E", b"P"
 WIRE_VERSION = 1
 IO_REQUEST_TYPE, IO_REPLY_TYPE, CLIENT_TYPE, CONTROL_TYPE = 1, 2, 3, 5
 IO_STATUS_OK, IO_STATUS_FENCED, IO_STATUS_NOT_OPEN = 0, 2, 3
@@ -45,11 +46,17 @@ def encode_frame(frame_type: int, body: bytes) -> bytes:
 class WireClient:
     """Methods raise OSError when the peer closes the connection."""
 
-    def __init__(self, connection):
+    def __init__(self, connection, is_plaintext=False):
+        mode = PLAINTEXT_MODE if is_plaintext else ENCRYPTED_MODE
+        connection.sendall(mode)
+        if not (peer_mode := connection.recv(1)):
+            raise ConnectionResetError("the peer closed the connection")
+        assert peer_mode == mode
+        if is_plaintext:
+            connection = socket.socket(fileno=connection.detach())
+            connection.settimeout(60)
         self.connection = connection
         self.reader = connection.makefile("rb")
-        connection.sendall(ENCRYPTED_MODE)
-        assert self.reader.read(1) == ENCRYPTED_MODE
 
     def send_frame(self, frame_type, body):
         self.connection.sendall(encode_frame(frame_type, body))

@@ -53,7 +53,7 @@ pb::ClusterMap add_running_server(const pb::ClusterMap& map, const ServerDescrip
 
 TEST(Machines, AreTheServersWithAnAddressHostInCommon) {
   const pb::ClusterMap map = create_cluster_map(1, {},
-                                                {{"a", {"Store1:1"}},
+                                                {{"a", {"Store1.:1"}},
                                                  {"b", {"[fd00::1]:1"}},
                                                  {"c", {"10.2.0.1:1"}},
                                                  {"d", {"store1:2", "10.2.0.1:2"}},

@@ -1,0 +1,67 @@
+#include "config/key_registry.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "config/failure.h"
+
+namespace flowdisk {
+namespace {
+
+using nlohmann::json;
+
+constexpr int kFormatVersion = 1;
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyOwner, role, name)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyRecord, generation, minimum_generation, etcd_certificates)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyRegistry, records, has_unsent_revocations)
+
+uint32_t KeyRecord::get_next_generation() const {
+  const uint32_t lowest = std::max(generation + 1, minimum_generation);
+  return (lowest + kGenerationStep - 1) / kGenerationStep * kGenerationStep;
+}
+
+void KeyRegistry::revoke_keys(const KeyOwner& owner, bool is_removed) {
+  KeyRecord& record = records.at(owner);
+  record.minimum_generation =
+      std::max(record.minimum_generation, record.get_next_generation() - (is_removed ? 1 : 0));
+  has_unsent_revocations = true;
+}
+
+std::vector<std::string> KeyRegistry::list_revoked_etcd_certificates() const {
+  std::vector<std::string> serial_numbers;
+  for (const auto& [owner, record] : records) {
+    for (const auto& [serial_number, generation] : record.etcd_certificates) {
+      if (generation < record.minimum_generation) {
+        serial_numbers.push_back(serial_number);
+      }
+    }
+  }
+  return serial_numbers;
+}
+
+KeyRegistry load_key_registry(const Path& path) {
+  if (!std::filesystem::exists(path)) {
+    return {};
+  }
+  try {
+    const json document = json::parse(read_file(path));
+    if (const int version = document.at("format_version"); version != kFormatVersion) {
+      throw Failure("'{}' has format_version {}, expected {}", path.string(), version,
+                    kFormatVersion);
+    }
+    return document.get<KeyRegistry>();
+  } catch (const json::exception& error) {
+    throw Failure("cannot parse '{}': {}", path.string(), error.what());
+  }
+}
+
+void save_key_registry(const Path& path, const KeyRegistry& registry) {
+  json document = registry;
+  document["format_version"] = kFormatVersion;
+  write_private_file(path, document.dump(1) + "\n");
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,39 @@
+// The authority's record of the keys that it has issued and revoked.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "config/files.h"
+#include "runtime/revocation_list.h"
+
+namespace flowdisk {
+
+struct KeyRecord {
+  /// Of the owner's newest key.
+  uint32_t generation = 0;
+  /// The keys of lower generations are revoked.
+  uint32_t minimum_generation = 0;
+  /// The key generation of each certificate for etcd, by serial number.
+  std::map<std::string, uint32_t> etcd_certificates;
+
+  bool has_valid_key() const { return generation >= minimum_generation; }
+  uint32_t get_next_generation() const;
+};
+
+struct KeyRegistry {
+  std::map<KeyOwner, KeyRecord> records;
+  /// A `minimum_generation` has grown since the pool last confirmed them.
+  bool has_unsent_revocations = false;
+
+  /// Revokes every key that `owner` has had.
+  void revoke_keys(const KeyOwner& owner, bool is_removed);
+  std::vector<std::string> list_revoked_etcd_certificates() const;
+};
+
+/// These throw `Failure`. A missing file is an empty registry.
+KeyRegistry load_key_registry(const Path& path);
+void save_key_registry(const Path& path, const KeyRegistry& registry);
+
+}  // namespace flowdisk

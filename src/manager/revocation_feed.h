@@ -1,0 +1,26 @@
+// Sends the list of revoked keys to the hosts, which cannot read etcd.
+#pragma once
+
+#include "manager/peer_table.h"
+#include "runtime/revocation_list.h"
+
+namespace flowdisk {
+
+class RevocationFeed {
+ public:
+  RevocationFeed(EventLoop& loop, const RevocationList& list, PeerTable& peers);
+
+  void handle_host_connected(const std::string& host);
+
+ private:
+  void send_changes();
+
+  const RevocationList& list_;
+  PeerTable& peers_;
+  uint64_t sent_version_ = 0;
+  /// Has no body while the list is empty.
+  pb::ControlMessage message_;
+  Timer poll_timer_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,233 @@
+"""The revocation of removed and replaced keys, as docs/security.md describes it."""
+
+import http.client
+import shutil
+import ssl
+
+import pytest
+from local_cluster import connect_tls, wait_until
+from verified_workload import VerifiedWorkload, verify_contents, write_random_contents
+from wire_client import WireClient
+
+ADDED_CLIENT = '\n[[clients]]\nname = "alice"\nrole = "admin"\n'
+
+
+def generate(cluster, **options):
+    cluster_file = cluster.directory / "cluster.toml"
+    return cluster.run("config", "generate", cluster_file, output=cluster.directory, **options)
+
+
+def edit_cluster_file(cluster, old, new):
+    path = cluster.directory / "cluster.toml"
+    assert old in path.read_text()
+    path.write_text(path.read_text().replace(old, new))
+
+
+def remove_second_host(cluster):
+    edit_cluster_file(cluster, "host-{0..1}", "host-0")
+
+
+def list_revocations(cluster):
+    items = cluster.run_json("revocation", "list")
+    return {item["name"]: item["minimum_generation"] for item in items}
+
+
+def load_etcd_context(credentials):
+    context = ssl.create_default_context(cafile=credentials / "etcd-ca.crt")
+    context.load_cert_chain(credentials / "etcd.crt", credentials / "identity.key")
+    return context
+
+
+def can_call(function):
+    try:
+        function()
+    except OSError:
+        return False
+    return True
+
+
+def connect_node(cluster, context, section, index=0, is_plaintext=False):
+    """Returns once the node has accepted the certificate."""
+    connection = connect_tls(cluster, section, "address", context, index)
+    return WireClient(connection, is_plaintext and section != "managers")
+
+
+def count_accepting_nodes(cluster, context, is_plaintext=False):
+    cluster_file = cluster.load_cluster_file()
+    return sum(
+        can_call(lambda: connect_node(cluster, context, section, index, is_plaintext))
+        for section in ("managers", "servers", "coordinators")
+        for index in range(len(cluster_file.get(section, [])))
+    )
+
+
+def can_use_etcd(cluster, context):
+    def request_version():
+        connection = http.client.HTTPConnection("etcd")
+        connection.sock = connect_tls(cluster, "etcd", "address", context)
+        connection.request("GET", "/version")
+        assert connection.getresponse().status == 200
+
+    return can_call(request_version)
+
+
+@pytest.mark.parametrize("is_plaintext", [False, True])
+def test_removed_host_loses_open_and_new_connections(start_cluster, is_plaintext):
+    options = {"plaintext": True} if is_plaintext else {}
+    cluster = start_cluster(servers=3, managers=2, coordinators=1, etcd=1, **options)
+    context = cluster.create_tls_context("host-1")
+    assert count_accepting_nodes(cluster, context, is_plaintext) == 6
+    pids = [node["pid"] for node in cluster.list_nodes()]
+    with VerifiedWorkload(cluster.create_attached_disk("neighbour")):
+        direct, *relayed = clients = [
+            connect_node(cluster, context, section, is_plaintext=is_plaintext)
+            for section in ("servers", "servers", "coordinators")
+        ]
+        for client in relayed:
+            client.send_message(forward_request={"server": 1})
+        assert all(client.fetch_map().epoch > 0 for client in clients)
+
+        remove_second_host(cluster)
+        assert "host 'host-1'" in generate(cluster).stdout
+        # Every round uses each connection, so that none is closed for its silence.
+        wait_until(lambda: not any([can_call(client.fetch_map) for client in clients]), "closure")
+        wait_until(lambda: count_accepting_nodes(cluster, context, is_plaintext) == 0, "refusal")
+        wait_until(lambda: cluster.get_status()["host_count"] == 1, "the leader drops host-1")
+        cluster.wait_until_ready()
+    assert [node["pid"] for node in cluster.list_nodes()] == pids
+    assert list_revocations(cluster) == {"host-1": 1}
+
+
+def test_removal_of_a_node_in_use_needs_force_and_its_name_can_return(start_cluster):
+    cluster = start_cluster(servers=3, managers=1, coordinators=1, etcd=1)
+    uri = cluster.create_attached_disk("data", host="host-1")
+    contents = write_random_contents(uri)
+    old_context = cluster.create_tls_context("host-1")
+
+    def read_files():
+        return {path: path.read_bytes() for path in cluster.directory.glob("[an]*/**/*.*")}
+
+    files = read_files()
+    edit_cluster_file(cluster, "server-2", "server-9")
+    assert "server 'server-2' is missing" in generate(cluster, check=False).stderr
+    edit_cluster_file(cluster, "server-9", "server-2")
+    remove_second_host(cluster)
+    assert "has attached disks" in generate(cluster, check=False).stderr
+    assert "'absent'" in generate(cluster, reissue="absent", force=True, check=False).stderr
+    assert read_files() == files and list_revocations(cluster) == {}
+
+    generate(cluster, force=True)
+    wait_until(lambda: count_accepting_nodes(cluster, old_context) == 0, "refusal")
+    edit_cluster_file(cluster, '"host-0"', '"host-{0..1}"')
+    generate(cluster)
+    cluster.control("stop", "host-1")
+    cluster.control("start", "host-1")
+    cluster.wait_until_ready()
+    verify_contents(uri, contents)
+    assert count_accepting_nodes(cluster, old_context) == 0
+
+
+def test_first_use_of_a_new_key_revokes_the_old_one(start_cluster):
+    cluster = start_cluster(servers=2, managers=2, coordinators=1, etcd=1)
+    old_context = cluster.create_tls_context("host-1")
+    cluster.control("stop", "host-1")
+    shutil.rmtree(cluster.get_credentials_directory("host-1"))
+    generate(cluster)
+    assert count_accepting_nodes(cluster, old_context) == 5
+    cluster.control("start", "host-1")
+    wait_until(lambda: count_accepting_nodes(cluster, old_context) == 0, "refusal")
+    cluster.wait_until_ready()
+
+
+def test_administrators_lose_the_api_and_etcd(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, coordinators=0, etcd=1)
+    edit_cluster_file(cluster, "\n[[hosts]]", ADDED_CLIENT + "\n[[hosts]]")
+    generate(cluster)
+    address = cluster.get_leader_url().removeprefix("https://")
+    connections, etcd_contexts = [], []
+    for name in ("alice", "admin"):
+        credentials = cluster.directory / "clients" / name
+        context = ssl.create_default_context(cafile=credentials / "ca.crt")
+        context.load_cert_chain(credentials / "identity.crt", credentials / "identity.key")
+        connections.append(http.client.HTTPSConnection(address, context=context))
+        etcd_contexts.append(load_etcd_context(credentials))
+
+    def list_statuses():
+        for connection in connections:
+            connection.request("GET", "/v1/status")
+            response = connection.getresponse()
+            assert (b"is revoked" in response.read()) == (response.status == 403)
+            yield response.status
+
+    assert list(list_statuses()) == [200, 200]
+    assert all(can_use_etcd(cluster, context) for context in etcd_contexts)
+    edit_cluster_file(cluster, 'role = "admin"', 'role = "viewer"')
+    generate(cluster, reissue="admin")
+    # The first round uses the open connections, and the second new ones.
+    assert list(list_statuses()) == list(list_statuses()) == [403, 403]
+    assert not any(can_use_etcd(cluster, context) for context in etcd_contexts)
+    cluster.run("metadata", "backup", cluster.directory / "backup.json")
+    cluster.run("status", config=cluster.directory / "clients/alice/client.toml")
+
+
+def test_reissued_nodes_stop_until_they_have_their_new_keys(start_cluster):
+    cluster = start_cluster(servers=3, managers=2, coordinators=1, etcd=1)
+    names = ["server-0", "coordinator-0", cluster.get_status()["leader"]]
+    contexts = [cluster.create_tls_context(name) for name in names]
+    with VerifiedWorkload(cluster.create_attached_disk("data")):
+        for name in names:
+            with cluster.expect_log_message(name, "is revoked"):
+                generate(cluster, reissue=name)
+            cluster.control("stop", name)
+            cluster.control("start", name)
+            cluster.wait_until_ready()
+    for context in contexts:
+        wait_until(lambda: count_accepting_nodes(cluster, context) == 0, "refusal")
+    wait_until(lambda: read_saved_list(cluster, "host-0", b"manager"), "the hosts have the list")
+
+
+def read_saved_list(cluster, node, expected_text):
+    """Returns the node's saved list once it has expected_text."""
+    paths = cluster.get_state_directory(node).glob("revoked-keys-*")
+    return [path for path in paths if not path.suffix and expected_text in path.read_bytes()]
+
+
+def test_revocation_survives_restarts_and_an_older_backup(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, coordinators=1, etcd=1)
+    context = cluster.create_tls_context("host-1")
+    backup = cluster.directory / "backup.json"
+    cluster.run("metadata", "backup", backup)
+    cluster.control("stop", "host-1")
+    remove_second_host(cluster)
+    generate(cluster)
+    nodes = ["server-0", "server-1", "coordinator-0", "manager-0"]
+    wait_until(lambda: all(read_saved_list(cluster, node, b"host-1") for node in nodes), "saving")
+
+    cluster.control("wipe", "etcd-0")
+    cluster.control("kill", *nodes)
+    cluster.control("start", *nodes)
+    valid_context = cluster.create_tls_context("host-0")
+    wait_until(lambda: count_accepting_nodes(cluster, valid_context) == len(nodes), "all listen")
+    assert count_accepting_nodes(cluster, context) == 0
+
+    # Only the servers still have the revocation.
+    cluster.control("wipe", "manager-0", "coordinator-0")
+    cluster.run("etcd", "bootstrap", config=cluster.directory / "nodes/etcd-0/node.toml")
+    cluster.control("start", "etcd-0")
+    cluster.run("metadata", "restore", backup)
+    cluster.control("start", "manager-0", "coordinator-0")
+    wait_until(lambda: list_revocations(cluster) == {"host-1": 1}, "etcd has the revocation")
+    wait_until(lambda: count_accepting_nodes(cluster, context) == 0, "refusal")
+
+
+def test_removal_while_the_pool_is_down_is_revoked_by_the_next_generation(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, coordinators=0, etcd=1)
+    context = cluster.create_tls_context("host-1")
+    # Release 0.1.0 kept no registry.
+    (cluster.directory / "authority/keys.json").unlink()
+    cluster.control("stop", "manager-0")
+    remove_second_host(cluster)
+    shutil.rmtree(cluster.get_credentials_directory("host-1"))
+    assert "Not revoked yet: host 'host-1'" in generate(cluster).stderr
+    cluster.control("up")
+    wait_until(lambda: count_accepting_nodes(cluster, context) == 0, "refusal")

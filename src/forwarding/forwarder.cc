@@ -1,5 +1,7 @@
 #include "forwarding/forwarder.h"
 
+#include <algorithm>
+
 #include "protocol/connection_class.h"
 
 namespace flowdisk {
@@ -7,6 +9,8 @@ namespace {
 
 /// Above this, a relay stops reading from the opposite connection.
 constexpr size_t kMaxQueuedBytes = 1 * kMiB;
+/// Per host and server. Relays that a host has left stay until they have been silent.
+constexpr size_t kMaxRelayCount = 8;
 /// Per relay. Only requests that are never answered accumulate to this.
 constexpr size_t kMaxTimedRequestCount = 65'536;
 /// Requests beyond this pass the gate at once. It bounds the data of writes at 256 MiB.
@@ -34,6 +38,8 @@ Result<> Forwarder::start_relay(std::unique_ptr<Channel>& host_channel,
   const uint64_t id = next_id_++;
   Relay& relay = relays_[id];
   relay.id = id;
+  relay.activity_time = loop_.now();
+  limit_relays(relay_ids_[{host_channel->get_peer().name, request.server()}], id);
   relay.host.channel = std::move(host_channel);
   relay.host.channel->set_callbacks(create_callbacks(relay, relay.host, relay.server));
   relay.server.channel = std::make_unique<Channel>(
@@ -44,6 +50,15 @@ Result<> Forwarder::start_relay(std::unique_ptr<Channel>& host_channel,
   introduction.set_forwarded_host(relay.host.channel->get_peer().name);
   relay.server.channel->send(MessageType::kClient, introduction);
   return {};
+}
+
+void Forwarder::limit_relays(std::vector<uint64_t>& ids, uint64_t id) {
+  std::erase_if(ids, [this](uint64_t other) { return !relays_.contains(other); });
+  if (ids.size() >= kMaxRelayCount) {
+    relays_.erase(std::ranges::min(
+        ids, {}, [this](uint64_t other) { return relays_.at(other).activity_time; }));
+  }
+  ids.push_back(id);
 }
 
 void Forwarder::schedule_request(Relay& relay, const IoRequest& request, Payload payload) {
@@ -155,6 +170,7 @@ Channel::Callbacks Forwarder::create_callbacks(Relay& relay, Endpoint& endpoint,
   callbacks.on_frame = [this, &relay, &endpoint, &opposite](Frame& frame) -> Result<> {
     endpoint.has_received_since_sweep = true;
     if (&endpoint == &relay.host) {
+      relay.activity_time = loop_.now();
       handle_host_frame(relay, frame);
     } else {
       handle_server_frame(relay, frame);

@@ -41,6 +41,8 @@ class Forwarder {
   };
   struct Relay {
     uint64_t id = 0;
+    /// Of the start, or of the host's latest frame.
+    Time activity_time;
     Endpoint host;
     Endpoint server;
     /// I/O requests. The difference waits at the gate.
@@ -59,6 +61,8 @@ class Forwarder {
     std::list<WaitingRequest>::iterator position;
   };
 
+  /// Adds `id` to `ids`, and closes the least recently active relay if they are too many.
+  void limit_relays(std::vector<uint64_t>& ids, uint64_t id);
   static void apply_backpressure(Endpoint& source, const Endpoint& destination);
   Channel::Callbacks create_callbacks(Relay& relay, Endpoint& endpoint, Endpoint& opposite);
   void handle_host_frame(Relay& relay, Frame& frame);
@@ -71,6 +75,8 @@ class Forwarder {
   EventLoop& loop_;
   Network& network_;
   std::map<uint64_t, Relay> relays_;
+  /// By host and server. May include closed relays.
+  std::map<std::pair<std::string, uint32_t>, std::vector<uint64_t>> relay_ids_;
   uint64_t next_id_ = 0;
   uint64_t forwarded_units_ = 0;
   std::list<WaitingRequest> waiting_requests_;

@@ -1,6 +1,5 @@
 #include "node/background_log.h"
 
-#include <spdlog/async.h>
 #include <spdlog/spdlog.h>
 
 namespace flowdisk {

@@ -1,13 +1,8 @@
 #pragma once
 
-#include <memory>
+#include <spdlog/async.h>
 
-namespace spdlog {
-class logger;
-namespace details {
-class thread_pool;
-}  // namespace details
-}  // namespace spdlog
+#include <memory>
 
 namespace flowdisk {
 

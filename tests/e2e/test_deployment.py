@@ -81,6 +81,8 @@ def test_packaged_program_serves_a_disk_across_a_change_of_authority(deployment)
     # There is no socket for fault controls.
     (socket_path,) = (deployment.root / "host-0").iterdir()
     assert socket_path.stat().st_mode & 0o777 == 0o660
+    device = (deployment.root / "state/server-1/device").stat()
+    assert device.st_blocks * 512 >= device.st_size
 
     deployment.stop_nodes()
     shutil.rmtree(deployment.directory)

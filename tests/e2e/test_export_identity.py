@@ -23,7 +23,9 @@ def test_no_socket_of_an_ended_attachment_returns(shared_cluster: Cluster):
     wait_until(lambda: not any(map(os.path.exists, paths)), "the earlier sockets are removed")
 
 
-@pytest.mark.parametrize("first_node, second_node", [("manager-0", "host-0"), ("host-0", "manager-0")])
+@pytest.mark.parametrize(
+    "first_node, second_node", [("manager-0", "host-0"), ("host-0", "manager-0")]
+)
 def test_export_from_the_middle_of_an_upgrade_keeps_its_socket(
     start_cluster, first_node: str, second_node: str
 ):

@@ -33,7 +33,9 @@ def request_large_reads(uri: str) -> nbd.NBD:
     handle = nbd.NBD()
     handle.connect_uri(uri)
     for cookie in range(4):
-        os.write(handle.aio_get_fd(), NBD_REQUEST.pack(NBD_REQUEST_MAGIC, 0, 0, cookie, 0, 32 * MIB))
+        os.write(
+            handle.aio_get_fd(), NBD_REQUEST.pack(NBD_REQUEST_MAGIC, 0, 0, cookie, 0, 32 * MIB)
+        )
     return handle
 
 
@@ -58,11 +60,15 @@ def test_agent_bounds_its_memory_serves_another_disk_and_returns_the_memory(clus
     verify_contents(other_uri, contents)
 
 
-def test_server_closes_the_least_active_of_a_hosts_many_connections(cluster: Cluster):
+@pytest.mark.parametrize("section", ["servers", "coordinators"])
+def test_least_active_of_a_hosts_many_connections_is_closed(cluster: Cluster, section: str):
     context = cluster.create_tls_context("host-1")
     clients = []
     for _ in range(40):
-        clients.append(WireClient(connect_tls(cluster, "servers", "address", context)))
+        clients.append(WireClient(connect_tls(cluster, section, "address", context)))
+        if section == "coordinators":
+            clients[-1].send_message(forward_request={"server": 0})
+        clients[-1].fetch_map()
         clients[0].fetch_map()
     with pytest.raises(OSError):
         clients[1].fetch_map()
@@ -75,7 +81,9 @@ def test_api_closes_the_oldest_of_many_unread_responses(cluster: Cluster):
     with contextlib.ExitStack() as stack:
 
         def add_client() -> bool:
-            connection = connect_tls(cluster, "managers", "api_address", cluster.create_tls_context())
+            connection = connect_tls(
+                cluster, "managers", "api_address", cluster.create_tls_context()
+            )
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
             # The kernel accepts a few responses before one stays in the manager.
             stack.enter_context(connection).sendall(request * 8)

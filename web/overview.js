@@ -68,7 +68,8 @@ export function renderStatus(status) {
   problems.replaceChildren(...status.problems.map((problem) => createElement('li', '', problem)));
 
   const {device_iops: load, capacity_device_iops: capacity} = status;
-  const {used_bytes: usedBytes, capacity_bytes: capacityBytes} = status;
+  const usedBytes = status.used_bytes;
+  const capacityBytes = usedBytes + status.free_bytes;
   document.getElementById('tiles').replaceChildren(
       createFlowTile(status.flows), createReservationTile(status),
       createUsageTile(

@@ -78,11 +78,17 @@ groups:
         annotations:
           summary: "Server {{ $labels.server }} is down."
       - alert: FlowdiskServerNearlyFull
-        expr: max without (instance) (flowdisk_server_used_bytes / flowdisk_server_capacity_bytes) > 0.8
+        expr: max without (instance) (flowdisk_server_used_bytes / (flowdisk_server_used_bytes + flowdisk_server_free_bytes)) > 0.8
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.server }} is {{ $value | humanizePercentage }} full."
+      - alert: FlowdiskNoRebuildSpace
+        expr: max without (instance) (flowdisk_has_rebuild_space) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pool could not rebuild after the loss of a machine. Add servers or free space."
       - alert: FlowdiskCorruptData
         expr: sum without (instance) (increase(flowdisk_server_corrupt_extents_total[1h])) > 0
         labels: {severity: warning}

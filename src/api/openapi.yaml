@@ -454,7 +454,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
+      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, free_bytes, has_rebuild_space, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
       properties:
         health: {type: string, enum: [ok, degraded, unavailable]}
         problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
@@ -472,6 +472,8 @@ components:
         survives_server_loss: {type: boolean, description: The reservations stay within 90% of the capacity without the fastest server.}
         used_bytes: {type: integer}
         capacity_bytes: {type: integer}
+        free_bytes: {type: integer, description: "The new data that the pool still accepts, both copies counted."}
+        has_rebuild_space: {type: boolean, description: Two copies of all data would fit after the loss of any one more machine or failure domain.}
         group_count: {type: integer}
         degraded_groups: {type: integer}
         unavailable_groups: {type: integer}

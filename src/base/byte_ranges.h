@@ -21,4 +21,19 @@ inline std::vector<ByteRange> merge_ranges(std::vector<ByteRange> ranges) {
   return merged;
 }
 
+/// Both inputs, and the result, are ascending and disjoint.
+inline std::vector<ByteRange> intersect_ranges(const std::vector<ByteRange>& first,
+                                               const std::vector<ByteRange>& second) {
+  std::vector<ByteRange> common;
+  for (auto left = first.begin(), right = second.begin();
+       left != first.end() && right != second.end();
+       ++(left->end() < right->end() ? left : right)) {
+    if (left->overlaps(*right)) {
+      const uint64_t offset = std::max(left->offset, right->offset);
+      common.push_back({offset, std::min(left->end(), right->end()) - offset});
+    }
+  }
+  return common;
+}
+
 }  // namespace flowdisk

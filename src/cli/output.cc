@@ -112,8 +112,14 @@ std::string format_status(const Document& status) {
                       get("reserved_iops"), get("capacity_iops"),
                       capacity > 0 ? 100 * reserved / capacity : 0, get("survives_server_loss"));
   text +=
-      fmt::format("space     {} of {}, both copies counted\n",
-                  format_bytes(status.at("used_bytes")), format_bytes(status.at("capacity_bytes")));
+      fmt::format("space     {} of {}, both copies counted", format_bytes(status.at("used_bytes")),
+                  format_bytes(status.at("capacity_bytes")));
+  // A manager of version 1 does not report these.
+  if (status.contains("free_bytes")) {
+    text += fmt::format("; {} free; rebuilds after the loss of a machine: {}",
+                        format_bytes(status.at("free_bytes")), get("has_rebuild_space"));
+  }
+  text += "\n";
   text += fmt::format("groups    {}: {} degraded, {} unavailable, {} moving\n", get("group_count"),
                       get("degraded_groups"), get("unavailable_groups"), get("moving_groups"));
   if (const int count = status.value("colocated_groups", 0); count > 0) {

@@ -64,6 +64,8 @@ struct ClusterConfig {
   PoolLayout layout;
   Duration read_lease = kReadLease;
   Duration scrub_period = 7 * 24h;
+  /// See `ServerConfig`.
+  bool has_rebuild_reserve = true;
   /// See `ManagerConfig`.
   Duration report_delay{};
   bool is_granting = true;

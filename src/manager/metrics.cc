@@ -51,6 +51,8 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
   metrics.add_sample("survives_server_loss",
                      "1 if the reservations fit without the fastest server.",
                      can_survive_server_loss(state));
+  metrics.add_sample("has_rebuild_space", "1 if the data would fit after the loss of a machine.",
+                     status.space.has_rebuild_space);
   metrics.add_sample("disks", "Number of disks.", state.catalog.get_disks().size());
   metrics.add_sample("degraded_groups", "Groups with fewer than two complete copies.",
                      status.groups.degraded_count);
@@ -94,6 +96,8 @@ void add_server_metrics(MetricSet& metrics, const LeaderState& state) {
                        "Device units of rebuild, scrub and compaction.", report->background_units(),
                        labels);
     metrics.add_sample("server_used_bytes", "Stored bytes.", report->used_bytes(), labels);
+    metrics.add_sample("server_free_bytes", "New data that the server still accepts.",
+                       get_free_bytes(*report), labels);
     metrics.add_sample("server_capacity_bytes", "Usable bytes.", report->capacity_bytes(), labels);
     metrics.add_sample("server_scrubbed_bytes_total", "Bytes that scrub has verified.",
                        report->scrubbed_bytes(), labels);

@@ -6,8 +6,6 @@
 namespace flowdisk {
 namespace {
 
-constexpr double kNearlyFullFraction = 0.9;
-
 /// Returns true if every server that holds data or should do so is healthy.
 bool add_servers(const LeaderState& state, PoolStatus& status) {
   const pb::ClusterMap& map = state.pool.get_map();
@@ -21,14 +19,6 @@ bool add_servers(const LeaderState& state, PoolStatus& status) {
         (entry.mode() == pb::ServerEntry::ACTIVE || count_memberships(map, server) > 0)) {
       status.problems.push_back(fmt::format("{}: {}", name, problem));
       are_healthy = false;
-    }
-    if (const auto& report = state.pool.get_server(server).report; report && entry.is_up()) {
-      status.used_bytes += report->used_bytes();
-      status.capacity_bytes += report->capacity_bytes();
-      if (report->used_bytes() > kNearlyFullFraction * report->capacity_bytes()) {
-        status.problems.push_back(fmt::format("{}: {} of {} bytes are used", name,
-                                              report->used_bytes(), report->capacity_bytes()));
-      }
     }
   }
   return are_healthy;
@@ -149,6 +139,7 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   status.capacity_iops = convert_to_policy_iops(state, status.load.capacity);
   status.reserved_device_iops = status.reserved_iops * state.flows.get_reserved_unit_cost();
   const bool are_servers_healthy = add_servers(state, status);
+  status.space = collect_space_status(state, status.problems);
   add_clients(state, status);
   status.orphan_count = state.orphans.collect_orphans().size();
   add_counted_problems(status);

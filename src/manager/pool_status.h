@@ -2,6 +2,7 @@
 #pragma once
 
 #include "manager/flow_status.h"
+#include "manager/space_status.h"
 
 namespace flowdisk {
 
@@ -28,8 +29,7 @@ struct PoolStatus {
   uint64_t reserved_iops = 0;
   double reserved_device_iops = 0;
   double iops = 0;
-  uint64_t used_bytes = 0;
-  uint64_t capacity_bytes = 0;
+  SpaceStatus space;
   size_t server_count = 0;
   size_t up_server_count = 0;
   size_t host_count = 0;

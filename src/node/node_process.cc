@@ -107,7 +107,8 @@ class NodeProcess {
                               .managers = cluster_.list_addresses(NodeRole::kManager),
                               .device_model = self_.device_model,
                               .scrub_period = cluster_.scrub_period,
-                              .read_lease = cluster_.read_lease},
+                              .read_lease = cluster_.read_lease,
+                              .has_rebuild_reserve = cluster_.has_rebuild_reserve},
                              [this](const Error& error) { stop_with_error(error); });
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {

@@ -19,6 +19,16 @@ double get_share(const ServerSpace& space, double extra_bytes = 0) {
   return (space.needed_bytes + extra_bytes) / space.capacity_bytes;
 }
 
+double compute_mean_needed_bytes(const std::vector<ServerSpace>& spaces) {
+  double total_bytes = 0;
+  int server_count = 0;
+  for (const ServerSpace& space : spaces) {
+    total_bytes += space.needed_bytes;
+    server_count += space.capacity_bytes > 0 ? 1 : 0;
+  }
+  return total_bytes / server_count;
+}
+
 std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, GroupId group, ServerId donor,
                                         const std::vector<ServerSpace>& spaces, double bytes) {
   std::optional<ServerId> best;
@@ -63,8 +73,7 @@ std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, ServerId 
                                             const std::vector<double>& group_bytes) {
   std::optional<pb::ClusterMap> next;
   if (map.servers(server).is_short_of_space() &&
-      std::ranges::max(spaces, {}, &ServerSpace::needed_bytes).needed_bytes <
-          kAmpleShare * spaces[server].capacity_bytes) {
+      compute_mean_needed_bytes(spaces) < kAmpleShare * spaces[server].capacity_bytes) {
     next = advance_epoch(map);
     next->mutable_servers(server)->clear_is_short_of_space();
     rebalance_homes(*next);

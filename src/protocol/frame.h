@@ -59,6 +59,8 @@ inline constexpr uint8_t kIoFlagAhead = 16;
 /// The server may end a block status after `kMaxPartialStatusExtents` stored extents.
 inline constexpr uint8_t kIoFlagPartialStatus = 32;
 inline constexpr size_t kMaxPartialStatusExtents = 128;
+/// The host refuses only new data for a full server, so the server may report its lower data limit.
+inline constexpr uint8_t kIoFlagAllowsOverwrites = 64;
 
 /// How much latency a reserved flow can absorb. Empty unless all of its requests are in flight.
 struct Headroom {
@@ -113,7 +115,8 @@ enum class IoStatus : uint8_t {
 
 /// What a server tells hosts about its load, in every reply.
 struct ServerLoad {
-  /// Only hosts of version 0.1 read this: the units that they may have outstanding beyond the due.
+  /// The units that a session may have outstanding when it sends a write that is not due. A host of
+  /// version 0.1 applies it to all its fragments.
   uint16_t credit_units;
   /// Non-zero while surplus waits at the server or at a forwarder.
   uint16_t has_backlog;

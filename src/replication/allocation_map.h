@@ -42,6 +42,7 @@ class AllocationMap {
   /// These two ignore a group that is not tracked.
   void assign(const Striping::Location& location, RangeState state);
   void replace(const Striping::Location& location, RangeState previous, RangeState state);
+  void drop_group(GroupId group) { groups_.erase(group); }
   void clear() { groups_ = {}; }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/byte_ranges.h"
 #include "base/safety_rule.h"
 
 namespace flowdisk {
@@ -16,22 +17,34 @@ void InDoubtRepair::repair_group(GroupId group, const std::vector<ByteRange>& ra
     on_repaired_(group);
     return;
   }
+  std::vector<ServerId> servers;
+  for (const pb::Member& member : pool_.map->groups(group).members()) {
+    if (member.state() == pb::Member::COMPLETE) {
+      servers.push_back(member.server());
+    }
+  }
   for (const ByteRange range : ranges) {
-    // A long range is usually a trim, which holds little or no data.
-    add_step(range.length > kMaxFragmentBytes ? Operation::kBlockStatus : Operation::kRead, group,
-             range);
+    // A long range is usually a trim.
+    if (range.length > kMaxFragmentBytes) {
+      add_step({Operation::kBlockStatus, {group, range}, {}, servers, {range}});
+    } else {
+      add_step(Operation::kRead, group, range);
+    }
   }
   start_steps();
 }
 
 void InDoubtRepair::add_step(Operation operation, GroupId group, ByteRange range, Buffer data) {
-  if (range.length == 0) {
-    return;
+  if (range.length > 0) {
+    add_step({operation, {group, range}, std::move(data)});
   }
-  ++step_counts_[group];
+}
+
+void InDoubtRepair::add_step(Step step) {
+  ++step_counts_[step.location.group];
   // Writes go first, which bounds the data that is held.
-  steps_.insert(changes_data(operation) ? steps_.begin() : steps_.end(),
-                {operation, {group, range}, std::move(data)});
+  const auto position = changes_data(step.operation) ? steps_.begin() : steps_.end();
+  steps_.insert(position, std::move(step));
 }
 
 void InDoubtRepair::add_reads(GroupId group, ByteRange range, uint64_t read_bytes) {
@@ -45,38 +58,34 @@ void InDoubtRepair::start_steps() {
     Step& step = steps_.front();
     ++running_count_;
     // The disk's requests wait for the repair, so it is due at once.
-    replicator_.submit({.operation = step.operation,
-                        .location = step.location,
-                        .data = std::move(step.data),
-                        .schedule = {.deadline = loop_.now()},
-                        .on_done = std::bind_front(&InDoubtRepair::finish_step, this,
-                                                   step.operation, step.location)},
-                       /*is_repair=*/true);
+    Fragment fragment{.operation = step.operation,
+                      .location = step.location,
+                      .data = std::move(step.data),
+                      .schedule = {.deadline = pool_.loop.now()}};
+    if (!step.servers.empty()) {
+      fragment.preferred_server = step.servers.back();
+      step.servers.pop_back();
+    }
+    fragment.on_done = std::bind_front(&InDoubtRepair::finish_step, this, std::move(step));
+    replicator_.submit(std::move(fragment), /*is_repair=*/true);
   }
 }
 
-void InDoubtRepair::finish_step(Operation operation, Striping::Location location, IoResult result,
-                                Buffer data) {
+void InDoubtRepair::finish_step(Step step, IoResult result, Buffer data) {
   if (result == IoResult::kFenced) {
     return;
   }
-  const auto [group, range] = location;
+  const auto [group, range] = step.location;
   if (result == IoResult::kDataLost) {
     // A sector that no member can read stays unreadable, so it needs no repair.
     if (range.length > kSectorBytes) {
       add_reads(group, range, kSectorBytes);
     }
-  } else if (operation == Operation::kRead) {
+  } else if (step.operation == Operation::kRead) {
     const Operation rewrite = data.empty() ? Operation::kZero : Operation::kWrite;
     add_step(rewrite, group, range, std::move(data));
-  } else if (operation == Operation::kBlockStatus) {
-    uint64_t offset = range.offset;
-    for (const ByteRange allocated : decode_block_status(data)) {
-      add_step(Operation::kZero, group, {offset, allocated.offset - offset});
-      add_reads(group, allocated, kMaxFragmentBytes);
-      offset = allocated.end();
-    }
-    add_step(Operation::kZero, group, {offset, range.end() - offset});
+  } else if (step.operation == Operation::kBlockStatus) {
+    finish_block_status(std::move(step), data);
   }
   --running_count_;
   start_steps();
@@ -84,6 +93,24 @@ void InDoubtRepair::finish_step(Operation operation, Striping::Location location
     step_counts_.erase(group);
     on_repaired_(group);
   }
+}
+
+// Each complete member is a valid source for each sector. A hole on any of them wins, so a trim
+// that reached one member takes effect, and its data is not copied back.
+void InDoubtRepair::finish_block_status(Step step, const Buffer& data) {
+  step.allocated_ranges = intersect_ranges(step.allocated_ranges, decode_block_status(data));
+  if (!step.servers.empty() && !step.allocated_ranges.empty()) {
+    add_step(std::move(step));
+    return;
+  }
+  const auto [group, range] = step.location;
+  uint64_t offset = range.offset;
+  for (const ByteRange allocated : step.allocated_ranges) {
+    add_step(Operation::kZero, group, {offset, allocated.offset - offset});
+    add_reads(group, allocated, kMaxFragmentBytes);
+    offset = allocated.end();
+  }
+  add_step(Operation::kZero, group, {offset, range.end() - offset});
 }
 
 }  // namespace flowdisk

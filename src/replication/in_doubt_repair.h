@@ -12,8 +12,8 @@ namespace flowdisk {
 class InDoubtRepair {
  public:
   /// `on_repaired` may run inside `repair_group`.
-  InDoubtRepair(EventLoop& loop, Replicator& replicator, Callback<void(GroupId)> on_repaired)
-      : loop_(loop), replicator_(replicator), on_repaired_(std::move(on_repaired)) {}
+  InDoubtRepair(const PoolView& pool, Replicator& replicator, Callback<void(GroupId)> on_repaired)
+      : pool_(pool), replicator_(replicator), on_repaired_(std::move(on_repaired)) {}
 
   /// `ranges` are disjoint.
   void repair_group(GroupId group, const std::vector<ByteRange>& ranges);
@@ -23,14 +23,20 @@ class InDoubtRepair {
     Operation operation;
     Striping::Location location;
     Buffer data;
+    /// For a block status: the members to ask, last first, and what all earlier ones have
+    /// allocated.
+    std::vector<ServerId> servers;
+    std::vector<ByteRange> allocated_ranges;
   };
 
   void add_step(Operation operation, GroupId group, ByteRange range, Buffer data = {});
+  void add_step(Step step);
   void add_reads(GroupId group, ByteRange range, uint64_t read_bytes);
   void start_steps();
-  void finish_step(Operation operation, Striping::Location location, IoResult result, Buffer data);
+  void finish_step(Step step, IoResult result, Buffer data);
+  void finish_block_status(Step step, const Buffer& data);
 
-  EventLoop& loop_;
+  const PoolView& pool_;
   Replicator& replicator_;
   Callback<void(GroupId)> on_repaired_;
   std::deque<Step> steps_;

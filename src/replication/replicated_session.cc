@@ -64,7 +64,7 @@ void ReplicatedSession::reopen_when_idle() {
   if (is_fenced_) {
     return;
   }
-  if (!replicator_->is_idle()) {
+  if (!replicator_->is_idle() || !space_gate_->is_idle()) {
     reopen_timer_.start_after(kIdleCheckInterval);
     return;
   }
@@ -75,7 +75,7 @@ void ReplicatedSession::reopen_when_idle() {
 
 bool ReplicatedSession::is_idle() const {
   return waiting_fragments_.empty() && failed_fragments_.empty() &&
-         (!replicator_ || replicator_->is_idle());
+         (!replicator_ || (replicator_->is_idle() && space_gate_->is_idle()));
 }
 
 void ReplicatedSession::handle_map() {
@@ -100,8 +100,7 @@ void ReplicatedSession::open_groups() {
                             .on_not_open = [this](ServerId server) { opener_->reopen(server); }});
   space_gate_.emplace(pool_, *replicator_, allocation_map_,
                       std::bind_front(&ReplicatedSession::fail_fragment, this));
-  repair_.emplace(pool_.loop, *replicator_,
-                  [this](GroupId group) { handle_group_repaired(group); });
+  repair_.emplace(pool_, *replicator_, [this](GroupId group) { handle_group_repaired(group); });
   opener_.emplace(
       pool_, options_.disk, session_, options_.token,
       SessionOpener::Callbacks{
@@ -195,6 +194,7 @@ void ReplicatedSession::lose_disk() {
   for (Fragment& fragment : replicator_->abandon_fragments()) {
     fail_fragment(std::move(fragment), IoResult::kFenced);
   }
+  space_gate_->fail_fragments(IoResult::kFenced);
   for (auto& [group, fragments] : std::exchange(waiting_fragments_, {})) {
     for (Fragment& fragment : fragments) {
       fail_fragment(std::move(fragment), IoResult::kFenced);

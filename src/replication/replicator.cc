@@ -63,12 +63,13 @@ void Replicator::submit(Fragment fragment, bool is_repair) {
        !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
   allocation_map_.assign(fragment.location, get_pending_state(fragment));
   ++group_write_counts_[fragment.location.group];
+  const uint64_t generation = allocation_map_.get_generation(fragment.location.group);
   Payload payload = Payload::create(std::move(fragment.data));
-  start_transfer(
-      writes_.insert(writes_.end(), {.fragment = std::move(fragment),
-                                     .payload = std::move(payload),
-                                     .sequence = next_sequence_++,
-                                     .flags = is_sparse ? kIoFlagSparseZero : uint8_t{0}}));
+  start_transfer(writes_.insert(writes_.end(), {.fragment = std::move(fragment),
+                                                .payload = std::move(payload),
+                                                .sequence = next_sequence_++,
+                                                .flags = is_sparse ? kIoFlagSparseZero : uint8_t{0},
+                                                .generation = generation}));
 }
 
 std::vector<Fragment> Replicator::abandon_fragments() {
@@ -155,17 +156,18 @@ void Replicator::start_transfer(TransferHandle transfer) {
 void Replicator::send_attempts(TransferHandle transfer) {
   transfer->retry_time.reset();
   const Fragment& fragment = transfer->fragment;
-  const IoRequest request{.disk = disk_,
-                          .group_epoch = transfer->group_epoch,
-                          .offset = fragment.location.range.offset,
-                          .length = fragment.location.range.length,
-                          .sequence = transfer->sequence,
-                          .watermark = get_watermark(),
-                          .session = session_,
-                          .group = fragment.location.group,
-                          .weight = fragment.weight,
-                          .operation = fragment.operation,
-                          .flags = static_cast<uint8_t>(transfer->flags | fragment.flags)};
+  const IoRequest request{
+      .disk = disk_,
+      .group_epoch = transfer->group_epoch,
+      .offset = fragment.location.range.offset,
+      .length = fragment.location.range.length,
+      .sequence = transfer->sequence,
+      .watermark = get_watermark(),
+      .session = session_,
+      .group = fragment.location.group,
+      .weight = fragment.weight,
+      .operation = fragment.operation,
+      .flags = static_cast<uint8_t>(transfer->flags | fragment.flags | kIoFlagAllowsOverwrites)};
   for (Attempt& attempt : transfer->attempts) {
     if (attempt.call != 0 || attempt.has_succeeded) {
       continue;
@@ -297,7 +299,7 @@ void Replicator::complete_write(TransferHandle transfer) {
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);
   if (transfer->fragment.operation == Operation::kZero) {
-    record_completed_zero(transfer->fragment.location);
+    record_completed_zero(*transfer);
   }
   for (auto next = held_reads_.begin(); next != held_reads_.end();) {
     const auto read = next++;
@@ -346,8 +348,11 @@ void Replicator::complete_query(TransferHandle transfer, bool is_partial, const 
   on_done(IoResult::kOk, {});
 }
 
-void Replicator::record_completed_zero(const Striping::Location& location) {
-  if (allocation_map_.get_generation(location.group) == 0) {
+void Replicator::record_completed_zero(const Transfer& zero) {
+  const Striping::Location& location = zero.fragment.location;
+  if (zero.generation == 0 || zero.generation != allocation_map_.get_generation(location.group)) {
+    // The map has missed the later writes that completed before it tracked the group.
+    allocation_map_.drop_group(location.group);
     return;
   }
   allocation_map_.replace(location, RangeState::kZeroing, RangeState::kHole);

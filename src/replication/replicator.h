@@ -55,7 +55,7 @@ class Replicator {
     /// Of a write. For a held read: the highest sequence that it waits for.
     uint64_t sequence = 0;
     uint8_t flags = 0;
-    /// For a query: the group's generation in the allocation map at the start.
+    /// For a query or zero: the group's generation in the allocation map at the start.
     uint64_t generation = 0;
     Epoch group_epoch = 0;
     /// Empty while the group is unavailable.
@@ -86,7 +86,7 @@ class Replicator {
   /// Returns the generation for which the answer to a query in `group` is valid.
   uint64_t start_query(GroupId group);
   void complete_query(TransferHandle transfer, bool is_partial, const Buffer& data);
-  void record_completed_zero(const Striping::Location& location);
+  void record_completed_zero(const Transfer& zero);
   /// Ignores zeroes if `needs_data`.
   bool has_overlapping_write(const Striping::Location& location, uint64_t max_sequence,
                              bool needs_data = false) const;

@@ -234,7 +234,7 @@ Result<> ServerLink::handle_frame(const Route& route, Frame& frame) {
     return check_audit(route, message.audit());
   }
   if (message.has_notice()) {
-    state_.is_full = message.notice().is_full();
+    state_.is_full = message.notice().is_full() || message.notice().refuses_new_data();
     observer_.handle_reply(server_, message.notice().map_epoch());
   } else if (message.has_policy_demands()) {
     observer_.handle_policy_demands(message.policy_demands());

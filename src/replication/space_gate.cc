@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace flowdisk {
+namespace {
+
+constexpr Duration kCreditRetryDelay = 1ms;
+
+}  // namespace
 
 void SpaceGate::submit(Fragment fragment) {
   const GroupId group = fragment.location.group;
@@ -19,13 +24,29 @@ bool SpaceGate::is_group_full(GroupId group) const {
   });
 }
 
+// As with any credit, due and overdue fragments need none.
+bool SpaceGate::has_credit(const Fragment& write) const {
+  return (write.flags & kIoFlagOverdue) != 0 ||
+         std::ranges::all_of(pool_.map->groups(write.location.group).members(),
+                             [&](const pb::Member& member) {
+                               return replicator_.get_outstanding_units(member.server()) <=
+                                      pool_.links[member.server()]->get_state().load.credit_units;
+                             }) ||
+         write.schedule.deadline.value_or(Time::max()) <= pool_.loop.now();
+}
+
 bool SpaceGate::try_resolve(Fragment& fragment) {
   const auto [group, range] = fragment.location;
+  const bool is_write = fragment.operation == Operation::kWrite;
   if (!is_group_full(group)) {
+    if (is_write && !has_credit(fragment)) {
+      groups_without_credit_.push_back(group);
+      retry_timer_.start_no_later_than(pool_.loop.now() + kCreditRetryDelay);
+      return false;
+    }
     replicator_.submit(std::move(fragment));
     return true;
   }
-  const bool is_write = fragment.operation == Operation::kWrite;
   // The first offset at which the fragment would change the allocation.
   uint64_t offset = range.offset;
   if (const AllocationMap::Run run = allocation_map_.find_run(group, offset);
@@ -52,24 +73,40 @@ bool SpaceGate::try_resolve(Fragment& fragment) {
 
 void SpaceGate::start_query(const Fragment& fragment, uint64_t offset) {
   const GroupId group = fragment.location.group;
-  replicator_.submit(
-      {.operation = Operation::kBlockStatus,
-       .location = AllocationMap::locate_query(group, offset),
-       .schedule = {.deadline = fragment.schedule.deadline},
-       .weight = fragment.weight,
-       .flags = static_cast<uint8_t>(fragment.flags | kIoFlagPartialStatus),
-       .on_done = [this, group](IoResult result, const Buffer&) { resume_group(group, result); }});
+  replicator_.submit({.operation = Operation::kBlockStatus,
+                      .location = AllocationMap::locate_query(group, offset),
+                      .schedule = {.deadline = fragment.schedule.deadline},
+                      .weight = fragment.weight,
+                      .flags = static_cast<uint8_t>(fragment.flags | kIoFlagPartialStatus),
+                      .on_done = [this, group](IoResult result, const Buffer&) {
+                        if (result == IoResult::kOk) {
+                          resume_group(group);
+                        }
+                      }});
 }
 
-void SpaceGate::resume_group(GroupId group, IoResult query_result) {
+void SpaceGate::resume_group(GroupId group) {
   for (std::deque<Fragment>& queue = queues_.at(group); !queue.empty(); queue.pop_front()) {
-    if (query_result != IoResult::kOk) {
-      on_failure_(std::move(queue.front()), query_result);
-    } else if (!try_resolve(queue.front())) {
+    if (!try_resolve(queue.front())) {
       return;
     }
   }
   queues_.erase(group);
+}
+
+void SpaceGate::retry_writes() {
+  for (const GroupId group : std::exchange(groups_without_credit_, {})) {
+    resume_group(group);
+  }
+}
+
+void SpaceGate::fail_fragments(IoResult result) {
+  groups_without_credit_.clear();
+  for (auto& [group, queue] : std::exchange(queues_, {})) {
+    for (Fragment& fragment : queue) {
+      on_failure_(std::move(fragment), result);
+    }
+  }
 }
 
 }  // namespace flowdisk

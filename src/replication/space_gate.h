@@ -1,5 +1,6 @@
 // Decides `ENOSPC` before a write gets its sequence. While a member of a group is full, only
-// requests that take no more space pass: overwrites, and zeroes over data.
+// requests that take no more space pass: overwrites, and zeroes over data. A write cannot be
+// refused later, so the gate also bounds the writes in flight to a server with little space.
 #pragma once
 
 #include <deque>
@@ -19,22 +20,29 @@ class SpaceGate {
         allocation_map_(allocation_map),
         on_failure_(std::move(on_failure)) {}
 
-  /// Keeps the order of each group's writes. The replicator is not idle while one waits here.
+  /// Keeps the order of each group's writes.
   void submit(Fragment fragment);
+  bool is_idle() const { return queues_.empty(); }
+  /// Fails the fragments that wait here.
+  void fail_fragments(IoResult result);
 
  private:
   bool is_group_full(GroupId group) const;
-  /// Passes on or fails `fragment` and returns true, or starts the query that it needs first.
+  bool has_credit(const Fragment& write) const;
+  /// Passes on or fails `fragment` and returns true, or arranges a later `resume_group`.
   bool try_resolve(Fragment& fragment);
   void start_query(const Fragment& fragment, uint64_t offset);
-  void resume_group(GroupId group, IoResult query_result);
+  void resume_group(GroupId group);
+  void retry_writes();
 
   const PoolView& pool_;
   Replicator& replicator_;
   const AllocationMap& allocation_map_;
   Callback<void(Fragment, IoResult)> on_failure_;
-  /// The first fragment of each queue has a query in flight.
   std::map<GroupId, std::deque<Fragment>> queues_;
+  /// The groups whose first fragment waits for credit. That of any other has a query in flight.
+  std::vector<GroupId> groups_without_credit_;
+  Timer retry_timer_{pool_.loop, [this] { retry_writes(); }};
 };
 
 }  // namespace flowdisk

@@ -47,7 +47,10 @@ RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, Byt
 bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const Buffer& data,
                   ExtentPredicate should_replace) {
   const RangeList ranges = select_ranges(store, group, extent.disk, extent.range, should_replace);
-  if (!ranges.empty() && !store.can_accept(extent.kind)) {
+  const auto is_hole = [](const Extent& local) { return local.kind == ExtentKind::kZero; };
+  if (!ranges.empty() && !store.can_accept(extent.kind) &&
+      !(store.can_accept_overwrite() &&
+        select_ranges(store, group, extent.disk, extent.range, is_hole).empty())) {
     return false;
   }
   for (const ByteRange range : ranges) {

@@ -9,8 +9,8 @@
 namespace flowdisk {
 namespace {
 
-/// A substitute stops copying at this share of its capacity, so that a rebuild causes no ENOSPC.
-constexpr double kMaxSubstituteUsage = 0.9;
+/// A substitute leaves the store's whole reserve to overwrites of what it has not copied.
+constexpr double kMaxSubstituteUsage = 1;
 /// A home server may need as much as it held before. It leaves half of the store's reserve to the
 /// writes that already have a sequence and cannot be refused.
 constexpr double kMaxHomeUsage = 1.045;

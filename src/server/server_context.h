@@ -2,6 +2,7 @@
 
 #include "runtime/event_loop.h"
 #include "server/access_control.h"
+#include "server/data_limit.h"
 #include "server/device_queue.h"
 #include "server/map_keeper.h"
 #include "store/block_store.h"
@@ -15,6 +16,7 @@ struct ServerContext {
   DeviceQueue& device;
   MapKeeper& maps;
   AccessControl& access;
+  DataLimit& data_limit;
 };
 
 }  // namespace flowdisk

@@ -55,7 +55,8 @@ void ServerServices::handle_corruption(GroupId group, DiskId disk, ByteRange ran
 
 void ServerServices::send_report() {
   report_timer_.start_after(kReportInterval);
-  if (std::exchange(was_full_, is_full(context_.store)) != is_full(context_.store)) {
+  if (const std::pair fullness(is_full(context_.store), context_.data_limit.is_reached());
+      std::exchange(reported_fullness_, fullness) != fullness) {
     connections_.notify_hosts();
   }
   monitor_.get_own_report().set_host_count(connections_.count_hosts());
@@ -71,6 +72,8 @@ void ServerServices::send_report() {
   report.set_background_units(device.background_units);
   report.set_used_bytes(space.used_bytes);
   report.set_capacity_bytes(space.capacity_bytes);
+  report.set_needed_bytes(monitor_.get_own_report().needed_bytes());
+  report.set_free_bytes(context_.data_limit.compute_free_bytes());
   report.set_map_epoch(context_.maps.get_map().epoch());
   report.set_backfill_copied_bytes(planner_.get_copied_bytes());
   report.set_backfill_remaining_bytes(planner_.estimate_remaining_bytes());

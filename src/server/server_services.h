@@ -43,7 +43,8 @@ class ServerServices {
   std::unique_ptr<ManagerLink> manager_;
   OrphanScanner orphan_scanner_{context_, *manager_};
   uint64_t corrupt_extent_count_ = 0;
-  bool was_full_ = false;
+  /// `ServerNotice::is_full` and `ServerNotice::refuses_new_data`.
+  std::pair<bool, bool> reported_fullness_;
   Timer report_timer_{context_.loop, [this] { send_report(); }};
 };
 

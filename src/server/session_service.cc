@@ -111,6 +111,7 @@ pb::ClientMessage create_notice(const ServerContext& context) {
   pb::ClientMessage message;
   message.mutable_notice()->set_map_epoch(context.maps.get_map().epoch());
   message.mutable_notice()->set_is_full(is_full(context.store));
+  message.mutable_notice()->set_refuses_new_data(context.data_limit.is_reached());
   return message;
 }
 

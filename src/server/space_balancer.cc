@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "placement/rebuild_space.h"
 #include "placement/space_balance.h"
 
 namespace flowdisk {
@@ -17,10 +18,24 @@ constexpr Duration kReviewInterval = 500ms;
 SpaceBalancer::SpaceBalancer(const ServerContext& context, PeerMonitor& monitor,
                              const SyncPlanner& planner)
     : context_(context), monitor_(monitor), planner_(planner) {
+  update_data_limit();
   timer_.start_after(kReviewInterval);
 }
 
+void SpaceBalancer::update_data_limit() {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  std::vector<double> capacity_bytes(map.servers_size());
+  for (ServerId server = 0; server < capacity_bytes.size(); ++server) {
+    capacity_bytes[server] = server == context_.maps.get_own_id()
+                                 ? context_.store.get_space_usage().capacity_bytes
+                                 : monitor_.get_peer(server).reply.capacity_bytes();
+  }
+  context_.data_limit.set_share(compute_rebuild_space(map, capacity_bytes).data_limit_share);
+}
+
 void SpaceBalancer::review_space() {
+  update_data_limit();
+  earlier_needed_bytes_ = {earlier_needed_bytes_.back(), monitor_.get_own_report().needed_bytes()};
   const auto schedule_review = [this] { timer_.start_after(kReviewInterval); };
   if (!compute_next_map()) {
     schedule_review();
@@ -57,6 +72,9 @@ std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
 
   const pb::ClusterMap& map = context_.maps.get_map();
   const ServerId own_id = context_.maps.get_own_id();
+  // The peers' reports are up to two reviews old, and their groups grow as this server's do.
+  const double growth_bytes =
+      std::max(0.0, own_report.needed_bytes() - earlier_needed_bytes_.front());
   std::vector<ServerSpace> spaces(map.servers_size());
   for (ServerId server = 0; server < spaces.size(); ++server) {
     if (map.servers(server).is_up()) {
@@ -64,7 +82,8 @@ std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
       if (report.capacity_bytes() == 0) {
         return std::nullopt;
       }
-      spaces[server] = {report.needed_bytes(), report.capacity_bytes()};
+      spaces[server] = {report.needed_bytes() + (server == own_id ? 0 : growth_bytes),
+                        context_.data_limit.get_share() * report.capacity_bytes()};
     }
   }
   return context_.maps.is_up() ? balance_space(map, own_id, std::move(spaces), group_bytes)

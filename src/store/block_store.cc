@@ -79,6 +79,7 @@ class LogStructuredStore final : public BlockStore {
   }
 
   bool can_accept(ExtentKind kind) const override { return space_.can_accept(kind); }
+  bool can_accept_overwrite() const override { return space_.can_accept_overwrite(); }
 
   void drop_group(GroupId group) override {
     mutate({.type = RecordType::kDropGroup, .group = group});
@@ -164,6 +165,10 @@ class LogStructuredStore final : public BlockStore {
     const std::optional<IndexedEntry> lost = state_->take_lost_entry();
     return lost ? std::optional(StoredRange{lost->group, lost->disk, lost->entry.get_range()})
                 : std::nullopt;
+  }
+
+  uint64_t find_earlier_offset(GroupId group, ExtentKey key, size_t count) const override {
+    return kSectorBytes * state_->get_index().find_earlier_sector(to_index_key(group, key), count);
   }
 
   uint64_t get_group_bytes(GroupId group) const override {

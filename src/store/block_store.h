@@ -117,6 +117,9 @@ class BlockStore {
   /// False while the log has no room until maintenance runs, or for `kData` while `used_bytes` is
   /// past the reserve above `capacity_bytes`. All other mutations are always accepted.
   virtual bool can_accept(ExtentKind kind) const = 0;
+  /// Replaces `can_accept(ExtentKind::kData)` for a range without holes, which has a larger
+  /// reserve.
+  virtual bool can_accept_overwrite() const = 0;
   virtual void drop_group(GroupId group) = 0;
   /// Drops the disk's extents, fence and watermark.
   virtual void drop_disk(DiskId disk) = 0;
@@ -135,6 +138,9 @@ class BlockStore {
   /// Returns each range once that was stored as `kLost`, before a restart too. It may have been
   /// replaced since.
   virtual std::optional<StoredRange> take_lost_range() = 0;
+  /// Returns the offset at which a visit must start to include about `count` of the disk's extents
+  /// that start before `key`.
+  virtual uint64_t find_earlier_offset(GroupId group, ExtentKey key, size_t count) const = 0;
   /// Returns the bytes of `kData` extents in `group`.
   virtual uint64_t get_group_bytes(GroupId group) const = 0;
 

@@ -294,6 +294,24 @@ void ExtentIndex::visit(IndexKey start, IndexKey end,
   }
 }
 
+uint64_t ExtentIndex::find_earlier_sector(IndexKey key, size_t count) const {
+  const auto group = groups_.find(key.group);
+  if (group == groups_.end()) {
+    return 0;
+  }
+  const LeafMap& leaves = group->second.leaves;
+  for (auto position = std::make_reverse_iterator(leaves.upper_bound({key.disk, key.sector}));
+       position != leaves.rend() && position->first.first == key.disk; ++position) {
+    const std::vector<Entry>& entries = position->second->entries;
+    const size_t earlier_count = find_entry(entries, key.sector) - entries.begin();
+    if (count > 0 && earlier_count >= count) {
+      return entries[earlier_count - count].sector;
+    }
+    count -= std::min(count, earlier_count);
+  }
+  return 0;
+}
+
 void ExtentIndex::release_detached() {
   for (size_t count = 0; count < kLeavesPerRelease && has_detached(); ++count) {
     if (!detached_leaves_.empty()) {

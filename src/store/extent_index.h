@@ -56,6 +56,8 @@ class ExtentIndex {
   /// Visits the entries in [`start`, `end`), clipped to it, until `visitor` returns false.
   void visit(IndexKey start, IndexKey end,
              absl::FunctionRef<bool(const IndexedEntry&)> visitor) const;
+  /// Returns the first sector of the disk's `count`-th entry before `key`, or 0 if it has fewer.
+  uint64_t find_earlier_sector(IndexKey key, size_t count) const;
 
   bool has_detached() const { return !detached_leaves_.empty() || !detached_groups_.empty(); }
   /// Releases about a millisecond's worth of detached leaves.

@@ -12,7 +12,9 @@ constexpr uint64_t kOverheadSegments = 1 + kReservedSegments + 1 + 3;
 /// Shares of the payload bytes. A victim below `kMaxVictimShare` frees more than its commits use,
 /// and one always exists while the store is below `kMaxUsedShare`.
 constexpr double kCapacityShare = 0.80;
-constexpr double kMaxUsedShare = 0.875;
+/// The difference to `kMaxUsedShare` is for the extents that overwrites split.
+constexpr double kMaxNewDataShare = 0.875;
+constexpr double kMaxUsedShare = 0.89;
 constexpr double kMaxVictimShare = 0.92;
 /// With plenty of free space, compaction only keeps a sparse file small, so it takes victims that
 /// cost at most 2% of the device time that filled them.
@@ -65,7 +67,12 @@ int64_t SpaceManager::get_spare_segments() const {
 bool SpaceManager::can_accept(ExtentKind kind) const {
   return get_spare_segments() > 0 &&
          (kind != ExtentKind::kData ||
-          get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare));
+          get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxNewDataShare));
+}
+
+bool SpaceManager::can_accept_overwrite() const {
+  return get_spare_segments() > 0 &&
+         get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare);
 }
 
 bool SpaceManager::has_excess_garbage() const {

@@ -13,6 +13,7 @@ class SpaceManager {
 
   SpaceUsage get_space_usage() const;
   bool can_accept(ExtentKind kind) const;
+  bool can_accept_overwrite() const;
   Placement choose_placement() const;
   MaintenanceNeed get_maintenance_need() const;
   void run_maintenance_step(Callback<void(MaintenanceCost)> on_done);

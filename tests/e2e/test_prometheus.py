@@ -33,6 +33,7 @@ FAULTS = {
     "FlowdiskFlowsUnknown": ("flowdisk_flows", "0+0", "2+0"),
     "FlowdiskServerDown": ("flowdisk_server_up", "1+0", "0+0"),
     "FlowdiskServerNearlyFull": ("flowdisk_server_used_bytes", "79+0", "81+0"),
+    "FlowdiskNoRebuildSpace": ("flowdisk_has_rebuild_space", "1+0", "0+0"),
     "FlowdiskCorruptData": ("flowdisk_server_corrupt_extents_total", "2+0", "2+1"),
     "FlowdiskHostRedirected": ("flowdisk_host_redirected", "0+0", "1+0"),
     "FlowdiskHostStateFileUnusable": ("flowdisk_host_state_file_usable", "1+0", "0+0"),
@@ -42,7 +43,7 @@ FAULTS = {
 
 def make_rule_test(alert):
     """Returns a promtool test in which only `alert` fires."""
-    samples = {"flowdisk_capacity_iops": "100+0", "flowdisk_server_capacity_bytes": "100+0"}
+    samples = {"flowdisk_capacity_iops": "100+0", "flowdisk_server_free_bytes": "20+0"}
     for name, (metric, healthy, faulty) in FAULTS.items():
         samples[metric] = faulty if name == alert else healthy
     labels = '{job="flowdisk", instance="a", status="unknown"}'

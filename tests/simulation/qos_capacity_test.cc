@@ -68,7 +68,7 @@ TEST(SlowQosCapacity, HostNetworkIsTheBottleneck) {
 }
 
 TEST(SlowQosCapacity, CompactionOfANearlyFullPool) {
-  QosPool pool({.device_bytes = 128 * kMiB});
+  QosPool pool({.device_bytes = 128 * kMiB, .has_rebuild_reserve = false});
   pool.add_reserved_disks({.load = 0.5, .size_bytes = 12 * kMiB});
   for (int index = 0; index < 6; ++index) {
     pool.add_greedy_disk({.queue_depth = 32,

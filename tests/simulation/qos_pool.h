@@ -21,6 +21,7 @@ struct QosPoolOptions {
   uint32_t coordinator_count = 2;
   uint32_t stripe_bytes = PoolLayout{}.stripe_bytes;
   uint64_t device_bytes = 4 * kGiB;
+  bool has_rebuild_reserve = true;
   NetworkOptions network;
 };
 

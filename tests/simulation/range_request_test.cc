@@ -47,6 +47,14 @@ double measure_seconds_until_idle(SimCluster& cluster, const SimDisk& disk) {
   return cluster.get_seconds() - start_seconds;
 }
 
+uint64_t get_used_bytes(SimCluster& cluster) {
+  uint64_t used_bytes = 0;
+  for (const ServerNode* server : cluster.get_servers()) {
+    used_bytes += server->get_role().get_store()->get_space_usage().used_bytes;
+  }
+  return used_bytes;
+}
+
 TEST(RangeRequests, EmptyRangesCostOneUnitPerRequest) {
   SimCluster cluster(kDefaultLayout);
   SimDisk& disk = cluster.add_disk({.size_bytes = 500 * kGiB, .limit = 1000});
@@ -99,8 +107,9 @@ TEST(RangeRequests, TheMapFollowsRandomWritesAndTrims) {
     const bool is_write = random.generate_bool(0.9);
     const uint64_t count = random.generate_between(1, is_write ? 2 : 60);
     const uint64_t first = random.generate_below(is_written.size() - count);
-    ASSERT_TRUE(disk.get_client().execute_request(is_write ? RequestType::kWrite : RequestType::kTrim,
-                                                  {first * kSectorBytes, count * kSectorBytes}));
+    ASSERT_TRUE(
+        disk.get_client().execute_request(is_write ? RequestType::kWrite : RequestType::kTrim,
+                                          {first * kSectorBytes, count * kSectorBytes}));
     std::fill_n(is_written.begin() + first, count, is_write);
     if (index % 200 == 0) {
       std::vector<ByteRange> expected;
@@ -166,6 +175,97 @@ TEST(RangeRequests, ADeposedHostAcknowledgesNoZeroFromItsAllocationMap) {
   ASSERT_TRUE(cluster.attach_disk(disk, 1));
   ASSERT_TRUE(disk.write_range(kRange));
   EXPECT_FALSE(deposed.execute_request(RequestType::kZero, kRange, 5s));
+}
+
+TEST(RangeRequests, AWriteThatOvertakesAZeroIsNoHole) {
+  SimCluster cluster({.layout = {.group_count = 1}});
+  SimDisk& disk = cluster.add_disk();
+  ASSERT_TRUE(disk.read_range({0, kUnitBytes}));
+  cluster.get_server(0).frame_filter = [](const Identity&, const Frame& frame) {
+    return frame.type == MessageType::kIoRequest &&
+                   frame.decode<IoRequest>()->operation == Operation::kZero
+               ? 80ms
+               : kDeliverFrame;
+  };
+  disk.get_client().submit_request(RequestType::kZero, {0, kUnitBytes});
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  // The session starts to track the group while the zero is still in flight.
+  ASSERT_TRUE(disk.get_client().execute_request(RequestType::kZero, {kMiB, kMiB}));
+  ASSERT_FALSE(disk.get_client().is_idle());
+  measure_seconds_until_idle(cluster, disk);
+  ASSERT_TRUE(disk.get_client().execute_request(RequestType::kZero, {0, kMiB}));
+  ASSERT_TRUE(disk.read_range({0, kUnitBytes}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+/// Returns the time from a restart of the agent until the disk has answered a read in each group.
+double measure_restart_seconds(bool has_partial_trim) {
+  SimCluster cluster({.layout = {.group_count = 8}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  constexpr ByteRange kData{0, 64 * kMiB};
+  EXPECT_TRUE(disk.write_range(kData));
+  cluster.run_for(2s);
+  if (has_partial_trim) {
+    for (const int server : {0, 2}) {
+      cluster.get_server(server).frame_filter = [](const Identity&, const Frame& frame) {
+        const auto request = frame.decode<IoRequest>();
+        return frame.type == MessageType::kIoRequest && request->operation == Operation::kZero
+                   ? kDropFrame
+                   : kDeliverFrame;
+      };
+    }
+    disk.get_client().submit_request(RequestType::kTrim, kData);
+    cluster.run_for(50ms);
+  }
+  const std::string socket_path = disk.get_client().get_socket_path();
+  disk.get_client().mark_deposed();
+  disk.get_client().close();
+  cluster.get_host(0).restart();
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = nullptr;
+  }
+  disk.connect_client("host-0", socket_path);
+  const double start_seconds = cluster.get_seconds();
+  EXPECT_TRUE(disk.read_range({kData.end(), 8 * 64 * kKiB}));
+  const double seconds = cluster.get_seconds() - start_seconds;
+  expect_intact_copies(cluster);
+  return seconds;
+}
+
+TEST(RangeRequests, ATrimThatReachedOneMemberDoesNotDelayARestart) {
+  EXPECT_LT(measure_restart_seconds(true), measure_restart_seconds(false) + 0.1);
+}
+
+TEST(RangeRequests, DuplicateTrimsOfEmptySectorsTakeNoSpace) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk();
+  ASSERT_TRUE(disk.read_range({0, kMiB}));
+  const uint64_t initial_bytes = get_used_bytes(cluster);
+  for (uint64_t offset = 0; offset < kMiB; offset += kKiB) {
+    disk.get_client().submit_request(RequestType::kTrim, {offset, kSectorBytes});
+    disk.get_client().submit_request(RequestType::kTrim, {offset, kSectorBytes});
+  }
+  measure_seconds_until_idle(cluster, disk);
+  EXPECT_EQ(get_used_bytes(cluster), initial_bytes);
+}
+
+TEST(RangeRequests, TombstonesOfScatteredTrimsAreMerged) {
+  SimCluster cluster({.layout = {.group_count = 4}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = 64 * kMiB});
+  constexpr uint64_t kBlockCount = 4096;
+  // Ascending, descending and scattered order.
+  for (const uint64_t step : {uint64_t{1}, kBlockCount - 1, uint64_t{1531}}) {
+    for (const RequestType type : {RequestType::kWrite, RequestType::kTrim}) {
+      for (uint64_t index = 0; index < kBlockCount; ++index) {
+        disk.get_client().submit_request(type,
+                                         {index * step % kBlockCount * 4 * kKiB, kSectorBytes});
+      }
+      measure_seconds_until_idle(cluster, disk);
+    }
+    // A tombstone takes 168 bytes on each of two servers.
+    EXPECT_LT(get_used_bytes(cluster), 2 * 168 * kBlockCount / 16) << step;
+  }
+  expect_intact_copies(cluster);
 }
 
 }  // namespace

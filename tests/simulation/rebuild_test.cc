@@ -149,7 +149,9 @@ TEST(Rebuild, MergesTheFormerMemberWithItsSuccessorWhenTheSourceFails) {
 }
 
 TEST(Rebuild, LeavesRoomForSequencedWritesInAFullPool) {
-  SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
+  ClusterOptions options{.server_count = 3, .device_bytes = 32 * kMiB};
+  options.server.has_rebuild_reserve = false;
+  SimCluster cluster(options);
   SimDisk& disk = cluster.add_disk({.size_bytes = 96 * kMiB});
   ASSERT_FALSE(disk.write_range({0, disk.get_size()}));
   cluster.get_server(1).crash();

@@ -1,6 +1,8 @@
 // Full and nearly full pools.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -11,12 +13,18 @@ uint64_t get_pool_capacity_bytes(SimCluster& cluster) {
          cluster.get_servers().size() / 2;
 }
 
+/// Lets new data fill the stores to their capacity.
+ClusterOptions omit_rebuild_reserve(ClusterOptions options) {
+  options.server.has_rebuild_reserve = false;
+  return options;
+}
+
 class SlowSpace : public testing::TestWithParam<uint64_t> {};
 
 // 8,000 device units/s, of which the writes of four disks reserve 85%.
 TEST_P(SlowSpace, ReservationsHoldWhileAPool80PercentFullIsOverwritten) {
   constexpr uint64_t kReservation = 850;
-  SimCluster cluster({.device_bytes = 128 * kMiB});
+  SimCluster cluster(omit_rebuild_reserve({.device_bytes = 128 * kMiB}));
   const uint64_t size_bytes = get_pool_capacity_bytes(cluster) * 8 / 10 / 5 / kMiB * kMiB;
   for (int index = 0; index < 5; ++index) {
     SimDisk& disk = cluster.add_disk(
@@ -83,7 +91,7 @@ TEST(Space, AServerReturnsWithADeviceThatIsTooSmallForItsGroups) {
 }
 
 TEST(Space, WritesInFlightFitIntoTheReserve) {
-  SimCluster cluster({.device_bytes = 32 * kMiB});
+  SimCluster cluster(omit_rebuild_reserve({.device_bytes = 32 * kMiB}));
   for (int index = 0; index < 8; ++index) {
     cluster.add_disk({.host = index % 2, .size_bytes = kGiB});
   }
@@ -94,6 +102,127 @@ TEST(Space, WritesInFlightFitIntoTheReserve) {
   EXPECT_TRUE(cluster.stop_workloads(10s));
   const nlohmann::json status = cluster.call_api("GET", "/v1/status").body;
   EXPECT_GT(status["used_bytes"].get<double>(), 0.9 * status["capacity_bytes"].get<double>());
+}
+
+/// Writes from offset 0 until the pool refuses. Returns the range that was written.
+ByteRange fill_disk(SimDisk& disk) {
+  constexpr uint64_t kStepBytes = 256 * kKiB;
+  ByteRange range;
+  while (disk.write_range({range.end(), kStepBytes})) {
+    range.length += kStepBytes;
+  }
+  return range;
+}
+
+nlohmann::json get_status(SimCluster& cluster) {
+  cluster.run_for(1s);
+  return cluster.call_api("GET", "/v1/status").body;
+}
+
+/// Overwrites `range` at depth 16 with unaligned requests, and expects no error.
+void expect_overwrites_succeed(SimCluster& cluster, SimDisk& disk, ByteRange range) {
+  const size_t first_index = disk.get_record().requests.size();
+  disk.start_workload({.write_share = 1,
+                       .sizes = {{1536}, {4 * kKiB}, {100 * kKiB}},
+                       .range = range,
+                       .alignment = kSectorBytes});
+  cluster.run_for(4s);
+  EXPECT_TRUE(cluster.stop_workloads(10s));
+  const auto requests = disk.get_record().requests | std::views::drop(first_index);
+  EXPECT_GT(std::ranges::count(requests, check::Outcome::kSuccess, &check::Request::outcome), 100);
+  EXPECT_EQ(std::ranges::count(requests, check::Outcome::kError, &check::Request::outcome), 0);
+}
+
+/// The number of servers, and the servers on each machine.
+class FullPool : public testing::TestWithParam<std::pair<uint32_t, uint32_t>> {};
+
+TEST_P(FullPool, IsOverwrittenAndRebuiltAfterTheLossOfAMachine) {
+  const auto [server_count, servers_per_machine] = GetParam();
+  SimCluster cluster({.server_count = server_count,
+                      .servers_per_machine = servers_per_machine,
+                      .device_bytes = 32 * kMiB});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const ByteRange range = fill_disk(disk);
+  EXPECT_GT(range.length, 0.85 * get_pool_capacity_bytes(cluster) *
+                              (server_count - servers_per_machine) / server_count);
+  const nlohmann::json status = get_status(cluster);
+  EXPECT_TRUE(status["has_rebuild_space"]);
+  EXPECT_THAT(status["problems"].dump(), testing::HasSubstr("refuses new data"));
+
+  for (uint32_t server = 0; server < servers_per_machine; ++server) {
+    cluster.get_server(server).crash();
+  }
+  expect_overwrites_succeed(cluster, disk, range);
+  expect_intact_copies(cluster);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FullPool,
+                         testing::Values(std::pair(3, 1), std::pair(4, 2), std::pair(6, 2)));
+
+TEST(Space, AFailoverDoesNotLowerTheFreeSpace) {
+  SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const uint64_t half_bytes = get_pool_capacity_bytes(cluster) / 2 / kMiB * kMiB;
+  ASSERT_TRUE(disk.write_range({0, half_bytes}));
+  cluster.get_server(0).crash();
+  expect_intact_copies(cluster);
+  EXPECT_TRUE(disk.write_range({half_bytes, 2 * kMiB}));
+}
+
+TEST(Space, WithoutTheReserveStatusWarnsAndOverwritesSucceed) {
+  SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  EXPECT_TRUE(get_status(cluster)["has_rebuild_space"]);
+  ASSERT_TRUE(disk.write_range({0, get_pool_capacity_bytes(cluster) * 7 / 10 / kMiB * kMiB}));
+  const nlohmann::json status = get_status(cluster);
+  EXPECT_FALSE(status["has_rebuild_space"]);
+  EXPECT_THAT(status["problems"].dump(), testing::HasSubstr("no room to rebuild"));
+  expect_overwrites_succeed(cluster, disk, fill_disk(disk));
+}
+
+TEST(Space, TwoServersReportThatTheyCannotRebuild) {
+  SimCluster cluster({.server_count = 2});
+  EXPECT_FALSE(get_status(cluster)["has_rebuild_space"]);
+}
+
+TEST(Space, OverwritesSucceedAfterNewDataHasUsedTheWholeReserve) {
+  SimCluster cluster({.server_count = 2, .device_bytes = 32 * kMiB});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  constexpr ByteRange kRange{0, 4 * kMiB};
+  ASSERT_TRUE(disk.write_range(kRange));
+  // Host 1 does not learn that the servers are full before it has sent too much.
+  cluster.get_host(1).frame_filter = [](const Identity&, const Frame& frame) {
+    return frame.type == MessageType::kIoReply ? 200ms : kDeliverFrame;
+  };
+  for (int index = 0; index < 64; ++index) {
+    cluster.add_disk({.host = 1, .size_bytes = kGiB, .reservation = 10'000});
+  }
+  for (const auto& flood : cluster.get_disks() | std::views::drop(1)) {
+    flood->get_client().submit_request(check::RequestType::kWrite, {0, kMiB});
+  }
+  ASSERT_TRUE(cluster.wait_until([&] {
+    return cluster.get_server(0).get_role().get_store()->get_space_usage().get_used_share() > 1.09;
+  }));
+  cluster.run_for(3s);
+  EXPECT_TRUE(disk.write_range(kRange));
+}
+
+TEST(Space, TrimsOfEmptyRangesTakeNoSpaceOnAFullSubstitute) {
+  SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  fill_disk(disk);
+  cluster.get_server(0).crash();
+  cluster.run_for(10s);
+  ASSERT_FALSE(cluster.is_fully_replicated());
+  const BlockStore& store = *cluster.get_server(1).get_role().get_store();
+  const uint64_t used_bytes = store.get_space_usage().used_bytes;
+  disk.start_workload({.write_share = 0,
+                       .trim_share = 1,
+                       .sizes = {{kSectorBytes}},
+                       .range = {kGiB / 2, kGiB / 2}});
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.stop_workloads(10s));
+  EXPECT_EQ(store.get_space_usage().used_bytes, used_bytes);
 }
 
 }  // namespace

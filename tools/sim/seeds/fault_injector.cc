@@ -25,6 +25,7 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kPoolPowerLoss, &FaultInjector::cut_pool_power, 0.7, true},
       {kHostCrash, &FaultInjector::crash_any_host, 4, true},
       {kPartialWrite, &FaultInjector::crash_after_partial_writes, 4, true},
+      {kPartialTrim, &FaultInjector::crash_during_large_trim, 2, true},
       {kIsolatedOwner, &FaultInjector::isolate_owner, 1.5, true},
       {kSlowBackfill, &FaultInjector::delay_backfill, 3},
       {kOtherCrash, &FaultInjector::crash_coordinator_or_manager, 1},

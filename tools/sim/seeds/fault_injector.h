@@ -86,6 +86,7 @@ class FaultInjector {
   bool cut_pool_power();
   bool crash_any_host() { return crash_host(*random_.choose_element(cluster_.get_hosts())); }
   bool crash_after_partial_writes() { return crash_after_partial_writes_to(choose_server()); }
+  bool crash_during_large_trim();
   bool crash_coordinator_or_manager();
   bool reconnect_client();
   bool fail_state_file();

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "check/limits.h"
+#include "check/space.h"
 #include "check/stalls.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
@@ -45,6 +46,7 @@ ClusterOptions choose_cluster(Random& random) {
   if (random.generate_bool(0.1)) {
     options.server.read_lease = 0s;
   }
+  options.server.has_rebuild_reserve = random.generate_bool(0.7);
   return options;
 }
 
@@ -57,7 +59,7 @@ class SeedRun {
   }
 
   SeedResult execute() {
-    if (random_.generate_bool(0.02)) {
+    if (random_.generate_bool(0.04)) {
       fill_pool();
     }
     const bool is_single_fault = filler_ == nullptr && random_.generate_bool(0.15);
@@ -78,6 +80,9 @@ class SeedRun {
     for (const Guest& guest : guests_) {
       check_replies(guest.get_disk().get_record());
     }
+    if (filler_ != nullptr) {
+      check_replies(filler_->get_record());
+    }
     check_fatal_errors();
     cluster_.on_map_change = nullptr;
     result_.trace_hash = cluster_.get_simulation().get_trace_hash();
@@ -97,6 +102,13 @@ class SeedRun {
     filler_ = &cluster_.add_disk(
         {.name = "filler", .size_bytes = kDeviceBytes * cluster_.get_servers().size()});
     expect(!filler_->write_range({0, filler_->get_size()}), "a full pool accepted every write");
+    filler_->start_workload({.rate = 20,
+                             .is_poisson = true,
+                             .write_share = 0.95,
+                             .trim_share = 0.05,
+                             .sizes = {{512, 2}, {4 * kKiB, 4}, {72 * kKiB, 1}},
+                             .range = {0, filler_->get_size() / 2},
+                             .alignment = kSectorBytes});
   }
 
   /// Runs the fault period, with administrative operations at random times.
@@ -158,6 +170,9 @@ class SeedRun {
       guest.get_disk().stop_workloads();
     }
     Duration rejoin_time = heal_time;
+    if (filler_ != nullptr) {
+      filler_->stop_workloads();
+    }
     const auto has_progressed = [&](const Guest& guest) {
       if (guest.is_moving() || guest.get_disk().get_client().is_idle()) {
         return true;
@@ -242,7 +257,8 @@ class SeedRun {
       if (request.outcome != check::Outcome::kError || request.is_deposed) {
         continue;
       }
-      if (request.error_number == ENOSPC && filler_ != nullptr) {
+      if (request.error_number == ENOSPC && filler_ != nullptr &&
+          !check::is_overwrite(record, request)) {
         ++result_.counters[Counter::kNoSpaceErrors];
       } else if (request.error_number == EIO && request.type == check::RequestType::kRead &&
                  injector_->get_excuses().is_excused_read_error(record, request)) {

@@ -1,0 +1,66 @@
+#include "manager/space_status.h"
+
+#include "manager/pool_status.h"
+#include "placement/rebuild_space.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr double kNearlyFullFraction = 0.9;
+
+}  // namespace
+
+uint64_t get_free_bytes(const pb::ServerReport& report) {
+  // A server of version 1 accepts new data up to its capacity.
+  return report.has_free_bytes()
+             ? report.free_bytes()
+             : report.capacity_bytes() - std::min(report.capacity_bytes(), report.used_bytes());
+}
+
+SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::string>& problems) {
+  SpaceStatus status;
+  const pb::ClusterMap& map = state.pool.get_map();
+  // The map as if the servers that are down were gone for good.
+  pb::ClusterMap survivors;
+  *survivors.mutable_servers() = map.servers();
+  std::vector<double> capacity_bytes(map.servers_size());
+  double active_capacity_bytes = 0;
+  // Unlike the used bytes, these omit leftover copies and include what a rebuild has yet to copy.
+  uint64_t needed_bytes = 0;
+  for (const auto& [name, server] : index_servers(map)) {
+    const auto& report = state.pool.get_server(server).report;
+    if (!map.servers(server).is_up()) {
+      survivors.mutable_servers(server)->set_mode(pb::ServerEntry::REMOVED);
+    } else if (report) {
+      const uint64_t used_bytes = report->used_bytes();
+      const uint64_t free_bytes = get_free_bytes(*report);
+      status.used_bytes += used_bytes;
+      needed_bytes += report->has_needed_bytes() ? report->needed_bytes() : used_bytes;
+      status.capacity_bytes += report->capacity_bytes();
+      capacity_bytes[server] = report->capacity_bytes();
+      if (map.servers(server).mode() == pb::ServerEntry::ACTIVE) {
+        status.free_bytes += free_bytes;
+        active_capacity_bytes += report->capacity_bytes();
+      }
+      if (used_bytes > kNearlyFullFraction * (used_bytes + free_bytes)) {
+        problems.push_back(fmt::format(
+            "{}: {} bytes are used, and it {}", name, used_bytes,
+            free_bytes == 0 ? "refuses new data" : fmt::format("accepts {} more", free_bytes)));
+      }
+    }
+  }
+  const RebuildSpace space = compute_rebuild_space(survivors, std::move(capacity_bytes));
+  const double max_used_bytes = space.max_used_share * active_capacity_bytes;
+  status.has_rebuild_space = !space.lacks_servers && needed_bytes <= max_used_bytes;
+  if (needed_bytes > max_used_bytes && space.max_used_share < 1) {
+    problems.push_back(fmt::format(
+        "no room to rebuild after the loss of a machine: {} bytes are needed, and {:.0f} would fit",
+        needed_bytes, max_used_bytes));
+  }
+  if (space.lacks_servers && !state.config.is_test_cluster) {
+    problems.emplace_back("the loss of a machine would leave fewer than two servers");
+  }
+  return status;
+}
+
+}  // namespace flowdisk

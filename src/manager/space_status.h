@@ -1,0 +1,22 @@
+// The pool's space, and whether it suffices for a rebuild.
+#pragma once
+
+#include "manager/leader_state.h"
+
+namespace flowdisk {
+
+/// Of the servers that are up. Both copies count.
+struct SpaceStatus {
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;
+  /// The new data that the servers still accept.
+  uint64_t free_bytes = 0;
+  /// The data would fit twice after the loss of any one more machine or failure domain.
+  bool has_rebuild_space = false;
+};
+
+uint64_t get_free_bytes(const pb::ServerReport& report);
+/// Appends to `problems`.
+SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::string>& problems);
+
+}  // namespace flowdisk

@@ -1,0 +1,40 @@
+#include "server/data_limit.h"
+
+#include <algorithm>
+
+namespace flowdisk {
+namespace {
+
+/// Above the limit, the sum over the groups is computed this often at most.
+constexpr Duration kResultLifetime = 2ms;
+
+}  // namespace
+
+uint64_t DataLimit::compute_free_bytes() const {
+  const pb::ClusterMap& map = maps_.get_map();
+  double stored_bytes = 0;
+  double substitute_bytes = 0;
+  for (int group = 0; group < map.groups_size(); ++group) {
+    const auto bytes = static_cast<double>(store_.get_group_bytes(group));
+    stored_bytes += bytes;
+    substitute_bytes += is_home_server(map.groups(group), maps_.get_own_id()) ? 0 : bytes;
+  }
+  const SpaceUsage usage = store_.get_space_usage();
+  const double used_share = usage.get_used_share();
+  const double home_share = used_share * (1 - substitute_bytes / std::max(1.0, stored_bytes));
+  return static_cast<uint64_t>(std::max(0.0, std::min(share_ - home_share, 1 - used_share)) *
+                               static_cast<double>(usage.capacity_bytes));
+}
+
+bool DataLimit::is_reached() {
+  if (store_.get_space_usage().get_used_share() < share_) {
+    return false;
+  }
+  if (const Time now = loop_.now(); now >= expiry_) {
+    was_reached_ = compute_free_bytes() == 0;
+    expiry_ = now + kResultLifetime;
+  }
+  return was_reached_;
+}
+
+}  // namespace flowdisk

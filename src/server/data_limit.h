@@ -1,0 +1,36 @@
+// Decides when hosts must refuse new data for this server, so that a rebuild has room.
+#pragma once
+
+#include "server/map_keeper.h"
+#include "store/block_store.h"
+
+namespace flowdisk {
+
+/// The limit applies to the groups of which this server is a home server. The copies that it holds
+/// as a substitute use the room above the limit, so a failover does not lower the pool's free
+/// space.
+class DataLimit {
+ public:
+  /// Without `is_enabled`, the limit is the store's capacity.
+  DataLimit(EventLoop& loop, const BlockStore& store, const MapKeeper& maps, bool is_enabled)
+      : loop_(loop), store_(store), maps_(maps), is_enabled_(is_enabled) {}
+
+  /// Sets the limit as a share of the store's capacity.
+  void set_share(double share) { share_ = is_enabled_ ? share : 1; }
+  double get_share() const { return share_; }
+  /// Returns the new data that the server still accepts.
+  uint64_t compute_free_bytes() const;
+  /// Called for every reply, so it is cheap.
+  bool is_reached();
+
+ private:
+  EventLoop& loop_;
+  const BlockStore& store_;
+  const MapKeeper& maps_;
+  const bool is_enabled_;
+  double share_ = 1;
+  bool was_reached_ = false;
+  Time expiry_ = Time::min();
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,55 @@
+#include "placement/rebuild_space.h"
+
+#include <gtest/gtest.h>
+
+#include "placement/cluster_map.h"
+#include "placement/map_transitions.h"
+
+namespace flowdisk {
+namespace {
+
+struct Server {
+  std::string machine;
+  std::string domain;
+  double capacity_bytes = 100;
+};
+
+RebuildSpace compute_space(const std::vector<Server>& servers) {
+  std::vector<ServerDescription> descriptions;
+  std::vector<double> capacity_bytes;
+  for (const Server& server : servers) {
+    const size_t index = descriptions.size();
+    descriptions.push_back({fmt::format("server-{}", index),
+                            {fmt::format("{}:{}", server.machine, index + 1)},
+                            server.domain});
+    capacity_bytes.push_back(server.capacity_bytes);
+  }
+  return compute_rebuild_space(create_cluster_map(1, {}, descriptions).value(), capacity_bytes);
+}
+
+TEST(RebuildSpace, CoversTheLargestMachineOrFailureDomain) {
+  EXPECT_DOUBLE_EQ(compute_space({{"a"}, {"b"}, {"c"}, {"d"}}).max_used_share, 0.75);
+  EXPECT_DOUBLE_EQ(compute_space({{"a"}, {"a"}, {"b"}, {"b"}}).max_used_share, 0.5);
+  EXPECT_DOUBLE_EQ(compute_space({{"a", "x"}, {"b", "x"}, {"c"}, {"d"}, {"e"}}).max_used_share,
+                   0.6);
+  EXPECT_DOUBLE_EQ(compute_space({{"a"}, {"a"}, {"a"}, {"a"}}).max_used_share, 0.75);
+}
+
+TEST(RebuildSpace, EachGroupNeedsACopyOutsideTheLargestSurvivor) {
+  EXPECT_DOUBLE_EQ(compute_space({{"a", "", 450}, {"b", "", 450}, {"c"}}).max_used_share, 0.2);
+}
+
+TEST(RebuildSpace, AnUnknownCapacityCountsAsTheMean) {
+  EXPECT_DOUBLE_EQ(compute_space({{"a", "", 0}, {"b"}, {"c"}, {"d"}}).max_used_share, 0.75);
+}
+
+TEST(RebuildSpace, TwoServersReserveNothing) {
+  const RebuildSpace space = compute_space({{"a"}, {"b"}});
+  EXPECT_TRUE(space.lacks_servers);
+  EXPECT_EQ(space.data_limit_share, 1);
+  EXPECT_TRUE(compute_space({{"a"}, {"a"}, {"b"}}).lacks_servers);
+  EXPECT_FALSE(compute_space({{"a"}, {"b"}, {"c"}}).lacks_servers);
+}
+
+}  // namespace
+}  // namespace flowdisk

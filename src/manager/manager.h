@@ -1,6 +1,7 @@
 // The policy manager role.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -32,6 +33,8 @@ struct ManagerConfig {
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
   /// A test cluster runs on one machine, so copies that share it are no problem of its health.
   bool is_test_cluster = false;
+  /// Optional. Returns the names of the etcd members that serve no read.
+  std::function<std::vector<std::string>()> list_failed_etcd_members;
   /// For experiments: demand reports reach the allocator this much later. Gains nothing in
   /// production; it shows that no guarantee waits for the manager
   /// (journal/manager-control-loop.md).

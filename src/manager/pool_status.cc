@@ -143,6 +143,11 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   add_clients(state, status);
   status.orphan_count = state.orphans.collect_orphans().size();
   add_counted_problems(status);
+  if (state.config.list_failed_etcd_members) {
+    for (const std::string& name : state.config.list_failed_etcd_members()) {
+      status.problems.push_back(fmt::format("{}: is down or outside the etcd quorum", name));
+    }
+  }
   if (status.colocated_group_count > 0 && !state.config.is_test_cluster) {
     status.problems.push_back(
         fmt::format("groups with both copies on one machine: {}", status.colocated_group_count));

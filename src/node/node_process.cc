@@ -20,6 +20,7 @@
 #include "linux/socket_network.h"
 #include "linux/state_file.h"
 #include "manager/manager.h"
+#include "metadata/etcd_monitor.h"
 #include "metadata/etcd_store.h"
 #include "node/background_log.h"
 #include "node/etcd_member.h"
@@ -156,20 +157,26 @@ class NodeProcess {
 
   void run_manager() {
     const auto metadata = connect_metadata();
-    const auto manager = get_or_throw(
-        start_manager(*loop_, *network_, *metadata,
-                      {.name = self_.name,
-                       .listen_address = self_.endpoints.front().get_listen_address(),
-                       .api_url = self_.get_api_endpoint().to_url(),
-                       .servers = cluster_.list_servers(),
-                       .layout = cluster_.layout,
-                       .initial_secret = generate_secret(),
-                       .host_names = list_names(cluster_, NodeRole::kHost),
-                       .coordinator_names = list_names(cluster_, NodeRole::kCoordinator),
-                       .revocations = revocations_->get_list(),
-                       .is_test_cluster = cluster_.is_test_cluster,
-                       .report_delay = cluster_.report_delay,
-                       .is_granting = cluster_.is_granting}));
+    std::vector<NodeAddress> members;
+    for (const NodeEntry* member : cluster_.list_nodes(NodeRole::kEtcd)) {
+      members.push_back({member->name, member->endpoints.front().to_url()});
+    }
+    EtcdMonitor etcd_monitor(*loop_, credentials_.get_etcd_files(), std::move(members));
+    const auto manager = get_or_throw(start_manager(
+        *loop_, *network_, *metadata,
+        {.name = self_.name,
+         .listen_address = self_.endpoints.front().get_listen_address(),
+         .api_url = self_.get_api_endpoint().to_url(),
+         .servers = cluster_.list_servers(),
+         .layout = cluster_.layout,
+         .initial_secret = generate_secret(),
+         .host_names = list_names(cluster_, NodeRole::kHost),
+         .coordinator_names = list_names(cluster_, NodeRole::kCoordinator),
+         .revocations = revocations_->get_list(),
+         .is_test_cluster = cluster_.is_test_cluster,
+         .list_failed_etcd_members = [&] { return etcd_monitor.list_failed_members(); },
+         .report_delay = cluster_.report_delay,
+         .is_granting = cluster_.is_granting}));
     const auto api_server = get_or_throw(
         start_api_server({.listen_address = self_.get_api_endpoint().get_listen_address(),
                           .tls = credentials_.get_cluster_files(),

@@ -52,10 +52,13 @@ def test_member_that_was_off_during_a_restore_stays_out_until_it_is_erased(start
     cluster.run("wait")
     cluster.run("disk", "create", "new", size="1G")
     assert read_cluster_id(cluster, "etcd-0") is None
+    problem = "etcd-0: is down or outside the etcd quorum"
+    wait_until(lambda: problem in cluster.get_status()["problems"], "status names etcd-0")
 
     cluster.control("wipe", "etcd-0")
     cluster.control("start", "etcd-0")
     assert wait_for_cluster_id(cluster, "etcd-0") == cluster_id
+    wait_until(lambda: problem not in cluster.get_status()["problems"], "status omits etcd-0")
     cluster.control("kill", "etcd-1", "manager-0")
     cluster.control("start", "manager-0")
     cluster.run("wait")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "server/extent_merge.h"
 
 namespace flowdisk {
@@ -59,6 +60,7 @@ void LostWriteResolver::query_servers() {
   servers.push_back(source_.server);
   map_epoch_ = map.epoch();
   copies_.clear();
+  lost_block_.reset();
   std::erase(servers, context_.maps.get_own_id());
   pending_count_ = servers.size();
   const Extent marker = get_marker();
@@ -89,6 +91,11 @@ void LostWriteResolver::handle_reply(ServerId server, const pb::SyncReply& reply
       copy.extent.kind = ExtentKind::kLost;
     }
   }
+  if (const pb::LostBlock& block = reply.lost_block();
+      server == source_.server && is_valid_range({block.offset(), block.length()}) &&
+      block.length() <= kMaxFragmentBytes) {
+    lost_block_ = {{block.offset(), block.length()}, block.checksum()};
+  }
   if (--pending_count_ > 0) {
     return;
   }
@@ -103,10 +110,10 @@ void LostWriteResolver::handle_reply(ServerId server, const pb::SyncReply& reply
                     return false;
                   });
   }
-  store_copy();
+  choose_copy();
 }
 
-const LostWriteResolver::Copy* LostWriteResolver::choose_copy() const {
+void LostWriteResolver::choose_copy() {
   const Version lost_version = get_marker().version;
   const Copy& newest = *std::ranges::max_element(copies_, {}, [&](const Copy& copy) {
     const bool is_intact = copy.extent.kind != ExtentKind::kLost;
@@ -121,17 +128,50 @@ const LostWriteResolver::Copy* LostWriteResolver::choose_copy() const {
   const bool may_be_hidden = newest.extent.is_in_doubt &&
                              newest.extent.version.session < lost_version.session &&
                              (member == nullptr || !is_full_copy(*member));
-  return newest.extent.kind == ExtentKind::kLost || may_be_hidden ? nullptr : &newest;
+  if (newest.extent.kind == ExtentKind::kLost || (may_be_hidden && !lost_block_)) {
+    store_marker();
+  } else if (may_be_hidden) {
+    compare_checksum(newest);
+  } else {
+    store_copy(newest);
+  }
 }
 
-void LostWriteResolver::store_copy() {
-  const Copy* copy = choose_copy();
-  const Extent extent = copy != nullptr ? copy->extent : get_marker();
-  if (copy != nullptr && copy->server == context_.maps.get_own_id()) {
+// Equal checksums show that the lost write was an owner's repair of this very copy. They may
+// decide nothing else: the versions of a block that contains its own CRC32C all have one checksum.
+void LostWriteResolver::compare_checksum(const Copy& copy) {
+  auto compare = [this, copy](const Result<Buffer>& data) {
+    if (data && !data->empty() && compute_crc32c(data->span()) == lost_block_->checksum) {
+      store_copy(copy);
+    } else {
+      store_marker();
+    }
+  };
+  if (copy.server == context_.maps.get_own_id()) {
+    context_.store.read(source_.group, copy.extent.disk, lost_block_->range,
+                        lifetime_.guard(compare));
+    return;
+  }
+  links_.send_sync_request(
+      copy.server,
+      create_fetch_request({.group = source_.group, .is_urgent = true, .is_repair = true},
+                           copy.extent.disk, lost_block_->range),
+      lifetime_.guard([this, compare](const pb::SyncReply& reply, const Buffer& data) {
+        if (reply.status() == pb::SyncReply::UNAVAILABLE) {
+          finish_sector(false);
+        } else {
+          compare(data);
+        }
+      }));
+}
+
+void LostWriteResolver::store_copy(const Copy& copy) {
+  if (copy.server == context_.maps.get_own_id()) {
     return finish_sector(true);
   }
+  const Extent extent = copy.extent;
   CopySource holder = source_;
-  holder.server = copy != nullptr ? copy->server : source_.server;
+  holder.server = copy.server;
   holder.is_repair = true;
   copier_ = std::make_unique<RangeCopier>(
       context_, links_, holder,

@@ -37,9 +37,11 @@ class LostWriteResolver {
   Extent get_marker() const;
   void query_servers();
   void handle_reply(ServerId server, const pb::SyncReply& reply);
-  /// Returns null if the marker is the right result.
-  const Copy* choose_copy() const;
-  void store_copy();
+  void choose_copy();
+  /// Stores `copy` if its server's data has the checksum of the lost block, and else the marker.
+  void compare_checksum(const Copy& copy);
+  void store_marker() { store_copy({source_.server, get_marker()}); }
+  void store_copy(const Copy& copy);
   void finish_sector(bool is_resolved);
 
   const ServerContext context_;
@@ -53,6 +55,7 @@ class LostWriteResolver {
   size_t pending_count_ = 0;
   bool has_failed_ = false;
   std::vector<Copy> copies_;
+  std::optional<LostBlock> lost_block_;
   std::unique_ptr<RangeCopier> copier_;
   Timer query_timer_{context_.loop, [this] { query_servers(); }};
   Lifetime lifetime_;

@@ -8,7 +8,7 @@
 namespace flowdisk {
 namespace {
 
-constexpr Duration kRetryDelay = 2s;
+constexpr Duration kRetryDelay = 1s;
 /// How long a read error at the end of the log may be transient.
 constexpr Duration kTruncationDelay = 10s;
 

@@ -102,6 +102,11 @@ void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
                                 encode_extent(extent, reply.add_extents());
                                 return true;
                               });
+  if (const auto block = context.store.find_lost_block(group, {request.disk(), range.offset})) {
+    reply.mutable_lost_block()->set_offset(block->range.offset);
+    reply.mutable_lost_block()->set_length(block->range.length);
+    reply.mutable_lost_block()->set_checksum(block->checksum);
+  }
   context.store.read(
       group, request.disk(), range,
       [reply = std::move(reply), on_done = std::move(on_done)](const Result<Buffer>& data) mutable {

@@ -184,7 +184,15 @@ std::vector<IndexedEntry> BlockIo::list_unreadable_blocks() {
 
 void BlockIo::mark_lost(const IndexedEntry& source) {
   for (const IndexedEntry& reference : find_all_references(source)) {
-    write_marker(reference, EntryKind::kLost, reference.entry.get_sector_count());
+    const Entry& entry = reference.entry;
+    const Entry marker{.sector = entry.sector,
+                       .kind = EntryKind::kLost,
+                       .is_in_doubt = entry.is_in_doubt,
+                       .sequence = entry.sequence,
+                       .checksum_low = entry.checksum_low,
+                       .checksum_high = entry.checksum_high,
+                       .location_or_length = entry.get_sector_count()};
+    write_entries(reference, {&marker, 1});
   }
 }
 

@@ -161,6 +161,22 @@ class LogStructuredStore final : public BlockStore {
     }
   }
 
+  std::optional<LostBlock> find_lost_block(GroupId group, ExtentKey key) const override {
+    std::optional<LostBlock> block;
+    state_->get_index().visit(
+        to_index_key(group, {key.disk, key.offset - std::min(key.offset, kUnitBytes)}),
+        to_index_key(group, {key.disk, key.offset + kUnitBytes}), [&](const IndexedEntry& visited) {
+          const Entry& entry = visited.entry;
+          // A marker from another server has no checksum.
+          if ((entry.kind == EntryKind::kLost || block_io_.is_unreadable(entry)) &&
+              entry.get_checksum() != 0 && entry.get_range().overlaps({key.offset, 1})) {
+            block = {entry.get_range(), entry.get_checksum()};
+          }
+          return !block;
+        });
+    return block;
+  }
+
   std::optional<StoredRange> take_lost_range() override {
     const std::optional<IndexedEntry> lost = state_->take_lost_entry();
     return lost ? std::optional(StoredRange{lost->group, lost->disk, lost->entry.get_range()})

@@ -61,6 +61,12 @@ struct StoredRange {
   auto operator<=>(const StoredRange&) const = default;
 };
 
+struct LostBlock {
+  ByteRange range;
+  /// CRC32C of the data that `range` held, unless a part of the block has been overwritten.
+  uint32_t checksum = 0;
+};
+
 struct SpaceUsage {
   /// The largest `used_bytes` at which the store can still compact efficiently. The store
   /// accepts a reserve of 9% more.
@@ -135,6 +141,8 @@ class BlockStore {
   /// `visitor` returns false. `visitor` must not mutate the store.
   virtual void visit_extents(GroupId group, ExtentKey start, ExtentKey end,
                              absl::FunctionRef<bool(const Extent&)> visitor) const = 0;
+  /// Returns the block at `key` if this store found it corrupt or unreadable.
+  virtual std::optional<LostBlock> find_lost_block(GroupId group, ExtentKey key) const = 0;
   /// Returns each range once that was stored as `kLost`, before a restart too. It may have been
   /// replaced since.
   virtual std::optional<StoredRange> take_lost_range() = 0;

@@ -95,5 +95,23 @@ TEST(Repair, UsesTheCopyOfAFormerSubstitute) {
   EXPECT_EQ(cluster.get_server(2).get_role().get_store()->get_group_bytes(0), 0);
 }
 
+TEST(Repair, UsesTheDataThatAnUnacknowledgedInDoubtRepairHasRewritten) {
+  SingleGroupCluster cluster;
+  // The write is acknowledged, and its owner crashes before it sends a watermark.
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_owner();
+  SingleGroupCluster::delay_messages(cluster.get_server(1), &Message::is_write);
+  cluster.move_disk();
+  cluster.run_for(3s);
+  cluster.get_host(1).crash();
+  cluster.corrupt_last_write(0);
+  cluster.crash_and_evict(1);
+  cluster.run_for(30s);
+  cluster.get_server(1).start();
+  cluster.run_for(30s);
+  cluster.get_host(1).start();
+  EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

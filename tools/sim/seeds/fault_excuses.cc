@@ -11,6 +11,9 @@ namespace {
 using check::Outcome;
 using check::Request;
 
+/// A member waits about 2 s for its source's repair before it replaces its own copy.
+constexpr Duration kInspectionInterval = 1s;
+
 bool has_sector(const Request& request, uint64_t offset) {
   return request.type != check::RequestType::kFlush && request.issued != check::kNever &&
          ByteRange{request.offset, request.length}.overlaps({offset, kSectorBytes});
@@ -33,9 +36,48 @@ uint64_t compute_disk_key(const std::string& disk_name) {
   return decode_stamp_header(reinterpret_cast<const std::byte*>(sector.data())).value().disk_key;
 }
 
+std::optional<Extent> find_extent(const ServerNode& server, DiskId disk,
+                                  const Striping::Location& location) {
+  std::optional<Extent> found;
+  if (const BlockStore* store = server.is_running() ? server.get_role().get_store() : nullptr) {
+    store->visit_extents(location.group, {disk, location.range.offset},
+                         {disk, location.range.end()}, [&](const Extent& extent) {
+                           found = extent;
+                           return false;
+                         });
+  }
+  return found;
+}
+
+/// Returns true if a full copy has lost the sector, and a server without a full copy holds it in
+/// doubt under another session.
+bool has_unconfirmed_copy(SimCluster& cluster, DiskId disk, const Striping::Location& location) {
+  const pb::Group& group = cluster.get_map().groups(static_cast<int>(location.group));
+  std::vector<Session> lost_sessions;
+  std::vector<Session> unconfirmed_sessions;
+  for (ServerId server = 0; server < cluster.get_servers().size(); ++server) {
+    const pb::Member* member = find_member(group, server);
+    const std::optional<Extent> extent = find_extent(cluster.get_server(server), disk, location);
+    if (!extent) {
+      continue;
+    }
+    if (member != nullptr && is_full_copy(*member)) {
+      if (extent->kind == ExtentKind::kLost) {
+        lost_sessions.push_back(extent->version.session);
+      }
+    } else if (extent->is_in_doubt && extent->kind != ExtentKind::kLost) {
+      unconfirmed_sessions.push_back(extent->version.session);
+    }
+  }
+  return !lost_sessions.empty() && std::ranges::any_of(unconfirmed_sessions, [&](Session session) {
+    return session != lost_sessions.front();
+  });
+}
+
 }  // namespace
 
 void FaultExcuses::add_damage(const SimDevice& device, ByteRange device_range) {
+  inspection_timer_.start_soon();
   for (uint64_t offset = device_range.offset; offset < device_range.end(); offset += kSectorBytes) {
     if (const std::optional<StoredSector> sector = read_stored_sector(device, offset)) {
       damages_.push_back({*sector, cluster_.get_simulation().get_elapsed()});
@@ -72,6 +114,23 @@ void FaultExcuses::add_block_neighbors(const SimDevice& device, StoredSector ori
   }
 }
 
+void FaultExcuses::inspect_returning_servers() {
+  inspection_timer_.start_after(kInspectionInterval);
+  const PoolLayout& layout = cluster_.get_options().layout;
+  for (const auto& disk : cluster_.get_disks()) {
+    const uint64_t disk_key = compute_disk_key(disk->get_name());
+    const Striping striping(disk->get_id(), layout.group_count, layout.stripe_bytes);
+    for (Damage& damage : damages_) {
+      if (damage.sector.disk_key == disk_key && damage.sector.disk_offset < disk->get_size() &&
+          has_unconfirmed_copy(
+              cluster_, disk->get_id(),
+              striping.locate_fragment({damage.sector.disk_offset, kSectorBytes}))) {
+        damage.doubt_time = cluster_.get_simulation().get_elapsed();
+      }
+    }
+  }
+}
+
 bool FaultExcuses::is_excused_read_error(const check::DiskRecord& record,
                                          const Request& read) const {
   const uint64_t disk_key = compute_disk_key(record.info.name);
@@ -84,6 +143,11 @@ bool FaultExcuses::is_excused_read_error(const check::DiskRecord& record,
     const Request zeros{.completed = damage.time, .owner = read.owner};
     const Request& damaged =
         damage.sector.value == check::kZeroValue ? zeros : record.requests[damage.sector.value - 1];
+    if (damage.doubt_time &&
+        !has_success_between(record, offset, {.completed = *damage.doubt_time, .owner = UINT16_MAX},
+                             read, false)) {
+      return !has_success_between(record, offset, damaged, read, true);
+    }
     return !has_success_between(record, offset, damaged, read, true) &&
            std::ranges::any_of(record.requests, [&](const Request& other) {
              return &other != &damaged && other.is_mutation() && has_sector(other, offset) &&

@@ -12,12 +12,14 @@ namespace flowdisk::sim {
 
 class FaultExcuses {
  public:
-  explicit FaultExcuses(SimCluster& cluster) : cluster_(cluster) {}
+  FaultExcuses(SimCluster& cluster, EventLoop& loop)
+      : cluster_(cluster), inspection_timer_(loop, [this] { inspect_returning_servers(); }) {}
 
   /// Call before the sectors in `device_range` become corrupt or unreadable.
   void add_damage(const SimDevice& device, ByteRange device_range);
   /// Returns true if both copies of a sector of `read` were destroyed: one by damage, and the other
-  /// by a different write that was neither acknowledged nor settled by a later request.
+  /// by a different write that was neither acknowledged nor settled by a later request,
+  /// or found by `inspect_returning_servers`.
   bool is_excused_read_error(const check::DiskRecord& record, const check::Request& read) const;
   /// Returns true if a read of all of `disk` that began at `time` could have that excuse.
   bool has_destroyed_sector(SimDisk& disk, Duration time) const;
@@ -39,6 +41,8 @@ class FaultExcuses {
   struct Damage {
     StoredSector sector;
     Duration time;
+    /// When `inspect_returning_servers` last found the sector.
+    std::optional<Duration> doubt_time;
   };
   struct Rollback {
     GroupId group;
@@ -54,6 +58,9 @@ class FaultExcuses {
     size_t end_index = SIZE_MAX;
   };
 
+  /// Periodically finds the lost sectors whose other copy is in doubt, under another session, on a
+  /// server that has left the group. An owner's repair that was not acknowledged leaves that state.
+  void inspect_returning_servers();
   /// Adds the sectors on one side of `origin` that may share its checksum. `step` is 1 or -1.
   void add_block_neighbors(const SimDevice& device, StoredSector origin, int step);
   bool is_rolled_back(SimDisk& disk, const check::Request& read, uint64_t offset) const;
@@ -62,6 +69,7 @@ class FaultExcuses {
   std::vector<Damage> damages_;
   std::vector<Rollback> rollbacks_;
   std::vector<ExitAllowance> exit_allowances_;
+  Timer inspection_timer_;
 };
 
 }  // namespace flowdisk::sim

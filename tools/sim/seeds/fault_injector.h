@@ -117,7 +117,7 @@ class FaultInjector {
   bool restore_old_image();
   /// If a wiped server's partner was evicted first, the pool waits for the original device.
   void return_last_copies();
-  /// The same for a server whose log is unreadable.
+  /// Ends the media errors in logs and superblocks, which may keep a last copy from starting.
   void restore_last_log();
   /// Counts the run if the old image has become a complete copy for lack of a partner. Two copies
   /// cannot survive that.
@@ -137,7 +137,7 @@ class FaultInjector {
   uint64_t next_undo_id_ = 0;
   bool is_healed_ = false;
 
-  FaultExcuses excuses_{cluster_};
+  FaultExcuses excuses_{cluster_, process_};
   std::vector<std::string> violations_;
   std::vector<uint64_t> unreadable_metadata_offsets_;
   bool has_replaced_device_ = false;

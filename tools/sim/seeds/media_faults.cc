@@ -159,8 +159,7 @@ void FaultInjector::end_exit_allowance(ServerNode& server, Task end_allowance) {
 }
 
 void FaultInjector::restore_last_log() {
-  if (corrupted_server_ == nullptr || corrupted_server_->is_serving() ||
-      summarize_groups(cluster_.get_map()).unavailable_count == 0) {
+  if (corrupted_server_ == nullptr || corrupted_server_->is_serving()) {
     return;
   }
   for (const uint64_t offset : std::exchange(unreadable_metadata_offsets_, {})) {

@@ -187,12 +187,15 @@ class SeedRun {
           std::max(result_.recovery_time, cluster_.get_simulation().get_elapsed() - start_time);
       return false;
     };
-    const bool has_ended = cluster_.wait_until([&] {
-      if (!are_all_servers_up()) {
-        rejoin_time = cluster_.get_simulation().get_elapsed();
-      }
-      return std::ranges::count_if(guests_, has_progressed) == std::ssize(guests_);
-    });
+    const bool has_ended = cluster_.wait_until(
+        [&] {
+          if (!are_all_servers_up()) {
+            rejoin_time = cluster_.get_simulation().get_elapsed();
+          }
+          return std::ranges::count_if(guests_, has_progressed) == std::ssize(guests_) ||
+                 result_.recovery_time > 2 * kProgressTimeout;
+        },
+        kReplicationTimeout);
     return expect(has_ended && result_.recovery_time <= kProgressTimeout,
                   fmt::format("requests were still pending {:.1f} s after healing",
                               to_seconds(result_.recovery_time)));

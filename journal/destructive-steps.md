@@ -56,6 +56,7 @@ is model-labelled.
 | Step | Verifies first | Finding |
 | --- | --- | --- |
 | `config generate` creates an authority, and replaces every certificate | the `authority` directory is absent | an empty directory passed; the check now covers the authorities' files |
+| `config generate` deletes a private key | the key registry shows it as revoked or of another role, or the directory lacks the current key | added with revocation; a new key follows |
 | `config generate` replaces `cluster.toml` | the directory is its own, or the text is equal | none |
 | `cluster up` erases after a failed first start | none of those entries existed before | none |
 | `cluster wipe`, `cluster down` | `local.json` shows a test cluster; the socket directory has a random name | none |

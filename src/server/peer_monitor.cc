@@ -98,7 +98,7 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_sender_position(peers_[sender].reply.durable_position());
   reply.set_device_problem(get_device_problem());
   reply.set_is_stuck(watchdog_.get_diagnosis().is_stuck);
-  if (heartbeat.map_epoch() < map.epoch()) {
+  if (heartbeat.map_epoch() < map.epoch() && !heartbeat.omits_map()) {
     *reply.mutable_map() = map;
   }
   return reply;
@@ -142,6 +142,7 @@ void PeerMonitor::send_heartbeats() {
   }
   watchdog_.observe_device(now - round_time_);
   round_time_ = now;
+  has_requested_map_ = false;
   round_timer_.start_after(kPeerHeartbeatInterval);
   links_.broadcast_heartbeat(create_heartbeat());
   callbacks_.on_health_update();
@@ -164,6 +165,7 @@ pb::PeerMessage PeerMonitor::create_heartbeat() const {
   heartbeat.set_send_time_ns(context_.loop.now().time_since_epoch().count());
   heartbeat.set_incarnation(context_.maps.get_incarnation());
   heartbeat.set_map_epoch(context_.maps.get_map().epoch());
+  heartbeat.set_omits_map(true);
   for (ServerId server = 0; server < peers_.size(); ++server) {
     if (is_suspected(server)) {
       heartbeat.add_suspects(server);
@@ -174,6 +176,11 @@ pb::PeerMessage PeerMonitor::create_heartbeat() const {
 
 void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply) {
   const pb::ClusterMap& map = context_.maps.get_map();
+  if (reply.map_epoch() > map.epoch() && !std::exchange(has_requested_map_, true)) {
+    pb::PeerMessage message = create_heartbeat();
+    message.mutable_heartbeat()->clear_omits_map();
+    links_.send(server, message);
+  }
   if (reply.incarnation() != map.servers(server).incarnation()) {
     handle_process_exit(server);
     return;

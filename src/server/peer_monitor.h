@@ -91,6 +91,8 @@ class PeerMonitor {
   pb::PeerHeartbeatReply own_report_;
   uint64_t written_position_ = 0;
   DeviceWatchdog watchdog_{context_};
+  /// In this round of heartbeats.
+  bool has_requested_map_ = false;
   Time round_time_ = context_.loop.now();
   Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};
   Timer confirmation_timer_{context_.loop, [this] { request_confirmations(); }};

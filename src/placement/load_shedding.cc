@@ -1,6 +1,7 @@
 #include "placement/load_shedding.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <ranges>
 
@@ -17,11 +18,6 @@ constexpr double kLoadTolerance = 0.08;
 
 double get_utilization(const ServerWriteLoad& load, double extra_rate = 0) {
   return (load.rate + extra_rate) / load.capacity;
-}
-
-double sum_rates(const GroupRates& rates) {
-  const auto values = std::views::values(rates);
-  return std::accumulate(values.begin(), values.end(), 0.0);
 }
 
 ServerWriteLoad sum_peer_loads(const std::vector<ServerWriteLoad>& loads, ServerId server) {
@@ -57,6 +53,26 @@ std::optional<ServerId> find_other_complete_member(const pb::ClusterMap& map,
 }
 
 }  // namespace
+
+double sum_rates(const GroupRates& rates) {
+  const auto values = std::views::values(rates);
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+GroupRates estimate_group_rates(GroupRates units, double squared_units, double seconds) {
+  const double mean = sum_rates(units) / std::max<double>(1, units.size());
+  double squared_deviation = 0;
+  for (const double value : std::views::values(units)) {
+    squared_deviation += (value - mean) * (value - mean);
+  }
+  const double weight =
+      squared_deviation > squared_units ? 1 - squared_units / squared_deviation : 0;
+  for (double& value : std::views::values(units)) {
+    // Without any request, all groups count equally.
+    value = std::max(1.0, std::lerp(mean, value, weight)) / seconds;
+  }
+  return units;
+}
 
 std::optional<pb::ClusterMap> shed_groups(const pb::ClusterMap& map, ServerId server,
                                           std::vector<ServerWriteLoad> loads,

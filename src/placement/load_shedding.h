@@ -25,6 +25,13 @@ struct ServerWriteLoad {
 /// The rate of reserved writes of each group.
 using GroupRates = std::map<GroupId, double>;
 
+double sum_rates(const GroupRates& rates);
+
+/// Converts each group's `units` in `seconds` to a rate. Removes the part of their spread that
+/// random arrivals explain, whose variance is the requests' sum of `squared_units`: a group that
+/// was busy by chance would take less load with it than measured.
+GroupRates estimate_group_rates(GroupRates units, double squared_units, double seconds);
+
 /// Removes `server` from its groups, the hottest first, until the `group_rates` of the others add
 /// up to `kept_rate`. Each group gets a substitute, as in a failover. `loads` is indexed by server.
 /// Keeps a group that has no other complete copy, or that would overload every eligible substitute.

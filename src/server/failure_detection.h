@@ -4,8 +4,9 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
-#include "base/types.h"
+#include "placement/map_transitions.h"
 
 namespace flowdisk {
 
@@ -13,6 +14,8 @@ inline constexpr Duration kPeerHeartbeatInterval = 250ms;
 inline constexpr Duration kMinFailureTimeout = 1100ms;
 /// Below `kReadLease`, so that reads continue through the eviction of a silent partner.
 inline constexpr Duration kMaxFailureTimeout = 1700ms;
+/// A server whose own device is this late does not judge other devices.
+inline constexpr Duration kHealthyJobAge = 500ms;
 
 /// Returns the time after which a silent server or device counts as failed. It grows with the mean
 /// lateness of the observer's timers: on a busy machine, healthy peers are late too.
@@ -38,10 +41,36 @@ struct DeviceDiagnosis {
 
 DeviceDiagnosis diagnose_device(const DeviceObservation& observation);
 
+struct PeerObservation {
+  ServerId server = 0;
+  /// It has answered within the failure timeout.
+  bool is_responsive = false;
+  /// The time since its failure timeout expired or its process ended.
+  std::optional<Duration> suspicion_age;
+  /// Its own heartbeats have arrived since then.
+  bool reaches_observer = false;
+  /// These two are its latest reports.
+  std::vector<ServerId> suspects;
+  DeviceDiagnosis device;
+};
+
+struct PoolObservation {
+  ServerId observer = 0;
+  /// On the observer's device.
+  Duration oldest_job_age{};
+  /// The other servers that are up.
+  std::vector<PeerObservation> peers;
+};
+
+std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
+                                       const PoolObservation& observation);
+
 struct LatenessObservation {
   /// See `DeviceStatistics`.
   Duration deadline_lag{};
   Duration oldest_job_age{};
+  uint64_t overdue_units = 0;
+  double capacity_units = 0;
   /// The surplus is at its floor, and the server's network or CPU still makes reservations late.
   bool is_network_late = false;
 };

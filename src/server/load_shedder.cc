@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "qos/control_periods.h"
 #include "qos/reservation_clock.h"
 
 namespace flowdisk {
@@ -15,7 +16,9 @@ constexpr int kWindowSampleCount = kMeasurementWindow / kPeerHeartbeatInterval;
 /// A peer's report waits for its next sample, and then for a heartbeat.
 constexpr int kReportDelaySampleCount = 2;
 /// One window of the reservations.
-constexpr int kDemandSampleCount = 5s / kPeerHeartbeatInterval;
+constexpr Duration kDemandWindow = 5s;
+/// Writes above this fraction of what a late server delivers are the cause of its lateness.
+constexpr double kMaxWriteFraction = 0.9;
 /// Doubles with each restoration that made the server late again.
 constexpr Duration kMinRestorationDelay = 30s;
 constexpr Duration kMaxRestorationDelay = 32min;
@@ -26,8 +29,16 @@ LoadShedder::LoadShedder(const ServerContext& context, PeerMonitor& monitor)
     : context_(context),
       monitor_(monitor),
       sample_{.write_units = std::vector<uint32_t>(context.maps.get_map().groups_size())},
+      peak_throughput_(kMinRestorationDelay),
       restoration_delay_(kMinRestorationDelay) {
   timer_.start_after(kPeerHeartbeatInterval);
+}
+
+void LoadShedder::record_due_request(GroupId group, uint32_t units, bool is_write) {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const bool can_leave = !is_write && count_live_copies(map, map.groups(group)) > 1;
+  (can_leave ? sample_.read_units : sample_.write_units[group]) += units;
+  sample_.squared_write_units += can_leave ? 0 : uint64_t{units} * units;
 }
 
 void LoadShedder::finish_sample() {
@@ -36,6 +47,7 @@ void LoadShedder::finish_sample() {
   const DeviceStatistics device = context_.device.get_statistics();
   const uint64_t units = device.client_units + device.background_units;
   sample_.delivered_units = units - std::exchange(delivered_units_, units);
+  sample_.deadline_lag = device.deadline_lag;
   sample_.seconds = to_seconds(now - std::exchange(sample_start_, now));
   samples_.push_back(
       std::exchange(sample_, {.write_units = std::vector<uint32_t>(sample_.write_units.size())}));
@@ -46,15 +58,19 @@ void LoadShedder::finish_sample() {
   const bool is_late =
       is_too_slow({.deadline_lag = device.deadline_lag,
                    .oldest_job_age = device.oldest_job_age,
+                   .overdue_units = device.overdue_units,
+                   .capacity_units = device.capacity_units,
                    .is_network_late = device.overloaded_network_units.has_value()});
   late_sample_count_ = is_late ? late_sample_count_ + 1 : 0;
   punctual_sample_count_ = is_late ? 0 : punctual_sample_count_ + 1;
   kept_fraction_ = is_late ? kept_fraction_ : kKeptLoadFraction;
   measure_load(device);
-  report_load();
+  report_load(device);
   if (!context_.maps.is_up()) {
-    // Heartbeats time out in the queue of a slow network, and all groups would return at once.
-    if (std::exchange(network_late_sample_count_, 0) >= kReportDelaySampleCount) {
+    // Under load, a slow CPU or network can delay the heartbeats before it shows any lateness.
+    if (const std::optional<Time> time = std::exchange(join_time_, std::nullopt);
+        time && ++eviction_count_ > 1 && now - *time < kMinRestorationDelay) {
+      spdlog::warn("shedding all groups: this server was evicted again soon after it rejoined");
       delay_restoration();
       propose_map([this] {
         return shed_groups_of_down_server(context_.maps.get_map(), context_.maps.get_own_id());
@@ -62,55 +78,71 @@ void LoadShedder::finish_sample() {
     }
     return;
   }
-  network_late_sample_count_ = device.overloaded_network_units ? network_late_sample_count_ + 1 : 0;
+  join_time_ = join_time_.value_or(now);
   if (proposal_count_ > 0 || load_.capacity == 0) {
     return;
   }
-  if (late_sample_count_ >= kWindowSampleCount + kReportDelaySampleCount) {
-    propose_shedding(device);
-  } else if (punctual_sample_count_ >= kWindowSampleCount && now >= restoration_time_) {
+  std::optional<MapKeeper::Transition> shedding = plan_shedding(device);
+  overloaded_sample_count_ = shedding ? overloaded_sample_count_ + 1 : 0;
+  if (overloaded_sample_count_ > (is_on_trial() ? 0 : kReportDelaySampleCount)) {
+    start_shedding(std::move(*shedding));
+  } else if (!load_.is_late && now >= restoration_time_) {
     propose_restoration();
   }
+}
+
+bool LoadShedder::is_on_trial() const {
+  return last_restoration_time_ >= context_.loop.now() - kDemandWindow;
+}
+
+int LoadShedder::get_late_sample_threshold() const {
+  return is_on_trial() ? kReportDelaySampleCount : kWindowSampleCount;
 }
 
 void LoadShedder::measure_load(const DeviceStatistics& device) {
   double seconds = 0;
   double read_units = 0;
-  double peak_rate = 0;
+  double squared_units = 0;
+  std::vector<double> delivered_rates;
   for (const Sample& sample : samples_) {
     seconds += sample.seconds;
     read_units += sample.read_units;
-    peak_rate = std::max(peak_rate, std::max<uint64_t>(1, sample.delivered_units) / sample.seconds);
+    squared_units += sample.squared_write_units;
+    delivered_rates.push_back(std::max<uint64_t>(1, sample.delivered_units) / sample.seconds);
   }
   due_read_rate_ = read_units / seconds;
-  load_ = {.capacity = std::min(device.write_capacity_units, device.capacity_units),
-           .is_late = late_sample_count_ > 0};
-  // Probes miss a cap on sustained writes, a slow network and a slow CPU.
-  if (late_sample_count_ >= kWindowSampleCount) {
-    load_.capacity = std::min(load_.capacity, peak_rate);
+  std::ranges::sort(delivered_rates);
+  peak_throughput_.record_value(context_.loop.now(), delivered_rates.front());
+  load_ = {.capacity = device.write_capacity_units,
+           .is_late = punctual_sample_count_ < kWindowSampleCount};
+  if (late_sample_count_ >= get_late_sample_threshold()) {
+    // Probes miss a cap on sustained writes, a slow network and a slow CPU. The median ignores a
+    // single pause.
+    load_.capacity = std::min(load_.capacity, delivered_rates[delivered_rates.size() / 2]);
   }
-  group_rates_.clear();
+  GroupRates counts;
   for (GroupId group = 0; group < sample_.write_units.size(); ++group) {
     if (context_.maps.find_own_member(group) != nullptr) {
-      // With one extra unit, groups count equally when too few requests have completed.
-      double units = 1;
+      double& units = counts[group];
       for (const Sample& sample : samples_) {
         units += sample.write_units[group];
       }
-      group_rates_.emplace_hint(group_rates_.end(), group, units / seconds);
-      load_.rate += units / seconds;
     }
   }
+  group_rates_ = estimate_group_rates(std::move(counts), squared_units, seconds);
+  load_.rate = sum_rates(group_rates_);
   recent_write_rates_.push_back(load_.rate);
-  if (std::ssize(recent_write_rates_) > kDemandSampleCount) {
+  if (std::ssize(recent_write_rates_) > kDemandWindow / kPeerHeartbeatInterval) {
     recent_write_rates_.pop_front();
   }
 }
 
-void LoadShedder::report_load() {
+void LoadShedder::report_load(const DeviceStatistics& device) {
   pb::ReservedLoad report;
   report.set_write_rate(load_.rate);
   report.set_capacity(load_.capacity);
+  report.set_limited_capacity(device.capacity_units);
+  report.set_proved_capacity(peak_throughput_.get_value(context_.loop.now()));
   report.set_is_late(load_.is_late);
   for (const auto& [group, rate] : group_rates_) {
     if (!context_.maps.get_map().groups(group).shed_homes().empty()) {
@@ -122,20 +154,18 @@ void LoadShedder::report_load() {
   *monitor_.get_own_report().mutable_reserved_load() = std::move(report);
 }
 
-std::vector<ServerWriteLoad> LoadShedder::list_loads(bool needs_proved_capacity) const {
+std::vector<ServerWriteLoad> LoadShedder::list_loads(CapacityBound bound) const {
   std::vector<ServerWriteLoad> loads(context_.maps.get_map().servers_size());
   for (ServerId server = 0; server < loads.size(); ++server) {
-    if (monitor_.is_responsive(server) && context_.maps.get_map().servers(server).is_up()) {
-      const pb::PeerHeartbeatReply& reply = monitor_.get_peer(server).reply;
-      const pb::ReservedLoad& load = reply.reserved_load();
-      loads[server] = {load.write_rate(),
-                       needs_proved_capacity
-                           ? std::min(load.capacity(), reply.proved_capacity_units())
-                           : load.capacity(),
+    const bool is_self = server == context_.maps.get_own_id();
+    if (is_self ||
+        (monitor_.is_responsive(server) && context_.maps.get_map().servers(server).is_up())) {
+      const pb::ReservedLoad& load =
+          (is_self ? monitor_.get_own_report() : monitor_.get_peer(server).reply).reserved_load();
+      loads[server] = {load.write_rate(), std::min(load.capacity(), (load.*bound)()),
                        load.is_late()};
     }
   }
-  loads[context_.maps.get_own_id()] = load_;
   return loads;
 }
 
@@ -146,39 +176,54 @@ GroupRates LoadShedder::list_shed_rates() const {
     if (!has_shed_group(map.groups(group), context_.maps.get_own_id())) {
       continue;
     }
-    double& rate = rates[group];
+    // The only complete member counts the group's reads too.
     for (const pb::Member& member : map.groups(group).members()) {
-      for (const auto& entry :
-           monitor_.get_peer(member.server()).reply.reserved_load().shed_groups()) {
-        rate = entry.group() == group ? std::max(rate, entry.write_rate()) : rate;
+      const auto& entries = monitor_.get_peer(member.server()).reply.reserved_load().shed_groups();
+      if (const auto entry = std::ranges::find(entries, group, &pb::GroupRate::group);
+          entry != entries.end()) {
+        double& rate = rates.try_emplace(group, entry->write_rate()).first->second;
+        rate = std::min(rate, entry->write_rate());
       }
     }
+    rates.try_emplace(group);
   }
   return rates;
 }
 
-void LoadShedder::propose_shedding(const DeviceStatistics& device) {
+std::optional<MapKeeper::Transition> LoadShedder::plan_shedding(
+    const DeviceStatistics& device) const {
+  const bool is_catching_up = device.deadline_lag < samples_.front().deadline_lag - kMaxLateness;
+  if (late_sample_count_ < get_late_sample_threshold() || is_catching_up) {
+    return std::nullopt;
+  }
   // Due reads can leave by themselves, so the writes may take their part of the capacity.
   const double read_cost = device.write_capacity_units / device.read_capacity_units;
   const double delivered_rate = std::min(load_.capacity, load_.rate + read_cost * due_read_rate_);
   // A late server slows every disk, so an earlier rate is closer to the demand.
-  const double kept_rate =
-      kept_fraction_ * delivered_rate * load_.rate / std::ranges::max(recent_write_rates_);
+  const double demand = std::ranges::max(recent_write_rates_);
+  if (demand < kMaxWriteFraction * delivered_rate) {
+    return std::nullopt;
+  }
+  const double kept_rate = kept_fraction_ * delivered_rate * load_.rate / demand;
   // The peers' devices say nothing about their networks and CPUs.
   auto transition = [this, kept_rate, rates = group_rates_,
-                     loads = list_loads(device.overloaded_network_units.has_value())] {
+                     loads = list_loads(device.overloaded_network_units
+                                            ? &pb::ReservedLoad::proved_capacity
+                                            : &pb::ReservedLoad::capacity)] {
     return shed_groups(context_.maps.get_map(), context_.maps.get_own_id(), loads, rates,
                        kept_rate);
   };
-  if (!transition()) {
-    return;
-  }
-  spdlog::warn("shedding groups: reserved writes take {:.0f} of {:.0f} units/s; keeping {:.0f}",
-               load_.rate, load_.capacity, kept_rate);
+  return transition() ? std::optional<MapKeeper::Transition>(std::move(transition)) : std::nullopt;
+}
+
+void LoadShedder::start_shedding(MapKeeper::Transition transition) {
+  spdlog::warn("shedding groups: reserved writes take {:.0f} of {:.0f} units/s", load_.rate,
+               load_.capacity);
   // The demand is unknown while the server is late, so this is an exponential search.
   kept_fraction_ *= kept_fraction_;
   recent_write_rates_.clear();
-  late_sample_count_ = kReportDelaySampleCount;
+  late_sample_count_ = 0;
+  overloaded_sample_count_ = 0;
   delay_restoration();
   propose_map(std::move(transition));
 }
@@ -202,7 +247,8 @@ void LoadShedder::propose_restoration() {
   if (shed_rates.empty()) {
     return;
   }
-  if (!has_recovered(own_id, list_loads(false), shed_rates, late_capacity_)) {
+  if (!has_recovered(own_id, list_loads(&pb::ReservedLoad::limited_capacity), shed_rates,
+                     late_capacity_)) {
     if (std::ranges::all_of(samples_,
                             [](const Sample& entry) { return entry.delivered_units == 0; })) {
       // An idle device is not probed otherwise.
@@ -212,6 +258,10 @@ void LoadShedder::propose_restoration() {
     return;
   }
   last_restoration_time_ = now;
+  if (kKeptLoadFraction * load_.rate < late_capacity_) {
+    // The load has not proved the recovery yet.
+    restoration_time_ = now + kDemandWindow;
+  }
   // If the capacity is wrong, the overload stays within the margin of the reservations.
   const double max_rate = (kReservationMargin - 1) * load_.rate;
   propose_map([this, own_id, max_rate, rates = std::move(shed_rates)] {

@@ -15,11 +15,6 @@ constexpr Duration kHostTimeout = 8s;
 constexpr uint32_t kMaxRejoinDoublings = 6;
 /// A server that has been up for this long has its evictions forgotten.
 constexpr Duration kEvictionMemory = 120s;
-/// A suspicion that the other servers do not share leads to an eviction after this long. By then a
-/// majority has evicted this server, if it is the isolated one.
-constexpr Duration kUnsharedSuspicionTimeout = 2s;
-/// A server whose own device is this late does not judge other devices.
-constexpr Duration kHealthyJobAge = 500ms;
 /// Bounds the age of a rollback that goes undetected after a restart of every server.
 constexpr Duration kPositionRefreshInterval = 15s;
 /// How long a restarted server waits for the peers that could reveal a rollback of its store.
@@ -30,12 +25,6 @@ constexpr Duration kRefusedJoinDelay = 2s;
 Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
   return kRejoinDelay *
          (1 << (std::clamp(entry.eviction_count(), 1U, kMaxRejoinDoublings + 1) - 1));
-}
-
-/// Returns true if every group is available without `server`. Otherwise it might rejoin at once.
-bool is_replaceable(const pb::ClusterMap& map, ServerId server) {
-  const Eviction eviction{server};
-  return summarize_groups(evict_servers(map, {&eviction, 1})).unavailable_count == 0;
 }
 
 }  // namespace
@@ -152,43 +141,23 @@ std::vector<ServerId> Membership::list_up_peers() const {
 }
 
 std::vector<Eviction> Membership::list_evictions() const {
-  const std::vector<ServerId> peers = list_up_peers();
-  const auto has_device_problem = [&](ServerId peer) {
-    return !monitor_.get_peer(peer).reply.device_problem().empty();
-  };
-  const auto up_count = std::ssize(peers) + 1;
-  const auto voter_count =
-      1 + std::ranges::count_if(peers, [&](ServerId peer) { return monitor_.is_responsive(peer); });
-  // A stall that most devices share is not cured by evicting some of them.
-  const bool can_judge_devices = context_.device.get_statistics().oldest_job_age < kHealthyJobAge &&
-                                 2 * std::ranges::count_if(peers, has_device_problem) < up_count;
-  std::vector<Eviction> evictions;
-  for (const ServerId server : peers) {
-    if (monitor_.is_suspected(server)) {
-      const auto vote_count =
-          1 + std::ranges::count_if(peers, [&](ServerId peer) {
-            return monitor_.is_responsive(peer) &&
-                   std::ranges::count(monitor_.get_peer(peer).suspects, server) > 0;
-          });
-      const bool is_agreed = 2 * voter_count >= up_count && 2 * vote_count > voter_count;
-      if (is_agreed || monitor_.get_suspicion_age(server) > kUnsharedSuspicionTimeout) {
-        // The peers still reach this server, so they will never evict it, although it is the one at
-        // fault.
-        if (const PeerState& peer = monitor_.get_peer(server);
-            2 * voter_count < up_count && peer.heartbeat_time > peer.suspicion_time &&
-            peer.heartbeat_incarnation == context_.maps.get_map().servers(server).incarnation()) {
-          return {{context_.maps.get_own_id(), "cannot reach most servers"}};
-        }
-        evictions.push_back(
-            {server, fmt::format("does not answer {}", context_.maps.get_own_entry().name())});
-      }
-    } else if (can_judge_devices && has_device_problem(server) &&
-               (monitor_.get_peer(server).reply.is_stuck() ||
-                is_replaceable(context_.maps.get_map(), server))) {
-      evictions.push_back({server, monitor_.get_peer(server).reply.device_problem()});
-    }
+  const pb::ClusterMap& map = context_.maps.get_map();
+  PoolObservation observation{.observer = context_.maps.get_own_id(),
+                              .oldest_job_age = context_.device.get_statistics().oldest_job_age};
+  for (const ServerId server : list_up_peers()) {
+    const PeerState& peer = monitor_.get_peer(server);
+    observation.peers.push_back(
+        {.server = server,
+         .is_responsive = monitor_.is_responsive(server),
+         .suspicion_age = monitor_.is_suspected(server)
+                              ? std::optional(monitor_.get_suspicion_age(server))
+                              : std::nullopt,
+         .reaches_observer = peer.heartbeat_time > peer.suspicion_time &&
+                             peer.heartbeat_incarnation == map.servers(server).incarnation(),
+         .suspects = peer.suspects,
+         .device = {peer.reply.device_problem(), peer.reply.is_stuck()}});
   }
-  return evictions;
+  return choose_evictions(map, observation);
 }
 
 bool Membership::should_refresh() const {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "placement/load_shedding.h"
 #include "placement/map_delta.h"
 #include "placement/map_transitions.h"
 #include "sim/runtime/random.h"
@@ -11,7 +12,7 @@
 namespace flowdisk {
 namespace {
 
-constexpr size_t kStepCount = 120;
+constexpr size_t kStepCount = 140;
 constexpr uint32_t kGroupCount = 6;
 
 /// Bit `n` stands for the write of step `n`.
@@ -34,7 +35,7 @@ class PoolModel {
 
   void apply_random_transition() {
     const auto server = static_cast<ServerId>(random_.generate_below(stores_.size()));
-    const uint64_t choice = random_.generate_below(100);
+    const uint64_t choice = random_.generate_below(115);
     if (choice < 20) {
       adopt_map(evict_servers(map_, std::array{Eviction{server, "test"}}));
     } else if (choice < 50) {
@@ -52,6 +53,8 @@ class PoolModel {
       adopt_map(drain_server(map_, describe_server(server).name));
     } else if (choice == 98) {
       adopt_map(remove_server(map_, describe_server(server).name));
+    } else if (choice >= 100) {
+      shed_or_restore_groups(server);
     }
   }
 
@@ -73,6 +76,7 @@ class PoolModel {
     for (int round = 0; round < 4; ++round) {
       for (ServerId server = 0; server < stores_.size(); ++server) {
         join(server);
+        adopt_change(restore_groups(map_, server, list_rates(), kGroupCount));
         synchronize(server, 1);
       }
     }
@@ -95,6 +99,35 @@ class PoolModel {
 
   void join(ServerId server) {
     adopt_map(join_server(map_, {server, stores_[server].id, stores_[server].incarnation}));
+  }
+
+  static GroupRates list_rates() {
+    GroupRates rates;
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      rates[group] = 1;
+    }
+    return rates;
+  }
+
+  void shed_or_restore_groups(ServerId server) {
+    const auto rate = static_cast<double>(random_.generate_below(kGroupCount));
+    if (!map_.servers(server).is_up()) {
+      adopt_change(shed_groups_of_down_server(map_, server));
+    } else if (random_.generate_bool(0.3)) {
+      adopt_change(restore_groups(map_, server, list_rates(), rate));
+    } else {
+      std::vector<ServerWriteLoad> loads(stores_.size(), {100, 1000});
+      loads[server].capacity = 100;
+      const uint32_t unavailable_count = summarize_groups(map_).unavailable_count;
+      adopt_change(shed_groups(map_, server, loads, list_rates(), rate));
+      EXPECT_LE(summarize_groups(map_).unavailable_count, unavailable_count);
+    }
+  }
+
+  void adopt_change(const std::optional<pb::ClusterMap>& next) {
+    if (next) {
+      adopt_map(*next);
+    }
   }
 
   const pb::Member* find_source(const pb::Group& group, ServerId server) const {

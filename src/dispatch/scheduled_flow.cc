@@ -49,7 +49,7 @@ void ScheduledFlow::submit(DiskRequest request) {
     headroom_.record_limit_wait(context_.loop.now());
   }
   SplitRequest& queued = queue.requests.emplace_back(std::move(request), context_.loop.now());
-  headroom_.add_request(queued.get_arrival_time(), count_units(queued.get_length()));
+  headroom_.add_request(queued.get_arrival_time());
   overdue_detector_.add_request(queued);
   schedule_overdue_check();
   if (queue.requests.size() == 1) {
@@ -186,7 +186,7 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
     SurplusBudget& budget = context_.gate.get_budget();
     fragment.schedule.deadline = deadline;
     fragment.schedule.headroom = headroom_.compute_headroom(
-        now, kReservationMargin * reservation, clock_.get_lateness(now), budget.get_delay());
+        now, kReservationMargin * reservation, budget.get_delay());
     budget.record_headroom(now, fragment.schedule.headroom);
     sent.policy_units = request.get_policy_cost(fragment.location);
     sent.deadline_delay = std::max(deadline, now) - now;
@@ -227,7 +227,7 @@ bool ScheduledFlow::has_window_room(const SentFragment& sent, Time now) const {
          std::ranges::all_of(
              sent.servers,
              [&](ServerId server) {
-               return session_.get_outstanding_units(server) < kWindowUnits + recent_units;
+               return session_.get_outstanding_units(server) < 4 * kWindowUnits + recent_units;
              });
 }
 

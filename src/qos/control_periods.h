@@ -21,4 +21,6 @@ inline double tune(const char* name, double value) {
   return text ? std::atof(text) : value;
 }
 
+inline const Duration kHeadroomTime = from_seconds(tune("T_TAU", 0.05));
+
 }  // namespace flowdisk

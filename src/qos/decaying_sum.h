@@ -17,15 +17,21 @@ class DecayingSum {
     sum_ = std::max(0.0, get_sum(now) + term);
     time_ = now;
   }
-  double get_sum(Time now) const {
-    // The first terms of the exponential series, which cost no library call.
-    const double periods = to_seconds(now - time_) / period_seconds_;
-    return sum_ / (1 + periods * (1 + periods / 2));
+  /// Adds a term that has accrued at `level` per second for the `duration` up to `now`.
+  void add_level(Time now, double level, Duration duration) {
+    add(now, level * period_seconds_ * (1 - compute_decay(duration)));
   }
+  double get_sum(Time now) const { return sum_ * compute_decay(now - time_); }
   /// Per second.
   double get_rate(Time now) const { return get_sum(now) / period_seconds_; }
 
  private:
+  double compute_decay(Duration duration) const {
+    // The first terms of the exponential series, which cost no library call.
+    const double periods = to_seconds(duration) / period_seconds_;
+    return 1 / (1 + periods * (1 + periods / 2));
+  }
+
   double period_seconds_;
   double sum_ = 0;
   Time time_{};

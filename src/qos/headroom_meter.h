@@ -8,13 +8,13 @@
 
 namespace flowdisk {
 
-/// A flow with `n` units in flight reaches its reservation `r` while its latency is below `n / r`.
-/// That bound matters only if the client cannot raise `n`. The agent does not know the client's
-/// queue depth, and takes the recent peak for it.
+/// A flow with `n` units in flight reaches the rate `r` while its latency is below `n / r`. That
+/// bound matters only if the client cannot raise `n`. The agent does not know the client's queue
+/// depth, and takes the recent peak for it.
 class HeadroomMeter {
  public:
-  /// Call when a request of `units` policy units enters the flow, and when it leaves.
-  void add_request(Time now, double units);
+  /// Call when a request enters the flow, and when it leaves.
+  void add_request(Time now);
   void remove_request(Time now, double units);
   /// The flow's own limit holds requests back, so more of them are ready than the flow has.
   void record_limit_wait(Time now) { limit_wait_time_ = now; }
@@ -22,22 +22,29 @@ class HeadroomMeter {
 
   /// `rate` is the policy units per second that the flow is due. `host_delay` is the time that
   /// requests and replies wait unseen for a busy agent.
-  Headroom compute_headroom(Time now, double rate, Duration lateness, Duration host_delay);
+  Headroom compute_headroom(Time now, double rate, Duration host_delay);
 
  private:
   void integrate_depth(Time now);
+  bool is_depth_exhausted(Time now, Duration host_delay) const;
 
   double request_count_ = 0;
-  double request_units_ = 0;
   Time change_time_{};
   Time limit_wait_time_ = Time::min();
   RecentMaximum<double> peak_count_{kMaxLateness};
-  /// Integrals over time, whose rates are the mean depth.
-  DecayingSum count_seconds_{kAveragingTime};
-  DecayingSum unit_seconds_{kAveragingTime};
+  /// The integral of `request_count_` over time, whose rate is the mean depth.
+  DecayingSum count_seconds_{kHeadroomTime};
+  /// Of completed requests.
+  DecayingSum completed_count_{kHeadroomTime};
+  DecayingSum completed_units_{kHeadroomTime};
   /// Of completed fragments: their units, and those times their latency.
-  DecayingSum completed_units_{kAveragingTime};
-  DecayingSum latency_unit_seconds_{kAveragingTime};
+  DecayingSum fragment_units_{kHeadroomTime};
+  DecayingSum latency_unit_seconds_{kHeadroomTime};
+  /// The reservation that the flow has lost since its depth became exhausted.
+  double lateness_seconds_ = 0;
+  /// The previous `compute_headroom`, and the units completed since.
+  Time lateness_time_{};
+  double new_units_ = 0;
 };
 
 }  // namespace flowdisk

@@ -35,11 +35,6 @@ class ReservationClock {
     return std::max(next_deadline_, now - lag - kMaxCredit / 2);
   }
 
-  /// Returns the time by which the flow is behind its reservation, up to `kMaxCredit`.
-  Duration get_lateness(Time now) const {
-    return std::clamp<Duration>(now - next_deadline_, 0s, kMaxCredit);
-  }
-
   /// Charges `cost` policy units at `reservation` units per second. Returns the charged time.
   Duration charge(Time now, Duration lag, double cost, double reservation) {
     const Duration charged =

@@ -12,20 +12,20 @@ namespace {
 
 constexpr Duration kUpdateInterval = kAveragingTime / 4;
 /// P5 owes no flow a latency below that of an idle pool plus 0.5 ms.
-const double kMinDelaySeconds = tune("T_MIN", 0.0004);
+const double kMinDelaySeconds = tune("T_MIN", 0.0003);
 /// The target without a stricter signal. It bounds the latency of paced flows and of pings.
 const double kMaxDelaySeconds = tune("T_MAX", 0.025);
 /// An excess delay drains in this time, which is several feedback delays long.
 const double kDrainSeconds = tune("T_DRAIN", 0.05);
 /// Per second and per relative error of the delay.
-const double kGainDown = tune("T_DOWN", 2);
-const double kGainUp = tune("T_UP", 0.5);
+const double kGainDown = tune("T_DOWN", 1);
+const double kGainUp = tune("T_UP", 1);
 const double kMaxError = tune("T_ERR", 4);
 /// The surplus exceeds its recent rate by this fraction of the throughput at most.
 const double kGrowthFraction = tune("T_GROW", 0.25);
 const double kBurst = tune("T_BURST", 0.02);
 const double kFloorFraction = tune("T_FLOOR", 0.03);
-const double kAcc = tune("T_ACC", 4), kAdd = tune("T_ADD", 0.1), kPd = tune("T_PD", 0);
+const double kUrgent = tune("T_URG", 10), kFade = tune("T_FADE", 2), kAcc = tune("T_ACC", 4), kAdd = tune("T_ADD", 0.1), kPd = tune("T_PD", 0);
 const bool kTrace = tune("T_TRACE", 0) > 0;
 
 }  // namespace
@@ -53,10 +53,18 @@ void SurplusBudget::record_headroom(Time now, Headroom headroom) {
   if (latency - max_latency > 2 * delay_) {
     return;
   }
-  if (latency > target_latency && idle_delay_ > max_latency) {
-    overload_time_ = now;
+  double target = mean_delay_ + target_latency - latency;
+  double urgency = std::max(0.0, 1 - target_latency / max_latency);
+  if (latency > max_latency) {
+    shortfall_time_ = now;
+    overload_time_ = idle_delay_ > max_latency ? now : overload_time_;
+    // Not even an end of the surplus would do.
+    if (latency - max_latency > 2 * (mean_delay_ - idle_delay_)) {
+      target = idle_delay_ + kMinDelaySeconds;
+      urgency = 0;
+    }
   }
-  target_.record_value(now, {mean_delay_ + target_latency - latency, max_latency});
+  target_.record_value(now, {target, max_latency, urgency});
 }
 
 Time SurplusBudget::get_ready_time(Time now) {
@@ -88,8 +96,7 @@ void SurplusBudget::update_delay(Time now, double elapsed_seconds) {
   }
   delay_ =
       median_delay_ + service_seconds_.get_sum(now) / std::max(1.0, service_count_.get_sum(now));
-  mean_delay_ =
-      std::lerp(delay_, mean_delay_, std::exp(-elapsed_seconds / to_seconds(kAveragingTime)));
+  mean_delay_ = std::lerp(delay_, mean_delay_, std::exp(-elapsed_seconds / to_seconds(kHeadroomTime)));
 }
 
 void SurplusBudget::update_rate(Time now) {
@@ -102,32 +109,33 @@ void SurplusBudget::update_rate(Time now) {
   update_delay(now, elapsed);
   throughput_trend_.add(now, new_due_units_ + new_surplus_units_);
   due_trend_.add(now, new_due_units_);
-  due_units_.add(now, std::exchange(new_due_units_, 0));
-  surplus_units_.add(now, std::exchange(new_surplus_units_, 0));
+  due_units_.add_level(now, std::exchange(new_due_units_, 0) / elapsed, from_seconds(elapsed));
+  surplus_units_.add_level(now, std::exchange(new_surplus_units_, 0) / elapsed, from_seconds(elapsed));
   const double due_rate = due_units_.get_rate(now);
   const double surplus_rate = surplus_units_.get_rate(now);
   const double floor_rate = std::max({1.0, floor_rate_, kFloorFraction * due_trend_.get_rate(now)});
-  const double max_rate =
-      surplus_rate + kGrowthFraction * std::max(nominal_rate_, due_rate + surplus_rate);
 
-  if (std::min(rate_, surplus_rate) <= floor_rate) {
+  if (rate_ <= floor_rate && shortfall_time_ > now - kAveragingTime) {
     idle_delay_ += (mean_delay_ - idle_delay_) * step / to_seconds(kTrendTime);
+  } else if (mean_delay_ < idle_delay_) {
+    idle_delay_ += (mean_delay_ - idle_delay_) * step / to_seconds(kMaxLateness);
   }
-  idle_delay_ = std::min(idle_delay_, mean_delay_);
   const DelayTarget target = target_.get_value(now);
   const double excess =
-      delay_ - idle_delay_ -
-      std::clamp(target.seconds - idle_delay_, kMinDelaySeconds, kMaxDelaySeconds);
+      delay_ - std::clamp(target.seconds, kMinDelaySeconds, idle_delay_ + kMaxDelaySeconds);
   const double scale = target.scale_seconds > 0 ? std::min(target.scale_seconds, kMaxDelaySeconds)
                                                 : kMaxDelaySeconds;
   const double error = std::clamp(excess / scale, -1.0, kMaxError);
+  const double growth = kGrowthFraction * std::clamp(-error * kFade, 0.2, 1.0);
+  const double max_rate =
+      std::max(kGrowthFraction * nominal_rate_ - due_rate, surplus_rate + growth * (due_rate + surplus_rate));
 
   if (excess > 0) {
     if (!balanced_rate_ || limit_time_ < now - kMaxLateness) {
       balanced_rate_ = std::min(balanced_rate_.value_or(surplus_rate), surplus_rate);
     }
     excess_time_ = now;
-    *balanced_rate_ *= 1 - kGainDown * error * step;
+    *balanced_rate_ *= rate_ > floor_rate ? 1 - (kGainDown * error + kUrgent * target.urgency) * step : 1;
   } else if (balanced_rate_) {
     const double quiet_seconds = to_seconds(now - excess_time_);
     *balanced_rate_ -=
@@ -145,9 +153,9 @@ void SurplusBudget::update_rate(Time now) {
   rate_ = std::max(floor_rate, std::min(delay_rate, max_rate));
   if (kTrace) {
     std::fprintf(stderr,
-                 "B %p t %.3f due %.0f sur %.0f bal %.0f rate %.0f floor %.0f delay %.2f idle %.2f "
+                 "B %.0f %p t %.3f due %.0f sur %.0f bal %.0f rate %.0f floor %.0f delay %.2f idle %.2f "
                  "target %.2f scale %.2f\n",
-                 (void*)this, to_seconds(now.time_since_epoch()), due_rate, surplus_rate,
+                 nominal_rate_, (void*)this, to_seconds(now.time_since_epoch()), due_rate, surplus_rate,
                  balanced_rate_.value_or(-1), rate_, floor_rate, delay_ * 1e3, idle_delay_ * 1e3,
                  target.seconds * 1e3, scale * 1e3);
   }

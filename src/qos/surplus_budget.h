@@ -48,6 +48,7 @@ class SurplusBudget {
     double seconds = std::numeric_limits<double>::infinity();
     /// The latency bound of the flow that set it.
     double scale_seconds = 0;
+    double urgency = 0;
 
     bool operator<(const DelayTarget& other) const { return seconds > other.seconds; }
   };
@@ -87,6 +88,7 @@ class SurplusBudget {
   double tokens_ = 0;
   Time refill_time_{};
   Time limit_time_ = Time::min();
+  Time shortfall_time_ = Time::min();
   Time overload_time_ = Time::min();
 };
 

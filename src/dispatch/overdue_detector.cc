@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
+#include "qos/control_periods.h"
+
 namespace flowdisk {
 namespace {
 
-/// Longer than a failover, whose stall makes no request overdue by itself.
-constexpr Duration kOverdueWait = 3s;
-/// A request of up to this size becomes overdue at once. A larger one becomes overdue gradually,
-/// so that it gains over the fair share only what it needs to complete in time.
-constexpr uint64_t kInitialOverdueBytes = kMiB;
-constexpr Duration kRampTime = 4s;
+/// All of a request is overdue after this wait. The rest of P3's 10 s is for its service.
+constexpr Duration kMaxWait = 7s;
 /// The wait of a request in a larger queue counts from when it is the oldest, not from its arrival.
 constexpr uint64_t kMaxShallowQueueUnits = count_units(kMiB);
 
@@ -32,20 +30,29 @@ void OverdueDetector::remove_request(SplitRequest& request, Time now) {
   total_units_ -= count_units(request.get_length());
 }
 
-Time OverdueDetector::get_overdue_time() const {
-  const bool is_shallow = total_units_ <= kMaxShallowQueueUnits;
-  return (is_shallow ? requests_.front().get_arrival_time() : oldest_since_) + kOverdueWait;
+std::optional<Time> OverdueDetector::get_check_time() const {
+  return requests_.empty() ? std::nullopt : std::optional(get_start_time(requests_.front()));
 }
 
-uint64_t OverdueDetector::get_overdue_bytes(Time now) const {
-  const Duration lateness = now - get_overdue_time();
-  if (lateness < 0s) {
-    return 0;
+void OverdueDetector::update_requests(Time now) {
+  for (SplitRequest& request : requests_) {
+    const double progress =
+        to_seconds(now - get_start_time(request)) / to_seconds(kMaxWait - kTrendTime);
+    const auto length = static_cast<double>(request.get_length());
+    const double bytes =
+        progress >= 1 ? length
+                      : progress * length - phase_ * std::min<double>(length, kMaxFragmentBytes);
+    request.overdue_bytes = std::max<uint64_t>(request.overdue_bytes, std::max(0.0, bytes));
+    if (!is_shallow()) {
+      return;
+    }
   }
-  const uint64_t length = requests_.front().get_length();
-  const double fraction = std::min(1.0, to_seconds(lateness) / to_seconds(kRampTime));
-  return std::min(
-      length, kInitialOverdueBytes + static_cast<uint64_t>(fraction * static_cast<double>(length)));
+}
+
+bool OverdueDetector::is_shallow() const { return total_units_ <= kMaxShallowQueueUnits; }
+
+Time OverdueDetector::get_start_time(const SplitRequest& request) const {
+  return (is_shallow() ? request.get_arrival_time() : oldest_since_) + kTrendTime;
 }
 
 }  // namespace flowdisk

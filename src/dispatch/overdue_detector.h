@@ -1,4 +1,4 @@
-// Decides how much of a disk's oldest request can no longer wait for the disk's fair share (P3).
+// Decides which bytes of a disk can no longer wait for the disk's fair share (P3).
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -7,22 +7,27 @@
 
 namespace flowdisk {
 
+/// Watches the disk's oldest request, or all its requests if they add up to at most 1 MiB. A
+/// watched request becomes overdue gradually, at the slowest pace that still completes it in time.
 class OverdueDetector {
  public:
+  /// `phase` is from 0 to 1, and spreads the disks that start together.
+  explicit OverdueDetector(double phase) : phase_(phase) {}
+
   /// `request` keeps its address until `remove_request`.
   void add_request(SplitRequest& request);
   void remove_request(SplitRequest& request, Time now);
 
-  /// Returns null without an incomplete request. The other functions require one.
-  const SplitRequest* get_oldest_request() const {
-    return requests_.empty() ? nullptr : &requests_.front();
-  }
-  /// Returns the time from which a part of the oldest request is overdue.
-  Time get_overdue_time() const;
-  /// Returns the length of that part, which starts at the request's first byte.
-  uint64_t get_overdue_bytes(Time now) const;
+  /// Returns the time before which `update_requests` has no effect, or nothing without a request.
+  std::optional<Time> get_check_time() const;
+  /// Raises `SplitRequest::overdue_bytes`.
+  void update_requests(Time now);
 
  private:
+  bool is_shallow() const;
+  Time get_start_time(const SplitRequest& request) const;
+
+  double phase_;
   /// In arrival order.
   boost::intrusive::list<SplitRequest> requests_;
   uint64_t total_units_ = 0;

@@ -19,8 +19,6 @@ constexpr Duration kOverdueReportInterval = 250ms;
 /// A flow's window at one server is this plus its recent completions. It keeps the flow in that
 /// server's fair queue, and the rest of its backlog in the host.
 const double kWindowUnits = tune("T_WINDOW", 4) * count_units(kMaxFragmentBytes);
-/// This much of an overdue request may be outstanding beyond the window.
-constexpr uint32_t kMaxOverdueFragmentCount = kMiB / kMaxFragmentBytes;
 
 }  // namespace
 
@@ -31,6 +29,7 @@ ScheduledFlow::ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession&
       disk_(disk),
       session_(session),
       share_(share),
+      overdue_detector_(static_cast<double>(context.loop.generate_random()) * 0x1p-64),
       send_timer_(context.loop, [this] { send_fragments(); }),
       discard_timer_(context.loop, [this] { deliver_discarded_replies(); }),
       overdue_timer_(context.loop, [this] { report_overdue_fragments(); }) {
@@ -119,7 +118,7 @@ void ScheduledFlow::send_fragments() {
   wait_reason_ = WaitReason::kNone;
   for (RequestQueue* queue = select_queue(); queue != nullptr && wait_reason_ == WaitReason::kNone;
        queue = select_queue()) {
-    RequestQueue* overdue_queue = find_overdue_queue(now);
+    RequestQueue* overdue_queue = find_overdue_queue();
     const bool is_overdue = overdue_queue != nullptr;
     wait_reason_ = try_send_fragment(is_overdue ? *overdue_queue : *queue, is_overdue, now);
   }
@@ -130,7 +129,7 @@ void ScheduledFlow::send_fragments() {
 
 void ScheduledFlow::handle_release() {
   is_at_gate_ = false;
-  admitted_units_ = tag.units;
+  is_admitted_ = true;
   send_fragments();
 }
 
@@ -142,11 +141,12 @@ ScheduledFlow::RequestQueue* ScheduledFlow::select_queue() {
   return large.requests.empty() || small.start_tag <= large.start_tag ? &small : &large;
 }
 
-ScheduledFlow::RequestQueue* ScheduledFlow::find_overdue_queue(Time now) {
-  const SplitRequest& oldest = *overdue_detector_.get_oldest_request();
-  const bool is_overdue = oldest.get_sent_bytes() < overdue_detector_.get_overdue_bytes(now) &&
-                          oldest.get_outstanding_count() < kMaxOverdueFragmentCount;
-  return is_overdue ? &queues_[oldest.is_large()] : nullptr;
+ScheduledFlow::RequestQueue* ScheduledFlow::find_overdue_queue() {
+  const auto queue = std::ranges::find_if(queues_, [](const RequestQueue& candidate) {
+    return !candidate.requests.empty() &&
+           candidate.requests.front().get_sent_bytes() < candidate.requests.front().overdue_bytes;
+  });
+  return queue != queues_.end() ? &*queue : nullptr;
 }
 
 ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, bool is_overdue,
@@ -211,7 +211,7 @@ ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, boo
   if (!is_overdue && !has_window_room(sent, now)) {
     return WaitReason::kWindow;
   }
-  if (!pass_gate(sent, is_overdue, now)) {
+  if (!pass_gate(sent, is_overdue)) {
     return WaitReason::kGate;
   }
   sent.grant_charge = needs_grant ? sent.device_units : 0;
@@ -231,9 +231,8 @@ bool ScheduledFlow::has_window_room(const SentFragment& sent, Time now) const {
              });
 }
 
-bool ScheduledFlow::pass_gate(const SentFragment& sent, bool is_overdue, Time now) {
-  if (admitted_units_ > 0) {
-    admitted_units_ -= std::min(admitted_units_, sent.device_units);
+bool ScheduledFlow::pass_gate(const SentFragment& sent, bool is_overdue) {
+  if (std::exchange(is_admitted_, false)) {
     return true;
   }
   if (is_at_gate_ && tag.is_overdue == is_overdue) {
@@ -247,11 +246,6 @@ bool ScheduledFlow::pass_gate(const SentFragment& sent, bool is_overdue, Time no
          .is_overdue = is_overdue};
   if (context_.gate.try_pass(tag)) {
     return true;
-  }
-  if (is_overdue) {
-    // The gate's floor follows the overdue units that it holds.
-    const uint64_t bytes = overdue_detector_.get_overdue_bytes(now) - sent.preceding_bytes;
-    tag.units = count_units(std::min(bytes, kMiB)) * std::max<size_t>(1, sent.servers.size());
   }
   is_at_gate_ = true;
   context_.gate.push(*this);
@@ -331,29 +325,25 @@ void ScheduledFlow::finish_request(RequestList& list, RequestList::iterator requ
 }
 
 void ScheduledFlow::schedule_overdue_check() {
-  if (overdue_detector_.get_oldest_request() != nullptr) {
-    overdue_timer_.start_no_later_than(overdue_detector_.get_overdue_time());
+  if (const std::optional<Time> time = overdue_detector_.get_check_time()) {
+    overdue_timer_.start_no_later_than(std::max(*time, next_report_time_));
   }
 }
 
 void ScheduledFlow::report_overdue_fragments() {
   const Time now = context_.loop.now();
-  const SplitRequest* oldest = overdue_detector_.get_oldest_request();
-  const uint64_t overdue_bytes = oldest != nullptr ? overdue_detector_.get_overdue_bytes(now) : 0;
-  if (overdue_bytes == 0) {
-    schedule_overdue_check();
-    return;
-  }
+  overdue_detector_.update_requests(now);
   absl::btree_set<GroupId> groups;
   for (const std::optional<SentFragment>& sent : sent_fragments_) {
-    if (sent && &*sent->request == oldest && sent->preceding_bytes < overdue_bytes) {
+    if (sent && sent->preceding_bytes < sent->request->overdue_bytes) {
       groups.insert(sent->group);
     }
   }
   for (const GroupId group : groups) {
     session_.report_overdue(group);
   }
-  overdue_timer_.start_after(kOverdueReportInterval);
+  next_report_time_ = now + kOverdueReportInterval;
+  schedule_overdue_check();
   send_fragments();
 }
 

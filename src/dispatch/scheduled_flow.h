@@ -33,7 +33,7 @@ struct DispatchContext {
   uint64_t next_flow_id = 0;
 };
 
-/// A flow waits at the host's gate as one job, which stands for its next fragments.
+/// A flow waits at the host's gate as one job, which stands for its next fragment.
 class ScheduledFlow final : public Flow, public QueuedJob {
  public:
   ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession& session, FlowShare share);
@@ -82,12 +82,12 @@ class ScheduledFlow final : public Flow, public QueuedJob {
 
   RequestQueue* select_queue();
   /// Returns the queue whose next fragment is overdue and may leave beyond the window, or null.
-  RequestQueue* find_overdue_queue(Time now);
+  RequestQueue* find_overdue_queue();
   /// Returns the reason why the next fragment of `queue` has to wait, or sends it.
   WaitReason try_send_fragment(RequestQueue& queue, bool is_overdue, Time now);
   WaitReason acquire_surplus(SentFragment& sent, bool is_overdue, Time now);
   bool has_window_room(const SentFragment& sent, Time now) const;
-  bool pass_gate(const SentFragment& sent, bool is_overdue, Time now);
+  bool pass_gate(const SentFragment& sent, bool is_overdue);
   void leave_gate();
   ServerList choose_servers(const SplitRequest& request, Fragment& fragment) const;
   void send_fragment(RequestQueue& queue, Fragment fragment, SentFragment sent);
@@ -115,13 +115,14 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   std::deque<std::optional<SentFragment>> sent_fragments_;
   std::vector<uint32_t> free_slots_;
   OverdueDetector overdue_detector_;
+  Time next_report_time_{};
 
   ReservationClock clock_;
   GrantBucket grant_;
   HeadroomMeter headroom_;
   bool is_at_gate_ = false;
-  /// The device units that the host's gate has admitted, and that have not left.
-  uint32_t admitted_units_ = 0;
+  /// The host's gate has admitted the next fragment.
+  bool is_admitted_ = false;
   uint64_t outstanding_units_ = 0;
   DecayingSum completed_units_{kAveragingTime};
 

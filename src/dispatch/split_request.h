@@ -46,6 +46,9 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
   /// Requires `is_complete()`.
   void deliver_reply();
 
+  /// The fragments that start within this many bytes are overdue. `OverdueDetector` sets it.
+  uint64_t overdue_bytes = 0;
+
  private:
   bool has_data() const {
     return request_.operation == Operation::kRead || request_.operation == Operation::kWrite;

@@ -13,8 +13,6 @@ inline constexpr Duration kAveragingTime = 20ms;
 inline constexpr Duration kMaxLateness = 100ms;
 /// The time constant of what changes with the workload, and not with a queue.
 inline constexpr Duration kTrendTime = 1s;
-/// A disk's oldest request becomes overdue after this time, and each gate then has as long again.
-inline constexpr Duration kOverdueTime = 3s;
 
 inline double tune(const char* name, double value) {
   const char* text = std::getenv(name);

@@ -13,11 +13,6 @@ constexpr std::array<double, kJobClassCount> kClassWeights = {1, 1, 1, 0.25, 0.0
 constexpr double kHighMaintenanceWeight = 16;
 /// A class with few jobs in flight is often empty; it keeps this much credit for that time.
 constexpr double kClassCreditUnits = 16;
-/// Applies at the floor, and while jobs are overdue.
-constexpr double kHighClientWeight = 4;
-/// Overdue jobs get at most this fraction of the clients' surplus, so that a flood of large
-/// requests cannot starve the small ones.
-constexpr double kMaxOverdueFraction = 0.8;
 
 /// Reservations are guaranteed up to this fraction of the capacity.
 constexpr double kPromisedFraction = 0.9;
@@ -62,7 +57,7 @@ void DeviceScheduler::mark_overdue(DiskId flow, GroupId group) {
 
 DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
   const Time deadline = get_next_deadline().value_or(Time::max());
-  ClassState* surplus_class = select_class(/*is_floor=*/deadline <= now);
+  ClassState* surplus_class = select_class();
   if (deadline > now) {
     record_lag(now, {});
     last_caught_up_time_ = allows_surplus ? now : last_caught_up_time_;
@@ -72,13 +67,17 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
     return pop_surplus(*surplus_class, Reason::kSurplus);
   }
   if (surplus_class != nullptr && floor_units_ >= kMaxJobUnits) {
-    return pop_surplus(*surplus_class, Reason::kFloor);
+    const bool is_log_full = maintenance_share_ == MaintenanceShare::kAll;
+    return pop_surplus(
+        has_overdue_jobs() && !is_log_full ? get_class(JobClass::kClient) : *surplus_class,
+        Reason::kFloor);
   }
   record_lag(now, now - deadline);
   QueuedJob& job = *jobs_by_deadline_.begin()->second;
   erase(job);
   if (surplus_class != nullptr && now - last_caught_up_time_ > kFloorDelay) {
-    const double floor_fraction = compute_floor_fraction(job.tag);
+    // A flow that is ahead gets its surplus elsewhere, and spends its whole reservation here.
+    const double floor_fraction = job.tag.is_ahead ? kMaxFloorFraction : has_overdue_jobs() ? get_max_floor_fraction() : kMinFloorFraction;
     floor_units_ += job.tag.units * floor_fraction / (1 - floor_fraction);
   }
   return {&job, Reason::kDue};
@@ -99,7 +98,6 @@ void DeviceScheduler::set_surplus_rate(double units_per_second) {
 void DeviceScheduler::add_overdue_job(QueuedJob& job) {
   job.overdue_sequence = next_sequence_++;
   overdue_jobs_.emplace(job.overdue_sequence, &job);
-  overdue_units_ += job.tag.units;
 }
 
 void DeviceScheduler::remove_job(const QueuedJob& job) {
@@ -108,20 +106,12 @@ void DeviceScheduler::remove_job(const QueuedJob& job) {
   }
   if (job.is_in_fair_queue && job.tag.is_overdue) {
     overdue_jobs_.erase(job.overdue_sequence);
-    overdue_units_ -= job.tag.units;
   }
   surplus_units_ -= job.is_in_fair_queue && job.tag.uses_network() ? job.tag.units : 0;
   queued_units_ -= job.tag.units;
 }
 
-double DeviceScheduler::compute_floor_fraction(const JobTag& due_tag) const {
-  // Such a flow gets its surplus from the other servers, and spends its whole reservation here.
-  if (due_tag.is_ahead) {
-    return kMaxFloorFraction;
-  }
-  if (overdue_jobs_.empty()) {
-    return kMinFloorFraction;
-  }
+double DeviceScheduler::get_max_floor_fraction() const {
   // Hosts divide their reservations by `slowdown`. Reservations that are guaranteed therefore
   // fit beside `unreserved_fraction`, so a grown floor cannot sustain the lag by itself.
   const double slowdown = ReservationClock::get_slowdown(deadline_lag_);
@@ -136,7 +126,7 @@ double DeviceScheduler::get_class_weight(JobClass job_class) const {
   return kClassWeights[static_cast<size_t>(job_class)];
 }
 
-DeviceScheduler::ClassState* DeviceScheduler::select_class(bool is_floor) {
+DeviceScheduler::ClassState* DeviceScheduler::select_class() {
   if (maintenance_share_ == MaintenanceShare::kAll) {
     ClassState& state = get_class(JobClass::kMaintenance);
     return state.queue.empty() ? nullptr : &state;
@@ -147,11 +137,7 @@ DeviceScheduler::ClassState* DeviceScheduler::select_class(bool is_floor) {
       selected = &state;
     }
   }
-  // The floor is so small that the other classes' credit alone would lengthen a failover's stall.
-  ClassState& clients = get_class(JobClass::kClient);
-  const bool prefers_clients = is_floor && selected != nullptr && !clients.queue.empty() &&
-                               clients.start_tag < selected->start_tag + 2 * kClassCreditUnits;
-  return prefers_clients ? &clients : selected;
+  return selected;
 }
 
 void DeviceScheduler::erase(QueuedJob& job) {
@@ -161,29 +147,22 @@ void DeviceScheduler::erase(QueuedJob& job) {
   remove_job(job);
 }
 
-QueuedJob& DeviceScheduler::pop_from_class(ClassState& state) {
-  if (overdue_jobs_.empty() || &state != &get_class(JobClass::kClient)) {
-    return state.queue.pop();
-  }
-  if (fair_queue_credit_units_ >= kMaxJobUnits) {
-    QueuedJob& job = state.queue.pop();
-    fair_queue_credit_units_ -= job.tag.units;
-    return job;
-  }
+QueuedJob& DeviceScheduler::pop_overdue_job() {
   QueuedJob& job = *overdue_jobs_.begin()->second;
-  state.queue.erase(job);
-  fair_queue_credit_units_ += job.tag.units * (1 - kMaxOverdueFraction) / kMaxOverdueFraction;
+  erase(job);
   return job;
 }
 
 DeviceScheduler::Selection DeviceScheduler::pop_surplus(ClassState& state, Reason reason) {
-  const bool are_clients_urgent = reason == Reason::kFloor || !overdue_jobs_.empty();
-  QueuedJob& job = pop_from_class(state);
-  remove_job(job);
-  virtual_time_ = std::max(virtual_time_, state.start_tag);
-  const bool has_high_weight = are_clients_urgent && job.tag.job_class == JobClass::kClient;
-  state.start_tag +=
-      job.tag.units / (has_high_weight ? kHighClientWeight : get_class_weight(job.tag.job_class));
+  const bool is_overdue = has_overdue_jobs() && &state == &get_class(JobClass::kClient);
+  QueuedJob& job = is_overdue ? pop_overdue_job() : state.queue.pop();
+  if (!is_overdue) {
+    remove_job(job);
+  }
+  if (!is_overdue || reason == Reason::kSurplus) {
+    virtual_time_ = std::max(virtual_time_, state.start_tag);
+    state.start_tag += job.tag.units / get_class_weight(job.tag.job_class);
+  }
   floor_units_ = std::max(0.0, floor_units_ - job.tag.units);
   return {&job, reason};
 }

@@ -37,15 +37,22 @@ class DeviceScheduler {
   void erase(QueuedJob& job);
   /// Without `allows_surplus`, returns a job only while one is due.
   Selection pop(Time now, bool allows_surplus);
+  /// Returns the job that became overdue first. Requires `has_overdue_jobs()`.
+  QueuedJob& pop_overdue_job();
+  /// Takes back the turn of a surplus job that a later scheduler served by its deadline.
+  void refund_job(const JobTag& tag) { get_class(tag.job_class).queue.refund_job(tag); }
 
   uint64_t get_queued_units() const { return queued_units_; }
   /// Of the jobs that use the network, and were not due on arrival.
   uint64_t get_surplus_units() const { return surplus_units_; }
-  uint64_t get_overdue_units() const { return overdue_units_; }
+  bool has_overdue_jobs() const { return !overdue_jobs_.empty(); }
   std::optional<Time> get_next_deadline() const;
   /// Returns the smallest recent distance from a deadline to the start of its job, or 0 if the
   /// due jobs ran out recently.
   Duration get_deadline_lag() const { return deadline_lag_; }
+
+  /// Returns the largest fraction of the throughput that overdue jobs may take from due ones.
+  double get_max_floor_fraction() const;
 
   void set_surplus_rate(double units_per_second);
   void set_maintenance_share(MaintenanceShare share) { maintenance_share_ = share; }
@@ -60,10 +67,8 @@ class DeviceScheduler {
   void add_overdue_job(QueuedJob& job);
   /// Removes `job` from every index but its fair queue.
   void remove_job(const QueuedJob& job);
-  double compute_floor_fraction(const JobTag& due_tag) const;
   double get_class_weight(JobClass job_class) const;
-  ClassState* select_class(bool is_floor);
-  QueuedJob& pop_from_class(ClassState& state);
+  ClassState* select_class();
   Selection pop_surplus(ClassState& state, Reason reason);
   void record_lag(Time now, Duration lag);
 
@@ -71,14 +76,11 @@ class DeviceScheduler {
   std::array<ClassState, kJobClassCount> classes_;
   /// These stay in the clients' fair queue too. Keyed by the order in which they became overdue.
   absl::btree_map<uint64_t, QueuedJob*> overdue_jobs_;
-  /// The units that the clients' fair queue is owed for the overdue jobs that went first.
-  double fair_queue_credit_units_ = 0;
   double virtual_time_ = 0;
   MaintenanceShare maintenance_share_ = MaintenanceShare::kLow;
   uint64_t next_sequence_ = 0;
   uint64_t queued_units_ = 0;
   uint64_t surplus_units_ = 0;
-  uint64_t overdue_units_ = 0;
   /// The units that the surplus is owed under the floor.
   double floor_units_ = 0;
   /// The latest time at which no job was due.

@@ -52,6 +52,19 @@ void FairQueue::erase(QueuedJob& job) {
   }
 }
 
+void FairQueue::refund_job(const JobTag& tag) {
+  const auto entry = flows_.find(tag.flow);
+  if (entry == flows_.end()) {
+    return;
+  }
+  FlowState& flow = entry->second;
+  const bool is_active = flows_by_tag_.erase({flow.start_tag, flow.id}) > 0;
+  flow.start_tag -= static_cast<double>(tag.units) / flow.weight;
+  if (is_active) {
+    flows_by_tag_.emplace(std::pair(flow.start_tag, flow.id), &flow);
+  }
+}
+
 void FairQueue::visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visit) {
   if (const auto entry = flows_.find(flow); entry != flows_.end()) {
     std::ranges::for_each(entry->second.jobs, visit);

@@ -33,6 +33,8 @@ class FairQueue {
   QueuedJob& pop();
   /// Removes `job` without charging its flow.
   void erase(QueuedJob& job);
+  /// Takes back the charge for a job that `pop` has returned.
+  void refund_job(const JobTag& tag);
   void visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visit);
   std::vector<QueuedJob*> list_jobs();
 

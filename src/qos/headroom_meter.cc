@@ -8,7 +8,7 @@ namespace {
 /// A flow whose mean depth is above this fraction of its peak is limited by its depth. Random
 /// arrivals stay below it up to a mean depth of about 80.
 const double kFullDepthFraction = tune("T_DEPTH", 0.75);
-const double kLate = tune("T_LATE", 0.03), kSlope = tune("T_SLOPE", 0.05);
+const double kLate = tune("T_LATE", 0.04), kSlope = tune("T_SLOPE", 0.05);
 
 }  // namespace
 

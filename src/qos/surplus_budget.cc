@@ -60,7 +60,7 @@ void SurplusBudget::record_headroom(Time now, Headroom headroom) {
     overload_time_ = idle_delay_ > max_latency ? now : overload_time_;
     // Not even an end of the surplus would do.
     if (latency - max_latency > 2 * (mean_delay_ - idle_delay_)) {
-      target = idle_delay_ + kMinDelaySeconds;
+      target = std::max(target, idle_delay_ + kMinDelaySeconds);
       urgency = 0;
     }
   }
@@ -80,7 +80,10 @@ Time SurplusBudget::get_ready_time(Time now) {
 
 void SurplusBudget::charge(Time now, double units, bool is_due) {
   (is_due ? new_due_units_ : new_surplus_units_) += units;
-  tokens_ -= is_due ? 0 : units;
+  if (!is_due) {
+    // The debt of jobs that pass outside the budget is bounded.
+    tokens_ = std::max(tokens_, -rate_ * to_seconds(kMaxLateness)) - units;
+  }
   update_rate(now);
 }
 
@@ -113,7 +116,7 @@ void SurplusBudget::update_rate(Time now) {
   surplus_units_.add_level(now, std::exchange(new_surplus_units_, 0) / elapsed, from_seconds(elapsed));
   const double due_rate = due_units_.get_rate(now);
   const double surplus_rate = surplus_units_.get_rate(now);
-  const double floor_rate = std::max({1.0, floor_rate_, kFloorFraction * due_trend_.get_rate(now)});
+  const double floor_rate = std::max(1.0, kFloorFraction * due_trend_.get_rate(now));
 
   if (rate_ <= floor_rate && shortfall_time_ > now - kAveragingTime) {
     idle_delay_ += (mean_delay_ - idle_delay_) * step / to_seconds(kTrendTime);
@@ -122,7 +125,8 @@ void SurplusBudget::update_rate(Time now) {
   }
   const DelayTarget target = target_.get_value(now);
   const double excess =
-      delay_ - std::clamp(target.seconds, kMinDelaySeconds, idle_delay_ + kMaxDelaySeconds);
+      std::max(delay_ - std::max(target.seconds, kMinDelaySeconds),
+               median_delay_ - idle_delay_ - kMaxDelaySeconds);
   const double scale = target.scale_seconds > 0 ? std::min(target.scale_seconds, kMaxDelaySeconds)
                                                 : kMaxDelaySeconds;
   const double error = std::clamp(excess / scale, -1.0, kMaxError);

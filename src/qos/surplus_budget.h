@@ -18,8 +18,7 @@ class SurplusBudget {
  public:
   /// After idle time, the surplus starts from a quarter of `units_per_second`.
   void set_nominal_rate(double units_per_second) { nominal_rate_ = units_per_second; }
-  /// The budget is never lower.
-  void set_floor_rate(double units_per_second) { floor_rate_ = units_per_second; }
+  double get_nominal_rate() const { return nominal_rate_; }
 
   /// A queueing delay that one request met at this node, as far as its observer can tell.
   void record_delay(Duration delay);
@@ -57,7 +56,6 @@ class SurplusBudget {
   void update_delay(Time now, double elapsed_seconds);
 
   double nominal_rate_ = 0;
-  double floor_rate_ = 0;
 
   std::vector<Duration> delays_;
   DecayingSum service_count_{kAveragingTime};

@@ -40,13 +40,15 @@ void SurplusGate::release_jobs() {
     return;
   }
   const Time now = loop_.now();
-  update_floor(now);
+  scheduler_.set_surplus_rate(budget_.get_throughput(now) - budget_.get_due_rate(now));
+  release_overdue_jobs(now);
   while (has_backlog()) {
     const Time surplus_time = get_surplus_time(now);
     const auto [job, reason] = scheduler_.pop(now, surplus_time <= now);
     if (job == nullptr) {
       const Time next_time =
-          std::min(surplus_time, scheduler_.get_next_deadline().value_or(Time::max()));
+          std::min({surplus_time, scheduler_.get_next_deadline().value_or(Time::max()),
+                    scheduler_.has_overdue_jobs() ? floor_time_ : Time::max()});
       timer_.start_no_later_than(std::max(next_time, now + kMinWait));
       return;
     }
@@ -60,13 +62,15 @@ Time SurplusGate::get_surplus_time(Time now) {
                                                        : now + kAveragingTime;
 }
 
-// Overdue jobs pass in arrival order, so each waits for `kOverdueTime` at most.
-void SurplusGate::update_floor(Time now) {
-  overdue_units_.record_value(now, scheduler_.get_overdue_units());
-  const bool has_overdue_jobs = scheduler_.get_overdue_units() > 0;
-  budget_.set_floor_rate(
-      has_overdue_jobs ? overdue_units_.get_value(now) / (0.8 * to_seconds(kOverdueTime)) : 0);
-  scheduler_.set_surplus_rate(budget_.get_throughput(now) - budget_.get_due_rate(now));
+void SurplusGate::release_overdue_jobs(Time now) {
+  const double rate =
+      floor_fraction_ * std::max({1.0, budget_.get_nominal_rate(), budget_.get_throughput(now)});
+  while (scheduler_.has_overdue_jobs() && floor_time_ <= now) {
+    QueuedJob& job = scheduler_.pop_overdue_job();
+    floor_time_ = std::max(floor_time_, now - kAveragingTime) + from_seconds(job.tag.units / rate);
+    budget_.charge(now, job.tag.units, /*is_due=*/false);
+    callbacks_.on_release(job);
+  }
 }
 
 }  // namespace flowdisk

@@ -313,6 +313,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   void start_job(Entry& entry, Reason reason, Time now) {
     const JobTag& tag = entry.tag;
     entry.job->is_due = reason == Reason::kDue;
+    if (entry.job->is_due && entry.is_in_fair_queue) {
+      gate_.get_scheduler().refund_job(tag);
+    }
     due_units_.add(now, entry.job->is_due ? tag.units : 0);
     entry.pending_stage_count = model_ ? 2 : 1;
     entry.store_slot = {now, tag.units, tag.is_write, reason != Reason::kSurplus};
@@ -392,6 +395,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     statistics_.device_capacity_units = capacity;
     statistics_.peak_capacity_units = peak_capacity;
     scheduler_.set_surplus_rate(capacity * (1 - get_load().reserved_permille / 1000.0));
+    gate_.set_floor_fraction(scheduler_.get_max_floor_fraction());
     gate_.get_budget().set_nominal_rate(capacity / 2);
     store_window_.set_capacity(capacity, peak_capacity);
     model_window_.set_capacity(capacity, peak_capacity);

@@ -70,7 +70,8 @@ struct Headroom {
   ShortDuration max_latency;
   /// Below `max_latency` while the flow has lateness to make up, and otherwise above it.
   ShortDuration target_latency;
-  uint8_t reserved = 0;
+  /// Non-zero if the flow has been late for over a second, although it asked for less surplus.
+  uint8_t is_chronic = 0;
 };
 
 struct IoRequest {

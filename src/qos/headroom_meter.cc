@@ -37,6 +37,7 @@ Headroom HeadroomMeter::compute_headroom(Time now, double rate, Duration host_de
   const bool is_exhausted = is_depth_exhausted(now, host_delay);
   lateness_seconds_ = std::clamp(lateness_seconds_ + (is_exhausted ? lost_seconds : -std::abs(lost_seconds)),
                                  0.0, to_seconds(kMaxLateness));
+  punctual_time_ = lateness_seconds_ < kLate ? now : punctual_time_;
   if (!is_exhausted) {
     return {};
   }
@@ -48,7 +49,8 @@ Headroom HeadroomMeter::compute_headroom(Time now, double rate, Duration host_de
   return {.latency = ShortDuration(latency + host_delay),
           .max_latency = ShortDuration(from_seconds(max_seconds)),
           .target_latency = ShortDuration(
-              from_seconds(max_seconds * (1 + (kLate - lateness_seconds_) / kSlope)))};
+              from_seconds(max_seconds * (1 + (kLate - lateness_seconds_) / kSlope))),
+ .is_chronic = now - punctual_time_ > kTrendTime};
 }
 
 bool HeadroomMeter::is_depth_exhausted(Time now, Duration host_delay) const {

@@ -42,6 +42,7 @@ class HeadroomMeter {
   DecayingSum latency_unit_seconds_{kHeadroomTime};
   /// The reservation that the flow has lost since its depth became exhausted.
   double lateness_seconds_ = 0;
+  Time punctual_time_{};
   /// The previous `compute_headroom`, and the units completed since.
   Time lateness_time_{};
   double new_units_ = 0;

@@ -26,6 +26,7 @@ const double kGrowthFraction = tune("T_GROW", 0.25);
 const double kBurst = tune("T_BURST", 0.02);
 const double kFloorFraction = tune("T_FLOOR", 0.03);
 const double kUrgent = tune("T_URG", 10), kFade = tune("T_FADE", 2), kAcc = tune("T_ACC", 4), kAdd = tune("T_ADD", 0.1), kPd = tune("T_PD", 0);
+const double kQueueUnits = tune("T_QUEUE", 16);
 const bool kTrace = tune("T_TRACE", 0) > 0;
 
 }  // namespace
@@ -38,8 +39,9 @@ void SurplusBudget::record_delay(Duration delay) {
 }
 
 void SurplusBudget::record_service_time(Time now, Duration time) {
+  shortest_service_time_ = std::min(shortest_service_time_, time);
   service_count_.add(now, 1);
-  service_seconds_.add(now, to_seconds(time));
+  service_seconds_.add(now, to_seconds(time - shortest_service_time_));
 }
 
 void SurplusBudget::record_headroom(Time now, Headroom headroom) {
@@ -53,18 +55,21 @@ void SurplusBudget::record_headroom(Time now, Headroom headroom) {
   if (latency - max_latency > 2 * delay_) {
     return;
   }
-  double target = mean_delay_ + target_latency - latency;
-  double urgency = std::max(0.0, 1 - target_latency / max_latency);
+  const double target = mean_delay_ + target_latency - latency;
+  // A shorter delay is within the margin of the flow's deadlines.
+  const double min_delay = std::max(kMinDelaySeconds, (kReservationMargin - 1) * max_latency);
+  if (headroom.is_chronic == 0) {
+    target_.record_value(now, {std::max(target, idle_delay_ + min_delay), max_latency,
+                               std::max(0.0, 1 - target_latency / max_latency)});
+    return;
+  }
+  const double queue_seconds = kQueueUnits / std::max(1.0, get_throughput(now));
+  const double allowance = std::max(min_delay, queue_seconds);
+  target_.record_value(now, {std::max(target, idle_delay_ + allowance), std::max(allowance, max_latency)});
   if (latency > max_latency) {
     shortfall_time_ = now;
-    overload_time_ = idle_delay_ > max_latency ? now : overload_time_;
-    // Not even an end of the surplus would do.
-    if (latency - max_latency > 2 * (mean_delay_ - idle_delay_)) {
-      target = std::max(target, idle_delay_ + kMinDelaySeconds);
-      urgency = 0;
-    }
+    overload_time_ = idle_delay_ > std::max(queue_seconds, max_latency) ? now : overload_time_;
   }
-  target_.record_value(now, {target, max_latency, urgency});
 }
 
 Time SurplusBudget::get_ready_time(Time now) {
@@ -97,8 +102,7 @@ void SurplusBudget::update_delay(Time now, double elapsed_seconds) {
   } else if (now - median_time_ > kMaxLateness) {
     median_delay_ = 0;
   }
-  delay_ =
-      median_delay_ + service_seconds_.get_sum(now) / std::max(1.0, service_count_.get_sum(now));
+  delay_ = median_delay_ + service_seconds_.get_sum(now) / std::max(1.0, service_count_.get_sum(now));
   mean_delay_ = std::lerp(delay_, mean_delay_, std::exp(-elapsed_seconds / to_seconds(kHeadroomTime)));
 }
 
@@ -125,7 +129,7 @@ void SurplusBudget::update_rate(Time now) {
   }
   const DelayTarget target = target_.get_value(now);
   const double excess =
-      std::max(delay_ - std::max(target.seconds, kMinDelaySeconds),
+      std::max(delay_ - target.seconds,
                median_delay_ - idle_delay_ - kMaxDelaySeconds);
   const double scale = target.scale_seconds > 0 ? std::min(target.scale_seconds, kMaxDelaySeconds)
                                                 : kMaxDelaySeconds;

@@ -60,6 +60,7 @@ class SurplusBudget {
   std::vector<Duration> delays_;
   DecayingSum service_count_{kAveragingTime};
   DecayingSum service_seconds_{kAveragingTime};
+  Duration shortest_service_time_ = Duration::max();
   Time median_time_{};
   /// These four are seconds. The last three include the service time.
   double median_delay_ = 0;

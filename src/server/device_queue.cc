@@ -371,7 +371,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       }
       if (entry.job->is_due) {
         const Time now = loop_.now();
-        gate_.get_budget().record_service_time(now, now - std::max(entry.arrival_time, *entry.tag.deadline));
+        gate_.get_budget().record_service_time(now, now - entry.store_slot.start_time);
       }
       if (entry.is_probe) {
         --probe_count_;

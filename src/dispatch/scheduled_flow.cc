@@ -189,6 +189,8 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
         now, kReservationMargin * reservation, budget.get_delay());
     budget.record_headroom(now, fragment.schedule.headroom);
     sent.policy_units = request.get_policy_cost(fragment.location);
+    fragment.schedule.has_priority =
+        priority_allowance_.try_charge(now, sent.policy_units, reservation, deadline <= now);
     sent.deadline_delay = std::max(deadline, now) - now;
     const Duration charge = clock_.charge(now, lag, sent.policy_units, reservation);
     sent.clock_charge = deadline > now ? charge : Duration{};

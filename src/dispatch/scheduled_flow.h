@@ -13,6 +13,7 @@
 #include "dispatch/overdue_detector.h"
 #include "dispatch/split_request.h"
 #include "qos/headroom_meter.h"
+#include "qos/priority_allowance.h"
 #include "qos/reservation_clock.h"
 #include "qos/surplus_gate.h"
 
@@ -118,6 +119,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   Time next_report_time_{};
 
   ReservationClock clock_;
+  PriorityAllowance priority_allowance_;
   GrantBucket grant_;
   HeadroomMeter headroom_;
   bool is_at_gate_ = false;

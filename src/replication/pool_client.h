@@ -45,6 +45,8 @@ struct ReplyTiming {
 struct FragmentSchedule {
   std::optional<Time> deadline;
   Headroom headroom;
+  /// Uses a priority connection even before `deadline`.
+  bool has_priority = false;
   /// Optional, and valid until the fragment is done. Each reply to the fragment overwrites it.
   ReplyTiming* timing = nullptr;
 };

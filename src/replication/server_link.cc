@@ -95,7 +95,8 @@ ServerLink::Call ServerLink::remove_call(CallTable::iterator entry) {
 
 bool ServerLink::has_priority(const Call& call) const {
   const IoCall* io = std::get_if<IoCall>(&call.body);
-  return io == nullptr || is_nearly_due(io->schedule, loop_.now());
+  return io == nullptr || io->schedule.has_priority ||
+         io->schedule.deadline.value_or(Time::max()) <= loop_.now();
 }
 
 void ServerLink::transmit_call(Call& call) {

@@ -109,6 +109,50 @@ TEST(TrafficClass, IdleSurplusConnectionsStayOpenAndAddFewPings) {
   EXPECT_LE(ping_count, 10 * 2 * (30 + 6));
 }
 
+/// Runs a paced and a greedy disk with reservations beside four backups on one host, and returns
+/// the paced disk's p99 latency and the backups' share of the completed units.
+std::pair<Duration, double> measure_storm(SimCluster& cluster) {
+  SimDisk& paced = cluster.add_disk({.reservation = 1000});
+  paced.start_workload({.rate = 500, .is_poisson = true, .alignment = kSectorBytes});
+  cluster.add_disk({.reservation = 1000}).start_workload({});
+  for (int index = 0; index < 4; ++index) {
+    cluster.add_disk({.size_bytes = 4 * kMiB}).start_workload({.sizes = {{64 * kKiB}}});
+  }
+  cluster.run_for(2s);
+  const check::Period period = cluster.run_period(2s);
+  double backup_rate = 0;
+  double total_rate = 0;
+  for (const auto& disk : cluster.get_disks()) {
+    const double rate = disk->measure_period(period).units_per_second;
+    backup_rate += disk->get_record().info.reservation == 0 ? rate : 0;
+    total_rate += rate;
+  }
+  return {paced.measure_period(period).p99_latency, backup_rate / total_rate};
+}
+
+TEST(TrafficClass, ABusyHostServesReservedDisksFirst) {
+  SimCluster cluster(
+      {.host_count = 1, .server = {.device_model = DeviceModelConfig{.units_per_second = 20'000}}});
+  cluster.get_simulation().set_cpu_options("host-0", {.speed = 0.2});
+  const auto [p99_latency, backup_share] = measure_storm(cluster);
+  fmt::print("p99 {:.1f} ms, backups' share {:.2f}\n", to_seconds(p99_latency) * 1000,
+             backup_share);
+  EXPECT_LT(p99_latency, 6ms);
+  EXPECT_GT(backup_share, 0.5);
+}
+
+TEST(TrafficClass, AGreedyReservedDiskDoesNotTakeTheNetworksPriorityQueue) {
+  SimCluster cluster(
+      {.host_count = 1, .server = {.device_model = DeviceModelConfig{.units_per_second = 20'000}}});
+  cluster.get_network().get_link("host-0").options = {.bytes_per_second = 10'000 * kUnitBytes,
+                                                      .honors_dscp = true};
+  const auto [p99_latency, backup_share] = measure_storm(cluster);
+  fmt::print("p99 {:.1f} ms, backups' share {:.2f}\n", to_seconds(p99_latency) * 1000,
+             backup_share);
+  EXPECT_LT(p99_latency, 3ms);
+  EXPECT_GT(backup_share, 0.5);
+}
+
 /// Starts a rebuild that takes several seconds.
 class RebuildConnections : public testing::Test {
  protected:

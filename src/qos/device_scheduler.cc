@@ -98,6 +98,7 @@ void DeviceScheduler::set_surplus_rate(double units_per_second) {
 void DeviceScheduler::add_overdue_job(QueuedJob& job) {
   job.overdue_sequence = next_sequence_++;
   overdue_jobs_.emplace(job.overdue_sequence, &job);
+  overdue_units_ += job.tag.units;
 }
 
 void DeviceScheduler::remove_job(const QueuedJob& job) {
@@ -106,6 +107,7 @@ void DeviceScheduler::remove_job(const QueuedJob& job) {
   }
   if (job.is_in_fair_queue && job.tag.is_overdue) {
     overdue_jobs_.erase(job.overdue_sequence);
+    overdue_units_ -= job.tag.units;
   }
   surplus_units_ -= job.is_in_fair_queue && job.tag.uses_network() ? job.tag.units : 0;
   queued_units_ -= job.tag.units;

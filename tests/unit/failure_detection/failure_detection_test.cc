@@ -45,8 +45,8 @@ TEST(Lateness, BeginsWhereAFlowCanNoLongerMakeUpTheDelay) {
 }
 
 TEST(Lateness, BeginsWhereOverdueRequestsWouldStall) {
-  EXPECT_FALSE(is_too_slow({.overdue_units = 2900, .capacity_units = 1000}));
-  EXPECT_TRUE(is_too_slow({.overdue_units = 3100, .capacity_units = 1000}));
+  EXPECT_FALSE(is_too_slow({.overdue_units = 900, .capacity_units = 1000}));
+  EXPECT_TRUE(is_too_slow({.overdue_units = 1100, .capacity_units = 1000}));
 }
 
 /// Server 0 observes servers 1 to 4.

@@ -24,7 +24,8 @@ class RelayCoordinator final : public Coordinator {
         servers_(std::move(config.servers)),
         get_busy_time_(std::move(config.get_busy_time)),
         forwarder_(loop, network),
-        manager_(create_manager_link(loop, network, std::move(config.managers), {})),
+        manager_(create_manager_link(loop, network, std::move(config.managers),
+                                     {.revocations = std::move(config.revocations)})),
         listener_(network.listen(config.listen_address, LinkKind::kData,
                                  std::bind_front(&RelayCoordinator::accept_connection, this))) {
     map_timer_.start_soon();

@@ -10,6 +10,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"
 #include "runtime/network.h"
+#include "runtime/revocation_list.h"
 
 namespace flowdisk {
 
@@ -20,6 +21,8 @@ struct CoordinatorConfig {
   std::vector<NodeAddress> managers;
   /// Returns the cumulative time in which the event loop did not wait for events.
   std::function<Duration()> get_busy_time = [] { return Duration{}; };
+  /// The process's list, which its network enforces. The manager adds to it.
+  std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
 };
 
 class Coordinator {

@@ -5,7 +5,6 @@
 
 #include "host/demand_reporter.h"
 #include "host/reservation_sharing.h"
-#include "protocol/revocation_store.h"
 
 namespace flowdisk {
 namespace host {
@@ -16,7 +15,6 @@ class Agent final : public HostAgent {
   Agent(EventLoop& loop, Network& network, StateFile& state_file, HostConfig config,
         std::unique_ptr<PoolClient> pool, Callback<void(const Error&)> on_fatal_error)
       : name_(std::move(config.name)),
-        revocations_(std::move(config.revocations)),
         on_fatal_error_(std::move(on_fatal_error)),
         pool_(std::move(pool)),
         dispatcher_(create_dispatcher(loop, *pool_)),
@@ -24,7 +22,8 @@ class Agent final : public HostAgent {
             loop, network, std::move(config.managers),
             {.on_connected = [this] { handle_manager_connected(); },
              .on_message = [this](const auto& message) { handle_message(message); },
-             .get_pool_id = [this] { return get_pool_id(); }})),
+             .get_pool_id = [this] { return get_pool_id(); },
+             .revocations = std::move(config.revocations)})),
         store_(
             loop, state_file, [this] { return get_state(); }, [this] { disks_.report_statuses(); }),
         context_{.loop = loop,
@@ -120,9 +119,6 @@ class Agent final : public HostAgent {
       }
       disks_.apply_update(message.attachment_update());
       sharing_.handle_attachments_changed();
-    } else if (message.has_revoked_keys()) {
-      revocations_->merge_minimums(
-          decode_revocations(message.revoked_keys()).value_or(MinimumGenerations()));
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());
     } else if (message.has_event_acknowledgement()) {
@@ -159,7 +155,6 @@ class Agent final : public HostAgent {
   }
 
   const std::string name_;
-  const std::shared_ptr<RevocationList> revocations_;
   Callback<void(const Error&)> on_fatal_error_;
   std::unique_ptr<PoolClient> pool_;
   std::unique_ptr<Dispatcher> dispatcher_;

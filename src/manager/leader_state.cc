@@ -31,10 +31,10 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
 }
 
 void LeaderState::handle_connected(const Identity& peer) {
+  revocation_feed.handle_connected(peer);
   if (peer.role == Role::kHost) {
     // The connection may replace one whose end this manager has not seen.
     handle_disconnected(peer);
-    revocation_feed.handle_host_connected(peer.name);
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);
   } else if (peer.role == Role::kServer) {

@@ -14,9 +14,9 @@ RevocationFeed::RevocationFeed(EventLoop& loop, const RevocationList& list, Peer
   send_changes();
 }
 
-void RevocationFeed::handle_host_connected(const std::string& host) {
+void RevocationFeed::handle_connected(const Identity& peer) {
   if (message_.has_revoked_keys()) {
-    peers_.send_to_host(host, message_);
+    peers_.send_to_peer(peer.role, peer.name, message_);
   }
 }
 
@@ -24,8 +24,10 @@ void RevocationFeed::send_changes() {
   if (const uint64_t version = list_.get_version(); version != sent_version_) {
     sent_version_ = version;
     message_.set_revoked_keys(encode_revocations(list_.get_minimums()));
-    for (const std::string& host : peers_.list_names(Role::kHost)) {
-      peers_.send_to_host(host, message_);
+    for (const Role role : {Role::kHost, Role::kServer, Role::kCoordinator}) {
+      for (const std::string& name : peers_.list_names(role)) {
+        peers_.send_to_peer(role, name, message_);
+      }
     }
   }
   poll_timer_.start_after(kPollInterval);

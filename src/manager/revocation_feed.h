@@ -1,4 +1,5 @@
-// Sends the list of revoked keys to the hosts, which cannot read etcd.
+// Sends the list of revoked keys to the leader's peers. Hosts never read etcd, and a server or
+// coordinator may have lost its route to it.
 #pragma once
 
 #include "manager/peer_table.h"
@@ -10,7 +11,7 @@ class RevocationFeed {
  public:
   RevocationFeed(EventLoop& loop, const RevocationList& list, PeerTable& peers);
 
-  void handle_host_connected(const std::string& host);
+  void handle_connected(const Identity& peer);
 
  private:
   void send_changes();

@@ -109,7 +109,8 @@ class NodeProcess {
                               .device_model = self_.device_model,
                               .scrub_period = cluster_.scrub_period,
                               .read_lease = cluster_.read_lease,
-                              .has_rebuild_reserve = cluster_.has_rebuild_reserve},
+                              .has_rebuild_reserve = cluster_.has_rebuild_reserve,
+                              .revocations = revocations_->get_list()},
                              [this](const Error& error) { stop_with_error(error); });
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {
@@ -151,7 +152,8 @@ class NodeProcess {
                           {.listen_address = self_.endpoints.front().get_listen_address(),
                            .servers = cluster_.list_servers(),
                            .managers = cluster_.list_addresses(NodeRole::kManager),
-                           .get_busy_time = [this] { return loop_->get_busy_time(); }}));
+                           .get_busy_time = [this] { return loop_->get_busy_time(); },
+                           .revocations = revocations_->get_list()}));
     run_loop();
   }
 

@@ -6,6 +6,7 @@
 
 #include "protocol/channel.h"
 #include "protocol/pool_id.h"
+#include "protocol/revocation_store.h"
 
 namespace flowdisk {
 namespace {
@@ -83,6 +84,9 @@ class ReconnectingManagerLink final : public ManagerLink {
     silent_tick_count_ = 0;
     if (!is_connected()) {
       handle_greeting(candidate, message.greeting());
+    } else if (message.has_revoked_keys() && callbacks_.revocations) {
+      callbacks_.revocations->merge_minimums(
+          decode_revocations(message.revoked_keys()).value_or(MinimumGenerations()));
     } else if (!message.has_heartbeat() && callbacks_.on_message) {
       callbacks_.on_message(message);
     }

@@ -6,6 +6,7 @@
 #include "protocol/control.pb.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "runtime/revocation_list.h"
 
 namespace flowdisk {
 
@@ -28,6 +29,8 @@ class ManagerLink {
     /// Optional: returns the pool of this node's durable state, or 0 if there is none. The link
     /// refuses the leader of any other pool.
     Callback<uint64_t()> get_pool_id;
+    /// Optional: receives the leader's revocations.
+    std::shared_ptr<RevocationList> revocations;
   };
 
   virtual ~ManagerLink() = default;

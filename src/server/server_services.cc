@@ -21,16 +21,17 @@ ServerServices::ServerServices(const ServerContext& context, Network& network,
       scrubber_(context, repairs_, config.scrub_period),
       io_(context, monitor_, planner_, repairs_, load_shedder_),
       connections_(context, network, io_, monitor_),
-      manager_(create_manager_link(
-          context.loop, network, config.managers,
-          {.on_connected = [this] { report_timer_.start_soon(); },
-           .on_message =
-               [this](const pb::ControlMessage& message) {
-                 if (message.has_orphan_request()) {
-                   orphan_scanner_.start_scan(message.orphan_request());
-                 }
-               },
-           .get_pool_id = [this] { return context_.maps.get_map().pool_id(); }})) {
+      manager_(
+          create_manager_link(context.loop, network, config.managers,
+                              {.on_connected = [this] { report_timer_.start_soon(); },
+                               .on_message =
+                                   [this](const pb::ControlMessage& message) {
+                                     if (message.has_orphan_request()) {
+                                       orphan_scanner_.start_scan(message.orphan_request());
+                                     }
+                                   },
+                               .get_pool_id = [this] { return context_.maps.get_map().pool_id(); },
+                               .revocations = config.revocations})) {
   report_timer_.start_soon();
 }
 

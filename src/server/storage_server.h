@@ -10,6 +10,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"
 #include "runtime/network.h"
+#include "runtime/revocation_list.h"
 #include "runtime/storage.h"
 #include "store/block_store.h"
 #include "store/device_model_config.h"
@@ -28,6 +29,8 @@ struct ServerConfig {
   Duration read_lease = kReadLease;
   /// Refuses new data early enough that the pool can rebuild after the loss of any one machine.
   bool has_rebuild_reserve = true;
+  /// The process's list, which its network enforces. The manager adds to it.
+  std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
 };
 
 class StorageServer {

@@ -3,30 +3,26 @@
 import random
 import socket
 import subprocess
-import threading
-from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 from local_cluster import connect_nbd, get_socket_path, wait_until
-from verified_workload import verify_contents, write_random_contents
+from verified_workload import VerifiedWorkload
 
 QUEUE_DEPTH = 16
 SECTOR_BYTES = 512
 MAX_REQUEST_SECTORS = 300
 
 
-class QemuWorkload:
-    """A context manager: keeps QUEUE_DEPTH requests in flight, and verifies the disk on exit.
+class QemuWorkload(VerifiedWorkload):
+    """Keeps QUEUE_DEPTH requests in flight.
 
     One qemu-nbd process stands for the VM. It opens the disk's socket once, by its original path,
     and exports the disk again at relay_path."""
 
     def __init__(self, uri, relay_path):
-        self.expected = write_random_contents(uri)
-        self.completed_count = 0
-        self.stop_event = threading.Event()
+        super().__init__(uri)
+        self.uri = f"nbd+unix:///?socket={relay_path}"
         self.relay_path = relay_path
-        self.relay_uri = f"nbd+unix:///?socket={relay_path}"
         self.image_options = (
             "driver=raw,file.driver=nbd,file.server.type=unix,file.reconnect-delay=600,"
             f"file.discard=unmap,file.server.path={get_socket_path(uri)}"
@@ -35,28 +31,14 @@ class QemuWorkload:
     def __enter__(self):
         command = ["qemu-nbd", "--persistent", "--discard=unmap", f"--socket={self.relay_path}"]
         self.process = subprocess.Popen([*command, "--image-opts", self.image_options])
-        self.future = ThreadPoolExecutor(1).submit(self.issue_requests)
-        return self
+        return super().__enter__()
 
-    def __exit__(self, error_type, error, traceback):
+    def __exit__(self, *error):
         try:
-            if error is None:
-                self.wait_for_progress()
-                self.stop_event.set()
-                self.future.result()
-                verify_contents(self.relay_uri, self.expected)
+            super().__exit__(*error)
         finally:
             self.process.kill()
             self.process.wait()
-
-    def wait_for_progress(self):
-        """Raises the error of a request that has failed or returned wrong data."""
-        target_count = self.completed_count + 10 * QUEUE_DEPTH
-        wait_until(
-            lambda: self.completed_count >= target_count or self.future.done(), "I/O continues"
-        )
-        if self.future.done():
-            self.future.result()
 
     def start_request(self, handle, slot):
         """Returns the cookie, the range and a read's buffer. Each slot has its own region."""
@@ -78,7 +60,7 @@ class QemuWorkload:
 
     def issue_requests(self):
         wait_until(self.is_listening, "qemu-nbd listens")
-        with connect_nbd(self.relay_uri) as handle:
+        with connect_nbd(self.uri) as handle:
             requests = {slot: self.start_request(handle, slot) for slot in range(QUEUE_DEPTH)}
             while requests:
                 handle.poll(-1)
@@ -87,7 +69,7 @@ class QemuWorkload:
                         continue
                     is_equal = buffer is None or buffer.to_bytearray() == self.expected[extent]
                     assert is_equal, f"a read returned wrong data in {extent}"
-                    self.completed_count += 1
+                    self.write_count += buffer is None
                     del requests[slot]
                     if not self.stop_event.is_set():
                         requests[slot] = self.start_request(handle, slot)

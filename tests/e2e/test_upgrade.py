@@ -93,8 +93,10 @@ def test_released_pool_is_upgraded_without_a_failed_request(start_cluster, order
     assert read_catalog(cluster) == catalog
 
     # Each machine now has a whole copy, which survives a restart of the pool.
+    keys = {path: path.read_bytes() for path in cluster.directory.rglob("*.key")}
     cluster.control("down")
     cluster.control("up")
+    assert {path: path.read_bytes() for path in keys} == keys
     cluster.wait_until_ready()
     cluster.control("wipe", "server-0", "server-1")
     for uri, workload in zip(uris.values(), workloads):

@@ -46,6 +46,8 @@ struct DiskGroup {
   uint64_t alignment = kSectorBytes;
   bool is_sequential = false;
   uint64_t working_set_mib = 6;
+  /// The workload uses only this much of the working set. 0 selects all of it.
+  uint64_t hot_range_kib = 0;
   double start = 0;
   /// 0 selects the disk's mean latency with one request in flight before the workload starts.
   double idle_latency_ms = 0;

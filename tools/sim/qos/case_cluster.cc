@@ -44,6 +44,9 @@ void validate_case(const QosCase& qos_case) {
     require(
         group.alignment > 0 && group.alignment % kSectorBytes == 0 && !group.sizes.empty(),
         fmt::format("groups.{}: alignment must be a multiple of 512, and sizes not empty", name));
+    require(group.hot_range_kib * kKiB <= group.working_set_mib * kMiB,
+            fmt::format("groups.{}: hot_range_kib {} exceeds working_set_mib {}", name,
+                        group.hot_range_kib, group.working_set_mib));
     for (const auto& [bytes, weight] : group.sizes) {
       require(bytes > 0 && bytes % kSectorBytes == 0 && bytes <= kMaxRequestBytes && weight > 0,
               fmt::format("groups.{}.sizes [{},{}]: expected a multiple of 512 up to 32 MiB, and a "
@@ -70,6 +73,7 @@ WorkloadOptions make_workload(const DiskGroup& group, uint64_t reservation) {
                            .queue_depth = group.depth,
                            .write_share = group.write_share,
                            .sizes = {},
+                           .range = {0, group.hot_range_kib * kKiB},
                            .alignment = group.alignment,
                            .is_sequential = group.is_sequential};
   double total_units = 0;

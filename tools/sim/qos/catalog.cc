@@ -228,6 +228,37 @@ void add_fairness_cases(Cases& cases) {
   }
 }
 
+/// Equal shares at each server do not add up to equal shares of the pool.
+void add_uneven_fairness_cases(Cases& cases) {
+  for (const std::string bottleneck : {"device", "server-cpu", "server-network"}) {
+    QosCase base = make_storm(bottleneck, 16, 0.2);
+    base.groups["closed"].demand = 0.95;
+    base.duration = 12;
+    DiskGroup& backups = base.groups["backup"] = make_backups(6, 0, 6);
+    backups.working_set_mib = 16;
+    backups.depth = 16;
+    const DiskGroup databases{.count = 6, .first_host = 2, .host_count = 6, .start = 1};
+
+    QosCase shallow = base;
+    shallow.groups["database"] = databases;
+    cases["fairness/shallow/" + bottleneck] = shallow;
+
+    QosCase hot = base;
+    hot.server_count = 8;
+    hot.groups["database"] = databases;
+    hot.groups["database"].depth = 64;
+    hot.groups["database"].hot_range_kib = 128;
+    cases["fairness/hot-ranges/" + bottleneck] = hot;
+
+    QosCase unequal = base;
+    unequal.slowdown = {.resource = bottleneck.substr(bottleneck.find('-') + 1), .speed = 0.6};
+    unequal.groups["backup"].write_share = 0;
+    unequal.groups["restore"] = unequal.groups["backup"];
+    unequal.groups["restore"].write_share = 1;
+    cases["fairness/unequal/" + bottleneck] = unequal;
+  }
+}
+
 /// One fragment of each host is a long queue at a server.
 void add_many_host_cases(Cases& cases) {
   for (const std::string bottleneck : {"device", "server-cpu", "server-network"}) {
@@ -269,6 +300,7 @@ std::map<std::string, QosCase> list_cases() {
   add_slow_server_cases(cases);
   add_late_disk_cases(cases);
   add_fairness_cases(cases);
+  add_uneven_fairness_cases(cases);
   add_many_host_cases(cases);
   add_overload_cases(cases);
   return cases;

@@ -1,0 +1,81 @@
+// The random runs excuse a loss only in the sector and period that the fault model allows.
+#include "sim/seeds/fault_excuses.h"
+
+#include <gmock/gmock.h>
+
+#include "simulation/single_group_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr ByteRange kBlock = SingleGroupCluster::kBlock;
+
+class FaultExcusesTest : public testing::Test {
+ protected:
+  Duration get_time() { return cluster.get_simulation().get_elapsed(); }
+
+  void record_damage_to_last_write(ServerId server) {
+    const SimDevice& device = cluster.get_server(server).device;
+    excuses.add_damage(device, {list_stored_sectors(device).back().device_offset, kSectorBytes});
+  }
+
+  bool is_excused(ByteRange range, Duration time) {
+    return excuses.is_excused_read_error(cluster.disk.get_record(),
+                                         {.issued = time,
+                                          .completed = time,
+                                          .offset = range.offset,
+                                          .length = static_cast<uint32_t>(range.length)});
+  }
+
+  SingleGroupCluster cluster;
+  SimProcess process{cluster.get_simulation()};
+  FaultExcuses excuses{cluster, process};
+};
+
+TEST_F(FaultExcusesTest, DamageToAnUnacknowledgedWriteExcusesNothing) {
+  cluster.leave_write_in_doubt(0);
+  record_damage_to_last_write(0);
+  EXPECT_FALSE(is_excused(kBlock, get_time()));
+}
+
+TEST_F(FaultExcusesTest, DamageToTheOtherCopyExcusesItsSectorsUntilTheyAreWritten) {
+  cluster.leave_write_in_doubt(0);
+  record_damage_to_last_write(1);
+  EXPECT_TRUE(is_excused({0, kSectorBytes}, get_time()));
+  EXPECT_FALSE(is_excused({kBlock.end(), kSectorBytes}, get_time()));
+  EXPECT_FALSE(is_excused(kBlock, get_time() - 1ms));
+  cluster.get_server(1).frame_filter = nullptr;
+  cluster.move_disk();
+  ASSERT_TRUE(cluster.write_block());
+  EXPECT_FALSE(is_excused(kBlock, get_time()));
+}
+
+TEST_F(FaultExcusesTest, ARollbackExcusesOnlyTheWritesSinceItsImage) {
+  DeviceImage image = cluster.get_server(1).device.get_durable_image();
+  const Duration image_time = get_time();
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_all_servers();
+  const Duration restore_time = get_time();
+  cluster.get_server(1).device.restore_image(std::move(image));
+  for (const ServerId server : {1, 2, 3}) {
+    cluster.get_server(server).start();
+  }
+  cluster.wait_until_up(0, false);
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.read_block());
+
+  const auto list_violations_after = [&](GroupId group, Duration start_time) {
+    excuses.add_rollback(group, start_time, restore_time + 1ms);
+    excuses.remove_rolled_back_observations(cluster.disk);
+    return cluster.list_safety_violations();
+  };
+  EXPECT_THAT(list_violations_after(1, image_time), Not(IsEmpty()));
+  EXPECT_THAT(list_violations_after(0, restore_time + 1ms), Not(IsEmpty()));
+  EXPECT_THAT(list_violations_after(0, image_time), IsEmpty());
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -50,7 +50,7 @@ server of a pool at once. Sealing at once would erase an acknowledged commit aft
 | write a lost marker | a checksum mismatch, or the compaction case above |
 | replace an extent with a marker | `lost-writes-in-doubt.md` (new) |
 | replace or erase a superseded extent | a complete source in the same group epoch |
-| drop a group | two complete copies for 30 s. Above 80% usage there is no delay, and the members may still hold markers. Not fixed. |
+| drop a group | two complete copies for 30 s. Above 80% usage, 10 s after the join (new: it was at once, before a repair could reach the only intact copy). |
 
 | Error | Result |
 | --- | --- |

@@ -8,8 +8,10 @@ namespace {
 constexpr Duration kCheckInterval = 1s;
 /// Lets the members repair from this copy what the rebuild found corrupt on its source.
 constexpr Duration kRetentionTime = 30s;
-/// Above this share of the capacity, nothing is retained.
+/// Above this share of the capacity, a copy is retained only for `kReturnRetentionTime`.
 constexpr double kMaxRetentionUsage = 0.8;
+/// Covers a retry of the members' repairs, which could not reach this server while it was down.
+constexpr Duration kReturnRetentionTime = 10s;
 
 }  // namespace
 
@@ -20,11 +22,13 @@ GroupCollector::GroupCollector(const ServerContext& context)
 
 void GroupCollector::drop_unneeded_groups() {
   const Time now = context_.loop.now();
+  down_time_ = context_.maps.is_up() ? down_time_ : now;
   for (GroupId group = 0; group < needed_times_.size(); ++group) {
     if (!is_unneeded(group)) {
       needed_times_[group] = now;
     } else if (now - needed_times_[group] >= kRetentionTime ||
-               context_.store.get_space_usage().get_used_share() > kMaxRetentionUsage) {
+               (now - down_time_ >= kReturnRetentionTime &&
+                context_.store.get_space_usage().get_used_share() > kMaxRetentionUsage)) {
       context_.store.drop_group(group);
     }
   }

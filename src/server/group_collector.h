@@ -18,6 +18,8 @@ class GroupCollector {
   const ServerContext context_;
   /// For each group, the latest time at which it was needed or empty.
   std::vector<Time> needed_times_;
+  /// The latest time at which this server was not up.
+  Time down_time_ = context_.loop.now();
   Timer timer_{context_.loop, [this] { drop_unneeded_groups(); }};
 };
 

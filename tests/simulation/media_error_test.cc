@@ -174,6 +174,40 @@ TEST(PersistentMediaError, InEveryRepairedBlockDoesNotBlockARebuild) {
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
+TEST(LostMarker, IsRepairedFromANearlyFullServerBeforeItDropsTheGroup) {
+  SimCluster cluster({.layout = {.group_count = 1}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = 7 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  ServerNode& substitute = cluster.get_server(2);
+  substitute.crash();
+  substitute.device.wipe();
+  substitute.device.set_size(16 * kMiB);
+  substitute.start();
+  ASSERT_TRUE(cluster.wait_until([&] { return substitute.is_serving(); }));
+  cluster.get_server(3).crash();
+  cluster.get_server(1).crash();
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_GT(substitute.get_role().get_store()->get_space_usage().get_used_share(), 0.8);
+  SimDevice& device = cluster.get_server(0).device;
+  corrupt_sector(device, list_stored_sectors(device).front());
+  substitute.crash();
+  cluster.get_server(3).start();
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+
+  // The members' repairs reach the substitute only some seconds after it has joined.
+  SingleGroupCluster::delay_messages(
+      substitute, [](const Message& message) { return message.peer.has_sync_request(); }, 6s);
+  substitute.start();
+  ASSERT_TRUE(cluster.wait_until([&] { return substitute.is_serving(); }));
+  cluster.run_for(3s);
+  substitute.frame_filter = nullptr;
+  cluster.run_for(20s);
+  EXPECT_EQ(substitute.get_role().get_store()->get_group_bytes(0), 0);
+  EXPECT_TRUE(disk.read_range({0, disk.get_size()}));
+}
+
 TEST(LostMarker, IsRepairedAfterARestartBeforeTheIntactCopyIsDropped) {
   SingleGroupCluster cluster;
   cluster.crash_and_evict(1);

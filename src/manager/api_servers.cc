@@ -32,6 +32,11 @@ Json describe_server(const LeaderState& state, ServerId server) {
   const ServerActivity& activity = state.pool.get_server(server);
   const pb::ServerReport report = activity.report.value_or(pb::ServerReport());
   const uint32_t group_count = count_memberships(map, server);
+  const uint32_t shed_count = count_shed_groups(map, server);
+  std::string problem = find_server_problem(state, server);
+  if (problem.empty() && shed_count > 0) {
+    problem = fmt::format("has shed {} groups whose writes it could not carry", shed_count);
+  }
   const char* drain_mode = group_count > 0 ? "draining" : "drained";
   const auto get_rate = [&](const RateMeter& meter) {
     return entry.is_up() ? round_rate(meter.get_rate()) : 0;
@@ -42,8 +47,9 @@ Json describe_server(const LeaderState& state, ServerId server) {
           {"state", entry.is_up() ? "up" : "down"},
           {"mode", entry.mode() == pb::ServerEntry::ACTIVE ? "active" : drain_mode},
           {"can_stop", can_stop(map, server)},
-          {"problem", make_nullable(find_server_problem(state, server))},
+          {"problem", make_nullable(problem)},
           {"group_count", group_count},
+          {"shed_group_count", shed_count},
           {"capacity_device_iops", round_rate(state.pool.get_capacity(server))},
           {"device_iops", get_rate(activity.client_rate)},
           {"background_device_iops", get_rate(activity.background_rate)},

@@ -81,7 +81,13 @@ std::optional<pb::ClusterMap> shed_groups(const pb::ClusterMap& map, ServerId se
   ServerWriteLoad peers = sum_peer_loads(loads, server);
   // A late server slows every disk, so the rates are below the demand by a factor that is unknown,
   // but the same on all servers.
-  const double max_utilization = get_utilization(loads[server]) / (1 + kLoadTolerance);
+  double max_utilization = get_utilization(loads[server]) / (1 + kLoadTolerance);
+  const auto peer_count =
+      std::ranges::count_if(loads, [](const auto& load) { return load.capacity > 0; }) - 1;
+  if (loads[server].capacity * peer_count < kKeptLoadFraction * peers.capacity) {
+    // What a much slower server sheds is little for its peers, even if they seem as busy.
+    max_utilization = std::max(max_utilization, (1 + kLoadTolerance / 2) * get_utilization(peers));
+  }
   if (peers.capacity == 0 || get_utilization(peers) >= max_utilization) {
     return std::nullopt;
   }

@@ -4,19 +4,15 @@
 
 #include <algorithm>
 
-#include "qos/control_periods.h"
+#include "qos/rate_budget.h"
 #include "qos/reservation_clock.h"
 
 namespace flowdisk {
 namespace {
 
-/// Rates are measured over this time, and the map changes at most once in it.
-constexpr Duration kMeasurementWindow = 1s;
-constexpr int kWindowSampleCount = kMeasurementWindow / kPeerHeartbeatInterval;
+constexpr int kWindowSampleCount = WriteLoadMeter::kWindowSampleCount;
 /// A peer's report waits for its next sample, and then for a heartbeat.
 constexpr int kReportDelaySampleCount = 2;
-/// One window of the reservations.
-constexpr Duration kDemandWindow = 5s;
 /// Writes above this fraction of what a late server delivers are the cause of its lateness.
 constexpr double kMaxWriteFraction = 0.9;
 /// Doubles with each restoration that made the server late again.
@@ -28,53 +24,20 @@ constexpr Duration kMaxRestorationDelay = 32min;
 LoadShedder::LoadShedder(const ServerContext& context, PeerMonitor& monitor)
     : context_(context),
       monitor_(monitor),
-      sample_{.write_units = std::vector<uint32_t>(context.maps.get_map().groups_size())},
       peak_throughput_(kMinRestorationDelay),
       restoration_delay_(kMinRestorationDelay) {
   timer_.start_after(kPeerHeartbeatInterval);
 }
 
-void LoadShedder::record_due_request(GroupId group, uint32_t units, bool is_write) {
-  const pb::ClusterMap& map = context_.maps.get_map();
-  const bool can_leave = !is_write && count_live_copies(map, map.groups(group)) > 1;
-  (can_leave ? sample_.read_units : sample_.write_units[group]) += units;
-  sample_.squared_write_units += can_leave ? 0 : uint64_t{units} * units;
-}
-
-void LoadShedder::finish_sample() {
+void LoadShedder::review_load() {
   const Time now = context_.loop.now();
   timer_.start_after(kPeerHeartbeatInterval);
   const DeviceStatistics device = context_.device.get_statistics();
-  const uint64_t units = device.client_units + device.background_units;
-  sample_.delivered_units = units - std::exchange(delivered_units_, units);
-  sample_.deadline_lag = device.deadline_lag;
-  sample_.seconds = to_seconds(now - std::exchange(sample_start_, now));
-  samples_.push_back(
-      std::exchange(sample_, {.write_units = std::vector<uint32_t>(sample_.write_units.size())}));
-  if (std::ssize(samples_) > kWindowSampleCount) {
-    samples_.pop_front();
-  }
-
-  const bool is_late =
-      is_too_slow({.deadline_lag = device.deadline_lag,
-                   .oldest_job_age = device.oldest_job_age,
-                   .overdue_units = device.overdue_units,
-                   .capacity_units = device.capacity_units,
-                   .is_network_late = device.overloaded_network_units.has_value()});
-  late_sample_count_ = is_late ? late_sample_count_ + 1 : 0;
-  punctual_sample_count_ = is_late ? 0 : punctual_sample_count_ + 1;
-  kept_fraction_ = is_late ? kept_fraction_ : kKeptLoadFraction;
   measure_load(device);
   report_load(device);
   if (!context_.maps.is_up()) {
-    // Under load, a slow CPU or network can delay the heartbeats before it shows any lateness.
-    if (const std::optional<Time> time = std::exchange(join_time_, std::nullopt);
-        time && ++eviction_count_ > 1 && now - *time < kMinRestorationDelay) {
-      spdlog::warn("shedding all groups: this server was evicted again soon after it rejoined");
-      delay_restoration();
-      propose_map([this] {
-        return shed_groups_of_down_server(context_.maps.get_map(), context_.maps.get_own_id());
-      });
+    if (join_time_) {
+      handle_eviction();
     }
     return;
   }
@@ -92,7 +55,7 @@ void LoadShedder::finish_sample() {
 }
 
 bool LoadShedder::is_on_trial() const {
-  return last_restoration_time_ >= context_.loop.now() - kDemandWindow;
+  return last_restoration_time_ >= context_.loop.now() - kPolicyWindow;
 }
 
 int LoadShedder::get_late_sample_threshold() const {
@@ -100,39 +63,26 @@ int LoadShedder::get_late_sample_threshold() const {
 }
 
 void LoadShedder::measure_load(const DeviceStatistics& device) {
-  double seconds = 0;
-  double read_units = 0;
-  double squared_units = 0;
-  std::vector<double> delivered_rates;
-  for (const Sample& sample : samples_) {
-    seconds += sample.seconds;
-    read_units += sample.read_units;
-    squared_units += sample.squared_write_units;
-    delivered_rates.push_back(std::max<uint64_t>(1, sample.delivered_units) / sample.seconds);
-  }
-  due_read_rate_ = read_units / seconds;
-  std::ranges::sort(delivered_rates);
-  peak_throughput_.record_value(context_.loop.now(), delivered_rates.front());
-  load_ = {.capacity = device.write_capacity_units,
+  const bool is_late =
+      is_too_slow({.deadline_lag = device.deadline_lag,
+                   .oldest_job_age = device.oldest_job_age,
+                   .overdue_units = device.overdue_units,
+                   .capacity_units = device.capacity_units,
+                   .is_network_late = device.overloaded_network_units.has_value()});
+  late_sample_count_ = is_late ? late_sample_count_ + 1 : 0;
+  punctual_sample_count_ = is_late ? 0 : std::min(punctual_sample_count_ + 1, kWindowSampleCount);
+  kept_fraction_ = is_late ? kept_fraction_ : kKeptLoadFraction;
+  measurement_ = meter_.finish_sample(device);
+  peak_throughput_.record_value(context_.loop.now(), measurement_.min_throughput);
+  load_ = {.rate = measurement_.write_rate,
+           .capacity = device.write_capacity_units,
            .is_late = punctual_sample_count_ < kWindowSampleCount};
   if (late_sample_count_ >= get_late_sample_threshold()) {
-    // Probes miss a cap on sustained writes, a slow network and a slow CPU. The median ignores a
-    // single pause.
-    load_.capacity = std::min(load_.capacity, delivered_rates[delivered_rates.size() / 2]);
+    // Probes miss a cap on sustained writes, a slow network and a slow CPU.
+    load_.capacity = std::min(load_.capacity, measurement_.median_throughput);
   }
-  GroupRates counts;
-  for (GroupId group = 0; group < sample_.write_units.size(); ++group) {
-    if (context_.maps.find_own_member(group) != nullptr) {
-      double& units = counts[group];
-      for (const Sample& sample : samples_) {
-        units += sample.write_units[group];
-      }
-    }
-  }
-  group_rates_ = estimate_group_rates(std::move(counts), squared_units, seconds);
-  load_.rate = sum_rates(group_rates_);
   recent_write_rates_.push_back(load_.rate);
-  if (std::ssize(recent_write_rates_) > kDemandWindow / kPeerHeartbeatInterval) {
+  if (std::ssize(recent_write_rates_) > kPolicyWindow / kPeerHeartbeatInterval) {
     recent_write_rates_.pop_front();
   }
 }
@@ -144,7 +94,7 @@ void LoadShedder::report_load(const DeviceStatistics& device) {
   report.set_limited_capacity(device.capacity_units);
   report.set_proved_capacity(peak_throughput_.get_value(context_.loop.now()));
   report.set_is_late(load_.is_late);
-  for (const auto& [group, rate] : group_rates_) {
+  for (const auto& [group, rate] : measurement_.group_rates) {
     if (!context_.maps.get_map().groups(group).shed_homes().empty()) {
       pb::GroupRate& entry = *report.add_shed_groups();
       entry.set_group(group);
@@ -172,7 +122,7 @@ std::vector<ServerWriteLoad> LoadShedder::list_loads(CapacityBound bound) const 
 GroupRates LoadShedder::list_shed_rates() const {
   const pb::ClusterMap& map = context_.maps.get_map();
   GroupRates rates;
-  for (GroupId group = 0; group < sample_.write_units.size(); ++group) {
+  for (GroupId group = 0; std::cmp_less(group, map.groups_size()); ++group) {
     if (!has_shed_group(map.groups(group), context_.maps.get_own_id())) {
       continue;
     }
@@ -192,13 +142,14 @@ GroupRates LoadShedder::list_shed_rates() const {
 
 std::optional<MapKeeper::Transition> LoadShedder::plan_shedding(
     const DeviceStatistics& device) const {
-  const bool is_catching_up = device.deadline_lag < samples_.front().deadline_lag - kMaxLateness;
+  const bool is_catching_up = measurement_.lag_change < -kMaxLateness;
   if (late_sample_count_ < get_late_sample_threshold() || is_catching_up) {
     return std::nullopt;
   }
   // Due reads can leave by themselves, so the writes may take their part of the capacity.
   const double read_cost = device.write_capacity_units / device.read_capacity_units;
-  const double delivered_rate = std::min(load_.capacity, load_.rate + read_cost * due_read_rate_);
+  const double delivered_rate =
+      std::min(load_.capacity, load_.rate + read_cost * measurement_.read_rate);
   // A late server slows every disk, so an earlier rate is closer to the demand.
   const double demand = std::ranges::max(recent_write_rates_);
   if (demand < kMaxWriteFraction * delivered_rate) {
@@ -206,7 +157,7 @@ std::optional<MapKeeper::Transition> LoadShedder::plan_shedding(
   }
   const double kept_rate = kept_fraction_ * delivered_rate * load_.rate / demand;
   // The peers' devices say nothing about their networks and CPUs.
-  auto transition = [this, kept_rate, rates = group_rates_,
+  auto transition = [this, kept_rate, rates = measurement_.group_rates,
                      loads = list_loads(device.overloaded_network_units
                                             ? &pb::ReservedLoad::proved_capacity
                                             : &pb::ReservedLoad::capacity)] {
@@ -228,6 +179,18 @@ void LoadShedder::start_shedding(MapKeeper::Transition transition) {
   propose_map(std::move(transition));
 }
 
+// Under load, a slow CPU or network can delay the heartbeats before it shows any lateness.
+void LoadShedder::handle_eviction() {
+  const Duration service_time = context_.loop.now() - *std::exchange(join_time_, std::nullopt);
+  if (++eviction_count_ > 1 && service_time < kMinRestorationDelay) {
+    spdlog::warn("shedding all groups: this server was evicted again soon after it rejoined");
+    delay_restoration();
+    propose_map([this] {
+      return shed_groups_of_down_server(context_.maps.get_map(), context_.maps.get_own_id());
+    });
+  }
+}
+
 void LoadShedder::delay_restoration() {
   late_capacity_ = load_.capacity;
   const Time now = context_.loop.now();
@@ -242,15 +205,14 @@ void LoadShedder::delay_restoration() {
 void LoadShedder::propose_restoration() {
   const Time now = context_.loop.now();
   const ServerId own_id = context_.maps.get_own_id();
-  restoration_time_ = now + kMeasurementWindow;
+  restoration_time_ = now + kTrendTime;
   GroupRates shed_rates = list_shed_rates();
   if (shed_rates.empty()) {
     return;
   }
   if (!has_recovered(own_id, list_loads(&pb::ReservedLoad::limited_capacity), shed_rates,
                      late_capacity_)) {
-    if (std::ranges::all_of(samples_,
-                            [](const Sample& entry) { return entry.delivered_units == 0; })) {
+    if (measurement_.is_idle) {
       // An idle device is not probed otherwise.
       context_.device.measure_capacity([] {});
       restoration_time_ = now + kMinRestorationDelay;
@@ -260,7 +222,7 @@ void LoadShedder::propose_restoration() {
   last_restoration_time_ = now;
   if (kKeptLoadFraction * load_.rate < late_capacity_) {
     // The load has not proved the recovery yet.
-    restoration_time_ = now + kDemandWindow;
+    restoration_time_ = now + kPolicyWindow;
   }
   // If the capacity is wrong, the overload stays within the margin of the reservations.
   const double max_rate = (kReservationMargin - 1) * load_.rate;

@@ -90,6 +90,7 @@ TEST(SlowFailureDetection, EvictsNoServerInTenSaturatedMinutesWithSchedulingDela
   Random random(1);
   int eviction_count = 0;
   cluster.on_map_change = [&](const pb::ClusterMap&) {
+    EXPECT_EQ(summarize_groups(cluster.get_map()).degraded_count, 0);
     eviction_count += count_down_servers(cluster.get_map());
   };
   while (cluster.get_seconds() < 600) {

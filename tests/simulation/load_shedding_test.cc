@@ -80,6 +80,9 @@ TEST_F(LoadShedding, StartsOnlyWhenReservedWritesExceedTheCapacity) {
   // The server can carry 15 groups.
   EXPECT_THAT(get_shed_count(), testing::AllOf(testing::Ge(9), testing::Le(18)));
   EXPECT_EQ(eviction_count, 0);
+  const nlohmann::json server = cluster.call_api("GET", "/v1/servers/server-1").body;
+  EXPECT_EQ(server.at("shed_group_count"), get_shed_count());
+  EXPECT_THAT(server.at("problem").get<std::string>(), testing::HasSubstr("has shed"));
   expect_promises();
 }
 
@@ -147,6 +150,19 @@ TEST_F(LoadShedding, PreventsStallsWithoutAnyReservation) {
   set_speed(0.03);
   cluster.run_for(25s);
   EXPECT_GT(get_shed_count(), 12);
+  expect_promises();
+}
+
+TEST_F(LoadShedding, AServerThatFailsAgainAfterItsReturnRejoinsWithoutGroups) {
+  start_writer(1000);
+  for (int round = 0; round < 2; ++round) {
+    cluster.record_failover("server-1 pauses");
+    pause_node(cluster, cluster.get_server(kSlowServer), 2s);
+    ASSERT_TRUE(cluster.wait_until([this] { return count_down_servers(cluster.get_map()) == 0; }));
+    cluster.run_for(1s);
+    EXPECT_EQ(get_shed_count(), 24 * round);
+  }
+  EXPECT_TRUE(wait_until_restored(160s));
   expect_promises();
 }
 

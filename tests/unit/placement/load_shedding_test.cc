@@ -93,6 +93,11 @@ TEST_F(SheddingTransition, NeedsPeersThatAreKnownToHaveRoom) {
   }
 }
 
+TEST_F(SheddingTransition, AMuchSlowerServerShedsToPunctualPeersThatSeemAsBusy) {
+  std::fill(loads.begin() + 1, loads.end(), ServerWriteLoad{980, 1000});
+  EXPECT_EQ(count_shed_groups(shed(150).value(), 0), 5);
+}
+
 TEST_F(SheddingTransition, NeverPutsBothCopiesIntoOneFailureDomain) {
   loads[1].capacity = loads[4].capacity = loads[5].capacity = 0;
   const pb::ClusterMap next = shed(0).value();

@@ -20,6 +20,7 @@ constexpr Duration kOverdueReportInterval = 250ms;
 /// server's fair queue, and the rest of its backlog in the host.
 const double kWindowUnits = tune("T_WINDOW", 4) * count_units(kMaxFragmentBytes);
 
+const double kK = tune("T_K", 3);
 }  // namespace
 
 ScheduledFlow::ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession& session,
@@ -29,7 +30,7 @@ ScheduledFlow::ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession&
       disk_(disk),
       session_(session),
       share_(share),
-      overdue_detector_(static_cast<double>(context.loop.generate_random()) * 0x1p-64),
+      overdue_detector_(0.25 + static_cast<double>(context.loop.generate_random()) * 0x1p-65),
       send_timer_(context.loop, [this] { send_fragments(); }),
       discard_timer_(context.loop, [this] { deliver_discarded_replies(); }),
       overdue_timer_(context.loop, [this] { report_overdue_fragments(); }) {
@@ -186,7 +187,7 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
     SurplusBudget& budget = context_.gate.get_budget();
     fragment.schedule.deadline = deadline;
     fragment.schedule.headroom = headroom_.compute_headroom(
-        now, kReservationMargin * reservation, budget.get_delay());
+        now, kReservationMargin * reservation, from_seconds(kK * to_seconds(context_.loop_delay.measure_delay(now))));
     budget.record_headroom(now, fragment.schedule.headroom);
     sent.policy_units = request.get_policy_cost(fragment.location);
     fragment.schedule.has_priority =
@@ -352,7 +353,7 @@ void ScheduledFlow::report_overdue_fragments() {
 void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
   statistics_.completed_device_units += sent.device_units;
   completed_units_.add(now, sent.device_units);
-  context_.gate.get_budget().record_delay(sent.timing.host_delay);
+  context_.gate.get_budget().record_delay(std::max(sent.timing.host_delay, from_seconds(kK * to_seconds(context_.loop_delay.measure_delay(now)))));
   for (const ServerId server : sent.servers) {
     const ServerState& state = context_.pool.get_server_state(server);
     context_.deadline_lag.record_value(now, state.load.deadline_lag_ms * 1ms);

@@ -10,6 +10,7 @@
 
 #include "dispatch/dispatcher.h"
 #include "dispatch/grant_bucket.h"
+#include "dispatch/loop_delay_meter.h"
 #include "dispatch/overdue_detector.h"
 #include "dispatch/split_request.h"
 #include "qos/headroom_meter.h"
@@ -27,6 +28,7 @@ struct DispatchContext {
   PoolClient& pool;
   /// Its jobs are flows.
   SurplusGate gate;
+  LoopDelayMeter loop_delay{loop};
   /// The `ServerLoad::deadline_lag_ms` of recent replies.
   RecentMaximum<Duration> deadline_lag{kTrendTime / 4};
   /// Keyed by order of creation.

@@ -9,6 +9,7 @@ namespace flowdisk {
 
 /// Rates and latencies are means over this time.
 inline constexpr Duration kAveragingTime = 20ms;
+inline constexpr Duration kUpdateInterval = kAveragingTime / 4;
 /// The delay that a reserved flow can make up, and the time for which its signal stays valid.
 inline constexpr Duration kMaxLateness = 100ms;
 /// The time constant of what changes with the workload, and not with a queue.

@@ -149,6 +149,13 @@ void DeviceScheduler::erase(QueuedJob& job) {
   remove_job(job);
 }
 
+void DeviceScheduler::refund_job(const JobTag& tag) {
+  ClassState& state = get_class(tag.job_class);
+  state.queue.refund_job(tag);
+  state.start_tag = std::max(state.start_tag - tag.units / get_class_weight(tag.job_class),
+                             virtual_time_ - kClassCreditUnits);
+}
+
 QueuedJob& DeviceScheduler::pop_overdue_job() {
   QueuedJob& job = *overdue_jobs_.begin()->second;
   erase(job);

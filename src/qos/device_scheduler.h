@@ -40,7 +40,7 @@ class DeviceScheduler {
   /// Returns the job that became overdue first. Requires `has_overdue_jobs()`.
   QueuedJob& pop_overdue_job();
   /// Takes back the turn of a surplus job that a later scheduler served by its deadline.
-  void refund_job(const JobTag& tag) { get_class(tag.job_class).queue.refund_job(tag); }
+  void refund_job(const JobTag& tag) ;
 
   uint64_t get_queued_units() const { return queued_units_; }
   /// Of the jobs that use the network, and were not due on arrival.

@@ -26,6 +26,7 @@ void HeadroomMeter::remove_request(Time now, double units) {
 
 void HeadroomMeter::record_fragment(Time now, double units, Duration latency) {
   new_units_ += units;
+  trend_units_.add(now, units);
   fragment_units_.add(now, units);
   latency_unit_seconds_.add(now, units * to_seconds(latency));
 }
@@ -50,7 +51,7 @@ Headroom HeadroomMeter::compute_headroom(Time now, double rate, Duration host_de
           .max_latency = ShortDuration(from_seconds(max_seconds)),
           .target_latency = ShortDuration(
               from_seconds(max_seconds * (1 + (kLate - lateness_seconds_) / kSlope))),
- .is_chronic = now - punctual_time_ > kTrendTime};
+ .is_chronic = now - punctual_time_ > kTrendTime && trend_units_.get_rate(now) < 0.9 * rate};
 }
 
 bool HeadroomMeter::is_depth_exhausted(Time now, Duration host_delay) const {

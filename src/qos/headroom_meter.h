@@ -43,6 +43,7 @@ class HeadroomMeter {
   /// The reservation that the flow has lost since its depth became exhausted.
   double lateness_seconds_ = 0;
   Time punctual_time_{};
+  DecayingSum trend_units_{kTrendTime / 4};
   /// The previous `compute_headroom`, and the units completed since.
   Time lateness_time_{};
   double new_units_ = 0;

@@ -10,7 +10,6 @@
 namespace flowdisk {
 namespace {
 
-constexpr Duration kUpdateInterval = kAveragingTime / 4;
 /// P5 owes no flow a latency below that of an idle pool plus 0.5 ms.
 const double kMinDelaySeconds = tune("T_MIN", 0.0003);
 /// The target without a stricter signal. It bounds the latency of paced flows and of pings.
@@ -134,7 +133,7 @@ void SurplusBudget::update_rate(Time now) {
   const double scale = target.scale_seconds > 0 ? std::min(target.scale_seconds, kMaxDelaySeconds)
                                                 : kMaxDelaySeconds;
   const double error = std::clamp(excess / scale, -1.0, kMaxError);
-  const double growth = kGrowthFraction * std::clamp(-error * kFade, 0.2, 1.0);
+  const double growth = (due_trend_.get_sum(now) < 1 ? 1 : kGrowthFraction) * std::clamp(-error * kFade, 0.2, 1.0);
   const double max_rate =
       std::max(kGrowthFraction * nominal_rate_ - due_rate, surplus_rate + growth * (due_rate + surplus_rate));
 

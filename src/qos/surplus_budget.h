@@ -70,8 +70,8 @@ class SurplusBudget {
   double idle_delay_ = 0;
   RecentMaximum<DelayTarget> target_{from_seconds(tune("T_HOLD", 0.05))};
 
-  DecayingSum due_units_{kAveragingTime};
-  DecayingSum surplus_units_{kAveragingTime};
+  DecayingSum due_units_{from_seconds(tune("T_USE", 0.1))};
+  DecayingSum surplus_units_{from_seconds(tune("T_USE", 0.1))};
   DecayingSum due_trend_{kTrendTime};
   DecayingSum throughput_trend_{kTrendTime};
   /// Charged since `update_time_`.

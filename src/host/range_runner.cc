@@ -75,8 +75,10 @@ bool RangeRunner::start_step(JobList::iterator job) {
       return false;
     }
     const ByteRange sector{range.offset, kSectorBytes};
-    submit_step(job, {Operation::kBlockStatus, striping ? striping->locate_fragment(sector)
-                                                        : Striping::Location{0, sector}});
+    // Unlike a plain block status, a query does not wait for a write that waits for space.
+    submit_step(job, {Operation::kBlockStatus,
+                      striping ? striping->locate_fragment(sector) : Striping::Location{0, sector},
+                      kIoFlagPartialStatus});
     return true;
   }
   const std::optional<RangeStep> step = job->plan->take_step(allocation_map_);

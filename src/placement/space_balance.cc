@@ -32,7 +32,7 @@ double compute_mean_needed_bytes(const std::vector<ServerSpace>& spaces) {
 std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, GroupId group, ServerId donor,
                                         const std::vector<ServerSpace>& spaces, double bytes) {
   std::optional<ServerId> best;
-  double best_share = get_share(spaces[donor]) - kMinShareDifference;
+  double best_share = std::min(1.0, get_share(spaces[donor]) - kMinShareDifference);
   for (ServerId server = 0; server < spaces.size(); ++server) {
     const pb::ServerEntry& entry = map.servers(server);
     if (entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE &&
@@ -45,21 +45,46 @@ std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, GroupId group
   return best;
 }
 
-std::optional<pb::ClusterMap> move_groups_away(const pb::ClusterMap& map, ServerId server,
-                                               std::vector<ServerSpace> spaces,
-                                               const std::vector<double>& group_bytes) {
+/// Starts `next` if it has no value yet.
+void give_group(const pb::ClusterMap& map, std::optional<pb::ClusterMap>& next, GroupId group,
+                ServerId donor, ServerId receiver) {
+  if (!next) {
+    next = advance_epoch(map);
+    next->mutable_servers(donor)->set_is_short_of_space(true);
+  }
+  move_home(*next, group, donor, receiver);
+}
+
+/// An overwrite takes new space on a partial copy, so it would wait for a full server.
+std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, ServerId server) {
   std::optional<pb::ClusterMap> next;
-  for (GroupId group = 0; group < group_bytes.size() && get_share(spaces[server]) > kMaxShare;
+  for (int index = 0; index < map.groups_size(); ++index) {
+    const pb::Group& group = map.groups(index);
+    const pb::Member* own_member = find_member(group, server);
+    const auto holder = std::ranges::find_if(group.members(), [&](const pb::Member& member) {
+      const pb::ServerEntry& entry = map.servers(member.server());
+      return is_full_copy(member) && !is_home_server(group, member.server()) && entry.is_up() &&
+             entry.mode() == pb::ServerEntry::ACTIVE;
+    });
+    if (own_member != nullptr && !is_full_copy(*own_member) && is_home_server(group, server) &&
+        holder != group.members().end()) {
+      give_group(map, next, index, server, holder->server());
+    }
+  }
+  return next;
+}
+
+std::optional<pb::ClusterMap> move_groups_away(const pb::ClusterMap& map, const OwnSpace& own,
+                                               std::vector<ServerSpace> spaces) {
+  std::optional<pb::ClusterMap> next;
+  for (GroupId group = 0; group < own.group_bytes.size() &&
+                          get_share(spaces[own.server]) > kMaxShare * own.limit_share;
        ++group) {
-    const double bytes = group_bytes[group];
-    if (const auto receiver = choose_receiver(map, group, server, spaces, bytes);
+    const double bytes = own.group_bytes[group];
+    if (const auto receiver = choose_receiver(map, group, own.server, spaces, bytes);
         receiver && bytes > 0) {
-      if (!next) {
-        next = advance_epoch(map);
-        next->mutable_servers(server)->set_is_short_of_space(true);
-      }
-      move_home(*next, group, server, *receiver);
-      spaces[server].needed_bytes -= bytes;
+      give_group(map, next, group, own.server, *receiver);
+      spaces[own.server].needed_bytes -= bytes;
       spaces[*receiver].needed_bytes += bytes;
     }
   }
@@ -68,17 +93,18 @@ std::optional<pb::ClusterMap> move_groups_away(const pb::ClusterMap& map, Server
 
 }  // namespace
 
-std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, ServerId server,
-                                            std::vector<ServerSpace> spaces,
-                                            const std::vector<double>& group_bytes) {
-  std::optional<pb::ClusterMap> next;
-  if (map.servers(server).is_short_of_space() &&
-      compute_mean_needed_bytes(spaces) < kAmpleShare * spaces[server].capacity_bytes) {
+std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, const OwnSpace& own,
+                                            std::vector<ServerSpace> spaces) {
+  std::optional<pb::ClusterMap> next =
+      own.is_full ? return_partial_copies(map, own.server) : std::nullopt;
+  if (!own.is_full && map.servers(own.server).is_short_of_space() &&
+      compute_mean_needed_bytes(spaces) <
+          kAmpleShare * own.limit_share * spaces[own.server].capacity_bytes) {
     next = advance_epoch(map);
-    next->mutable_servers(server)->clear_is_short_of_space();
+    next->mutable_servers(own.server)->clear_is_short_of_space();
     rebalance_homes(*next);
-  } else {
-    next = move_groups_away(map, server, std::move(spaces), group_bytes);
+  } else if (!next) {
+    next = move_groups_away(map, own, std::move(spaces));
   }
   if (next) {
     reconcile_groups(map, *next);

@@ -15,11 +15,22 @@ struct ServerSpace {
   double capacity_bytes = 0;
 };
 
-/// If `server` needs over 80% of its capacity, gives some of its groups to emptier servers and
-/// marks it as short of space. Undoes that once its even share would fit again. Returns nothing if
-/// neither applies. `spaces` is indexed by server, and `group_bytes` by group.
-std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, ServerId server,
-                                            std::vector<ServerSpace> spaces,
-                                            const std::vector<double>& group_bytes);
+/// What a server knows only about itself.
+struct OwnSpace {
+  ServerId server = 0;
+  /// The space that each group will take, indexed by group.
+  std::vector<double> group_bytes;
+  /// The share of the capacity at which new data is refused.
+  double limit_share = 1;
+  /// The store is at its capacity.
+  bool is_full = false;
+};
+
+/// If the server needs over 80% of its limit, gives some of its groups to emptier servers and marks
+/// it as short of space. Undoes that once its even share would fit again. A full server first gives
+/// back the groups that it has not finished copying. Returns nothing if none of this applies.
+/// `spaces` is indexed by server.
+std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, const OwnSpace& own,
+                                            std::vector<ServerSpace> spaces);
 
 }  // namespace flowdisk

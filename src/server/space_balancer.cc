@@ -65,7 +65,7 @@ std::vector<double> SpaceBalancer::estimate_group_bytes() const {
 }
 
 std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
-  const std::vector<double> group_bytes = estimate_group_bytes();
+  std::vector<double> group_bytes = estimate_group_bytes();
   pb::PeerHeartbeatReply& own_report = monitor_.get_own_report();
   own_report.set_needed_bytes(std::reduce(group_bytes.begin(), group_bytes.end()));
   own_report.set_capacity_bytes(context_.store.get_space_usage().capacity_bytes);
@@ -83,11 +83,14 @@ std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
         return std::nullopt;
       }
       spaces[server] = {report.needed_bytes() + (server == own_id ? 0 : growth_bytes),
-                        context_.data_limit.get_share() * report.capacity_bytes()};
+                        report.capacity_bytes()};
     }
   }
-  return context_.maps.is_up() ? balance_space(map, own_id, std::move(spaces), group_bytes)
-                               : std::nullopt;
+  const OwnSpace own{.server = own_id,
+                     .group_bytes = std::move(group_bytes),
+                     .limit_share = context_.data_limit.get_share(),
+                     .is_full = context_.store.get_space_usage().get_used_share() >= 1};
+  return context_.maps.is_up() ? balance_space(map, own, std::move(spaces)) : std::nullopt;
 }
 
 }  // namespace flowdisk

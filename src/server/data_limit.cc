@@ -22,12 +22,14 @@ uint64_t DataLimit::compute_free_bytes() const {
   const SpaceUsage usage = store_.get_space_usage();
   const double used_share = usage.get_used_share();
   const double home_share = used_share * (1 - substitute_bytes / std::max(1.0, stored_bytes));
-  return static_cast<uint64_t>(std::max(0.0, std::min(share_ - home_share, 1 - used_share)) *
+  const double taken_share = std::max(used_share, needed_bytes_ / usage.capacity_bytes);
+  return static_cast<uint64_t>(std::max(0.0, std::min(share_ - home_share, 1 - taken_share)) *
                                static_cast<double>(usage.capacity_bytes));
 }
 
 bool DataLimit::is_reached() {
-  if (store_.get_space_usage().get_used_share() < share_) {
+  if (const SpaceUsage usage = store_.get_space_usage();
+      usage.get_used_share() < share_ && needed_bytes_ < usage.capacity_bytes) {
     return false;
   }
   if (const Time now = loop_.now(); now >= expiry_) {

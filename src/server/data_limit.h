@@ -17,6 +17,8 @@ class DataLimit {
 
   /// Sets the limit as a share of the store's capacity.
   void set_share(double share) { share_ = is_enabled_ ? share : 1; }
+  /// Sets the space that the groups will take once they are copied. New data must not use it up.
+  void set_needed_bytes(double needed_bytes) { needed_bytes_ = needed_bytes; }
   double get_share() const { return share_; }
   /// Returns the new data that the server still accepts.
   uint64_t compute_free_bytes() const;
@@ -29,6 +31,7 @@ class DataLimit {
   const MapKeeper& maps_;
   const bool is_enabled_;
   double share_ = 1;
+  double needed_bytes_ = 0;
   bool was_reached_ = false;
   Time expiry_ = Time::min();
 };

@@ -38,6 +38,7 @@ void SpaceBalancer::review_space() {
   earlier_needed_bytes_ = {earlier_needed_bytes_.back(), monitor_.get_own_report().needed_bytes()};
   const auto schedule_review = [this] { timer_.start_after(kReviewInterval); };
   if (!compute_next_map()) {
+    context_.data_limit.set_needed_bytes(monitor_.get_own_report().needed_bytes());
     schedule_review();
     return;
   }

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "check/stamp.h"
+#include "check/space.h"
 #include "unit/check/record_builder.h"
 
 namespace flowdisk::check {
@@ -153,6 +154,18 @@ TEST_F(ConsistencyTest, AgreesWithExhaustiveSearch) {
     }
   }
   EXPECT_THAT(verdict_counts, testing::Each(testing::Gt(500)));
+}
+
+TEST(Space, AWriteIsAnOverwriteOnlyIfNoTrimCanHaveFollowedTheData) {
+  DiskRecord disk;
+  const Request& write = add_request(disk, RequestType::kWrite, 5, 6);
+  EXPECT_FALSE(is_overwrite(disk, write));
+  add_request(disk, RequestType::kWrite, 2, 3);
+  add_request(disk, RequestType::kTrim, 0, 1);
+  add_request(disk, RequestType::kTrim, 7, 8);
+  EXPECT_TRUE(is_overwrite(disk, write));
+  add_request(disk, RequestType::kZero, 1, 2.5).length = kSectorBytes;
+  EXPECT_FALSE(is_overwrite(disk, write));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "check/limits.h"
 #include "check/space.h"
 #include "check/stalls.h"
+#include "nbd/client.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
 
@@ -129,10 +130,14 @@ class SeedRun {
                  random_.generate_bool(resize_probability)) {
         cluster_.add_server(1s);
         ++counters[Counter::kAddedServer];
-      } else if (random_.generate_bool(resize_probability)) {
+      } else if (random_.generate_bool(resize_probability) &&
+                 // A drain is checked for space only against the servers that are up.
+                 (filler_ == nullptr ||
+                  std::ranges::all_of(cluster_.get_map().servers(), &pb::ServerEntry::is_up))) {
         const std::string& name = random_.choose_element(cluster_.get_servers())->get_name();
-        const ApiResult drained = cluster_.call_api(
-            "POST", fmt::format("/v1/servers/{}/drain", name), {{"allow_overcommit", true}}, 1s);
+        const ApiResult drained =
+            cluster_.call_api("POST", fmt::format("/v1/servers/{}/drain", name),
+                              {{"allow_overcommit", filler_ == nullptr}}, 1s);
         counters[Counter::kDrainedServer] += drained.status == 200 ? 1 : 0;
       }
     }
@@ -177,10 +182,13 @@ class SeedRun {
       if (guest.is_moving() || guest.get_disk().get_client().is_idle()) {
         return true;
       }
-      // The read of a destroyed sector waits for as long as any server is down.
+      // The read of a destroyed sector waits for as long as any server is down. So may an overwrite
+      // in a full pool without room for a rebuild.
+      const bool lacks_room =
+          filler_ != nullptr && !cluster_.get_options().server.has_rebuild_reserve;
       const Duration start_time =
-          rejoin_time > heal_time &&
-                  injector_->get_excuses().has_destroyed_sector(guest.get_disk(), heal_time)
+          rejoin_time > heal_time && (lacks_room || injector_->get_excuses().has_destroyed_sector(
+                                                        guest.get_disk(), heal_time))
               ? rejoin_time
               : heal_time;
       result_.recovery_time =
@@ -213,6 +221,8 @@ class SeedRun {
       expect(is_attached, "an attachment did not complete after healing");
     }
     if (filler_ != nullptr) {
+      // The trim must not queue in the client behind overwrites that wait for the space it frees.
+      filler_->get_client().set_queue_depth(nbd::kMaxConnectionRequestCount);
       expect(filler_->get_client().execute_request(check::RequestType::kTrim,
                                                    {0, filler_->get_size()}),
              "a trim of the full pool failed");

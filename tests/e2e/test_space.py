@@ -14,13 +14,19 @@ CHUNK_BYTES = 256 * KIB
 SERVER_BYTES = 32 * MIB
 SERVER_COUNT = 3
 RAW_POOL_BYTES = SERVER_COUNT * SERVER_BYTES
+SMALL_CLUSTER_OPTIONS = {
+    "servers": SERVER_COUNT,
+    "server_size": SERVER_BYTES,
+    "server_iops": 0,
+    "managers": 1,
+    "etcd": 1,
+}
 
 
 @pytest.fixture
 def small_cluster(start_cluster):
-    return start_cluster(
-        servers=SERVER_COUNT, server_size=SERVER_BYTES, server_iops=0, managers=1, etcd=1
-    )
+    """New data can fill its stores to their capacity."""
+    return start_cluster(**SMALL_CLUSTER_OPTIONS, set="pool.rebuild_reserve=false")
 
 
 def generate_chunk(offset):
@@ -101,6 +107,24 @@ def test_full_pool_serves_reads_and_recovers_after_trim(small_cluster):
         handle.trim(RAW_POOL_BYTES, 0)
         write_chunks(handle, byte_count - MIB)
         verify_chunks(handle, byte_count - MIB)
+
+
+def test_full_pool_is_overwritten_and_rebuilt_after_a_server_loss(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER_OPTIONS)
+    with connect_nbd(cluster.create_attached_disk("a")) as handle:
+        byte_count = fill_pool(handle)
+        wait_until(lambda: "refuses new data" in str(cluster.get_status()), "the space report")
+        assert cluster.get_status()["has_rebuild_space"]
+        cluster.control("kill", "server-1")
+        image = random.Random(1).randbytes(byte_count)
+        for offset in range(0, byte_count, CHUNK_BYTES):
+            handle.pwrite(image[offset : offset + CHUNK_BYTES], offset)
+        wait_until(
+            lambda: (status := cluster.get_status())["servers_up"] == SERVER_COUNT - 1
+            and status["degraded_groups"] == 0,
+            "the rebuild",
+        )
+        verify_image(handle, image)
 
 
 def test_full_pool_attaches_disks_and_recovers_after_delete(small_cluster):

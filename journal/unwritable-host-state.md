@@ -12,7 +12,7 @@ can also have replaced the file. Each use of the file needed its own answer:
 
 | Saved before | A restart from an older file would | Without the save |
 | --- | --- | --- |
-| a session opens | reuse the counter, and be refused after it has started | Counters are at least the Unix time. The session waits, about 1 s at most, until the clock has reached its counter. |
+| a session opens | reuse the counter, and be refused after it has started | Counters are at least the Unix time. The session waits, usually under 1 s, until the clock has reached its counter. |
 | the manager hears of a release | reopen the session while the next owner, who skipped the wait for leases, has fenced only some groups | The status omits the release, so the next owner fences as after a failed host. |
 | the manager hears of a revision | enforce a share that another disk now has | The status names the last saved revision. |
 | a reply that puts the disk over 150 ms ahead of its limit | start with too early a budget (P4) | see below |
@@ -30,8 +30,7 @@ can also have replaced the file. Each use of the file needed its own answer:
 | **raise the session counter on the servers** | a pause for one round of opens, once per period of large requests |
 
 Only the last was built. The servers store the fence durably, and the agent already assumed the worst lead when they
-knew a session that it had forgotten. That test now compares counters. The raised session has the nonce 0, so it cannot
-fence a later process. Without the raise, `NextProcessChargesALargeRequestThatTheFileDoesNotRecord` fails for a save
+knew a session that it had forgotten. That test now compares counters. Without the raise, `NextProcessChargesALargeRequestThatTheFileDoesNotRecord` fails for a save
 that fails and for one that hangs.
 
 A save that hangs counts as failed after 1.5 s. With 2 s a 3 MiB write at a limit of 100 missed its 3 s deadline in that
@@ -40,6 +39,13 @@ test; by the code, a reply that waits for a whole read lease empties the limiter
 The fault mix has saves that fail, take effect although they fail, or hang, and unreadable files. Together with
 metadata restores it found one more dependency in 10 of 8,000 seeds: an outdated file lacks a live disk, and the restore
 took that as proof of a detach.
+
+A seed with a full pool showed an older fault. After two restarts within one second and a lost file, the new process
+repeated a counter. A server that had been down refused it later, and the disk stayed fenced. A process that
+may have forgotten a session now starts 2 above the clock's counter, in the next second. A complete rule would also delay
+the third restart within a second and every attachment in a process's first second. It failed 15 simulator tests, and was
+dropped. Three sessions within one second, followed at once by a lost file and a server that is down, can still cost a
+fenced disk, which `disk attach` repairs.
 
 ## Every role
 

@@ -13,10 +13,19 @@ constexpr Duration kOwnershipRequestInterval = 100ms;
 constexpr double kShareTolerance = 0.02;
 /// The event of an outage starts at most this long before the previous process ended.
 constexpr Duration kActivitySaveInterval = 2s;
-constexpr Duration kMaxCounterWait = 2s;
+/// How far two sessions within one second can put a counter above the Unix time.
+constexpr uint32_t kMaxCounterLead = 2;
+/// Applies if the wall clock has stepped back.
+constexpr Duration kMaxCounterWait = (kMaxCounterLead + 1) * 1s;
 
 bool is_lower_limit(uint64_t new_limit, uint64_t old_limit) {
   return new_limit != 0 && new_limit < old_limit;
+}
+
+/// Returns the time until the Unix time reaches `counter`.
+Duration compute_counter_wait(const EventLoop& loop, uint32_t counter) {
+  return std::clamp<Duration>(counter * 1s - loop.get_wall_time().time_since_epoch(),
+                              Duration::zero(), kMaxCounterWait);
 }
 
 pb::StoredDisk complete_export_name(pb::StoredDisk stored) {
@@ -28,9 +37,10 @@ pb::StoredDisk complete_export_name(pb::StoredDisk stored) {
 
 }  // namespace
 
-AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored)
+AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may_be_resumed)
     : context_(context),
       stored_(complete_export_name(std::move(stored))),
+      may_be_resumed_(may_be_resumed),
       address_(make_export_address(context.socket_directory, stored_.export_name(),
                                    get_attachment().disk(), stored_.export_generation())),
       pipeline_(
@@ -187,21 +197,28 @@ void AttachedDisk::acquire_ownership() {
   if (!stored_.has_covered_session_counter()) {
     stored_.set_covered_session_counter(stored_.session_counter());
   }
-  stored_.set_session_counter(
-      std::max(stored_.session_counter() + 1, choose_first_counter(context_.loop)));
-  context_.store.save_state(
-      pending_open_.emplace().guard([this](bool is_durable) { handle_counter_saved(is_durable); }));
+  // A server that is down and knows a forgotten counter would refuse a lower one too late.
+  const bool may_have_forgotten = stored_.session_counter() == 0 && may_be_resumed_;
+  const uint32_t min_counter =
+      may_have_forgotten ? context_.start_counter + kMaxCounterLead : stored_.session_counter() + 1;
+  stored_.set_session_counter(std::max(min_counter, choose_first_counter(context_.loop)));
+  context_.store.save_state(pending_open_.emplace().guard(
+      [=, this](bool is_durable) { handle_counter_saved(is_durable, may_have_forgotten); }));
 }
 
-void AttachedDisk::handle_counter_saved(bool is_durable) {
-  if (is_durable) {
-    open_session();
-    return;
+void AttachedDisk::handle_counter_saved(bool is_durable, bool may_have_forgotten) {
+  // The next process must choose a higher counter, with an outdated state file or without one.
+  Duration wait{};
+  if (!is_durable) {
+    wait = compute_counter_wait(context_.loop, stored_.session_counter());
+  } else if (may_have_forgotten) {
+    wait = compute_counter_wait(context_.loop, context_.start_counter);
   }
-  // Once the wall clock has reached the counter, every later process chooses a higher one.
-  const Duration remaining_time =
-      stored_.session_counter() * 1s - context_.loop.get_wall_time().time_since_epoch();
-  open_timer_.start_after(std::clamp(remaining_time, Duration::zero(), kMaxCounterWait));
+  if (wait > Duration::zero()) {
+    open_timer_.start_after(wait);
+  } else {
+    open_session();
+  }
 }
 
 void AttachedDisk::open_session() {
@@ -243,9 +260,16 @@ void AttachedDisk::raise_session_counter() {
     std::exchange(on_lead_invalidated_, {})();
     return;
   }
-  if (!is_exclusive_ || std::exchange(is_raising_counter_, true)) {
+  if (!is_exclusive_ || is_raising_counter_ || raise_timer_.is_pending()) {
     return;
   }
+  // As in `handle_counter_saved`, the new counter may never be saved.
+  const Duration wait = compute_counter_wait(context_.loop, session_->get_session().counter + 1);
+  if (wait > Duration::zero() && wait < kMaxCounterWait) {
+    raise_timer_.start_after(wait);
+    return;
+  }
+  is_raising_counter_ = true;
   if (!is_draining_) {
     stored_.set_session_counter(session_->get_session().counter + 1);
     context_.store.save_state();

@@ -15,7 +15,8 @@ namespace flowdisk::host {
 class AttachedDisk {
  public:
   /// `stored` comes from the state file, or has only an attachment and the export's identity.
-  AttachedDisk(HostContext& context, pb::StoredDisk stored);
+  /// `may_be_resumed` says that an earlier process may have served the attachment.
+  AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may_be_resumed);
 
   /// Opens the export, and then the session unless the disk stands by. Reports the status. Retries
   /// for as long as the socket cannot be created.
@@ -53,7 +54,7 @@ class AttachedDisk {
   void apply_policy();
   void apply_reservation();
   void acquire_ownership();
-  void handle_counter_saved(bool is_durable);
+  void handle_counter_saved(bool is_durable, bool may_have_forgotten);
   void open_session();
   /// See `LeadBound::set_fallback`.
   void invalidate_stored_lead(Task on_done);
@@ -71,6 +72,7 @@ class AttachedDisk {
 
   HostContext& context_;
   pb::StoredDisk stored_;
+  const bool may_be_resumed_;
   const ExportAddress address_;
   bool is_listening_ = false;
   /// Why the socket cannot be created.
@@ -95,6 +97,7 @@ class AttachedDisk {
   Timer listen_timer_{context_.loop, [this] { start(); }};
   /// Pending while a session waits for the wall clock to reach its counter.
   Timer open_timer_{context_.loop, [this] { open_session(); }};
+  Timer raise_timer_{context_.loop, [this] { raise_session_counter(); }};
   /// Exists while a session waits for its counter to become durable.
   std::optional<Lifetime> pending_open_;
 };

@@ -18,10 +18,10 @@ DiskTable::DiskTable(HostContext& context)
   context.report_status = [this](pb::AttachmentStatus status) { queue_status(std::move(status)); };
 }
 
-void DiskTable::add_disk(const pb::StoredDisk& stored) {
+void DiskTable::add_disk(const pb::StoredDisk& stored, bool may_be_resumed) {
   const DiskId id = stored.attachment().disk();
   saved_revisions_[id] = stored.attachment().revision();
-  (disks_[id] = std::make_unique<AttachedDisk>(context_, stored))->start();
+  (disks_[id] = std::make_unique<AttachedDisk>(context_, stored, may_be_resumed))->start();
 }
 
 void DiskTable::report_statuses() {
@@ -50,11 +50,11 @@ void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
     release_disk(id);
   }
   for (const pb::Attachment& attachment : update.attachments()) {
-    apply_attachment(attachment);
+    apply_attachment(attachment, /*may_be_resumed=*/update.is_complete());
   }
 }
 
-void DiskTable::apply_attachment(const pb::Attachment& attachment) {
+void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_resumed) {
   pb::StoredDisk stored;
   *stored.mutable_attachment() = attachment;
   stored.set_export_generation(attachment.export_generation());
@@ -74,7 +74,7 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment) {
     }
     disks_.erase(entry);
   }
-  add_disk(stored);
+  add_disk(stored, may_be_resumed);
 }
 
 void DiskTable::release_disk(DiskId id) {

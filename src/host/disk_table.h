@@ -17,7 +17,8 @@ class DiskTable {
   /// Sets `context.report_status`.
   explicit DiskTable(HostContext& context);
 
-  void add_disk(const pb::StoredDisk& stored);
+  /// See the constructor of `AttachedDisk`.
+  void add_disk(const pb::StoredDisk& stored, bool may_be_resumed = true);
   /// Reports every disk's status and the state file's problem.
   void report_statuses();
   void apply_update(const pb::AttachmentUpdate& update);
@@ -28,7 +29,7 @@ class DiskTable {
  private:
   using StatusMap = absl::btree_map<DiskId, pb::AttachmentStatus>;
 
-  void apply_attachment(const pb::Attachment& attachment);
+  void apply_attachment(const pb::Attachment& attachment, bool may_be_resumed);
   void release_disk(DiskId id);
   void queue_status(pb::AttachmentStatus status);
   void flush_statuses();

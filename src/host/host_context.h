@@ -25,6 +25,8 @@ struct HostContext {
   Callback<void(pb::AttachmentStatus)> report_status;
   /// The latest grant, for a weight of 1.
   std::optional<FlowGrant> grant_per_weight;
+  /// `choose_first_counter` at the start of the process.
+  uint32_t start_counter = choose_first_counter(loop);
   nbd::MemoryBudget nbd_memory{nbd::kMaxBorrowedProcessBytes};
 };
 

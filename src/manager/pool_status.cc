@@ -20,6 +20,10 @@ bool add_servers(const LeaderState& state, PoolStatus& status) {
       status.problems.push_back(fmt::format("{}: {}", name, problem));
       are_healthy = false;
     }
+    if (const auto& report = state.pool.get_server(server).report;
+        report && entry.is_up() && !report->device_warning().empty()) {
+      status.problems.push_back(fmt::format("{}: {}", name, report->device_warning()));
+    }
   }
   return are_healthy;
 }

@@ -91,9 +91,11 @@ class NodeProcess {
         get_or_throw(open_file_storage(*loop_, self_.device, self_.device_size.value_or(0)));
     // The servers of a test cluster share one file system, which their files may exceed.
     const Result<> allocated = cluster_.is_test_cluster ? Result<>() : allocate_file(self_.device);
+    std::string device_warning;
     if (!allocated) {
-      spdlog::warn("{}; the server stops if the file system becomes full",
-                   allocated.error().message);
+      device_warning =
+          allocated.error().message + "; the server stops if the file system becomes full";
+      spdlog::warn("{}", device_warning);
     }
     const auto metadata = connect_metadata();
     // Two host names with one port share the wildcard address.
@@ -109,6 +111,7 @@ class NodeProcess {
                               .device_model = self_.device_model,
                               .scrub_period = cluster_.scrub_period,
                               .read_lease = cluster_.read_lease,
+                              .device_warning = device_warning,
                               .has_rebuild_reserve = cluster_.has_rebuild_reserve,
                               .revocations = revocations_->get_list()},
                              [this](const Error& error) { stop_with_error(error); });

@@ -68,8 +68,7 @@ void ReplicatedSession::reopen_when_idle() {
     reopen_timer_.start_after(kIdleCheckInterval);
     return;
   }
-  // With the lowest nonce, this session does not fence a later process that has the same counter.
-  session_ = {session_.attach_epoch, session_.counter + 1, 0};
+  ++session_.counter;
   open_groups();
 }
 

@@ -12,6 +12,7 @@ constexpr Duration kReportInterval = 250ms;
 ServerServices::ServerServices(const ServerContext& context, Network& network,
                                const ServerConfig& config, uint64_t recovered_position)
     : context_(context),
+      device_warning_(config.device_warning),
       monitor_(context, network, config.read_lease,
                {.on_health_update = [this] { membership_.request_review(); },
                 .on_confirmation = [this] { io_.resume_reads(); }}),
@@ -81,6 +82,7 @@ void ServerServices::send_report() {
   report.set_scrubbed_bytes(scrubber_.get_scrubbed_bytes());
   report.set_corrupt_extent_count(corrupt_extent_count_);
   report.set_repaired_extent_count(repairs_.get_repaired_count());
+  report.set_device_warning(device_warning_);
   report.set_device_problem(monitor_.get_device_problem());
   manager_->send(message);
 }

@@ -30,6 +30,7 @@ class ServerServices {
   void send_report();
 
   const ServerContext context_;
+  const std::string device_warning_;
   PeerMonitor monitor_;
   Membership membership_;
   SyncPlanner planner_;

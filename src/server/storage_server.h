@@ -27,6 +27,8 @@ struct ServerConfig {
   Duration scrub_period = 7 * 24h;
   /// At most `kReadLease`. 0 confirms the group epoch with the other members for every read.
   Duration read_lease = kReadLease;
+  /// Status lists this as a problem, unless it is empty.
+  std::string device_warning;
   /// Refuses new data early enough that the pool can rebuild after the loss of any one machine.
   bool has_rebuild_reserve = true;
   /// The process's list, which its network enforces. The manager adds to it.

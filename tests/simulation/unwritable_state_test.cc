@@ -108,5 +108,13 @@ TEST_P(UnwritableState, SourceOfAMigrationRestartsWithItsOldOwnership) {
   EXPECT_TRUE(destination.execute_request(RequestType::kRead, {0, kMiB}, 5s));
 }
 
+TEST(SparseDeviceFile, StatusListsTheWarningOfAServerThatServes) {
+  SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 2000},
+                                 .device_warning = "it is sparse"}});
+  const nlohmann::json status = cluster.call_api("GET", "/v1/status").body;
+  EXPECT_EQ(status["ready"], true);
+  EXPECT_THAT(status["problems"].dump(), testing::HasSubstr("server-0: it is sparse"));
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

@@ -83,6 +83,9 @@ class HostAgentTest : public testing::Test {
     attachment.set_is_predecessor_released(true);
     manager.emplace(peer_process, *peer_network);
     restart_agent();
+    // In its first second, a process delays an attachment that it may have forgotten.
+    simulation.run_for(2s);
+    manager->reports.clear();
   }
 
   void restart_agent() {
@@ -434,6 +437,20 @@ TEST_F(HostAgentTest, NeverRepeatsASessionCounterThatItCannotSave) {
     const uint32_t previous_counter = pool.session.counter;
     restart_agent();
     ASSERT_TRUE(simulation.run_until([this] { return pool.has_session; }, 2100ms));
+    EXPECT_GT(pool.session.counter, previous_counter);
+  }
+}
+
+TEST_F(HostAgentTest, RepeatsNoSessionCounterAfterQuickRestartsAndALostStateFile) {
+  send_update();
+  for (const bool is_state_lost : {false, true, true}) {
+    const uint32_t previous_counter = pool.session.counter;
+    if (is_state_lost) {
+      file.contents.clear();
+    }
+    restart_agent();
+    send_update();
+    ASSERT_TRUE(simulation.run_until([this] { return pool.has_session; }, 1100ms));
     EXPECT_GT(pool.session.counter, previous_counter);
   }
 }

@@ -102,6 +102,8 @@ std::optional<pb::ClusterMap> shed_groups(const pb::ClusterMap& map, ServerId se
   pb::ClusterMap next = advance_epoch(map);
   PlacementLoad placement = count_members(map);
   const double total_rate = sum_rates(group_rates);
+  // So small a share adds nothing to the pool, and large requests would still wait for it.
+  kept_rate = kept_rate < kLoadTolerance * total_rate ? 0 : kept_rate;
   double shed_rate = 0;
   double visited_rate = 0;
   for (const auto& [index, rate] : groups) {

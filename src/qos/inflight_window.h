@@ -5,7 +5,7 @@
 #include <array>
 #include <optional>
 
-#include "base/types.h"
+#include "qos/control_periods.h"
 
 namespace flowdisk {
 
@@ -15,11 +15,13 @@ namespace flowdisk {
 class InflightWindow {
  public:
   struct Options {
-    double latency_gain = 1;
+    /// A write waits for the group commit in progress and then for its own.
+    double latency_gain = 2;
     /// The slack is `peak capacity x slack_time`, at most `max_slack_units`. With the current
-    /// capacity, a window that limits the throughput would shrink further.
-    Duration slack_time{};
-    double max_slack_units = 0;
+    /// capacity, a window that limits the throughput would shrink further. The slack lets a
+    /// commit reach 1 MiB, and covers the wake-up delays of the event loop.
+    Duration slack_time = kAveragingTime;
+    double max_slack_units = count_units(kMiB);
   };
   struct Slot {
     Time start_time;

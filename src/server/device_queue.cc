@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <queue>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -10,56 +9,16 @@
 #include "qos/device_scheduler.h"
 #include "qos/inflight_window.h"
 #include "qos/surplus_gate.h"
+#include "server/capacity_probe.h"
 #include "server/maintenance_runner.h"
-#include "store/device_model.h"
+#include "server/model_runner.h"
 
 namespace flowdisk {
 namespace {
 
-/// A write waits for the group commit in progress and then for its own, hence the gain. The slack
-/// lets a commit reach 1 MiB, and covers the wake-up delays of the event loop.
-constexpr InflightWindow::Options kStoreWindowOptions{
-    .latency_gain = 2, .slack_time = 20ms, .max_slack_units = 128};
-/// Behind a model the store has time to spare, and a large window lets it make up for a stall.
-constexpr InflightWindow::Options kBackingStoreWindowOptions{
-    .latency_gain = 2, .slack_time = 100ms, .max_slack_units = 1024};
-constexpr InflightWindow::Options kModelWindowOptions{
-    .latency_gain = 1.25, .slack_time = 200us, .max_slack_units = 128};
-
-/// The model continues from its last completion, so that a late timer or a slow backing file does
-/// not lower the simulated capacity. It makes up this much time at most.
-constexpr Duration kMaxModelCatchUp = 100ms;
-/// A saturated model delivers its completions in batches, like interrupt coalescing.
-constexpr Duration kModelCoalescingTime = 50us;
-
 /// The gate holds the surplus beyond what the device does in this time, which covers the round trip
 /// of a write's credit. The budget could not hold back a longer queue.
-const Duration kDeviceBacklogTime = from_seconds(tune("T_BACKLOG", 0.01));
-
-constexpr uint32_t kInitialProbeDepth = 4;
-/// A probe write occupies the device for about this long, as a group commit does.
-constexpr Duration kProbeWriteTime = 1ms;
-
-class ProbeJob final : public DeviceJob {
- public:
-  /// A `write_units` of 0 selects a read.
-  ProbeJob(BlockStore& store, uint64_t random, uint32_t write_units)
-      : store_(store), random_(random), write_units_(write_units) {}
-
-  void start(Task on_done) override {
-    if (write_units_ > 0) {
-      store_.probe_write(random_, write_units_, std::move(on_done));
-    } else {
-      store_.probe_device(random_, std::move(on_done));
-    }
-  }
-  void finish() override {}
-
- private:
-  BlockStore& store_;
-  uint64_t random_;
-  uint32_t write_units_;
-};
+constexpr Duration kDeviceBacklogTime = kAveragingTime / 2;
 
 /// A job passes the store and the model concurrently. Each of the two has its own window.
 class ScheduledDeviceQueue final : public DeviceQueue {
@@ -68,7 +27,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
                        const std::optional<DeviceModelConfig>& model)
       : loop_(loop),
         store_(store),
-        store_window_(model ? kBackingStoreWindowOptions : kStoreWindowOptions),
+        store_window_(model ? ModelRunner::kBackingStoreWindowOptions : InflightWindow::Options{}),
         model_(model),
         maintenance_(loop, store, *this),
         batch_timer_(loop, [this] { process_jobs(); }),
@@ -91,8 +50,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   void purge_cancelled_jobs() override { purge_timer_.start_soon(); }
 
   void measure_capacity(Task on_done) override {
-    estimator_.start_probe();
-    probe_waiters_.push_back(std::move(on_done));
+    probe_.start_probe(std::move(on_done));
     batch_timer_.start_soon();
   }
 
@@ -131,15 +89,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     std::unique_ptr<DeviceJob> job;
     Time arrival_time;
     InflightWindow::Slot store_slot;
-    InflightWindow::Slot model_slot;
     int pending_stage_count = 0;
     bool is_probe = false;
-  };
-  struct ModelCompletion {
-    Time time;
-    Entry* entry;
-
-    bool operator>(const ModelCompletion& other) const { return time > other.time; }
   };
 
   double get_capacity(Time now) const {
@@ -224,7 +175,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     // went first would leave the simulated device idle until then (journal/scenario-runs.md).
     while (complete_model_job(now)) {
       finish_jobs();
-      admit_arrivals(model_time_);
+      admit_arrivals(model_->get_time());
       start_jobs(now);
     }
     do {
@@ -247,13 +198,11 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     }
   }
 
-  bool is_model_behind(Time now) const {
-    return !model_completions_.empty() && model_completions_.top().time <= now;
-  }
+  bool is_model_behind(Time now) const { return model_ && model_->has_completed_job(now); }
 
   bool has_room(bool has_priority) const {
     return store_window_.has_room(has_priority) &&
-           (!model_ || model_window_.has_room(has_priority));
+           (!model_ || model_->get_window().has_room(has_priority));
   }
 
   /// Returns true while writes have to wait for maintenance to free log space.
@@ -290,22 +239,12 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     }
   }
 
-  uint32_t get_probe_write_units() const {
-    const auto units =
-        static_cast<uint32_t>(estimator_.get_capacity() * to_seconds(kProbeWriteTime));
-    return estimator_.is_probing_writes() ? std::clamp(units, 1U, kMaxProbeWriteUnits) : 0;
-  }
-
   void start_probe_jobs(Time now) {
-    while (estimator_.is_probing() && probe_count_ < probe_depth_ && has_room(false)) {
-      const uint32_t write_units = get_probe_write_units();
-      Entry& entry =
-          allocate_entry({.units = write_units, .is_write = write_units > 0},
-                         std::make_unique<ProbeJob>(store_, loop_.generate_random(), write_units));
+    while (probe_.needs_job() && has_room(false)) {
+      auto [tag, job, arrival_time] = probe_.create_job();
+      Entry& entry = allocate_entry(tag, std::move(job));
       entry.is_probe = true;
-      probe_start_time_ = probe_start_time_.value_or(now);
-      entry.arrival_time = *probe_start_time_;
-      ++probe_count_;
+      entry.arrival_time = arrival_time;
       start_job(entry, Reason::kSurplus, now);
     }
   }
@@ -323,11 +262,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     // The store time of a maintenance job is unrelated to its units.
     entry.store_slot.is_latency_sample &= tag.job_class != JobClass::kMaintenance;
     if (model_) {
-      const Time start_time = std::max({entry.arrival_time, model_time_, now - kMaxModelCatchUp});
-      entry.model_slot = entry.store_slot;
-      entry.model_slot.start_time = start_time;
-      model_window_.acquire(entry.model_slot);
-      model_completions_.push({model_->add_job(start_time, tag.units, tag.is_write), &entry});
+      model_->start_job(entry, entry.store_slot, entry.arrival_time);
     }
     started_entries_.push_back(entry);
     entry.job->start(lifetime_.guard([this, &entry] {
@@ -342,12 +277,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     if (!is_model_behind(now)) {
       return false;
     }
-    const auto [time, entry] = model_completions_.top();
-    model_completions_.pop();
-    model_time_ = time;
-    record_completion(entry->tag);
-    model_window_.release(entry->model_slot, time);
-    complete_stage(*entry);
+    auto& entry = static_cast<Entry&>(model_->pop_completed_job());
+    record_completion(entry.tag);
+    complete_stage(entry);
     return true;
   }
 
@@ -373,13 +305,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
         const Time now = loop_.now();
         gate_.get_budget().record_service_time(now, now - entry.store_slot.start_time);
       }
-      if (entry.is_probe) {
-        --probe_count_;
-        ++probe_depth_;
-      } else if (entry.tag.job_class <= JobClass::kCatchUp) {
-        statistics_.client_units += entry.tag.units;
-      } else {
-        statistics_.background_units += entry.tag.units;
+      if (!entry.is_probe) {
+        const bool is_client = entry.tag.job_class <= JobClass::kCatchUp;
+        (is_client ? statistics_.client_units : statistics_.background_units) += entry.tag.units;
       }
       finish_entry(entry);
     }
@@ -388,7 +316,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   void update_capacity(Time now) {
     const bool was_probing = estimator_.is_probing();
     const bool is_device_saturated = scheduler_.get_queued_units() > 0 && !has_room(false);
-    estimator_.record_progress(model_ ? model_time_ : now, std::exchange(progress_, {}),
+    estimator_.record_progress(model_ ? model_->get_time() : now, std::exchange(progress_, {}),
                                was_probing || is_device_saturated);
     const double capacity = estimator_.get_capacity();
     const double peak_capacity = estimator_.get_peak_capacity();
@@ -398,15 +326,14 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     gate_.set_floor_fraction(scheduler_.get_max_floor_fraction());
     gate_.get_budget().set_nominal_rate(capacity / 2);
     store_window_.set_capacity(capacity, peak_capacity);
-    model_window_.set_capacity(capacity, peak_capacity);
+    if (model_) {
+      model_->get_window().set_capacity(capacity, peak_capacity);
+    }
 
     if (!was_probing && estimator_.is_probing()) {
       batch_timer_.start_soon();
     } else if (was_probing && !estimator_.is_probing()) {
-      probe_start_time_.reset();
-      for (Task& on_done : std::exchange(probe_waiters_, {})) {
-        on_done();
-      }
+      probe_.finish_probe();
     }
   }
 
@@ -422,9 +349,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   }
 
   void start_wake_timer(Time now) {
-    if (!model_completions_.empty()) {
-      const Duration min_delay = scheduler_.get_queued_units() > 0 ? kModelCoalescingTime : 0ns;
-      wake_timer_.start_no_later_than(std::max(model_completions_.top().time, now + min_delay));
+    const bool has_queued_jobs = scheduler_.get_queued_units() > 0;
+    if (const auto time = model_ ? model_->get_wake_time(now, has_queued_jobs) : std::nullopt) {
+      wake_timer_.start_no_later_than(*time);
     }
     if (const auto deadline = scheduler_.get_next_deadline(); deadline && has_room(true)) {
       // Completions usually come sooner. The timer matters only while the surplus jobs stall.
@@ -455,22 +382,12 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   /// The credit whose data has not arrived. It decays, because a host may never send it.
   DecayingSum credit_units_{kAveragingTime};
   InflightWindow store_window_;
-
-  std::optional<DeviceModel> model_;
-  InflightWindow model_window_{kModelWindowOptions};
-  std::priority_queue<ModelCompletion, std::vector<ModelCompletion>, std::greater<>>
-      model_completions_;
-  /// The time of the model's latest delivered completion.
-  Time model_time_{};
+  std::optional<ModelRunner> model_;
 
   CapacityEstimator estimator_;
   /// By the model if there is one, else by the store. Not yet passed to the estimator.
   CapacityEstimator::Progress progress_;
-  std::vector<Task> probe_waiters_;
-  std::optional<Time> probe_start_time_;
-  uint32_t probe_count_ = 0;
-  /// Doubles with each round trip, so that the first probe of a slow device ends soon.
-  uint64_t probe_depth_ = kInitialProbeDepth;
+  CapacityProbe probe_{loop_, store_, estimator_};
 
   DecayingSum due_units_{kTrendTime / 2};
   RecentMaximum<double> peak_throughput_{30s};

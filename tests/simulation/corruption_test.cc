@@ -77,12 +77,7 @@ TEST_F(Corruption, AReturningServerRepairsWhatWasDamagedOnTheOnlyOtherCopy) {
 
 TEST(Repair, UsesTheCopyOfAFormerSubstitute) {
   SingleGroupCluster cluster;
-  cluster.crash_and_evict(1);
-  ASSERT_TRUE(cluster.wait_until_replicated());
-  SimDevice& device = cluster.get_server(0).device;
-  corrupt_sector(device, list_stored_sectors(device).front());
-  cluster.crash_and_evict(2);
-  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.leave_intact_copy_on_down_substitute();
   ASSERT_FALSE(cluster.read_block());
   const size_t waiting_read_index = cluster.disk.get_record().requests.size() - 1;
 

@@ -210,12 +210,7 @@ TEST(LostMarker, IsRepairedFromANearlyFullServerBeforeItDropsTheGroup) {
 
 TEST(LostMarker, IsRepairedAfterARestartBeforeTheIntactCopyIsDropped) {
   SingleGroupCluster cluster;
-  cluster.crash_and_evict(1);
-  ASSERT_TRUE(cluster.wait_until_replicated());
-  SimDevice& device = cluster.get_server(0).device;
-  corrupt_sector(device, list_stored_sectors(device).front());
-  cluster.crash_and_evict(2);
-  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.leave_intact_copy_on_down_substitute();
   cluster.run_for(2s);
   cluster.crash_all_servers();
   for (const ServerId server : {0, 2, 3}) {

@@ -83,6 +83,15 @@ void SingleGroupCluster::corrupt_last_write(ServerId server) {
   counts_unreadable_data_ = true;
 }
 
+void SingleGroupCluster::leave_intact_copy_on_down_substitute() {
+  crash_and_evict(1);
+  ASSERT_TRUE(wait_until_replicated());
+  SimDevice& device = get_server(0).device;
+  corrupt_sector(device, list_stored_sectors(device).front());
+  crash_and_evict(2);
+  ASSERT_TRUE(wait_until_replicated());
+}
+
 void SingleGroupCluster::wait_until_up(ServerId server, bool is_up) {
   EXPECT_TRUE(wait_until([&] { return get_map().servers(server).is_up() == is_up; }));
 }

@@ -45,6 +45,8 @@ class SingleGroupCluster : public SimCluster {
   void crash_all_servers();
   /// Flips a bit in the last sector that `server` has stored. A later `EIO` is a violation.
   void corrupt_last_write(ServerId server);
+  /// Afterwards, servers 0 and 3 are the members and have lost `kBlock`. Servers 1 and 2 are down.
+  void leave_intact_copy_on_down_substitute();
   void wait_until_up(ServerId server, bool is_up = true);
   /// Replaces the node's filter. It also drops audits, so that hosts do not resend.
   static void delay_messages(Node& node, Callback<bool(const Message&)> matches,

@@ -70,13 +70,7 @@ TEST_F(DeviceFaultTest, CompactionReportsACorruptBlockInsteadOfCopyingIt) {
 // Corrupts every page of a log that spans segments, the last commit included, in two ways.
 TEST_F(DeviceFaultTest, CorruptPageNeverSilentlyDropsAcknowledgedData) {
   constexpr uint64_t kBlockCount = 60;
-  for (uint64_t index = 0; index < kBlockCount; ++index) {
-    put_data({index * kUnitBytes, kUnitBytes}, 100 * (index + 1));
-    wait_until_durable();
-  }
-  simulation.run_for(1s);
-  crash();
-  const sim::DeviceImage image = device.get_durable_image();
+  const sim::DeviceImage image = write_sealed_log(kBlockCount);
   uint64_t refusal_count = 0;
   for (const uint64_t offset : device.list_page_offsets()) {
     for (const bool is_zeroed : {false, true}) {

@@ -129,13 +129,7 @@ TEST_F(MediaErrorTest, TwoUnreadableSuperblocksAreNotABlankDevice) {
 // Makes each page of a log that spans segments unreadable in turn.
 TEST_F(MediaErrorTest, RecoveryLosesOnlyTheBlockOfAnUnreadablePageOrRefusesTheStore) {
   constexpr uint64_t kBlockCount = 60;
-  for (uint64_t index = 0; index < kBlockCount; ++index) {
-    put_data({index * kUnitBytes, kUnitBytes}, 100 * (index + 1));
-    wait_until_durable();
-  }
-  simulation.run_for(1s);
-  crash();
-  const sim::DeviceImage image = device.get_durable_image();
+  const sim::DeviceImage image = write_sealed_log(kBlockCount);
   uint64_t refusal_count = 0;
   for (const uint64_t offset : device.list_page_offsets()) {
     crash();

@@ -25,6 +25,17 @@ class StoreFixture : public testing::Test, public SimulatedStore {
                make_tagged_data(tag, range.length));
   }
 
+  /// Writes block `n` with the tag `100 * (n + 1)` in a commit of its own, and stops the store.
+  sim::DeviceImage write_sealed_log(uint64_t block_count) {
+    for (uint64_t index = 0; index < block_count; ++index) {
+      put_data({index * kUnitBytes, kUnitBytes}, 100 * (index + 1));
+      wait_until_durable();
+    }
+    simulation.run_for(1s);
+    crash();
+    return device.get_durable_image();
+  }
+
   bool has_data(ByteRange range, uint64_t tag) {
     const Result<Buffer> contents = read(kGroup, kDisk, range);
     return contents &&

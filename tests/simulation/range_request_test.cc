@@ -85,9 +85,9 @@ TEST(RangeRequests, TheMapOfAFragmentedDiskIsExactAndLinear) {
   constexpr uint64_t kExtentCount = 16'384;
   submit_requests(disk, RequestType::kWrite, {0, kExtentCount * kKiB}, kSectorBytes, kKiB);
   measure_seconds_until_idle(cluster, disk);
-  std::vector<ByteRange> expected;
+  std::vector<ByteRange> expected(kExtentCount);
   for (uint64_t index = 0; index < kExtentCount; ++index) {
-    expected.push_back({index * kKiB, kSectorBytes});
+    expected[index] = {index * kKiB, kSectorBytes};
   }
   RequestCounter counter(cluster);
   EXPECT_EQ(StatusClient(cluster, disk).list_allocated_ranges({0, disk.get_size()}), expected);

@@ -3,8 +3,8 @@
 #include <numeric>
 #include <random>
 
-#include "check/stamp.h"
 #include "check/space.h"
+#include "check/stamp.h"
 #include "unit/check/record_builder.h"
 
 namespace flowdisk::check {

@@ -31,12 +31,18 @@ double compute_mean_needed_bytes(const std::vector<ServerSpace>& spaces) {
 
 std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, GroupId group, ServerId donor,
                                         const std::vector<ServerSpace>& spaces, double bytes) {
+  const auto holds_group = [&](ServerId server) {
+    const pb::Member* member = find_member(map.groups(group), server);
+    return member != nullptr && is_full_copy(*member);
+  };
   std::optional<ServerId> best;
   double best_share = std::min(1.0, get_share(spaces[donor]) - kMinShareDifference);
   for (ServerId server = 0; server < spaces.size(); ++server) {
     const pb::ServerEntry& entry = map.servers(server);
     if (entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE &&
         spaces[server].capacity_bytes > 0 && get_share(spaces[server], bytes) < best_share &&
+        (spaces[server].used_bytes + bytes < spaces[server].capacity_bytes ||
+         holds_group(server)) &&
         can_move_home(map, group, donor, server)) {
       best = server;
       best_share = get_share(spaces[server], bytes);
@@ -86,6 +92,7 @@ std::optional<pb::ClusterMap> move_groups_away(const pb::ClusterMap& map, const 
       give_group(map, next, group, own.server, *receiver);
       spaces[own.server].needed_bytes -= bytes;
       spaces[*receiver].needed_bytes += bytes;
+      spaces[*receiver].used_bytes += bytes;
     }
   }
   return next;

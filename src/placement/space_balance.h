@@ -13,6 +13,8 @@ struct ServerSpace {
   double needed_bytes = 0;
   /// 0 if unknown.
   double capacity_bytes = 0;
+  /// What the store holds now, with the groups that the server is leaving.
+  double used_bytes = 0;
 };
 
 /// What a server knows only about itself.

@@ -69,6 +69,7 @@ std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
   std::vector<double> group_bytes = estimate_group_bytes();
   pb::PeerHeartbeatReply& own_report = monitor_.get_own_report();
   own_report.set_needed_bytes(std::reduce(group_bytes.begin(), group_bytes.end()));
+  own_report.set_used_bytes(context_.store.get_space_usage().used_bytes);
   own_report.set_capacity_bytes(context_.store.get_space_usage().capacity_bytes);
 
   const pb::ClusterMap& map = context_.maps.get_map();
@@ -84,7 +85,7 @@ std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
         return std::nullopt;
       }
       spaces[server] = {report.needed_bytes() + (server == own_id ? 0 : growth_bytes),
-                        report.capacity_bytes()};
+                        report.capacity_bytes(), report.used_bytes()};
     }
   }
   const OwnSpace own{.server = own_id,

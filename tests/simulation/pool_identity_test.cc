@@ -152,7 +152,7 @@ TEST(PoolIdentity, ServerThatStartedOnAnotherPoolsStoreAcceptsTheRestoredTokens)
 
 /// For example after a start without the file system that holds the stores and etcd's data.
 TEST(PoolIdentity, HostKeepsItsAttachmentsWhileEveryOtherNodeIsInANewPool) {
-  SimCluster cluster({.server_count = 2});
+  SimCluster cluster({.server_count = 2, .manager = {.is_test_cluster = true}});
   SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
   ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
   cluster.run_for(2s);

@@ -67,6 +67,7 @@ bool OwnershipLease::ensure_valid(Duration lead, uint64_t offset) {
   session_->submit({.operation = Operation::kBlockStatus,
                     .location = location,
                     .schedule = {.deadline = deadline},
+                    .is_probe = true,
                     .on_done = [this, now](IoResult result, const Buffer&) {
                       is_probing_ = false;
                       if (result == IoResult::kOk) {

@@ -8,20 +8,30 @@ namespace {
 
 constexpr double kNearLimitFraction = 0.95;
 
+bool is_near_limit(uint64_t reservation, uint64_t limit) {
+  return limit != 0 && reservation > kNearLimitFraction * limit;
+}
+
+// A flow near its limit dispatches one burst per window more than it replies. Completed requests
+// then wait for their reply, which hides a rise of the servers' latency.
+void set_rates(RateBudget& dispatch, RateBudget& reply, uint64_t rate, bool is_tight, Time now) {
+  const uint64_t extra_rate = is_tight ? rate / (kPolicyWindow / kLimitBurst) : 0;
+  dispatch.set_rate(rate + extra_rate, is_tight && extra_rate == 0, now);
+  reply.set_rate(rate, is_tight, now);
+}
+
 }  // namespace
 
 void Limiter::set_limits(const Limits& limits, Time now) {
-  is_tight_ = limits.units != 0 && limits.reserved_units > kNearLimitFraction * limits.units;
+  const bool are_units_tight = is_near_limit(limits.reserved_units, limits.units);
+  // The request sizes decide whether the reservation reaches the bandwidth cap.
+  const bool are_bytes_tight = is_near_limit(limits.reserved_units * kUnitBytes, limits.bytes);
+  is_tight_ = are_units_tight || are_bytes_tight;
   is_limited_ = limits.units != 0 || limits.bytes != 0;
   Budgets& dispatch = stages_[std::to_underlying(Stage::kDispatch)];
   Budgets& reply = stages_[std::to_underlying(Stage::kReply)];
-  // A flow near its limit dispatches one burst per window more than it replies. Completed requests
-  // then wait for their reply, which hides a rise of the servers' latency.
-  const uint64_t extra_units = is_tight_ ? limits.units / (kPolicyWindow / kLimitBurst) : 0;
-  dispatch.units.set_rate(limits.units + extra_units, is_tight_ && extra_units == 0, now);
-  dispatch.bytes.set_rate(limits.bytes, /*is_tight=*/false, now);
-  reply.units.set_rate(limits.units, is_tight_, now);
-  reply.bytes.set_rate(limits.bytes, /*is_tight=*/false, now);
+  set_rates(dispatch.units, reply.units, limits.units, are_units_tight, now);
+  set_rates(dispatch.bytes, reply.bytes, limits.bytes, are_bytes_tight, now);
 }
 
 void Limiter::restart(Duration lead, Time now) {
@@ -51,7 +61,9 @@ void Limiter::postpone_replies(RequestCost cost, Time now) {
 }
 
 void Limiter::confirm_replies(Time end_time, Time now) {
-  stages_[std::to_underlying(Stage::kReply)].units.confirm_charges(end_time, now);
+  Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
+  budgets.units.confirm_charges(end_time, now);
+  budgets.bytes.confirm_charges(end_time, now);
 }
 
 Duration Limiter::compute_lead(Time now) const {

@@ -61,6 +61,8 @@ struct Fragment {
   uint16_t weight = 1;
   /// The `IoRequest::flags` that concern scheduling.
   uint8_t flags = 0;
+  /// For a block status whose result is unused: it does not wait for overlapping writes.
+  bool is_probe = false;
   /// For a read or block status: the complete member to try first.
   std::optional<ServerId> preferred_server;
   /// A read returns its data, or an empty buffer if all of it is zeros. A block status returns an

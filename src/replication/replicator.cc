@@ -280,7 +280,8 @@ void Replicator::retry_transfers() {
 
 void Replicator::complete_read(TransferHandle transfer, Buffer data) {
   // The data may be that of a write with one copy, which a failure could still undo.
-  if (has_overlapping_write(transfer->fragment.location, next_sequence_) &&
+  if (!transfer->fragment.is_probe &&
+      has_overlapping_write(transfer->fragment.location, next_sequence_) &&
       is_enforced(SafetyRule::kHoldReads)) {
     transfer->sequence = next_sequence_ - 1;
     transfer->payload.data = std::move(data);

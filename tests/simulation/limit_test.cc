@@ -43,6 +43,21 @@ TEST(LimitSlow, ReservationEqualToTheLimitHoldsBothBounds) {
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
 }
 
+TEST(LimitSlow, ReservationAboveTheBandwidthHoldsBothBounds) {
+  SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 4000}}});
+  // The phases move the first bursts across the 100 ms steps of the check.
+  for (int index = 0; index < 4; ++index) {
+    cluster.add_disk({.reservation = 1000, .bandwidth = 4 * kMiB});
+  }
+  cluster.run_for(6s);
+  for (const auto& disk : cluster.get_disks()) {
+    disk->start_workload({.queue_depth = 8, .write_share = 0, .sizes = {{32 * kKiB}}});
+    cluster.run_for(25ms);
+  }
+  cluster.run_for(35s);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
 /// Disks whose reservation equals their limit. The parameter tells whether a pause hits their
 /// clients or their agent.
 class ReservationAtTheLimit : public testing::TestWithParam<bool> {
@@ -142,6 +157,18 @@ TEST(Limit, RepliesThatABusyClientReadsLateStayWithinTheLimit) {
   }
   cluster.run_for(6s);
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
+TEST(Limit, ReplyDoesNotWaitForASlowWriteToTheSameSector) {
+  SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 20}}});
+  SimDisk& disk = cluster.add_disk({.limit = 5000});
+  cluster.run_for(6s);
+  // Each write outlasts the ownership lease, so each reply needs a probe.
+  disk.start_workload({.queue_depth = 64, .write_share = 1, .range = {0, kUnitBytes}});
+  cluster.run_for(5s);
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_GT(disk.measure_period(cluster.run_period(500ms)).request_count, 0) << index;
+  }
 }
 
 TEST(Limit, ReconnectsGainNothing) {

@@ -132,8 +132,8 @@ void AttachedDisk::set_reservation_share(double share) {
   apply_reservation();
 }
 
-std::optional<FlowMeter::Sample> AttachedDisk::take_sample(bool was_host_stalled) {
-  std::optional<FlowMeter::Sample> sample = pipeline_.take_sample(was_host_stalled, is_exclusive_);
+std::optional<FlowMeter::Sample> AttachedDisk::take_sample() {
+  std::optional<FlowMeter::Sample> sample = pipeline_.take_sample(is_exclusive_);
   if (sample && get_attachment().has_shared_reservation()) {
     sample->report.set_reservation_share(static_cast<uint64_t>(get_share().reservation));
   }

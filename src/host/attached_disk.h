@@ -48,7 +48,7 @@ class AttachedDisk {
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;
 
-  std::optional<FlowMeter::Sample> take_sample(bool was_host_stalled);
+  std::optional<FlowMeter::Sample> take_sample();
 
  private:
   void apply_policy();

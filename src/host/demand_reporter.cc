@@ -58,7 +58,7 @@ void DemandReporter::send_report() {
   report.set_time_us(now.time_since_epoch() / 1us);
   std::vector<MissedWindow> missed_windows;
   for (const auto& [id, disk] : disks_.get_disks()) {
-    std::optional<FlowMeter::Sample> sample = disk->take_sample(was_stalled);
+    std::optional<FlowMeter::Sample> sample = disk->take_sample();
     if (!sample) {
       continue;
     }

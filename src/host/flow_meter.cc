@@ -32,9 +32,8 @@ void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, boo
   detector_.set_bandwidth(kOwedLimitFraction * policy.bandwidth_bytes());
 }
 
-Time FlowMeter::record_arrival(RequestCost cost, Time now) {
+void FlowMeter::record_arrival(RequestCost cost, bool is_resent, Time now) {
   if (!std::exchange(is_reported_, true)) {
-    detector_.evaluate_window(now);
     context_.request_report(/*is_urgent=*/false);
   }
   if (pending_units_ == 0) {
@@ -47,19 +46,16 @@ Time FlowMeter::record_arrival(RequestCost cost, Time now) {
     context_.request_report(/*is_urgent=*/true);
   }
   peak_units_ = std::max(peak_units_, pending_units_);
-  return detector_.record_arrival(cost, now);
+  const Duration lag = reservation_ > 0 ? context_.loop_lag.measure_lag(now) : 0ns;
+  detector_.record_arrival(cost, is_resent ? kPolicyWindow : lag, now);
 }
 
-void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_success,
-                                 Time overdue_time, Time now) {
-  if (now > overdue_time) {
-    detector_.record_overdue();
-  }
+void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_success, Time now) {
   // A full queue of requests that are refused in time is no backlog.
   detector_.record_completion(
       cost,
       is_success ? context_.idle_latency.get_allowance(operation, cost.units) : kOverdueTolerance,
-      now);
+      context_.loop_lag.get_mean_lag(), now);
   pending_units_ -= cost.units;
   recent_units_ += cost.units;
   busy_units_ += cost.units;
@@ -75,15 +71,11 @@ void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_
   counters_.set_completed_bytes(counters_.completed_bytes() + cost.bytes);
 }
 
-std::optional<FlowMeter::Sample> FlowMeter::take_sample(bool was_host_stalled, Time now) {
+std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
   if (!is_reported_) {
     return std::nullopt;
   }
   const bool was_active = peak_units_ > 0;
-  // The requests of a stalled host wait in the socket, where they have no timestamp.
-  if (was_host_stalled && (was_active || previous_peak_units_ > 0)) {
-    detector_.record_overdue();
-  }
   Sample sample{counters_, detector_.evaluate_window(now)};
   unthrottled_time_ =
       counters_.throttle() == pb::FlowReport::THROTTLE_NONE ? now : unthrottled_time_;

@@ -6,11 +6,13 @@
 #include "protocol/control.pb.h"
 #include "qos/limiter.h"
 #include "qos/unmet_detector.h"
+#include "runtime/loop_lag_meter.h"
 
 namespace flowdisk::host {
 
 /// What the meters of one host share.
 struct MeterContext {
+  LoopLagMeter loop_lag;
   IdleLatencyEstimator idle_latency;
   /// Asks for a demand report: in the normal period, or sooner if `is_urgent`.
   Callback<void(bool is_urgent)> request_report;
@@ -38,17 +40,16 @@ class FlowMeter {
   /// `reservation` replaces that of `policy`. With `is_withheld` it is owed in spite of the limit.
   void set_policy(const pb::FlowPolicy& policy, double reservation, bool is_withheld);
 
-  /// Each request arrives and departs. Returns the time after which it is overdue.
-  Time record_arrival(RequestCost cost, Time now);
-  void record_departure(Operation operation, RequestCost cost, bool is_success, Time overdue_time,
-                        Time now);
+  /// Each request arrives and departs. One that `is_resent` has waited for a previous agent
+  /// process.
+  void record_arrival(RequestCost cost, bool is_resent, Time now);
+  void record_departure(Operation operation, RequestCost cost, bool is_success, Time now);
 
-  void record_overdue() { detector_.record_overdue(); }
-  void record_resend() { detector_.record_resend(); }
+  bool is_overdue(Time now) const { return detector_.is_overdue(now); }
   void record_throttle(pb::FlowReport::Throttle throttle) { counters_.set_throttle(throttle); }
 
   /// Ends a report period. Returns nothing if the flow was idle in it and is not unmet.
-  std::optional<Sample> take_sample(bool was_host_stalled, Time now);
+  std::optional<Sample> take_sample(Time now);
   /// Returns the units per second that the flow has asked for since the previous call, which was
   /// at `start_time`. That is unbounded if a higher reservation would have given it more.
   double take_demand(Time start_time, Time now);

@@ -20,7 +20,7 @@ struct HostContext {
   ManagerLink& manager;
   StateStore& store;
   std::string socket_directory;
-  MeterContext meters;
+  MeterContext meters{LoopLagMeter(loop)};
   /// Sends a status to the manager once the current state is durable, or cannot be saved.
   Callback<void(pb::AttachmentStatus)> report_status;
   /// The latest grant, for a weight of 1.

@@ -55,17 +55,14 @@ void RequestPipeline::submit(nbd::Request request) {
 void RequestPipeline::add_entry(nbd::Request request, RequestCost cost,
                                 std::unique_ptr<Step> step) {
   const Time now = context_.loop.now();
-  const Time overdue_time = meter_.record_arrival(cost, now);
-  if (now < resend_end_time_) {
+  const bool is_resent = now < resend_end_time_;
+  meter_.record_arrival(cost, is_resent, now);
+  if (is_resent) {
     recovery_time_ = now;
-    meter_.record_resend();
   }
   Queue& queue = mode_ == Mode::kServing ? waiting_ : held_;
-  queue.push_back({.request = std::move(request),
-                   .cost = cost,
-                   .arrival_time = now,
-                   .overdue_time = overdue_time,
-                   .step = std::move(step)});
+  queue.push_back(
+      {.request = std::move(request), .cost = cost, .arrival_time = now, .step = std::move(step)});
   if (queue.size() > 1) {
     return;
   }
@@ -139,13 +136,12 @@ void RequestPipeline::fail_fenced_requests() {
   }
 }
 
-std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool was_host_stalled,
-                                                              bool is_session_exclusive) {
+std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_exclusive) {
   const Time now = context_.loop.now();
-  detect_overdue_requests(is_session_exclusive, now);
+  detect_recovery(is_session_exclusive, now);
   // Records the throttle of a request that has waited for the whole period.
   dispatch_requests();
-  std::optional<FlowMeter::Sample> sample = meter_.take_sample(was_host_stalled, now);
+  std::optional<FlowMeter::Sample> sample = meter_.take_sample(now);
   if (sample) {
     sample->recovery_time = recovery_time_;
     sample->report.set_wait_ms(measure_wait(now) / 1ms);
@@ -251,8 +247,7 @@ void RequestPipeline::send_replies(Time now) {
   while (!completed_.empty() && admit_reply(completed_.front())) {
     Entry& entry = completed_.front();
     const nbd::Request& request = entry.request;
-    meter_.record_departure(request.operation, entry.cost, /*is_success=*/true, entry.overdue_time,
-                            now);
+    meter_.record_departure(request.operation, entry.cost, /*is_success=*/true, now);
     if (entry.step) {
       entry.step->on_done(nullptr);
     } else {
@@ -266,7 +261,7 @@ void RequestPipeline::send_replies(Time now) {
 void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry,
                                    const nbd::RequestError& error) {
   meter_.record_departure(entry->request.operation, entry->cost, /*is_success=*/false,
-                          entry->overdue_time, context_.loop.now());
+                          context_.loop.now());
   const Entry failed = std::move(*entry);
   queue.erase(entry);
   if (failed.step) {
@@ -293,20 +288,13 @@ void RequestPipeline::fail_undispatched_requests(
   }
 }
 
-void RequestPipeline::detect_overdue_requests(bool is_session_exclusive, Time now) {
+void RequestPipeline::detect_recovery(bool is_session_exclusive, Time now) {
   const auto has_waited_until = [](const Queue& queue, Time end_time) {
     return !queue.empty() && queue.front().arrival_time + kOverdueTolerance < end_time;
   };
-  const bool is_late = std::ranges::any_of(
-      std::array{&waiting_, &dispatched_, &completed_},
-      [now](const Queue* queue) { return !queue->empty() && queue->front().overdue_time < now; });
-  const bool is_recovering = (is_late && !is_session_exclusive) || has_waited_until(held_, now) ||
-                             has_waited_until(waiting_, std::min(now, gate_.get_start_time()));
-  if (is_recovering) {
+  if ((meter_.is_overdue(now) && !is_session_exclusive) || has_waited_until(held_, now) ||
+      has_waited_until(waiting_, std::min(now, gate_.get_start_time()))) {
     recovery_time_ = now;
-  }
-  if (is_late || is_recovering) {
-    meter_.record_overdue();
   }
 }
 

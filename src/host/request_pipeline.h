@@ -47,7 +47,7 @@ class RequestPipeline final : public nbd::Backend {
   bool has_held_requests() const { return !held_.empty(); }
 
   /// See `FlowMeter::take_sample`.
-  std::optional<FlowMeter::Sample> take_sample(bool was_host_stalled, bool is_session_exclusive);
+  std::optional<FlowMeter::Sample> take_sample(bool is_session_exclusive);
 
  private:
   enum class Mode : uint8_t { kHolding, kServing, kRejecting };
@@ -60,7 +60,6 @@ class RequestPipeline final : public nbd::Backend {
     nbd::Request request;
     RequestCost cost;
     Time arrival_time;
-    Time overdue_time;
     Time dispatch_time;
     DiskReply reply;
     /// If set, the entry is one step of `request`, and gets no reply of its own.
@@ -86,7 +85,7 @@ class RequestPipeline final : public nbd::Backend {
   void fail_fenced_requests();
   void fail_undispatched_requests(absl::FunctionRef<bool(const nbd::Request&)> predicate,
                                   const nbd::RequestError& error);
-  void detect_overdue_requests(bool is_session_exclusive, Time now);
+  void detect_recovery(bool is_session_exclusive, Time now);
   /// See `pb::FlowReport::wait_ms`.
   Duration measure_wait(Time now) const;
   void add_flow_statistics(pb::FlowReport& report, Time now);

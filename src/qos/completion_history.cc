@@ -2,21 +2,14 @@
 
 #include <algorithm>
 
-#include "qos/rate_budget.h"
-
 namespace flowdisk {
-namespace {
 
-using BucketDuration = std::chrono::duration<int64_t, std::centi>;
-
-}  // namespace
-
-void CompletionHistory::record_completion(uint64_t units, Time now) {
-  const Time start_time = std::chrono::floor<BucketDuration>(now);
+void CompletionHistory::record_completion(RequestCost cost, Time now) {
+  const Time start_time = std::chrono::floor<Step>(now);
   if (buckets_.empty() || buckets_.back().start_time != start_time) {
-    buckets_.push_back({start_time, total_units_});
+    buckets_.push_back({start_time, total_cost_});
   }
-  total_units_ += units;
+  total_cost_ = total_cost_ + cost;
 }
 
 void CompletionHistory::erase_before(Time time) {
@@ -25,20 +18,9 @@ void CompletionHistory::erase_before(Time time) {
   }
 }
 
-std::optional<uint64_t> CompletionHistory::count_lowest_window(Time start_time,
-                                                               Time end_time) const {
-  std::optional<uint64_t> lowest;
-  for (Time time = std::chrono::ceil<BucketDuration>(start_time); time + kPolicyWindow <= end_time;
-       time += BucketDuration(1)) {
-    const uint64_t units = count_units_before(time + kPolicyWindow) - count_units_before(time);
-    lowest = std::min(units, lowest.value_or(units));
-  }
-  return lowest;
-}
-
-uint64_t CompletionHistory::count_units_before(Time time) const {
+RequestCost CompletionHistory::sum_before(Time time) const {
   const auto bucket = std::ranges::lower_bound(buckets_, time, {}, &Bucket::start_time);
-  return bucket == buckets_.end() ? total_units_ : bucket->earlier_units;
+  return bucket == buckets_.end() ? total_cost_ : bucket->earlier_cost;
 }
 
 }  // namespace flowdisk

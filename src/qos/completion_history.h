@@ -1,33 +1,34 @@
-// One flow's completed units, at a finer resolution than the period of its evaluation.
+// One flow's completed requests, at a finer resolution than the period of its evaluation.
 #pragma once
 
 #include <deque>
-#include <optional>
 
 #include "base/types.h"
+#include "qos/limiter.h"
 
 namespace flowdisk {
 
 class CompletionHistory {
  public:
-  void record_completion(uint64_t units, Time now);
+  /// A tenth of the step of a client's windows.
+  using Step = std::chrono::duration<int64_t, std::centi>;
+
+  void record_completion(RequestCost cost, Time now);
   /// Later queries must not start before `time`.
   void erase_before(Time time);
-  /// Returns the fewest units in a policy window between the two times, if one fits.
-  std::optional<uint64_t> count_lowest_window(Time start_time, Time end_time) const;
-  /// Returns the cumulative units. Exact if `time` is a multiple of 10 ms.
-  uint64_t count_units_before(Time time) const;
+  /// Returns the cumulative cost. Exact if `time` is a multiple of `Step`.
+  RequestCost sum_before(Time time) const;
 
  private:
   struct Bucket {
     Time start_time;
-    /// The cumulative units of the earlier buckets.
-    uint64_t earlier_units;
+    /// The cumulative cost of the earlier buckets.
+    RequestCost earlier_cost;
   };
 
   /// Only those with a completion.
   std::deque<Bucket> buckets_;
-  uint64_t total_units_ = 0;
+  RequestCost total_cost_;
 };
 
 }  // namespace flowdisk

@@ -10,6 +10,13 @@ namespace flowdisk {
 struct RequestCost {
   uint64_t units = 0;
   uint64_t bytes = 0;
+
+  RequestCost operator+(RequestCost other) const {
+    return {units + other.units, bytes + other.bytes};
+  }
+  RequestCost operator-(RequestCost other) const {
+    return {units - other.units, bytes - other.bytes};
+  }
 };
 
 /// Per second; 0 means none.

@@ -1,6 +1,7 @@
 #include "qos/unmet_detector.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "qos/rate_budget.h"
@@ -8,71 +9,175 @@
 namespace flowdisk {
 namespace {
 
-/// A client that replaces each completed request at once keeps returning to the same maximum depth.
-/// A paced client with a deep queue passes through its maximum only briefly.
-constexpr uint32_t kMinDeepQueueDepth = 4;
-constexpr double kDeepQueueTimeAtMaximum = 0.1;
-constexpr double kDeepQueueMeanFraction = 0.6;
-/// A paced client with a shallow queue is often at its maximum, so only the mean tells.
-constexpr double kShallowQueueMeanFraction = 0.85;
-/// A backlogged client is assumed to ask for its reservation after this many intervals, or when it
-/// completes this multiple of its mean rate.
-constexpr int kBriefBacklogIntervalCount = 6;
+/// A closed loop's queue is full for at least this part of the time. The rest allows for pauses of
+/// the client, which are not owed, except for those below the second fraction.
+constexpr double kMinClosedLoopFraction = 0.9;
+constexpr double kUnpausedFraction = 0.98;
+/// A client with a full queue that gets this multiple of its earlier rate has raised its demand.
 constexpr double kRisenDemandFactor = 1.5;
-/// A client that holds requests sends one within this time of a completion.
-constexpr Duration kMaxRefillDelay = 10ms;
-/// Allows for the sockets' delay and for the error of an estimated arrival time.
-constexpr Duration kEstimatedOverdueTolerance = kOverdueTolerance - 3ms;
-constexpr Duration kLagSampleInterval = 10ms;
-/// A flow without a request for longer than this has been idle.
-constexpr Duration kMaxActiveGap = 50ms;
+/// A client replaces a completed request within this time, and within this part of the latency.
+constexpr Duration kMaxRefillDelay = 2500us;
+constexpr int kRefillLatencyDivisor = 2;
+/// A busy loop adds the iteration that queues the reply, the one in which the request arrives, and
+/// the one that reads it. Its lag is half an iteration.
+constexpr int kRefillLagFactor = 6;
+/// A client's wait is estimated when its queue has room again, or after this time, so that the
+/// status shows a miss within 2 s.
+constexpr Duration kMaxEstimationDelay = 1s;
+/// Allows for the sockets' delay.
+constexpr Duration kEstimatedOverdueTolerance = kOverdueTolerance - kMaxRefillDelay;
+/// A client without a request for longer than this has paused.
+constexpr Duration kMaxActiveGap = kOverdueTolerance / 2;
 /// The ratio of the idle pool's typical latency to its minimum.
 constexpr int kTypicalLatencyFactor = 2;
+/// The mean of this many latencies is within about a tenth of the true one.
+constexpr int kLatencyBatchSize = 100;
 constexpr Duration kLatencyMargin = 500us;
 constexpr Duration kTransferTimePerUnit = 20us;
-
-/// Whole requests complete, so `units` may be short by one without any lack of service.
-bool is_short(uint64_t units, uint64_t request_units, double rate, Duration length) {
-  return units + request_units < rate * to_seconds(length);
-}
 
 }  // namespace
 
 void IdleLatencyEstimator::record_latency(Operation operation, Duration latency) {
-  Duration& minimum = minimum_latencies_[std::to_underlying(operation)];
-  minimum = std::min(minimum, latency);
+  auto& [idle_latency, batch_latency, batch_size] = estimates_[std::to_underlying(operation)];
+  idle_latency = std::min(idle_latency, kTypicalLatencyFactor * latency);
+  batch_latency += latency;
+  if (++batch_size == kLatencyBatchSize) {
+    idle_latency = std::min(idle_latency, std::exchange(batch_latency, {}) / kLatencyBatchSize);
+    batch_size = 0;
+  }
 }
 
 Duration IdleLatencyEstimator::get_allowance(Operation operation, uint64_t units) const {
-  return kTypicalLatencyFactor * minimum_latencies_[std::to_underlying(operation)] +
-         kLatencyMargin + kTransferTimePerUnit * static_cast<int64_t>(units);
+  return estimates_[std::to_underlying(operation)].idle_latency + kLatencyMargin +
+         kTransferTimePerUnit * static_cast<int64_t>(units);
 }
 
 void UnmetDetector::set_reservation(double reservation) {
   reservation_ = reservation;
-  current_.reservation =
-      current_.max_depth == 0 ? reservation : std::min(current_.reservation, reservation);
+  intervals_.back().reservation = std::min(intervals_.back().reservation, reservation);
 }
 
-Time UnmetDetector::record_arrival(RequestCost cost, Time now) {
+void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time now) {
+  const Time arrival_time = now - unseen_time;
   advance_time(now);
-  if (depth_ == 0 && now - completion_time_ > kMaxActiveGap) {
-    active_start_time_ = now;
-    idle_duration_ = now - completion_time_;
+  if (queue_.get_depth() == 0 &&
+      (arrived_.units == 0 || arrival_time - completion_time_ > kMaxActiveGap)) {
+    if (arrived_.units == 0 || arrival_time - completion_time_ > kPolicyWindow) {
+      activity_start_time_ = arrival_time;
+      mean_rate_ = 0;
+      queue_.limit_slots(0);
+    }
+    intervals_.clear();
+    start_interval(arrival_time);
   }
-  outstanding_.units += cost.units;
-  outstanding_.bytes += cost.bytes;
-  if (++depth_ > current_.max_depth) {
-    current_.max_depth = depth_;
-    current_.time_at_max_depth = {};
+  arrived_ = arrived_ + cost;
+  if (queue_.record_arrival()) {
+    end_full_period(now);
   }
-  if (reservation_ == 0) {
-    return Time::max();
+  if (!full_period_ && queue_.get_full_end_time(refill_delay_) > now) {
+    full_period_ = FullPeriod{totals_, arrived_.units, mean_rate_};
   }
-  reference_time_ = std::min(std::max(reference_time_, now) + compute_service_time(cost),
-                             now + compute_service_time(outstanding_));
-  update_full_queue(now);
-  return reference_time_ + kOverdueTolerance;
+  Interval& interval = intervals_.back();
+  interval.max_depth = std::max(interval.max_depth, queue_.get_depth());
+  interval.max_cost = {std::max(interval.max_cost.units, cost.units),
+                       std::max(interval.max_cost.bytes, cost.bytes)};
+  if (reservation_ > 0) {
+    const Time start_time = pending_requests_.empty()
+                                ? arrival_time
+                                : std::max(arrival_time, pending_requests_.back().reference_time);
+    // The device is never further behind than the flow itself.
+    pending_requests_.push_back({cost, now,
+                                 std::min(start_time + compute_service_time(cost),
+                                          now + compute_service_time(arrived_ - totals_.completed)),
+                                 arrived_.units});
+  }
+}
+
+void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowance,
+                                      Duration loop_lag, Time now) {
+  advance_time(now);
+  if (!pending_requests_.empty()) {
+    recent_latency_.record_value(now, now - pending_requests_.front().arrival_time);
+    refill_delay_ =
+        std::min(kMaxRefillDelay, recent_latency_.get_value(now) / kRefillLatencyDivisor) +
+        kRefillLagFactor * loop_lag;
+  }
+  queue_.record_completion(now);
+  completion_time_ = now;
+  totals_.completed = totals_.completed + cost;
+  ++totals_.completed_count;
+  totals_.latency_allowance += latency_allowance;
+  while (!pending_requests_.empty() &&
+         pending_requests_.front().end_units <= totals_.completed.units) {
+    pending_requests_.pop_front();
+  }
+  history_.record_completion(cost, now);
+}
+
+bool UnmetDetector::is_overdue(Time now) const {
+  return !pending_requests_.empty() &&
+         now > pending_requests_.front().reference_time + kOverdueTolerance;
+}
+
+std::optional<double> UnmetDetector::evaluate_window(Time now) {
+  advance_time(now);
+  if (full_period_ && now - full_period_->start.time > kMaxEstimationDelay) {
+    detect_client_wait(*full_period_, full_period_->earlier_rate, now);
+    // `history_` must reach the period's start.
+    if (now - full_period_->start.time > kPolicyWindow - kMaxEstimationDelay) {
+      full_period_ = FullPeriod{totals_, arrived_.units, mean_rate_};
+    }
+  }
+  Interval owed = merge_intervals();
+  const Time last_time = queue_.get_depth() > 0 ? now : completion_time_;
+  const double full_fraction = to_seconds(totals_.full_time - owed.start.full_time) /
+                               to_seconds(std::max(last_time - owed.start.time, kOverdueTolerance));
+  std::optional<double> shortfall;
+  if (full_fraction > kMinClosedLoopFraction) {
+    owed.reservation = std::min(owed.reservation * std::min(1.0, full_fraction / kUnpausedFraction),
+                                compute_reachable_rate(owed.start));
+    shortfall = find_shortfall(owed, owed.start.time, full_period_ ? now : full_end_time_);
+    miss_time_ = shortfall ? now : miss_time_;
+  } else if (was_overdue_ || miss_time_ > now - kPolicyWindow) {
+    // A miss stays visible for as long as the window contains it.
+    shortfall = find_shortfall(owed, activity_start_time_, was_overdue_ ? last_time : now);
+    miss_time_ = shortfall && was_overdue_ ? now : miss_time_;
+  }
+  was_overdue_ = false;
+  evaluation_time_ = now;
+
+  mean_rate_ = (totals_.completed - owed.start.completed).units /
+               to_seconds(std::max(now - owed.start.time, kOverdueTolerance));
+  queue_.limit_slots(owed.max_depth);
+  start_interval(now);
+  while (intervals_.size() > 1 && intervals_[1].start.time <= now - kPolicyWindow) {
+    intervals_.pop_front();
+  }
+  history_.erase_before(now - kPolicyWindow);
+  return shortfall;
+}
+
+void UnmetDetector::advance_time(Time now) {
+  was_overdue_ |= is_overdue(now);
+  const Time previous_time = std::exchange(totals_.time, now);
+  totals_.latency += queue_.get_depth() * (now - previous_time);
+  if (full_period_) {
+    // The mean refill delay is about half of the longest.
+    totals_.full_time +=
+        std::clamp(queue_.get_full_end_time(refill_delay_ / 2), previous_time, now) - previous_time;
+    if (const Time end_time = queue_.get_full_end_time(refill_delay_); end_time < now) {
+      end_full_period(std::max(end_time, previous_time));
+    }
+  }
+}
+
+void UnmetDetector::start_interval(Time now) {
+  Interval& interval = intervals_.emplace_back(totals_, reservation_);
+  interval.start.time = now;
+  interval.max_depth = queue_.get_depth();
+  if (!pending_requests_.empty()) {
+    interval.max_cost = pending_requests_.front().cost;
+  }
 }
 
 Duration UnmetDetector::compute_service_time(RequestCost cost) const {
@@ -80,215 +185,82 @@ Duration UnmetDetector::compute_service_time(RequestCost cost) const {
       std::max(cost.units / reservation_, bandwidth_ > 0 ? cost.bytes / bandwidth_ : 0));
 }
 
-void UnmetDetector::update_full_queue(Time now) {
-  if (depth_ > queue_depth_) {
-    queue_depth_ = depth_;
-    full_queue_.reset();
+double UnmetDetector::compute_reachable_rate(const Totals& start) const {
+  const uint64_t units = (totals_.completed - start.completed).units;
+  if (units == 0) {
+    return std::numeric_limits<double>::infinity();
   }
-  if (depth_ < std::max(queue_depth_, kMinDeepQueueDepth)) {
-    if (full_queue_ && ++full_queue_->arrival_count > queue_depth_) {
-      end_full_queue(*full_queue_, now);
-    }
-  } else if (full_queue_) {
-    full_queue_->arrival_count = 0;
-  } else {
-    full_queue_ = FullQueuePeriod{
-        now, history_.count_units_before(Time::max()) + outstanding_.units, mean_rate_};
-  }
-  if (full_queue_) {
-    full_queue_->vacancy_time.reset();
-  }
+  return units / to_seconds(totals_.time - start.time) *
+         to_seconds(totals_.latency - start.latency) /
+         to_seconds(totals_.latency_allowance - start.latency_allowance);
 }
 
-void UnmetDetector::end_full_queue(const FullQueuePeriod& period, Time end_time) {
-  const uint64_t arrived_units = history_.count_units_before(Time::max()) + outstanding_.units;
-  if (arrived_units > period.earlier_units) {
-    // The period's total demand is now known. An even spread is the best estimate of its timing.
-    const double seconds = to_seconds(end_time - period.start_time + 1ns);
-    detect_client_wait(period, (arrived_units - period.earlier_units) / seconds, end_time);
-  }
-  full_queue_.reset();
-}
-
-void UnmetDetector::detect_client_wait(const FullQueuePeriod& period, double demand,
-                                       Time end_time) {
-  const double rate = std::min(reservation_, demand);
-  // A longer period is a backlog, which the intervals show.
-  if (rate == 0 || end_time - period.start_time >= kPolicyWindow) {
+void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, Time end_time) {
+  const Duration length = end_time - period.start.time;
+  const RequestCost completed = totals_.completed - period.start.completed;
+  if (length < kOverdueTolerance || completed.units == 0 || reservation_ == 0) {
     return;
   }
-  const double request_units = static_cast<double>(outstanding_.units) / std::max(depth_, 1U);
-  for (Time time = period.start_time - period.start_time.time_since_epoch() % kLagSampleInterval;
-       time < end_time; time += kLagSampleInterval) {
-    const auto units =
-        static_cast<int64_t>(history_.count_units_before(time) - period.earlier_units);
-    const Time oldest_arrival_time =
-        period.start_time + from_seconds((units + request_units) / rate);
-    current_.has_overdue_request |=
-        units >= 0 && time - oldest_arrival_time > kEstimatedOverdueTolerance;
-  }
-}
-
-void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowance, Time now) {
-  advance_time(now);
-  --depth_;
-  completion_time_ = now;
-  if (full_queue_ && 2 * depth_ < queue_depth_) {
-    end_full_queue(*full_queue_, now);
-  } else if (full_queue_ && !full_queue_->vacancy_time) {
-    full_queue_->vacancy_time = now;
-  }
-  if (reservation_ > 0) {
-    history_.record_completion(cost.units, now);
-  }
-  outstanding_.units -= cost.units;
-  outstanding_.bytes -= cost.bytes;
-  current_.completed_units += cost.units;
-  current_.completed_bytes += cost.bytes;
-  current_.max_request_units = std::max(current_.max_request_units, cost.units);
-  current_.latency_allowance += latency_allowance;
-}
-
-std::optional<double> UnmetDetector::evaluate_window(Time now) {
-  advance_time(now);
-  // The queue of a flow that is paced near its reservation may take too long to drain.
-  if (full_queue_ && full_queue_->earlier_rate < reservation_ &&
-      kRisenDemandFactor * full_queue_->earlier_rate >= reservation_) {
-    detect_client_wait(*full_queue_, full_queue_->earlier_rate, now);
-  }
-  current_.end_time = now;
-  intervals_.push_back(std::exchange(
-      current_, {.start_time = now, .reservation = reservation_, .max_depth = depth_}));
-  while (intervals_.front().end_time <= now - kPolicyWindow) {
-    intervals_.pop_front();
-  }
-  Interval sum = sum_intervals(now);
-  queue_depth_ = sum.max_depth;
-  mean_rate_ = std::min(reservation_, sum.completed_units / to_seconds(now - sum.start_time + 1ns));
-  update_backlog_lag();
-  const size_t backlogged_count = std::ranges::count_if(
-      intervals_, [&](const Interval& interval) { return interval.is_backlogged(queue_depth_); });
-  const bool is_mostly_backlogged = 2 * backlogged_count > intervals_.size();
-  const bool was_always_active = intervals_.front().start_time <= now - kPolicyWindow &&
-                                 std::ranges::count(intervals_, 0U, &Interval::max_depth) == 0;
-  const bool is_demanding = std::ranges::any_of(intervals_, &Interval::has_overdue_request) ||
-                            (was_always_active && is_mostly_backlogged &&
-                             intervals_.front().is_backlogged(queue_depth_) &&
-                             intervals_.back().is_backlogged(queue_depth_));
-  Time search_start_time = intervals_.back().start_time - kPolicyWindow;
-  if (is_mostly_backlogged) {
-    // A client that otherwise keeps its queue full asked for nothing while it was idle.
-    sum.start_time += std::clamp(active_start_time_ - sum.start_time, 0ns, idle_duration_);
-    search_start_time = std::max(search_start_time, active_start_time_);
-  }
-  const std::optional<double> shortfall =
-      is_demanding ? find_shortfall(sum, search_start_time) : std::nullopt;
-  // Under a bandwidth cap, windows with other request sizes are owed other rates.
-  const bool is_comparable =
-      sum.start_time <= now - kPolicyWindow && compute_owed_rate(sum) == sum.reservation;
-  previous_reservation_ = is_comparable && !is_short(sum.completed_units, sum.max_request_units,
-                                                     sum.reservation, now - sum.start_time)
-                              ? sum.reservation
-                              : 0;
-  history_.erase_before(now - kPolicyWindow);
-  return shortfall;
-}
-
-void UnmetDetector::update_backlog_lag() {
-  Interval& latest = intervals_.back();
-  const Duration length = latest.end_time - latest.start_time;
-  if (latest.reservation == 0 || !latest.is_backlogged(queue_depth_)) {
-    backlog_lag_ = {};
-    backlog_interval_count_ = 0;
-    return;
-  }
-  // A paced client may fill its queue briefly, so at first assume that it asks for its mean rate.
+  const double owed_rate = std::min(completed.units / to_seconds(compute_service_time(completed)),
+                                    compute_reachable_rate(period.start));
   const bool has_demand_risen =
-      ++backlog_interval_count_ > kBriefBacklogIntervalCount ||
-      latest.completed_units > kRisenDemandFactor * mean_rate_ * to_seconds(length);
-  const double owed_rate = compute_owed_rate(latest);
-  const double rate = has_demand_risen ? owed_rate : std::min(owed_rate, mean_rate_);
-  backlog_lag_ = std::max(0ns, backlog_lag_ + length - from_seconds(latest.completed_units / rate));
-  // The end of a full queue gives a better estimate, which decides the marginal cases.
-  const bool will_drain = full_queue_ && kRisenDemandFactor * rate < owed_rate;
-  const Duration tolerance = (will_drain ? 2 : 1) * kOverdueTolerance;
-  latest.has_overdue_request |=
-      backlog_lag_ > tolerance + from_seconds(latest.max_request_units / rate);
-}
-
-bool UnmetDetector::Interval::is_backlogged(uint32_t queue_depth) const {
-  if (max_depth != queue_depth || completed_units == 0 || depth_integral <= latency_allowance) {
-    return false;
-  }
-  const double seconds = to_seconds(end_time - start_time);
-  const double mean_fraction = to_seconds(depth_integral) / seconds / max_depth;
-  if (max_depth < kMinDeepQueueDepth) {
-    return mean_fraction >= kShallowQueueMeanFraction;
-  }
-  return mean_fraction >= kDeepQueueMeanFraction &&
-         to_seconds(time_at_max_depth) >= kDeepQueueTimeAtMaximum * seconds;
-}
-
-void UnmetDetector::advance_time(Time now) {
-  const Duration elapsed = now - std::exchange(last_event_time_, now);
-  current_.depth_integral += depth_ * elapsed;
-  if (depth_ == current_.max_depth) {
-    current_.time_at_max_depth += elapsed;
-  }
-  if (full_queue_ && full_queue_->vacancy_time &&
-      now > *full_queue_->vacancy_time + kMaxRefillDelay) {
-    end_full_queue(*full_queue_, *full_queue_->vacancy_time);
+      completed.units > kRisenDemandFactor * period.earlier_rate * to_seconds(length);
+  const double rate = has_demand_risen ? owed_rate : std::min(owed_rate, demand);
+  const double request_units = static_cast<double>(completed.units) /
+                               (totals_.completed_count - period.start.completed_count);
+  double max_surplus = 0;
+  for (Time time = std::chrono::ceil<CompletionHistory::Step>(period.start.time); time < end_time;
+       time += CompletionHistory::Step(1)) {
+    // Of the requests that arrived in the period. Early ones earn no credit against later ones.
+    const auto units = static_cast<int64_t>(history_.sum_before(time).units - period.arrived_units);
+    const double surplus = units - rate * to_seconds(time - period.start.time);
+    max_surplus = std::max(max_surplus, surplus);
+    was_overdue_ |= units >= 0 && max_surplus - surplus - request_units >
+                                      rate * to_seconds(kEstimatedOverdueTolerance);
   }
 }
 
-UnmetDetector::Interval UnmetDetector::sum_intervals(Time now) const {
-  Interval sum{.start_time = now, .end_time = now, .reservation = reservation_};
+void UnmetDetector::end_full_period(Time end_time) {
+  if (const std::optional<FullPeriod> period = std::exchange(full_period_, std::nullopt)) {
+    const double seconds = to_seconds(end_time - period->start.time + 1ns);
+    detect_client_wait(*period, (arrived_.units - period->arrived_units) / seconds, end_time);
+    full_end_time_ = end_time;
+  }
+}
+
+UnmetDetector::Interval UnmetDetector::merge_intervals() const {
+  Interval merged = intervals_.front();
   for (const Interval& interval : intervals_) {
-    if (interval.max_depth > 0) {
-      sum.start_time = std::min({sum.start_time, interval.start_time,
-                                 interval.has_resent_request ? now - kPolicyWindow : now});
-      sum.reservation = std::min(sum.reservation, interval.reservation);
-      sum.completed_units += interval.completed_units;
-      sum.completed_bytes += interval.completed_bytes;
-      sum.max_request_units = std::max(sum.max_request_units, interval.max_request_units);
-      sum.max_depth = std::max(sum.max_depth, interval.max_depth);
+    merged.reservation = std::min(merged.reservation, interval.reservation);
+    merged.max_cost = {std::max(merged.max_cost.units, interval.max_cost.units),
+                       std::max(merged.max_cost.bytes, interval.max_cost.bytes)};
+    merged.max_depth = std::max(merged.max_depth, interval.max_depth);
+  }
+  return merged;
+}
+
+std::optional<double> UnmetDetector::find_shortfall(const Interval& owed, Time start_time,
+                                                    Time end_time) const {
+  using Step = CompletionHistory::Step;
+  std::optional<double> lowest_rate;
+  const Time last_time = std::chrono::floor<Step>(end_time);
+  const Time first_time = std::max({evaluation_time_, start_time, end_time - kPolicyWindow});
+  for (Time time = std::chrono::ceil<Step>(first_time); time <= last_time; time += Step(1)) {
+    const Time window_start = std::max(time - kPolicyWindow, start_time);
+    const RequestCost delivered =
+        history_.sum_before(time) - history_.sum_before(std::chrono::floor<Step>(window_start));
+    // Whole requests complete, and the first ones of a flow are owed only after the tolerance.
+    // A bandwidth cap can withhold one at each end of the window.
+    const RequestCost tolerated = delivered + owed.max_cost + RequestCost{0, owed.max_cost.bytes};
+    const Duration length = time - window_start;
+    const double seconds = to_seconds(length - (length < kPolicyWindow ? kOverdueTolerance : 0ms));
+    if (tolerated.units < owed.reservation * seconds &&
+        (bandwidth_ == 0 || tolerated.bytes < bandwidth_ * seconds)) {
+      const double rate = delivered.units / to_seconds(length);
+      lowest_rate = std::min(rate, lowest_rate.value_or(rate));
     }
   }
-  return sum;
-}
-
-double UnmetDetector::compute_owed_rate(const Interval& interval) const {
-  if (bandwidth_ == 0 || interval.completed_bytes == 0) {
-    return interval.reservation;
-  }
-  return std::min(interval.reservation,
-                  bandwidth_ * interval.completed_units / interval.completed_bytes);
-}
-
-std::optional<double> UnmetDetector::find_shortfall(const Interval& sum,
-                                                    Time search_start_time) const {
-  // A flow that has stopped is owed nothing for the time since.
-  const Time end_time = depth_ == 0 ? completion_time_ : sum.end_time;
-  const std::optional<uint64_t> lowest_units =
-      history_.count_lowest_window(search_start_time, end_time);
-  if (lowest_units && is_short(*lowest_units, sum.max_request_units,
-                               std::min(sum.reservation, previous_reservation_), kPolicyWindow)) {
-    return *lowest_units / to_seconds(kPolicyWindow);
-  }
-  const Duration length = end_time - sum.start_time;
-  const double owed_rate = compute_owed_rate(sum);
-  const bool is_capped = owed_rate < sum.reservation;
-  // A flow's first requests are due only after the tolerance. A bandwidth cap can withhold its
-  // burst, and one request at each end of the window.
-  const Duration owed_length =
-      length -
-      (sum.end_time - sum.start_time < kPolicyWindow || depth_ == 0 ? kOverdueTolerance : 0ms) -
-      (is_capped ? kLimitBurst : 0ms);
-  if (is_short(sum.completed_units, (is_capped ? 2 : 1) * sum.max_request_units, owed_rate,
-               owed_length)) {
-    return sum.completed_units / to_seconds(length);
-  }
-  return std::nullopt;
+  return lowest_rate;
 }
 
 }  // namespace flowdisk

@@ -1,5 +1,7 @@
 // Every missed reservation is reported with its cause, and nothing else is.
 #include "check/reservations.h"
+#include "sim/qos/case_run.h"
+#include "sim/qos/catalog.h"
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
@@ -267,7 +269,13 @@ TEST_F(UnmetReport, MissSurvivesAPowerLossOfItsHostWhileTheManagerIsDown) {
   start_flow(1000, 800);
   cluster.run_for(8s);
   crash_managers(cluster);
-  pause_node(cluster, cluster.get_server(1), 400ms);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(true);
+  }
+  cluster.run_for(400ms);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(false);
+  }
   cluster.get_host(0).crash(CrashKind::kPowerLoss);
   cluster.get_disks()[0]->close_clients(cluster.get_host(0).config.socket_directory);
   cluster.get_host(0).start();
@@ -318,6 +326,18 @@ TEST_F(UnmetReport, EventOfAFormerHostIsStoredAfterTheDiskIsDeleted) {
   cluster.get_network().heal_all();
   cluster.run_for(6s);
   EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
+}
+
+TEST(SlowUnmetReport, PacedDisksThatOftenFillTheirQueueAreNotReported) {
+  const CaseResult result = run_case(list_cases().at("onset/coordinator"), 1);
+  EXPECT_THAT(result.falsely_reported_disks, IsEmpty());
+  EXPECT_THAT(result.unreported_misses, IsEmpty());
+}
+
+TEST(SlowUnmetReport, ClosedLoopOnAHostThatIsShortOfCpuIsReported) {
+  const CaseResult result = run_case(list_cases().at("late-disk/slow-host"), 1);
+  EXPECT_GT(result.missed_count, 0);
+  EXPECT_THAT(result.unreported_misses, IsEmpty());
 }
 
 /// Expects an event for each disk that missed a window, and none for a disk without a delay.

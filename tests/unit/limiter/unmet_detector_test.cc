@@ -13,16 +13,13 @@ class UnmetDetectorTest : public testing::Test {
   UnmetDetectorTest() { detector.set_reservation(2000); }
 
   void submit_request(Task on_done) {
-    const Time overdue_time = detector.record_arrival({.units = 1}, simulation.now());
+    detector.record_arrival({.units = 1}, 0ns, simulation.now());
     pool_free_time = std::max(pool_free_time, simulation.now()) + service_time;
     const Duration jitter =
         latency * static_cast<int>(simulation.get_random().generate() % 50) / 100;
     simulation.schedule_at(pool_free_time + latency + jitter,
-                           [this, overdue_time, on_done = std::move(on_done)]() mutable {
-                             if (simulation.now() > overdue_time) {
-                               detector.record_overdue();
-                             }
-                             detector.record_completion({.units = 1}, 1ms, simulation.now());
+                           [this, on_done = std::move(on_done)]() mutable {
+                             detector.record_completion({.units = 1}, 1ms, 0ns, simulation.now());
                              on_done();
                            });
   }
@@ -100,7 +97,8 @@ TEST_F(UnmetDetectorTest, StallIsUnmetWhileTheWindowContainsIt) {
   start_open_loop(1000);
   EXPECT_EQ(count_missed_windows(6s), 0);
   pool_free_time = simulation.now() + 900ms;
-  EXPECT_NEAR(count_missed_windows(10s), 20, 1);
+  // From 100 ms after its start until 5 s after its end.
+  EXPECT_NEAR(count_missed_windows(10s), 23, 1);
   EXPECT_EQ(unmet_rate, std::nullopt);
 }
 
@@ -118,7 +116,6 @@ TEST_F(UnmetDetectorTest, FlowThatStopsAfterADelayIsMet) {
     submit_request([] {});
   }
   count_missed_windows(6s);
-  detector.record_overdue();
   EXPECT_EQ(count_missed_windows(4s), 0);
 }
 
@@ -173,17 +170,26 @@ TEST_F(FullClientQueue, DemandBelowItsMeanIsMetIfNoRequestWaitsTooLong) {
   EXPECT_LT(max_latency, kOverdueTolerance);
 }
 
-TEST(CompletionHistory, FindsTheLowestWindowBetweenTwoEvaluations) {
+TEST_F(UnmetDetectorTest, OneSlowRequestOfAPacedFlowIsMet) {
+  start_open_loop(1700);
+  count_missed_windows(6s);
+  latency = 200ms;
+  submit_request([] {});
+  latency = 250us;
+  EXPECT_EQ(count_missed_windows(2s), 0);
+}
+
+TEST(CompletionHistory, SumsTheCostBeforeATime) {
   CompletionHistory history;
   const Time start_time(100s);
-  history.record_completion(7, start_time);
-  history.record_completion(3, start_time + 1s);
-  history.record_completion(9, start_time + 5100ms);
-  EXPECT_EQ(history.count_lowest_window(start_time, start_time + 4s), std::nullopt);
-  EXPECT_EQ(history.count_lowest_window(start_time, start_time + 5s), 10);
-  EXPECT_EQ(history.count_lowest_window(start_time, start_time + 5250ms), 3);
+  history.record_completion({7, 70}, start_time);
+  history.record_completion({3, 30}, start_time + 1s);
+  history.record_completion({9, 90}, start_time + 5100ms);
+  EXPECT_EQ(history.sum_before(start_time).units, 0);
   history.erase_before(start_time + 250ms);
-  EXPECT_EQ(history.count_lowest_window(start_time + 250ms, start_time + 5250ms), 12);
+  EXPECT_EQ(history.sum_before(start_time + 250ms).units, 7);
+  EXPECT_EQ(history.sum_before(start_time + 5100ms).bytes, 100);
+  EXPECT_EQ(history.sum_before(start_time + 5110ms).units, 19);
 }
 
 TEST_F(UnmetDetectorTest, RaisedReservationDoesNotApplyToThePast) {

@@ -36,8 +36,15 @@ After these, 4 of 10,000 such seeds still waited. In each the data could not fit
 not checked for space, or had no reserve and a server down. The seeds now drain a full pool only while every server is up and without
 `allow_overcommit`, and without a reserve they count the wait from the last rejoin.
 
+A further 10,000 seeds showed a group that moved back and forth twice a second: its receiver needed little, but still held the groups that
+it was leaving. Heartbeats now carry the used bytes too (cd1f1e4). Then 4 of 7,000 forced seeds failed. In two, a trim waited behind an
+in-doubt repair in a pool without a reserve while a server was down, so the seeds now wait for that server. The other two are open.
+
 ## Left open
 
+- With only 2 groups, one group is most of a store, and a substitute cannot hold it. Overwrites waited 10.7 s and over 20 s for a home
+  server to return to its group. Substitutes are chosen by group count, not by free space.
+- A trim waits for its group's in-doubt repair, and so cannot free the space that this repair waits for.
 - Where no room exists, an overwrite waits. Two copies cannot be written, and there is no one-copy mode.
 - Overwrites of 512 B add up to 31% of metadata. The store covers 11%. Counting the worst case would cost a quarter of the capacity.
 - A drain is admitted up to the full capacity of the remaining servers. Status then reports that a rebuild would not fit.

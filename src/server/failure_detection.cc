@@ -87,7 +87,8 @@ bool is_too_slow(const LatenessObservation& observation) {
   // When the disks' whole queues fit into the device, no job waits in the scheduler to show a lag.
   return observation.is_network_late ||
          observation.overdue_units > observation.capacity_units * to_seconds(kTrendTime) ||
-         std::max(observation.deadline_lag, observation.oldest_job_age) > kMaxLateness;
+         std::max({observation.deadline_lag, observation.oldest_job_age, observation.timer_delay}) >
+             kMaxLateness;
 }
 
 }  // namespace flowdisk

@@ -71,6 +71,8 @@ struct LatenessObservation {
   Duration oldest_job_age{};
   uint64_t overdue_units = 0;
   double capacity_units = 0;
+  /// How late the latest timer ran.
+  Duration timer_delay{};
   /// The surplus is at its floor, and the server's network or CPU still makes reservations late.
   bool is_network_late = false;
 };

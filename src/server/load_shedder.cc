@@ -49,8 +49,8 @@ void LoadShedder::review_load() {
   overloaded_sample_count_ = shedding ? overloaded_sample_count_ + 1 : 0;
   if (overloaded_sample_count_ > (is_on_trial() ? 0 : kReportDelaySampleCount)) {
     start_shedding(std::move(*shedding));
-  } else if (!load_.is_late && now >= restoration_time_) {
-    propose_restoration();
+  } else if (!load_.is_late && now >= review_time_) {
+    review_restoration();
   }
 }
 
@@ -63,16 +63,17 @@ int LoadShedder::get_late_sample_threshold() const {
 }
 
 void LoadShedder::measure_load(const DeviceStatistics& device) {
+  measurement_ = meter_.finish_sample(device);
   const bool is_late =
       is_too_slow({.deadline_lag = device.deadline_lag,
                    .oldest_job_age = device.oldest_job_age,
                    .overdue_units = device.overdue_units,
                    .capacity_units = device.capacity_units,
+                   .timer_delay = measurement_.timer_delay,
                    .is_network_late = device.overloaded_network_units.has_value()});
   late_sample_count_ = is_late ? late_sample_count_ + 1 : 0;
   punctual_sample_count_ = is_late ? 0 : std::min(punctual_sample_count_ + 1, kWindowSampleCount);
   kept_fraction_ = is_late ? kept_fraction_ : kKeptLoadFraction;
-  measurement_ = meter_.finish_sample(device);
   peak_throughput_.record_value(context_.loop.now(), measurement_.min_throughput);
   load_ = {.rate = measurement_.write_rate,
            .capacity = device.write_capacity_units,
@@ -157,13 +158,14 @@ std::optional<MapKeeper::Transition> LoadShedder::plan_shedding(
   }
   const double kept_rate = kept_fraction_ * delivered_rate * load_.rate / demand;
   // The peers' devices say nothing about their networks and CPUs.
-  auto transition = [this, kept_rate, rates = measurement_.group_rates,
-                     loads = list_loads(device.overloaded_network_units
-                                            ? &pb::ReservedLoad::proved_capacity
-                                            : &pb::ReservedLoad::capacity)] {
-    return shed_groups(context_.maps.get_map(), context_.maps.get_own_id(), loads, rates,
-                       kept_rate);
-  };
+  auto transition =
+      [this, kept_rate, rates = measurement_.group_rates,
+       loads = list_loads(device.overloaded_network_units || measurement_.timer_delay > kMaxLateness
+                              ? &pb::ReservedLoad::proved_capacity
+                              : &pb::ReservedLoad::capacity)] {
+        return shed_groups(context_.maps.get_map(), context_.maps.get_own_id(), loads, rates,
+                           kept_rate);
+      };
   return transition() ? std::optional<MapKeeper::Transition>(std::move(transition)) : std::nullopt;
 }
 
@@ -185,6 +187,7 @@ void LoadShedder::handle_eviction() {
   if (++eviction_count_ > 1 && service_time < kMinRestorationDelay) {
     spdlog::warn("shedding all groups: this server was evicted again soon after it rejoined");
     delay_restoration();
+    is_device_slow_ = false;
     propose_map([this] {
       return shed_groups_of_down_server(context_.maps.get_map(), context_.maps.get_own_id());
     });
@@ -193,19 +196,22 @@ void LoadShedder::handle_eviction() {
 
 void LoadShedder::delay_restoration() {
   late_capacity_ = load_.capacity;
+  is_device_slow_ =
+      kKeptLoadFraction * context_.device.get_statistics().write_capacity_units < late_capacity_;
   const Time now = context_.loop.now();
   if (const Time time = std::exchange(last_restoration_time_, Time::min()); time != Time::min()) {
     restoration_delay_ = now - time < kMaxRestorationDelay
                              ? std::min(2 * restoration_delay_, kMaxRestorationDelay)
                              : kMinRestorationDelay;
   }
-  restoration_time_ = now + restoration_delay_;
+  trial_time_ = now + restoration_delay_;
+  review_time_ = now + kPolicyWindow;
 }
 
-void LoadShedder::propose_restoration() {
+void LoadShedder::review_restoration() {
   const Time now = context_.loop.now();
   const ServerId own_id = context_.maps.get_own_id();
-  restoration_time_ = now + kTrendTime;
+  review_time_ = now + kTrendTime;
   GroupRates shed_rates = list_shed_rates();
   if (shed_rates.empty()) {
     return;
@@ -215,17 +221,24 @@ void LoadShedder::propose_restoration() {
     if (measurement_.is_idle) {
       // An idle device is not probed otherwise.
       context_.device.measure_capacity([] {});
-      restoration_time_ = now + kMinRestorationDelay;
+      review_time_ = now + kPolicyWindow;
     }
+    return;
+  }
+  // Probes that showed the slowdown also show its end, unless they have been wrong before.
+  const bool is_measured = is_device_slow_ && restoration_delay_ == kMinRestorationDelay &&
+                           kKeptLoadFraction * load_.capacity > late_capacity_;
+  if (!is_measured && now < trial_time_) {
     return;
   }
   last_restoration_time_ = now;
   if (kKeptLoadFraction * load_.rate < late_capacity_) {
     // The load has not proved the recovery yet.
-    restoration_time_ = now + kPolicyWindow;
+    trial_time_ = now + kPolicyWindow;
   }
-  // If the capacity is wrong, the overload stays within the margin of the reservations.
-  const double max_rate = (kReservationMargin - 1) * load_.rate;
+  // If a trial fails, the overload stays within the margin of the reservations.
+  const double max_rate =
+      is_measured ? std::numeric_limits<double>::infinity() : (kReservationMargin - 1) * load_.rate;
   propose_map([this, own_id, max_rate, rates = std::move(shed_rates)] {
     return restore_groups(context_.maps.get_map(), own_id, rates, max_rate);
   });

@@ -35,7 +35,7 @@ class LoadShedder {
   void start_shedding(MapKeeper::Transition transition);
   void handle_eviction();
   void delay_restoration();
-  void propose_restoration();
+  void review_restoration();
   void propose_map(MapKeeper::Transition transition);
 
   const ServerContext context_;
@@ -52,9 +52,13 @@ class LoadShedder {
   int overloaded_sample_count_ = 0;
   int punctual_sample_count_ = 0;
   double kept_fraction_ = kKeptLoadFraction;
+  /// When groups were last shed: the capacity, and whether the device's own estimate was as low.
   double late_capacity_ = 0;
+  bool is_device_slow_ = false;
   Duration restoration_delay_;
-  Time restoration_time_;
+  Time review_time_;
+  /// The earliest time for a restoration without a measured recovery.
+  Time trial_time_;
   Time last_restoration_time_ = Time::min();
   /// No value while this server is down.
   std::optional<Time> join_time_;

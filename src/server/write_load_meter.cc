@@ -61,6 +61,7 @@ WriteLoadMeter::Measurement WriteLoadMeter::summarize_samples() const {
       .median_throughput = throughputs[throughputs.size() / 2],
       .min_throughput = throughputs.front(),
       .lag_change = samples_.back().deadline_lag - samples_.front().deadline_lag,
+      .timer_delay = from_seconds(samples_.back().seconds) - kPeerHeartbeatInterval,
       .is_idle = delivered_units == 0};
   measurement.write_rate = sum_rates(measurement.group_rates);
   return measurement;

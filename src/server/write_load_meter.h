@@ -26,6 +26,8 @@ class WriteLoadMeter {
     double median_throughput = 0;
     double min_throughput = 0;
     Duration lag_change{};
+    /// Of the latest sample.
+    Duration timer_delay{};
     bool is_idle = false;
   };
 

@@ -101,7 +101,7 @@ TEST_F(LoadShedding, EndsWhenTheDeviceRecoversAndNotWhenTheDemandFalls) {
   EXPECT_EQ(get_shed_count(), shed_count);
 
   cluster.get_server(kSlowServer).get_role().set_model_speed(1);
-  EXPECT_TRUE(wait_until_restored(120s));
+  EXPECT_TRUE(wait_until_restored(8s));
   EXPECT_EQ(shedding_count, initial_shedding_count);
   expect_promises();
   EXPECT_EQ(count_memberships(cluster.get_map(), kSlowServer), 24);

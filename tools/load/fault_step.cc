@@ -41,6 +41,7 @@ FaultStep read_step(TableReader& table, const ClusterShape& cluster, double star
   step.time = table.get_number("time", unix_time - start_unix_time, 0, 86'400);
   step.action = table.get_string("action");
   step.is_outage = table.get_boolean("outage", false);
+  step.is_failover = table.get_boolean("failover", false);
   const bool needs_hosts = is_one_of(step.action, {"cut-path", "restore-path", "move"});
   const char* other_role = step.action == "slow" ? "server" : "";
   step.nodes = read_node_names(table, "nodes", cluster, needs_hosts ? "host" : other_role);
@@ -115,6 +116,7 @@ class FaultTracker {
 
   /// Only the loss of something that carries a disk's I/O is a failover for that disk.
   void classify_failover(const FaultStep& step, check::Fault& fault) const {
+    fault.is_failover = step.is_failover;
     const bool is_stuck = step.action == "slow" && step.speed <= kStuckDeviceSpeed;
     if (!is_stopping(step) && !is_stuck && !is_one_of(step.action, {"cut-path", "move"})) {
       return;

@@ -27,6 +27,8 @@ struct FaultStep {
   std::vector<std::string> arguments;
   /// The step leaves some data without a path or replica until the next node is restored.
   bool is_outage = false;
+  /// A slowdown after which the server has to shed groups.
+  bool is_failover = false;
 };
 
 /// Reads the [[fault]] tables of `root`. A `unix_time` key is converted with `start_unix_time`.

@@ -41,6 +41,7 @@ TEST(Lateness, BeginsWhereAFlowCanNoLongerMakeUpTheDelay) {
   EXPECT_FALSE(is_too_slow({.deadline_lag = 90ms, .oldest_job_age = 90ms}));
   EXPECT_TRUE(is_too_slow({.deadline_lag = 110ms}));
   EXPECT_TRUE(is_too_slow({.oldest_job_age = 110ms}));
+  EXPECT_TRUE(is_too_slow({.timer_delay = 110ms}));
   EXPECT_TRUE(is_too_slow({.is_network_late = true}));
 }
 

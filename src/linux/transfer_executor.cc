@@ -61,7 +61,9 @@ void TransferExecutor::run_surplus_slice() {
   if (round_.next_index == round_.transfers.size()) {
     start_surplus_round();
   }
-  const Time end_time = loop_.now() + kSurplusSlice;
+  const Time start_time = loop_.now();
+  const Time end_time =
+      start_time + get_surplus_slice(start_time - interruption_time_.value_or(start_time));
   const auto has_work = [this] {
     return !surplus_results_.empty() || round_.next_index < round_.transfers.size();
   };
@@ -75,7 +77,9 @@ void TransferExecutor::run_surplus_slice() {
     }
   }
   offload_transfers();
+  interruption_time_.reset();
   if (has_work() || !surplus_receives_.empty() || !surplus_sends_.empty()) {
+    interruption_time_ = loop_.now();
     schedule_flush();
   }
 }

@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -91,6 +92,8 @@ class TransferExecutor {
   SurplusRound round_;
   /// Surplus transfers that an I/O thread has run, and that wait for `finish`.
   Queue surplus_results_;
+  /// The end of the latest slice, if surplus transfers remained.
+  std::optional<Time> interruption_time_;
   bool is_flush_scheduled_ = false;
   Batch current_batch_;
   Batch offloaded_batch_;

@@ -14,9 +14,11 @@ constexpr Duration kBusyCheckInterval = 50ms;
 constexpr Duration kIdleCheckInterval = 2s;
 /// A request may wait long in the device queue, so only an unanswered ping condemns a route.
 constexpr Duration kPingDelay = 100ms;
+constexpr Duration kMinPingTimeout = 200ms;
+/// For surplus requests that the server holds back. A failed path then stalls them for under 1 s.
+constexpr Duration kThrottledPingDelay = 2 * kMinPingTimeout;
 /// Only has to keep the peer from closing the connection as silent, which takes 20 s.
 constexpr Duration kIdleSurplusPingDelay = 10s;
-constexpr Duration kMinPingTimeout = 200ms;
 constexpr Duration kMaxPingTimeout = 1s;
 constexpr Duration kCloseTimeout = 3s;
 constexpr Duration kMinReconnectDelay = 20ms;
@@ -158,12 +160,11 @@ void RouteSet::check_routes() {
 }
 
 void RouteSet::probe_routes(Time now) {
-  const bool has_overdue_request = std::ranges::any_of(routes_, [&](const Route& route) {
-    return route.request_count > 0 && now - route.activity_time >= kPingDelay;
-  });
+  const Duration priority_ping_delay = get_priority_ping_delay(now);
   for (Route& route : routes_) {
     if (route.channel) {
-      probe_route(route, now, has_overdue_request);
+      probe_route(route, now,
+                  is_surplus(route) ? get_surplus_ping_delay(route) : priority_ping_delay);
     }
   }
   Route* best = get_best_route();
@@ -181,22 +182,48 @@ void RouteSet::probe_routes(Time now) {
   }
 }
 
-void RouteSet::probe_route(Route& route, Time now, bool has_overdue_request) {
+// All priority routes are pinged together, so that a failed one has a proven alternative.
+Duration RouteSet::get_priority_ping_delay(Time now) const {
+  Duration delay = kIdleCheckInterval * 3 / 4;
+  for (const Route& route : routes_) {
+    if (route.request_count == 0 || now - route.activity_time < kPingDelay) {
+      continue;
+    }
+    if (!is_surplus(route)) {
+      return kPingDelay;
+    }
+    // A busy server answers priority pings first, so frequent ones would delay surplus further.
+    if (!is_throttled(route) ||
+        (route.ping_time && now - *route.ping_time >= get_ping_timeout(route) / 2)) {
+      delay = kThrottledPingDelay;
+    }
+  }
+  return delay;
+}
+
+Duration RouteSet::get_surplus_ping_delay(const Route& route) const {
+  if (route.request_count == 0) {
+    return kIdleSurplusPingDelay;
+  }
+  return is_throttled(route) ? kThrottledPingDelay : kPingDelay;
+}
+
+Duration RouteSet::get_ping_timeout(const Route& route) const {
+  const Duration round_trip = is_surplus(route) ? surplus_round_trip_ : priority_round_trip_;
+  return std::clamp(3 * round_trip, kMinPingTimeout, kMaxPingTimeout);
+}
+
+void RouteSet::probe_route(Route& route, Time now, Duration ping_delay) {
   if (!route.ping_time) {
-    // All priority routes are pinged together, so that a failed one has a proven alternative.
-    const Duration delay = is_surplus(route)
-                               ? (route.request_count > 0 ? kPingDelay : kIdleSurplusPingDelay)
-                               : (has_overdue_request ? kPingDelay : kIdleCheckInterval * 3 / 4);
-    if (now - route.activity_time >= delay) {
+    if (now - route.activity_time >= ping_delay) {
       send_ping(route);
     }
     return;
   }
-  const Duration round_trip = is_surplus(route) ? surplus_round_trip_ : priority_round_trip_;
-  const Duration ping_timeout = std::clamp(3 * round_trip, kMinPingTimeout, kMaxPingTimeout);
+  const Duration ping_timeout = get_ping_timeout(route);
   // The requests of a silent surplus route may have no alternative until it is closed.
-  const bool is_blocking =
-      is_surplus(route) && route.has_answered && get_sibling(route).is_responsive();
+  const bool is_blocking = is_surplus(route) && route.has_answered &&
+                           get_sibling(route).is_responsive() && !is_throttled(route);
   if (now - check_time_ > kMinPingTimeout) {
     // This process was paused, and the reply may be waiting in the socket.
     route.ping_time = now;
@@ -205,7 +232,8 @@ void RouteSet::probe_route(Route& route, Time now, bool has_overdue_request) {
     handle_closed(route, ErrorCode::kUnavailable);
   } else if (now - *route.ping_time >= ping_timeout) {
     route.is_silent = true;
-  } else if (now - *route.ping_time >= ping_timeout / 2 && route.request_count > 0) {
+  } else if (now - *route.ping_time >= ping_timeout / 2 && !is_throttled(route) &&
+             route.request_count + get_sibling(route).request_count > 0) {
     callbacks_.on_ping_overdue();
   }
 }
@@ -330,6 +358,8 @@ void RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) 
 void RouteSet::send_ping(Route& route) {
   if (route.is_suspect) {
     send_test_write(*route.channel);
+  } else if (is_surplus(route) && route.request_count > 0) {
+    callbacks_.send_audit(route);
   } else {
     pb::ClientMessage message;
     message.mutable_ping();
@@ -344,6 +374,9 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
   }
   route.activity_time = loop_.now();
   if (route.ping_time && route.has_answered) {
+    if (is_surplus(route) && route.request_count > 0) {
+      throttle_end_time_ = route.activity_time + kCloseTimeout;
+    }
     Duration& round_trip = is_surplus(route) ? surplus_round_trip_ : priority_round_trip_;
     round_trip = std::max(round_trip / 2,
                           std::min(route.activity_time - *route.ping_time, kMaxPingTimeout / 2));

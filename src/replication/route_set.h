@@ -59,6 +59,8 @@ class RouteSet {
     Task on_routes_changed;
     /// A route with requests has left a ping unanswered for half of the timeout.
     Task on_ping_overdue;
+    /// Sends a `pb::RequestAudit`, which serves as the ping of a surplus route with requests.
+    Callback<void(const Route&)> send_audit;
     /// Returns the forwarder to use in the given attempt, counted from 0, if there is any.
     Callback<std::optional<RouteTarget>(size_t attempt)> choose_forwarder;
   };
@@ -71,6 +73,10 @@ class RouteSet {
   Route* get_best_route();
   /// Counts one more request on the result, which is null if `get_best_route()` is.
   Route* assign_request(bool has_priority);
+  /// Returns true for a surplus route while the server is known to hold such requests back.
+  bool is_throttled(const Route& route) const {
+    return is_surplus(route) && loop_.now() < throttle_end_time_;
+  }
   /// Pings each open route that has had neither a frame nor a ping recently.
   void ping_idle_routes();
 
@@ -82,7 +88,11 @@ class RouteSet {
   Route& choose_surplus_route(Route& best);
   void check_routes();
   void probe_routes(Time now);
-  void probe_route(Route& route, Time now, bool has_overdue_request);
+  /// Returns the time without a frame after which a priority route is pinged.
+  Duration get_priority_ping_delay(Time now) const;
+  Duration get_surplus_ping_delay(const Route& route) const;
+  Duration get_ping_timeout(const Route& route) const;
+  void probe_route(Route& route, Time now, Duration ping_delay);
   void open_surplus_routes(Time now);
   void maintain_redirects(Time now);
   /// Opens a route through a coordinator that is preferred to the forwarder of `best`.
@@ -121,6 +131,7 @@ class RouteSet {
   /// Decaying maxima of the recent ping round trips.
   Duration priority_round_trip_{};
   Duration surplus_round_trip_{};
+  Time throttle_end_time_;
   size_t redirect_attempt_count_ = 0;
   int redirect_failure_count_ = 0;
   Time earliest_redirect_time_;

@@ -9,6 +9,8 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kAuditInterval = 250ms;
+/// In rounds. The pings of a throttled route are audits too.
+constexpr uint64_t kThrottledAuditPeriod = 8;
 /// A write of this size needs no credit from a server that holds no surplus back. All 400 hosts
 /// together send 6 MiB then.
 constexpr double kFreeWriteUnits = 2;
@@ -52,6 +54,7 @@ ServerLink::ServerLink(EventLoop& loop, Network& network, ServerId server, Obser
            .on_route_failed = [this](const Route& route) { unassign_calls(route); },
            .on_routes_changed = [this] { handle_routes_changed(); },
            .on_ping_overdue = [this] { observer_.handle_overdue_ping(); },
+           .send_audit = [this](const Route& route) { send_audit(route); },
            .choose_forwarder =
                [this](size_t attempt) { return observer_.choose_forwarder(server_, attempt); }}) {}
 
@@ -190,21 +193,27 @@ void ServerLink::handle_routes_changed() {
 
 /// A request may wait long in the device queue, so its age alone is no reason to send it again.
 void ServerLink::send_audits() {
+  const bool audits_throttled_routes = ++audit_round_ % kThrottledAuditPeriod == 0;
   std::set<const Route*> routes;
   for (const auto& [id, call] : calls_) {
-    if (call.route != nullptr && call.transmission_index < audited_count_) {
+    if (call.route != nullptr && call.transmission_index < audited_count_ &&
+        (audits_throttled_routes || !routes_.is_throttled(*call.route))) {
       routes.insert(call.route);
     }
   }
   audited_count_ = transmission_count_;
   for (const Route* route : routes) {
-    pb::ClientMessage message;
-    message.mutable_audit()->set_transmission_count(transmission_count_);
-    route->channel->send(MessageType::kClient, message);
+    send_audit(*route);
   }
   if (!calls_.empty()) {
     audit_timer_.start_after(kAuditInterval);
   }
+}
+
+void ServerLink::send_audit(const Route& route) const {
+  pb::ClientMessage message;
+  message.mutable_audit()->set_transmission_count(transmission_count_);
+  route.channel->send(MessageType::kClient, message);
 }
 
 Result<> ServerLink::check_audit(const Route& route, const pb::RequestAudit& audit) const {

@@ -92,6 +92,7 @@ class ServerLink {
   void handle_routes_changed();
   Result<> handle_frame(const Route& route, Frame& frame);
   void send_audits();
+  void send_audit(const Route& route) const;
   Result<> check_audit(const Route& route, const pb::RequestAudit& audit) const;
   Result<> handle_io_reply(const Route& route, const IoReply& reply, Buffer data);
   void handle_open_reply(pb::OpenReply& reply);
@@ -113,6 +114,7 @@ class ServerLink {
   uint64_t transmission_count_ = 0;
   /// `transmission_count_` at the previous run of `send_audits`.
   uint64_t audited_count_ = 0;
+  uint64_t audit_round_ = 0;
   Timer audit_timer_{loop_, [this] { send_audits(); }};
 };
 

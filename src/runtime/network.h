@@ -2,6 +2,7 @@
 // after the destruction of its Connection or Listener, which is allowed inside a callback.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <string>
@@ -66,13 +67,19 @@ enum class TrafficClass : uint8_t {
   kDefault,
   /// The same, and the packets carry the network's DSCP value.
   kPriority,
-  /// Received and sent after the other classes and the due timers, for about `kSurplusSlice` in
-  /// each iteration. A timeout may therefore run while its reply waits in the socket.
+  /// Received and sent after the other classes and the due timers, for one slice of each
+  /// iteration. A timeout may therefore run while its reply waits in the socket.
   kSurplus,
 };
 
-/// Ten times the cost of an iteration that polls. See journal/priority-connections.md.
-inline constexpr Duration kSurplusSlice = 200us;
+/// See journal/priority-connections.md.
+inline constexpr Duration kMinSurplusSlice = 200us;
+
+/// `other_time` has passed since a slice that left work undone. Surplus keeps a tenth of a
+/// saturated loop, which is the share that admission leaves unreserved.
+constexpr Duration get_surplus_slice(Duration other_time) {
+  return std::max(kMinSurplusSlice, other_time / 9);
+}
 
 /// The destructor closes the connection and discards unsent bytes.
 class Connection {

@@ -1,6 +1,8 @@
 // The separate connections for priority and surplus traffic, and their order in the event loop.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "protocol/peer.pb.h"
 #include "simulation/storm_cluster.h"
 
@@ -107,6 +109,52 @@ TEST(TrafficClass, IdleSurplusConnectionsStayOpenAndAddFewPings) {
   EXPECT_EQ(connection_count, 0);
   // Per host and path: one ping in 2 s, and one in 10 s.
   EXPECT_LE(ping_count, 10 * 2 * (30 + 6));
+}
+
+/// The backups of 20 hosts wait at two slow servers.
+class ThrottledSurplus : public testing::Test {
+ protected:
+  static constexpr int kHostCount = 20;
+
+  ThrottledSurplus() {
+    for (size_t host = 0; host < kHostCount; ++host) {
+      cluster.add_disk({.host = host, .size_bytes = 2 * kMiB})
+          .start_workload({.write_share = 0, .sizes = {{64 * kKiB}}});
+    }
+    cluster.run_for(3s);
+  }
+
+  SimCluster cluster{{.server_count = 2,
+                      .host_count = kHostCount,
+                      .server = {.device_model = DeviceModelConfig{.units_per_second = 1000}}}};
+};
+
+TEST_F(ThrottledSurplus, CausesFewPingsAndAudits) {
+  int message_count = 0;
+  cluster.get_server(0).frame_filter = [&](const Identity& peer, const Frame& frame) {
+    message_count += peer.role == Role::kHost && frame.type == MessageType::kClient;
+    return kDeliverFrame;
+  };
+  cluster.run_for(10s);
+  cluster.get_server(0).frame_filter = nullptr;
+  EXPECT_LT(message_count / (10.0 * kHostCount), 5);
+}
+
+TEST_F(ThrottledSurplus, IsRedirectedWithinASecondOfAPathFailure) {
+  std::set<std::string> server_names;
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = [&server_names, server](const Identity& peer, const Frame& frame) {
+      if (peer.role == Role::kCoordinator && frame.type == MessageType::kIoRequest) {
+        server_names.insert(server->get_name());
+      }
+      return kDeliverFrame;
+    };
+  }
+  cluster.cut_direct_paths(0);
+  EXPECT_TRUE(cluster.wait_until([&] { return server_names.size() == 2; }, 1s));
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = nullptr;
+  }
 }
 
 /// Runs a paced and a greedy disk with reservations beside four backups on one host, and returns

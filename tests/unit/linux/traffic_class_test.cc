@@ -30,7 +30,7 @@ class SurplusSliceTest : public NetworkFixture {
       accepted[index].on_data = [this, on_receive] {
         ++surplus_count;
         on_receive();
-        std::this_thread::sleep_for(kSurplusSlice);
+        std::this_thread::sleep_for(kMinSurplusSlice);
       };
       clients[index].send_text("surplus");
     }
@@ -71,6 +71,11 @@ TEST_F(SurplusSliceTest, ContinuousPriorityTrafficDoesNotStarveSurplus) {
   run_until([&] {
     return surplus_count == kSurplusConnectionCount && clients.front().received == "reply";
   });
+}
+
+TEST(SurplusSlice, GrowsWithTheTimeOfTheOtherWork) {
+  EXPECT_EQ(get_surplus_slice(0ms), kMinSurplusSlice);
+  EXPECT_EQ(get_surplus_slice(90ms), 10ms);
 }
 
 struct AddressFamily {

@@ -270,6 +270,12 @@ void add_many_host_cases(Cases& cases) {
     backups.working_set_mib = 1;
     cases["400-hosts/" + bottleneck] = qos_case;
   }
+  // The message rate of 400 hosts does not shrink with the CPU speed. Here a message costs what it
+  // does at full speed, and only the bytes are slow.
+  QosCase qos_case = cases.at("400-hosts/server-cpu");
+  qos_case.server.system_call_us *= qos_case.server.cpu_speed;
+  qos_case.server.send_call_us *= qos_case.server.cpu_speed;
+  cases["400-hosts/server-cpu-bytes"] = qos_case;
 }
 
 void add_overload_cases(Cases& cases) {

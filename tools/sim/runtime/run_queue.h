@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <utility>
 
 #include "runtime/network.h"
@@ -26,6 +27,11 @@ class RunQueue {
   /// Requires `!is_empty()`.
   uint64_t pop_event(Time now) {
     while (is_in_slice() ? surplus_count_ == 0 || now >= slice_end_time_ : remaining_count_ == 0) {
+      if (is_in_slice()) {
+        const bool has_surplus = !get_events(LoopPhase::kSurplusInput).empty() ||
+                                 !get_events(LoopPhase::kSurplusFlush).empty();
+        interruption_time_ = has_surplus ? std::optional(now) : std::nullopt;
+      }
       step_ = (step_ + 1) % (kSteps.size() + 1);
       if (is_in_slice()) {
         start_slice(now);
@@ -48,7 +54,7 @@ class RunQueue {
   bool is_in_slice() const { return step_ == kSteps.size(); }
 
   void start_slice(Time now) {
-    slice_end_time_ = now + kSurplusSlice;
+    slice_end_time_ = now + get_surplus_slice(now - interruption_time_.value_or(now));
     if (surplus_count_ > 0) {
       return;
     }
@@ -72,6 +78,8 @@ class RunQueue {
   /// The events of `surplus_phase_` that run before the other surplus phase.
   size_t surplus_count_ = 0;
   Time slice_end_time_;
+  /// The end of the latest slice, if surplus events remained.
+  std::optional<Time> interruption_time_;
 };
 
 }  // namespace flowdisk::sim

@@ -37,13 +37,15 @@ not checked for space, or had no reserve and a server down. The seeds now drain 
 `allow_overcommit`, and without a reserve they count the wait from the last rejoin.
 
 A further 10,000 seeds showed a group that moved back and forth twice a second: its receiver needed little, but still held the groups that
-it was leaving. Heartbeats now carry the used bytes too (cd1f1e4). Then 4 of 7,000 forced seeds failed. In two, a trim waited behind an
-in-doubt repair in a pool without a reserve while a server was down, so the seeds now wait for that server. The other two are open.
+it was leaving. Heartbeats now carry the used bytes too (cd1f1e4). Then 4 of 7,000 forced seeds failed. I guessed that two of them waited
+for a server that was down, and made the seeds wait for it (308afe2). That fixed neither, and I removed it. In three of the four, a home
+server had shed its groups for slowness and their substitute was full. A full substitute now ends the shedding of its groups. Those three
+pass, and so do 3,000 new forced seeds.
 
 ## Left open
 
-- With only 2 groups, one group is most of a store, and a substitute cannot hold it. Overwrites waited 10.7 s and over 20 s for a home
-  server to return to its group. Substitutes are chosen by group count, not by free space.
+- The fourth seed has 2 groups, so one group is most of a store and no substitute can hold it. Requests waited 10.7 s for a home
+  server. Substitutes are chosen by group count, not by free space.
 - A trim waits for its group's in-doubt repair, and so cannot free the space that this repair waits for.
 - Where no room exists, an overwrite waits. Two copies cannot be written, and there is no one-copy mode.
 - Overwrites of 512 B add up to 31% of metadata. The store covers 11%. Counting the worst case would cost a quarter of the capacity.

@@ -51,14 +51,14 @@ std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, GroupId group
   return best;
 }
 
-/// Starts `next` if it has no value yet.
-void give_group(const pb::ClusterMap& map, std::optional<pb::ClusterMap>& next, GroupId group,
-                ServerId donor, ServerId receiver) {
+/// Starts `next` if it has no value yet, and returns it.
+pb::ClusterMap& start_change(const pb::ClusterMap& map, std::optional<pb::ClusterMap>& next,
+                             ServerId donor) {
   if (!next) {
     next = advance_epoch(map);
     next->mutable_servers(donor)->set_is_short_of_space(true);
   }
-  move_home(*next, group, donor, receiver);
+  return *next;
 }
 
 /// An overwrite takes new space on a partial copy, so it would wait for a full server.
@@ -72,9 +72,14 @@ std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, S
       return is_full_copy(member) && !is_home_server(group, member.server()) && entry.is_up() &&
              entry.mode() == pb::ServerEntry::ACTIVE;
     });
-    if (own_member != nullptr && !is_full_copy(*own_member) && is_home_server(group, server) &&
-        holder != group.members().end()) {
-      give_group(map, next, index, server, holder->server());
+    if (own_member == nullptr || is_full_copy(*own_member)) {
+      continue;
+    }
+    if (is_home_server(group, server) && holder != group.members().end()) {
+      move_home(start_change(map, next, server), index, server, holder->server());
+    } else if (!is_home_server(group, server) && !group.shed_homes().empty()) {
+      // A slow home server is better than a substitute without room.
+      start_change(map, next, server).mutable_groups(index)->clear_shed_homes();
     }
   }
   return next;
@@ -89,7 +94,7 @@ std::optional<pb::ClusterMap> move_groups_away(const pb::ClusterMap& map, const 
     const double bytes = own.group_bytes[group];
     if (const auto receiver = choose_receiver(map, group, own.server, spaces, bytes);
         receiver && bytes > 0) {
-      give_group(map, next, group, own.server, *receiver);
+      move_home(start_change(map, next, own.server), group, own.server, *receiver);
       spaces[own.server].needed_bytes -= bytes;
       spaces[*receiver].needed_bytes += bytes;
       spaces[*receiver].used_bytes += bytes;

@@ -221,10 +221,6 @@ class SeedRun {
       expect(is_attached, "an attachment did not complete after healing");
     }
     if (filler_ != nullptr) {
-      if (!cluster_.get_options().server.has_rebuild_reserve) {
-        // The trim waits for the in-doubt repair, whose writes may have no room until then.
-        cluster_.wait_until([this] { return are_all_servers_up(); }, kReplicationTimeout);
-      }
       // The trim must not queue in the client behind overwrites that wait for the space it frees.
       filler_->get_client().set_queue_depth(nbd::kMaxConnectionRequestCount);
       expect(filler_->get_client().execute_request(check::RequestType::kTrim,

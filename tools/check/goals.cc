@@ -27,8 +27,10 @@ void judge_utilization(const Summary& summary, Verdict& verdict) {
     return;
   }
   double device_units = 0;
+  double split_units = 0;
   for (const DiskSummary& disk : summary.disks) {
     device_units += disk.storm_device_units;
+    split_units += disk.storm_split_units;
   }
   verdict.figures["storm_device_units"] = device_units;
   if (summary.plan.capacity == 0) {
@@ -36,9 +38,12 @@ void judge_utilization(const Summary& summary, Verdict& verdict) {
   }
   const double capacity = get_mean_capacity(summary.plan, summary.plan.storm);
   const double utilization = verdict.figures["utilization"] = device_units / capacity;
-  verdict.goals.push_back({"utilization", to_status(utilization >= kUtilizationGoal),
-                           fmt::format("{:.1f}% in the storm: {:.0f} of {:.0f} device units/s",
-                                       100 * utilization, device_units, capacity)});
+  verdict.figures["split_load"] = split_units / capacity;
+  verdict.goals.push_back(
+      {"utilization", to_status(utilization >= kUtilizationGoal),
+       fmt::format("{:.1f}% in the storm: {:.0f} of {:.0f} device units/s; splits at stripe "
+                   "boundaries took another {:.1f}%",
+                   100 * utilization, device_units, capacity, 100 * split_units / capacity)});
 }
 
 void judge_latency(const Summary& summary, Verdict& verdict) {

@@ -109,6 +109,7 @@ void measure_rates(const CheckPlan& plan, const DiskRecord& disk, DiskSummary& s
       const double length = plan.storm.get_length();
       summary.storm_units += static_cast<double>(request.get_units()) / length;
       summary.storm_device_units += static_cast<double>(request.get_device_units()) / length;
+      summary.storm_split_units += static_cast<double>(request.get_split_units()) / length;
       summary.storm_bytes += request.length / length;
     }
   }

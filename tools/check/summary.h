@@ -31,6 +31,7 @@ struct DiskSummary {
   /// Per second of the storm.
   double storm_units = 0;
   double storm_device_units = 0;
+  double storm_split_units = 0;
   double storm_bytes = 0;
   double storm_arrived_units = 0;
   /// The flow had requests waiting for the whole storm and would have taken more.

@@ -31,7 +31,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StallHistory, error_count, first_error_number
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskSummary, info, request_count, reconnect_count,
                                    refused_deposed_count, consistency, limits, stall_history,
                                    window_scores, storm_latency_slices, idle_p99, storm_units,
-                                   storm_device_units, storm_bytes, storm_arrived_units, is_greedy)
+                                   storm_device_units, storm_split_units, storm_bytes,
+                                   storm_arrived_units, is_greedy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupSummary, units, device_units, max_latency_microseconds,
                                    idle_latency, storm_latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, plan, start_unix_time, generator_lag,

@@ -159,6 +159,17 @@ TEST(GoalTest, MeasuresUtilizationAndFairnessInDeviceUnits) {
   EXPECT_EQ(verdict.get_finding("fairness").status, Status::kBroken);
 }
 
+TEST(GoalTest, CountsTheExtraUnitOfEachCopyOfARequestThatStraddlesAStripe) {
+  const auto count_split_units = [](uint64_t offset, uint32_t length, RequestType type) {
+    return Request{.offset = offset, .length = length, .type = type}.get_split_units();
+  };
+  EXPECT_EQ(count_split_units(512, 8 * kKiB, kWrite), 0);
+  EXPECT_EQ(count_split_units(56 * kKiB, 16 * kKiB, kWrite), 0);
+  EXPECT_EQ(count_split_units(60 * kKiB, 8 * kKiB, kWrite), 2);
+  EXPECT_EQ(count_split_units(512, kMiB, RequestType::kRead), 1);
+  EXPECT_EQ(count_split_units(60 * kKiB, 8 * kKiB, RequestType::kFlush), 0);
+}
+
 TEST(SummaryTest, MergedFilesWithLateFaultsGiveTheReportOfOneRecord) {
   std::vector<DiskRecord> disks = {create_paced_disk("a"), create_paced_disk("b")};
   add_paced_reads(disks[0], {0, 30}, 900, 5000, {12, 14});

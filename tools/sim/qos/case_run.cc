@@ -211,6 +211,7 @@ CaseResult run_case(const QosCase& qos_case, uint64_t seed) {
   const check::UnmetEvents events = cluster.collect_unmet_events();
   for (const check::DiskSummary& disk : summary.disks) {
     add_disk(disk, result);
+    result.split_load += disk.storm_split_units / cluster.get_device_capacity();
     add_reporting(disk, events, result);
     add_violations(disk, result);
   }

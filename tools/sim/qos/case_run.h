@@ -50,6 +50,8 @@ struct CaseResult {
   /// Of the groups without a reservation.
   double greedy_units = 0;
   double utilization = 0;
+  /// The fraction of the devices' capacity that `check::Request::get_split_units` took.
+  double split_load = 0;
   /// Of the worst paced disk, in seconds.
   double idle_p99 = 0;
   double storm_p99 = 0;

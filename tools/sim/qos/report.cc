@@ -8,7 +8,8 @@ namespace flowdisk::sim {
 namespace {
 
 constexpr std::string_view kRowFormat =
-    "{:<35} {:>4} {:>8} {:>6} {:>6} {:>5} {:>6} {:>6} {:>5} {:>13} {:>9} {:>5} {:>5} {:>5} {:>5} "
+    "{:<35} {:>4} {:>8} {:>6} {:>6} {:>5} {:>6} {:>6} {:>5} {:>6} {:>13} {:>9} {:>5} {:>5} {:>5} "
+    "{:>5} "
     "{:>4}\n";
 
 /// Rounds down, so that only a complete result reads 100.0.
@@ -26,8 +27,8 @@ std::string format_met_share(uint64_t window_count, uint64_t missed_count) {
 
 std::string format_heading() {
   return fmt::format(kRowFormat, "case", "seed", "reserved", "met%", "worst%", "stall", "greedy",
-                     "total", "util%", "p99 idle/storm", "fair%", "cap", "scale", "unrep", "false",
-                     "maps");
+                     "total", "util%", "split%", "p99 idle/storm", "fair%", "cap", "scale", "unrep",
+                     "false", "maps");
 }
 
 std::string format_result(const std::string& name, uint64_t seed, const CaseResult& result) {
@@ -37,7 +38,7 @@ std::string format_result(const std::string& name, uint64_t seed, const CaseResu
       format_met_share(result.window_count, result.missed_count),
       format_percent(result.lowest_ratio), fmt::format("{:.2f}", result.longest_stall_seconds),
       std::lround(result.greedy_units), std::lround(result.delivered_units),
-      format_percent(result.utilization),
+      format_percent(result.utilization), format_percent(result.split_load),
       fmt::format("{:6.1f}/{:<7.1f}", 1000 * result.idle_p99, 1000 * result.storm_p99),
       fmt::format("{:+.0f}/{:+.0f}", 100 * result.lowest_deviation, 100 * result.highest_deviation),
       has_status ? fmt::format("{:.2f}", result.reported_capacity / result.delivered_units) : "-",

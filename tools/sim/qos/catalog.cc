@@ -194,6 +194,29 @@ void add_late_disk_cases(Cases& cases) {
   cases["late-disk/distant-host"] = qos_case;
 }
 
+/// Repeats the device-bound cases on two devices of the target's speed. The reserved disks grow in
+/// number, so that each keeps its reservation and its bound on the latency.
+void add_fast_device_cases(Cases& cases) {
+  constexpr uint32_t kServerCount = 2;
+  const double device_units = QosCase{}.device_units;
+  const double scale = kServerCount * device_units / kPoolUnits;
+  for (const auto& [name, original] : Cases(cases)) {
+    if (!(name.starts_with("device/") && name.ends_with("/alive")) && name != "onset/device" &&
+        !name.starts_with("late-disk/")) {
+      continue;
+    }
+    QosCase& qos_case = cases["fast/" + name] = original;
+    qos_case.server_count = kServerCount;
+    qos_case.device_units = device_units;
+    qos_case.server.cpu_speed = 2;
+    qos_case.duration = 7;
+    for (DiskGroup* group : {&qos_case.groups.at("paced"), &qos_case.groups.at("closed")}) {
+      group->count = static_cast<uint32_t>(group->count * scale);
+      group->host_count = qos_case.host_count - group->first_host;
+    }
+  }
+}
+
 void add_fairness_cases(Cases& cases) {
   for (const std::string bottleneck : kBottlenecks) {
     QosCase qos_case = make_storm(bottleneck, 16, 0.2);
@@ -305,6 +328,7 @@ std::map<std::string, QosCase> list_cases() {
   cases["one-core"] = make_one_core();
   add_slow_server_cases(cases);
   add_late_disk_cases(cases);
+  add_fast_device_cases(cases);
   add_fairness_cases(cases);
   add_uneven_fairness_cases(cases);
   add_many_host_cases(cases);

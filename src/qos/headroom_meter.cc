@@ -8,7 +8,7 @@ namespace {
 /// A flow whose mean depth is above this fraction of its peak is limited by its depth. Random
 /// arrivals stay below it up to a mean depth of about 80.
 const double kFullDepthFraction = tune("T_DEPTH", 0.75);
-const double kLate = tune("T_LATE", 0.04), kSlope = tune("T_SLOPE", 0.05);
+const double kKL = tune("T_KL", 1), kLate = tune("T_LATE", 0.04), kSlope = tune("T_SLOPE", 0.05);
 
 }  // namespace
 
@@ -47,7 +47,7 @@ Headroom HeadroomMeter::compute_headroom(Time now, double rate, Duration host_de
   const double max_seconds = depth_units / rate;
   const Duration latency =
       from_seconds(latency_unit_seconds_.get_sum(now) / fragment_units_.get_sum(now));
-  return {.latency = ShortDuration(latency + host_delay),
+  return {.latency = ShortDuration(latency + from_seconds(kKL * to_seconds(host_delay))),
           .max_latency = ShortDuration(from_seconds(max_seconds)),
           .target_latency = ShortDuration(
               from_seconds(max_seconds * (1 + (kLate - lateness_seconds_) / kSlope))),

@@ -24,7 +24,7 @@ const double kMaxError = tune("T_ERR", 4);
 const double kGrowthFraction = tune("T_GROW", 0.25);
 const double kBurst = tune("T_BURST", 0.02);
 const double kFloorFraction = tune("T_FLOOR", 0.03);
-const double kUrgent = tune("T_URG", 10), kFade = tune("T_FADE", 2), kAcc = tune("T_ACC", 4), kAdd = tune("T_ADD", 0.1), kPd = tune("T_PD", 0);
+const double kUrgent = tune("T_URG", 10), kAcc = tune("T_ACC", 0), kAdd = tune("T_ADD", 0.1), kPd = tune("T_PD", 0);
 const double kQueueUnits = tune("T_QUEUE", 16);
 const bool kTrace = tune("T_TRACE", 0) > 0;
 
@@ -133,9 +133,9 @@ void SurplusBudget::update_rate(Time now) {
   const double scale = target.scale_seconds > 0 ? std::min(target.scale_seconds, kMaxDelaySeconds)
                                                 : kMaxDelaySeconds;
   const double error = std::clamp(excess / scale, -1.0, kMaxError);
-  const double growth = (due_trend_.get_sum(now) < 1 ? 1 : kGrowthFraction) * std::clamp(-error * kFade, 0.2, 1.0);
+  const double growth = (due_trend_.get_sum(now) < 1 ? 1 : kGrowthFraction);
   const double max_rate =
-      std::max(kGrowthFraction * nominal_rate_ - due_rate, surplus_rate + growth * (due_rate + surplus_rate));
+      std::max(nominal_rate_ / 4 - 4 * due_rate, surplus_rate + growth * (due_rate + surplus_rate));
 
   if (excess > 0) {
     if (!balanced_rate_ || limit_time_ < now - kMaxLateness) {

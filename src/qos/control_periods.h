@@ -7,11 +7,13 @@
 
 namespace flowdisk {
 
-/// Rates and latencies are means over this time.
+/// The longest feedback delay for which the budgets are designed.
 inline constexpr Duration kAveragingTime = 20ms;
 inline constexpr Duration kUpdateInterval = kAveragingTime / 4;
-/// The delay that a reserved flow can make up, and the time for which its signal stays valid.
+/// The delay that a reserved flow can make up with its own deadlines.
 inline constexpr Duration kMaxLateness = 100ms;
+/// A flow's headroom is a mean over this time, and stays valid for as long.
+inline constexpr Duration kHeadroomTime = kMaxLateness / 2;
 /// The time constant of what changes with the workload, and not with a queue.
 inline constexpr Duration kTrendTime = 1s;
 
@@ -19,7 +21,5 @@ inline double tune(const char* name, double value) {
   const char* text = std::getenv(name);
   return text ? std::atof(text) : value;
 }
-
-inline const Duration kHeadroomTime = from_seconds(tune("T_TAU", 0.05));
 
 }  // namespace flowdisk

@@ -7,8 +7,12 @@ namespace {
 
 /// A flow whose mean depth is above this fraction of its peak is limited by its depth. Random
 /// arrivals stay below it up to a mean depth of about 80.
-const double kFullDepthFraction = tune("T_DEPTH", 0.75);
-const double kKL = tune("T_KL", 1), kLate = tune("T_LATE", 0.04), kSlope = tune("T_SLOPE", 0.05);
+constexpr double kFullDepthFraction = 0.75;
+/// The lateness at which the budgets settle. It absorbs jitter, and leaves most of the margin of
+/// 150 ms for a pause.
+constexpr double kTargetLatenessSeconds = 0.04;
+/// A flow that stays below this fraction of its rate without surplus is out of the budgets' reach.
+constexpr double kChronicFraction = 0.95;
 
 }  // namespace
 
@@ -31,35 +35,39 @@ void HeadroomMeter::record_fragment(Time now, double units, Duration latency) {
   latency_unit_seconds_.add(now, units * to_seconds(latency));
 }
 
-Headroom HeadroomMeter::compute_headroom(Time now, double rate, Duration host_delay) {
+Headroom HeadroomMeter::compute_headroom(Time now, double rate, Duration loop_delay) {
   integrate_depth(now);
   const double lost_seconds =
       to_seconds(now - std::exchange(lateness_time_, now)) - std::exchange(new_units_, 0) / rate;
-  const bool is_exhausted = is_depth_exhausted(now, host_delay);
-  lateness_seconds_ = std::clamp(lateness_seconds_ + (is_exhausted ? lost_seconds : -std::abs(lost_seconds)),
-                                 0.0, to_seconds(kMaxLateness));
-  punctual_time_ = lateness_seconds_ < kLate ? now : punctual_time_;
+  const bool is_exhausted = is_depth_exhausted(now, loop_delay);
+  lateness_seconds_ =
+      std::clamp(lateness_seconds_ + (is_exhausted ? lost_seconds : -std::abs(lost_seconds)), 0.0,
+                 to_seconds(kMaxLateness));
+  const double lateness_ratio = lateness_seconds_ / kTargetLatenessSeconds;
+  punctual_time_ = lateness_ratio < 1 ? now : punctual_time_;
   if (!is_exhausted) {
     return {};
   }
-  const double depth_units = std::max(request_count_, peak_count_.get_value(now)) *
-                             completed_units_.get_sum(now) / completed_count_.get_sum(now);
-  const double max_seconds = depth_units / rate;
-  const Duration latency =
-      from_seconds(latency_unit_seconds_.get_sum(now) / fragment_units_.get_sum(now));
-  return {.latency = ShortDuration(latency + from_seconds(kKL * to_seconds(host_delay))),
+  const double max_seconds =
+      get_depth(now) * completed_units_.get_sum(now) / completed_count_.get_sum(now) / rate;
+  const double seconds = latency_unit_seconds_.get_sum(now) / fragment_units_.get_sum(now);
+  return {.latency = ShortDuration(from_seconds(seconds)),
           .max_latency = ShortDuration(from_seconds(max_seconds)),
-          .target_latency = ShortDuration(
-              from_seconds(max_seconds * (1 + (kLate - lateness_seconds_) / kSlope))),
- .is_chronic = now - punctual_time_ > kTrendTime && trend_units_.get_rate(now) < 0.9 * rate};
+          .target_latency = ShortDuration(from_seconds(max_seconds * (2 - lateness_ratio))),
+          .is_chronic = now - punctual_time_ > kTrendTime &&
+                        trend_units_.get_rate(now) < kChronicFraction * rate};
 }
 
-bool HeadroomMeter::is_depth_exhausted(Time now, Duration host_delay) const {
+double HeadroomMeter::get_depth(Time now) const {
+  return std::max(request_count_, peak_count_.get_value(now));
+}
+
+bool HeadroomMeter::is_depth_exhausted(Time now, Duration loop_delay) const {
   const double mean_count =
-      count_seconds_.get_rate(now) + completed_count_.get_rate(now) * to_seconds(host_delay);
+      count_seconds_.get_rate(now) + completed_count_.get_rate(now) * to_seconds(loop_delay);
   return completed_count_.get_sum(now) > 0 && fragment_units_.get_sum(now) > 0 &&
          limit_wait_time_ < now - kHeadroomTime &&
-         mean_count >= kFullDepthFraction * std::max(request_count_, peak_count_.get_value(now));
+         mean_count >= kFullDepthFraction * get_depth(now);
 }
 
 void HeadroomMeter::integrate_depth(Time now) {

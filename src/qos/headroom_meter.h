@@ -20,13 +20,14 @@ class HeadroomMeter {
   void record_limit_wait(Time now) { limit_wait_time_ = now; }
   void record_fragment(Time now, double units, Duration latency);
 
-  /// `rate` is the policy units per second that the flow is due. `host_delay` is the time that
+  /// `rate` is the policy units per second that the flow is due. `loop_delay` is the time that
   /// requests and replies wait unseen for a busy agent.
-  Headroom compute_headroom(Time now, double rate, Duration host_delay);
+  Headroom compute_headroom(Time now, double rate, Duration loop_delay);
 
  private:
   void integrate_depth(Time now);
-  bool is_depth_exhausted(Time now, Duration host_delay) const;
+  double get_depth(Time now) const;
+  bool is_depth_exhausted(Time now, Duration loop_delay) const;
 
   double request_count_ = 0;
   Time change_time_{};
@@ -42,8 +43,9 @@ class HeadroomMeter {
   DecayingSum latency_unit_seconds_{kHeadroomTime};
   /// The reservation that the flow has lost since its depth became exhausted.
   double lateness_seconds_ = 0;
+  /// The latest time at which the lateness was below its target.
   Time punctual_time_{};
-  DecayingSum trend_units_{kTrendTime / 4};
+  DecayingSum trend_units_{kTrendTime / 2};
   /// The previous `compute_headroom`, and the units completed since.
   Time lateness_time_{};
   double new_units_ = 0;

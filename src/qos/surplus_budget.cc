@@ -1,8 +1,6 @@
 #include "qos/surplus_budget.h"
 
 #include <algorithm>
-#include <cmath>
-#include <cstdio>
 #include <utility>
 
 #include "qos/reservation_clock.h"
@@ -10,38 +8,17 @@
 namespace flowdisk {
 namespace {
 
-/// P5 owes no flow a latency below that of an idle pool plus 0.5 ms.
-const double kMinDelaySeconds = tune("T_MIN", 0.0003);
-/// The target without a stricter signal. It bounds the latency of paced flows and of pings.
-const double kMaxDelaySeconds = tune("T_MAX", 0.025);
-/// An excess delay drains in this time, which is several feedback delays long.
-const double kDrainSeconds = tune("T_DRAIN", 0.05);
-/// Per second and per relative error of the delay.
-const double kGainDown = tune("T_DOWN", 1);
-const double kGainUp = tune("T_UP", 1);
-const double kMaxError = tune("T_ERR", 4);
-/// The surplus exceeds its recent rate by this fraction of the throughput at most.
-const double kGrowthFraction = tune("T_GROW", 0.25);
-const double kBurst = tune("T_BURST", 0.02);
-const double kFloorFraction = tune("T_FLOOR", 0.03);
-const double kUrgent = tune("T_URG", 10), kAcc = tune("T_ACC", 0), kAdd = tune("T_ADD", 0.1), kPd = tune("T_PD", 0);
-const double kQueueUnits = tune("T_QUEUE", 16);
-const bool kTrace = tune("T_TRACE", 0) > 0;
+/// A write waits for the slower of two servers, so this adds about the 0.5 ms that P5 allows.
+constexpr double kMinDelaySeconds = 0.0003;
+/// The target without a stricter one. It keeps paced flows, pings and the feedback itself fast.
+constexpr double kMaxDelaySeconds = to_seconds(kAveragingTime) / 2;
+/// A delay in which fewer units pass is jitter or one fragment's transfer, and no queue.
+constexpr double kMinQueueUnits = 2 * count_units(kMaxFragmentBytes);
+/// See `SurplusBudget::growth_`. It rises by this much in each `kAveragingTime` without a queue.
+constexpr double kMinGrowth = 0.25;
+constexpr double kMarginFraction = kReservationMargin - 1;
 
 }  // namespace
-
-void SurplusBudget::record_delay(Duration delay) {
-  // Memory stays bounded while nothing calls `update_rate`.
-  if (delays_.size() < UINT8_MAX) {
-    delays_.push_back(delay);
-  }
-}
-
-void SurplusBudget::record_service_time(Time now, Duration time) {
-  shortest_service_time_ = std::min(shortest_service_time_, time);
-  service_count_.add(now, 1);
-  service_seconds_.add(now, to_seconds(time - shortest_service_time_));
-}
 
 void SurplusBudget::record_headroom(Time now, Headroom headroom) {
   if (!headroom.latency.has_value() || !headroom.max_latency.has_value()) {
@@ -51,33 +28,33 @@ void SurplusBudget::record_headroom(Time now, Headroom headroom) {
   const double max_latency = to_seconds(headroom.max_latency.get_value());
   const double target_latency = to_seconds(headroom.target_latency.get_value());
   // Most of that flow's excess time goes elsewhere.
-  if (latency - max_latency > 2 * delay_) {
+  if (latency - max_latency > 2 * meter_.get_delay()) {
     return;
   }
-  const double target = mean_delay_ + target_latency - latency;
-  // A shorter delay is within the margin of the flow's deadlines.
-  const double min_delay = std::max(kMinDelaySeconds, (kReservationMargin - 1) * max_latency);
-  if (headroom.is_chronic == 0) {
-    target_.record_value(now, {std::max(target, idle_delay_ + min_delay), max_latency,
-                               std::max(0.0, 1 - target_latency / max_latency)});
-    return;
+  double allowance = std::max(kMinDelaySeconds, kMarginFraction * max_latency);
+  double urgency = std::max(0.0, 1 - target_latency / max_latency);
+  if (headroom.is_chronic != 0) {
+    const double queue_seconds = kMinQueueUnits / std::max(1.0, get_throughput(now));
+    allowance = std::max(allowance, queue_seconds);
+    urgency = 0;
+    if (latency > max_latency) {
+      shortfall_time_ = now;
+      overload_time_ = idle_delay_ > std::max(queue_seconds, max_latency) ? now : overload_time_;
+    }
   }
-  const double queue_seconds = kQueueUnits / std::max(1.0, get_throughput(now));
-  const double allowance = std::max(min_delay, queue_seconds);
-  target_.record_value(now, {std::max(target, idle_delay_ + allowance), std::max(allowance, max_latency)});
-  if (latency > max_latency) {
-    shortfall_time_ = now;
-    overload_time_ = idle_delay_ > std::max(queue_seconds, max_latency) ? now : overload_time_;
-  }
+  const double target = meter_.get_mean_delay() + target_latency - latency;
+  target_.record_value(
+      now, {std::max(target, idle_delay_ + allowance), std::max(allowance, max_latency), urgency});
 }
 
 Time SurplusBudget::get_ready_time(Time now) {
   update_rate(now);
   const double elapsed = to_seconds(now - std::exchange(refill_time_, now));
-  tokens_ = std::min(tokens_ + rate_ * elapsed, rate_ * kBurst);
+  tokens_ = std::min(tokens_ + rate_ * elapsed, rate_ * kMaxDelaySeconds);
   if (tokens_ >= 0) {
     return now;
   }
+  wait_time_ = now;
   limit_time_ = is_rate_from_delay_ ? now : limit_time_;
   return now + from_seconds(std::min(-tokens_ / rate_, to_seconds(kUpdateInterval))) + 1us;
 }
@@ -91,81 +68,82 @@ void SurplusBudget::charge(Time now, double units, bool is_due) {
   update_rate(now);
 }
 
-void SurplusBudget::update_delay(Time now, double elapsed_seconds) {
-  if (delays_.size() >= 3 || (now - median_time_ > kAveragingTime && !delays_.empty())) {
-    const auto median = delays_.begin() + static_cast<ptrdiff_t>((delays_.size() - 1) / 2);
-    std::ranges::nth_element(delays_, median);
-    median_delay_ = std::max(0.0, to_seconds(*median));
-    median_time_ = now;
-    delays_.clear();
-  } else if (now - median_time_ > kMaxLateness) {
-    median_delay_ = 0;
-  }
-  delay_ = median_delay_ + service_seconds_.get_sum(now) / std::max(1.0, service_count_.get_sum(now));
-  mean_delay_ = std::lerp(delay_, mean_delay_, std::exp(-elapsed_seconds / to_seconds(kHeadroomTime)));
-}
-
 void SurplusBudget::update_rate(Time now) {
   if (now - update_time_ < kUpdateInterval) {
     return;
   }
-  const double elapsed = to_seconds(now - std::exchange(update_time_, now));
+  const Duration elapsed = now - std::exchange(update_time_, now);
   // A pause of this process is no time in which the rate had an effect.
-  const double step = std::min(elapsed, to_seconds(kAveragingTime));
-  update_delay(now, elapsed);
+  const double step_seconds = to_seconds(std::min(elapsed, kAveragingTime));
+  meter_.update_delays(now, elapsed);
+  update_use(now, elapsed);
+  update_idle_delay(now, step_seconds);
+  const DelayTarget target = target_.get_value(now);
+  const double delay_rate = follow_target(now, target, step_seconds);
+  const double use_rate = follow_use(now, target, step_seconds);
+  is_rate_from_delay_ = delay_rate < use_rate;
+  rate_ = std::max(floor_rate_, std::min(delay_rate, use_rate));
+}
+
+void SurplusBudget::update_use(Time now, Duration elapsed) {
   throughput_trend_.add(now, new_due_units_ + new_surplus_units_);
   due_trend_.add(now, new_due_units_);
-  due_units_.add_level(now, std::exchange(new_due_units_, 0) / elapsed, from_seconds(elapsed));
-  surplus_units_.add_level(now, std::exchange(new_surplus_units_, 0) / elapsed, from_seconds(elapsed));
-  const double due_rate = due_units_.get_rate(now);
-  const double surplus_rate = surplus_units_.get_rate(now);
-  const double floor_rate = std::max(1.0, kFloorFraction * due_trend_.get_rate(now));
+  const double seconds = to_seconds(elapsed);
+  due_units_.add_level(now, std::exchange(new_due_units_, 0) / seconds, elapsed);
+  surplus_units_.add_level(now, std::exchange(new_surplus_units_, 0) / seconds, elapsed);
+  floor_rate_ = std::max(1.0, kMarginFraction * get_due_rate(now));
+}
 
-  if (rate_ <= floor_rate && shortfall_time_ > now - kAveragingTime) {
-    idle_delay_ += (mean_delay_ - idle_delay_) * step / to_seconds(kTrendTime);
-  } else if (mean_delay_ < idle_delay_) {
-    idle_delay_ += (mean_delay_ - idle_delay_) * step / to_seconds(kMaxLateness);
+void SurplusBudget::update_idle_delay(Time now, double step_seconds) {
+  const double difference = meter_.get_mean_delay() - idle_delay_;
+  if (rate_ <= floor_rate_ && shortfall_time_ > now - kAveragingTime) {
+    idle_delay_ += difference * step_seconds / to_seconds(kTrendTime);
+  } else if (difference < 0) {
+    idle_delay_ += difference * step_seconds / to_seconds(kMaxLateness);
   }
-  const DelayTarget target = target_.get_value(now);
-  const double excess =
-      std::max(delay_ - target.seconds,
-               median_delay_ - idle_delay_ - kMaxDelaySeconds);
-  const double scale = target.scale_seconds > 0 ? std::min(target.scale_seconds, kMaxDelaySeconds)
-                                                : kMaxDelaySeconds;
-  const double error = std::clamp(excess / scale, -1.0, kMaxError);
-  const double growth = (due_trend_.get_sum(now) < 1 ? 1 : kGrowthFraction);
-  const double max_rate =
-      std::max(nominal_rate_ / 4 - 4 * due_rate, surplus_rate + growth * (due_rate + surplus_rate));
+}
 
+// A proportional-integral controller, whose integral is `balanced_rate_`.
+double SurplusBudget::follow_target(Time now, const DelayTarget& target, double step_seconds) {
+  // The device's own scheduler bounds the wait of paced flows there.
+  const double transit_excess = meter_.get_transit_delay() - idle_delay_ - kMaxDelaySeconds;
+  shortfall_time_ = transit_excess > 0 ? now : shortfall_time_;
+  const double excess = std::max(meter_.get_delay() - target.seconds, transit_excess);
   if (excess > 0) {
     if (!balanced_rate_ || limit_time_ < now - kMaxLateness) {
-      balanced_rate_ = std::min(balanced_rate_.value_or(surplus_rate), surplus_rate);
+      const double use = surplus_units_.get_rate(now);
+      balanced_rate_ = std::min(balanced_rate_.value_or(use), use);
     }
     excess_time_ = now;
-    *balanced_rate_ *= rate_ > floor_rate ? 1 - (kGainDown * error + kUrgent * target.urgency) * step : 1;
-  } else if (balanced_rate_) {
-    const double quiet_seconds = to_seconds(now - excess_time_);
-    *balanced_rate_ -=
-        kGainUp * (1 + kAcc * quiet_seconds) * error * step * (*balanced_rate_ + kAdd * due_rate);
-    if (*balanced_rate_ > 2 * max_rate) {
-      balanced_rate_.reset();
-    }
+  } else if (excess_time_ < now - kTrendTime) {
+    balanced_rate_.reset();
   }
-  double delay_rate = max_rate;
-  if (balanced_rate_) {
-    balanced_rate_ = std::max(*balanced_rate_, floor_rate);
-    delay_rate = *balanced_rate_ - excess / kDrainSeconds * (*balanced_rate_ + kPd * due_rate);
+  if (!balanced_rate_) {
+    return std::numeric_limits<double>::infinity();
   }
-  is_rate_from_delay_ = delay_rate < max_rate;
-  rate_ = std::max(floor_rate, std::min(delay_rate, max_rate));
-  if (kTrace) {
-    std::fprintf(stderr,
-                 "B %.0f %p t %.3f due %.0f sur %.0f bal %.0f rate %.0f floor %.0f delay %.2f idle %.2f "
-                 "target %.2f scale %.2f\n",
-                 nominal_rate_, (void*)this, to_seconds(now.time_since_epoch()), due_rate, surplus_rate,
-                 balanced_rate_.value_or(-1), rate_, floor_rate, delay_ * 1e3, idle_delay_ * 1e3,
-                 target.seconds * 1e3, scale * 1e3);
+  const double error = std::max(-1.0, excess / std::min(target.scale_seconds, kMaxDelaySeconds));
+  const double urgency = excess > 0 ? target.urgency : 0;
+  const double decay_rate =
+      std::min((error + urgency) / to_seconds(kTrendTime), 1 / to_seconds(kMaxLateness));
+  // At the floor, a lower integral would only delay the recovery.
+  if (excess <= 0 || rate_ > floor_rate_) {
+    balanced_rate_ = std::max(floor_rate_, *balanced_rate_ * (1 - decay_rate * step_seconds));
   }
+  return *balanced_rate_ * (1 - excess / to_seconds(kAveragingTime)) * (1 - urgency);
+}
+
+// Reports of a queue pass through that queue, so a rate that grew freely would outrun them.
+double SurplusBudget::follow_use(Time now, const DelayTarget& target, double step_seconds) {
+  const bool has_queue =
+      meter_.get_transit_delay() > kMinGrowth * std::min(target.seconds / 2, kMaxDelaySeconds);
+  const bool is_binding = wait_time_ > now - kAveragingTime && !is_rate_from_delay_;
+  growth_ = is_binding && !has_queue
+                ? growth_ + kMinGrowth * step_seconds / to_seconds(kAveragingTime)
+                : kMinGrowth;
+  const double due_rate = due_units_.get_rate(now);
+  const double surplus_rate = surplus_units_.get_rate(now);
+  return std::max(kMinGrowth * nominal_rate_ - due_rate / kMinGrowth,
+                  surplus_rate + growth_ * (due_rate + surplus_rate));
 }
 
 }  // namespace flowdisk

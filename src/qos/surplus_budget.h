@@ -2,12 +2,11 @@
 // and run queues are first-in first-out, so only less surplus can shorten a reserved flow's wait.
 #pragma once
 
+#include <limits>
 #include <optional>
-#include <vector>
 
 #include "protocol/frame.h"
-#include "qos/control_periods.h"
-#include "qos/decaying_sum.h"
+#include "qos/delay_meter.h"
 #include "qos/recent_maximum.h"
 
 namespace flowdisk {
@@ -16,14 +15,13 @@ namespace flowdisk {
 /// flows can absorb. docs/qos.md gives the model.
 class SurplusBudget {
  public:
-  /// After idle time, the surplus starts from a quarter of `units_per_second`.
+  /// A guess at the node's capacity. On an idle node, the surplus starts from a fraction of it.
   void set_nominal_rate(double units_per_second) { nominal_rate_ = units_per_second; }
   double get_nominal_rate() const { return nominal_rate_; }
 
   /// A queueing delay that one request met at this node, as far as its observer can tell.
-  void record_delay(Duration delay);
-  /// The time that the device and the loop took for a due job, from its start.
-  void record_service_time(Time now, Duration time);
+  void record_delay(Duration delay) { meter_.record_transit_delay(delay); }
+  void record_service_time(Time now, Duration time) { meter_.record_service_time(now, time); }
   void record_headroom(Time now, Headroom headroom);
 
   /// Returns the earliest time at which surplus may pass. The caller has some.
@@ -32,7 +30,7 @@ class SurplusBudget {
   void charge(Time now, double units, bool is_due);
 
   /// Returns the median of the latest delays.
-  Duration get_delay() const { return from_seconds(median_delay_); }
+  Duration get_delay() const { return from_seconds(meter_.get_transit_delay()); }
   /// Returns the units per second of due jobs, and of all jobs.
   double get_due_rate(Time now) const { return due_trend_.get_rate(now); }
   double get_throughput(Time now) const { return throughput_trend_.get_rate(now); }
@@ -42,51 +40,54 @@ class SurplusBudget {
   bool is_overloaded(Time now) const { return overload_time_ > now - kTrendTime; }
 
  private:
-  /// The strictest signal has the highest order.
+  /// What one flow asks of this node's delay. The strictest has the highest order.
   struct DelayTarget {
     double seconds = std::numeric_limits<double>::infinity();
-    /// The latency bound of the flow that set it.
-    double scale_seconds = 0;
+    /// The error of the delay counts relative to this.
+    double scale_seconds = std::numeric_limits<double>::infinity();
+    /// From 0 to 1, as the flow's lateness grows beyond its target.
     double urgency = 0;
 
     bool operator<(const DelayTarget& other) const { return seconds > other.seconds; }
   };
 
   void update_rate(Time now);
-  void update_delay(Time now, double elapsed_seconds);
+  void update_use(Time now, Duration elapsed);
+  void update_idle_delay(Time now, double step_seconds);
+  /// These two return bounds on the rate.
+  double follow_target(Time now, const DelayTarget& target, double step_seconds);
+  double follow_use(Time now, const DelayTarget& target, double step_seconds);
 
   double nominal_rate_ = 0;
-
-  std::vector<Duration> delays_;
-  DecayingSum service_count_{kAveragingTime};
-  DecayingSum service_seconds_{kAveragingTime};
-  Duration shortest_service_time_ = Duration::max();
-  Time median_time_{};
-  /// These four are seconds. The last three include the service time.
-  double median_delay_ = 0;
-  double delay_ = 0;
-  double mean_delay_ = 0;
-  /// What remains of the delay without surplus.
+  DelayMeter meter_;
+  RecentMaximum<DelayTarget> target_{kHeadroomTime};
+  /// The seconds of delay that remain without surplus. 0 until the floor has shown them.
   double idle_delay_ = 0;
-  RecentMaximum<DelayTarget> target_{from_seconds(tune("T_HOLD", 0.05))};
 
-  DecayingSum due_units_{from_seconds(tune("T_USE", 0.1))};
-  DecayingSum surplus_units_{from_seconds(tune("T_USE", 0.1))};
-  DecayingSum due_trend_{kTrendTime};
-  DecayingSum throughput_trend_{kTrendTime};
   /// Charged since `update_time_`.
   double new_due_units_ = 0;
   double new_surplus_units_ = 0;
   Time update_time_{};
+  DecayingSum due_units_{kMaxLateness};
+  DecayingSum surplus_units_{kMaxLateness};
+  DecayingSum due_trend_{kTrendTime};
+  DecayingSum throughput_trend_{kTrendTime};
 
-  /// The surplus rate at which the delay neither grows nor shrinks; none before it is known.
+  /// The surplus rate at which the delay neither grows nor shrinks, while a delay shows it.
   std::optional<double> balanced_rate_;
-  Time excess_time_{};
+  /// The fraction of the throughput by which the surplus may exceed its recent use.
+  double growth_ = 0;
+  double floor_rate_ = 0;
   double rate_ = 0;
   bool is_rate_from_delay_ = false;
   double tokens_ = 0;
   Time refill_time_{};
+
+  /// The latest times at which: surplus waited; it waited because of the delay; the delay exceeded
+  /// its target; it did so by a lasting cause; and a queue of due jobs was that cause.
+  Time wait_time_ = Time::min();
   Time limit_time_ = Time::min();
+  Time excess_time_ = Time::min();
   Time shortfall_time_ = Time::min();
   Time overload_time_ = Time::min();
 };

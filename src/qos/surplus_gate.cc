@@ -6,7 +6,7 @@ namespace flowdisk {
 namespace {
 
 /// Jobs leave in batches, so that a high rate does not cost a wake-up for each.
-const Duration kMinWait = from_seconds(tune("T_WAIT", 0.00025));
+constexpr Duration kMinWait = 250us;
 
 }  // namespace
 

@@ -1,0 +1,42 @@
+#include "qos/delay_meter.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace flowdisk {
+
+void DelayMeter::record_transit_delay(Duration delay) {
+  // Memory stays bounded while no interval ends.
+  if (samples_.size() < UINT8_MAX) {
+    samples_.push_back(delay);
+  }
+}
+
+void DelayMeter::record_service_time(Time now, Duration time) {
+  shortest_service_time_ = std::min(shortest_service_time_, time);
+  service_count_.add(now, 1);
+  service_seconds_.add(now, to_seconds(time - shortest_service_time_));
+}
+
+void DelayMeter::update_delays(Time now, Duration elapsed) {
+  if (elapsed > kMaxLateness) {
+    // These samples measure a pause of this process, and no queue.
+    samples_.clear();
+  }
+  // A median of fewer samples could be that of one slow peer.
+  if (samples_.size() > 2 || (now - median_time_ > kAveragingTime && !samples_.empty())) {
+    const auto median = samples_.begin() + static_cast<ptrdiff_t>((samples_.size() - 1) / 2);
+    std::ranges::nth_element(samples_, median);
+    transit_delay_ = std::max(0.0, to_seconds(*median));
+    median_time_ = now;
+    samples_.clear();
+  } else if (now - median_time_ > kMaxLateness) {
+    transit_delay_ = 0;
+  }
+  delay_ =
+      transit_delay_ + service_seconds_.get_sum(now) / std::max(1.0, service_count_.get_sum(now));
+  mean_delay_ =
+      std::lerp(delay_, mean_delay_, std::exp(-to_seconds(elapsed) / to_seconds(kHeadroomTime)));
+}
+
+}  // namespace flowdisk

@@ -17,6 +17,7 @@ class SheddingTransition : public testing::Test {
  protected:
   SheddingTransition() {
     std::vector<ServerDescription> servers;
+    servers.reserve(6);
     for (int index = 0; index < 6; ++index) {
       servers.push_back({fmt::format("server-{}", index),
                          {fmt::format("host-{}:7400", index)},
@@ -40,6 +41,7 @@ class SheddingTransition : public testing::Test {
   }
   void complete_copies(ServerId server) {
     std::vector<Promotion> promotions;
+    promotions.reserve(60);
     for (GroupId group = 0; group < 60; ++group) {
       promotions.push_back({group, map.groups(group).epoch()});
     }

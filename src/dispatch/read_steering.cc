@@ -10,13 +10,13 @@ namespace {
 constexpr double kMinHeadroomFraction = 0.01;
 /// Loads arrive only with replies, so a server that the host avoids gets a read after this time.
 constexpr Duration kMaxLoadAge = 500ms;
-/// Each cost is multiplied by a random factor from 1 to this value. All hosts see the same loads,
+/// Each delay is multiplied by a random factor from 1 to this value. All hosts see the same loads,
 /// and would otherwise all move to the same server at once.
-constexpr double kMaxCostJitter = 4;
+constexpr double kMaxDelayJitter = 4;
 
-/// Returns the expected seconds of a read. A queue with service rate C and arrival rate R holds a
-/// unit for 1 / (C - R).
-double estimate_delay(const ServerState& state, Time now) {
+/// Returns the expected seconds of a read behind `queued_units` of its disk. A queue with service
+/// rate C and arrival rate R holds a unit for 1 / (C - R).
+double estimate_delay(const ServerState& state, uint32_t queued_units, Time now) {
   // Without a request in flight, no reply will tell that a queue has drained.
   const Duration idle_time = state.outstanding_units == 0 ? now - state.reply_time : 0s;
   if (idle_time > kMaxLoadAge) {
@@ -24,7 +24,7 @@ double estimate_delay(const ServerState& state, Time now) {
   }
   const double headroom = std::max(1U, state.load.capacity_units) *
                           std::max(kMinHeadroomFraction, 1 - state.load.reserved_permille / 1000.0);
-  return 1 / headroom + std::max(0.0, to_seconds(state.transit_time - idle_time));
+  return (1 + queued_units) / headroom + std::max(0.0, to_seconds(state.transit_time - idle_time));
 }
 
 }  // namespace
@@ -33,23 +33,21 @@ std::optional<ServerId> choose_read_server(EventLoop& loop, const PoolClient& po
                                            const DiskSession& session, GroupId group) {
   const pb::ClusterMap& map = *pool.get_map();
   std::optional<ServerId> best_server;
-  double best_cost = 0;
+  double best_delay = 0;
   for (const pb::Member& member : map.groups(static_cast<int>(group)).members()) {
     const ServerId server = member.server();
     if (member.state() != pb::Member::COMPLETE || !map.servers(static_cast<int>(server)).is_up()) {
       continue;
     }
     const ServerState& state = pool.get_server_state(server);
-    double cost = std::numeric_limits<double>::infinity();
+    double delay = std::numeric_limits<double>::infinity();
     if (state.route != RouteKind::kNone && !state.is_unresponsive) {
       const double jitter =
-          1 + (kMaxCostJitter - 1) * static_cast<double>(loop.generate_random()) * 0x1p-64;
-      const double delay = estimate_delay(state, loop.now());
-      // The square outweighs the queue lengths, and so leaves a slow server to the writes.
-      cost = jitter * delay * delay * (1 + session.get_outstanding_units(server));
+          1 + (kMaxDelayJitter - 1) * static_cast<double>(loop.generate_random()) * 0x1p-64;
+      delay = jitter * estimate_delay(state, session.get_outstanding_units(server), loop.now());
     }
-    if (!best_server || cost < best_cost) {
-      best_cost = cost;
+    if (!best_server || delay < best_delay) {
+      best_delay = delay;
       best_server = server;
     }
   }

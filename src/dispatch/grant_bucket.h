@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dispatch/dispatcher.h"
+#include "qos/control_periods.h"
 
 namespace flowdisk {
 
@@ -34,7 +35,9 @@ class GrantBucket {
                                                           : grant_.expiry;
   }
 
-  void charge(double units) { units_ -= units; }
+  void charge(double units) { 
+    static const double debt = tune("F_DEBT", 0.25);
+    units_ = std::max(units_, -debt * grant_.surplus_units) - units; }
   /// Takes back the charge of a fragment that was served under the reservation.
   void refund(double units) { units_ += units; }
 

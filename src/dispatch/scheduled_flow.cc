@@ -205,7 +205,9 @@ ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, boo
   // A grant that is out of date must not leave a bottleneck idle.
   const bool needs_grant = !is_overdue && !clock_.has_deficit() &&
                            std::ranges::any_of(sent.servers, [this](ServerId server) {
-                             return context_.pool.get_server_state(server).load.has_backlog != 0;
+                             const ServerState& state = context_.pool.get_server_state(server);
+                             static const Duration limit = from_seconds(tune("F_DELAY", 1000) / 1000);
+                             return state.load.has_backlog != 0 || state.transit_delay > limit;
                            });
   if (const Time ready_time = grant_.get_ready_time(now); needs_grant && ready_time > now) {
     send_timer_.start_no_later_than(ready_time);
@@ -217,7 +219,8 @@ ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, boo
   if (!pass_gate(sent, is_overdue)) {
     return WaitReason::kGate;
   }
-  sent.grant_charge = needs_grant ? sent.device_units : 0;
+  static const bool all = tune("F_ALL", 0) > 0;
+  sent.grant_charge = needs_grant || all ? sent.device_units : 0;
   grant_.charge(sent.grant_charge);
   return WaitReason::kNone;
 }

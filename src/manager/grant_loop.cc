@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "qos/control_periods.h"
+
 namespace flowdisk {
 namespace {
 
@@ -29,6 +31,8 @@ std::vector<double> estimate_server_capacities(const PoolMonitor& pool) {
   size_t measured_count = 0;
   for (int server = 0; server < map.servers_size(); ++server) {
     capacities[server] = pool.get_capacity(server);
+    static const double fixed = tune("F_CAP", 0);
+    if (fixed > 0) capacities[server] = std::min(fixed, capacities[server]);
     measured_count += capacities[server] > 0 ? 1 : 0;
   }
   if (measured_count == 0) {
@@ -106,6 +110,10 @@ void GrantLoop::allocate() {
     if (!host.demands.empty() && flows_.is_current(host)) {
       host_names.push_back(&name);
       demands.push_back({host.demands, compute_shares(host, capacities, coordinator_indexes)});
+      static const double growth = tune("F_GROW", 1);
+      for (FlowDemand& flow : demands.back().flows) {
+        if (flow.demand > flow.reservation) flow.demand = flow.reservation + growth * (flow.demand - flow.reservation);
+      }
     }
   }
   const Allocation allocation = allocate_rates(capacities, map.servers_size(), demands);

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "qos/control_periods.h"
 #include "qos/reservation_clock.h"
 
 namespace flowdisk {
@@ -11,7 +12,7 @@ namespace {
 
 /// Grants exceed the fair share by this factor. Demand changes between reports, and a grant that
 /// is too low idles a device, while the servers' fair queuing corrects one that is too high.
-constexpr double kGrantHeadroom = 1.25;
+const double kGrantHeadroom = tune("F_HEAD", 1.25);
 /// Every grant covers at least this fraction of the capacity, divided by the total weight.
 constexpr double kMinSurplusFraction = 0.03;
 constexpr int kBisectionStepCount = 32;
@@ -182,6 +183,16 @@ Allocation allocate_rates(std::span<const double> capacities, size_t server_coun
   const double min_level = kMinSurplusFraction * pool_capacity / std::max(1.0, total_weight);
   for (HostAllocation& host : allocation.hosts) {
     host.surplus_per_weight = kGrantHeadroom * std::max(host.surplus_per_weight, min_level);
+  }
+  static const bool trace = tune("F_TRACE", 0) > 0;
+  if (trace && !hosts.empty()) {
+    std::fprintf(stderr, "A cap");
+    for (double c : capacities) std::fprintf(stderr, " %.0f", c);
+    for (size_t h = 0; h < hosts.size(); ++h) {
+      std::fprintf(stderr, " | %.0f@%d", 100 * allocation.hosts[h].surplus_per_weight, allocation.hosts[h].bottleneck_resource);
+      for (auto& f : hosts[h].flows) std::fprintf(stderr, " %.0f", f.demand);
+    }
+    std::fprintf(stderr, "\n");
   }
   return allocation;
 }

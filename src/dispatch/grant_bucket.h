@@ -1,58 +1,56 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "dispatch/dispatcher.h"
 #include "qos/control_periods.h"
+#include "qos/decaying_sum.h"
 
 namespace flowdisk {
 
-/// The token bucket of a flow's grant, in device units. A fragment may overdraw it, so a flow that
-/// was idle starts at once however small its grant is. An expired grant constrains nothing.
 class GrantBucket {
  public:
-  static constexpr Duration kBurstTime = 250ms;
-  /// No grant is lower, so that no error of the manager can stall a flow.
-  static constexpr double kMinSurplusUnits = 64;
-
   void set_grant(FlowGrant grant, Time now) {
-    const bool was_expired = now >= grant_.expiry;
-    refill(now);
-    grant_ = {std::max(grant.surplus_units, kMinSurplusUnits), grant.expiry};
-    if (was_expired) {
-      units_ = get_burst_units();
-    }
+    accrue(now);
+    deficit_seconds_ = now < grant_.expiry ? deficit_seconds_ : 0;
+    grant_ = grant;
   }
-
-  /// Returns the earliest time at which a fragment may leave.
-  Time get_ready_time(Time now) {
-    refill(now);
-    if (units_ >= 0 || now >= grant_.expiry) {
-      return now;
-    }
-    const double wait_seconds = -units_ / grant_.surplus_units;
-    return wait_seconds < to_seconds(grant_.expiry - now) ? now + from_seconds(wait_seconds) + 1us
-                                                          : grant_.expiry;
+  void add_contended(Time now) { accrue(now); ++contended_count_; }
+  void remove_contended(Time now) { accrue(now); --contended_count_; }
+  void charge(double units, Time now) {
+    static const double low = tune("F_LOW", -4);
+    accrue(now);
+    units_.add(now, units);
+    const double rate = std::max(units_.get_rate(now) / 2, grant_.surplus_units);
+    const double floor = contended_count_ > 0 ? low * get_tau() : std::min(0.0, deficit_seconds_);
+    deficit_seconds_ = std::max(floor, deficit_seconds_ - units / rate);
   }
-
-  void charge(double units) { 
-    static const double debt = tune("F_DEBT", 0.25);
-    units_ = std::max(units_, -debt * grant_.surplus_units) - units; }
-  /// Takes back the charge of a fragment that was served under the reservation.
-  void refund(double units) { units_ += units; }
+  double get_factor(Time now) const {
+    return now < grant_.expiry ? std::exp2(deficit_seconds_ / get_tau()) : 1;
+  }
+  Duration get_wait_time() const { return wait_time_; }
 
  private:
-  double get_burst_units() const { return grant_.surplus_units * to_seconds(kBurstTime); }
-
-  void refill(Time now) {
-    const double new_units = grant_.surplus_units * to_seconds(now - refill_time_);
-    units_ = std::min(get_burst_units(), units_ + new_units);
-    refill_time_ = now;
+  static double get_tau() { static const double tau = tune("F_TAU", 0.25); return tau; }
+  void accrue(Time now) {
+    const Duration elapsed = now - std::exchange(time_, now);
+    if (contended_count_ > 0) {
+      static const double high = tune("F_HIGH", 4);
+      static const bool all = tune("F_BUSY", 0) > 0;
+      deficit_seconds_ = std::min(high * get_tau(), deficit_seconds_ + to_seconds(elapsed));
+      wait_time_ += all || deficit_seconds_ < (high - 0.5) * get_tau() ? elapsed : 0s;
+    } else if (deficit_seconds_ < 0) {
+      deficit_seconds_ = std::min(0.0, deficit_seconds_ + to_seconds(elapsed));
+    }
   }
 
   FlowGrant grant_;
-  double units_ = 0;
-  Time refill_time_{};
+  DecayingSum units_{1s};
+  double deficit_seconds_ = 0;
+  uint32_t contended_count_ = 0;
+  Time time_{};
+  Duration wait_time_{};
 };
 
 }  // namespace flowdisk

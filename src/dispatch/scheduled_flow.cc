@@ -94,14 +94,14 @@ void ScheduledFlow::set_share(FlowShare share) {
 
 void ScheduledFlow::set_grant(FlowGrant grant) {
   grant_.set_grant(grant, context_.loop.now());
-  if (wait_reason_ == WaitReason::kGrant) {
-    send_fragments();
-  }
 }
 
 FlowStatistics ScheduledFlow::get_statistics() const {
   FlowStatistics statistics = statistics_;
   add_wait_time(statistics, context_.loop.now());
+  statistics.grant_wait_time = grant_.get_wait_time();
+  static const bool credit = tune("F_CREDIT", 0) > 0;
+  if (!credit) statistics.credit_wait_time = {};
   return statistics;
 }
 
@@ -164,6 +164,7 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
   sent.device_units = count_device_units(fragment.operation, fragment.location.range.length) *
                       std::max<uint32_t>(1, sent.servers.size());
 
+  sent.nominal_units = request.get_policy_cost(fragment.location) * std::max<uint32_t>(1, sent.servers.size());
   const double reservation = share_.reservation;
   const Duration lag = context_.deadline_lag.get_value(now);
   const Time deadline = reservation > 0 ? clock_.get_deadline(now, lag) : Time::max();
@@ -196,40 +197,51 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
     const Duration charge = clock_.charge(now, lag, sent.policy_units, reservation);
     sent.clock_charge = deadline > now ? charge : Duration{};
   }
+  static const double mode = tune("F_MODE", 1);
+  double factor = grant_.get_factor(now);
+  if (mode == 2) {
+    server_units_.resize(context_.pool.get_map()->servers_size(), DecayingSum(500ms));
+    double units = 0, total = 0;
+    for (ServerId server : sent.servers) {
+      server_units_[server].add(now, 1.0 * sent.device_units / sent.servers.size());
+      units += server_units_[server].get_sum(now) / sent.servers.size();
+    }
+    for (auto& sum : server_units_) total += sum.get_sum(now);
+    factor = total > 0 ? units / total * server_units_.size() : 1;
+  }
+  fragment.weight = static_cast<uint16_t>(std::clamp(factor * share_.weight, 1.0, 65535.0));
   send_fragment(queue, std::move(fragment), std::move(sent));
   return WaitReason::kNone;
 }
 
 ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, bool is_overdue,
                                                          Time now) {
-  // A grant that is out of date must not leave a bottleneck idle.
-  const bool needs_grant = !is_overdue && !clock_.has_deficit() &&
-                           std::ranges::any_of(sent.servers, [this](ServerId server) {
-                             const ServerState& state = context_.pool.get_server_state(server);
-                             static const Duration limit = from_seconds(tune("F_DELAY", 1000) / 1000);
-                             return state.load.has_backlog != 0 || state.transit_delay > limit;
-                           });
-  if (const Time ready_time = grant_.get_ready_time(now); needs_grant && ready_time > now) {
-    send_timer_.start_no_later_than(ready_time);
-    return WaitReason::kGrant;
-  }
   if (!is_overdue && !has_window_room(sent, now)) {
     return WaitReason::kWindow;
   }
   if (!pass_gate(sent, is_overdue)) {
     return WaitReason::kGate;
   }
-  static const bool all = tune("F_ALL", 0) > 0;
-  sent.grant_charge = needs_grant || all ? sent.device_units : 0;
-  grant_.charge(sent.grant_charge);
+  sent.is_contended = std::ranges::any_of(sent.servers, [this](ServerId server) {
+    const ServerState& state = context_.pool.get_server_state(server);
+    static const Duration own = from_seconds(tune("F_OWN", 1000) / 1000);
+    static const Duration limit = from_seconds(tune("F_DELAY", 1000) / 1000);
+    return state.load.has_backlog != 0 || state.common_delay > limit || state.transit_delay > own;
+  });
+  if (sent.is_contended) {
+    grant_.add_contended(now);
+  }
   return WaitReason::kNone;
 }
 
 bool ScheduledFlow::has_window_room(const SentFragment& sent, Time now) const {
   const double recent_units = completed_units_.get_sum(now);
   // Fragments that wait in the session are at no server.
+  static const bool scales = tune("F_WIN", 1) > 0;
+  static const double top = tune("F_WINTOP", 1);
+  const double factor = scales ? std::min(top, grant_.get_factor(now)) : 1;
   return outstanding_units_ <
-             kWindowUnits * context_.pool.get_map()->servers_size() + recent_units &&
+             factor * (kWindowUnits * context_.pool.get_map()->servers_size() + recent_units) &&
          std::ranges::all_of(
              sent.servers,
              [&](ServerId server) {
@@ -371,9 +383,14 @@ void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
 // A fragment that left early was charged to both the clock and the grant. It keeps one charge. The
 // copy that answered last determined when a write completed.
 void ScheduledFlow::settle_charges(const SentFragment& sent) {
-  if (sent.timing.was_due) {
-    grant_.refund(sent.grant_charge);
-  } else {
+  if (!sent.timing.was_due) {
+    static const bool nominal = tune("F_NOM", 0) > 0;
+    grant_.charge(nominal ? sent.nominal_units : sent.device_units, context_.loop.now());
+  }
+  if (sent.is_contended) {
+    grant_.remove_contended(context_.loop.now());
+  }
+  if (!sent.timing.was_due) {
     clock_.refund(sent.clock_charge);
   }
 }

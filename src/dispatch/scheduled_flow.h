@@ -80,7 +80,8 @@ class ScheduledFlow final : public Flow, public QueuedJob {
     ReplyTiming timing;
     /// These two are 0 for a fragment that was due when it left.
     Duration clock_charge{};
-    uint32_t grant_charge = 0;
+    double nominal_units = 0;
+    bool is_contended = false;
   };
 
   RequestQueue* select_queue();
@@ -123,6 +124,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   ReservationClock clock_;
   PriorityAllowance priority_allowance_;
   GrantBucket grant_;
+  std::vector<DecayingSum> server_units_;
   HeadroomMeter headroom_;
   bool is_at_gate_ = false;
   /// The host's gate has admitted the next fragment.

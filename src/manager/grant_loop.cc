@@ -116,7 +116,14 @@ void GrantLoop::allocate() {
       }
     }
   }
-  const Allocation allocation = allocate_rates(capacities, map.servers_size(), demands);
+  Allocation allocation = allocate_rates(capacities, map.servers_size(), demands);
+  static const double pooled = tune("F_POOL", 0);
+  if (pooled > 0) {
+    double total = 0;
+    for (const auto& [id, flow] : flows_.get_flows()) total += flow.is_active() ? flow.device_iops : 0;
+    for (auto& demand : demands) demand.shares = {{0, 1}};
+    allocation = allocate_rates(std::vector{total}, 1, demands);
+  }
   reservation_scale_ = allocation.reservation_scale;
   for (size_t index = 0; index < host_names.size(); ++index) {
     send_grant(*host_names[index], allocation.hosts[index].surplus_per_weight);

@@ -60,6 +60,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   DeviceStatistics get_statistics() const override {
     DeviceStatistics statistics = statistics_;
     statistics.capacity_units = get_capacity(loop_.now());
+    statistics.budget_units = statistics.capacity_units;
+    if (congestion_time_ > loop_.now() - kTrendTime) statistics.budget_units = std::min(statistics.budget_units, gate_.get_budget().get_throughput(loop_.now()));
     statistics.read_capacity_units = estimator_.get_read_capacity();
     statistics.write_capacity_units = estimator_.get_write_capacity();
     statistics.proved_capacity_units =
@@ -344,6 +346,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     load_.deadline_lag_ms =
         static_cast<uint16_t>(std::min<int64_t>(scheduler_.get_deadline_lag() / 1ms, UINT16_MAX));
     load_.has_backlog = gate_.has_backlog();
+    static const Duration limit = from_seconds(tune("F_DELAY", 1000) / 1000);
+    congestion_time_ = get_common_delay() > limit ? now : congestion_time_;
     load_.reserved_permille = static_cast<uint16_t>(
         capacity > 0 ? 1000 * std::min(1.0, due_units_.get_rate(now) / capacity) : 0);
   }
@@ -392,6 +396,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   DecayingSum due_units_{kTrendTime / 2};
   RecentMaximum<double> peak_throughput_{30s};
   ServerLoad load_{.credit_units = 512};
+  Time congestion_time_ = Time::min();
   DeviceStatistics statistics_;
   MaintenanceRunner maintenance_;
   Timer batch_timer_;

@@ -8,12 +8,12 @@
 #include "forwarding/forwarder.h"
 #include "protocol/manager_link.h"
 #include "protocol/metadata_keys.h"
+#include "qos/control_periods.h"
 
 namespace flowdisk {
 namespace {
 
 constexpr Duration kMapPollInterval = 2s;
-constexpr Duration kReportInterval = 250ms;
 
 class RelayCoordinator final : public Coordinator {
  public:

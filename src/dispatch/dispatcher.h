@@ -1,6 +1,5 @@
 // The host's scheduler: splits requests into fragments, assigns reservation deadlines, and releases
-// the other fragments within the flow's grant and window and the host's budget. Limits are enforced
-// above.
+// the other fragments within the flow's window and the host's budget. Limits are enforced above.
 //
 // No callback runs inside a call to these interfaces.
 #pragma once
@@ -50,7 +49,7 @@ struct FlowShare {
 
 /// The manager's allocation for one flow.
 struct FlowGrant {
-  /// Device units per second that the flow may use above its reservation.
+  /// Device units per second that are the flow's share above its reservation.
   double surplus_units = 0;
   /// After this time the flow falls back to the servers' fair queues.
   Time expiry;
@@ -59,7 +58,8 @@ struct FlowGrant {
 struct FlowStatistics {
   /// Cumulative device units of completed fragments, both copies of a write included.
   uint64_t completed_device_units = 0;
-  /// Cumulative time during which a fragment waited for the grant, and for the window or the gate.
+  /// Cumulative time during which surplus was at a congested server, and during which a fragment
+  /// waited for the window or the gate.
   Duration grant_wait_time{};
   Duration credit_wait_time{};
 };

@@ -92,16 +92,12 @@ void ScheduledFlow::set_share(FlowShare share) {
   send_fragments();
 }
 
-void ScheduledFlow::set_grant(FlowGrant grant) {
-  grant_.set_grant(grant, context_.loop.now());
-}
+void ScheduledFlow::set_grant(FlowGrant grant) { grant_.set_grant(grant, context_.loop.now()); }
 
 FlowStatistics ScheduledFlow::get_statistics() const {
   FlowStatistics statistics = statistics_;
   add_wait_time(statistics, context_.loop.now());
-  statistics.grant_wait_time = grant_.get_wait_time();
-  static const bool credit = tune("F_CREDIT", 0) > 0;
-  if (!credit) statistics.credit_wait_time = {};
+  statistics.grant_wait_time = grant_.get_congested_time(context_.loop.now());
   return statistics;
 }
 
@@ -161,10 +157,11 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
                     .preceding_bytes = request.get_sent_bytes(),
                     .servers = choose_servers(request, fragment),
                     .send_time = now};
-  sent.device_units = count_device_units(fragment.operation, fragment.location.range.length) *
-                      std::max<uint32_t>(1, sent.servers.size());
+  const uint32_t copy_count = std::max<uint32_t>(1, sent.servers.size());
+  sent.device_units =
+      count_device_units(fragment.operation, fragment.location.range.length) * copy_count;
+  sent.grant_units = request.get_policy_cost(fragment.location) * copy_count;
 
-  sent.nominal_units = request.get_policy_cost(fragment.location) * std::max<uint32_t>(1, sent.servers.size());
   const double reservation = share_.reservation;
   const Duration lag = context_.deadline_lag.get_value(now);
   const Time deadline = reservation > 0 ? clock_.get_deadline(now, lag) : Time::max();
@@ -176,6 +173,8 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
       }
       return reason;
     }
+    fragment.weight = static_cast<uint16_t>(
+        std::clamp<int64_t>(std::llround(get_grant_factor(now) * share_.weight), 1, UINT16_MAX));
     if (clock_.has_deficit() && deadline <= now + kDeadlineHorizon) {
       fragment.flags |= kIoFlagCatchUp;
     } else if (clock_.is_ahead(now)) {
@@ -188,7 +187,8 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
     SurplusBudget& budget = context_.gate.get_budget();
     fragment.schedule.deadline = deadline;
     fragment.schedule.headroom = headroom_.compute_headroom(
-        now, kReservationMargin * reservation, from_seconds(kK * to_seconds(context_.loop_delay.measure_delay(now))));
+        now, kReservationMargin * reservation,
+        from_seconds(kK * to_seconds(context_.loop_delay.measure_delay(now))));
     budget.record_headroom(now, fragment.schedule.headroom);
     sent.policy_units = request.get_policy_cost(fragment.location);
     fragment.schedule.has_priority =
@@ -197,19 +197,6 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
     const Duration charge = clock_.charge(now, lag, sent.policy_units, reservation);
     sent.clock_charge = deadline > now ? charge : Duration{};
   }
-  static const double mode = tune("F_MODE", 1);
-  double factor = grant_.get_factor(now);
-  if (mode == 2) {
-    server_units_.resize(context_.pool.get_map()->servers_size(), DecayingSum(500ms));
-    double units = 0, total = 0;
-    for (ServerId server : sent.servers) {
-      server_units_[server].add(now, 1.0 * sent.device_units / sent.servers.size());
-      units += server_units_[server].get_sum(now) / sent.servers.size();
-    }
-    for (auto& sum : server_units_) total += sum.get_sum(now);
-    factor = total > 0 ? units / total * server_units_.size() : 1;
-  }
-  fragment.weight = static_cast<uint16_t>(std::clamp(factor * share_.weight, 1.0, 65535.0));
   send_fragment(queue, std::move(fragment), std::move(sent));
   return WaitReason::kNone;
 }
@@ -222,26 +209,25 @@ ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, boo
   if (!pass_gate(sent, is_overdue)) {
     return WaitReason::kGate;
   }
-  sent.is_contended = std::ranges::any_of(sent.servers, [this](ServerId server) {
+  sent.is_congested = std::ranges::any_of(sent.servers, [this](ServerId server) {
     const ServerState& state = context_.pool.get_server_state(server);
-    static const Duration own = from_seconds(tune("F_OWN", 1000) / 1000);
-    static const Duration limit = from_seconds(tune("F_DELAY", 1000) / 1000);
-    return state.load.has_backlog != 0 || state.common_delay > limit || state.transit_delay > own;
+    return state.load.has_backlog != 0 || state.common_delay > kCongestionDelay;
   });
-  if (sent.is_contended) {
-    grant_.add_contended(now);
+  if (sent.is_congested) {
+    grant_.add_congested_fragment(now);
   }
   return WaitReason::kNone;
 }
 
+double ScheduledFlow::get_grant_factor(Time now) const {
+  return clock_.has_deficit() ? 1 : grant_.get_factor(now);
+}
+
 bool ScheduledFlow::has_window_room(const SentFragment& sent, Time now) const {
   const double recent_units = completed_units_.get_sum(now);
+  const double pool_units = kWindowUnits * context_.pool.get_map()->servers_size() + recent_units;
   // Fragments that wait in the session are at no server.
-  static const bool scales = tune("F_WIN", 1) > 0;
-  static const double top = tune("F_WINTOP", 1);
-  const double factor = scales ? std::min(top, grant_.get_factor(now)) : 1;
-  return outstanding_units_ <
-             factor * (kWindowUnits * context_.pool.get_map()->servers_size() + recent_units) &&
+  return outstanding_units_ < std::min(1.0, get_grant_factor(now)) * pool_units &&
          std::ranges::all_of(
              sent.servers,
              [&](ServerId server) {
@@ -368,7 +354,9 @@ void ScheduledFlow::report_overdue_fragments() {
 void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
   statistics_.completed_device_units += sent.device_units;
   completed_units_.add(now, sent.device_units);
-  context_.gate.get_budget().record_delay(std::max(sent.timing.host_delay, from_seconds(kK * to_seconds(context_.loop_delay.measure_delay(now)))));
+  context_.gate.get_budget().record_delay(
+      std::max(sent.timing.host_delay,
+               from_seconds(kK * to_seconds(context_.loop_delay.measure_delay(now)))));
   for (const ServerId server : sent.servers) {
     const ServerState& state = context_.pool.get_server_state(server);
     context_.deadline_lag.record_value(now, state.load.deadline_lag_ms * 1ms);
@@ -380,18 +368,16 @@ void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
   }
 }
 
-// A fragment that left early was charged to both the clock and the grant. It keeps one charge. The
-// copy that answered last determined when a write completed.
+// A fragment counts against either the clock or the grant. The copy that answered last determined
+// when a write completed.
 void ScheduledFlow::settle_charges(const SentFragment& sent) {
-  if (!sent.timing.was_due) {
-    static const bool nominal = tune("F_NOM", 0) > 0;
-    grant_.charge(nominal ? sent.nominal_units : sent.device_units, context_.loop.now());
-  }
-  if (sent.is_contended) {
-    grant_.remove_contended(context_.loop.now());
-  }
+  const Time now = context_.loop.now();
   if (!sent.timing.was_due) {
     clock_.refund(sent.clock_charge);
+    grant_.charge(now, sent.grant_units);
+  }
+  if (sent.is_congested) {
+    grant_.remove_congested_fragment(now);
   }
 }
 
@@ -402,9 +388,7 @@ void ScheduledFlow::deliver_discarded_replies() {
 }
 
 void ScheduledFlow::add_wait_time(FlowStatistics& statistics, Time now) const {
-  if (wait_reason_ == WaitReason::kGrant) {
-    statistics.grant_wait_time += now - wait_start_;
-  } else if (wait_reason_ != WaitReason::kNone) {
+  if (wait_reason_ != WaitReason::kNone) {
     statistics.credit_wait_time += now - wait_start_;
   }
 }

@@ -9,7 +9,7 @@
 #include <list>
 
 #include "dispatch/dispatcher.h"
-#include "dispatch/grant_bucket.h"
+#include "dispatch/grant_meter.h"
 #include "dispatch/loop_delay_meter.h"
 #include "dispatch/overdue_detector.h"
 #include "dispatch/split_request.h"
@@ -56,7 +56,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
  private:
   using RequestList = std::list<SplitRequest>;
   using ServerList = absl::InlinedVector<ServerId, 4>;
-  enum class WaitReason : uint8_t { kNone, kGrant, kWindow, kGate };
+  enum class WaitReason : uint8_t { kNone, kWindow, kGate };
 
   /// Requests with unsent fragments, in arrival order.
   struct RequestQueue {
@@ -78,10 +78,11 @@ class ScheduledFlow final : public Flow, public QueuedJob {
     /// From `send_time`. 0 if the fragment was due or had no deadline.
     Duration deadline_delay{};
     ReplyTiming timing;
-    /// These two are 0 for a fragment that was due when it left.
+    /// 0 for a fragment that was due when it left.
     Duration clock_charge{};
-    double nominal_units = 0;
-    bool is_contended = false;
+    /// The policy units of all copies, so that a flow's share does not depend on its alignment.
+    double grant_units = 0;
+    bool is_congested = false;
   };
 
   RequestQueue* select_queue();
@@ -90,6 +91,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   /// Returns the reason why the next fragment of `queue` has to wait, or sends it.
   WaitReason try_send_fragment(RequestQueue& queue, bool is_overdue, Time now);
   WaitReason acquire_surplus(SentFragment& sent, bool is_overdue, Time now);
+  double get_grant_factor(Time now) const;
   bool has_window_room(const SentFragment& sent, Time now) const;
   bool pass_gate(const SentFragment& sent, bool is_overdue);
   void leave_gate();
@@ -123,8 +125,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
 
   ReservationClock clock_;
   PriorityAllowance priority_allowance_;
-  GrantBucket grant_;
-  std::vector<DecayingSum> server_units_;
+  GrantMeter grant_;
   HeadroomMeter headroom_;
   bool is_at_gate_ = false;
   /// The host's gate has admitted the next fragment.

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "qos/control_periods.h"
+
 namespace flowdisk::host {
 namespace {
 
-constexpr Duration kReportPeriod = 250ms;
 /// Long enough for the report to show the new rate and whether the flow is throttled.
 constexpr Duration kUrgentReportDelay = 100ms;
 constexpr Duration kIdleCheckPeriod = 500ms;
@@ -29,7 +30,7 @@ void DemandReporter::handle_manager_connected() {
 }
 
 void DemandReporter::request_report(bool is_urgent) {
-  const Duration delay = is_urgent ? kUrgentReportDelay : kReportPeriod;
+  const Duration delay = is_urgent ? kUrgentReportDelay : kReportInterval;
   report_time_ = std::min(report_time_, context_.loop.now() + delay);
   report_timer_.start_no_later_than(report_time_);
 }

@@ -3,15 +3,13 @@
 #include <algorithm>
 
 #include "manager/rate_meter.h"
-#include "placement/cluster_map.h"
+#include "qos/control_periods.h"
 
 namespace flowdisk {
 namespace {
 
-constexpr Duration kReportInterval = 250ms;
 constexpr Duration kReportTimeout = 1500ms;
 constexpr Duration kRateTimeConstant = 700ms;
-constexpr Duration kServerShareTimeConstant = 2s;
 constexpr size_t kMaxDelayedReportCount = 100'000;
 constexpr size_t kMaxForwarderCount = 64;
 constexpr size_t kMaxForwarderNameBytes = 64;
@@ -63,31 +61,19 @@ FlowDemand apply_flow_report(FlowActivity& flow, const pb::FlowReport& report,
   const bool is_throttled = report.throttle() == pb::FlowReport::THROTTLE_FAIR_SHARE ||
                             wait_us > period.seconds * 1e6 / 2;
   const double limit = flow.limit > 0 ? flow.limit * flow.unit_cost : kUnboundedDemand;
+  // The period may cover only the start of a flow that was idle.
+  const double demand =
+      is_throttled && !continues
+          ? kUnboundedDemand
+          : estimate_demand(std::max(device_rate, is_throttled ? flow.device_iops : 0),
+                            is_throttled);
   return {.reservation = flow.reservation * flow.unit_cost,
-          .demand = std::min(estimate_demand(device_rate, is_throttled), limit),
+          .demand = std::min(demand, limit),
           .weight = flow.weight};
 }
 
-void apply_routes(HostActivity& host, const pb::DemandReport& report, Duration interval) {
-  const size_t server_count =
-      std::min<size_t>(report.server_completed_units_size(), kMaxServerCount);
-  host.server_counters.resize(server_count);
-  host.server_units.resize(server_count);
-  const double decay = 1 - get_sample_weight(interval, kServerShareTimeConstant);
-  for (size_t server = 0; server < server_count; ++server) {
-    const uint64_t count = report.server_completed_units(static_cast<int>(server));
-    const uint64_t increase =
-        get_increase(std::exchange(host.server_counters[server], count), count);
-    host.server_units[server] = host.report_index == host.first_report_index
-                                    ? 0
-                                    : host.server_units[server] * decay + increase;
-  }
-  host.redirected_servers.clear();
-  for (const uint32_t server : report.redirected_servers()) {
-    if (host.redirected_servers.size() < server_count && server < server_count) {
-      host.redirected_servers.push_back(server);
-    }
-  }
+void apply_routes(HostActivity& host, const pb::DemandReport& report) {
+  host.redirected_server_count = report.redirected_servers_size();
   host.forwarder_names.clear();
   for (const std::string& name : report.forwarder_names()) {
     if (host.forwarder_names.size() < kMaxForwarderCount && name.size() <= kMaxForwarderNameBytes) {
@@ -185,7 +171,7 @@ void FlowTable::apply_report(HostActivity& host, const pb::DemandReport& report)
       host.reserved_device_iops += host.demands.back().reservation;
     }
   }
-  apply_routes(host, report, interval);
+  apply_routes(host, report);
   unit_cost_timer_.start_no_later_than(host.report_time + kReportInterval);
 }
 

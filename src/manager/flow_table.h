@@ -27,10 +27,7 @@ struct HostActivity {
   double reserved_iops = 0;
   double reserved_device_iops = 0;
 
-  /// Indexed by server: the latest counters, and the decaying sum of their increases.
-  std::vector<uint64_t> server_counters;
-  std::vector<double> server_units;
-  std::vector<uint32_t> redirected_servers;
+  uint32_t redirected_server_count = 0;
   std::vector<std::string> forwarder_names;
 
   bool has_reported() const { return report_index >= first_report_index; }

@@ -7,17 +7,14 @@
 namespace flowdisk {
 namespace {
 
-/// Hosts report a change within 250 ms, so this keeps a reaction under 500 ms.
-constexpr Duration kAllocationInterval = 125ms;
-/// A rate needs two reports. Before that, a new leader would take a saturated pool for an idle one.
-constexpr Duration kFirstAllocationDelay = 350ms;
-constexpr Duration kGrantValidity = 2s;
-constexpr Duration kGrantRefreshInterval = 650ms;
-constexpr Duration kSteadyAllocationInterval = 375ms;
-/// A smaller relative change of a grant waits for the refresh.
-constexpr double kGrantTolerance = 0.1;
-/// The weight, in device units, of the even spread that a host's measured shares start from.
-constexpr double kPriorUnits = 64;
+/// A change of demand then takes effect within two report intervals.
+constexpr Duration kAllocationInterval = kReportInterval / 2;
+/// A grant outlasts one lost refresh.
+constexpr Duration kGrantRefreshInterval = 3 * kReportInterval;
+constexpr Duration kGrantValidity = 3 * kGrantRefreshInterval;
+/// A smaller relative change of a grant waits for the refresh. It is half of the 10% by which equal
+/// flows may differ.
+constexpr double kGrantTolerance = 0.05;
 
 bool is_close(double value, double reference) {
   return std::abs(value - reference) <= kGrantTolerance * reference;
@@ -31,8 +28,6 @@ std::vector<double> estimate_server_capacities(const PoolMonitor& pool) {
   size_t measured_count = 0;
   for (int server = 0; server < map.servers_size(); ++server) {
     capacities[server] = pool.get_capacity(server);
-    static const double fixed = tune("F_CAP", 0);
-    if (fixed > 0) capacities[server] = std::min(fixed, capacities[server]);
     measured_count += capacities[server] > 0 ? 1 : 0;
   }
   if (measured_count == 0) {
@@ -47,89 +42,78 @@ std::vector<double> estimate_server_capacities(const PoolMonitor& pool) {
   return capacities;
 }
 
+/// Returns the device units per second that the servers can give to clients, or nothing if none is
+/// saturated. They count as one resource, because reads move between them. A server with room
+/// counts with its present rate: only the saturated ones show whether it could get more.
+std::optional<double> sum_server_budgets(const PoolMonitor& pool) {
+  double budget = 0;
+  bool is_saturated = false;
+  for (int server = 0; server < pool.get_map().servers_size(); ++server) {
+    const ServerActivity& activity = pool.get_server(server);
+    if (pool.get_capacity(server) == 0) {
+      continue;
+    }
+    const double units = activity.report->budget_units();
+    const bool has_budget = std::isfinite(units) && units > 0;
+    budget += has_budget ? std::max(0.0, units - activity.background_rate.get_rate())
+                         : activity.client_rate.get_rate();
+    is_saturated |= has_budget;
+  }
+  return is_saturated && budget > 0 ? std::optional(budget) : std::nullopt;
+}
+
+/// Resource 0 is the servers, and `coordinator_indexes` has the others.
+std::vector<ResourceShare> compute_shares(const HostActivity& host, size_t server_count,
+                                          const NameMap<uint32_t>& coordinator_indexes) {
+  std::vector<ResourceShare> shares{{0, 1}};
+  const double redirected_fraction =
+      std::min(1.0, host.redirected_server_count / static_cast<double>(server_count));
+  for (const std::string& name : host.forwarder_names) {
+    if (const uint32_t* index = find_value(coordinator_indexes, name)) {
+      shares.push_back({*index, redirected_fraction / host.forwarder_names.size()});
+    }
+  }
+  return shares;
+}
+
 }  // namespace
 
 GrantLoop::GrantLoop(EventLoop& loop, const FlowTable& flows, const PoolMonitor& pool,
                      PeerTable& peers, uint64_t leader_epoch)
     : loop_(loop), flows_(flows), pool_(pool), peers_(peers), leader_epoch_(leader_epoch) {}
 
-void GrantLoop::handle_report(bool is_steady) {
-  if (next_allocation_time_ == Time{}) {
-    next_allocation_time_ = loop_.now() + kFirstAllocationDelay;
-  }
-  timer_.start_no_later_than(next_allocation_time_ + (is_steady ? kGrantRefreshInterval : 0ms));
-}
-
-std::vector<ResourceShare> GrantLoop::compute_shares(
-    const HostActivity& host, std::span<const double> capacities,
-    const NameMap<uint32_t>& coordinator_indexes) const {
-  const size_t server_count = pool_.get_map().servers_size();
-  std::vector<ResourceShare> shares;
-  shares.reserve(server_count + host.forwarder_names.size());
-  double total_units = 0;
-  double redirected_units = 0;
-  for (uint32_t server = 0; server < server_count; ++server) {
-    if (capacities[server] == 0) {
-      continue;
-    }
-    const double units = kPriorUnits / static_cast<double>(server_count) +
-                         (server < host.server_units.size() ? host.server_units[server] : 0);
-    shares.push_back({server, units});
-    total_units += units;
-    if (std::ranges::find(host.redirected_servers, server) != host.redirected_servers.end()) {
-      redirected_units += units;
-    }
-  }
-  for (const std::string& name : host.forwarder_names) {
-    if (const uint32_t* index = find_value(coordinator_indexes, name)) {
-      shares.push_back({*index, redirected_units / host.forwarder_names.size()});
-    }
-  }
-  for (ResourceShare& share : shares) {
-    share.fraction /= total_units;
-  }
-  return shares;
-}
+void GrantLoop::handle_report() { timer_.start_no_later_than(next_allocation_time_); }
 
 void GrantLoop::allocate() {
   next_allocation_time_ = loop_.now() + kAllocationInterval;
-  const pb::ClusterMap& map = pool_.get_map();
-  std::vector<double> capacities = estimate_server_capacities(pool_);
+  const std::vector<double> capacities = estimate_server_capacities(pool_);
   if (capacities.empty()) {
     return;
   }
+  const double capacity = std::accumulate(capacities.begin(), capacities.end(), 0.0);
+  std::vector<double> budgets{sum_server_budgets(pool_).value_or(capacity)};
   NameMap<uint32_t> coordinator_indexes;
   for (const auto& [name, coordinator] : pool_.get_coordinators()) {
-    coordinator_indexes[name] = static_cast<uint32_t>(capacities.size());
-    capacities.push_back(coordinator.report.capacity_units());
+    coordinator_indexes[name] = static_cast<uint32_t>(budgets.size());
+    budgets.push_back(coordinator.report.capacity_units());
   }
 
+  const size_t live_count = capacities.size() - std::ranges::count(capacities, 0.0);
   std::vector<const std::string*> host_names;
   std::vector<HostDemand> demands;
   for (const auto& [name, host] : flows_.get_hosts()) {
     if (!host.demands.empty() && flows_.is_current(host)) {
       host_names.push_back(&name);
-      demands.push_back({host.demands, compute_shares(host, capacities, coordinator_indexes)});
-      static const double growth = tune("F_GROW", 1);
-      for (FlowDemand& flow : demands.back().flows) {
-        if (flow.demand > flow.reservation) flow.demand = flow.reservation + growth * (flow.demand - flow.reservation);
-      }
+      demands.push_back({host.demands, compute_shares(host, live_count, coordinator_indexes)});
     }
   }
-  Allocation allocation = allocate_rates(capacities, map.servers_size(), demands);
-  static const double pooled = tune("F_POOL", 0);
-  if (pooled > 0) {
-    double total = 0;
-    for (const auto& [id, flow] : flows_.get_flows()) total += flow.is_active() ? flow.device_iops : 0;
-    for (auto& demand : demands) demand.shares = {{0, 1}};
-    allocation = allocate_rates(std::vector{total}, 1, demands);
-  }
-  reservation_scale_ = allocation.reservation_scale;
+  reservation_scale_ = find_reservation_scale(demands, capacity);
+  const std::vector<double> levels = divide_surplus(budgets, demands);
   for (size_t index = 0; index < host_names.size(); ++index) {
-    send_grant(*host_names[index], allocation.hosts[index].surplus_per_weight);
+    send_grant(*host_names[index], levels[index]);
   }
   if (!demands.empty()) {
-    timer_.start_after(kSteadyAllocationInterval);
+    timer_.start_at(next_allocation_time_);
   }
 }
 

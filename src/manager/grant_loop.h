@@ -12,8 +12,8 @@ class GrantLoop {
   GrantLoop(EventLoop& loop, const FlowTable& flows, const PoolMonitor& pool, PeerTable& peers,
             uint64_t leader_epoch);
 
-  /// Schedules an allocation, soon unless the demand `is_steady`. Without reports the loop is idle.
-  void handle_report(bool is_steady);
+  /// Schedules an allocation, which repeats while any flow is active.
+  void handle_report();
   /// The host has lost any grant that was in flight.
   void handle_host_connected(const std::string& host) { sent_grants_.erase(host); }
   /// Below 1 in overload.
@@ -26,9 +26,6 @@ class GrantLoop {
   };
 
   void allocate();
-  std::vector<ResourceShare> compute_shares(const HostActivity& host,
-                                            std::span<const double> capacities,
-                                            const NameMap<uint32_t>& coordinator_indexes) const;
   void send_grant(const std::string& host, double surplus_per_weight);
 
   EventLoop& loop_;

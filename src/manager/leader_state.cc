@@ -61,7 +61,7 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   if (is_host && message.has_demand_report()) {
     flows.handle_report(peer.name, message.demand_report());
     if (config.is_granting) {
-      grants.handle_report(message.demand_report().is_steady());
+      grants.handle_report();
     }
   } else if (is_host && message.has_attachment_status_report()) {
     feed.handle_report(peer.name, message.attachment_status_report());

@@ -20,45 +20,32 @@ struct FlowDemand {
   double weight = 1;
 };
 
-/// The fraction of a host's device units that one server or coordinator handles.
+/// The fraction of a host's device units that passes one bottleneck.
 struct ResourceShare {
-  /// Index into the `capacities` of `allocate_rates`.
+  /// Index into the `budgets` of `divide_surplus`.
   uint32_t resource = 0;
   double fraction = 0;
 };
 
 struct HostDemand {
   std::vector<FlowDemand> flows;
-  /// The fractions of the servers add up to 1. Those of the coordinators add up to the redirected
-  /// part of the host's traffic. Measure them over a second or more, and spread them evenly over
-  /// the live servers for a host without history.
   std::vector<ResourceShare> shares;
 };
 
-struct HostAllocation {
-  /// The grant of every flow of the host, idle ones too, is its weight times this value. Finite.
-  double surplus_per_weight = 0;
-  /// The saturated resource that determined the value, or -1 if there is none.
-  int32_t bottleneck_resource = -1;
-};
-
-struct Allocation {
-  /// In the order of the input.
-  std::vector<HostAllocation> hosts;
-  /// Below 1 while the demanded reservations exceed the servers' capacity. For display: hosts
-  /// shrink their reservations by the servers' deadline lag.
-  double reservation_scale = 1;
-};
-
-/// Returns the demand of a flow that completed `completed_rate`. `is_throttled` means that its
-/// fragments waited in the host for a grant or for credit during most of the period.
+/// Returns the demand of a flow that completed `completed_rate`. `is_throttled` means that it
+/// waited for its turn during most of the period. The factor lets such a flow grow, and bounds the
+/// share that is set aside for one that has too few requests in flight to use it.
 constexpr double estimate_demand(double completed_rate, bool is_throttled) {
-  return is_throttled ? kUnboundedDemand : completed_rate;
+  return is_throttled ? 2 * completed_rate : completed_rate;
 }
 
-/// `capacities` lists `server_count` servers and then the coordinators. A capacity of 0 (down or
-/// unknown) constrains nothing.
-Allocation allocate_rates(std::span<const double> capacities, size_t server_count,
-                          std::span<const HostDemand> hosts);
+/// Returns each host's surplus per weight, which is at most the largest of the `budgets`. A budget
+/// includes the reservations; one of 0 (down or unknown) constrains nothing.
+std::vector<double> divide_surplus(std::span<const double> budgets,
+                                   std::span<const HostDemand> hosts);
+
+/// Returns the highest scale, up to 1, at which the demanded reservations fit into `capacity`. For
+/// display: hosts shrink their reservations by the servers' deadline lag.
+double find_reservation_scale(std::span<const HostDemand> hosts, double capacity);
 
 }  // namespace flowdisk

@@ -16,6 +16,10 @@ inline constexpr Duration kMaxLateness = 100ms;
 inline constexpr Duration kHeadroomTime = kMaxLateness / 2;
 /// The time constant of what changes with the workload, and not with a queue.
 inline constexpr Duration kTrendTime = 1s;
+/// Hosts, servers and coordinators report to the manager at this interval.
+inline constexpr Duration kReportInterval = kTrendTime / 4;
+/// A node whose requests meet a longer queueing delay is congested, and the grants apply there.
+inline constexpr Duration kCongestionDelay = 2ms;
 
 inline double tune(const char* name, double value) {
   const char* text = std::getenv(name);

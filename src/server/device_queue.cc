@@ -60,8 +60,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   DeviceStatistics get_statistics() const override {
     DeviceStatistics statistics = statistics_;
     statistics.capacity_units = get_capacity(loop_.now());
-    statistics.budget_units = statistics.capacity_units;
-    if (congestion_time_ > loop_.now() - kTrendTime) statistics.budget_units = std::min(statistics.budget_units, gate_.get_budget().get_throughput(loop_.now()));
+    statistics.budget_units = get_budget_units(loop_.now());
     statistics.read_capacity_units = estimator_.get_read_capacity();
     statistics.write_capacity_units = estimator_.get_write_capacity();
     statistics.proved_capacity_units =
@@ -100,6 +99,13 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     const SurplusBudget& budget = gate_.get_budget();
     return budget.is_limiting(now) ? std::min(device_capacity, budget.get_throughput(now))
                                    : device_capacity;
+  }
+
+  std::optional<double> get_budget_units(Time now) const {
+    if (congestion_time_ > now - kTrendTime) {
+      return std::min(statistics_.device_capacity_units, gate_.get_budget().get_throughput(now));
+    }
+    return backlog_time_ > now - kTrendTime ? std::optional(get_capacity(now)) : std::nullopt;
   }
 
   bool has_backlog_room() const {
@@ -346,8 +352,8 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     load_.deadline_lag_ms =
         static_cast<uint16_t>(std::min<int64_t>(scheduler_.get_deadline_lag() / 1ms, UINT16_MAX));
     load_.has_backlog = gate_.has_backlog();
-    static const Duration limit = from_seconds(tune("F_DELAY", 1000) / 1000);
-    congestion_time_ = get_common_delay() > limit ? now : congestion_time_;
+    backlog_time_ = gate_.has_backlog() ? now : backlog_time_;
+    congestion_time_ = get_common_delay() > kCongestionDelay ? now : congestion_time_;
     load_.reserved_permille = static_cast<uint16_t>(
         capacity > 0 ? 1000 * std::min(1.0, due_units_.get_rate(now) / capacity) : 0);
   }
@@ -396,6 +402,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   DecayingSum due_units_{kTrendTime / 2};
   RecentMaximum<double> peak_throughput_{30s};
   ServerLoad load_{.credit_units = 512};
+  Time backlog_time_ = Time::min();
   Time congestion_time_ = Time::min();
   DeviceStatistics statistics_;
   MaintenanceRunner maintenance_;

@@ -42,7 +42,8 @@ struct DeviceStatistics {
   double proved_capacity_units = 0;
   /// The throughput, while `SurplusBudget::is_overloaded`.
   std::optional<double> overloaded_network_units;
-  double budget_units = 0;
+  /// See `ServerReport.budget_units`.
+  std::optional<double> budget_units;
   /// Cumulative.
   uint64_t client_units = 0;
   uint64_t background_units = 0;

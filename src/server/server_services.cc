@@ -2,12 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "qos/control_periods.h"
+
 namespace flowdisk {
-namespace {
-
-constexpr Duration kReportInterval = 250ms;
-
-}  // namespace
 
 ServerServices::ServerServices(const ServerContext& context, Network& network,
                                const ServerConfig& config, uint64_t recovered_position)
@@ -67,7 +64,10 @@ void ServerServices::send_report() {
   pb::ControlMessage message;
   pb::ServerReport& report = *message.mutable_server_report();
   report.set_server(context_.maps.get_own_id());
-  report.set_capacity_units(device.budget_units);
+  report.set_capacity_units(device.capacity_units);
+  if (device.budget_units) {
+    report.set_budget_units(*device.budget_units);
+  }
   report.set_read_capacity_units(device.read_capacity_units);
   report.set_write_capacity_units(device.write_capacity_units);
   report.set_client_units(device.client_units);

@@ -3,12 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "qos/control_periods.h"
+
 namespace flowdisk {
-namespace {
-
-constexpr Duration kReportInterval = 250ms;
-
-}  // namespace
 
 SyntheticHost::SyntheticHost(EventLoop& loop, Network& network, std::vector<NodeAddress> managers,
                              uint32_t server_count)

@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "dispatch/grant_bucket.h"
 #include "qos/reservation_clock.h"
 #include "sim/runtime/process.h"
 
@@ -217,21 +216,67 @@ TEST_F(DispatcherTest, FrequentChangesOfTheShareGainNoDeadlines) {
   EXPECT_GT(session.fragments.back().schedule.deadline, process.now() + 450ms);
 }
 
-TEST_F(DispatcherTest, EnforcesAGrantUntilItExpires) {
-  flow->set_grant({.surplus_units = 100, .expiry = process.now() + 2s});
-  submit_reads(1000);
-  complete_fragments_for(2s - GrantBucket::kBurstTime);
-  EXPECT_NEAR(replies.size(), 200, 1);
-  complete_fragments_for(GrantBucket::kBurstTime + 2ms);
-  EXPECT_EQ(replies.size(), 1000);
+class GrantTest : public DispatcherTest {
+ protected:
+  static constexpr uint16_t kWeight = 160;
+
+  GrantTest() {
+    flow->set_share({.weight = kWeight});
+    submit_reads(10'000);
+  }
+
+  /// The servers complete 1,000 units per second.
+  void serve_fragments(Duration duration) {
+    for (int count = 0; count < duration / 1ms; ++count) {
+      simulation.run_for(1ms);
+      session.complete_oldest();
+    }
+  }
+
+  void set_grant(double units) { flow->set_grant({units, process.now() + 5s}); }
+  uint16_t get_weight() const { return session.fragments.back().weight; }
+};
+
+TEST_F(GrantTest, LowersTheWeightAndTheWindowOfALeadingFlowUntilItExpires) {
+  serve_fragments(1s);
+  const size_t window_count = session.fragments.size();
+  set_grant(500);
+  serve_fragments(2s);
+  EXPECT_EQ(get_weight(), kWeight / 16);
+  EXPECT_NEAR(session.fragments.size(), window_count / 16.0, 1);
+  serve_fragments(3100ms);
+  EXPECT_EQ(get_weight(), kWeight);
+  EXPECT_EQ(session.fragments.size(), window_count);
 }
 
-TEST_F(DispatcherTest, IgnoresTheGrantForAnIdleServer) {
+TEST_F(GrantTest, RaisesTheWeightOfALaggingFlow) {
+  set_grant(2000);
+  serve_fragments(500ms);
+  EXPECT_NEAR(get_weight(), 2 * kWeight, 4);
+  serve_fragments(2s);
+  EXPECT_NEAR(get_weight(), 16 * kWeight, 8);
+}
+
+TEST_F(GrantTest, KeepsTheWeightOfAFlowAtItsGrant) {
+  set_grant(1000);
+  serve_fragments(4s);
+  EXPECT_NEAR(get_weight(), kWeight, 1);
+}
+
+TEST_F(GrantTest, OfZeroStopsNoFlowAndHasNoEffectWithoutCongestion) {
+  set_grant(0);
+  serve_fragments(2s);
+  EXPECT_EQ(get_weight(), kWeight / 16);
   pool.states[0].load.has_backlog = pool.states[1].load.has_backlog = 0;
-  flow->set_grant({.surplus_units = 0, .expiry = process.now() + 2s});
-  submit_reads(1000);
-  complete_fragments_for(1ms);
-  EXPECT_EQ(replies.size(), 1000);
+  serve_fragments(1100ms);
+  EXPECT_EQ(get_weight(), kWeight);
+}
+
+TEST_F(GrantTest, AppliesAtAServerWithAQueueInItsNetwork) {
+  pool.states.assign(2, {.route = RouteKind::kDirect, .common_delay = 10ms});
+  set_grant(100);
+  serve_fragments(2s);
+  EXPECT_EQ(get_weight(), kWeight / 16);
 }
 
 TEST_F(DispatcherTest, SurplusServiceDoesNotPostponeLaterDeadlines) {

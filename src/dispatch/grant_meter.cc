@@ -13,7 +13,10 @@ constexpr Duration kMaxLag = GrantMeter::kMaxDoublingCount * GrantMeter::kDoubli
 
 void GrantMeter::set_grant(FlowGrant grant, Time now) {
   advance_time(now);
-  lag_ = now < grant_.expiry ? lag_ : 0s;
+  // The part of the factor that the change of the grant explains is out of date.
+  const double doubling_count = std::log2((1 + grant.surplus_units) / (1 + grant_.surplus_units));
+  const Duration lag = lag_ + from_seconds(doubling_count * to_seconds(kDoublingTime));
+  lag_ = now < grant_.expiry ? std::clamp(lag, std::min(lag_, {}), std::max(lag_, {})) : 0s;
   grant_ = grant;
 }
 
@@ -31,7 +34,8 @@ void GrantMeter::charge(Time now, double units) {
   advance_time(now);
   charged_units_.add(now, units);
   // However low the grant is, the lead then grows no faster than it decays without congestion.
-  const double rate = std::max(grant_.surplus_units, charged_units_.get_rate(now) / 2);
+  const double rate =
+      std::max({1.0, grant_.surplus_units, lag_ < 0s ? charged_units_.get_rate(now) / 2 : 0});
   const Duration min_lag = congested_count_ > 0 ? -kMaxLag : std::min<Duration>(lag_, 0s);
   lag_ = std::max(min_lag, lag_ - from_seconds(units / rate));
 }

@@ -34,7 +34,7 @@ class GrantMeter {
   FlowGrant grant_;
   /// Negative for a flow that is ahead of its grant.
   Duration lag_{};
-  DecayingSum charged_units_{kTrendTime};
+  DecayingSum charged_units_{kDoublingTime};
   uint32_t congested_count_ = 0;
   Duration congested_time_{};
   Time time_{};

@@ -1,31 +1,24 @@
 #include "qos/device_scheduler.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "qos/reservation_clock.h"
 
 namespace flowdisk {
 namespace {
 
-/// Indexed by `JobClass`.
-constexpr std::array<double, kJobClassCount> kClassWeights = {1, 1, 1, 0.25, 0.02, 0.25};
-constexpr double kHighMaintenanceWeight = 16;
-/// A class with few jobs in flight is often empty; it keeps this much credit for that time.
-constexpr double kClassCreditUnits = 16;
+/// The weights of the classes in the surplus, against 1 for the others. Planned moves and routine
+/// maintenance take a fifth of it.
+constexpr double kBackgroundWeight = 0.25;
+/// A scrub always has work, and must fit into the 5% that the utilization goal leaves.
+constexpr double kScrubWeight = 0.02;
+/// Leaves the clients' surplus so little that compaction outruns their writes.
+constexpr double kUrgentMaintenanceWeight = 16;
 
-/// Reservations are guaranteed up to this fraction of the capacity.
+/// P5 guarantees reservations up to this fraction of the capacity.
 constexpr double kPromisedFraction = 0.9;
-/// In overload, the floor exceeds its minimum only for overdue jobs.
-constexpr double kMinFloorFraction = 1 - kMaxReservedFraction;
+/// Due jobs never get less than the surplus.
 constexpr double kMaxFloorFraction = 0.5;
-/// The floor does not interrupt a shorter run of due jobs, which would add to their latency.
-constexpr Duration kFloorDelay = 50ms;
-constexpr double kMaxJobUnits = count_units(kMaxFragmentBytes);
-
-/// See `FairQueue::set_credit_budget`.
-constexpr Duration kCreditBudget = 250ms;
-constexpr Duration kLagInterval = 50ms;
 
 }  // namespace
 
@@ -38,7 +31,7 @@ void DeviceScheduler::push(QueuedJob& job, Time now) {
   }
   if (job.is_in_fair_queue) {
     ClassState& state = get_class(job.tag.job_class);
-    state.start_tag = std::max(state.start_tag, virtual_time_ - kClassCreditUnits);
+    state.start_tag = std::max(state.start_tag, virtual_time_);
     state.queue.push(job);
     surplus_units_ += job.tag.uses_network() ? job.tag.units : 0;
     if (job.tag.is_overdue) {
@@ -60,13 +53,12 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
   ClassState* surplus_class = select_class();
   if (deadline > now) {
     record_lag(now, {});
-    last_caught_up_time_ = allows_surplus ? now : last_caught_up_time_;
     if (surplus_class == nullptr || !allows_surplus) {
       return {};
     }
     return pop_surplus(*surplus_class, Reason::kSurplus);
   }
-  if (surplus_class != nullptr && floor_units_ >= kMaxJobUnits) {
+  if (surplus_class != nullptr && floor_units_ >= count_units(kMaxFragmentBytes)) {
     const bool is_log_full = maintenance_share_ == MaintenanceShare::kAll;
     return pop_surplus(
         has_overdue_jobs() && !is_log_full ? get_class(JobClass::kClient) : *surplus_class,
@@ -75,9 +67,8 @@ DeviceScheduler::Selection DeviceScheduler::pop(Time now, bool allows_surplus) {
   record_lag(now, now - deadline);
   QueuedJob& job = *jobs_by_deadline_.begin()->second;
   erase(job);
-  if (surplus_class != nullptr && now - last_caught_up_time_ > kFloorDelay) {
-    // A flow that is ahead gets its surplus elsewhere, and spends its whole reservation here.
-    const double floor_fraction = job.tag.is_ahead ? kMaxFloorFraction : has_overdue_jobs() ? get_max_floor_fraction() : kMinFloorFraction;
+  if (surplus_class != nullptr) {
+    const double floor_fraction = get_floor_fraction(job.tag);
     floor_units_ += job.tag.units * floor_fraction / (1 - floor_fraction);
   }
   return {&job, Reason::kDue};
@@ -91,8 +82,7 @@ std::optional<Time> DeviceScheduler::get_next_deadline() const {
 }
 
 void DeviceScheduler::set_surplus_rate(double units_per_second) {
-  get_class(JobClass::kClient)
-      .queue.set_credit_budget(units_per_second * to_seconds(kCreditBudget));
+  get_class(JobClass::kClient).queue.set_credit_budget(units_per_second * to_seconds(kBurstTime));
 }
 
 void DeviceScheduler::add_overdue_job(QueuedJob& job) {
@@ -121,11 +111,26 @@ double DeviceScheduler::get_max_floor_fraction() const {
   return std::min(unreserved_fraction, kMaxFloorFraction);
 }
 
-double DeviceScheduler::get_class_weight(JobClass job_class) const {
-  if (job_class == JobClass::kMaintenance && maintenance_share_ != MaintenanceShare::kLow) {
-    return kHighMaintenanceWeight;
+double DeviceScheduler::get_floor_fraction(const JobTag& due_job) const {
+  // A flow that is ahead gets its surplus elsewhere, and spends its whole reservation here.
+  if (due_job.is_ahead) {
+    return kMaxFloorFraction;
   }
-  return kClassWeights[static_cast<size_t>(job_class)];
+  return has_overdue_jobs() ? get_max_floor_fraction() : 1 - kMaxReservedFraction;
+}
+
+double DeviceScheduler::get_class_weight(JobClass job_class) const {
+  switch (job_class) {
+    case JobClass::kRebalance:
+      return kBackgroundWeight;
+    case JobClass::kScrub:
+      return kScrubWeight;
+    case JobClass::kMaintenance:
+      return maintenance_share_ == MaintenanceShare::kLow ? kBackgroundWeight
+                                                          : kUrgentMaintenanceWeight;
+    default:
+      return 1;
+  }
 }
 
 DeviceScheduler::ClassState* DeviceScheduler::select_class() {
@@ -152,8 +157,8 @@ void DeviceScheduler::erase(QueuedJob& job) {
 void DeviceScheduler::refund_job(const JobTag& tag) {
   ClassState& state = get_class(tag.job_class);
   state.queue.refund_job(tag);
-  state.start_tag = std::max(state.start_tag - tag.units / get_class_weight(tag.job_class),
-                             virtual_time_ - kClassCreditUnits);
+  state.start_tag =
+      std::max(state.start_tag - tag.units / get_class_weight(tag.job_class), virtual_time_);
 }
 
 QueuedJob& DeviceScheduler::pop_overdue_job() {
@@ -181,8 +186,8 @@ void DeviceScheduler::record_lag(Time now, Duration lag) {
   deadline_lag_ = std::min(deadline_lag_, lag);
   if (now >= lag_interval_end_) {
     // An overload builds its lag gradually. A jump is a stall of this server, which has ended.
-    deadline_lag_ = std::min(std::exchange(interval_min_lag_, lag), deadline_lag_ + kLagInterval);
-    lag_interval_end_ = now + kLagInterval;
+    deadline_lag_ = std::min(std::exchange(interval_min_lag_, lag), deadline_lag_ + kLagResolution);
+    lag_interval_end_ = now + kLagResolution;
   }
 }
 

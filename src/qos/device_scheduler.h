@@ -40,7 +40,7 @@ class DeviceScheduler {
   /// Returns the job that became overdue first. Requires `has_overdue_jobs()`.
   QueuedJob& pop_overdue_job();
   /// Takes back the turn of a surplus job that a later scheduler served by its deadline.
-  void refund_job(const JobTag& tag) ;
+  void refund_job(const JobTag& tag);
 
   uint64_t get_queued_units() const { return queued_units_; }
   /// Of the jobs that use the network, and were not due on arrival.
@@ -68,6 +68,7 @@ class DeviceScheduler {
   void add_overdue_job(QueuedJob& job);
   /// Removes `job` from every index but its fair queue.
   void remove_job(const QueuedJob& job);
+  double get_floor_fraction(const JobTag& due_job) const;
   double get_class_weight(JobClass job_class) const;
   ClassState* select_class();
   Selection pop_surplus(ClassState& state, Reason reason);
@@ -85,8 +86,6 @@ class DeviceScheduler {
   uint64_t surplus_units_ = 0;
   /// The units that the surplus is owed under the floor.
   double floor_units_ = 0;
-  /// The latest time at which no job was due.
-  Time last_caught_up_time_{};
 
   Duration deadline_lag_{};
   Duration interval_min_lag_{};

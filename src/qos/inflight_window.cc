@@ -1,18 +1,26 @@
 #include "qos/inflight_window.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "qos/rate_budget.h"
 
 namespace flowdisk {
 namespace {
 
-/// Drains take one part in this many of the time.
+/// Drains take one part in this many of the time, so that they stay out of a p99.
 constexpr int kDrainPeriodFactor = 300;
-constexpr Duration kMinDrainPeriod = 250ms;
-constexpr Duration kMaxDrainPeriod = 5s;
-constexpr Duration kInitialLatency = 200us;
-constexpr uint32_t kSmoothingSampleCount = 4;
+/// One sample changes the size by this factor at most, so the size follows their median, and a
+/// sample that met a stall does little harm.
+constexpr double kMaxSizeStep = 1.25;
 
 }  // namespace
+
+InflightWindow::InflightWindow(Options options) : options_(options) {
+  for (Direction& direction : directions_) {
+    direction.size_units = options.max_slack_units;
+  }
+}
 
 bool InflightWindow::has_room(bool has_priority) const {
   double occupancy = 0;
@@ -39,8 +47,7 @@ void InflightWindow::release(const Slot& slot, Time completion_time) {
   direction.units -= slot.units;
   direction.priority_units -= slot.has_priority ? slot.units : 0;
   if (--job_count_ == 0 && drain_start_) {
-    drain_period_ = std::clamp(kDrainPeriodFactor * (completion_time - *drain_start_),
-                               kMinDrainPeriod, kMaxDrainPeriod);
+    drain_period_ = std::min(kDrainPeriodFactor * (completion_time - *drain_start_), kPolicyWindow);
     drain_start_.reset();
   }
   if (slot.is_latency_sample && capacity_ > 0) {
@@ -54,7 +61,7 @@ void InflightWindow::set_capacity(double capacity, double peak_capacity) {
   peak_capacity_ = peak_capacity;
   if (is_first_estimate) {
     for (Direction& direction : directions_) {
-      direction.size_units = compute_size(to_seconds(kInitialLatency));
+      direction.size_units = compute_size(0);
     }
   }
 }
@@ -69,10 +76,11 @@ void InflightWindow::resize(const Slot& slot, Duration latency) {
   const double unit_latency =
       std::max(0.0, to_seconds(latency) - (slot.units - 1) / peak_capacity_);
   Direction& direction = directions_[slot.is_write];
-  // The upper bound limits the effect of a sample that met a stall.
-  const double target = std::min(compute_size(unit_latency), 3 * direction.size_units);
-  direction.sample_count = std::min(direction.sample_count + 1, kSmoothingSampleCount);
-  direction.size_units += (target - direction.size_units) / direction.sample_count;
+  const double size = compute_size(unit_latency);
+  direction.size_units = std::exchange(direction.has_sample, true)
+                             ? std::clamp(size, direction.size_units / kMaxSizeStep,
+                                          direction.size_units * kMaxSizeStep)
+                             : size;
 }
 
 }  // namespace flowdisk

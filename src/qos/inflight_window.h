@@ -32,7 +32,7 @@ class InflightWindow {
     bool is_latency_sample = false;
   };
 
-  explicit InflightWindow(Options options) : options_(options) {}
+  explicit InflightWindow(Options options);
 
   /// Priority jobs have a window of their own, so they never wait for a surplus job to complete.
   bool has_room(bool has_priority) const;
@@ -43,9 +43,8 @@ class InflightWindow {
 
  private:
   struct Direction {
-    /// The initial value bounds the first capacity probe.
-    double size_units = 256;
-    uint32_t sample_count = 0;
+    double size_units = 0;
+    bool has_sample = false;
     uint32_t units = 0;
     uint32_t priority_units = 0;
   };

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "qos/control_periods.h"
+#include "qos/reservation_clock.h"
 
 namespace flowdisk {
 
@@ -17,14 +17,11 @@ class PriorityAllowance {
       return false;
     }
     ready_time_ = std::max(ready_time_, now - kMaxLateness) +
-                  from_seconds(cost / (kRateFactor * reservation));
+                  from_seconds(cost / (kReservationMargin * reservation));
     return true;
   }
 
  private:
-  /// Leaves room for the random arrivals of a flow that is paced just below its reservation.
-  static constexpr double kRateFactor = 1.25;
-
   Time ready_time_;
 };
 

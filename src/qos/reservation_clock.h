@@ -4,6 +4,8 @@
 #include <algorithm>
 
 #include "qos/control_periods.h"
+#include "qos/decaying_sum.h"
+#include "qos/rate_budget.h"
 
 namespace flowdisk {
 
@@ -14,17 +16,23 @@ inline constexpr double kReservationMargin = 1.03;
 /// In overload, reservations together get at most this fraction of the capacity.
 inline constexpr double kMaxReservedFraction = 0.95;
 
+/// Deadlines that have passed by less than the lag plus this are equal. A server measures its lag
+/// in such steps, so that the hosts learn of it before their clocks' credit ends.
+inline constexpr Duration kLagResolution = kMaxLateness / 2;
+
+/// Longer than the burst in which a flow spends its credit, and shorter than a trend.
+inline constexpr Duration kBurstTime = kTrendTime / 4;
+
 /// Advances by `cost / rate` for each fragment that is served under the reservation.
 class ReservationClock {
  public:
   /// The credit for idle time, and the longest delay that a flow makes up afterwards.
   static constexpr Duration kMaxCredit = kMaxLateness;
-  /// Above this deadline lag of the servers, every clock slows down in proportion, which bounds
-  /// the lag in a lasting overload.
-  static constexpr Duration kOverloadLag = 500ms;
 
+  /// Above a deadline lag of `kTrendTime`, every clock slows down in proportion, which bounds the
+  /// lag in a lasting overload.
   static double get_slowdown(Duration lag) {
-    return std::max(1.0, to_seconds(lag) / to_seconds(kOverloadLag));
+    return std::max(1.0, to_seconds(lag) / to_seconds(kTrendTime));
   }
 
   /// Returns the deadline of the next fragment. `lag` is how far the servers run behind the
@@ -32,7 +40,7 @@ class ReservationClock {
   /// Flows with over half of their credit left get the same deadline, because arrival order gives
   /// them the lowest tail latency.
   Time get_deadline(Time now, Duration lag) const {
-    return std::max(next_deadline_, now - lag - kMaxCredit / 2);
+    return std::max(next_deadline_, now - lag - kLagResolution);
   }
 
   /// Charges `cost` policy units at `reservation` units per second. Returns the charged time.
@@ -40,7 +48,8 @@ class ReservationClock {
     const Duration charged =
         from_seconds(get_slowdown(lag) * cost / (kReservationMargin * reservation));
     if (const Duration unused = now - lag - kMaxCredit - next_deadline_; unused > 0s) {
-      deficit_ = unused < kMaxIdleTime ? std::min(deficit_ + unused, kMaxDeficit) : Duration{};
+      // A flow that was inactive for a whole window has none left that the surplus could rescue.
+      deficit_ = unused < kPolicyWindow ? std::min(deficit_ + unused, kTrendTime) : Duration{};
       next_deadline_ += unused;
     }
     next_deadline_ += charged;
@@ -64,31 +73,19 @@ class ReservationClock {
 
   /// `reserved_time` is the completed fragment's cost divided by the reservation.
   void record_completion(Time now, Duration reserved_time) {
-    recent_service_seconds_ = get_recent_service_seconds(now) + to_seconds(reserved_time);
-    last_completion_time_ = now;
+    service_seconds_.add(now, to_seconds(reserved_time));
   }
 
   /// See `kIoFlagAhead`.
-  bool is_ahead(Time now) const {
-    return get_recent_service_seconds(now) > kAheadFactor * kServiceDecaySeconds;
-  }
+  bool is_ahead(Time now) const { return service_seconds_.get_rate(now) > kAheadFactor; }
 
  private:
-  static constexpr Duration kMaxDeficit = 1s;
-  /// A flow that was inactive for longer has no window left that the surplus could rescue.
-  static constexpr Duration kMaxIdleTime = 5s;
+  /// Of the reservation. Above the margin and the variation of a flow that gets no surplus.
   static constexpr double kAheadFactor = 1.25;
-  static constexpr double kServiceDecaySeconds = 0.25;
-
-  double get_recent_service_seconds(Time now) const {
-    return recent_service_seconds_ /
-           (1 + to_seconds(now - last_completion_time_) / kServiceDecaySeconds);
-  }
 
   Time next_deadline_{};
   Duration deficit_{};
-  double recent_service_seconds_ = 0;
-  Time last_completion_time_{};
+  DecayingSum service_seconds_{kBurstTime};
 };
 
 }  // namespace flowdisk

@@ -88,14 +88,40 @@ TEST_F(DeviceSchedulerTest, ServesOverdueJobsInTheOrderOfTheirReportsWhateverThe
   EXPECT_EQ(scheduler.pop(now, true).job->tag.flow, 1);
 }
 
-TEST_F(DeviceSchedulerTest, OverdueJobsLeaveAShareToOtherFlowsAndToRebuild) {
+TEST_F(DeviceSchedulerTest, OverdueJobsTakeTheClientsShareAndLeaveHalfToRebuild) {
   push_jobs({.job_class = JobClass::kRebuild, .units = 8});
   push_jobs({.flow = 1, .units = 8, .is_overdue = true}, 100);
   push_jobs({.flow = 2, .weight = 10'000}, 2);
   auto units = serve_jobs(1s);
-  EXPECT_NEAR(units[0], 2000, 50);
-  EXPECT_NEAR(units[1], 6400, 50);
-  EXPECT_NEAR(units[2], 1600, 50);
+  EXPECT_NEAR(units[0], 5000, 16);
+  EXPECT_NEAR(units[1], 5000, 16);
+  EXPECT_EQ(units[2], 0);
+}
+
+TEST_F(DeviceSchedulerTest, TheFloorOfOverdueJobsGrowsToHalfWithTheLag) {
+  push_jobs({.flow = 1, .units = 8, .is_overdue = true}, 100);
+  push_jobs({.flow = 2, .deadline = now}, 4);
+  EXPECT_NEAR(serve_jobs(1s)[1], 730, 16);
+  serve_jobs(1s);
+  EXPECT_NEAR(serve_jobs(1s)[1], 5000, 16);
+}
+
+TEST_F(DeviceSchedulerTest, DueJobsThatAreAheadLeaveHalfToTheSurplus) {
+  push_jobs({.flow = 1, .deadline = now, .is_ahead = true}, 4);
+  push_jobs({.flow = 2, .units = 8});
+  EXPECT_NEAR(serve_jobs(1s)[2], 5000, 16);
+}
+
+TEST_F(DeviceSchedulerTest, ClassesShareTheSurplusByTheirWeights) {
+  push_jobs({.flow = 1});
+  push_jobs({.job_class = JobClass::kCatchUp, .flow = 2});
+  push_jobs({.job_class = JobClass::kRebalance, .flow = 3});
+  push_jobs({.job_class = JobClass::kScrub, .flow = 4});
+  auto units = serve_jobs(2270ms);
+  EXPECT_NEAR(units[1], 10'000, 16);
+  EXPECT_NEAR(units[2], 10'000, 16);
+  EXPECT_NEAR(units[3], 2500, 16);
+  EXPECT_NEAR(units[4], 200, 16);
 }
 
 TEST_F(DeviceSchedulerTest, OverdueJobsTakeNothingFromReservationsThatFit) {

@@ -6,7 +6,7 @@ namespace flowdisk {
 namespace {
 
 /// See `SurplusBudget::set_nominal_rate`. An idle host can then send 1 MiB to two servers at once.
-constexpr double kNominalRate = 50'000;
+constexpr double kNominalRate = 100'000;
 
 void release_flow(QueuedJob& job) { static_cast<ScheduledFlow&>(job).handle_release(); }
 

@@ -8,8 +8,8 @@
 namespace flowdisk {
 namespace {
 
-/// A write waits for the slower of two servers, so this adds about the 0.5 ms that P5 allows.
-constexpr double kMinDelaySeconds = 0.0003;
+/// P5 allows 0.5 ms above the idle latency, and a write waits for the slower of two servers.
+constexpr double kMinDelaySeconds = 0.0004;
 /// The target without a stricter one. It keeps paced flows, pings and the feedback itself fast.
 constexpr double kMaxDelaySeconds = to_seconds(kAveragingTime) / 2;
 /// A delay in which fewer units pass is jitter or one fragment's transfer, and no queue.
@@ -96,7 +96,9 @@ void SurplusBudget::update_use(Time now, Duration elapsed) {
 
 void SurplusBudget::update_idle_delay(Time now, double step_seconds) {
   const double difference = meter_.get_mean_delay() - idle_delay_;
-  if (rate_ <= floor_rate_ && shortfall_time_ > now - kAveragingTime) {
+  // Exactly at the floor, this would stop as soon as the target is met, and no surplus would
+  // return.
+  if (rate_ <= 2 * floor_rate_ && shortfall_time_ > now - kAveragingTime) {
     idle_delay_ += difference * step_seconds / to_seconds(kTrendTime);
   } else if (difference < 0) {
     idle_delay_ += difference * step_seconds / to_seconds(kMaxLateness);

@@ -1,0 +1,90 @@
+#include "qos/headroom_meter.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+namespace flowdisk {
+namespace {
+
+class HeadroomMeterTest : public testing::Test {
+ protected:
+  static constexpr double kRate = 2000;
+  static constexpr Duration kStep = 10us;
+
+  /// Keeps 16 requests in flight, or sends `arrival_rate` per second at random. Returns the
+  /// fraction of the requests that carry a signal.
+  double run_flow(Duration latency, Duration duration, double arrival_rate = 0) {
+    double request_count = 0;
+    double signal_count = 0;
+    std::bernoulli_distribution has_arrival(arrival_rate * to_seconds(kStep));
+    for (const Time end = now + duration; now < end; now += kStep) {
+      for (; !send_times.empty() && send_times.front() + latency <= now; send_times.pop_front()) {
+        meter.record_fragment(now, 1, now - send_times.front());
+        meter.remove_request(now, 1);
+      }
+      if (arrival_rate > 0 ? has_arrival(random) : send_times.size() < 16) {
+        send_times.push_back(now);
+        meter.add_request(now);
+        headroom = meter.compute_headroom(now, kRate, 0s);
+        ++request_count;
+        signal_count += headroom.latency.has_value() ? 1 : 0;
+      }
+    }
+    return signal_count / request_count;
+  }
+
+  static double get_milliseconds(ShortDuration duration) {
+    return 1e3 * to_seconds(duration.get_value());
+  }
+
+  HeadroomMeter meter;
+  Headroom headroom;
+  Time now{1h};
+  std::deque<Time> send_times;
+  std::mt19937_64 random{std::hash<std::string>()("arrivals")};
+};
+
+TEST_F(HeadroomMeterTest, BoundsTheLatencyByTheDepthOverTheRate) {
+  run_flow(3ms, 500ms);
+  EXPECT_NEAR(get_milliseconds(headroom.latency), 3, 0.2);
+  EXPECT_NEAR(get_milliseconds(headroom.max_latency), 8, 0.5);
+  EXPECT_GT(get_milliseconds(headroom.target_latency), 8);
+}
+
+TEST_F(HeadroomMeterTest, LowersTheTargetWhileLateAndRaisesItAfterCatchingUp) {
+  run_flow(16ms, 400ms);
+  EXPECT_LT(get_milliseconds(headroom.target_latency), 1);
+  EXPECT_FALSE(headroom.is_chronic);
+  run_flow(16ms, 1s);
+  EXPECT_TRUE(headroom.is_chronic);
+  run_flow(4ms, 200ms);
+  EXPECT_GT(get_milliseconds(headroom.target_latency), 8);
+  EXPECT_FALSE(headroom.is_chronic);
+}
+
+TEST_F(HeadroomMeterTest, SendsNoSignalWhileThePacedClientHasDepthLeft) {
+  for (const double arrival_rate : {100, 1800}) {
+    EXPECT_LT(run_flow(5ms, 3s, arrival_rate), 0.01);
+  }
+}
+
+TEST_F(HeadroomMeterTest, SendsNoSignalWhileTheLimitHoldsRequestsBack) {
+  run_flow(16ms, 400ms);
+  meter.record_limit_wait(now);
+  EXPECT_EQ(run_flow(16ms, 40ms), 0);
+}
+
+TEST(ShortDuration, RoundsDownByUnderASixteenthAndSaturates) {
+  EXPECT_FALSE(ShortDuration().has_value());
+  EXPECT_TRUE(ShortDuration(-1s).has_value());
+  for (Duration duration = 64us; duration < 2s; duration += duration / 7) {
+    EXPECT_LE(ShortDuration(duration).get_value(), duration);
+    EXPECT_GT(ShortDuration(duration).get_value(), duration - duration / 16);
+  }
+  EXPECT_GT(ShortDuration(1h).get_value(), 2s);
+}
+
+}  // namespace
+}  // namespace flowdisk

@@ -11,11 +11,11 @@ namespace {
 
 /// A fragment whose deadline would be later than this gets none. The deadlines of a deep queue
 /// with a small reservation would otherwise all lie beyond the current window.
-constexpr Duration kDeadlineHorizon = 2s;
-/// Bounds the lead of a clock whose reservation has shrunk to almost nothing.
-constexpr double kMaxChargeGrowth = 4;
+constexpr Duration kDeadlineHorizon = kTrendTime;
+/// The clock of a reservation that has shrunk to almost nothing leads by one window at most.
+constexpr double kMaxChargeGrowth = kPolicyWindow / kDeadlineHorizon;
 /// A report is lost if its route fails, or if the fragment is sent again.
-constexpr Duration kOverdueReportInterval = 250ms;
+constexpr Duration kOverdueReportInterval = kBurstTime;
 /// A flow's window at one server is this plus its recent completions. It keeps the flow in that
 /// server's fair queue, and the rest of its backlog in the host.
 const double kWindowUnits = tune("T_WINDOW", 4) * count_units(kMaxFragmentBytes);

@@ -30,7 +30,7 @@ struct DispatchContext {
   SurplusGate gate;
   LoopDelayMeter loop_delay{loop};
   /// The `ServerLoad::deadline_lag_ms` of recent replies.
-  RecentMaximum<Duration> deadline_lag{kTrendTime / 4};
+  RecentMaximum<Duration> deadline_lag{kBurstTime};
   /// Keyed by order of creation.
   absl::btree_map<uint64_t, ScheduledFlow*> flows;
   uint64_t next_flow_id = 0;

@@ -16,10 +16,6 @@
 namespace flowdisk {
 namespace {
 
-/// The gate holds the surplus beyond what the device does in this time, which covers the round trip
-/// of a write's credit. The budget could not hold back a longer queue.
-constexpr Duration kDeviceBacklogTime = kAveragingTime / 2;
-
 /// A job passes the store and the model concurrently. Each of the two has its own window.
 class ScheduledDeviceQueue final : public DeviceQueue {
  public:
@@ -108,10 +104,12 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     return backlog_time_ > now - kTrendTime ? std::optional(get_capacity(now)) : std::nullopt;
   }
 
+  /// The gate holds the surplus beyond what the device does in `kAveragingTime`, which covers the
+  /// round trip of a write's credit. The budget could not hold back a longer queue.
   bool has_backlog_room() const {
     const double max_units =
-        std::max(4.0 * count_units(kMaxFragmentBytes),
-                 statistics_.device_capacity_units * to_seconds(kDeviceBacklogTime));
+        std::max<double>(count_units(kMaxFragmentBytes),
+                         statistics_.device_capacity_units * to_seconds(kAveragingTime));
     return scheduler_.get_surplus_units() + arriving_units_ + credit_units_.get_sum(loop_.now()) <
            max_units;
   }
@@ -365,7 +363,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     }
     if (const auto deadline = scheduler_.get_next_deadline(); deadline && has_room(true)) {
       // Completions usually come sooner. The timer matters only while the surplus jobs stall.
-      wake_timer_.start_no_later_than(*deadline + 1ms);
+      wake_timer_.start_no_later_than(*deadline + kUpdateInterval);
     }
   }
 
@@ -399,7 +397,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   CapacityEstimator::Progress progress_;
   CapacityProbe probe_{loop_, store_, estimator_};
 
-  DecayingSum due_units_{kTrendTime / 2};
+  DecayingSum due_units_{kTrendTime};
   RecentMaximum<double> peak_throughput_{30s};
   ServerLoad load_{.credit_units = 512};
   Time backlog_time_ = Time::min();

@@ -7,7 +7,8 @@
 
 namespace flowdisk {
 
-/// Takes the mean lateness of a timer, which runs only while the result is in use.
+/// A request and its reply each wait about as long as a timer is late. The timer runs only while
+/// the result is in use.
 class LoopDelayMeter {
  public:
   explicit LoopDelayMeter(EventLoop& loop) : loop_(loop) {}
@@ -24,7 +25,7 @@ class LoopDelayMeter {
     const Time now = loop_.now();
     sample_count_.add(now, 1);
     lateness_seconds_.add(now, to_seconds(now - deadline_));
-    delay_ = from_seconds(lateness_seconds_.get_sum(now) / sample_count_.get_sum(now));
+    delay_ = from_seconds(2 * lateness_seconds_.get_sum(now) / sample_count_.get_sum(now));
   }
 
   EventLoop& loop_;

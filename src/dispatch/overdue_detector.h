@@ -11,8 +11,9 @@ namespace flowdisk {
 /// watched request becomes overdue gradually, at the slowest pace that still completes it in time.
 class OverdueDetector {
  public:
-  /// `phase` is from 0 to 1, and spreads the disks that start together.
-  explicit OverdueDetector(double phase) : phase_(phase) {}
+  /// `random` spreads the disks that start together.
+  explicit OverdueDetector(uint64_t random)
+      : phase_(0.25 + static_cast<double>(random) * 0x1p-65) {}
 
   /// `request` keeps its address until `remove_request`.
   void add_request(SplitRequest& request);
@@ -27,6 +28,7 @@ class OverdueDetector {
   bool is_shallow() const;
   Time get_start_time(const SplitRequest& request) const;
 
+  /// A fragment becomes overdue at this fraction of its part of the wait: in the middle half.
   double phase_;
   /// In arrival order.
   boost::intrusive::list<SplitRequest> requests_;

@@ -16,11 +16,10 @@ constexpr Duration kDeadlineHorizon = kTrendTime;
 constexpr double kMaxChargeGrowth = kPolicyWindow / kDeadlineHorizon;
 /// A report is lost if its route fails, or if the fragment is sent again.
 constexpr Duration kOverdueReportInterval = kBurstTime;
-/// A flow's window at one server is this plus its recent completions. It keeps the flow in that
+/// A flow's first window, and its window per server once it is fast. It keeps the flow in every
 /// server's fair queue, and the rest of its backlog in the host.
-const double kWindowUnits = tune("T_WINDOW", 4) * count_units(kMaxFragmentBytes);
+constexpr double kWindowUnits = 4 * count_units(kMaxFragmentBytes);
 
-const double kK = tune("T_K", 3);
 }  // namespace
 
 ScheduledFlow::ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession& session,
@@ -30,7 +29,7 @@ ScheduledFlow::ScheduledFlow(DispatchContext& context, DiskId disk, DiskSession&
       disk_(disk),
       session_(session),
       share_(share),
-      overdue_detector_(0.25 + static_cast<double>(context.loop.generate_random()) * 0x1p-65),
+      overdue_detector_(context.loop.generate_random()),
       send_timer_(context.loop, [this] { send_fragments(); }),
       discard_timer_(context.loop, [this] { deliver_discarded_replies(); }),
       overdue_timer_(context.loop, [this] { report_overdue_fragments(); }) {
@@ -186,12 +185,11 @@ ScheduledFlow::WaitReason ScheduledFlow::try_send_fragment(RequestQueue& queue, 
   if (deadline <= now + kDeadlineHorizon) {
     SurplusBudget& budget = context_.gate.get_budget();
     fragment.schedule.deadline = deadline;
-    fragment.schedule.headroom = headroom_.compute_headroom(
-        now, kReservationMargin * reservation,
-        from_seconds(kK * to_seconds(context_.loop_delay.measure_delay(now))));
+    fragment.schedule.headroom = headroom_.compute_headroom(now, kReservationMargin * reservation,
+                                                            context_.loop_delay.measure_delay(now));
     budget.record_headroom(now, fragment.schedule.headroom);
     sent.policy_units = request.get_policy_cost(fragment.location);
-    fragment.schedule.has_priority =
+    sent.has_priority = fragment.schedule.has_priority =
         priority_allowance_.try_charge(now, sent.policy_units, reservation, deadline <= now);
     sent.deadline_delay = std::max(deadline, now) - now;
     const Duration charge = clock_.charge(now, lag, sent.policy_units, reservation);
@@ -225,7 +223,10 @@ double ScheduledFlow::get_grant_factor(Time now) const {
 
 bool ScheduledFlow::has_window_room(const SentFragment& sent, Time now) const {
   const double recent_units = completed_units_.get_sum(now);
-  const double pool_units = kWindowUnits * context_.pool.get_map()->servers_size() + recent_units;
+  // A slow flow with a large window would interleave its requests, and complete each one late.
+  const double pool_units =
+      std::min(kWindowUnits * context_.pool.get_map()->servers_size() + recent_units,
+               kWindowUnits + trend_units_.get_sum(now));
   // Fragments that wait in the session are at no server.
   return outstanding_units_ < std::min(1.0, get_grant_factor(now)) * pool_units &&
          std::ranges::all_of(
@@ -354,9 +355,12 @@ void ScheduledFlow::report_overdue_fragments() {
 void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
   statistics_.completed_device_units += sent.device_units;
   completed_units_.add(now, sent.device_units);
-  context_.gate.get_budget().record_delay(
-      std::max(sent.timing.host_delay,
-               from_seconds(kK * to_seconds(context_.loop_delay.measure_delay(now)))));
+  trend_units_.add(now, sent.device_units);
+  // A surplus connection may wait in another node's socket, which no reserved flow notices.
+  if (sent.has_priority) {
+    context_.gate.get_budget().record_delay(
+        std::max(sent.timing.host_delay, context_.loop_delay.measure_delay(now)));
+  }
   for (const ServerId server : sent.servers) {
     const ServerState& state = context_.pool.get_server_state(server);
     context_.deadline_lag.record_value(now, state.load.deadline_lag_ms * 1ms);

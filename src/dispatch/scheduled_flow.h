@@ -78,6 +78,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
     /// From `send_time`. 0 if the fragment was due or had no deadline.
     Duration deadline_delay{};
     ReplyTiming timing;
+    bool has_priority = false;
     /// 0 for a fragment that was due when it left.
     Duration clock_charge{};
     /// The policy units of all copies, so that a flow's share does not depend on its alignment.
@@ -132,6 +133,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   bool is_admitted_ = false;
   uint64_t outstanding_units_ = 0;
   DecayingSum completed_units_{kAveragingTime};
+  DecayingSum trend_units_{kTrendTime};
 
   FlowStatistics statistics_;
   WaitReason wait_reason_ = WaitReason::kNone;

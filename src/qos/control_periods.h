@@ -1,8 +1,6 @@
 // The time scales that the parts of rate control share. docs/qos.md derives them.
 #pragma once
 
-#include <cstdlib>
-
 #include "base/types.h"
 
 namespace flowdisk {
@@ -20,10 +18,5 @@ inline constexpr Duration kTrendTime = 1s;
 inline constexpr Duration kReportInterval = kTrendTime / 4;
 /// A node whose requests meet a longer queueing delay is congested, and the grants apply there.
 inline constexpr Duration kCongestionDelay = 2ms;
-
-inline double tune(const char* name, double value) {
-  const char* text = std::getenv(name);
-  return text ? std::atof(text) : value;
-}
 
 }  // namespace flowdisk

@@ -172,27 +172,35 @@ TEST_F(DispatcherTest, SendsAndReportsOnlyTheOldestRequestOfADeepQueueAsOverdue)
   session.has_full_window = true;
   submit_request(Operation::kRead, {0, 256 * kKiB});
   submit_request(Operation::kRead, {0, 2 * kMiB});
-  simulation.run_for(2990ms);
+  simulation.run_for(1300ms);
   EXPECT_EQ(session.fragments.size(), 1);
   EXPECT_THAT(session.overdue_groups, testing::IsEmpty());
-  simulation.run_for(20ms);
+  simulation.run_for(1200ms);
+  EXPECT_EQ(session.fragments.size(), 1);
+  EXPECT_THAT(session.overdue_groups,
+              testing::AllOf(testing::Not(testing::IsEmpty()),
+                             testing::Each(session.fragments[0].location.group)));
+  simulation.run_for(1500ms);
+  EXPECT_EQ(session.fragments.size(), 2);
+  simulation.run_for(3s);
   ASSERT_EQ(session.fragments.size(), 4);
-  EXPECT_THAT(session.overdue_groups, testing::ElementsAre(session.fragments[0].location.group));
   EXPECT_EQ(std::ranges::count(session.fragments, kIoFlagOverdue, &Fragment::flags), 3);
   while (replies.empty()) {
     session.complete_oldest();
   }
-  simulation.run_for(2990ms);
+  session.overdue_groups.clear();
+  simulation.run_for(990ms);
   EXPECT_EQ(session.fragments.size(), 1);
-  EXPECT_EQ(session.overdue_groups.size(), 1);
+  EXPECT_THAT(session.overdue_groups, testing::IsEmpty());
 }
 
 TEST_F(DispatcherTest, EveryRequestOfAShallowQueueIsOverdueFromItsArrival) {
   session.has_full_window = true;
   submit_reads(3);
-  simulation.run_for(3010ms);
-  session.complete_oldest();
-  EXPECT_EQ(session.fragments.at(0).flags, kIoFlagOverdue);
+  simulation.run_for(2400ms);
+  EXPECT_EQ(session.fragments.size(), 1);
+  simulation.run_for(3400ms);
+  EXPECT_EQ(std::ranges::count(session.fragments, kIoFlagOverdue, &Fragment::flags), 2);
 }
 
 TEST_F(DispatcherTest, DueFragmentsNeedNeitherWindowNorGrant) {
@@ -207,7 +215,7 @@ TEST_F(DispatcherTest, DueFragmentsNeedNeitherWindowNorGrant) {
 TEST_F(DispatcherTest, FrequentChangesOfTheShareGainNoDeadlines) {
   flow->set_share({.reservation = 1000});
   submit_reads(500);
-  complete_fragments_for(1ms);
+  complete_fragments_for(40ms);
   for (int index = 0; index < 10; ++index) {
     flow->set_share({.reservation = 100 + 0.01 * index});
     submit_reads(6);
@@ -285,6 +293,7 @@ TEST_F(DispatcherTest, SurplusServiceDoesNotPostponeLaterDeadlines) {
     submit_reads(1);
     EXPECT_LT(session.fragments.at(0).schedule.deadline, process.now() + 10ms);
     session.complete_oldest();
+    simulation.run_for(100us);
   }
 }
 

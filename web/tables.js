@@ -29,11 +29,15 @@ function describeServer({mode, problem, rebuild}) {
   return [mode !== 'active' && mode, problem, progress].filter(Boolean).join('; ');
 }
 
+function describeReason({reason, cause_node: node}) {
+  return reason === 'none' ? '' : reason.replace('_', ' ') + (node ? ` at ${node}` : '');
+}
+
 export function renderFlows(flows) {
   const columns = [
     ['Disk', (flow) => createElement('button', '', flow.disk)],
     ['Status', (flow) => createBadge(flow.status)],
-    ['Reason', (flow) => flow.reason === 'none' ? '' : flow.reason.replace('_', ' ')],
+    ['Reason', describeReason],
     defineCountColumn('IOPS', 'iops'),
     ['Against policy', createFlowBar],
     defineCountColumn('Reservation', 'reservation'),
@@ -58,6 +62,7 @@ export function renderServers(servers) {
     defineCountColumn('Units/s', 'device_iops'),
     ['Load', (server) => createBar(server.device_iops, server.capacity_device_iops, 'accent')],
     defineCountColumn('Capacity', 'capacity_device_iops'),
+    ['Bottleneck', (server) => server.bottleneck],
     ['Space', (server) => formatPercent(server.used_bytes, server.capacity_bytes), 'number'],
     defineCountColumn('Groups', 'group_count'),
     ['Details', describeServer],
@@ -83,6 +88,7 @@ export function renderCoordinators(coordinators) {
     ['Coordinator', (coordinator) => coordinator.name],
     ['State', (coordinator) => createBadge(coordinator.connected ? 'connected' : 'disconnected')],
     defineCountColumn('Units/s', 'device_iops'),
+    defineCountColumn('Capacity', 'capacity_device_iops'),
     defineCountColumn('Connections', 'connection_count'),
   ];
   renderTable('coordinators', columns, coordinators);

@@ -369,6 +369,12 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/capacity/reset:
+    post:
+      summary: Forget the stored measurements that admission counts on.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/hosts:
     get:
       summary: List hosts by name.
@@ -463,12 +469,12 @@ components:
         leader_epoch: {type: integer}
         map_epoch: {type: integer}
         capacity_device_iops: {type: number, description: Measured device units per second of the live servers.}
-        capacity_iops: {type: number, description: The same in policy units at the reserved flows' read/write mix.}
+        capacity_iops: {type: number, description: The stored figure that admission counts on. It is in policy units at the reserved flows' mix and excludes draining servers.}
         reserved_iops: {type: integer}
         reserved_device_iops: {type: number}
         device_iops: {type: number, description: Device units per second of client requests.}
         iops: {type: number}
-        reservation_scale: {type: number, description: Below 1 in overload.}
+        reservation_scale: {type: number, description: The fraction of their reservations that the flows get which the servers leave unmet; 1 without such a flow.}
         survives_server_loss: {type: boolean, description: The reservations stay within 90% of the capacity without the fastest server.}
         used_bytes: {type: integer}
         capacity_bytes: {type: integer}
@@ -588,7 +594,7 @@ components:
       type: object
       description: Under an aggregated policy the three rates are the disk's current share.
       additionalProperties: false
-      required: [disk, host, status, reason, path, iops, device_iops, bytes_per_second, wait_seconds, reservation, limit, bandwidth, weight, policy, policy_state]
+      required: [disk, host, status, reason, cause_node, path, iops, device_iops, bytes_per_second, wait_seconds, reservation, limit, bandwidth, weight, policy, policy_state]
       properties:
         disk: {type: string}
         host: {type: string}
@@ -596,7 +602,8 @@ components:
         reason:
           type: string
           description: Why the flow is unmet, throttled or unknown.
-          enum: [none, overcommitted, slow_server, failover, coordinator_capacity, host_stalled, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving]
+          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving]
+        cause_node: {type: string, nullable: true, description: The node that is responsible for an unmet reservation.}
         path: {type: string, enum: [direct, redirected]}
         iops: {type: number}
         device_iops: {type: number}
@@ -620,13 +627,14 @@ components:
         node: {type: string}
         message: {type: string}
         cause: {type: string}
+        cause_node: {type: string, nullable: true}
         delivered_iops: {type: number}
         reservation: {type: integer}
         duration_seconds: {type: number}
     Server:
       type: object
       additionalProperties: false
-      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, shed_group_count, capacity_device_iops, device_iops, background_device_iops, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
+      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, shed_group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
       properties:
         name: {type: string}
         addresses: {type: array, items: {type: string}}
@@ -638,6 +646,8 @@ components:
         group_count: {type: integer}
         shed_group_count: {type: integer, description: The groups that it has left because it could not carry their reserved writes.}
         capacity_device_iops: {type: number}
+        planned_device_iops: {type: number, description: The stored figure that admission counts on.}
+        bottleneck: {type: string, enum: [device, network, cpu], description: What bounds planned_device_iops.}
         device_iops: {type: number}
         background_device_iops: {type: number}
         used_bytes: {type: integer}
@@ -648,7 +658,7 @@ components:
     Host:
       type: object
       additionalProperties: false
-      required: [name, connected, disk_count, path, forwarders, iops]
+      required: [name, connected, disk_count, path, forwarders, iops, capacity_device_iops]
       properties:
         name: {type: string}
         connected: {type: boolean}
@@ -656,6 +666,7 @@ components:
         path: {type: string, enum: [direct, redirected]}
         forwarders: {type: array, items: {type: string}}
         iops: {type: number}
+        capacity_device_iops: {type: number, description: Device units per second when its own network or CPU was last saturated; 0 while unknown.}
     Coordinator:
       type: object
       additionalProperties: false

@@ -7,6 +7,7 @@
 namespace flowdisk {
 
 Command create_api_command();
+Command create_capacity_command();
 Command create_cluster_command();
 Command create_config_command();
 Command create_disk_command();

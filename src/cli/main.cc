@@ -17,6 +17,7 @@ Command create_root_command() {
           create_policy_command(),
           create_flow_command(),
           create_event_command(),
+          create_capacity_command(),
           create_wait_command(),
           create_api_command(),
           create_cluster_command(),

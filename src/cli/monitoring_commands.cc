@@ -78,6 +78,7 @@ std::vector<Command> create_host_subcommands() {
                                             {"CONNECTED", "connected"},
                                             {"DISKS", "disk_count"},
                                             {"IOPS", "iops"},
+                                            {"CAPACITY", "capacity_device_iops"},
                                             {"PATH", "path"},
                                             {"FORWARDERS", "forwarders"}})};
 }

@@ -26,7 +26,8 @@ const Columns kFlowColumns{{"DISK", "disk"},
                            {"BANDWIDTH", "bandwidth", format_optional_bandwidth},
                            {"WAIT", "wait_seconds", format_optional_seconds},
                            {"PATH", "path"},
-                           {"REASON", "reason"}};
+                           {"REASON", "reason"},
+                           {"AT", "cause_node"}};
 
 const std::vector<Parameter> kFlowFilters{{"--status", "Only ok, idle, unmet or unknown flows"},
                                           {"--host", "Only this host's flows"},
@@ -76,10 +77,11 @@ std::string format_table(const Document& items, const Columns& columns) {
   for (const Column& column : columns) {
     std::vector<std::string> cells{column.heading};
     for (const Document& item : items) {
-      cells.push_back(column.format(item.at(column.key)));
+      cells.push_back(column.format(item.value(column.key, Document())));
     }
     const size_t width = std::ranges::max(cells, {}, &std::string::size).size();
-    const bool is_numeric = !items.empty() && items.front().at(column.key).is_number();
+    const bool is_numeric =
+        !items.empty() && items.front().value(column.key, Document()).is_number();
     for (size_t row = 0; row < lines.size(); ++row) {
       lines[row] += is_numeric ? fmt::format("{:>{}}  ", cells[row], width)
                                : fmt::format("{:<{}}  ", cells[row], width);
@@ -163,7 +165,7 @@ Command create_show_command(const std::string& path, const Columns& columns) {
     std::string text;
     for (const Column& column : columns) {
       text += fmt::format("{:<13}{}\n", absl::AsciiStrToLower(column.heading),
-                          column.format(item.at(column.key)));
+                          column.format(item.value(column.key, Document())));
     }
     print_result(arguments, item, text);
   };

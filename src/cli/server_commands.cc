@@ -66,7 +66,20 @@ void abandon_server(const Arguments& arguments) {
       {{"accept_data_loss", arguments.contains("--accept-data-loss")}});
 }
 
+void reset_capacity(const Arguments& arguments) {
+  ApiClient(arguments).send_request("POST", "/v1/capacity/reset");
+}
+
 }  // namespace
+
+Command create_capacity_command() {
+  return {.name = "capacity",
+          .description = "Manage the capacity that admission counts on",
+          .subcommands = {{"reset",
+                           "Forget the stored measurements, after a change of hardware",
+                           {},
+                           reset_capacity}}};
+}
 
 std::vector<Command> create_server_subcommands() {
   const Columns columns{{"NAME", "name"},
@@ -84,7 +97,9 @@ std::vector<Command> create_server_subcommands() {
   const Parameter cluster_file{"--cluster-file",
                                "By default, cluster.toml beside the client configuration"};
   Columns details = columns;
-  details.insert(details.end(), {{"ADDRESSES", "addresses"},
+  details.insert(details.end(), {{"PLANNED", "planned_device_iops"},
+                                 {"BOTTLENECK", "bottleneck"},
+                                 {"ADDRESSES", "addresses"},
                                  {"CORRUPT", "corrupt_extents"},
                                  {"REPAIRED", "repaired_extents"}});
   return {

@@ -90,7 +90,7 @@ class RelayCoordinator final : public Coordinator {
   void send_report() {
     report_timer_.start_after(kReportInterval);
     meter_.end_period(loop_.now(), forwarder_.get_forwarded_units(), get_busy_time_(),
-                      forwarder_.get_budget().is_limiting(loop_.now()));
+                      forwarder_.is_saturated());
     pb::ControlMessage message;
     pb::CoordinatorReport& report = *message.mutable_coordinator_report();
     report.set_capacity_units(meter_.get_capacity());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/connection_class.h"
+#include "qos/saturation.h"
 
 namespace flowdisk {
 namespace {
@@ -50,6 +51,15 @@ Result<> Forwarder::start_relay(std::unique_ptr<Channel>& host_channel,
   introduction.set_forwarded_host(relay.host.channel->get_peer().name);
   relay.server.channel->send(MessageType::kClient, introduction);
   return {};
+}
+
+bool Forwarder::is_saturated() const {
+  const Time now = loop_.now();
+  const SurplusBudget& budget = gate_.get_budget();
+  const Duration own_delay = budget.get_delay() - server_queue_delay_.get_value(now);
+  return (budget.is_limiting(now) || budget.is_overloaded(now)) &&
+         flowdisk::is_saturated(own_delay, budget.get_throughput(now)) &&
+         2 * own_delay > budget.get_delay();
 }
 
 void Forwarder::limit_relays(std::vector<uint64_t>& ids, uint64_t id) {
@@ -142,6 +152,10 @@ void Forwarder::handle_host_frame(Relay& relay, Frame& frame) {
 void Forwarder::handle_server_frame(Relay& relay, Frame& frame) {
   auto reply = frame.type == MessageType::kIoReply ? frame.decode<IoReply>() : std::nullopt;
   if (!reply) {
+    if (pb::ClientMessage message;
+        frame.type == MessageType::kClient && frame.parse(message) && message.has_notice()) {
+      relay.server_queue_delay = message.notice().queue_delay_us() * 1us;
+    }
     relay.host.channel->send(frame.type, frame.body, frame.payload);
     return;
   }
@@ -153,6 +167,7 @@ void Forwarder::handle_server_frame(Relay& relay, Frame& frame) {
     relay.server_delay = reply->common_delay.get_value();
     reply->common_delay = ShortDuration(relay.server_delay + gate_.get_budget().get_delay());
   }
+  server_queue_delay_.record_value(loop_.now(), relay.server_queue_delay);
   reply->load.has_backlog |= gate_.has_backlog() ? 1 : 0;
   relay.host.channel->send(frame.type, view_bytes(*reply), frame.payload);
 }

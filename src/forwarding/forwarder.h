@@ -31,7 +31,8 @@ class Forwarder {
 
   uint64_t get_forwarded_units() const { return forwarded_units_; }
   size_t get_relay_count() const { return relays_.size(); }
-  const SurplusBudget& get_budget() const { return gate_.get_budget(); }
+  /// Returns true while this forwarder's own queue, and not a server's, holds surplus back.
+  bool is_saturated() const;
 
  private:
   struct Endpoint {
@@ -52,6 +53,8 @@ class Forwarder {
     absl::flat_hash_map<uint64_t, Duration> wait_times;
     /// The server's latest `IoReply::common_delay`.
     Duration server_delay{};
+    /// The latest `pb::ServerNotice::queue_delay_us`.
+    Duration server_queue_delay{};
   };
   struct WaitingRequest : QueuedJob {
     uint64_t relay_id = 0;
@@ -81,6 +84,8 @@ class Forwarder {
   uint64_t forwarded_units_ = 0;
   std::list<WaitingRequest> waiting_requests_;
   size_t waiting_bytes_ = 0;
+  /// Of the relays that carry replies.
+  RecentMaximum<Duration> server_queue_delay_{kTrendTime};
   SurplusGate gate_{loop_, {.on_release = [this](QueuedJob& job) {
                       release_request(static_cast<WaitingRequest&>(job));
                     }}};

@@ -1,6 +1,9 @@
-// Attributes a missed reservation to a cause, from what this host saw during the window.
+// Attributes a missed reservation to a cause and a node, from where this host's due requests spent
+// their time during the window.
 #pragma once
 
+#include <deque>
+#include <string>
 #include <vector>
 
 #include "host/flow_meter.h"
@@ -8,30 +11,48 @@
 
 namespace flowdisk::host {
 
+struct Diagnosis {
+  pb::UnmetCause cause = pb::CAUSE_NONE;
+  /// The responsible server or forwarder. Empty for this host's own causes and the whole pool's.
+  std::string node_name;
+};
+
 class CauseAnalyzer {
  public:
-  explicit CauseAnalyzer(const PoolClient& pool) : pool_(pool) {}
+  CauseAnalyzer(const PoolClient& pool, const LoopLagMeter& loop_lag)
+      : pool_(pool), loop_lag_(loop_lag) {}
 
   /// Call once per report period.
-  void sample_pool(bool was_host_stalled, Time now);
-  pb::UnmetCause find_cause(const FlowMeter::Sample& sample, Time now) const;
+  void sample_pool(Time now);
+  Diagnosis find_cause(const FlowMeter::Sample& sample, Time now) const;
+  /// Returns true if, in the latest period, this host's own network or CPU held a queue that made
+  /// up most of its requests' latency.
+  bool is_host_saturated() const { return is_host_saturated_; }
 
  private:
-  void sample_transit_times(Time now);
-  bool has_slow_server(size_t live_server_count) const;
+  struct Period {
+    Time end_time;
+    Diagnosis diagnosis;
+    /// The total latency times the mean, which is high for slow periods of any client.
+    double severity = 0;
+  };
+
+  /// `totals` is indexed by server, and covers one period.
+  Diagnosis diagnose_latency(const std::vector<DueTotals>& totals) const;
+  Diagnosis diagnose_devices(const std::vector<DueTotals>& totals) const;
 
   const PoolClient& pool_;
-  /// By server: an exponentially decaying sum of the sampled outstanding units.
-  std::vector<double> backlogs_;
-  /// By server: the consecutive samples in which it answered, but with a very long transit time.
-  std::vector<int> slow_transit_counts_;
-  Time sample_time_ = Time::min();
-  Time last_slow_transit_time_ = Time::min();
-  Time last_stall_time_ = Time::min();
-  Time last_unresponsive_time_ = Time::min();
+  const LoopLagMeter& loop_lag_;
+  /// At the previous sample: the time, each server's totals, and the sum of their completed units.
+  Time sample_time_;
+  std::vector<DueTotals> totals_;
+  uint64_t completed_units_ = 0;
+
+  std::deque<Period> periods_;
+  bool is_host_saturated_ = false;
   Time last_saturation_time_ = Time::min();
-  Time last_redirect_time_ = Time::min();
-  Time last_slow_server_time_ = Time::min();
+  Time last_unresponsive_time_ = Time::min();
+  std::string unresponsive_server_name_;
 };
 
 }  // namespace flowdisk::host

@@ -17,7 +17,7 @@ DemandReporter::DemandReporter(HostContext& context, const DiskTable& disks, Eve
     : context_(context),
       disks_(disks),
       events_(events),
-      causes_(context.pool),
+      causes_(context.pool, context.meters.loop_lag),
       incarnation_(context.loop.generate_random()),
       report_timer_(context.loop, [this] { send_report(); }),
       idle_timer_(context.loop, [this] { check_idle_host(); }) {
@@ -36,25 +36,22 @@ void DemandReporter::request_report(bool is_urgent) {
 }
 
 void DemandReporter::check_idle_host() {
-  const Time now = context_.loop.now();
-  was_stalled_ |= now - idle_check_time_ > kOverdueTolerance;
-  if (was_stalled_ || describe_servers().SerializeAsString() != reported_server_states_) {
+  if (describe_servers().SerializeAsString() != reported_server_states_) {
     request_report(/*is_urgent=*/true);
   } else {
-    idle_timer_.start_at(idle_check_time_ = now + kIdleCheckPeriod);
+    idle_timer_.start_after(kIdleCheckPeriod);
   }
 }
 
 void DemandReporter::send_report() {
   const Time now = context_.loop.now();
   const Duration stall_duration = now - std::exchange(report_time_, Time::max());
-  was_stalled_ |= stall_duration > kOverdueTolerance;
-  const bool was_stalled = std::exchange(was_stalled_, false);
-  causes_.sample_pool(was_stalled, now);
+  causes_.sample_pool(now);
   pb::ControlMessage message;
   pb::DemandReport& report = *message.mutable_demand_report();
   report = describe_servers();
   reported_server_states_ = report.SerializeAsString();
+  report.set_is_saturated(causes_.is_host_saturated());
   report.set_incarnation(incarnation_);
   report.set_time_us(now.time_since_epoch() / 1us);
   std::vector<MissedWindow> missed_windows;
@@ -65,13 +62,14 @@ void DemandReporter::send_report() {
     }
     sample->report.set_disk(id);
     if (sample->unmet_rate) {
-      const pb::UnmetCause cause = causes_.find_cause(*sample, now);
-      sample->report.set_unmet_cause(cause);
+      const Diagnosis diagnosis = causes_.find_cause(*sample, now);
+      sample->report.set_unmet_cause(diagnosis.cause);
+      sample->report.set_unmet_node(diagnosis.node_name);
       sample->report.set_unmet_rate(*sample->unmet_rate);
       const pb::Attachment& attachment = disk->get_attachment();
       const uint64_t reservation =
           std::max(attachment.policy().reservation(), sample->report.reservation_share());
-      missed_windows.push_back({&attachment, reservation, *sample->unmet_rate, cause,
+      missed_windows.push_back({&attachment, reservation, *sample->unmet_rate, diagnosis,
                                 std::max(stall_duration, sample->outage_duration)});
     }
     *report.add_flows() = std::move(sample->report);
@@ -84,7 +82,7 @@ void DemandReporter::send_report() {
   if (has_flows) {
     request_report(/*is_urgent=*/false);
   } else {
-    idle_timer_.start_at(idle_check_time_ = now + kIdleCheckPeriod);
+    idle_timer_.start_after(kIdleCheckPeriod);
   }
 }
 

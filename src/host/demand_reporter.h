@@ -31,9 +31,6 @@ class DemandReporter {
   const uint64_t incarnation_;
   /// `Time::max()` while no report is scheduled.
   Time report_time_ = Time::max();
-  Time idle_check_time_;
-  /// This process was paused or short of CPU since the previous report.
-  bool was_stalled_ = false;
   /// The serialized result of `describe_servers` in the previous report.
   std::string reported_server_states_;
   Timer report_timer_;

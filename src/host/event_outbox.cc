@@ -50,7 +50,8 @@ void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
     event.set_duration_ms((now - run.start_time) / 1ms);
     event.set_delivered_units(std::min(event.delivered_units(), window.delivered_rate));
     event.set_reservation(window.reservation);
-    event.set_cause(window.cause);
+    event.set_cause(window.diagnosis.cause);
+    event.set_cause_node(window.diagnosis.node_name);
     if (now - run.start_time >= (run.has_event ? kSummaryInterval : kFirstSummaryInterval)) {
       add_event(std::move(event));
       run = {.has_event = true};

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "host/cause_analyzer.h"
 #include "host/host_context.h"
 
 namespace flowdisk::host {
@@ -16,7 +17,7 @@ struct MissedWindow {
   uint64_t reservation = 0;
   /// Units per second.
   double delivered_rate = 0;
-  pb::UnmetCause cause = pb::CAUSE_NONE;
+  Diagnosis diagnosis;
   /// How late the evaluation is. The windows that ended meanwhile count as misses too.
   Duration delay{};
 };

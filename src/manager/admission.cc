@@ -1,31 +1,31 @@
 #include "manager/admission.h"
 
+#include <numeric>
+
 namespace flowdisk {
 namespace {
 
 constexpr int kAdmissionPercent = 90;
 
-/// Returns the factor by which slow writes lower the capacity at the reserved flows' mix.
-double compute_mix_factor(const LeaderState& state) {
-  double capacity = 0;
-  double capacity_at_mix = 0;
-  for (int server = 0; server < state.pool.get_map().servers_size(); ++server) {
-    capacity += state.pool.get_capacity(server);
-    capacity_at_mix +=
-        state.pool.get_capacity_at_mix(server, state.flows.get_reserved_write_fraction());
+/// Indexed by server: the policy IOPS that reservations can count on.
+std::vector<double> list_server_iops(const LeaderState& state) {
+  std::vector<double> rates;
+  for (const ServerCapacity& capacity : state.capacity.list_capacities()) {
+    const pb::ServerEntry& entry = state.pool.get_map().servers(static_cast<int>(rates.size()));
+    const bool is_active = entry.mode() == pb::ServerEntry::ACTIVE;
+    rates.push_back(is_active ? capacity.planned / state.capacity.get_unit_cost() : 0);
   }
-  return capacity > 0 ? capacity_at_mix / capacity : 1;
+  return rates;
 }
 
 }  // namespace
 
-double convert_to_policy_iops(const LeaderState& state, double device_capacity) {
-  return device_capacity * compute_mix_factor(state) / state.flows.get_reserved_unit_cost();
+double compute_capacity_iops(const LeaderState& state, std::optional<ServerId> excluded_server) {
+  const std::vector<double> rates = list_server_iops(state);
+  return std::reduce(rates.begin(), rates.end()) - (excluded_server ? rates[*excluded_server] : 0);
 }
 
-Result<> check_reservations_fit(const LeaderState& state, uint64_t reserved_iops,
-                                double device_capacity) {
-  const double capacity_iops = convert_to_policy_iops(state, device_capacity);
+Result<> check_reservations_fit(uint64_t reserved_iops, double capacity_iops) {
   if (100.0 * reserved_iops > kAdmissionPercent * capacity_iops) {
     return make_error(ErrorCode::kConflict,
                       "the total reservation of {} IOPS would exceed {}% of the measured capacity "
@@ -39,8 +39,8 @@ Result<> admit_reservation(const LeaderState& state, int64_t added_iops) {
   if (added_iops <= 0) {
     return {};
   }
-  const Result<> fits = check_reservations_fit(
-      state, state.catalog.get_total_reservation() + added_iops, state.pool.get_active_capacity());
+  const Result<> fits = check_reservations_fit(state.catalog.get_total_reservation() + added_iops,
+                                               compute_capacity_iops(state));
   if (!fits) {
     return make_error(fits.error().code, "cannot add a reservation of {} IOPS: {}", added_iops,
                       fits.error().message);
@@ -49,19 +49,11 @@ Result<> admit_reservation(const LeaderState& state, int64_t added_iops) {
 }
 
 bool can_survive_server_loss(const LeaderState& state) {
-  const pb::ClusterMap& map = state.pool.get_map();
-  double highest_capacity = 0;
-  int live_count = 0;
-  for (int server = 0; server < map.servers_size(); ++server) {
-    if (map.servers(server).is_up() && map.servers(server).mode() == pb::ServerEntry::ACTIVE) {
-      highest_capacity = std::max(highest_capacity, state.pool.get_capacity(server));
-      ++live_count;
-    }
-  }
+  const std::vector<double> rates = list_server_iops(state);
   // A write needs two servers.
-  return live_count > 2 &&
-         check_reservations_fit(state, state.catalog.get_total_reservation(),
-                                state.pool.get_active_capacity() - highest_capacity);
+  return std::ranges::count_if(rates, [](double rate) { return rate > 0; }) > 2 &&
+         check_reservations_fit(state.catalog.get_total_reservation(),
+                                std::reduce(rates.begin(), rates.end()) - std::ranges::max(rates));
 }
 
 }  // namespace flowdisk

@@ -44,6 +44,7 @@ Json describe_flow(const LeaderState& state, const FlowRow& row) {
   item["host"] = row.disk->host();
   item["status"] = row.status.get_state_name();
   item["reason"] = row.status.reason;
+  item["cause_node"] = make_nullable(std::string(row.status.cause_node));
   item["path"] = is_redirected ? "redirected" : "direct";
   item["iops"] = round_rate(row.iops);
   item["device_iops"] = row.status.has_rates() ? round_rate(row.flow->device_iops) : 0;
@@ -68,12 +69,14 @@ Json describe_event(uint64_t sequence, const pb::EventRecord& event) {
   if (event.has_unmet()) {
     const pb::UnmetEvent& unmet = event.unmet();
     item["cause"] = get_cause_name(unmet.cause());
+    const std::string node(get_cause_node(unmet.cause(), unmet.cause_node(), event.node_name()));
+    item["cause_node"] = make_nullable(node);
     item["delivered_iops"] = round_rate(unmet.delivered_units());
     item["reservation"] = unmet.reservation();
     item["duration_seconds"] = unmet.duration_ms() / 1000.0;
-    item["message"] =
-        fmt::format("disk {} got {:.0f} of its {} reserved IOPS: {}", event.disk_name(),
-                    unmet.delivered_units(), unmet.reservation(), get_cause_name(unmet.cause()));
+    item["message"] = fmt::format("disk {} got {:.0f} of its {} reserved IOPS: {}{}",
+                                  event.disk_name(), unmet.delivered_units(), unmet.reservation(),
+                                  get_cause_name(unmet.cause()), node.empty() ? "" : " at " + node);
   }
   return item;
 }

@@ -42,6 +42,7 @@ Json describe_rebuild(const std::optional<RebuildProgress>& rebuild);
 Result<Json> list_servers(const ApiCall& call);
 Result<Json> show_server(const ApiCall& call);
 void create_server(const ApiCall& call, ReplyCallback reply);
+void reset_capacity(const ApiCall& call, ReplyCallback reply);
 void start_server_drain(const ApiCall& call, ReplyCallback reply);
 void cancel_server_drain(const ApiCall& call, ReplyCallback reply);
 void change_server(const ApiCall& call, ReplyCallback reply);

@@ -112,6 +112,7 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"POST", "/v1/policies", nullptr, create_policy, 201},
     {"PUT", "/v1/policies/{name}", nullptr, update_policy},
     {"DELETE", "/v1/policies/{name}", nullptr, delete_policy},
+    {"POST", "/v1/capacity/reset", nullptr, reset_capacity},
     {"POST", "/v1/servers", nullptr, create_server, 201},
     {"PUT", "/v1/servers/{name}", nullptr, change_server},
     {"DELETE", "/v1/servers/{name}", nullptr, delete_server},

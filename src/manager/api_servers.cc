@@ -26,7 +26,18 @@ bool can_stop(const pb::ClusterMap& map, ServerId server) {
   });
 }
 
-Json describe_server(const LeaderState& state, ServerId server) {
+std::string_view get_resource_name(pb::Resource resource) {
+  switch (resource) {
+    case pb::RESOURCE_NETWORK:
+      return "network";
+    case pb::RESOURCE_CPU:
+      return "cpu";
+    default:
+      return "device";
+  }
+}
+
+Json describe_server(const LeaderState& state, ServerId server, const ServerCapacity& capacity) {
   const pb::ClusterMap& map = state.pool.get_map();
   const pb::ServerEntry& entry = map.servers(server);
   const ServerActivity& activity = state.pool.get_server(server);
@@ -50,7 +61,9 @@ Json describe_server(const LeaderState& state, ServerId server) {
           {"problem", make_nullable(problem)},
           {"group_count", group_count},
           {"shed_group_count", shed_count},
-          {"capacity_device_iops", round_rate(state.pool.get_capacity(server))},
+          {"capacity_device_iops", round_rate(capacity.current)},
+          {"planned_device_iops", round_rate(capacity.planned)},
+          {"bottleneck", get_resource_name(capacity.bottleneck)},
           {"device_iops", get_rate(activity.client_rate)},
           {"background_device_iops", get_rate(activity.background_rate)},
           {"used_bytes", report.used_bytes()},
@@ -143,9 +156,8 @@ Result<pb::ClusterMap> plan_drain(const ApiCall& call, const pb::ClusterMap& map
   const pb::ServerEntry& entry = map.servers(server);
   if (entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE && !allows_overcommit) {
     FLOWDISK_RETURN_IF_ERROR(check_space(pool, *next));
-    FLOWDISK_RETURN_IF_ERROR(
-        check_reservations_fit(call.state, call.state.catalog.get_total_reservation(),
-                               pool.get_active_capacity() - pool.get_capacity(server)));
+    FLOWDISK_RETURN_IF_ERROR(check_reservations_fit(call.state.catalog.get_total_reservation(),
+                                                    compute_capacity_iops(call.state, server)));
   }
   return next;
 }
@@ -183,14 +195,16 @@ Json describe_rebuild(const std::optional<RebuildProgress>& rebuild) {
 }
 
 Result<Json> list_servers(const ApiCall& call) {
-  return list_by_name(
-      call, index_servers(call.state.pool.get_map()),
-      [&](const auto&, ServerId server) { return describe_server(call.state, server); });
+  const std::vector<ServerCapacity> capacities = call.state.capacity.list_capacities();
+  return list_by_name(call, index_servers(call.state.pool.get_map()),
+                      [&](const auto&, ServerId server) {
+                        return describe_server(call.state, server, capacities[server]);
+                      });
 }
 
 Result<Json> show_server(const ApiCall& call) {
   if (const std::optional<ServerId> server = find_server(call.state.pool.get_map(), call.name)) {
-    return describe_server(call.state, *server);
+    return describe_server(call.state, *server, call.state.capacity.list_capacities()[*server]);
   }
   return make_error(ErrorCode::kNotFound, "server {} does not exist", quote_text(call.name));
 }
@@ -213,6 +227,11 @@ void change_server(const ApiCall& call, ReplyCallback reply) {
 
 void declare_server_lost(const ApiCall& call, ReplyCallback reply) {
   change_map_and_reply(call, plan_abandonment, describe_nothing, std::move(reply));
+}
+
+void reset_capacity(const ApiCall& call, ReplyCallback reply) {
+  call.state.capacity.reset_estimates(
+      describe_after_success(call, describe_nothing, std::move(reply)));
 }
 
 void delete_server(const ApiCall& call, ReplyCallback reply) {

@@ -25,7 +25,7 @@ Result<Json> show_status(const ApiCall& call) {
               {"reserved_device_iops", round_rate(status.reserved_device_iops)},
               {"device_iops", round_rate(status.load.client_load)},
               {"iops", round_rate(status.iops)},
-              {"reservation_scale", state.grants.get_reservation_scale()},
+              {"reservation_scale", status.reservation_scale},
               {"survives_server_loss", can_survive_server_loss(state)},
               {"used_bytes", status.space.used_bytes},
               {"capacity_bytes", status.space.capacity_bytes},
@@ -74,7 +74,8 @@ Result<Json> list_hosts(const ApiCall& call) {
             {"disk_count", host.disk_count},
             {"path", host.forwarder_names.empty() ? "direct" : "redirected"},
             {"forwarders", Json::array_t(host.forwarder_names.begin(), host.forwarder_names.end())},
-            {"iops", round_rate(host.iops)}};
+            {"iops", round_rate(host.iops)},
+            {"capacity_device_iops", round_rate(host.capacity_units)}};
       });
 }
 

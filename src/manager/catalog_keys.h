@@ -12,6 +12,7 @@ namespace flowdisk {
 inline constexpr uint32_t kCatalogFormatVersion = 1;
 
 inline constexpr std::string_view kLeaderKey = "/flowdisk/leader";
+inline constexpr std::string_view kCapacityKey = "/flowdisk/capacity";
 /// Followed by the name.
 inline constexpr std::string_view kDiskPrefix = "/flowdisk/disks/";
 inline constexpr std::string_view kPolicyPrefix = "/flowdisk/policies/";

@@ -47,6 +47,7 @@ void EventLog::add_host_loss(const FlowActivity& flow) {
     unmet.set_delivered_units(flow.unmet_rate);
     unmet.set_reservation(static_cast<uint64_t>(flow.reservation));
     unmet.set_cause(flow.unmet_cause);
+    unmet.set_cause_node(flow.unmet_node);
     queue_event(std::move(miss));
   }
   event.set_message(fmt::format("host {} stopped reporting while disk {} used its reservation",
@@ -91,6 +92,7 @@ void EventLog::handle_report(const std::string& host, const pb::EventReport& rep
       pb::UnmetEvent& stored = *event.mutable_unmet() = unmet;
       stored.clear_disk_name();
       stored.clear_event_token();
+      stored.set_cause_node(sanitize_node_name(unmet.cause_node()));
       // Unknown fields would let a host choose the size of the transaction.
       stored.DiscardUnknownFields();
       queue_event(std::move(event));

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "manager/flow_table.h"
+#include "manager/leadership.h"
 #include "manager/peer_table.h"
 
 namespace flowdisk {

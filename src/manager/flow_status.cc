@@ -34,9 +34,22 @@ std::string_view get_cause_name(pb::UnmetCause cause) {
       return "limit";
     case pb::CAUSE_MANAGER_UNAVAILABLE:
       return "manager_unavailable";
+    case pb::CAUSE_SERVER_NETWORK:
+      return "server_network";
+    case pb::CAUSE_SERVER_CPU:
+      return "server_cpu";
+    case pb::CAUSE_HOST_NETWORK:
+      return "host_network";
+    case pb::CAUSE_QUEUE_DEPTH:
+      return "queue_depth";
     default:
       return "none";
   }
+}
+
+std::string_view get_cause_node(pb::UnmetCause cause, std::string_view reported_node,
+                                std::string_view host) {
+  return cause == pb::CAUSE_HOST_STALLED || cause == pb::CAUSE_HOST_NETWORK ? host : reported_node;
 }
 
 FlowStatus get_flow_status(const LeaderState& state, DiskId disk, const FlowActivity& flow) {
@@ -45,7 +58,8 @@ FlowStatus get_flow_status(const LeaderState& state, DiskId disk, const FlowActi
   }
   const double wait_seconds = flow.wait_ms / 1000.0;
   if (flow.is_active() && flow.unmet_cause != pb::CAUSE_NONE) {
-    return {FlowState::kUnmet, get_cause_name(flow.unmet_cause), wait_seconds};
+    return {FlowState::kUnmet, get_cause_name(flow.unmet_cause), wait_seconds,
+            get_cause_node(flow.unmet_cause, flow.unmet_node, flow.disk->host())};
   }
   if (!state.feed.is_serving(disk)) {
     return {FlowState::kUnknown, "not_serving"};

@@ -21,6 +21,8 @@ struct FlowStatus {
   std::string_view reason = "none";
   /// The age of the oldest incomplete request, without its wait for the disk's own limits.
   double wait_seconds = 0;
+  /// The node that is responsible for an unmet reservation, if there is one.
+  std::string_view cause_node;
 
   /// Returns true if the flow's reported rates are current.
   bool has_rates() const { return state == FlowState::kOk || state == FlowState::kUnmet; }
@@ -30,5 +32,8 @@ struct FlowStatus {
 /// `disk` is attached, and `flow` is its flow.
 FlowStatus get_flow_status(const LeaderState& state, DiskId disk, const FlowActivity& flow);
 std::string_view get_cause_name(pb::UnmetCause cause);
+/// Returns the responsible node of a report by `host` that names `reported_node`.
+std::string_view get_cause_node(pb::UnmetCause cause, std::string_view reported_node,
+                                std::string_view host);
 
 }  // namespace flowdisk

@@ -1,5 +1,7 @@
 #include "manager/flow_table.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "manager/rate_meter.h"
@@ -12,7 +14,9 @@ constexpr Duration kReportTimeout = 1500ms;
 constexpr Duration kRateTimeConstant = 700ms;
 constexpr size_t kMaxDelayedReportCount = 100'000;
 constexpr size_t kMaxForwarderCount = 64;
-constexpr size_t kMaxForwarderNameBytes = 64;
+constexpr size_t kMaxNodeNameBytes = 64;
+/// A write of one unit that crosses a stripe boundary.
+constexpr double kMaxUnitCost = 4;
 
 /// The period that one report covers.
 struct ReportPeriod {
@@ -33,6 +37,7 @@ FlowDemand apply_flow_report(FlowActivity& flow, const pb::FlowReport& report,
   };
   const uint64_t units =
       take_increase(flow.unit_counter, report.read_units() + report.write_units());
+  const uint64_t write_units = take_increase(flow.write_unit_counter, report.write_units());
   const uint64_t device_units =
       take_increase(flow.device_unit_counter, report.completed_device_units());
   const uint64_t bytes = take_increase(flow.byte_counter, report.completed_bytes());
@@ -43,15 +48,18 @@ FlowDemand apply_flow_report(FlowActivity& flow, const pb::FlowReport& report,
   const double weight = continues ? period.sample_weight : 1;
   const double device_rate = device_units / period.seconds;
   flow.iops += weight * (units / period.seconds - flow.iops);
+  flow.write_iops += weight * (write_units / period.seconds - flow.write_iops);
   flow.device_iops += weight * (device_rate - flow.device_iops);
   flow.bytes_per_second += weight * (bytes / period.seconds - flow.bytes_per_second);
   if (flow.iops > 0) {
-    flow.unit_cost = std::clamp(flow.device_iops / flow.iops, 1.0, 2.0);
+    flow.mix = {std::clamp(flow.device_iops / flow.iops, 1.0, kMaxUnitCost),
+                std::min(flow.write_iops / flow.iops, 1.0)};
   }
   flow.total_units += units;
   flow.report_index = host.report_index;
   flow.throttle = report.throttle();
   flow.unmet_cause = report.unmet_cause();
+  flow.unmet_node = sanitize_node_name(report.unmet_node());
   flow.unmet_rate = static_cast<float>(report.unmet_rate());
   flow.wait_ms = report.wait_ms();
   if (report.reservation_share() > 0) {
@@ -60,14 +68,15 @@ FlowDemand apply_flow_report(FlowActivity& flow, const pb::FlowReport& report,
 
   const bool is_throttled = report.throttle() == pb::FlowReport::THROTTLE_FAIR_SHARE ||
                             wait_us > period.seconds * 1e6 / 2;
-  const double limit = flow.limit > 0 ? flow.limit * flow.unit_cost : kUnboundedDemand;
+  const double unit_cost = flow.mix.value_or(FlowMix()).unit_cost;
+  const double limit = flow.limit > 0 ? flow.limit * unit_cost : kUnboundedDemand;
   // The period may cover only the start of a flow that was idle.
   const double demand =
       is_throttled && !continues
           ? kUnboundedDemand
           : estimate_demand(std::max(device_rate, is_throttled ? flow.device_iops : 0),
                             is_throttled);
-  return {.reservation = flow.reservation * flow.unit_cost,
+  return {.reservation = flow.reservation * unit_cost,
           .demand = std::min(demand, limit),
           .weight = flow.weight};
 }
@@ -76,7 +85,7 @@ void apply_routes(HostActivity& host, const pb::DemandReport& report) {
   host.redirected_server_count = report.redirected_servers_size();
   host.forwarder_names.clear();
   for (const std::string& name : report.forwarder_names()) {
-    if (host.forwarder_names.size() < kMaxForwarderCount && name.size() <= kMaxForwarderNameBytes) {
+    if (host.forwarder_names.size() < kMaxForwarderCount && name.size() <= kMaxNodeNameBytes) {
       host.forwarder_names.push_back(name);
     }
   }
@@ -84,9 +93,14 @@ void apply_routes(HostActivity& host, const pb::DemandReport& report) {
 
 }  // namespace
 
-FlowTable::FlowTable(EventLoop& loop, Leadership& leadership, Catalog& catalog,
-                     Duration report_delay)
-    : loop_(loop), leadership_(leadership), catalog_(catalog), report_delay_(report_delay) {
+std::string sanitize_node_name(const std::string& name) {
+  return name.size() <= kMaxNodeNameBytes && std::ranges::all_of(name, absl::ascii_isgraph)
+             ? name
+             : std::string();
+}
+
+FlowTable::FlowTable(EventLoop& loop, Catalog& catalog, Duration report_delay)
+    : loop_(loop), catalog_(catalog), report_delay_(report_delay) {
   catalog.add_observer([this](auto* before, auto* after) { handle_disk_changed(before, after); });
 }
 
@@ -148,7 +162,8 @@ void FlowTable::apply_report(HostActivity& host, const pb::DemandReport& report)
 
   host.report_time = loop_.now();
   host.demands.clear();
-  host.iops = host.reserved_iops = host.reserved_device_iops = 0;
+  host.iops = 0;
+  double device_iops = 0;
   // Every flow is a cache miss. In loops of their own, the misses overlap.
   for (const pb::FlowReport& flow_report : report.flows()) {
     flows_.prefetch(flow_report.disk());
@@ -166,13 +181,12 @@ void FlowTable::apply_report(HostActivity& host, const pb::DemandReport& report)
     }
     host.demands.push_back(apply_flow_report(*flow, flow_report, period));
     host.iops += flow->iops;
-    if (flow->iops > 0) {
-      host.reserved_iops += flow->reservation;
-      host.reserved_device_iops += host.demands.back().reservation;
-    }
+    device_iops += flow->device_iops;
+  }
+  if (report.is_saturated()) {
+    host.capacity_units = device_iops;
   }
   apply_routes(host, report);
-  unit_cost_timer_.start_no_later_than(host.report_time + kReportInterval);
 }
 
 bool FlowTable::is_current(const HostActivity& host) const {
@@ -180,18 +194,20 @@ bool FlowTable::is_current(const HostActivity& host) const {
          (host.demands.empty() || loop_.now() < host.report_time + kReportTimeout);
 }
 
-void FlowTable::update_reserved_unit_cost() {
-  double policy_units = 0;
-  double device_units = 0;
-  for (const auto& [name, host] : hosts_) {
-    if (is_current(host)) {
-      policy_units += host.reserved_iops;
-      device_units += host.reserved_device_iops;
+std::optional<FlowMix> FlowTable::measure_reserved_mix() const {
+  FlowMix sum{0, 0};
+  double reservation = 0;
+  bool is_any_active = false;
+  for (const auto& [disk, flow] : flows_) {
+    if (flow.reservation > 0 && flow.mix) {
+      is_any_active |= flow.is_active() && is_current(*flow.host);
+      reservation += flow.reservation;
+      sum.unit_cost += flow.reservation * flow.mix->unit_cost;
+      sum.write_share += flow.reservation * flow.mix->write_share;
     }
   }
-  if (policy_units > 0) {
-    leadership_.set_reserved_unit_cost(device_units / policy_units);
-  }
+  return is_any_active ? FlowMix{sum.unit_cost / reservation, sum.write_share / reservation}
+                       : std::optional<FlowMix>();
 }
 
 }  // namespace flowdisk

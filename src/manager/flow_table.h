@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "manager/catalog.h"
-#include "manager/leadership.h"
 #include "qos/allocator.h"
 #include "runtime/event_loop.h"
 
@@ -23,14 +22,21 @@ struct HostActivity {
   /// The active flows of the latest report.
   std::vector<FlowDemand> demands;
   double iops = 0;
-  /// Over the active flows with a reservation: its sum, and the same in device units.
-  double reserved_iops = 0;
-  double reserved_device_iops = 0;
+  /// Device units per second while the host's own network or CPU was last its bottleneck, or 0.
+  double capacity_units = 0;
 
   uint32_t redirected_server_count = 0;
   std::vector<std::string> forwarder_names;
 
   bool has_reported() const { return report_index >= first_report_index; }
+};
+
+struct FlowMix {
+  /// Device units per policy unit: 1 for a read and 2 for a write, and up to twice that for one
+  /// that crosses a stripe boundary.
+  double unit_cost = 1;
+  /// Of the policy units.
+  double write_share = 0;
 };
 
 /// The flow of one attached disk.
@@ -46,6 +52,7 @@ struct FlowActivity {
   /// The latest report that had this flow, and its counters.
   uint64_t report_index = 0;
   uint64_t unit_counter = 0;
+  uint64_t write_unit_counter = 0;
   uint64_t device_unit_counter = 0;
   uint64_t byte_counter = 0;
   uint64_t wait_counter_us = 0;
@@ -53,23 +60,28 @@ struct FlowActivity {
   pb::UnmetCause unmet_cause = pb::CAUSE_NONE;
   float unmet_rate = 0;
   uint32_t wait_ms = 0;
+  std::string unmet_node;
 
   /// Smoothed over about a second. Valid while the flow is active.
   double iops = 0;
+  double write_iops = 0;
   double device_iops = 0;
   double bytes_per_second = 0;
-  /// Device units per policy unit: 1 for reads and 2 for writes.
-  double unit_cost = 1;
+  /// Of the latest period in which the flow completed requests.
+  std::optional<FlowMix> mix;
   /// The sum of all increases that this leader has seen.
   uint64_t total_units = 0;
 
   bool is_active() const { return report_index == host->report_index; }
 };
 
+/// Returns `name` from a host's message, or an empty string if no node can have it.
+std::string sanitize_node_name(const std::string& name);
+
 class FlowTable {
  public:
   /// Reports take effect after `report_delay`.
-  FlowTable(EventLoop& loop, Leadership& leadership, Catalog& catalog, Duration report_delay);
+  FlowTable(EventLoop& loop, Catalog& catalog, Duration report_delay);
 
   /// Called when a connection starts or ends: the flows are unknown until the next report.
   void reset_host(const std::string& host);
@@ -82,17 +94,9 @@ class FlowTable {
   const NameMap<HostActivity>& get_hosts() const { return hosts_; }
   /// Returns false if a host that had active flows has stopped reporting, or has not started.
   bool is_current(const HostActivity& host) const;
-  /// Returns the device units per policy unit of the reserved flows: of the active ones, or of
-  /// those that were active last, or 1.
-  double get_reserved_unit_cost() const {
-    return std::max(1.0, leadership_.get_leader().reserved_unit_cost());
-  }
-  /// Returns the part of those flows' device units that are writes, or half before any was active.
-  double get_reserved_write_fraction() const {
-    return leadership_.get_leader().reserved_unit_cost() > 0
-               ? std::min(1.0, 2 - 2 / get_reserved_unit_cost())
-               : 0.5;
-  }
+  /// Returns the mean over the reserved flows, by reservation, of each one's latest mix. Returns
+  /// nothing while none of them is active.
+  std::optional<FlowMix> measure_reserved_mix() const;
 
  private:
   struct DelayedReport {
@@ -104,17 +108,14 @@ class FlowTable {
   void handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after);
   void apply_report(HostActivity& host, const pb::DemandReport& report);
   void apply_delayed_reports();
-  void update_reserved_unit_cost();
 
   EventLoop& loop_;
-  Leadership& leadership_;
   const Catalog& catalog_;
   const Duration report_delay_;
   /// Entries are never removed: flows point to them.
   NameMap<HostActivity> hosts_;
   absl::flat_hash_map<DiskId, FlowActivity> flows_;
   std::deque<DelayedReport> delayed_reports_;
-  Timer unit_cost_timer_{loop_, [this] { update_reserved_unit_cost(); }};
   Timer delay_timer_{loop_, [this] { apply_delayed_reports(); }};
 };
 

@@ -16,7 +16,8 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
              .on_message = std::bind_front(&LeaderState::handle_message, this)}),
       events(loop, leadership, peers, stored.secret, std::move(stored.events)),
       pool(loop, metadata, leadership, events, std::move(stored.map)),
-      flows(loop, leadership, catalog, config.report_delay),
+      flows(loop, catalog, config.report_delay),
+      capacity(loop, leadership, pool, flows, std::move(stored.capacity)),
       feed(loop, catalog, peers, stored.secret),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
       reconciler(catalog, writer, peers, feed, orphans, stored.secret,
@@ -24,7 +25,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows),
       migrations(loop, catalog, writer, peers, feed),
-      history(loop, flows, pool),
+      history(loop, flows, pool, capacity),
       revocation_store(metadata, *config.revocations) {
   events.add_event(pb::EventRecord::LEADER_ELECTED, config.name,
                    fmt::format("manager {} leads with epoch {}", config.name, epoch));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "manager/attachment_feed.h"
+#include "manager/capacity_planner.h"
 #include "manager/catalog_writer.h"
 #include "manager/copy_separator.h"
 #include "manager/event_log.h"
@@ -35,6 +36,7 @@ struct LeaderState {
   PoolMonitor pool;
   CopySeparator separator{loop, pool};
   FlowTable flows;
+  CapacityPlanner capacity;
   AttachmentFeed feed;
   OrphanTable orphans;
   RestoreReconciler reconciler;

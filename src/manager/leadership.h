@@ -48,8 +48,6 @@ class Leadership {
 
   /// Leader only. Transactions commit in order. Callers keep at most one each in progress.
   void commit(MetadataTransaction transaction, CommitCallback on_done);
-  /// Leader only. The next transaction stores `cost` in the leader record.
-  void set_reserved_unit_cost(double cost) { record_.set_reserved_unit_cost(cost); }
   /// Leader only. Returns a value above every earlier one of any leader.
   uint64_t allocate_revision();
 

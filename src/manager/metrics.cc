@@ -43,11 +43,12 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
   metrics.add_sample("map_epoch", "Version of the cluster map.", state.pool.get_map().epoch());
   metrics.add_sample("capacity_device_iops",
                      "Measured device units per second of the live servers.", status.load.capacity);
-  metrics.add_sample("capacity_iops", "Capacity in policy units at the reserved flows' mix.",
+  metrics.add_sample("capacity_iops", "Policy units per second that admission counts on.",
                      status.capacity_iops);
   metrics.add_sample("reserved_iops", "Sum of all reservations.", status.reserved_iops);
-  metrics.add_sample("reservation_scale", "Fraction of each reservation that is scheduled.",
-                     state.grants.get_reservation_scale());
+  metrics.add_sample("reservation_scale",
+                     "Fraction of the unmet reservations that the servers deliver.",
+                     status.reservation_scale);
   metrics.add_sample("survives_server_loss",
                      "1 if the reservations fit without the fastest server.",
                      can_survive_server_loss(state));
@@ -80,6 +81,7 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
 }
 
 void add_server_metrics(MetricSet& metrics, const LeaderState& state) {
+  const std::vector<ServerCapacity> capacities = state.capacity.list_capacities();
   for (const auto& [name, server] : index_servers(state.pool.get_map())) {
     const Labels labels = {{"server", name}};
     metrics.add_sample("server_up", "1 if the cluster map has the server up.",
@@ -91,7 +93,10 @@ void add_server_metrics(MetricSet& metrics, const LeaderState& state) {
       continue;
     }
     metrics.add_sample("server_capacity_device_iops", "Measured device units per second.",
-                       state.pool.get_capacity(server), labels);
+                       capacities[server].current, labels);
+    metrics.add_sample("server_planned_device_iops",
+                       "Device units per second that admission counts on.",
+                       capacities[server].planned, labels);
     metrics.add_sample("server_client_units_total", "Device units of client requests.",
                        report->client_units(), labels);
     metrics.add_sample("server_background_units_total",
@@ -119,6 +124,9 @@ void add_client_metrics(MetricSet& metrics, const LeaderState& state) {
                        !host.forwarder_names.empty(), labels);
     metrics.add_sample("host_state_file_usable", "0 while the host cannot use its state file.",
                        !state.feed.get_state_problems().contains(name), labels);
+    metrics.add_sample("host_capacity_device_iops",
+                       "Device units per second when the host was last saturated; 0 while unknown.",
+                       host.capacity_units, labels);
     metrics.add_sample("host_iops", "Policy units per second of the host's flows.", host.iops,
                        labels);
   }
@@ -148,9 +156,11 @@ void add_flow_metrics(MetricSet& metrics, const LeaderState& state) {
     const FlowActivity* flow = state.flows.find_flow(disk->id());
     const FlowStatus status = get_flow_status(state, disk->id(), *flow);
     if (status.state == FlowState::kUnmet) {
-      metrics.add_sample(
-          "flow_unmet", "Present while the flow misses its reservation.", 1,
-          {{"disk", disk->name()}, {"host", disk->host()}, {"cause", std::string(status.reason)}});
+      metrics.add_sample("flow_unmet", "Present while the flow misses its reservation.", 1,
+                         {{"disk", disk->name()},
+                          {"host", disk->host()},
+                          {"cause", std::string(status.reason)},
+                          {"node", std::string(status.cause_node)}});
     }
     if (++exported_count > kMaxExportedFlowCount) {
       continue;

@@ -37,8 +37,14 @@ void PoolMonitor::handle_report(const std::string& server_name, const pb::Server
     return;
   }
   ServerActivity& activity = servers_[*server];
-  activity.report = report;
-  activity.report->set_capacity_units(sanitize_capacity(report.capacity_units()));
+  pb::ServerReport& stored = activity.report.emplace(report);
+  stored.set_capacity_units(sanitize_capacity(report.capacity_units()));
+  stored.set_read_capacity_units(sanitize_capacity(report.read_capacity_units()));
+  stored.set_write_capacity_units(sanitize_capacity(report.write_capacity_units()));
+  stored.set_saturated_units(sanitize_capacity(report.saturated_units()));
+  // A server of version 0.1.0 reports only `capacity_units`.
+  stored.set_device_capacity_units(
+      std::max(stored.capacity_units(), sanitize_capacity(report.device_capacity_units())));
   activity.client_rate.add_sample(loop_.now(), report.client_units());
   activity.background_rate.add_sample(loop_.now(), report.background_units());
   activity.backfill_rate.add_sample(loop_.now(), report.backfill_copied_bytes());
@@ -141,20 +147,6 @@ double PoolMonitor::get_capacity(ServerId server) const {
   return report && map_.servers(static_cast<int>(server)).is_up() ? report->capacity_units() : 0;
 }
 
-double PoolMonitor::get_capacity_at_mix(ServerId server, double write_fraction) const {
-  const double capacity = get_capacity(server);
-  if (capacity == 0) {
-    return 0;
-  }
-  const pb::ServerReport& report = *servers_[server].report;
-  const double read_capacity = sanitize_capacity(report.read_capacity_units());
-  const double write_capacity = sanitize_capacity(report.write_capacity_units());
-  if (write_capacity == 0 || write_capacity >= read_capacity) {
-    return capacity;
-  }
-  return std::min(capacity, 1 / std::lerp(1 / read_capacity, 1 / write_capacity, write_fraction));
-}
-
 bool PoolMonitor::is_measured() const {
   for (int server = 0; server < map_.servers_size(); ++server) {
     if (map_.servers(server).is_up() && get_capacity(server) == 0) {
@@ -162,16 +154,6 @@ bool PoolMonitor::is_measured() const {
     }
   }
   return true;
-}
-
-double PoolMonitor::get_active_capacity() const {
-  double capacity = 0;
-  for (int server = 0; server < map_.servers_size(); ++server) {
-    if (map_.servers(server).mode() == pb::ServerEntry::ACTIVE) {
-      capacity += get_capacity(server);
-    }
-  }
-  return capacity;
 }
 
 RebuildProgress PoolMonitor::measure_rebuild(std::optional<ServerId> server) const {

@@ -55,14 +55,11 @@ class PoolMonitor {
   const pb::ClusterMap& get_map() const { return map_; }
   const ServerActivity& get_server(ServerId server) const { return servers_[server]; }
   const NameMap<CoordinatorActivity>& get_coordinators() const { return coordinators_; }
-  /// Returns the measured device units per second; 0 for a server that is down or has not reported.
+  /// Returns the latest reported device units per second; 0 for a server that is down or has not
+  /// reported.
   double get_capacity(ServerId server) const;
-  /// The same or less, if `write_fraction` of the device units were writes.
-  double get_capacity_at_mix(ServerId server, double write_fraction) const;
   /// Returns true once every live server has reported its capacity.
   bool is_measured() const;
-  /// Returns the capacity that reservations can count on, which excludes draining servers.
-  double get_active_capacity() const;
   /// Returns the progress of the copying to or off `server`, or of all copying.
   std::optional<RebuildProgress> get_rebuild(std::optional<ServerId> server = {}) const;
 

@@ -43,12 +43,27 @@ void add_clients(const LeaderState& state, PoolStatus& status) {
     ++status.coordinator_count;
     status.connected_coordinator_count += coordinator.is_connected ? 1 : 0;
   }
+}
+
+bool is_caused_by_servers(pb::UnmetCause cause) {
+  return cause == pb::CAUSE_OVERCOMMITTED || cause == pb::CAUSE_SLOW_SERVER ||
+         cause == pb::CAUSE_SERVER_NETWORK || cause == pb::CAUSE_SERVER_CPU;
+}
+
+void add_flows(const LeaderState& state, PoolStatus& status) {
+  double unmet_reservation = 0;
+  double unmet_rate = 0;
   for (const auto& [disk, flow] : state.flows.get_flows()) {
     const FlowStatus flow_status = get_flow_status(state, disk, flow);
     ++status.flow_counts[std::to_underlying(flow_status.state)];
     status.stalled_flow_count += flow_status.wait_seconds >= kStallSeconds ? 1 : 0;
     status.longest_wait_seconds = std::max(status.longest_wait_seconds, flow_status.wait_seconds);
+    if (flow_status.state == FlowState::kUnmet && is_caused_by_servers(flow.unmet_cause)) {
+      unmet_reservation += flow.reservation;
+      unmet_rate += flow.unmet_rate > 0 ? std::min<double>(flow.unmet_rate, flow.reservation) : 0;
+    }
   }
+  status.reservation_scale = unmet_reservation > 0 ? unmet_rate / unmet_reservation : 1;
 }
 
 void add_counted_problems(PoolStatus& status) {
@@ -95,8 +110,9 @@ NameMap<HostStatus> collect_hosts(const LeaderState& state) {
   for (const std::string& name : state.peers.list_names(Role::kHost)) {
     HostStatus& host = hosts[name];
     host.is_connected = true;
-    if (const HostActivity& activity = state.flows.get_hosts().at(name);
-        state.flows.is_current(activity)) {
+    const HostActivity& activity = state.flows.get_hosts().at(name);
+    host.capacity_units = activity.capacity_units;
+    if (state.flows.is_current(activity)) {
       host.iops = activity.iops;
       host.forwarder_names = activity.forwarder_names;
     }
@@ -136,15 +152,16 @@ std::string find_server_problem(const LeaderState& state, ServerId server) {
 }
 
 PoolStatus collect_pool_status(const LeaderState& state) {
-  PoolStatus status{.load = measure_pool(state.pool),
+  PoolStatus status{.load = measure_pool(state.pool, state.capacity),
                     .groups = summarize_groups(state.pool.get_map()),
                     .colocated_group_count = count_colocated_groups(state.pool.get_map()),
                     .reserved_iops = state.catalog.get_total_reservation()};
-  status.capacity_iops = convert_to_policy_iops(state, status.load.capacity);
-  status.reserved_device_iops = status.reserved_iops * state.flows.get_reserved_unit_cost();
+  status.capacity_iops = compute_capacity_iops(state);
+  status.reserved_device_iops = status.reserved_iops * state.capacity.get_unit_cost();
   const bool are_servers_healthy = add_servers(state, status);
   status.space = collect_space_status(state, status.problems);
   add_clients(state, status);
+  add_flows(state, status);
   status.orphan_count = state.orphans.collect_orphans().size();
   add_counted_problems(status);
   if (state.config.list_failed_etcd_members) {
@@ -157,7 +174,7 @@ PoolStatus collect_pool_status(const LeaderState& state) {
         fmt::format("groups with both copies on one machine: {}", status.colocated_group_count));
   }
   if (state.pool.is_measured() &&
-      !check_reservations_fit(state, status.reserved_iops, status.load.capacity)) {
+      !check_reservations_fit(status.reserved_iops, status.capacity_iops)) {
     status.problems.push_back(fmt::format("overcommitted: {} IOPS are reserved of {:.0f}",
                                           status.reserved_iops, status.capacity_iops));
   }

@@ -10,6 +10,7 @@ struct HostStatus {
   bool is_connected = false;
   size_t disk_count = 0;
   double iops = 0;
+  double capacity_units = 0;
   std::span<const std::string> forwarder_names;
 };
 
@@ -28,6 +29,8 @@ struct PoolStatus {
   double capacity_iops = 0;
   uint64_t reserved_iops = 0;
   double reserved_device_iops = 0;
+  /// The part of their reservations that the flows get which the servers leave unmet.
+  double reservation_scale = 1;
   double iops = 0;
   SpaceStatus space;
   size_t server_count = 0;

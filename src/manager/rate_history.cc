@@ -2,11 +2,12 @@
 
 namespace flowdisk {
 
-PoolSample measure_pool(const PoolMonitor& pool) {
+PoolSample measure_pool(const PoolMonitor& pool, const CapacityPlanner& capacity) {
   PoolSample sample;
+  const std::vector<ServerCapacity> capacities = capacity.list_capacities();
   for (int server = 0; server < pool.get_map().servers_size(); ++server) {
     if (pool.get_map().servers(server).is_up()) {
-      sample.capacity += pool.get_capacity(server);
+      sample.capacity += capacities[server].current;
       sample.client_load += pool.get_server(server).client_rate.get_rate();
       sample.background_load += pool.get_server(server).background_rate.get_rate();
     }
@@ -14,14 +15,15 @@ PoolSample measure_pool(const PoolMonitor& pool) {
   return sample;
 }
 
-RateHistory::RateHistory(EventLoop& loop, const FlowTable& flows, const PoolMonitor& pool)
-    : flows_(flows), pool_(pool), timer_(loop, [this] { take_samples(); }) {
+RateHistory::RateHistory(EventLoop& loop, const FlowTable& flows, const PoolMonitor& pool,
+                         const CapacityPlanner& capacity)
+    : flows_(flows), pool_(pool), capacity_(capacity), timer_(loop, [this] { take_samples(); }) {
   timer_.start_after(kHistoryInterval);
 }
 
 void RateHistory::take_samples() {
   timer_.start_after(kHistoryInterval);
-  pool_samples_.push_back(measure_pool(pool_));
+  pool_samples_.push_back(measure_pool(pool_, capacity_));
   if (pool_samples_.size() > kHistorySampleCount) {
     pool_samples_.pop_front();
   }

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "manager/capacity_planner.h"
 #include "manager/flow_table.h"
 #include "manager/pool_monitor.h"
 
@@ -18,11 +19,12 @@ struct PoolSample {
   double background_load = 0;
 };
 
-PoolSample measure_pool(const PoolMonitor& pool);
+PoolSample measure_pool(const PoolMonitor& pool, const CapacityPlanner& capacity);
 
 class RateHistory {
  public:
-  RateHistory(EventLoop& loop, const FlowTable& flows, const PoolMonitor& pool);
+  RateHistory(EventLoop& loop, const FlowTable& flows, const PoolMonitor& pool,
+              const CapacityPlanner& capacity);
 
   /// Both are ordered from the oldest sample, and have the same length.
   const std::deque<PoolSample>& get_pool_samples() const { return pool_samples_; }
@@ -40,6 +42,7 @@ class RateHistory {
 
   const FlowTable& flows_;
   const PoolMonitor& pool_;
+  const CapacityPlanner& capacity_;
   uint64_t sample_count_ = 0;
   std::deque<PoolSample> pool_samples_;
   /// Only the flows that were active recently.

@@ -21,11 +21,10 @@ MetadataRange make_prefix_range(std::string_view prefix) {
 }
 
 std::vector<MetadataRange> list_ranges(const pb::LeaderRecord& leader) {
-  std::vector<MetadataRange> ranges{make_prefix_range(kEventPrefix),
-                                    make_prefix_range(kDiskPrefix),
-                                    make_prefix_range(kPolicyPrefix),
-                                    {.start_key = std::string(kSecretKey)},
-                                    {.start_key = std::string(kMapKey)}};
+  std::vector<MetadataRange> ranges{
+      make_prefix_range(kEventPrefix),        make_prefix_range(kDiskPrefix),
+      make_prefix_range(kPolicyPrefix),       {.start_key = std::string(kCapacityKey)},
+      {.start_key = std::string(kSecretKey)}, {.start_key = std::string(kMapKey)}};
   if (leader.restore_epoch() != 0) {
     ranges.insert(ranges.begin(), make_prefix_range(kRevocationPrefix));
   }
@@ -92,6 +91,9 @@ Result<> StateLoader::load_entry(const MetadataEntry& entry) {
     state_.map = std::move(*map);
   } else if (entry.key == kSecretKey) {
     state_.secret = entry.value;
+  } else if (entry.key == kCapacityKey && !state_.capacity.ParseFromString(entry.value)) {
+    spdlog::warn("{}: the record {} is corrupt; measuring again", config_.name, entry.key);
+    state_.capacity.Clear();
   } else if (entry.key.starts_with(kEventPrefix)) {
     uint64_t sequence = 0;
     if (!absl::SimpleAtoi(entry.key.substr(kEventPrefix.size()), &sequence) ||

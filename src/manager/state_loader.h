@@ -16,6 +16,7 @@ struct StoredState {
   std::map<uint64_t, pb::EventRecord> events;
   pb::ClusterMap map;
   std::string secret;
+  pb::CapacityRecord capacity;
 };
 
 /// Retries until it succeeds. Only the leader writes the catalog, so the pages are consistent.

@@ -135,6 +135,26 @@ class DiskSession {
 
 enum class RouteKind : uint8_t { kNone, kDirect, kRedirected };
 
+/// Sums over the replies to requests that a server served by their deadlines.
+struct DueTotals {
+  int64_t count = 0;
+  /// From the deadline, or the arrival if that was later.
+  Duration residence{};
+  /// See `ServerState`.
+  Duration transit_time{};
+  Duration transit_delay{};
+  Duration common_delay{};
+
+  DueTotals operator+(const DueTotals& other) const {
+    return {count + other.count, residence + other.residence, transit_time + other.transit_time,
+            transit_delay + other.transit_delay, common_delay + other.common_delay};
+  }
+  DueTotals operator-(const DueTotals& other) const {
+    return *this + DueTotals{-other.count, -other.residence, -other.transit_time,
+                             -other.transit_delay, -other.common_delay};
+  }
+};
+
 struct ServerState {
   RouteKind route = RouteKind::kNone;
   /// The forwarding node, if `route` is `kRedirected`.
@@ -149,6 +169,10 @@ struct ServerState {
   Duration transit_time{};
   Duration transit_delay{};
   Duration common_delay{};
+  DueTotals due_totals;
+  /// From `pb::ServerNotice`. A server of version 0.1.0 sends no delay.
+  std::optional<Duration> queue_delay;
+  bool is_cpu_bound = false;
   /// Device units of this host's requests that the server has not answered.
   uint32_t outstanding_units = 0;
   /// Cumulative device units that the server has completed for this host.

@@ -245,6 +245,10 @@ Result<> ServerLink::handle_frame(const Route& route, Frame& frame) {
   }
   if (message.has_notice()) {
     state_.is_full = message.notice().is_full() || message.notice().refuses_new_data();
+    if (message.notice().has_queue_delay_us()) {
+      state_.queue_delay = message.notice().queue_delay_us() * 1us;
+      state_.is_cpu_bound = message.notice().queue_resource() == pb::RESOURCE_CPU;
+    }
     observer_.handle_reply(server_, message.notice().map_epoch());
   } else if (message.has_policy_demands()) {
     observer_.handle_policy_demands(message.policy_demands());
@@ -283,6 +287,12 @@ Result<> ServerLink::handle_io_reply(const Route& route, const IoReply& reply, B
       transmit_call(entry->second);
     }
     return {};
+  }
+  if (reply.was_due != 0 && io->schedule.deadline) {
+    const Duration lead =
+        std::clamp<Duration>(*io->schedule.deadline - entry->second.send_time, 0s, residence);
+    state_.due_totals = state_.due_totals + DueTotals{1, residence - lead, state_.transit_time,
+                                                      state_.transit_delay, state_.common_delay};
   }
   if (io->schedule.timing != nullptr) {
     *io->schedule.timing = {.residence = residence,

@@ -8,6 +8,11 @@
 
 namespace flowdisk {
 
+/// Returns true if a loop with a mean lag of `lag` explains most of a round trip's queueing
+/// `delay`. A round trip between two busy loops takes about four iterations, and the lag is half of
+/// one.
+inline bool is_caused_by_loop(Duration delay, Duration lag) { return 2 * 8 * lag > delay; }
+
 class LoopLagMeter {
  public:
   explicit LoopLagMeter(EventLoop& loop) : loop_(loop) { schedule_sample(loop.now()); }
@@ -24,9 +29,13 @@ class LoopLagMeter {
   }
   /// Over about the latest 250 ms of use, without single pauses.
   Duration get_mean_lag() const { return mean_lag_; }
+  /// Returns the end of the latest lag that is long enough to miss a window.
+  Time get_stall_time() const { return stall_time_; }
 
  private:
-  /// The resolution while `measure_lag` is in use: a tenth of the delay that misses a window.
+  static constexpr Duration kMinStall = 90ms;
+  /// The resolution while `measure_lag` is in use. With `kMinStall`, it makes the 100 ms by which a
+  /// window's completions may trail.
   static constexpr Duration kActivePeriod = 10ms;
   static constexpr Duration kIdlePeriod = 500ms;
   static constexpr int kMeanSampleCount = 25;
@@ -34,6 +43,7 @@ class LoopLagMeter {
   void take_sample() {
     sample_time_ = loop_.now();
     sampled_lag_ = sample_time_ - deadline_;
+    stall_time_ = sampled_lag_ > kMinStall ? sample_time_ : stall_time_;
     mean_lag_ += (std::min(sampled_lag_, kActivePeriod) - mean_lag_) / kMeanSampleCount;
     schedule_sample(sample_time_);
   }
@@ -47,6 +57,7 @@ class LoopLagMeter {
   Time sample_time_;
   Duration sampled_lag_{};
   Duration mean_lag_{};
+  Time stall_time_ = Time::min();
   Time use_time_ = Time::min();
   Timer timer_{loop_, [this] { take_sample(); }};
 };

@@ -131,9 +131,10 @@ void PeerMonitor::handle_map() {
 
 void PeerMonitor::send_heartbeats() {
   const Time now = context_.loop.now();
+  const Duration delay = now - round_time_ - kPeerHeartbeatInterval;
+  context_.queue_delay.record_round(delay, now);
   // The time for which this process did not run is not the peers' silence.
-  if (const Duration delay = now - round_time_ - kPeerHeartbeatInterval;
-      delay > kPeerHeartbeatInterval) {
+  if (delay > kPeerHeartbeatInterval) {
     for (Peer& peer : peers_) {
       peer.suspicion_time =
           std::max(peer.suspicion_time,
@@ -193,6 +194,7 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
     callbacks_.on_health_update();
   }
   const Time send_time{Duration(reply.send_time_ns())};
+  context_.queue_delay.record_round_trip(server, peer.reply_time - send_time, peer.reply_time);
   if (reply.map_epoch() <= map.epoch() && send_time > peer.confirmation_time) {
     peer.confirmation_time = send_time;
     callbacks_.on_confirmation();

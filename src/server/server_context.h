@@ -5,6 +5,7 @@
 #include "server/data_limit.h"
 #include "server/device_queue.h"
 #include "server/map_keeper.h"
+#include "server/queue_delay_meter.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
@@ -17,6 +18,7 @@ struct ServerContext {
   MapKeeper& maps;
   AccessControl& access;
   DataLimit& data_limit;
+  QueueDelayMeter& queue_delay;
 };
 
 }  // namespace flowdisk

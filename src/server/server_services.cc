@@ -3,8 +3,25 @@
 #include <spdlog/spdlog.h>
 
 #include "qos/control_periods.h"
+#include "qos/saturation.h"
 
 namespace flowdisk {
+namespace {
+
+/// Half of the delay that P5 allows beyond an idle pool's latency.
+constexpr Duration kMinReportedDelay = 250us;
+
+/// Returns the throughput while the server's own network or CPU bounds it, and otherwise 0.
+double measure_saturated_rate(const ServerContext& context, const DeviceStatistics& device) {
+  const double rate = device.capacity_units < device.device_capacity_units
+                          ? device.capacity_units
+                          : device.overloaded_network_units.value_or(0);
+  const Duration delay = context.queue_delay.get_delay();
+  // Otherwise most of the delay that limits the surplus is in a host or a forwarder.
+  return is_saturated(delay, rate) && 2 * delay >= context.device.get_common_delay() ? rate : 0;
+}
+
+}  // namespace
 
 ServerServices::ServerServices(const ServerContext& context, Network& network,
                                const ServerConfig& config, uint64_t recovered_position)
@@ -52,12 +69,24 @@ void ServerServices::handle_corruption(GroupId group, DiskId disk, ByteRange ran
   repairs_.add_range(group, disk, range);
 }
 
-void ServerServices::send_report() {
-  report_timer_.start_after(kReportInterval);
-  if (const std::pair fullness(is_full(context_.store), context_.data_limit.is_reached());
-      std::exchange(reported_fullness_, fullness) != fullness) {
+void ServerServices::notify_hosts_of_changes() {
+  const std::pair fullness(is_full(context_.store), context_.data_limit.is_reached());
+  const Duration delay = context_.queue_delay.get_delay();
+  const pb::Resource resource = context_.queue_delay.get_resource();
+  // Hosts only ask whether the delay is most of their own.
+  const auto [low, high] = std::minmax(delay, reported_queue_delay_);
+  if (fullness != reported_fullness_ ||
+      (high > kMinReportedDelay && (2 * high > 3 * low || resource != reported_resource_))) {
+    reported_fullness_ = fullness;
+    reported_queue_delay_ = delay;
+    reported_resource_ = resource;
     connections_.notify_hosts();
   }
+}
+
+void ServerServices::send_report() {
+  report_timer_.start_after(kReportInterval);
+  notify_hosts_of_changes();
   monitor_.get_own_report().set_host_count(connections_.count_hosts());
   const DeviceStatistics device = context_.device.get_statistics();
   const SpaceUsage space = context_.store.get_space_usage();
@@ -70,6 +99,9 @@ void ServerServices::send_report() {
   }
   report.set_read_capacity_units(device.read_capacity_units);
   report.set_write_capacity_units(device.write_capacity_units);
+  report.set_device_capacity_units(device.device_capacity_units);
+  report.set_saturated_units(measure_saturated_rate(context_, device));
+  report.set_saturated_resource(context_.queue_delay.get_resource());
   report.set_client_units(device.client_units);
   report.set_background_units(device.background_units);
   report.set_used_bytes(space.used_bytes);

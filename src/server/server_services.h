@@ -27,6 +27,7 @@ class ServerServices {
   void handle_corruption(GroupId group, DiskId disk, ByteRange range);
 
  private:
+  void notify_hosts_of_changes();
   void send_report();
 
   const ServerContext context_;
@@ -46,6 +47,8 @@ class ServerServices {
   uint64_t corrupt_extent_count_ = 0;
   /// `ServerNotice::is_full` and `ServerNotice::refuses_new_data`.
   std::pair<bool, bool> reported_fullness_;
+  Duration reported_queue_delay_{};
+  pb::Resource reported_resource_ = pb::RESOURCE_NONE;
   Timer report_timer_{context_.loop, [this] { send_report(); }};
 };
 

@@ -1,4 +1,6 @@
 // Reservations hold, and the measured capacity is right, when the bottleneck moves.
+#include "sim/qos/case_run.h"
+#include "sim/qos/catalog.h"
 #include "simulation/qos_pool.h"
 
 namespace flowdisk::sim {
@@ -39,6 +41,98 @@ TEST(SlowQosCapacity, AdmissionOnAnIdlePoolCountsSlowWrites) {
   pool.expect_promises(pool.run_storm(), 0.88 * 1.3 / kRequestCost);
   pool.run_for(10s);
   EXPECT_NEAR(get_capacity_iops(), 24'000 / kRequestCost, 400);
+}
+
+/// The parameter is the bottleneck.
+class SlowReportedCapacity : public testing::TestWithParam<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(Bottlenecks, SlowReportedCapacity,
+                         testing::Values("device", "server-cpu", "server-network", "host-cpu",
+                                         "host-network", "coordinator"));
+
+TEST_P(SlowReportedCapacity, IsWhatTheBottleneckDelivered) {
+  const QosCase qos_case = list_cases().at(GetParam() + "/d16/r89/alive");
+  const CaseResult result = run_case(qos_case, 1);
+  EXPECT_NEAR(result.reported_capacity / result.delivered_units, 1, 0.15);
+  // With 30% writes, of which some cross a stripe boundary, a unit costs about 1.43.
+  const bool are_servers_saturated = GetParam().starts_with("server") || GetParam() == "device";
+  const double pool_units = are_servers_saturated ? result.reported_capacity
+                                                  : qos_case.server_count * qos_case.device_units;
+  EXPECT_NEAR(result.planned_capacity * 1.43 / pool_units, 1, 0.15);
+}
+
+class SlowPlannedCapacity : public testing::Test {
+ protected:
+  double get_capacity_iops() {
+    return cluster.call_api("GET", "/v1/status").body.at("capacity_iops");
+  }
+
+  void run_workload(SimDisk& disk, const WorkloadOptions& workload, Duration duration) {
+    disk.start_workload(workload);
+    cluster.run_for(duration);
+    disk.stop_workloads();
+  }
+
+  static constexpr double kDeviceUnits = 4 * 10'000;
+
+  SimCluster cluster{{.server = {.device_model = DeviceModelConfig{.units_per_second = 10'000}}}};
+};
+
+TEST_F(SlowPlannedCapacity, IsTheSameAfterAMinuteOfReadsAndARestartOfTheManager) {
+  SimDisk& disk = cluster.add_disk({.reservation = 500});
+  run_workload(disk, {.rate = 100, .write_share = 1}, 8s);
+  const double capacity = get_capacity_iops();
+  EXPECT_NEAR(capacity, kDeviceUnits / 2, 500);
+  run_workload(disk, {.rate = 100, .write_share = 0}, 60s);
+  EXPECT_EQ(get_capacity_iops(), capacity);
+  cluster.get_manager(0).restart();
+  cluster.run_for(5s);
+  EXPECT_EQ(get_capacity_iops(), capacity);
+}
+
+TEST_F(SlowPlannedCapacity, CountsBothFragmentsOfAWriteThatCrossesAStripeBoundary) {
+  SimDisk& disk = cluster.add_disk({.reservation = 500});
+  const ByteRange range{cluster.get_map().stripe_bytes() - kUnitBytes / 2, kUnitBytes};
+  run_workload(disk, {.rate = 100, .write_share = 1, .range = range}, 8s);
+  EXPECT_NEAR(get_capacity_iops(), kDeviceUnits / 4, 250);
+}
+
+TEST_F(SlowPlannedCapacity, KeepsANetworkLimitUntilItIsReset) {
+  const auto set_link_rates = [this](double units_per_second) {
+    for (const ServerNode* server : cluster.get_servers()) {
+      cluster.get_network().get_link(server->get_name()).options.bytes_per_second =
+          units_per_second * kUnitBytes;
+    }
+  };
+  set_link_rates(4000);
+  for (size_t index = 0; index < 6; ++index) {
+    cluster.add_disk({.host = index % 2})
+        .start_workload({.queue_depth = 64, .write_share = 1, .sizes = {{64 * kKiB}}});
+  }
+  cluster.run_for(12s);
+  cluster.stop_workloads();
+  set_link_rates(100'000);
+  cluster.get_manager(0).restart();
+  cluster.get_server(0).restart();
+  cluster.run_for(10s);
+  EXPECT_NEAR(get_capacity_iops(), 4 * 4000, 0.15 * 4 * 4000);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body.at("bottleneck"), "network");
+  EXPECT_EQ(cluster.call_api("POST", "/v1/capacity/reset").status, 200);
+  cluster.get_manager(0).restart();
+  cluster.run_for(5s);
+  EXPECT_NEAR(get_capacity_iops(), kDeviceUnits, 1000);
+}
+
+TEST_F(SlowPlannedCapacity, IgnoresAShallowDiskAndPausesOfTheServers) {
+  cluster.add_disk({.reservation = 5000}).start_workload({.queue_depth = 1, .write_share = 0});
+  cluster.add_disk({.host = 1}).start_workload({.write_share = 0, .sizes = {{64 * kKiB}}});
+  for (int index = 0; index < 4; ++index) {
+    cluster.get_server(index).set_paused(true);
+    cluster.run_for(400ms);
+    cluster.get_server(index).set_paused(false);
+    cluster.run_for(3s);
+  }
+  EXPECT_NEAR(get_capacity_iops(), kDeviceUnits, 1000);
 }
 
 TEST(SlowQosCapacity, CoordinatorsAreTheBottleneck) {

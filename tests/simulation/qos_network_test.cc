@@ -211,7 +211,7 @@ TEST_P(SlowQosTooSlowMachine, IsReportedAndShedsGroups) {
   pool.record_failover("a machine slows down");
   pool.run_for(2s);
   EXPECT_THAT(list_unmet_causes(pool),
-              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each("slow_server")));
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each("server_network")));
   pool.run_for(8s);
   const check::Period period = pool.run_period(7s);
   EXPECT_GT(count_shed_groups(pool.get_map(), 1), 0);

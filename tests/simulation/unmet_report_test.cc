@@ -110,6 +110,8 @@ TEST_F(UnmetReport, SlowServer) {
   cluster.run_for(2500ms);
   cluster.get_server(1).get_role().set_model_speed(1);
   expect_cause("slow_server", 4s);
+  const auto events = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  EXPECT_EQ(events.at("items").at(0).at("cause_node"), "server-1");
 }
 
 TEST_F(UnmetReport, ServerFailover) {
@@ -133,7 +135,10 @@ TEST_F(UnmetReport, SlowForwarders) {
   start_flow(2000, 0, 8);
   cluster.cut_direct_paths(0);
   cluster.run_for(10s);
-  cluster.get_network().get_options().latency = {2ms, 3ms};
+  for (const CoordinatorNode* coordinator : cluster.get_coordinators()) {
+    cluster.get_network().get_link(coordinator->get_name()).options = {.bytes_per_second = 1e9,
+                                                                       .jitter = {2ms, 3ms}};
+  }
   EXPECT_TRUE(
       cluster.wait_until([&] { return get_flow_state() == "unmet coordinator_capacity"; }, 7s))
       << get_flow_state();
@@ -338,6 +343,39 @@ TEST(SlowUnmetReport, ClosedLoopOnAHostThatIsShortOfCpuIsReported) {
   const CaseResult result = run_case(list_cases().at("late-disk/slow-host"), 1);
   EXPECT_GT(result.missed_count, 0);
   EXPECT_THAT(result.unreported_misses, IsEmpty());
+}
+
+struct OverloadCase {
+  std::string bottleneck;
+  std::string cause;
+  /// The start of the responsible node's name.
+  std::string node;
+};
+
+void PrintTo(const OverloadCase& value, std::ostream* stream) { *stream << value.bottleneck; }
+
+class SlowUnmetCause : public testing::TestWithParam<OverloadCase> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Bottlenecks, SlowUnmetCause,
+    testing::Values(OverloadCase{"device", "overcommitted", ""},
+                    OverloadCase{"server-cpu", "server_cpu", "server-"},
+                    OverloadCase{"server-network", "server_network", "server-"},
+                    OverloadCase{"host-cpu", "host_stalled", "host-0"},
+                    OverloadCase{"host-network", "host_network", "host-0"},
+                    OverloadCase{"coordinator", "coordinator_capacity", "coordinator-0"}));
+
+TEST_P(SlowUnmetCause, NamesTheBottleneckOfAnOverload) {
+  const auto& [bottleneck, cause, node] = GetParam();
+  QosCase qos_case = list_cases().at(bottleneck + "/d16/r89/alive");
+  qos_case.reserved_share = 1.5;
+  qos_case.duration = 7;
+  const CaseResult result = run_case(qos_case, 1);
+  EXPECT_EQ(result.unmet_causes.size(), 4);
+  EXPECT_THAT(result.unmet_causes,
+              Each(testing::Pair(testing::_, testing::Pair(cause, testing::StartsWith(node)))));
+  const bool is_pool_overloaded = node.empty() || node == "server-";
+  EXPECT_NEAR(result.reservation_scale, is_pool_overloaded ? 1 / 1.5 : 1, 0.1);
 }
 
 /// Expects an event for each disk that missed a window, and none for a disk without a delay.

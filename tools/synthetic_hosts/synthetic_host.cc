@@ -119,6 +119,7 @@ void SyntheticHost::advance_flow(Flow& flow, double seconds, pb::DemandReport& r
   entry.set_completed_bytes((entry.read_units() + entry.write_units()) * kUnitBytes);
   entry.set_completed_device_units(entry.read_units() + 2 * entry.write_units());
   entry.set_unmet_cause(demand.unmet_cause);
+  entry.set_unmet_rate(demand.unmet_cause != pb::CAUSE_NONE ? demand.iops : 0);
 }
 
 void SyntheticHost::send_report() {

@@ -114,10 +114,15 @@ TEST_F(Reporting, KeepsOnlyTheLatestEvents) {
             10'998);
 }
 
-TEST_F(Reporting, ScalesReservationsDownOnlyWhileTheyAreDemandedInOverload) {
+TEST_F(Reporting, ReservationScaleIsBelowOneOnlyWhileTheServersLeaveAFlowUnmet) {
   create_attached_disk("large", "b", {{"reservation", 16'000}, {"allow_overcommit", true}});
-  for (const auto& [iops, scale] : {std::pair(1000.0, 1.0), {20'000, 0.47}, {0, 1}}) {
-    demands["large"] = {iops};
+  const std::pair<SyntheticDemand, double> cases[] = {
+      {{.iops = 1000}, 1},
+      {{.iops = 7520, .unmet_cause = pb::CAUSE_OVERCOMMITTED}, 0.47},
+      {{.iops = 7520, .unmet_cause = pb::CAUSE_HOST_NETWORK}, 1},
+      {{}, 1}};
+  for (const auto& [demand, scale] : cases) {
+    demands["large"] = demand;
     cluster.run_for(2s);
     EXPECT_NEAR(get_json("/v1/status")["reservation_scale"], scale, 0.03);
   }

@@ -175,6 +175,15 @@ void add_fairness(const check::Summary& summary, CaseResult& result) {
   }
 }
 
+double get_bottleneck_capacity(CaseCluster& cluster, const QosCase& qos_case) {
+  const bool is_host = qos_case.bottleneck.starts_with("special_host");
+  if (!is_host && !qos_case.bottleneck.starts_with("coordinator")) {
+    return cluster.call_api("GET", "/v1/status").body.at("capacity_device_iops");
+  }
+  const ApiResult nodes = cluster.call_api("GET", is_host ? "/v1/hosts" : "/v1/coordinators");
+  return nodes.body.at("items").at(0).at("capacity_device_iops");
+}
+
 /// Runs the storm, and fills in what only the running cluster can tell.
 CaseResult run_workloads(CaseCluster& cluster, const QosCase& qos_case) {
   CaseResult result;
@@ -191,8 +200,14 @@ CaseResult run_workloads(CaseCluster& cluster, const QosCase& qos_case) {
   result.map_change_count = cluster.get_map_change_count();
   if (!qos_case.are_managers_dead) {
     const nlohmann::json status = cluster.call_api("GET", "/v1/status").body;
-    result.reported_capacity = status.at("capacity_device_iops");
+    result.reported_capacity = get_bottleneck_capacity(cluster, qos_case);
+    result.planned_capacity = status.at("capacity_iops");
     result.reservation_scale = status.at("reservation_scale");
+    const ApiResult flows = cluster.call_api("GET", "/v1/flows?status=unmet");
+    for (const nlohmann::json& flow : flows.body.at("items")) {
+      const nlohmann::json& node = flow.at("cause_node");
+      result.unmet_causes[flow.at("disk")] = {flow.at("reason"), node.is_null() ? "" : node};
+    }
   }
   cluster.stop_workloads();
   if (qos_case.verifies_data) {

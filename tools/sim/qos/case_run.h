@@ -58,9 +58,13 @@ struct CaseResult {
   /// The extreme deviations of a greedy disk's rate per weight from their mean, as fractions.
   double lowest_deviation = 0;
   double highest_deviation = 0;
-  /// From the status at the end of the storm; 0 without a manager.
+  /// From the status at the end of the storm; 0 without a manager. The first is that of the host or
+  /// coordinator that is the bottleneck, or else the pool's. The second is in policy units.
   double reported_capacity = 0;
+  double planned_capacity = 0;
   double reservation_scale = 0;
+  /// The reason and the responsible node of each disk that is unmet at that time.
+  std::map<std::string, std::pair<std::string, std::string>> unmet_causes;
   /// Runs of missed windows that have no event, by disk.
   std::multimap<std::string, check::Period> unreported_misses;
   /// The windows of the first event of each disk that missed none.

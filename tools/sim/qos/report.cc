@@ -32,7 +32,7 @@ std::string format_heading() {
 }
 
 std::string format_result(const std::string& name, uint64_t seed, const CaseResult& result) {
-  const bool has_status = result.reported_capacity > 0;
+  const bool has_status = result.planned_capacity > 0;
   std::string text = fmt::format(
       kRowFormat, name, seed, result.reserved_units,
       format_met_share(result.window_count, result.missed_count),
@@ -60,6 +60,12 @@ std::string format_groups(const CaseResult& result) {
         name, group.reservation, format_met_share(group.window_count, group.missed_count),
         format_percent(group.lowest_ratio), group.device_units, group.min_device_units,
         group.max_device_units);
+  }
+  if (result.planned_capacity > 0) {
+    text += fmt::format("  admission counts on {:.0f} IOPS\n", result.planned_capacity);
+  }
+  for (const auto& [disk, cause] : result.unmet_causes) {
+    text += fmt::format("  {}: unmet: {} {}\n", disk, cause.first, cause.second);
   }
   for (const auto& [disk, period] : result.unreported_misses) {
     text += fmt::format("  {}: no event for the miss from {:.1f} to {:.1f} s\n", disk, period.start,

@@ -1,0 +1,42 @@
+// A figure that follows lasting changes of its samples, and no brief ones.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+namespace flowdisk {
+
+/// Takes one sample per second. Higher values are more optimistic.
+class StableEstimate {
+ public:
+  /// One policy window. Its median ignores a pause of up to 2 s.
+  static constexpr size_t kFirstSampleCount = 5;
+  /// Twice the minute of traffic that must not change an admission.
+  static constexpr size_t kFallSampleCount = 120;
+  /// A wrong rise admits reservations that cannot be kept, so it needs more evidence.
+  static constexpr size_t kRiseSampleCount = 5 * kFallSampleCount;
+
+  StableEstimate() = default;
+  explicit StableEstimate(std::optional<double> value) : value_(value) {}
+
+  /// The value becomes the median of a run of samples that all lie on one side of it.
+  void add_sample(double sample);
+  /// Records a second without evidence. It cancels one sample of a run below the value.
+  void skip_sample();
+
+  std::optional<double> get_value() const { return value_; }
+  /// The same, or before the first value the median of the samples so far.
+  std::optional<double> get_provisional_value() const;
+
+ private:
+  bool is_below(double sample) const { return !value_ || sample < *value_; }
+
+  std::optional<double> value_;
+  std::vector<double> run_;
+};
+
+/// `values` is not empty.
+double compute_median(std::vector<double> values);
+
+}  // namespace flowdisk

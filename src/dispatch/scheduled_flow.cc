@@ -209,7 +209,8 @@ ScheduledFlow::WaitReason ScheduledFlow::acquire_surplus(SentFragment& sent, boo
   }
   sent.is_congested = std::ranges::any_of(sent.servers, [this](ServerId server) {
     const ServerState& state = context_.pool.get_server_state(server);
-    return state.load.has_backlog != 0 || state.common_delay > kCongestionDelay;
+    return state.load.has_backlog != 0 ||
+           std::max(state.common_delay, state.transit_delay) > kCongestionDelay;
   });
   if (sent.is_congested) {
     grant_.add_congested_fragment(now);

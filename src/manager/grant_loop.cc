@@ -91,11 +91,13 @@ void GrantLoop::allocate() {
     return;
   }
   const double capacity = std::accumulate(capacities.begin(), capacities.end(), 0.0);
-  std::vector<double> budgets{sum_server_budgets(pool_).value_or(capacity)};
+  const std::optional<double> server_budget = sum_server_budgets(pool_);
+  std::vector<double> budgets{server_budget.value_or(capacity)};
   NameMap<uint32_t> coordinator_indexes;
   for (const auto& [name, coordinator] : pool_.get_coordinators()) {
     coordinator_indexes[name] = static_cast<uint32_t>(budgets.size());
-    budgets.push_back(coordinator.report.capacity_units());
+    // Before saturated servers, a coordinator measures only the rate that the grants let through.
+    budgets.push_back(server_budget ? 0 : coordinator.report.capacity_units());
   }
 
   const size_t live_count = capacities.size() - std::ranges::count(capacities, 0.0);

@@ -98,7 +98,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   }
 
   std::optional<double> get_budget_units(Time now) const {
-    if (congestion_time_ > now - kTrendTime) {
+    if (congestion_time_ > now - kTrendTime || gate_.get_budget().is_limiting(now)) {
       return std::min(statistics_.device_capacity_units, gate_.get_budget().get_throughput(now));
     }
     return backlog_time_ > now - kTrendTime ? std::optional(get_capacity(now)) : std::nullopt;
@@ -350,7 +350,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     load_.deadline_lag_ms =
         static_cast<uint16_t>(std::min<int64_t>(scheduler_.get_deadline_lag() / 1ms, UINT16_MAX));
     load_.has_backlog = gate_.has_backlog();
-    backlog_time_ = gate_.has_backlog() ? now : backlog_time_;
+    backlog_time_ = gate_.has_backlog() && !has_backlog_room() ? now : backlog_time_;
     congestion_time_ = get_common_delay() > kCongestionDelay ? now : congestion_time_;
     load_.reserved_permille = static_cast<uint16_t>(
         capacity > 0 ? 1000 * std::min(1.0, due_units_.get_rate(now) / capacity) : 0);

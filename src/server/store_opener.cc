@@ -40,9 +40,9 @@ void StoreOpener::read_map() {
 void StoreOpener::open_store() {
   // A recovery may outlive this object.
   const auto guard = [token = lifetime_.get_token()](auto decide) {
-    return [token, decide](uint64_t store_id, const auto& argument) -> Result<> {
+    return [token, decide](const auto&... arguments) -> Result<> {
       return token.expired() ? make_error(ErrorCode::kUnavailable, "the server has stopped")
-                             : decide(store_id, argument);
+                             : decide(arguments...);
     };
   };
   const auto check_store = [this](uint64_t store_id, const std::string& label) -> Result<> {
@@ -53,29 +53,13 @@ void StoreOpener::open_store() {
       loop_, storage_, callbacks_.create_observer(),
       lifetime_.guard(std::bind_front(&StoreOpener::handle_store, this)),
       {.check_store = guard(check_store),
-       .permit_format = guard(std::bind_front(&StoreOpener::permit_format, this)),
+       .damage_code = ErrorCode::kUnavailable,
        .permit_truncation = guard(std::bind_front(&StoreOpener::permit_truncation, this))});
 }
 
-Result<> StoreOpener::permit_format(uint64_t store_id, const Error& damage) {
-  Result<> permission = check_store_is_expendable(server_name_, store_id, pool_map_);
-  // The first damage may be a transient read error.
-  if (!std::exchange(has_found_damage_, true) && permission) {
-    permission = make_error(ErrorCode::kUnavailable, "repeating the recovery");
-  }
-  if (!permission) {
-    return make_error(permission.error().code, "the store is damaged ({}); {}", damage.message,
-                      permission.error().message);
-  }
-  spdlog::error("formatting the damaged store {:x} ({}); other servers hold all of its data",
-                store_id, damage.message);
-  return {};
-}
-
-Result<> StoreOpener::permit_truncation(uint64_t store_id, const Error& damage) {
+Result<> StoreOpener::permit_truncation(const Error& damage) {
   truncation_time_ = truncation_time_.value_or(loop_.now() + kTruncationDelay);
-  if (loop_.now() < *truncation_time_ &&
-      !check_store_is_expendable(server_name_, store_id, pool_map_)) {
+  if (loop_.now() < *truncation_time_) {
     return make_error(ErrorCode::kUnavailable, "{}; repeating the recovery", damage.message);
   }
   spdlog::warn("{}; treating it as a torn write", damage.message);

@@ -13,7 +13,8 @@
 namespace flowdisk {
 
 /// Refuses another server's store. Waits, and repeats the recovery, while the store belongs to
-/// another pool than etcd's, or while its log is damaged and a group may still need it.
+/// another pool than etcd's, or while its log is damaged. It never formats a damaged store, which
+/// may hold the only intact copy of a sector that its partner has lost.
 class StoreOpener {
  public:
   struct Callbacks {
@@ -29,8 +30,7 @@ class StoreOpener {
  private:
   void read_map();
   void open_store();
-  Result<> permit_format(uint64_t store_id, const Error& damage);
-  Result<> permit_truncation(uint64_t store_id, const Error& damage);
+  Result<> permit_truncation(const Error& damage);
   void handle_store(Result<std::unique_ptr<BlockStore>> store);
 
   EventLoop& loop_;
@@ -40,7 +40,6 @@ class StoreOpener {
   Callbacks callbacks_;
   /// As of the start of the current attempt.
   std::optional<pb::ClusterMap> pool_map_;
-  bool has_found_damage_ = false;
   std::optional<Time> truncation_time_;
   std::string logged_message_;
   Timer retry_timer_{loop_, [this] { read_map(); }};

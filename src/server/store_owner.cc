@@ -1,7 +1,5 @@
 #include "server/store_owner.h"
 
-#include <algorithm>
-
 namespace flowdisk {
 namespace {
 
@@ -21,17 +19,6 @@ std::optional<ServerId> find_owner(const pb::ClusterMap& map, uint64_t store_id,
     }
   }
   return owner;
-}
-
-/// Returns true if the group's rebuild has ended, or cannot start until `server` returns.
-bool can_lose_copy(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
-  const pb::Member* member = find_member(group, server);
-  if (member != nullptr && is_full_copy(*member)) {
-    return false;
-  }
-  const int copy_count = count_live_copies(map, group);
-  return (member == nullptr && !is_former_member(group, server)) || copy_count >= 2 ||
-         (copy_count == 1 && group.members_size() == 1);
 }
 
 }  // namespace
@@ -80,29 +67,6 @@ Result<> check_store_pool(std::string_view server_name, const std::string& label
     return make_error(ErrorCode::kUnavailable,
                       "server '{}' has a store of pool {:x}, but the cluster is pool {:x}",
                       server_name, saved_map->pool_id(), pool_map->pool_id());
-  }
-  return {};
-}
-
-Result<> check_store_is_expendable(std::string_view server_name, uint64_t store_id,
-                                   const std::optional<pb::ClusterMap>& pool_map) {
-  if (!pool_map) {
-    return make_error(ErrorCode::kUnavailable, "etcd has returned no cluster map");
-  }
-  FLOWDISK_RETURN_IF_ERROR(check_store_server(server_name, store_id, {}, pool_map));
-  const std::optional<ServerId> server = find_server(*pool_map, server_name);
-  if (!server || pool_map->servers(*server).store_id() != store_id) {
-    return make_error(ErrorCode::kUnavailable,
-                      "pool {:x} does not have store {:x} as that of server '{}'; wipe the device "
-                      "if its data is not needed",
-                      pool_map->pool_id(), store_id, server_name);
-  }
-  if (!std::ranges::all_of(pool_map->groups(), [&](const pb::Group& group) {
-        return can_lose_copy(*pool_map, group, *server);
-      })) {
-    return make_error(ErrorCode::kUnavailable,
-                      "server '{}' formats its device once its groups have been rebuilt",
-                      server_name);
   }
   return {};
 }

@@ -1,4 +1,4 @@
-// Decides whether a server may use, or format, the store on its device.
+// Decides whether a server may use the store on its device.
 //
 // A store's label is the cluster map, which its server saves only after it has joined with that
 // store. The label therefore names the store's pool and, by the store id, its server.
@@ -20,8 +20,5 @@ Result<> check_store_server(std::string_view server_name, uint64_t store_id,
 /// Fails if the store belongs to another pool than `pool_map`.
 Result<> check_store_pool(std::string_view server_name, const std::string& label,
                           const std::optional<pb::ClusterMap>& pool_map);
-/// Fails unless `pool_map` has the store as that of `server_name`, and no group would gain from it.
-Result<> check_store_is_expendable(std::string_view server_name, uint64_t store_id,
-                                   const std::optional<pb::ClusterMap>& pool_map);
 
 }  // namespace flowdisk

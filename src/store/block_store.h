@@ -181,12 +181,11 @@ class BlockStore {
 struct OpenPolicy {
   /// An error refuses the store.
   Callback<Result<>(uint64_t store_id, const std::string& label)> check_store;
-  /// `damage` to the log has made the store unusable. Success formats the storage, and an error
-  /// refuses it.
-  Callback<Result<>(uint64_t store_id, const Error& damage)> permit_format;
+  /// Lets the caller tell damage to the log, which may be transient, from the other refusals.
+  ErrorCode damage_code = ErrorCode::kCorrupt;
   /// The log ends at an unreadable page, which a power loss can leave. Success erases the commit
   /// that the page may belong to.
-  Callback<Result<>(uint64_t store_id, const Error& damage)> permit_truncation;
+  Callback<Result<>(const Error& damage)> permit_truncation;
 };
 
 /// Recovers the store on `storage`, or formats `storage` if it is blank. Refuses storage that holds

@@ -89,21 +89,18 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     repair_superblocks(0);
   }
 
-  /// Ends a recovery that has found `damage_`. The new salt invalidates every old commit.
-  Result<> replace_damaged_store() {
-    if (!policy_.permit_format) {
-      return std::unexpected(*damage_);
+  /// Ends a recovery that has found `damage_`. The label may be missing or outdated.
+  Result<> refuse_damaged_store() {
+    if (policy_.check_store) {
+      FLOWDISK_RETURN_IF_ERROR(policy_.check_store(log_.superblock.store_id, {}));
     }
-    FLOWDISK_RETURN_IF_ERROR(policy_.permit_format(log_.superblock.store_id, *damage_));
-    format_storage();
-    return {};
+    return make_error(policy_.damage_code, "the store is damaged: {}", *damage_);
   }
 
   /// Records that commit `position` has lost its contents. The first damage is reported.
   void record_damage(LogPosition position, std::string_view detail) {
-    damage_ = damage_.value_or(Error{
-        ErrorCode::kCorrupt, fmt::format("commit {} at offset {} is corrupt or unreadable: {}",
-                                         position.sequence, position.offset, detail)});
+    damage_ = damage_.value_or(fmt::format("commit {} at offset {} is corrupt or unreadable: {}",
+                                           position.sequence, position.offset, detail));
   }
 
   Result<> load_superblock() {
@@ -170,7 +167,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   /// A commit is applied once the header of its successor proves that it was durable.
   Result<> replay_window() {
     if (damage_) {
-      return replace_damaged_store();
+      return refuse_damaged_store();
     }
     std::vector<Commit> durable_commits;
     bool has_ended = false;
@@ -299,7 +296,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     after_checks_ = [this]() -> Result<> {
       if (damage_) {
-        return replace_damaged_store();
+        return refuse_damaged_store();
       }
       if (policy_.check_store) {
         FLOWDISK_RETURN_IF_ERROR(
@@ -319,7 +316,6 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return {};
     }
     return policy_.permit_truncation(
-        log_.superblock.store_id,
         {ErrorCode::kIo, fmt::format("the end of the log at offset {} is unreadable", offset)});
   }
 
@@ -367,7 +363,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Buffer superblock_pages_ = Buffer::allocate_zeroed(kSuperblockCount * kPageBytes);
   UnreadablePages unreadable_pages_;
   /// Set once the log is known to lack a durable commit.
-  std::optional<Error> damage_;
+  std::optional<std::string> damage_;
   Buffer window_;
   ByteRange window_range_;
   /// The position of the next header to decode.

@@ -4,7 +4,7 @@ import hashlib
 import os
 import struct
 
-from local_cluster import FLOWDISK, RELEASED_PROGRAM
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, wait_until
 from verified_workload import verify_contents, write_random_contents
 
 SMALL_CLUSTER = {"servers": 3, "server_size": "64M", "server_iops": 0, "managers": 1, "etcd": 1}
@@ -63,7 +63,7 @@ def test_device_in_use_is_refused_under_another_name(start_cluster):
     assert "in use by another process" in run_server(cluster, "server-1")
 
 
-def test_server_with_a_damaged_log_is_rebuilt_without_an_operator(start_cluster):
+def test_server_with_a_damaged_log_changes_nothing_until_it_is_wiped(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     uri = cluster.create_attached_disk("a")
     contents = write_random_contents(uri, 2 << 20)
@@ -72,7 +72,16 @@ def test_server_with_a_damaged_log_is_rebuilt_without_an_operator(start_cluster)
         (first_commit_offset,) = struct.unpack_from("<Q", device.read(64), 48)
         device.seek(first_commit_offset)
         device.write(bytes(4096))
-    with cluster.expect_log_message("server-0", "(?s)formatting the damaged store.*server is up"):
+    digest = compute_digest(get_device_path(cluster, "server-0"))
+    with cluster.expect_log_message("server-0", "the store is damaged"):
         cluster.control("start", "server-0")
+    wait_until(
+        lambda: (status := cluster.get_status())["servers_up"] == 2
+        and status["degraded_groups"] == 0,
+        "the rebuild",
+    )
+    assert compute_digest(get_device_path(cluster, "server-0")) == digest
+    cluster.control("wipe", "server-0")
+    cluster.control("start", "server-0")
     cluster.wait_until_ready()
     verify_contents(uri, contents)

@@ -12,11 +12,6 @@ using testing::IsEmpty;
 
 constexpr ByteRange kWholeDisk{0, 3 * kMiB};
 
-/// Returns the device offset of the header of the commit that holds the first stored sector.
-uint64_t find_first_commit(const SimDevice& device) {
-  return list_stored_sectors(device).front().device_offset - kStorageAlignment;
-}
-
 uint64_t get_store_id(SimCluster& cluster, ServerId server) {
   return cluster.get_map().servers(server).store_id();
 }
@@ -81,13 +76,23 @@ TEST_F(MediaError, ARebuildEndsAndTheReturningServerRepairsItsSource) {
   cluster->run_for(5s);
 }
 
-TEST_F(MediaError, AServerWithADamagedLogIsRebuilt) {
+TEST_F(MediaError, AServerWithADamagedLogChangesNothingUntilItIsWiped) {
   for (const uint32_t server_count : {2, 4}) {
     start_cluster(server_count);
     const uint64_t store_id = get_store_id(*cluster, 0);
     ServerNode& server = cluster->get_server(0);
+    server.crash();
     server.device.set_unreadable(find_first_commit(server.device));
-    server.restart();
+    const uint64_t write_count = server.device.get_counters().write_count;
+    server.start();
+    cluster->run_for(60s);
+    EXPECT_EQ(server.device.get_counters().write_count, write_count);
+    EXPECT_EQ(cluster->is_fully_replicated(), server_count > 2);
+    EXPECT_TRUE(disk->read_range(kWholeDisk));
+
+    server.crash();
+    server.device.wipe();
+    server.start();
     ASSERT_TRUE(cluster->wait_until([&] { return server.is_serving(); }));
     EXPECT_NE(get_store_id(*cluster, 0), store_id);
     ASSERT_TRUE(cluster->wait_until_replicated());
@@ -112,6 +117,27 @@ TEST(DamagedLog, IsKeptWhileItMayBeTheLastCopy) {
   server.device.set_unreadable(offset, false);
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
   EXPECT_THAT(server.get_fatal_errors(), IsEmpty());
+}
+
+TEST(DamagedLog, IsKeptAfterARebuildFromACorruptPartner) {
+  for (const uint32_t server_count : {2, 4}) {
+    SimCluster cluster({.server_count = server_count, .layout = {.group_count = 1}});
+    SimDisk& disk = cluster.add_disk();
+    ASSERT_TRUE(disk.write_range({0, kUnitBytes}) && disk.write_range({kMiB, kUnitBytes}));
+    cluster.run_for(2s);
+    SimDevice& partner_device = cluster.get_server(1).device;
+    corrupt_sector(partner_device, list_stored_sectors(partner_device).front());
+    ServerNode& server = cluster.get_server(0);
+    const uint64_t offset = find_first_commit(server.device);
+    server.device.set_unreadable(offset);
+    server.restart();
+    cluster.run_for(60s);
+
+    server.device.set_unreadable(offset, false);
+    cluster.run_for(30s);
+    EXPECT_TRUE(disk.read_range({0, kUnitBytes})) << server_count << " servers";
+    EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+  }
 }
 
 TEST(DamagedLog, ATransientErrorAtItsEndErasesNoCommit) {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/cluster/stored_data.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -67,6 +68,17 @@ TEST_P(StoreOwner, RotatedDevicesAreRefusedUnchanged) {
 
 INSTANTIATE_TEST_SUITE_P(WithEtcd, StoreOwner, testing::Bool());
 
+// Otherwise the log would ask the operator to erase the other server's store.
+TEST_F(StoreOwner, ADamagedStoreOfAnotherServerIsReportedAsSuch) {
+  ServerNode& server = cluster.get_server(0);
+  server.device.restore_image(images[1]);
+  server.device.set_unreadable(find_first_commit(server.device));
+  server.start();
+  cluster.run_for(5s);
+  EXPECT_THAT(server.get_fatal_errors(),
+              ElementsAre(Field(&Error::message, HasSubstr("store of server 'server-1'"))));
+}
+
 TEST_F(StoreOwner, AStoreOfAnotherPoolIsLeftUnchanged) {
   DeviceImage foreign_image;
   {
@@ -111,15 +123,6 @@ TEST(StoreOwnerCheck, ARemovedServersStoreIsRefused) {
   const std::string label = map.SerializeAsString();
   map.mutable_servers(0)->set_mode(pb::ServerEntry::REMOVED);
   EXPECT_THAT(check_store_server("a", 11, label, map).error().message, HasSubstr("was removed"));
-}
-
-TEST(StoreOwnerCheck, OnlyTheServersOwnStoreIsEverFormatted) {
-  pb::ClusterMap map = create_map_with_store(0, 11);
-  map.clear_groups();
-  EXPECT_TRUE(check_store_is_expendable("a", 11, map));
-  EXPECT_FALSE(check_store_is_expendable("b", 11, map));
-  EXPECT_FALSE(check_store_is_expendable("a", 13, map));
-  EXPECT_FALSE(check_store_is_expendable("a", 11, std::nullopt));
 }
 
 }  // namespace

@@ -61,6 +61,10 @@ std::vector<StoredSector> list_stored_sectors(const SimDevice& device) {
   return sectors;
 }
 
+uint64_t find_first_commit(const SimDevice& device) {
+  return list_stored_sectors(device).front().device_offset - kStorageAlignment;
+}
+
 std::vector<ByteRange> list_log_tail(const SimDevice& device) {
   using namespace store;
   const Result<Superblock> superblock = decode_superblock(device.read_now(0, kPageBytes).span());

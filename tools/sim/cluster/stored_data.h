@@ -21,6 +21,8 @@ struct StoredSector {
 std::optional<StoredSector> read_stored_sector(const SimDevice& device, uint64_t device_offset);
 /// Returns the durable client sectors by ascending device offset.
 std::vector<StoredSector> list_stored_sectors(const SimDevice& device);
+/// Returns the device offset of the header of the commit that holds the first stored sector.
+uint64_t find_first_commit(const SimDevice& device);
 /// Returns the device ranges of the log's last header and, unless that is a seal, of its commit's
 /// records and blocks. Recovery cannot tell damage there from a torn write.
 std::vector<ByteRange> list_log_tail(const SimDevice& device);

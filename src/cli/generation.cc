@@ -119,6 +119,22 @@ Result<> send_revocations(const ClusterDirectory& output, KeyRegistry& registry)
   return {};
 }
 
+/// Prints the edits that a restart of the nodes does not apply, because the cluster map holds them.
+void print_pending_changes(const ClusterConfig& previous, const ClusterConfig& current) {
+  for (const ServerDescription& server : current.list_servers()) {
+    const NodeEntry* earlier = previous.find_node(server.name);
+    if (earlier == nullptr || earlier->failure_domain != server.failure_domain ||
+        earlier->describe_server().addresses != server.addresses) {
+      fmt::print("An existing pool also needs: flowdisk server {} {}\n",
+                 earlier == nullptr ? "add" : "update", server.name);
+    }
+  }
+  if (previous.layout.group_count != current.layout.group_count ||
+      previous.layout.stripe_bytes != current.layout.stripe_bytes) {
+    fmt::print("An existing pool keeps its group_count and stripe_size\n");
+  }
+}
+
 }  // namespace
 
 ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirectory& output,
@@ -145,15 +161,22 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
       registry.revoke_keys(owner, /*is_removed=*/true);
       revoked.push_back(owner);
     }
-  } else if (!removed.empty()) {
-    fmt::print(stderr,
-               "Not revoked yet: {}. Repeat this command when the pool runs. The cause: {}\n",
-               format_owners(removed), pool.error().message);
   }
 
+  const std::optional<ClusterConfig> previous = load_generated_cluster(output);
   generate_cluster(text, cluster_file, output, registry);
+  // Before any failure below, because a repetition finds no change.
+  if (previous) {
+    print_pending_changes(*previous, cluster);
+  }
   if (registry.list_revoked_etcd_certificates().size() > revoked_etcd_count) {
     fmt::print("Install the new etcd.crl of each etcd member; that needs no restart\n");
+  }
+  if (!pool && !options.is_forced && !removed.empty()) {
+    throw Failure(
+        "the files are written, but the keys of {} are not revoked; run 'config generate' again "
+        "when a manager answers, without --reissue: {}",
+        format_owners(removed), pool.error().message);
   }
   if (registry.has_unsent_revocations) {
     if (const Result<> sent = send_revocations(output, registry); !sent) {

@@ -18,33 +18,13 @@ NodeConfig load_config_of_role(const Arguments& arguments, NodeRole role) {
   return config;
 }
 
-/// Prints the edits that a restart of the nodes does not apply, because the cluster map holds them.
-void print_pending_changes(const ClusterConfig& previous, const ClusterConfig& current) {
-  for (const ServerDescription& server : current.list_servers()) {
-    const NodeEntry* earlier = previous.find_node(server.name);
-    if (earlier == nullptr || earlier->failure_domain != server.failure_domain ||
-        earlier->describe_server().addresses != server.addresses) {
-      fmt::print("An existing pool also needs: flowdisk server {} {}\n",
-                 earlier == nullptr ? "add" : "update", server.name);
-    }
-  }
-  if (previous.layout.group_count != current.layout.group_count ||
-      previous.layout.stripe_bytes != current.layout.stripe_bytes) {
-    fmt::print("An existing pool keeps its group_count and stripe_size\n");
-  }
-}
-
 void generate_configuration(const Arguments& arguments) {
   const Path path = arguments.get_string("FILE");
   const ClusterDirectory output{arguments.get_string("--output")};
-  const std::optional<ClusterConfig> previous = load_generated_cluster(output);
   const ClusterConfig cluster =
       generate_and_revoke(path, output,
                           {.reissued_names = arguments.get_strings("--reissue"),
                            .is_forced = arguments.contains("--force")});
-  if (previous) {
-    print_pending_changes(*previous, cluster);
-  }
   fmt::print("{} node directories are in {}\nThe client configuration is {}\n",
              cluster.nodes.size(), output.get_node_directory("").string(),
              output.get_client_file().string());

@@ -228,6 +228,8 @@ def test_removal_while_the_pool_is_down_is_revoked_by_the_next_generation(start_
     cluster.control("stop", "manager-0")
     remove_second_host(cluster)
     shutil.rmtree(cluster.get_credentials_directory("host-1"))
-    assert "Not revoked yet: host 'host-1'" in generate(cluster).stderr
+    result = generate(cluster, check=False)
+    assert result.returncode == 1
+    assert "the keys of host 'host-1' are not revoked" in result.stderr
     cluster.control("up")
     wait_until(lambda: count_accepting_nodes(cluster, context) == 0, "refusal")

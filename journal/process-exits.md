@@ -19,6 +19,7 @@ processes of a role at once.
 | `SIGXFSZ` | any node | ignored | `test_file_system_faults.py` |
 | unread replies, until the kernel kills the process | agent, server, manager | bounded ([unread-replies.md](unread-replies.md)) | `ExportTest`, `UnreadReplies`, `test_unread_replies.py` |
 | an unreadable sector | server, at every start | a corrupt block; fixed with the store's media errors | the store's tests |
+| a serialized map above 1 MiB, the limit of the store's label | every server at once | a server that could cause it is refused; such a map is neither committed nor adopted | `MapSize`, `CorruptMetadata` |
 | a map of another pool | every server at once | refused; fixed with the pool's identity | the pool identity tests |
 
 ## Intended
@@ -56,5 +57,4 @@ Commands throw `Failure`, which `main` prints as one line.
 | --- | --- | --- |
 | no memory: `std::bad_alloc`, a null result of OpenSSL or curl, the kernel's killer | any node | A server's index has no bound, so one disk's data can cause it. That needs the index on the device. |
 | the log has no free segment | server | Space accounting must prevent it. |
-| a serialized map above 1 MiB, the limit of the store's label | every server at once | It needs hundreds of servers whose addresses and failure domains have hundreds of bytes each. |
 | `io_uring_enter` fails with an unexpected error | any node | |

@@ -119,8 +119,9 @@ void PoolMonitor::change_map(MapTransition transition, Callback<void(Result<>)> 
   read_map([this, transition = std::move(transition),
             on_done = std::move(on_done)](const Result<int64_t>& revision) mutable {
     Result<pb::ClusterMap> map = revision ? transition(map_) : std::unexpected(revision.error());
-    if (!map) {
-      on_done(std::unexpected(map.error()));
+    if (const Result<> valid = map ? validate_cluster_map(*map) : std::unexpected(map.error());
+        !valid) {
+      on_done(valid);
       return;
     }
     const std::string key(kMapKey);

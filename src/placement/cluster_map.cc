@@ -11,6 +11,10 @@ namespace {
 constexpr uint32_t kMaxGroupCount = 8192;
 constexpr uint64_t kMinStripeBytes = 8 * kKiB;
 constexpr uint64_t kMaxStripeBytes = 16 * kMiB;
+/// A group with three members and a former member, at epochs below 2^35.
+constexpr size_t kGroupBytes = 80;
+/// What a server's entry takes besides its description. Half of it is for `down_reason`.
+constexpr size_t kServerStateBytes = 150;
 
 Result<> validate_layout(uint64_t group_count, uint64_t stripe_bytes) {
   if (group_count == 0 || group_count > kMaxGroupCount) {
@@ -59,6 +63,23 @@ Result<> append_server(pb::ClusterMap& map, const ServerDescription& server) {
   return {};
 }
 
+Result<> check_map_headroom(const pb::ClusterMap& map) {
+  size_t byte_count = kGroupBytes * map.groups_size();
+  for (const pb::ServerEntry& server : map.servers()) {
+    byte_count += kServerStateBytes + server.name().size() + server.failure_domain().size();
+    for (const std::string& address : server.addresses()) {
+      byte_count += address.size();
+    }
+  }
+  if (byte_count > kMaxMapBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the cluster map of {} servers and {} groups could grow to {} bytes, and the "
+                      "limit is {}; shorten the servers' names, addresses or failure domains",
+                      map.servers_size(), map.groups_size(), byte_count, kMaxMapBytes);
+  }
+  return {};
+}
+
 Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
                                           const std::vector<ServerDescription>& servers) {
   if (const Result<> valid = validate_layout(layout.group_count, layout.stripe_bytes); !valid) {
@@ -80,6 +101,7 @@ Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
     map.mutable_servers()->rbegin()->set_is_up(true);
   }
   create_groups(map, layout.group_count);
+  FLOWDISK_RETURN_IF_ERROR(check_map_headroom(map));
   for (pb::Group& group : *map.mutable_groups()) {
     group.set_epoch(map.epoch());
     group.set_revision(map.epoch());
@@ -100,6 +122,10 @@ Result<> validate_cluster_map(const pb::ClusterMap& map) {
   if (static_cast<size_t>(map.servers_size()) > kMaxServerCount) {
     return make_error(ErrorCode::kCorrupt, "cluster map has {} servers; the limit is {}",
                       map.servers_size(), kMaxServerCount);
+  }
+  if (const size_t byte_count = map.ByteSizeLong(); byte_count > kMaxMapBytes) {
+    return make_error(ErrorCode::kCorrupt, "cluster map has {} bytes; the limit is {}", byte_count,
+                      kMaxMapBytes);
   }
   for (const pb::ServerEntry& server : map.servers()) {
     if (server.addresses().empty() ||

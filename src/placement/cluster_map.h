@@ -14,6 +14,8 @@ namespace flowdisk {
 
 inline constexpr uint32_t kMapFormatVersion = 1;
 inline constexpr size_t kMaxServerCount = 1024;
+/// Each server saves the serialized map as the label of its store.
+inline constexpr size_t kMaxMapBytes = kMiB;
 inline constexpr size_t kMaxPathCount = 2;
 
 /// A server as the configuration describes it.
@@ -38,7 +40,10 @@ Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
 /// Appends an entry for `server`, marked down.
 Result<> append_server(pb::ClusterMap& map, const ServerDescription& server);
 
-/// Checks the format version and every index, so that the other functions need not.
+/// Fails if failovers and moves could take `map` beyond `kMaxMapBytes`.
+Result<> check_map_headroom(const pb::ClusterMap& map);
+
+/// Checks the format version, the size and every index, so that the other functions need not.
 Result<> validate_cluster_map(const pb::ClusterMap& map);
 /// Checks that every server and group index of `previous` is valid in `next`.
 Result<> validate_map_change(const pb::ClusterMap& previous, const pb::ClusterMap& next);

@@ -92,6 +92,7 @@ Result<pb::ClusterMap> add_server(const pb::ClusterMap& map, const ServerDescrip
   if (const Result<> appended = append_server(next, server); !appended) {
     return std::unexpected(appended.error());
   }
+  FLOWDISK_RETURN_IF_ERROR(check_map_headroom(next));
   next.mutable_servers()->rbegin()->set_down_reason("has not started yet");
   rebalance_homes(next);
   reconcile_groups(map, next);
@@ -105,6 +106,9 @@ Result<pb::ClusterMap> update_server(const pb::ClusterMap& map, const ServerDesc
   pb::ServerEntry& entry = *next.mutable_servers(*id);
   entry.mutable_addresses()->Assign(server.addresses.begin(), server.addresses.end());
   entry.set_failure_domain(server.failure_domain);
+  if (entry.ByteSizeLong() > map.servers(*id).ByteSizeLong()) {
+    FLOWDISK_RETURN_IF_ERROR(check_map_headroom(next));
+  }
   FLOWDISK_RETURN_IF_ERROR(validate_cluster_map(next));
   rebalance_homes(next);
   reconcile_groups(map, next);

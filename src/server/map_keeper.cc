@@ -5,9 +5,12 @@
 #include <algorithm>
 
 #include "protocol/metadata_keys.h"
+#include "store/format.h"
 
 namespace flowdisk {
 namespace {
+
+static_assert(kMaxMapBytes <= store::kMaxLabelBytes);
 
 /// Maps that servers commit arrive from peers at once. Polling finds those of the manager.
 constexpr Duration kPollInterval = 2s;
@@ -152,6 +155,11 @@ void MapKeeper::commit_proposal(int64_t revision) {
   std::optional<pb::ClusterMap> next = proposals_.front().transition();
   if (!next) {
     finish_proposal();
+    return;
+  }
+  if (const Result<> valid = validate_cluster_map(*next); !valid) {
+    spdlog::error("not committing a map: {}", valid.error().message);
+    retry_proposal();
     return;
   }
   MetadataTransaction transaction{.conditions = {{std::string(kMapKey), revision}},

@@ -31,7 +31,7 @@ AllocationMap::Run AllocationMap::find_run(GroupId group, uint64_t offset) const
 
 uint64_t AllocationMap::skip_hole(GroupId group, uint64_t offset) const {
   const Run run = find_run(group, offset);
-  return run.state == RangeState::kHole ? run.end : offset;
+  return run.state == RangeState::kHole && !held_groups_.contains(group) ? run.end : offset;
 }
 
 Striping::Location AllocationMap::locate_query(GroupId group, uint64_t offset) {

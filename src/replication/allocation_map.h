@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "placement/striping.h"
 
@@ -30,8 +31,12 @@ class AllocationMap {
 
   /// Returns the run that contains `offset`.
   Run find_run(GroupId group, uint64_t offset) const;
-  /// Returns the first offset from `offset` that is not a hole.
+  /// Returns the first offset from `offset` that is not a hole, or `offset` while `group` is held.
   uint64_t skip_hole(GroupId group, uint64_t offset) const;
+  /// A held group has writes without a sequence yet. They may fill any hole, and a later zero must
+  /// follow them.
+  void hold_group(GroupId group) { held_groups_.insert(group); }
+  void release_group(GroupId group) { held_groups_.erase(group); }
   /// Returns the location of a block status that examines as much as a server will from `offset`.
   static Striping::Location locate_query(GroupId group, uint64_t offset);
 
@@ -56,6 +61,7 @@ class AllocationMap {
   static void assign(Group& group, ByteRange range, RangeState state);
 
   absl::flat_hash_map<GroupId, Group> groups_;
+  absl::flat_hash_set<GroupId> held_groups_;
   uint64_t last_generation_ = 0;
 };
 

@@ -15,6 +15,7 @@ void SpaceGate::submit(Fragment fragment) {
     replicator_.submit(std::move(fragment));
   } else if (queues_.contains(group) || !try_resolve(fragment)) {
     queues_[group].push_back(std::move(fragment));
+    allocation_map_.hold_group(group);
   }
 }
 
@@ -92,6 +93,7 @@ void SpaceGate::resume_group(GroupId group) {
     }
   }
   queues_.erase(group);
+  allocation_map_.release_group(group);
 }
 
 void SpaceGate::retry_writes() {
@@ -103,6 +105,7 @@ void SpaceGate::retry_writes() {
 void SpaceGate::fail_fragments(IoResult result) {
   groups_without_credit_.clear();
   for (auto& [group, queue] : std::exchange(queues_, {})) {
+    allocation_map_.release_group(group);
     for (Fragment& fragment : queue) {
       on_failure_(std::move(fragment), result);
     }

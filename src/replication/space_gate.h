@@ -13,7 +13,7 @@ namespace flowdisk {
 class SpaceGate {
  public:
   /// `on_failure` completes a fragment later, outside the call.
-  SpaceGate(const PoolView& pool, Replicator& replicator, const AllocationMap& allocation_map,
+  SpaceGate(const PoolView& pool, Replicator& replicator, AllocationMap& allocation_map,
             Callback<void(Fragment, IoResult)> on_failure)
       : pool_(pool),
         replicator_(replicator),
@@ -37,7 +37,7 @@ class SpaceGate {
 
   const PoolView& pool_;
   Replicator& replicator_;
-  const AllocationMap& allocation_map_;
+  AllocationMap& allocation_map_;
   Callback<void(Fragment, IoResult)> on_failure_;
   std::map<GroupId, std::deque<Fragment>> queues_;
   /// The groups whose first fragment waits for credit. That of any other has a query in flight.

@@ -198,6 +198,35 @@ TEST(RangeRequests, AWriteThatOvertakesAZeroIsNoHole) {
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
+TEST(RangeRequests, AZeroFollowsAnOlderConnectionsWriteThatWaitsForSpaceCredit) {
+  SimCluster cluster({.layout = {.group_count = 1},
+                      .device_bytes = 16 * kMiB,
+                      .server = {.has_rebuild_reserve = false}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = 64 * kMiB});
+  constexpr ByteRange kHole{32 * kMiB, kMiB};
+  const BlockStore& store = *cluster.get_server(0).get_role().get_store();
+  ASSERT_TRUE(disk.write_range({0, store.get_space_usage().capacity_bytes / kMiB * 900 * kKiB}));
+  ASSERT_TRUE(disk.get_client().execute_request(RequestType::kZero, kHole));
+  cluster.get_server(0).frame_filter = [](const Identity&, const Frame& frame) {
+    return frame.type == MessageType::kIoRequest &&
+                   frame.decode<IoRequest>()->operation == Operation::kWrite
+               ? 80ms
+               : kDeliverFrame;
+  };
+  // The first write takes all the credit of the nearly full store.
+  disk.get_client().submit_request(RequestType::kWrite, {0, 192 * kKiB});
+  cluster.run_for(10ms);
+  disk.get_client().submit_request(RequestType::kWrite, {kHole.offset, kUnitBytes});
+  cluster.run_for(20ms);
+  const std::string socket_path = disk.get_client().get_socket_path();
+  disk.get_client().close();
+  disk.connect_client("host-0", socket_path);
+  ASSERT_TRUE(disk.get_client().execute_request(RequestType::kZero, kHole));
+  cluster.run_for(1s);
+  ASSERT_TRUE(disk.read_range(kHole));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 /// Returns the time from a restart of the agent until the disk has answered a read in each group.
 double measure_restart_seconds(bool has_partial_trim) {
   SimCluster cluster({.layout = {.group_count = 8}});

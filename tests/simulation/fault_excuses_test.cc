@@ -17,17 +17,23 @@ class FaultExcusesTest : public testing::Test {
  protected:
   Duration get_time() { return cluster.get_simulation().get_elapsed(); }
 
-  void record_damage_to_last_write(ServerId server) {
+  /// Afterwards `server` is the only full copy, and its partner runs outside the group.
+  void damage_last_write_and_evict_partner(ServerId server) {
+    cluster.run_for(200ms);
     const SimDevice& device = cluster.get_server(server).device;
     excuses.add_damage(device, {list_stored_sectors(device).back().device_offset, kSectorBytes});
+    cluster.corrupt_last_write(server);
+    cluster.crash_and_evict(1 - server);
+    cluster.get_server(1 - server).start();
+    cluster.run_for(10s);
   }
 
-  bool is_excused(ByteRange range, Duration time) {
-    return excuses.is_excused_read_error(cluster.disk.get_record(),
-                                         {.issued = time,
-                                          .completed = time,
-                                          .offset = range.offset,
-                                          .length = static_cast<uint32_t>(range.length)});
+  std::optional<SectorLoss> find_loss(ByteRange range, Duration time) {
+    return excuses.find_sector_loss(cluster.disk.get_record(),
+                                    {.issued = time,
+                                     .completed = time,
+                                     .offset = range.offset,
+                                     .length = static_cast<uint32_t>(range.length)});
   }
 
   SingleGroupCluster cluster;
@@ -35,22 +41,24 @@ class FaultExcusesTest : public testing::Test {
   FaultExcuses excuses{cluster, process};
 };
 
-TEST_F(FaultExcusesTest, DamageToAnUnacknowledgedWriteExcusesNothing) {
+TEST_F(FaultExcusesTest, DamageToUnacknowledgedWritesOnOneServerExcusesNothing) {
+  cluster.start_partial_write(0);
   cluster.leave_write_in_doubt(0);
-  record_damage_to_last_write(0);
-  EXPECT_FALSE(is_excused(kBlock, get_time()));
+  damage_last_write_and_evict_partner(0);
+  EXPECT_FALSE(find_loss(kBlock, get_time()));
 }
 
 TEST_F(FaultExcusesTest, DamageToTheOtherCopyExcusesItsSectorsUntilTheyAreWritten) {
   cluster.leave_write_in_doubt(0);
-  record_damage_to_last_write(1);
-  EXPECT_TRUE(is_excused({0, kSectorBytes}, get_time()));
-  EXPECT_FALSE(is_excused({kBlock.end(), kSectorBytes}, get_time()));
-  EXPECT_FALSE(is_excused(kBlock, get_time() - 1ms));
+  const Duration intact_time = get_time();
+  damage_last_write_and_evict_partner(1);
+  EXPECT_EQ(find_loss({0, kSectorBytes}, get_time()), SectorLoss::kDoubleFault);
+  EXPECT_FALSE(find_loss({kBlock.end(), kSectorBytes}, get_time()));
+  EXPECT_FALSE(find_loss(kBlock, intact_time));
   cluster.get_server(1).frame_filter = nullptr;
   cluster.move_disk();
   ASSERT_TRUE(cluster.write_block());
-  EXPECT_FALSE(is_excused(kBlock, get_time()));
+  EXPECT_FALSE(find_loss(kBlock, get_time()));
 }
 
 TEST_F(FaultExcusesTest, ARollbackExcusesOnlyTheWritesSinceItsImage) {

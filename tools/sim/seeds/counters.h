@@ -52,6 +52,7 @@ enum class Counter : uint8_t {
   kRequests,
   kNoSpaceErrors,
   kUnreadableErrors,
+  kUnprovenCopyErrors,
   kMapChanges,
   kMerges,
 };
@@ -100,6 +101,7 @@ inline constexpr auto kCounterNames = std::to_array<std::string_view>({
     "requests",
     "writes refused by a full pool",
     "reads of a sector with one damaged copy and one unacknowledged write",
+    "reads of a sector whose intact copy was discarded as in doubt",
     "map changes",
     "groups merged without a complete member",
 });

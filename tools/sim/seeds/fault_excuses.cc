@@ -11,22 +11,21 @@ namespace {
 using check::Outcome;
 using check::Request;
 
-/// A member waits about 2 s for its source's repair before it replaces its own copy.
-constexpr Duration kInspectionInterval = 1s;
+/// Less than the time from a server's start until it replaces its copy.
+constexpr Duration kInspectionInterval = 100ms;
 
 bool has_sector(const Request& request, uint64_t offset) {
   return request.type != check::RequestType::kFlush && request.issued != check::kNever &&
          ByteRange{request.offset, request.length}.overlaps({offset, kSectorBytes});
 }
 
-/// Returns true if a request of the sector at `offset` succeeded after `earlier` and before `read`.
-/// The sector's contents then had two copies.
-bool has_success_between(const check::DiskRecord& record, uint64_t offset, const Request& earlier,
+/// Returns true if a request of the sector at `offset` succeeded after `time` and before `read`.
+bool has_success_between(const check::DiskRecord& record, uint64_t offset, Duration time,
                          const Request& read, bool needs_mutation) {
   return std::ranges::any_of(record.requests, [&](const Request& request) {
     return request.outcome == Outcome::kSuccess && has_sector(request, offset) &&
            (request.is_mutation() || !needs_mutation) && request.completed <= read.issued &&
-           (request.issued > earlier.completed || request.owner > earlier.owner);
+           request.issued > time;
   });
 }
 
@@ -49,12 +48,11 @@ std::optional<Extent> find_extent(const ServerNode& server, DiskId disk,
   return found;
 }
 
-/// Returns true if a full copy has lost the sector, and a server without a full copy holds it in
-/// doubt under another session.
-bool has_unconfirmed_copy(SimCluster& cluster, DiskId disk, const Striping::Location& location) {
+std::optional<SectorLoss> classify_loss(SimCluster& cluster, DiskId disk,
+                                        const Striping::Location& location) {
   const pb::Group& group = cluster.get_map().groups(static_cast<int>(location.group));
-  std::vector<Session> lost_sessions;
-  std::vector<Session> unconfirmed_sessions;
+  std::optional<Extent> lost;
+  std::optional<Version> in_doubt_version;
   for (ServerId server = 0; server < cluster.get_servers().size(); ++server) {
     const pb::Member* member = find_member(group, server);
     const std::optional<Extent> extent = find_extent(cluster.get_server(server), disk, location);
@@ -62,16 +60,21 @@ bool has_unconfirmed_copy(SimCluster& cluster, DiskId disk, const Striping::Loca
       continue;
     }
     if (member != nullptr && is_full_copy(*member)) {
-      if (extent->kind == ExtentKind::kLost) {
-        lost_sessions.push_back(extent->version.session);
-      }
+      lost = extent->kind == ExtentKind::kLost ? extent : lost;
     } else if (extent->is_in_doubt && extent->kind != ExtentKind::kLost) {
-      unconfirmed_sessions.push_back(extent->version.session);
+      in_doubt_version = std::max(in_doubt_version.value_or(Version{}), extent->version);
     }
   }
-  return !lost_sessions.empty() && std::ranges::any_of(unconfirmed_sessions, [&](Session session) {
-    return session != lost_sessions.front();
-  });
+  if (!lost || !in_doubt_version) {
+    return std::nullopt;
+  }
+  if (*in_doubt_version > lost->version) {
+    return SectorLoss::kDoubleFault;
+  }
+  if (lost->is_in_doubt && in_doubt_version->session < lost->version.session) {
+    return SectorLoss::kUnprovenCopy;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -80,7 +83,7 @@ void FaultExcuses::add_damage(const SimDevice& device, ByteRange device_range) {
   inspection_timer_.start_soon();
   for (uint64_t offset = device_range.offset; offset < device_range.end(); offset += kSectorBytes) {
     if (const std::optional<StoredSector> sector = read_stored_sector(device, offset)) {
-      damages_.push_back({*sector, cluster_.get_simulation().get_elapsed()});
+      damages_.push_back({*sector});
       add_block_neighbors(device, *sector, 1);
       add_block_neighbors(device, *sector, -1);
     }
@@ -109,58 +112,49 @@ void FaultExcuses::add_block_neighbors(const SimDevice& device, StoredSector ori
                      found->disk_offset != expected.disk_offset)) {
       return;
     }
-    expected.value = found ? found->value : check::kZeroValue;
-    damages_.push_back({expected, cluster_.get_simulation().get_elapsed()});
+    damages_.push_back({expected});
   }
 }
 
-void FaultExcuses::inspect_returning_servers() {
+void FaultExcuses::inspect_damaged_sectors() {
   inspection_timer_.start_after(kInspectionInterval);
   const PoolLayout& layout = cluster_.get_options().layout;
   for (const auto& disk : cluster_.get_disks()) {
     const uint64_t disk_key = compute_disk_key(disk->get_name());
     const Striping striping(disk->get_id(), layout.group_count, layout.stripe_bytes);
     for (Damage& damage : damages_) {
-      if (damage.sector.disk_key == disk_key && damage.sector.disk_offset < disk->get_size() &&
-          has_unconfirmed_copy(
-              cluster_, disk->get_id(),
-              striping.locate_fragment({damage.sector.disk_offset, kSectorBytes}))) {
-        damage.doubt_time = cluster_.get_simulation().get_elapsed();
+      if (damage.sector.disk_key != disk_key || damage.sector.disk_offset >= disk->get_size()) {
+        continue;
+      }
+      if (const std::optional<SectorLoss> loss =
+              classify_loss(cluster_, disk->get_id(),
+                            striping.locate_fragment({damage.sector.disk_offset, kSectorBytes}))) {
+        damage.loss = loss;
+        damage.last_loss_time = cluster_.get_simulation().get_elapsed();
+        damage.first_loss_time = std::min(damage.first_loss_time, damage.last_loss_time);
       }
     }
   }
 }
 
-bool FaultExcuses::is_excused_read_error(const check::DiskRecord& record,
-                                         const Request& read) const {
+std::optional<SectorLoss> FaultExcuses::find_sector_loss(const check::DiskRecord& record,
+                                                         const Request& read) const {
   const uint64_t disk_key = compute_disk_key(record.info.name);
-  return std::ranges::any_of(damages_, [&](const Damage& damage) {
+  for (const Damage& damage : damages_) {
     const uint64_t offset = damage.sector.disk_offset;
-    if (damage.sector.disk_key != disk_key || !has_sector(read, offset) ||
-        damage.time > read.completed) {
-      return false;
+    if (damage.loss && damage.sector.disk_key == disk_key && has_sector(read, offset) &&
+        damage.first_loss_time <= read.completed &&
+        !has_success_between(record, offset, damage.first_loss_time, read, true) &&
+        !has_success_between(record, offset, damage.last_loss_time, read, false)) {
+      return damage.loss;
     }
-    const Request zeros{.completed = damage.time, .owner = read.owner};
-    const Request& damaged =
-        damage.sector.value == check::kZeroValue ? zeros : record.requests[damage.sector.value - 1];
-    if (damage.doubt_time &&
-        !has_success_between(record, offset, {.completed = *damage.doubt_time, .owner = UINT16_MAX},
-                             read, false)) {
-      return !has_success_between(record, offset, damaged, read, true);
-    }
-    return !has_success_between(record, offset, damaged, read, true) &&
-           std::ranges::any_of(record.requests, [&](const Request& other) {
-             return &other != &damaged && other.is_mutation() && has_sector(other, offset) &&
-                    other.outcome != Outcome::kSuccess && other.issued < read.completed &&
-                    !has_success_between(record, offset, other, read, false);
-           });
-  });
+  }
+  return std::nullopt;
 }
 
 bool FaultExcuses::has_destroyed_sector(SimDisk& disk, Duration time) const {
-  return is_excused_read_error(
-      disk.get_record(),
-      {.issued = time, .length = static_cast<uint32_t>(disk.get_size()), .owner = UINT16_MAX});
+  const Request read{.issued = time, .length = static_cast<uint32_t>(disk.get_size())};
+  return find_sector_loss(disk.get_record(), read).has_value();
 }
 
 void FaultExcuses::add_rollback(GroupId group, Duration image_time, Duration restore_time) {
@@ -180,10 +174,9 @@ bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t o
              request.issued <= rollback.restore_time &&
              (request.completed >= rollback.image_time || request.outcome != Outcome::kSuccess);
     };
-    const Request restore{.completed = rollback.restore_time, .owner = UINT16_MAX};
     return rollback.group == group && read.completed >= rollback.restore_time &&
            std::ranges::any_of(record.requests, is_missing) &&
-           !has_success_between(record, offset, restore, read, true);
+           !has_success_between(record, offset, rollback.restore_time, read, true);
   });
 }
 

@@ -10,17 +10,26 @@
 
 namespace flowdisk::sim {
 
+/// The states in which a full copy has lost a sector, and no other server may supply it.
+enum class SectorLoss : uint8_t {
+  /// A write or repair that was never acknowledged has replaced the other copy.
+  kDoubleFault,
+  /// The lost version was never acknowledged. The other copy is intact, but in doubt under an
+  /// earlier session. This is a limitation of the protocol, and no second destroyed copy.
+  kUnprovenCopy,
+};
+
 class FaultExcuses {
  public:
   FaultExcuses(SimCluster& cluster, EventLoop& loop)
-      : cluster_(cluster), inspection_timer_(loop, [this] { inspect_returning_servers(); }) {}
+      : cluster_(cluster), inspection_timer_(loop, [this] { inspect_damaged_sectors(); }) {}
 
   /// Call before the sectors in `device_range` become corrupt or unreadable.
   void add_damage(const SimDevice& device, ByteRange device_range);
-  /// Returns true if both copies of a sector of `read` were destroyed: one by damage, and the other
-  /// by a different write that was neither acknowledged nor settled by a later request,
-  /// or found by `inspect_returning_servers`.
-  bool is_excused_read_error(const check::DiskRecord& record, const check::Request& read) const;
+  /// Returns the state in which the stores had a damaged sector of `read`, unless a later request
+  /// of that sector has succeeded.
+  std::optional<SectorLoss> find_sector_loss(const check::DiskRecord& record,
+                                             const check::Request& read) const;
   /// Returns true if a read of all of `disk` that began at `time` could have that excuse.
   bool has_destroyed_sector(SimDisk& disk, Duration time) const;
 
@@ -40,9 +49,10 @@ class FaultExcuses {
  private:
   struct Damage {
     StoredSector sector;
-    Duration time;
-    /// When `inspect_returning_servers` last found the sector.
-    std::optional<Duration> doubt_time;
+    std::optional<SectorLoss> loss;
+    /// When `inspect_damaged_sectors` has found a loss.
+    Duration first_loss_time = check::kNever;
+    Duration last_loss_time{};
   };
   struct Rollback {
     GroupId group;
@@ -58,9 +68,8 @@ class FaultExcuses {
     size_t end_index = SIZE_MAX;
   };
 
-  /// Periodically finds the lost sectors whose other copy is in doubt, under another session, on a
-  /// server that has left the group. An owner's repair that was not acknowledged leaves that state.
-  void inspect_returning_servers();
+  /// The client's record cannot show which servers a write has reached, so this reads the stores.
+  void inspect_damaged_sectors();
   /// Adds the sectors on one side of `origin` that may share its checksum. `step` is 1 or -1.
   void add_block_neighbors(const SimDevice& device, StoredSector origin, int step);
   bool is_rolled_back(SimDisk& disk, const check::Request& read, uint64_t offset) const;

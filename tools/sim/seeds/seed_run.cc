@@ -273,9 +273,10 @@ class SeedRun {
       if (request.error_number == ENOSPC && filler_ != nullptr &&
           !check::is_overwrite(record, request)) {
         ++result_.counters[Counter::kNoSpaceErrors];
-      } else if (request.error_number == EIO && request.type == check::RequestType::kRead &&
-                 injector_->get_excuses().is_excused_read_error(record, request)) {
-        ++result_.counters[Counter::kUnreadableErrors];
+      } else if (const auto loss = injector_->get_excuses().find_sector_loss(record, request);
+                 loss && request.error_number == EIO && request.type == check::RequestType::kRead) {
+        ++result_.counters[*loss == SectorLoss::kDoubleFault ? Counter::kUnreadableErrors
+                                                             : Counter::kUnprovenCopyErrors];
       } else {
         expect(false, fmt::format("{}: the request {}+{} failed with errno {} at {:.6f}",
                                   record.info.name, request.offset, request.length,

@@ -7,8 +7,8 @@
 namespace flowdisk {
 namespace {
 
-/// The weights of the classes in the surplus, against 1 for the others. Planned moves and routine
-/// maintenance take a fifth of it.
+/// A weight in the surplus, where the default is 1. Planned moves and routine maintenance take a
+/// fifth beside the clients, and so do the clients' other jobs beside overdue ones.
 constexpr double kBackgroundWeight = 0.25;
 /// A scrub always has work, and must fit into the 5% that the utilization goal leaves.
 constexpr double kScrubWeight = 0.02;
@@ -168,12 +168,16 @@ QueuedJob& DeviceScheduler::pop_overdue_job() {
 }
 
 DeviceScheduler::Selection DeviceScheduler::pop_surplus(ClassState& state, Reason reason) {
-  const bool is_overdue = has_overdue_jobs() && &state == &get_class(JobClass::kClient);
+  const bool has_overdue = has_overdue_jobs() && &state == &get_class(JobClass::kClient);
+  const bool is_overdue = has_overdue && fair_queue_units_ <= 0;
   QueuedJob& job = is_overdue ? pop_overdue_job() : state.queue.pop();
   if (!is_overdue) {
     remove_job(job);
   }
-  if (!is_overdue || reason == Reason::kSurplus) {
+  if (has_overdue) {
+    fair_queue_units_ += job.tag.units * (is_overdue ? kBackgroundWeight : -1);
+  }
+  if (!has_overdue || reason == Reason::kSurplus) {
     virtual_time_ = std::max(virtual_time_, state.start_tag);
     state.start_tag += job.tag.units / get_class_weight(job.tag.job_class);
   }

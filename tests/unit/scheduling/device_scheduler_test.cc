@@ -82,20 +82,22 @@ TEST_F(DeviceSchedulerTest, ServesOverdueJobsInTheOrderOfTheirReportsWhateverThe
   scheduler.mark_overdue(2, 3);
   const QueuedJob* third = push_jobs({.flow = 2, .is_overdue = true});
   const QueuedJob* due = push_jobs({.flow = 3, .deadline = now});
-  for (const QueuedJob* expected : {due, first, second, third}) {
-    EXPECT_EQ(scheduler.pop(now, true).job, expected);
-  }
+  EXPECT_EQ(scheduler.pop(now, true).job, due);
+  EXPECT_EQ(scheduler.pop(now, true).job, first);
+  EXPECT_EQ(scheduler.pop(now, true).job->tag.flow, 1);
+  EXPECT_EQ(scheduler.pop(now, true).job, second);
+  EXPECT_EQ(scheduler.pop(now, true).job, third);
   EXPECT_EQ(scheduler.pop(now, true).job->tag.flow, 1);
 }
 
-TEST_F(DeviceSchedulerTest, OverdueJobsTakeTheClientsShareAndLeaveHalfToRebuild) {
+TEST_F(DeviceSchedulerTest, OverdueJobsLeaveAShareToOtherFlowsAndToRebuild) {
   push_jobs({.job_class = JobClass::kRebuild, .units = 8});
   push_jobs({.flow = 1, .units = 8, .is_overdue = true}, 100);
   push_jobs({.flow = 2, .weight = 10'000}, 2);
   auto units = serve_jobs(1s);
   EXPECT_NEAR(units[0], 5000, 16);
-  EXPECT_NEAR(units[1], 5000, 16);
-  EXPECT_EQ(units[2], 0);
+  EXPECT_NEAR(units[1], 4000, 50);
+  EXPECT_NEAR(units[2], 1000, 50);
 }
 
 TEST_F(DeviceSchedulerTest, TheFloorOfOverdueJobsGrowsToHalfWithTheLag) {

@@ -15,11 +15,6 @@ constexpr uint64_t kThrottledAuditPeriod = 8;
 /// together send 6 MiB then.
 constexpr double kFreeWriteUnits = 2;
 
-/// Such a fragment does not wait for credit, which would cost a round trip of its headroom.
-bool is_nearly_due(const FragmentSchedule& schedule, Time now) {
-  return schedule.deadline && *schedule.deadline <= now + kAveragingTime;
-}
-
 int32_t encode_deadline(std::optional<Time> deadline, const EventLoop& loop) {
   if (!deadline) {
     return kNoDeadline;
@@ -132,7 +127,7 @@ void ServerLink::transmit_io(Call& call, IoCall& io) {
   request.headroom = io.schedule.headroom;
   call.awaits_credit = false;
   if (request.operation == Operation::kWrite && (request.flags & kIoFlagCredit) == 0 &&
-      !call.is_uncredited && !is_nearly_due(io.schedule, now)) {
+      !call.is_uncredited && !has_priority(call)) {
     call.awaits_credit = needs_credit(call, now);
     call.is_uncredited = !call.awaits_credit;
     uncredited_units_ += call.is_uncredited ? call.units : 0;

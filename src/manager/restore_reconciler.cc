@@ -67,8 +67,10 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
   if (awaited_hosts_.erase(host) == 0) {
     return;
   }
+  queued_hosts_.insert(host);
   writer_.submit(
       [this, host, inventory](CatalogChange& change) -> Result<> {
+        queued_hosts_.erase(queued_hosts_.find(host));
         plan_reconciliation(host, inventory, change);
         return {};
       },
@@ -99,7 +101,8 @@ void RestoreReconciler::handle_orphan_report(const pb::OrphanReport& report) {
 }
 
 bool RestoreReconciler::has_inventory(const std::string& host) const {
-  return peers_.is_connected(Role::kHost, host) && !awaited_hosts_.contains(host);
+  return peers_.is_connected(Role::kHost, host) && !awaited_hosts_.contains(host) &&
+         !queued_hosts_.contains(host);
 }
 
 std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(

@@ -45,6 +45,8 @@ class RestoreReconciler {
   const std::string secret_;
   const uint32_t restore_epoch_;
   std::set<std::string> awaited_hosts_;
+  /// Their inventories wait in `writer_`, behind changes that must not rely on them.
+  std::multiset<std::string> queued_hosts_;
 };
 
 }  // namespace flowdisk

@@ -135,6 +135,24 @@ TEST_F(RestoredPool, DoesNotResumeAMigrationThatEndedAfterTheBackup) {
   EXPECT_EQ(disk["standby_host"], Json());
 }
 
+TEST_F(RestoredPool, DeletesNoOrphanWhileItsHostsInventoryWaitsForEtcd) {
+  SimDisk& disk = add_written_disk("vm", {0, 64 * kKiB});
+  cluster.get_host(0).crash();
+  restore_backup();
+  // The deletion is queued behind another change, and ahead of the inventory.
+  cluster.get_metadata().set_available(false);
+  cluster.call_api("POST", "/v1/disks", {{"name", "other"}, {"size_bytes", kMiB}}, 1ms);
+  cluster.call_api("POST", get_path(disk) + "/delete", Json::object(), 1ms);
+  cluster.get_host(0).start();
+  cluster.run_for(200ms);
+  cluster.get_metadata().set_available(true);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/disks/other").status, 200);
+  EXPECT_EQ(get_stored_bytes(), 2 * 64 * kKiB);
+  EXPECT_TRUE(disk.read_range({0, 64 * kKiB}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 TEST_F(RestoredPool, FreesADiskThatWasFirstWrittenAfterTheBackup) {
   SimDisk& disk = cluster.add_disk({.name = "spare", .host = std::nullopt});
   backup = read_metadata(cluster);

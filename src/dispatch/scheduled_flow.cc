@@ -16,9 +16,6 @@ constexpr Duration kDeadlineHorizon = kTrendTime;
 constexpr double kMaxChargeGrowth = kPolicyWindow / kDeadlineHorizon;
 /// A report is lost if its route fails, or if the fragment is sent again.
 constexpr Duration kOverdueReportInterval = kBurstTime;
-/// A flow's first window, and its window per server once it is fast. It keeps the flow in every
-/// server's fair queue, and the rest of its backlog in the host.
-constexpr double kWindowUnits = 4 * count_units(kMaxFragmentBytes);
 
 }  // namespace
 
@@ -226,14 +223,14 @@ bool ScheduledFlow::has_window_room(const SentFragment& sent, Time now) const {
   const double recent_units = completed_units_.get_sum(now);
   // A slow flow with a large window would interleave its requests, and complete each one late.
   const double pool_units =
-      std::min(kWindowUnits * context_.pool.get_map()->servers_size() + recent_units,
-               kWindowUnits + trend_units_.get_sum(now));
+      std::min(kFlowWindowUnits * context_.pool.get_map()->servers_size() + recent_units,
+               kFlowWindowUnits + trend_units_.get_sum(now));
   // Fragments that wait in the session are at no server.
   return outstanding_units_ < std::min(1.0, get_grant_factor(now)) * pool_units &&
          std::ranges::all_of(
              sent.servers,
              [&](ServerId server) {
-               return session_.get_outstanding_units(server) < 4 * kWindowUnits + recent_units;
+               return session_.get_outstanding_units(server) < 4 * kFlowWindowUnits + recent_units;
              });
 }
 

@@ -81,10 +81,6 @@ std::optional<Time> DeviceScheduler::get_next_deadline() const {
   return jobs_by_deadline_.begin()->first.first;
 }
 
-void DeviceScheduler::set_surplus_rate(double units_per_second) {
-  get_class(JobClass::kClient).queue.set_credit_budget(units_per_second * to_seconds(kBurstTime));
-}
-
 void DeviceScheduler::add_overdue_job(QueuedJob& job) {
   job.overdue_sequence = next_sequence_++;
   overdue_jobs_.emplace(job.overdue_sequence, &job);

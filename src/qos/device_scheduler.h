@@ -55,7 +55,6 @@ class DeviceScheduler {
   /// Returns the largest fraction of the throughput that overdue jobs may take from due ones.
   double get_max_floor_fraction() const;
 
-  void set_surplus_rate(double units_per_second);
   void set_maintenance_share(MaintenanceShare share) { maintenance_share_ = share; }
 
  private:

@@ -5,12 +5,8 @@
 namespace flowdisk {
 namespace {
 
-constexpr double kMaxCreditUnits = 256;
-/// However many flows wait, a request of a nearly idle flow needs no second round on one server.
-constexpr double kMinCreditUnits = 2 * count_units(kMaxFragmentBytes);
-/// While other flows spend their credit, a waiting flow still gets one in this many of its turns.
-constexpr double kMaxSkippedTurns = 3;
-constexpr size_t kMaxIdleFlowCount = 65'536;
+/// Two fragments, so that a small request of a nearly idle flow needs no second round.
+constexpr double kCreditUnits = kFlowWindowUnits / 2;
 
 }  // namespace
 
@@ -25,18 +21,11 @@ void FairQueue::push(QueuedJob& job) {
 }
 
 QueuedJob& FairQueue::pop() {
-  const FlowState& oldest = flows_by_wait_.front();
-  const bool was_skipped = (fair_service_ - oldest.wait_start_service) * oldest.weight >=
-                           kMaxSkippedTurns * oldest.jobs.front().tag.units;
-  was_last_pop_by_wait_ = !was_last_pop_by_wait_ && was_skipped;
-  FlowState& first_by_tag = *flows_by_tag_.begin()->second;
-  FlowState& flow = was_last_pop_by_wait_ ? flows_by_wait_.front() : first_by_tag;
-  virtual_time_ = std::max(virtual_time_, first_by_tag.start_tag);
-
+  FlowState& flow = *flows_by_tag_.begin()->second;
+  flows_by_tag_.erase(flows_by_tag_.begin());
+  virtual_time_ = std::max(virtual_time_, flow.start_tag);
   QueuedJob& job = flow.jobs.front();
   flow.jobs.pop_front();
-  fair_service_ += job.tag.units / static_cast<double>(active_weight_);
-  deactivate_flow(flow);
   flow.start_tag += static_cast<double>(job.tag.units) / flow.weight;
   if (!flow.jobs.empty()) {
     activate_flow(flow);
@@ -48,7 +37,7 @@ void FairQueue::erase(QueuedJob& job) {
   FlowState& flow = flows_.at(job.tag.flow);
   flow.jobs.erase(flow.jobs.iterator_to(job));
   if (flow.jobs.empty()) {
-    deactivate_flow(flow);
+    flows_by_tag_.erase({flow.start_tag, flow.id});
   }
 }
 
@@ -81,25 +70,19 @@ std::vector<QueuedJob*> FairQueue::list_jobs() {
 
 void FairQueue::activate_flow(FlowState& flow) {
   flow.weight = std::max(1U, flow.jobs.back().tag.weight);
-  active_weight_ += flow.weight;
-  const double credit = std::clamp(credit_budget_units_ / static_cast<double>(active_weight_),
-                                   kMinCreditUnits / flow.weight, kMaxCreditUnits / flow.weight);
-  flow.start_tag = std::max(flow.start_tag, virtual_time_ - credit);
-  flow.wait_start_service = fair_service_;
+  flow.start_tag = std::max(flow.start_tag, virtual_time_ - kCreditUnits / flow.weight);
   flows_by_tag_.emplace(std::pair(flow.start_tag, flow.id), &flow);
-  flows_by_wait_.push_back(flow);
-}
-
-void FairQueue::deactivate_flow(FlowState& flow) {
-  active_weight_ -= flow.weight;
-  flows_by_tag_.erase({flow.start_tag, flow.id});
-  flows_by_wait_.erase(flows_by_wait_.iterator_to(flow));
 }
 
 void FairQueue::drop_idle_flows() {
-  if (flows_.size() > 2 * flows_by_tag_.size() + kMaxIdleFlowCount) {
-    absl::erase_if(flows_, [](const auto& entry) { return entry.second.jobs.empty(); });
+  if (flows_.size() <= 2 * kept_flow_count_) {
+    return;
   }
+  absl::erase_if(flows_, [this](const auto& entry) {
+    const FlowState& flow = entry.second;
+    return flow.jobs.empty() && flow.start_tag < virtual_time_ - kCreditUnits / flow.weight;
+  });
+  kept_flow_count_ = flows_.size();
 }
 
 }  // namespace flowdisk

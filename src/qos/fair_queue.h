@@ -12,6 +12,10 @@
 
 namespace flowdisk {
 
+/// A flow's first window, and its window per server once it is fast. It keeps the flow in every
+/// server's fair queue, and the rest of its backlog in the host.
+inline constexpr double kFlowWindowUnits = 4 * count_units(kMaxFragmentBytes);
+
 using ListHook = boost::intrusive::list_base_hook<
     boost::intrusive::link_mode<boost::intrusive::link_mode_type::normal_link>>;
 
@@ -24,7 +28,8 @@ struct QueuedJob : ListHook {
   uint64_t overdue_sequence = 0;
 };
 
-/// Every operation takes logarithmic time in the number of flows with queued jobs.
+/// A flow keeps up to half a window of the turns that it missed while its requests were at other
+/// servers. Every operation takes logarithmic time in the number of flows with queued jobs.
 class FairQueue {
  public:
   bool empty() const { return flows_by_tag_.empty(); }
@@ -38,34 +43,23 @@ class FairQueue {
   void visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visit);
   std::vector<QueuedJob*> list_jobs();
 
-  /// A flow keeps the turns that it missed while its requests were at other servers. All flows
-  /// together keep about `units`, which bounds the delay that they cause to the others.
-  void set_credit_budget(double units) { credit_budget_units_ = units; }
-
  private:
-  struct FlowState : ListHook {
+  struct FlowState {
     boost::intrusive::list<QueuedJob> jobs;
     DiskId id = 0;
     double start_tag = std::numeric_limits<double>::lowest();
     uint32_t weight = 1;
-    /// `fair_service_` when the flow began to wait for its next turn.
-    double wait_start_service = 0;
   };
 
   void activate_flow(FlowState& flow);
-  void deactivate_flow(FlowState& flow);
+  /// Forgets the flows that would return with their whole credit, as new ones do.
   void drop_idle_flows();
 
   absl::node_hash_map<DiskId, FlowState> flows_;
-  /// These two hold the flows with queued jobs.
+  /// The flows with queued jobs.
   absl::btree_map<std::pair<double, DiskId>, FlowState*> flows_by_tag_;
-  boost::intrusive::list<FlowState> flows_by_wait_;
-  uint64_t active_weight_ = 0;
   double virtual_time_ = 0;
-  /// The units per weight that an always waiting flow would have got without any credit.
-  double fair_service_ = 0;
-  double credit_budget_units_ = 0;
-  bool was_last_pop_by_wait_ = false;
+  size_t kept_flow_count_ = 0;
 };
 
 }  // namespace flowdisk

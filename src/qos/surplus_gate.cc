@@ -40,7 +40,6 @@ void SurplusGate::release_jobs() {
     return;
   }
   const Time now = loop_.now();
-  scheduler_.set_surplus_rate(budget_.get_throughput(now) - budget_.get_due_rate(now));
   release_overdue_jobs(now);
   while (has_backlog()) {
     const Time surplus_time = get_surplus_time(now);

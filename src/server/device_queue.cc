@@ -328,7 +328,6 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     const double peak_capacity = estimator_.get_peak_capacity();
     statistics_.device_capacity_units = capacity;
     statistics_.peak_capacity_units = peak_capacity;
-    scheduler_.set_surplus_rate(capacity * (1 - get_load().reserved_permille / 1000.0));
     gate_.set_floor_fraction(scheduler_.get_max_floor_fraction());
     gate_.get_budget().set_nominal_rate(capacity / 2);
     store_window_.set_capacity(capacity, peak_capacity);

@@ -149,8 +149,7 @@ TEST_F(DeviceSchedulerTest, RebuildGetsHalfOfTheSurplusWhateverTheFlowCount) {
   EXPECT_NEAR(serve_jobs(1s)[0], 5000, 100);
 }
 
-TEST_F(DeviceSchedulerTest, NewFlowsDelayAnOldFlowByTheCreditBudgetAtMost) {
-  scheduler.set_surplus_rate(10'000);
+TEST_F(DeviceSchedulerTest, NewFlowsDelayAnOldFlowByTheirCreditAtMost) {
   push_jobs({.flow = 1}, 2);
   serve_jobs(5s);
   for (DiskId flow = 2; flow <= 100; ++flow) {

@@ -275,6 +275,8 @@ void add_uneven_fairness_cases(Cases& cases) {
 
     QosCase unequal = base;
     unequal.slowdown = {.resource = bottleneck.substr(bottleneck.find('-') + 1), .speed = 0.6};
+    // The windows of the first 10 s are exempt.
+    unequal.duration = 18;
     unequal.groups["backup"].write_share = 0;
     unequal.groups["restore"] = unequal.groups["backup"];
     unequal.groups["restore"].write_share = 1;

@@ -71,11 +71,9 @@ FlowDemand apply_flow_report(FlowActivity& flow, const pb::FlowReport& report,
   const double unit_cost = flow.mix.value_or(FlowMix()).unit_cost;
   const double limit = flow.limit > 0 ? flow.limit * unit_cost : kUnboundedDemand;
   // The period may cover only the start of a flow that was idle.
-  const double demand =
-      is_throttled && !continues
-          ? kUnboundedDemand
-          : estimate_demand(std::max(device_rate, is_throttled ? flow.device_iops : 0),
-                            is_throttled);
+  const double demand = is_throttled && continues
+                            ? estimate_congested_demand(std::max(device_rate, flow.device_iops))
+                            : estimate_demand(device_rate, is_throttled);
   return {.reservation = flow.reservation * unit_cost,
           .demand = std::min(demand, limit),
           .weight = flow.weight};

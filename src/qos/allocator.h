@@ -32,12 +32,15 @@ struct HostDemand {
   std::vector<ResourceShare> shares;
 };
 
-/// Returns the demand of a flow that completed `completed_rate`. `is_throttled` means that it
-/// waited for its turn during most of the period. The factor lets such a flow grow, and bounds the
-/// share that is set aside for one that has too few requests in flight to use it.
+/// Returns the demand of a flow that completed `completed_rate`. `is_throttled` means that its rate
+/// does not show its demand.
 constexpr double estimate_demand(double completed_rate, bool is_throttled) {
-  return is_throttled ? 2 * completed_rate : completed_rate;
+  return is_throttled ? kUnboundedDemand : completed_rate;
 }
+
+/// Returns the demand of a flow that completed `completed_rate` while it waited for its turn. The
+/// factor lets it grow, and bounds what is set aside for a flow with too few requests in flight.
+constexpr double estimate_congested_demand(double completed_rate) { return 2 * completed_rate; }
 
 /// Returns each host's surplus per weight, which is at most the largest of the `budgets`. A budget
 /// includes the reservations; one of 0 (down or unknown) constrains nothing.

@@ -24,8 +24,8 @@ TEST(Allocator, DividesWhatReservationsAndLightFlowsLeaveByWeight) {
 }
 
 TEST(Allocator, SetsAsideTwiceTheRateOfAFlowThatCannotUseItsShare) {
-  const std::vector hosts{make_host({{.demand = estimate_demand(100, /*is_throttled=*/true)},
-                                     {.demand = estimate_demand(9900, /*is_throttled=*/true)}})};
+  const std::vector hosts{make_host(
+      {{.demand = estimate_congested_demand(100)}, {.demand = estimate_congested_demand(9900)}})};
   EXPECT_NEAR(divide_surplus(std::vector{10'000.0}, hosts)[0], 9800, 0.01);
 }
 

@@ -16,10 +16,27 @@ is model-labelled.
 | `drop_disk` | a revocation with the disk's random id | was read from any etcd; **fixed**: etcd is read once it has shown this pool |
 | compaction frees a segment | its live pages are durable elsewhere | none |
 | format of a blank device | the first 128 KiB are zeros | none: without the superblock's salt the rest is unreadable |
-| format of a damaged store | the map names this store, and its groups are rebuilt | added with the media errors |
+| format of a damaged store | no longer done | it destroyed the only intact copy after a transient error; **removed**, see `review-of-safety-fixes.md` |
 | a store joins as a server | store id and durable position in the map | another server's store was accepted; **fixed** by `check_store_server` |
 | the saved map is replaced | same pool, higher epoch, after this process's join | none |
 | a device file is created | it does not exist; the join then treats the store as empty | none, but it made a "blank" server; see the pool's creation |
+
+## Steps added with the media errors, range requests and placement by capacity
+
+| Step | Verifies first | Finding |
+| --- | --- | --- |
+| an unreadable end of the log is truncated | the error has lasted 10 s | a rollback of one commit, which the partner corrects |
+| a lost marker replaces an extent | no witness has a version that can stand in | **open**: an intact copy that is in doubt can be discarded |
+| a zero skips a range | the session's own allocation map, after one step has proved the ownership | the map missed the writes that waited for space; **fixed** |
+| a zero of a hole in a full pool becomes a block status | the same map, in the group's order of writes | none |
+| repair zeroes an in-doubt range | a hole on a complete member, under the new fence | none: a lost extent counts as allocated |
+| tombstones are merged across holes | a complete member; all are confirmed and below the request's watermark | none |
+| a write is acknowledged | `kOk` from every member | none: a credit has its own status, which the link consumes, and a write without data stores nothing |
+| a server sheds a group | another complete member is up, and a second member remains | it leaves one complete copy on purpose; the server keeps its data and is the former member |
+| a full server gives up a partial copy | it is no full copy and not the successor | none |
+| copies on one machine move apart | every group has two complete members; the old one leaves after the new one is complete | none |
+| `drop_group` above 80% usage | two complete copies, and 10 s since the join | it does not ask whether the members have repaired their markers; the retention time is the only protection |
+| a restored record is deleted | a server remembers the disk's deletion | none: the data is already gone |
 
 ## Hosts
 
@@ -41,7 +58,7 @@ is model-labelled.
 | a disk is deleted without a revocation | it was never attached | a restored record cannot show that; **fixed** |
 | a restore revives a deleted disk's id | nothing | **fixed** while a server remembers the deletion |
 | a host's attachment recreates a disk's record | its token, and its revision | a disk deleted after the restore could return; **fixed**: the deletions are consulted |
-| `orphan delete` | a random id without a record, and every host's inventory | new |
+| `orphan delete` | a random id without a record, and every host's inventory | an inventory counted while it was still queued; **fixed** |
 | `disk delete`, `disk detach` | the name; a deleted disk must be detached | by contract a name. The client never repeats a change that may have been applied, and a deposed leader commits nothing. An operator's own repetition can still hit a new disk of that name. |
 | `policy delete` | no disk uses it | none |
 | `server remove`, `server abandon` | no group needs the server, or `--accept-data-loss`; indexes are never reused | none |

@@ -25,7 +25,7 @@ A lost commit header hides an unknown set of mutations, so the store cannot coun
 | Exit, and let the operator wipe | The release's behavior: an exit loop. |
 | Skip the commit and rejoin as backfilling | Saves copying, but not availability. Lost drops and erasures would need their own proof. Not built. |
 | Format as soon as another copy is complete | Destroys a nearly whole store while its groups have one copy. |
-| Format after the rebuild, or when no substitute exists | Chosen. The data moves twice, but redundancy returns just as early. |
+| Format after the rebuild, or when no substitute exists | Built, and removed in b961262: it lost data (`review-of-safety-fixes.md`). The server now retries until the operator erases the device. |
 
 An unreadable page at the log's end is ambiguous: a power loss can tear a sector, and refusing would then stop every
 server of a pool at once. Sealing at once would erase an acknowledged commit after a transient error. The server waits 10 s.
@@ -44,7 +44,6 @@ server of a pool at once. Sealing at once would erase an acknowledged commit aft
 | Step | Verifies first |
 | --- | --- |
 | format a blank device | 128 KiB of zeros, all of them readable (new: two unreadable superblocks read as zeros) |
-| format a damaged store | second failure, own store id in etcd's map, groups rebuilt (new) |
 | seal, superblock repair, probe writes | the store's server and pool (new) |
 | erase a torn commit | a checksum mismatch; an unreadable block is no evidence (new) |
 | write a lost marker | a checksum mismatch, or the compaction case above |

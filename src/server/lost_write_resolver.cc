@@ -115,7 +115,7 @@ void LostWriteResolver::handle_reply(ServerId server, const pb::SyncReply& reply
 
 void LostWriteResolver::choose_copy() {
   const Version lost_version = get_marker().version;
-  const Copy& newest = *std::ranges::max_element(copies_, {}, [&](const Copy& copy) {
+  const Copy newest = *std::ranges::max_element(copies_, {}, [&](const Copy& copy) {
     const bool is_intact = copy.extent.kind != ExtentKind::kLost;
     return std::tuple(is_intact && copy.extent.version == lost_version, copy.extent.version,
                       is_intact, !copy.extent.is_in_doubt);
@@ -131,7 +131,10 @@ void LostWriteResolver::choose_copy() {
   if (newest.extent.kind == ExtentKind::kLost || (may_be_hidden && !lost_block_)) {
     store_marker();
   } else if (may_be_hidden) {
-    compare_checksum(newest);
+    std::erase_if(copies_, [&](const Copy& copy) {
+      return copy.extent.version != newest.extent.version || copy.extent.kind == ExtentKind::kLost;
+    });
+    compare_next_checksum();
   } else {
     store_copy(newest);
   }
@@ -139,12 +142,17 @@ void LostWriteResolver::choose_copy() {
 
 // Equal checksums show that the lost write was an owner's repair of this very copy. They may
 // decide nothing else: the versions of a block that contains its own CRC32C all have one checksum.
-void LostWriteResolver::compare_checksum(const Copy& copy) {
+void LostWriteResolver::compare_next_checksum() {
+  if (copies_.empty()) {
+    return store_marker();
+  }
+  const Copy copy = copies_.back();
+  copies_.pop_back();
   auto compare = [this, copy](const Result<Buffer>& data) {
     if (data && !data->empty() && compute_crc32c(data->span()) == lost_block_->checksum) {
       store_copy(copy);
     } else {
-      store_marker();
+      compare_next_checksum();
     }
   };
   if (copy.server == context_.maps.get_own_id()) {

@@ -38,8 +38,9 @@ class LostWriteResolver {
   void query_servers();
   void handle_reply(ServerId server, const pb::SyncReply& reply);
   void choose_copy();
-  /// Stores `copy` if its server's data has the checksum of the lost block, and else the marker.
-  void compare_checksum(const Copy& copy);
+  /// Stores an element of `copies_` whose server's data has the checksum of the lost block, or else
+  /// the marker. A server may hold only a part of the block, so one mismatch proves nothing.
+  void compare_next_checksum();
   void store_marker() { store_copy({source_.server, get_marker()}); }
   void store_copy(const Copy& copy);
   void finish_sector(bool is_resolved);

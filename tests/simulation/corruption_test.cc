@@ -90,8 +90,8 @@ TEST(Repair, UsesTheCopyOfAFormerSubstitute) {
   EXPECT_EQ(cluster.get_server(2).get_role().get_store()->get_group_bytes(0), 0);
 }
 
-TEST(Repair, UsesTheDataThatAnUnacknowledgedInDoubtRepairHasRewritten) {
-  SingleGroupCluster cluster;
+/// Afterwards, server 0 has only a corrupt repair of the block, and server 1 is down.
+void corrupt_unacknowledged_repair(SingleGroupCluster& cluster) {
   // The write is acknowledged, and its owner crashes before it sends a watermark.
   ASSERT_TRUE(cluster.write_block());
   cluster.crash_owner();
@@ -102,7 +102,29 @@ TEST(Repair, UsesTheDataThatAnUnacknowledgedInDoubtRepairHasRewritten) {
   cluster.corrupt_last_write(0);
   cluster.crash_and_evict(1);
   cluster.run_for(30s);
+}
+
+TEST(Repair, UsesTheDataThatAnUnacknowledgedInDoubtRepairHasRewritten) {
+  SingleGroupCluster cluster;
+  corrupt_unacknowledged_repair(cluster);
   cluster.get_server(1).start();
+  cluster.run_for(30s);
+  cluster.get_host(1).start();
+  EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
+}
+
+TEST(Repair, KeepsARewrittenBlockOfWhichASubstituteHasCopiedOneSector) {
+  SingleGroupCluster cluster;
+  corrupt_unacknowledged_repair(cluster);
+  SingleGroupCluster::delay_messages(cluster.get_server(1), [](const Message& message) {
+    return message.sender == "server-2" && message.peer.sync_request().fetch().offset() > 0;
+  });
+  // Server 1 answers fetches, but cannot rejoin while it does not reach every server.
+  cluster.get_network().block_both_ways({"server-1", "server-3"});
+  cluster.get_server(1).start();
+  const BlockStore& substitute = *cluster.get_server(2).get_role().get_store();
+  ASSERT_TRUE(cluster.wait_until([&] { return substitute.get_group_bytes(0) == kSectorBytes; }));
+  cluster.get_network().heal_all();
   cluster.run_for(30s);
   cluster.get_host(1).start();
   EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());

@@ -46,16 +46,17 @@ void FlowMeter::record_arrival(RequestCost cost, bool is_resent, Time now) {
     context_.request_report(/*is_urgent=*/true);
   }
   peak_units_ = std::max(peak_units_, pending_units_);
-  const Duration lag = reservation_ > 0 ? context_.loop_lag.measure_lag(now) : 0ns;
+  const Duration lag = update_loop_lag(now);
   detector_.record_arrival(cost, is_resent ? kPolicyWindow : lag, now);
 }
 
 void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_success, Time now) {
+  update_loop_lag(now);
   // A full queue of requests that are refused in time is no backlog.
   detector_.record_completion(
       cost,
       is_success ? context_.idle_latency.get_allowance(operation, cost.units) : kOverdueTolerance,
-      context_.loop_lag.get_mean_lag(), now);
+      now);
   pending_units_ -= cost.units;
   recent_units_ += cost.units;
   busy_units_ += cost.units;
@@ -76,6 +77,7 @@ std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
     return std::nullopt;
   }
   const bool was_active = peak_units_ > 0;
+  update_loop_lag(now);
   Sample sample{counters_, detector_.evaluate_window(now)};
   unthrottled_time_ =
       counters_.throttle() == pb::FlowReport::THROTTLE_NONE ? now : unthrottled_time_;
@@ -87,6 +89,12 @@ std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
   previous_peak_units_ = std::exchange(peak_units_, pending_units_);
   is_reported_ = was_active || sample.unmet_rate;
   return is_reported_ ? std::optional(std::move(sample)) : std::nullopt;
+}
+
+Duration FlowMeter::update_loop_lag(Time now) {
+  const Duration lag = reservation_ > 0 ? context_.loop_lag.measure_lag(now) : 0ns;
+  detector_.set_loop_lag(lag, context_.loop_lag.get_mean_lag());
+  return lag;
 }
 
 double FlowMeter::take_demand(Time start_time, Time now) {

@@ -55,6 +55,9 @@ class FlowMeter {
   double take_demand(Time start_time, Time now);
 
  private:
+  /// Passes the agent's lag to the detector, and returns it.
+  Duration update_loop_lag(Time now);
+
   MeterContext& context_;
   UnmetDetector detector_;
   pb::FlowReport counters_;

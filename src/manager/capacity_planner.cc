@@ -14,8 +14,9 @@ constexpr Duration kSampleInterval = 1s;
 constexpr double kInitialReadFraction = 0.5;
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
-StableEstimate load_estimate(double value) {
-  return StableEstimate(value > 0 ? std::optional(value) : std::nullopt);
+StableEstimate load_estimate(double value,
+                             size_t settling_count = StableEstimate::kFirstSampleCount) {
+  return StableEstimate(value > 0 ? std::optional(value) : std::nullopt, settling_count);
 }
 
 /// Returns the median of the rates of saturated seconds, if those are the majority.
@@ -66,7 +67,8 @@ CapacityPlanner::CapacityPlanner(EventLoop& loop, Leadership& leadership, const 
   }
   for (const pb::CapacityRecord::Server& server : record.servers()) {
     servers_.push_back({server.store_id(), load_estimate(server.read_capacity()),
-                        load_estimate(server.write_capacity()), load_estimate(server.limit()),
+                        load_estimate(server.write_capacity()),
+                        load_estimate(server.limit(), kLimitSettlingCount),
                         server.limiting_resource()});
   }
   timer_.start_after(kSampleInterval);

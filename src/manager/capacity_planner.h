@@ -34,12 +34,15 @@ class CapacityPlanner {
   void reset_estimates(Callback<void(Result<>)> on_done);
 
  private:
+  /// The onset of a storm, in which the surplus is held low, is a minority of these samples.
+  static constexpr size_t kLimitSettlingCount = 30;
+
   struct Server {
     uint64_t store_id = 0;
     StableEstimate read_capacity;
     StableEstimate write_capacity;
     /// Of the network or the CPU.
-    StableEstimate limit;
+    StableEstimate limit{std::nullopt, kLimitSettlingCount};
     pb::Resource limiting_resource = pb::RESOURCE_NONE;
     /// The throughput in each of the latest seconds, or 0 if it was not saturated then.
     std::deque<double> saturated_rates;

@@ -12,18 +12,26 @@ double compute_median(std::vector<double> values) {
 }
 
 void StableEstimate::add_sample(double sample) {
-  if (!run_.empty() && is_below(run_.back()) != is_below(sample)) {
+  if (settling_count_ > 0) {
+    run_.push_back(sample);
+    value_ = run_.size() >= kFirstSampleCount ? compute_median(run_) : value_;
+    if (run_.size() >= settling_count_) {
+      settling_count_ = 0;
+      run_.clear();
+    }
+    return;
+  }
+  if (!run_.empty() && is_falling(run_.back()) != is_falling(sample)) {
     run_.clear();
   }
   run_.push_back(sample);
-  const size_t change_count = is_below(sample) ? kFallSampleCount : kRiseSampleCount;
-  if (run_.size() >= (value_ ? change_count : kFirstSampleCount)) {
+  if (run_.size() >= (is_falling(sample) ? kFallSampleCount : kRiseSampleCount)) {
     value_ = compute_median(std::exchange(run_, {}));
   }
 }
 
 void StableEstimate::skip_sample() {
-  if (!run_.empty() && is_below(run_.back())) {
+  if (!run_.empty() && is_falling(run_.back())) {
     run_.erase(run_.begin());
   }
 }

@@ -17,12 +17,15 @@ class StableEstimate {
   /// A wrong rise admits reservations that cannot be kept, so it needs more evidence.
   static constexpr size_t kRiseSampleCount = 5 * kFallSampleCount;
 
-  StableEstimate() = default;
-  explicit StableEstimate(std::optional<double> value) : value_(value) {}
+  /// Without `value`, the estimate is the median of all samples until it has `settling_count`.
+  explicit StableEstimate(std::optional<double> value, size_t settling_count = kFirstSampleCount)
+      : value_(value), settling_count_(value ? 0 : settling_count) {}
+  StableEstimate() : StableEstimate(std::nullopt) {}
 
   /// The value becomes the median of a run of samples that all lie on one side of it.
   void add_sample(double sample);
-  /// Records a second without evidence. It cancels one sample of a run below the value.
+  /// Records a second without evidence. It cancels one sample of a run that would lower the value,
+  /// or set the first.
   void skip_sample();
 
   std::optional<double> get_value() const { return value_; }
@@ -30,9 +33,13 @@ class StableEstimate {
   std::optional<double> get_provisional_value() const;
 
  private:
-  bool is_below(double sample) const { return !value_ || sample < *value_; }
+  bool is_falling(double sample) const {
+    return !value_ || (settling_count_ == 0 && sample < *value_);
+  }
 
   std::optional<double> value_;
+  /// 0 once the estimate has settled.
+  size_t settling_count_;
   std::vector<double> run_;
 };
 

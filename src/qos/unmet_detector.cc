@@ -9,10 +9,13 @@
 namespace flowdisk {
 namespace {
 
-/// A closed loop's queue is full for at least this part of the time. The rest allows for pauses of
-/// the client, which are not owed, except for those below the second fraction.
+/// A closed loop's queue is full for at least this part of the time in which the client runs, and
+/// the client runs for at least half of the time.
 constexpr double kMinClosedLoopFraction = 0.9;
-constexpr double kUnpausedFraction = 0.98;
+/// It is owed its reservation while its queue is full, and throughout from this part of the time.
+constexpr double kAlwaysFullFraction = 0.98;
+/// Random arrivals leave a gap of this many mean intervals once in 3,000, so the client has paused.
+constexpr double kPauseIntervalCount = 8;
 /// A client with a full queue that gets this multiple of its earlier rate has raised its demand.
 constexpr double kRisenDemandFactor = 1.5;
 /// A client replaces a completed request within this time, and within this part of the latency.
@@ -57,6 +60,11 @@ void UnmetDetector::set_reservation(double reservation) {
   intervals_.back().reservation = std::min(intervals_.back().reservation, reservation);
 }
 
+void UnmetDetector::set_loop_lag(Duration latest_lag, Duration mean_lag) {
+  // `advance_time` halves the delay, which must still cover the latest lag.
+  refill_delay_ = client_delay_ + std::max(kRefillLagFactor * mean_lag, 2 * latest_lag);
+}
+
 void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time now) {
   const Time arrival_time = now - unseen_time;
   advance_time(now);
@@ -69,6 +77,11 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
     }
     intervals_.clear();
     start_interval(arrival_time);
+  }
+  const Duration gap = now - std::exchange(arrival_time_, now);
+  if (!full_period_ && to_seconds(gap) * mean_rate_ > kPauseIntervalCount * cost.units &&
+      gap < kMaxActiveGap) {
+    totals_.pause_time += std::min(gap, now - full_end_time_);
   }
   arrived_ = arrived_ + cost;
   if (queue_.record_arrival()) {
@@ -93,14 +106,12 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
   }
 }
 
-void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowance,
-                                      Duration loop_lag, Time now) {
+void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowance, Time now) {
   advance_time(now);
   if (!pending_requests_.empty()) {
     recent_latency_.record_value(now, now - pending_requests_.front().arrival_time);
-    refill_delay_ =
-        std::min(kMaxRefillDelay, recent_latency_.get_value(now) / kRefillLatencyDivisor) +
-        kRefillLagFactor * loop_lag;
+    client_delay_ =
+        std::min(kMaxRefillDelay, recent_latency_.get_value(now) / kRefillLatencyDivisor);
   }
   queue_.record_completion(now);
   completion_time_ = now;
@@ -130,12 +141,14 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   }
   Interval owed = merge_intervals();
   const Time last_time = queue_.get_depth() > 0 ? now : completion_time_;
-  const double full_fraction = to_seconds(totals_.full_time - owed.start.full_time) /
-                               to_seconds(std::max(last_time - owed.start.time, kOverdueTolerance));
+  const double seconds = to_seconds(std::max(last_time - owed.start.time, kOverdueTolerance));
+  const double full_fraction = to_seconds(totals_.full_time - owed.start.full_time) / seconds;
+  const double pause_fraction = to_seconds(totals_.pause_time - owed.start.pause_time) / seconds;
   std::optional<double> shortfall;
-  if (full_fraction > kMinClosedLoopFraction) {
-    owed.reservation = std::min(owed.reservation * std::min(1.0, full_fraction / kUnpausedFraction),
-                                compute_reachable_rate(owed.start));
+  if (full_fraction > kMinClosedLoopFraction * (1 - std::min(pause_fraction, 0.5))) {
+    owed.reservation =
+        std::min(owed.reservation * std::min(1.0, full_fraction / kAlwaysFullFraction),
+                 compute_reachable_rate(owed.start));
     shortfall = find_shortfall(owed, owed.start.time, full_period_ ? now : full_end_time_);
     miss_time_ = shortfall ? now : miss_time_;
   } else if (was_overdue_ || miss_time_ > now - kPolicyWindow) {

@@ -51,10 +51,13 @@ class UnmetDetector {
   /// The flow is owed at most this many bytes per second; 0 means no bound.
   void set_bandwidth(double bandwidth) { bandwidth_ = bandwidth; }
 
+  /// From `LoopLagMeter`. Call it before each of the following: a slot that stays free while the
+  /// agent does not read proves nothing.
+  void set_loop_lag(Duration latest_lag, Duration mean_lag);
   /// The request may have waited for `unseen_time` before the agent read it.
   void record_arrival(RequestCost cost, Duration unseen_time, Time now);
-  /// `latency_allowance` is from `IdleLatencyEstimator`, and `loop_lag` is the agent's mean.
-  void record_completion(RequestCost cost, Duration latency_allowance, Duration loop_lag, Time now);
+  /// `latency_allowance` is from `IdleLatencyEstimator`.
+  void record_completion(RequestCost cost, Duration latency_allowance, Time now);
   /// Returns true while the completions trail the dedicated device's by over the tolerance.
   bool is_overdue(Time now) const;
 
@@ -72,6 +75,8 @@ class UnmetDetector {
     Duration latency{};
     Duration latency_allowance{};
     Duration full_time{};
+    /// The client had free slots, and sent nothing.
+    Duration pause_time{};
   };
   struct Interval {
     Totals start;
@@ -121,12 +126,15 @@ class UnmetDetector {
 
   ClientQueue queue_;
   RecentMaximum<Duration> recent_latency_{CompletionHistory::Step(1)};
+  /// The client's own part, and that with the agent's.
+  Duration client_delay_{};
   Duration refill_delay_{};
   std::optional<FullPeriod> full_period_;
   Time full_end_time_;
   /// Units per second since the start of `intervals_`, at the latest evaluation.
   double mean_rate_ = 0;
 
+  Time arrival_time_;
   Time completion_time_;
   /// The first arrival after a whole window without requests.
   Time activity_start_time_;

@@ -168,6 +168,16 @@ TEST_F(UnmetReport, PausedHostIsUnknownAndThenReportsItsStall) {
   EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("host_stalled")));
 }
 
+TEST_F(UnmetReport, ClosedLoopOnAnAgentThatIsOftenPausedIsUnmet) {
+  const SimDisk& disk = start_flow(4000, 0, 16);
+  for (int index = 0; index < 140; ++index) {
+    pause_node(cluster, cluster.get_host(0), 35ms);
+    cluster.run_for(15ms);
+  }
+  ASSERT_LT(disk.measure_period({1, 7}).units_per_second, 3800);
+  EXPECT_EQ(get_flow_state(), "unmet host_stalled");
+}
+
 TEST_F(UnmetReport, EventCoversTheWholeStallOfAHost) {
   start_flow(1000, 800);
   cluster.run_for(8s);

@@ -19,14 +19,19 @@ class UnmetDetectorTest : public testing::Test {
         latency * static_cast<int>(simulation.get_random().generate() % 50) / 100;
     simulation.schedule_at(pool_free_time + latency + jitter,
                            [this, on_done = std::move(on_done)]() mutable {
-                             detector.record_completion({.units = 1}, 1ms, 0ns, simulation.now());
+                             detector.set_loop_lag(0ns, 0ns);
+                             detector.record_completion({.units = 1}, 1ms, simulation.now());
                              on_done();
                            });
   }
 
   void start_closed_loop(int depth) {
     for (int index = 0; index < depth; ++index) {
-      submit_request([this] { simulation.schedule_after(50us, [this] { start_closed_loop(1); }); });
+      submit_request([this] {
+        const Duration phase = simulation.now().time_since_epoch() % 100ms;
+        simulation.schedule_after(std::max<Duration>(50us, client_pause - phase),
+                                  [this] { start_closed_loop(1); });
+      });
     }
   }
 
@@ -50,6 +55,8 @@ class UnmetDetectorTest : public testing::Test {
   UnmetDetector detector{simulation.now()};
   Duration latency = 250us;
   Duration service_time{};
+  /// Of a closed loop, in each 100 ms.
+  Duration client_pause{};
   Time pool_free_time;
   std::optional<double> unmet_rate;
 };
@@ -85,6 +92,16 @@ TEST_F(UnmetDetectorTest, DeepQueueTwoPercentShortIsUnmet) {
   service_time = 510us;
   start_closed_loop(64);
   EXPECT_GE(count_missed_windows(10s), 20);
+}
+
+TEST_F(UnmetDetectorTest, ClosedLoopThatPausesIsOwedItsReservationWhileItRuns) {
+  client_pause = 30ms;
+  latency = 5ms;
+  start_closed_loop(16);
+  EXPECT_EQ(count_missed_windows(10s), 0);
+  latency = 9ms;
+  count_missed_windows(10s);
+  EXPECT_EQ(count_missed_windows(10s), 40);
 }
 
 TEST_F(UnmetDetectorTest, PacedFlowThatFallsBehindIsUnmetWithinTwoSeconds) {

@@ -22,6 +22,18 @@ TEST(StableEstimate, StartsAtTheMedianOfItsFirstSamples) {
   EXPECT_EQ(estimate.get_value(), 10);
 }
 
+TEST(StableEstimate, FollowsTheMedianUntilItHasSettled) {
+  StableEstimate estimate(std::nullopt, 30);
+  add_samples(estimate, 50, 6);
+  for (int index = 0; index < 100; ++index) {
+    estimate.skip_sample();
+  }
+  EXPECT_EQ(estimate.get_value(), 50);
+  add_samples(estimate, 100, 24);
+  add_samples(estimate, 200, 100);
+  EXPECT_EQ(estimate.get_value(), 100);
+}
+
 TEST(StableEstimate, FallsAfterTwoMinutesAndRisesAfterTen) {
   StableEstimate estimate(100);
   add_samples(estimate, 50, 119);

@@ -26,8 +26,8 @@ const Columns kFlowColumns{{"DISK", "disk"},
                            {"BANDWIDTH", "bandwidth", format_optional_bandwidth},
                            {"WAIT", "wait_seconds", format_optional_seconds},
                            {"PATH", "path"},
-                           {"REASON", "reason"},
-                           {"AT", "cause_node"}};
+                           {"NODE", "cause_node"},
+                           {"REASON", "reason"}};
 
 const std::vector<Parameter> kFlowFilters{{"--status", "Only ok, idle, unmet or unknown flows"},
                                           {"--host", "Only this host's flows"},

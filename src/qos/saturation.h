@@ -12,4 +12,10 @@ inline bool is_saturated(Duration delay, double units_per_second) {
   return to_seconds(delay) * units_per_second >= kMinQueuedUnits;
 }
 
+/// The same for a node that holds nothing back, where a shorter queue may be jitter: twice as many
+/// fragments of the largest size wait.
+inline bool has_long_queue(Duration delay, double units_per_second) {
+  return is_saturated(delay, units_per_second / (2 * count_units(kMaxFragmentBytes)));
+}
+
 }  // namespace flowdisk

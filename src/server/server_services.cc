@@ -12,13 +12,19 @@ namespace {
 constexpr Duration kMinReportedDelay = 250us;
 
 /// Returns the throughput while the server's own network or CPU bounds it, and otherwise 0.
-double measure_saturated_rate(const ServerContext& context, const DeviceStatistics& device) {
-  const double rate = device.capacity_units < device.device_capacity_units
-                          ? device.capacity_units
-                          : device.overloaded_network_units.value_or(0);
+double measure_saturated_rate(const ServerContext& context, const DeviceStatistics& device,
+                              double client_rate) {
+  const double limited_rate = device.capacity_units < device.device_capacity_units
+                                  ? device.capacity_units
+                                  : device.overloaded_network_units.value_or(0);
   const Duration delay = context.queue_delay.get_delay();
-  // Otherwise most of the delay that limits the surplus is in a host or a forwarder.
-  return is_saturated(delay, rate) && 2 * delay >= context.device.get_common_delay() ? rate : 0;
+  // Requests also wait behind others of their connection, which heartbeats do not. A still longer
+  // delay is in a host or a forwarder.
+  if (is_saturated(delay, limited_rate) && 4 * delay >= context.device.get_common_delay()) {
+    return limited_rate;
+  }
+  // The clients' windows can bound a queue before the budget does.
+  return has_long_queue(delay, client_rate) ? client_rate : 0;
 }
 
 }  // namespace
@@ -100,7 +106,11 @@ void ServerServices::send_report() {
   report.set_read_capacity_units(device.read_capacity_units);
   report.set_write_capacity_units(device.write_capacity_units);
   report.set_device_capacity_units(device.device_capacity_units);
-  report.set_saturated_units(measure_saturated_rate(context_, device));
+  const Time now = context_.loop.now();
+  client_units_.add(
+      now, device.client_units - std::exchange(reported_client_units_, device.client_units));
+  report.set_saturated_units(
+      measure_saturated_rate(context_, device, client_units_.get_rate(now + kReportInterval / 2)));
   report.set_saturated_resource(context_.queue_delay.get_resource());
   report.set_client_units(device.client_units);
   report.set_background_units(device.background_units);

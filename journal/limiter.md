@@ -115,3 +115,21 @@ Both suspected overlaps of the ownership lease were real (`tests/simulation/limi
 
 Waiting 2.2 s longer in every case would raise the longest stall from 6.5 to 8.7 s. Never counting reads would make every
 read-only disk probe. Neither was built. The chosen rule costs nothing at limits below about 1,600, and up to 1.5 s above (calculated).
+
+## Two pauses
+
+A burst after idle time returns as a pause when the ledger fills, and the pause earns the next burst. Only a budget for units
+was tight. A saturating flow on one `RateBudget`, for 300 s, in windows of 2,900:
+
+| Requests and cap | Lowest window, and misses | The same when tight |
+| --- | --- | --- |
+| 32 KiB, 4 MiB/s | 97.3%, 21 | 99.8%, 0 |
+| 4 and 64 KiB, 4 MiB/s | 97.3%, 244 | 99.4%, 0 |
+| 4 and 64 KiB, 1 MiB/s | 95.2%, 396 | 97.6%, 33 |
+
+The byte budget is now tight if the reservation can reach the cap (11edfbd). The last row remains: a request of over 1% of a
+window can be lost at both of its ends, and the checker allows for one.
+
+A disk with a limit of 50 completed nothing for 1 to 2 s on some seeds of `SlowRedirection`. The limiter was a wrong guess. A trace of seed 9
+showed up to 21 completed requests and no throttle: they waited for the ownership lease. Its probe is a block status, which was
+held until the disk's overlapping writes had left the surplus queue. A probe's result is unused, so it is no longer held.

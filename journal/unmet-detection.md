@@ -128,3 +128,49 @@ send the same requests. `FullClientQueue` tests both errors without a scheduler,
 
 The manager accepted events only from a disk's current and previous host. A longer list would still have a bound, and
 no entry for a deleted disk. Each attachment now has a token for the host, the disk and its name.
+
+## Cumulative completions, and a queue that is full until a slot stays free
+
+With the new rate control, paced disks ran near their queue depth, and 51 simulator cases gave 21 disks with an event and no
+miss, and 3 runs of misses without an event (99%, 99% and 49% of the owed units). On 33 machines, every run of
+`network-bound.toml` had 4 to 12 false events. The detector differed from the checker in three ways:
+
+| Old rule | Error | New rule (cdb4947) |
+| --- | --- | --- |
+| one request is 100 ms late | the checker counts units, so a straggler is no miss | cumulative completions against the reference device |
+| a queue is full by its mean depth and time at the maximum | a paced disk at depth 14.5 of 16 passes, and a closed loop on a busy host, seen at depth 2.3 of 4, does not | a queue has room once a slot stays free beyond a refill delay, which grows with the loop's lag |
+| the idle latency is twice the minimum | too high in a pool without jitter | the lowest mean of 100 requests, if lower |
+
+The time for which a queue counts as full depends on the refill delay. Paced disks asked for 95% of their reservation:
+
+| Refill delay | Closed loops | Paced disks |
+| --- | --- | --- |
+| half of the latency | 0.99 to 1.00 | 0.83 to 0.95 |
+| 0.15 of it | 0.90 to 1.00 | 0.72 to 0.90 |
+
+No threshold separates them everywhere, so a disk is owed its reservation times that fraction. Wrong guesses, on 95 seeds of
+`UnmetAgreement`, whose sockets delay by up to 1 ms:
+
+| Variant | Seeds with a silent miss |
+| --- | --- |
+| one delay, a quarter of the previous 250 ms's latency | 16 or more, down to 90% |
+| half for the end of a full period, a quarter for the fraction | 9, down to 91%: a period longer than the history was skipped |
+| long periods restart, and early completions earn no credit | 3, down to 99.5% |
+| the delay from each completion's own latency | 6, down to 95% |
+| the delay from the highest latency of the last 10 to 20 ms (chosen) | 3, down to 99.5% |
+
+On two unused seeds of 51 cases, no miss was silent and no event false. The scheduler changed meanwhile, so the onset's
+stalls of about 100 ms, which had given events without a miss in the checker's steps, may only have become shorter.
+
+The simulator hid one more fault. On processes at a load average of 47, two of three runs of `scenarios/cpu/` had a closed
+loop at 87% and 62% without an event. A trace of another run showed a full fraction of 0.87, because the client and the agent
+were descheduled. A silence of the client no longer counts against being a closed loop, and the agent's own lag never proves
+room. The 62% did not recur in two runs, so that this was its cause is a guess. A client's own pause is still not reported.
+
+## Causes from the time of due requests
+
+`overcommitted` was the default. A host now sums where its due requests spent their time. `common_delay` cannot tell a
+server's queue from that of a single host or a coordinator, because it is the median of the hosts' reports. Each server
+therefore measures its own from the heartbeats of its peers, and its timer's lag tells the CPU from the network. In a CPU
+overload the first version said `queue_depth`: the wait for the loop inside the server had counted as device time.
+`SlowUnmetCause` has one overload for each of six bottlenecks.

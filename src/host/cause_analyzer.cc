@@ -15,8 +15,17 @@ constexpr Duration kIncidentDuration = kPolicyWindow + 2s;
 /// Admission allows 90%, so a server whose due requests take less has room for a slow peer's.
 constexpr double kBusyPermille = 800;
 
+/// Pings time out behind a queue this long, although the server keeps answering. After a pause or a
+/// partition, the delay is long for fewer periods.
+constexpr Duration kLongTransitDelay = 50ms;
+constexpr int kLongDelayPeriodCount = 3;
+
 bool is_own_cause(pb::UnmetCause cause) {
   return cause == pb::CAUSE_HOST_STALLED || cause == pb::CAUSE_HOST_NETWORK;
+}
+
+pb::UnmetCause get_path_cause(const ServerState& state) {
+  return state.is_cpu_bound ? pb::CAUSE_SERVER_CPU : pb::CAUSE_SERVER_NETWORK;
 }
 
 /// The time that requests lost to one cause, and the node with the largest part.
@@ -43,6 +52,7 @@ void CauseAnalyzer::sample_pool(Time now) {
   }
   totals_.resize(map->servers_size());
   std::vector<DueTotals> period_totals(totals_.size());
+  long_delay_counts_.resize(totals_.size());
   DueTotals sum;
   uint64_t completed_units = 0;
   for (ServerId server = 0; server < totals_.size(); ++server) {
@@ -50,6 +60,15 @@ void CauseAnalyzer::sample_pool(Time now) {
     period_totals[server] = state.due_totals - std::exchange(totals_[server], state.due_totals);
     sum = sum + period_totals[server];
     completed_units += state.completed_units;
+    if (state.reply_time > sample_time_) {
+      const Duration own_delay = std::min(state.transit_delay, 2 * state.queue_delay.value_or(1s));
+      int& count = long_delay_counts_[server];
+      count = own_delay > kLongTransitDelay ? count + 1 : 0;
+      if (count >= kLongDelayPeriodCount) {
+        last_congestion_time_ = now;
+        congestion_ = {get_path_cause(state), map->servers(server).name()};
+      }
+    }
     if (!map->servers(server).is_up() && state.outstanding_units == 0) {
       continue;
     }
@@ -89,8 +108,8 @@ Diagnosis CauseAnalyzer::diagnose_latency(const std::vector<DueTotals>& totals) 
     // Inside the server, a request waits for a busy loop again.
     const Duration loop_delay = state.is_cpu_bound ? std::min(due.residence, server_delay) : 0s;
     losses[pb::CAUSE_OVERCOMMITTED].add_part(due.residence - loop_delay);
-    losses[state.is_cpu_bound ? pb::CAUSE_SERVER_CPU : pb::CAUSE_SERVER_NETWORK].add_part(
-        server_delay + loop_delay, pool_.get_map()->servers(server).name());
+    losses[get_path_cause(state)].add_part(server_delay + loop_delay,
+                                           pool_.get_map()->servers(server).name());
     const Duration forwarder_delay =
         state.route == RouteKind::kRedirected
             ? std::clamp<Duration>(due.common_delay, 0s, due.transit_delay - server_delay)
@@ -145,6 +164,9 @@ Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) c
   }
   if (is_recent(loop_lag_.get_stall_time())) {
     return {pb::CAUSE_HOST_STALLED};
+  }
+  if (is_recent(last_congestion_time_)) {
+    return congestion_;
   }
   if (is_recent(last_unresponsive_time_)) {
     return {pb::CAUSE_FAILOVER, unresponsive_server_name_};

@@ -48,6 +48,11 @@ class CauseAnalyzer {
   std::vector<DueTotals> totals_;
   uint64_t completed_units_ = 0;
 
+  /// By server: the consecutive periods in which it answered, but after a very long delay.
+  std::vector<int> long_delay_counts_;
+  Time last_congestion_time_ = Time::min();
+  Diagnosis congestion_;
+
   std::deque<Period> periods_;
   bool is_host_saturated_ = false;
   Time last_saturation_time_ = Time::min();

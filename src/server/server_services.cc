@@ -10,21 +10,26 @@ namespace {
 
 /// Half of the delay that P5 allows beyond an idle pool's latency.
 constexpr Duration kMinReportedDelay = 250us;
+/// Below this part of its capacity, a device is not the bottleneck.
+constexpr double kIdleDeviceFraction = 0.85;
 
 /// Returns the throughput while the server's own network or CPU bounds it, and otherwise 0.
 double measure_saturated_rate(const ServerContext& context, const DeviceStatistics& device,
                               double client_rate) {
-  const double limited_rate = device.capacity_units < device.device_capacity_units
-                                  ? device.capacity_units
-                                  : device.overloaded_network_units.value_or(0);
+  // A saturated device holds the surplus back too.
+  const bool holds_surplus = context.device.get_load().has_backlog != 0 &&
+                             client_rate < kIdleDeviceFraction * device.device_capacity_units;
+  const bool is_limiting = holds_surplus || device.overloaded_network_units ||
+                           device.capacity_units < device.device_capacity_units;
   const Duration delay = context.queue_delay.get_delay();
   // Requests also wait behind others of their connection, which heartbeats do not. A still longer
   // delay is in a host or a forwarder.
-  if (is_saturated(delay, limited_rate) && 4 * delay >= context.device.get_common_delay()) {
-    return limited_rate;
-  }
+  const bool is_own_queue = 4 * delay >= context.device.get_common_delay();
   // The clients' windows can bound a queue before the budget does.
-  return has_long_queue(delay, client_rate) ? client_rate : 0;
+  return (is_limiting && is_own_queue && is_saturated(delay, client_rate)) ||
+                 has_long_queue(delay, client_rate)
+             ? client_rate
+             : 0;
 }
 
 }  // namespace

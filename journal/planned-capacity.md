@@ -21,7 +21,8 @@ saturated host made the servers claim its limit, and a coordinator's bottleneck 
 | the budget limits | follows one depth-1 disk, and claims a host's queue |
 | and 4 units wait in the queue that the peers' heartbeats see | 1.00 to 1.17 in 36 cases. After a change of the controller, 2.4 to 13 in 5 of 102 runs, where windows or the ramp held the backups back. |
 | or 64 units wait there, without a limit | `network-bound` 2.9 to 1.04; `server-cpu/d4/r20` stayed at 10.8 |
-| a backlog at the gate counts as a limit, if the device has room | chosen; a pool with only writing backups needs it |
+| a backlog at the server's gate counts as a limit | no change: the backups waited in the hosts' windows, with about 20 units in the queue |
+| or 16 units wait while any host holds surplus back (chosen) | `server-cpu/d4/r20` 1.01 |
 
 About 0.09 of each ratio is no error: the checker counts a request that crosses a stripe boundary once, and the servers twice.
 

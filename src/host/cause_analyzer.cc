@@ -51,8 +51,8 @@ void CauseAnalyzer::sample_pool(Time now) {
     return;
   }
   totals_.resize(map->servers_size());
+  detect_congested_server(now);
   std::vector<DueTotals> period_totals(totals_.size());
-  long_delay_counts_.resize(totals_.size());
   DueTotals sum;
   uint64_t completed_units = 0;
   for (ServerId server = 0; server < totals_.size(); ++server) {
@@ -60,15 +60,6 @@ void CauseAnalyzer::sample_pool(Time now) {
     period_totals[server] = state.due_totals - std::exchange(totals_[server], state.due_totals);
     sum = sum + period_totals[server];
     completed_units += state.completed_units;
-    if (state.reply_time > sample_time_) {
-      const Duration own_delay = std::min(state.transit_delay, 2 * state.queue_delay.value_or(1s));
-      int& count = long_delay_counts_[server];
-      count = own_delay > kLongTransitDelay ? count + 1 : 0;
-      if (count >= kLongDelayPeriodCount) {
-        last_congestion_time_ = now;
-        congestion_ = {get_path_cause(state), map->servers(server).name()};
-      }
-    }
     if (!map->servers(server).is_up() && state.outstanding_units == 0) {
       continue;
     }
@@ -90,6 +81,30 @@ void CauseAnalyzer::sample_pool(Time now) {
     periods_.push_back({now, diagnose_latency(period_totals), seconds * seconds / sum.count});
     is_host_saturated_ = is_own_cause(periods_.back().diagnosis.cause) &&
                          is_saturated(sum.transit_delay / sum.count, rate);
+  }
+}
+
+// The server's own report of its queue waits in that queue, so the host compares the servers.
+void CauseAnalyzer::detect_congested_server(Time now) {
+  long_delay_counts_.resize(totals_.size());
+  std::vector<ServerId> delayed_servers;
+  for (ServerId server = 0; server < totals_.size(); ++server) {
+    const ServerState& state = pool_.get_server_state(server);
+    if (int& count = long_delay_counts_[server]; state.reply_time > sample_time_) {
+      count = state.transit_delay > kLongTransitDelay ? count + 1 : 0;
+    }
+    if (state.transit_delay > kLongTransitDelay / 2) {
+      delayed_servers.push_back(server);
+    }
+  }
+  if (delayed_servers.size() != 1) {
+    return;
+  }
+  const ServerId server = delayed_servers.front();
+  if (const ServerState& state = pool_.get_server_state(server);
+      state.reply_time > sample_time_ && long_delay_counts_[server] >= kLongDelayPeriodCount) {
+    last_congestion_time_ = now;
+    congestion_ = {get_path_cause(state), pool_.get_map()->servers(server).name()};
   }
 }
 

@@ -37,6 +37,7 @@ class CauseAnalyzer {
     double severity = 0;
   };
 
+  void detect_congested_server(Time now);
   /// `totals` is indexed by server, and covers one period.
   Diagnosis diagnose_latency(const std::vector<DueTotals>& totals) const;
   Diagnosis diagnose_devices(const std::vector<DueTotals>& totals) const;

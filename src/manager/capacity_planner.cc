@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "manager/catalog_keys.h"
+#include "qos/saturation.h"
 
 namespace flowdisk {
 namespace {
@@ -36,6 +37,16 @@ double find_default_limit(const std::vector<double>& limits) {
   const auto unknown_count = std::ranges::count(limits, kUnlimited);
   return !known.empty() && std::ssize(known) >= unknown_count ? std::ranges::max(known)
                                                               : kUnlimited;
+}
+
+/// Jitter looks like a short queue, so the less else points to a bottleneck, the longer it must be.
+bool is_server_saturated(const ServerActivity& activity, bool is_surplus_waiting) {
+  constexpr double kIdleDeviceFraction = 0.85;
+  const pb::ServerReport& report = *activity.report;
+  const bool has_idle_device =
+      activity.client_rate.get_rate() < kIdleDeviceFraction * report.device_capacity_units();
+  const double factor = report.is_limiting() ? 1 : (is_surplus_waiting ? 4 : 16);
+  return has_idle_device && report.queued_units() >= factor * kSaturatedQueueLength;
 }
 
 /// Returns the device's units per second if all were reads, and if all were writes.
@@ -130,12 +141,17 @@ void CapacityPlanner::take_samples() {
   timer_.start_after(kSampleInterval);
   const pb::ClusterMap& map = pool_.get_map();
   servers_.resize(map.servers_size());
+  const bool is_surplus_waiting = std::ranges::any_of(flows_.get_flows(), [](const auto& entry) {
+    const FlowActivity& flow = entry.second;
+    return flow.is_active() && flow.throttle == pb::FlowReport::THROTTLE_FAIR_SHARE &&
+           flow.host->forwarder_names.empty();
+  });
   for (ServerId id = 0; id < servers_.size(); ++id) {
     if (const uint64_t store_id = map.servers(id).store_id(); servers_[id].store_id != store_id) {
       servers_[id] = {store_id};
     }
     if (pool_.get_capacity(id) > 0) {
-      sample_server(pool_.get_server(id), servers_[id]);
+      sample_server(pool_.get_server(id), is_surplus_waiting, servers_[id]);
     }
   }
   if (const std::optional<FlowMix> mix = flows_.measure_reserved_mix()) {
@@ -146,13 +162,15 @@ void CapacityPlanner::take_samples() {
   store_record();
 }
 
-void CapacityPlanner::sample_server(const ServerActivity& activity, Server& server) {
+void CapacityPlanner::sample_server(const ServerActivity& activity, bool is_surplus_waiting,
+                                    Server& server) {
   const pb::ServerReport& report = *activity.report;
   const auto [read_capacity, write_capacity] = get_device_capacities(report);
   server.read_capacity.add_sample(read_capacity);
   server.write_capacity.add_sample(write_capacity);
 
-  const double saturated_rate = report.saturated_units();
+  const double saturated_rate =
+      is_server_saturated(activity, is_surplus_waiting) ? activity.client_rate.get_rate() : 0;
   server.saturated_rates.push_back(saturated_rate);
   if (server.saturated_rates.size() > StableEstimate::kFirstSampleCount) {
     server.saturated_rates.pop_front();
@@ -166,7 +184,7 @@ void CapacityPlanner::sample_server(const ServerActivity& activity, Server& serv
     server.limit.skip_sample();
   }
   if (saturated_rate > 0 && server.limit.get_value() != limit) {
-    server.limiting_resource = report.saturated_resource();
+    server.limiting_resource = report.queue_resource();
   }
 }
 

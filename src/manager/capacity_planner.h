@@ -49,7 +49,7 @@ class CapacityPlanner {
   };
 
   void take_samples();
-  void sample_server(const ServerActivity& activity, Server& server);
+  void sample_server(const ServerActivity& activity, bool is_surplus_waiting, Server& server);
   pb::CapacityRecord create_record() const;
   void store_record();
 

@@ -41,7 +41,6 @@ void PoolMonitor::handle_report(const std::string& server_name, const pb::Server
   stored.set_capacity_units(sanitize_capacity(report.capacity_units()));
   stored.set_read_capacity_units(sanitize_capacity(report.read_capacity_units()));
   stored.set_write_capacity_units(sanitize_capacity(report.write_capacity_units()));
-  stored.set_saturated_units(sanitize_capacity(report.saturated_units()));
   // A server of version 0.1.0 reports only `capacity_units`.
   stored.set_device_capacity_units(
       std::max(stored.capacity_units(), sanitize_capacity(report.device_capacity_units())));

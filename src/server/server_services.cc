@@ -3,33 +3,19 @@
 #include <spdlog/spdlog.h>
 
 #include "qos/control_periods.h"
-#include "qos/saturation.h"
 
 namespace flowdisk {
 namespace {
 
 /// Half of the delay that P5 allows beyond an idle pool's latency.
 constexpr Duration kMinReportedDelay = 250us;
-/// Below this part of its capacity, a device is not the bottleneck.
-constexpr double kIdleDeviceFraction = 0.85;
 
-/// Returns the throughput while the server's own network or CPU bounds it, and otherwise 0.
-double measure_saturated_rate(const ServerContext& context, const DeviceStatistics& device,
-                              double client_rate) {
-  // A saturated device holds the surplus back too.
-  const bool holds_surplus = context.device.get_load().has_backlog != 0 &&
-                             client_rate < kIdleDeviceFraction * device.device_capacity_units;
-  const bool is_limiting = holds_surplus || device.overloaded_network_units ||
-                           device.capacity_units < device.device_capacity_units;
+/// Returns the units that wait in the server's own network or CPU, by Little's law.
+double measure_queued_units(const ServerContext& context, double client_rate) {
   const Duration delay = context.queue_delay.get_delay();
   // Requests also wait behind others of their connection, which heartbeats do not. A still longer
   // delay is in a host or a forwarder.
-  const bool is_own_queue = 4 * delay >= context.device.get_common_delay();
-  // The clients' windows can bound a queue before the budget does.
-  return (is_limiting && is_own_queue && is_saturated(delay, client_rate)) ||
-                 has_long_queue(delay, client_rate)
-             ? client_rate
-             : 0;
+  return 4 * delay >= context.device.get_common_delay() ? to_seconds(delay) * client_rate : 0;
 }
 
 }  // namespace
@@ -112,11 +98,14 @@ void ServerServices::send_report() {
   report.set_write_capacity_units(device.write_capacity_units);
   report.set_device_capacity_units(device.device_capacity_units);
   const Time now = context_.loop.now();
-  client_units_.add(
-      now, device.client_units - std::exchange(reported_client_units_, device.client_units));
-  report.set_saturated_units(
-      measure_saturated_rate(context_, device, client_units_.get_rate(now + kReportInterval / 2)));
-  report.set_saturated_resource(context_.queue_delay.get_resource());
+  const uint64_t previous_units = std::exchange(reported_client_units_, device.client_units);
+  client_units_.add(now, device.client_units - previous_units);
+  // The new units are half an interval old on average.
+  report.set_queued_units(
+      measure_queued_units(context_, client_units_.get_rate(now + kReportInterval / 2)));
+  report.set_queue_resource(context_.queue_delay.get_resource());
+  report.set_is_limiting(device.capacity_units < device.device_capacity_units ||
+                         device.overloaded_network_units.has_value());
   report.set_client_units(device.client_units);
   report.set_background_units(device.background_units);
   report.set_used_bytes(space.used_bytes);

@@ -7,8 +7,8 @@
 namespace flowdisk {
 namespace {
 
-/// A weight in the surplus, where the default is 1. Planned moves and routine maintenance take a
-/// fifth beside the clients, and so do the clients' other jobs beside overdue ones.
+/// The weights of the classes in the surplus, against 1 for the others. Planned moves and routine
+/// maintenance take a fifth of it.
 constexpr double kBackgroundWeight = 0.25;
 /// A scrub always has work, and must fit into the 5% that the utilization goal leaves.
 constexpr double kScrubWeight = 0.02;
@@ -171,7 +171,7 @@ DeviceScheduler::Selection DeviceScheduler::pop_surplus(ClassState& state, Reaso
     remove_job(job);
   }
   if (has_overdue) {
-    fair_queue_units_ += job.tag.units * (is_overdue ? kBackgroundWeight : -1);
+    fair_queue_units_ += (is_overdue ? 1.0 : -1.0) * job.tag.units;
   }
   if (!has_overdue || reason == Reason::kSurplus) {
     virtual_time_ = std::max(virtual_time_, state.start_tag);

@@ -85,8 +85,8 @@ class DeviceScheduler {
   uint64_t surplus_units_ = 0;
   /// The units that the surplus is owed under the floor.
   double floor_units_ = 0;
-  /// The units that the clients' fair queue is owed beside the overdue jobs, which would otherwise
-  /// stall every flow until it is overdue too.
+  /// The units that the clients' fair queue is owed, for an equal share beside the overdue jobs.
+  /// Those would otherwise stall every flow until it is overdue too.
   double fair_queue_units_ = 0;
 
   Duration deadline_lag_{};

@@ -108,8 +108,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   /// round trip of a write's credit. The budget could not hold back a longer queue.
   bool has_backlog_room() const {
     const double max_units =
-        std::max<double>(count_units(kMaxFragmentBytes),
-                         statistics_.device_capacity_units * to_seconds(kAveragingTime));
+        std::max(kFlowWindowUnits, statistics_.device_capacity_units * to_seconds(kAveragingTime));
     return scheduler_.get_surplus_units() + arriving_units_ + credit_units_.get_sum(loop_.now()) <
            max_units;
   }

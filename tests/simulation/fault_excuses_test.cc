@@ -61,6 +61,33 @@ TEST_F(FaultExcusesTest, DamageToTheOtherCopyExcusesItsSectorsUntilTheyAreWritte
   EXPECT_FALSE(find_loss(kBlock, get_time()));
 }
 
+TEST_F(FaultExcusesTest, AnUnacknowledgedWriteOnAnUnverifiedMemberIsNoIntactCopy) {
+  cluster.leave_write_in_doubt(0);
+  const SimDevice& device = cluster.get_server(1).device;
+  excuses.add_damage(device, {list_stored_sectors(device).back().device_offset, kSectorBytes});
+  cluster.corrupt_last_write(1);
+  // The next owner supersedes the write's session, and crashes before its repair.
+  for (ServerNode* server : cluster.get_servers()) {
+    SingleGroupCluster::delay_messages(*server, &Message::is_write);
+  }
+  cluster.move_disk();
+  cluster.run_for(1s);
+  cluster.get_host(1).crash();
+  // No peer evicts server 0 during its restart.
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(server != &cluster.get_server(0));
+  }
+  cluster.get_server(0).crash();
+  cluster.get_server(0).start();
+  cluster.run_for(800ms);
+  ASSERT_EQ(find_member(cluster.get_map().groups(0), 0)->state(), pb::Member::UNVERIFIED);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(false);
+  }
+  cluster.run_for(10s);
+  EXPECT_EQ(find_loss({0, kSectorBytes}, get_time()), SectorLoss::kDoubleFault);
+}
+
 TEST_F(FaultExcusesTest, ARollbackExcusesOnlyTheWritesSinceItsImage) {
   DeviceImage image = cluster.get_server(1).device.get_durable_image();
   const Duration image_time = get_time();

@@ -53,6 +53,7 @@ std::optional<SectorLoss> classify_loss(SimCluster& cluster, DiskId disk,
   const pb::Group& group = cluster.get_map().groups(static_cast<int>(location.group));
   std::optional<Extent> lost;
   std::optional<Version> in_doubt_version;
+  Version unverified_version;
   for (ServerId server = 0; server < cluster.get_servers().size(); ++server) {
     const pb::Member* member = find_member(group, server);
     const std::optional<Extent> extent = find_extent(cluster.get_server(server), disk, location);
@@ -60,10 +61,17 @@ std::optional<SectorLoss> classify_loss(SimCluster& cluster, DiskId disk,
       continue;
     }
     if (member != nullptr && is_full_copy(*member)) {
-      lost = extent->kind == ExtentKind::kLost ? extent : lost;
+      if (extent->kind == ExtentKind::kLost) {
+        lost = extent;
+      } else if (extent->is_in_doubt && member->state() == pb::Member::UNVERIFIED) {
+        unverified_version = std::max(unverified_version, extent->version);
+      }
     } else if (extent->is_in_doubt && extent->kind != ExtentKind::kLost) {
       in_doubt_version = std::max(in_doubt_version.value_or(Version{}), extent->version);
     }
+  }
+  if (lost && !lost->is_in_doubt && unverified_version > lost->version) {
+    return SectorLoss::kDoubleFault;
   }
   if (!lost || !in_doubt_version) {
     return std::nullopt;

@@ -27,4 +27,6 @@ saturated host made the servers claim its limit, and a coordinator's bottleneck 
 About 0.09 of each ratio is no error: the checker counts a request that crosses a stripe boundary once, and the servers twice.
 
 The first value was at first the median of 5 s. On processes that was the storm's onset: 9,300 device units/s were stored
-where 14,000 were then delivered. A limit now follows the median of its first 30 s. That was not measured again on processes.
+where 14,000 were then delivered. A limit now follows the median of its first 30 s. In one more run on a busy
+machine, the delivered rate rose from 30,000 to 68,000 within 10 s. The current figure followed it, and the stored one reached
+about 39,000.

@@ -385,7 +385,8 @@ TEST_P(SlowUnmetCause, NamesTheBottleneckOfAnOverload) {
   EXPECT_THAT(result.unmet_causes,
               Each(testing::Pair(testing::_, testing::Pair(cause, testing::StartsWith(node)))));
   const bool is_pool_overloaded = node.empty() || node == "server-";
-  EXPECT_NEAR(result.reservation_scale, is_pool_overloaded ? 1 / 1.5 : 1, 0.1);
+  EXPECT_NEAR(result.reservation_scale, is_pool_overloaded ? result.lowest_ratio : 1, 0.1);
+  EXPECT_LT(result.lowest_ratio, 0.8);
 }
 
 /// Expects an event for each disk that missed a window, and none for a disk without a delay.

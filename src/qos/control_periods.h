@@ -16,7 +16,8 @@ inline constexpr Duration kHeadroomTime = kMaxLateness / 2;
 inline constexpr Duration kTrendTime = 1s;
 /// Hosts, servers and coordinators report to the manager at this interval.
 inline constexpr Duration kReportInterval = kTrendTime / 4;
-/// A node whose requests meet a longer queueing delay is congested, and the grants apply there.
-inline constexpr Duration kCongestionDelay = 2ms;
+/// A node whose requests meet a longer queueing delay is congested, and the grants apply there. A
+/// shorter one can be jitter, which less surplus does not remove.
+inline constexpr Duration kCongestionDelay = kAveragingTime / 2;
 
 }  // namespace flowdisk

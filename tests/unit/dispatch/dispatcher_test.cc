@@ -281,7 +281,7 @@ TEST_F(GrantTest, OfZeroStopsNoFlowAndHasNoEffectWithoutCongestion) {
 }
 
 TEST_F(GrantTest, AppliesAtAServerWithAQueueInItsNetwork) {
-  pool.states.assign(2, {.route = RouteKind::kDirect, .common_delay = 10ms});
+  pool.states.assign(2, {.route = RouteKind::kDirect, .common_delay = 15ms});
   set_grant(100);
   serve_fragments(2s);
   EXPECT_EQ(get_weight(), kWeight / 16);

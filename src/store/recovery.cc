@@ -311,8 +311,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   Result<> check_truncation() {
     const uint64_t offset = log_.tail.offset;
-    if (!policy_.permit_truncation ||
-        !has_unreadable_page(unreadable_pages_, {offset, std::max(kPageBytes, torn_bytes_)})) {
+    // The header at `cursor_` may prove that a commit which was discarded as torn is durable.
+    const bool is_unreadable =
+        has_unreadable_page(unreadable_pages_, {offset, std::max(kPageBytes, torn_bytes_)}) ||
+        has_unreadable_page(unreadable_pages_, {cursor_.offset, kPageBytes});
+    if (!policy_.permit_truncation || !is_unreadable) {
       return {};
     }
     return policy_.permit_truncation(

@@ -157,6 +157,28 @@ TEST(DamagedLog, ATransientErrorAtItsEndErasesNoCommit) {
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
+TEST(DamagedLog, ATransientErrorOfItsSealErasesNoCommitWithACorruptBlock) {
+  SingleGroupCluster cluster;
+  ServerNode& server = cluster.get_server(0);
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_owner();
+  cluster.run_for(200ms);
+  const uint64_t seal_offset =
+      list_stored_sectors(server.device).back().device_offset + kSectorBytes;
+  cluster.corrupt_last_write(0);
+  cluster.crash_all_servers();
+  server.device.set_unreadable(seal_offset);
+  const uint64_t write_count = server.device.get_counters().write_count;
+  server.start();
+  cluster.run_for(5s);
+  EXPECT_EQ(server.device.get_counters().write_count, write_count);
+  server.device.set_unreadable(seal_offset, false);
+  cluster.run_for(5s);
+  EXPECT_TRUE(server.is_serving());
+  cluster.move_disk();
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 TEST(TransientMediaError, OnTheLastCopyLosesNothing) {
   SingleGroupCluster cluster;
   SimDevice& device = cluster.get_server(0).device;

@@ -200,13 +200,15 @@ void GroupSync::continue_page() {
 }
 
 void GroupSync::resolve_lost_writes() {
-  if (lost_writes_.empty()) {
+  // The retry of a failed page lists the same writes, and each of their sectors takes round trips.
+  if (lost_writes_.empty() || has_page_failed_) {
+    lost_writes_.clear();
     return finish_page();
   }
   resolver_ = std::make_unique<LostWriteResolver>(
       context_, links_, plan_.source, std::bind_front(&GroupSync::should_replace, this),
       std::exchange(lost_writes_, {}), [this](bool is_resolved) {
-        has_page_failed_ |= !is_resolved && !wait_for_down_witness();
+        has_page_failed_ = !is_resolved && !wait_for_down_witness();
         finish_page();
       });
 }

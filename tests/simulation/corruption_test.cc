@@ -90,6 +90,32 @@ TEST(Repair, UsesTheCopyOfAFormerSubstitute) {
   EXPECT_EQ(cluster.get_server(2).get_role().get_store()->get_group_bytes(0), 0);
 }
 
+TEST(Repair, ResolvesALostWriteOnceWhileAnotherExtentOfItsPageIsRetried) {
+  constexpr ByteRange kInDoubtBlock{4 * kUnitBytes, kUnitBytes};
+  SingleGroupCluster cluster;
+  cluster.block_backfill(2);
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.write_block());
+  cluster.run_for(3s);
+  cluster.corrupt_last_write(0);
+  cluster.corrupt_last_write(2);
+  SingleGroupCluster::delay_messages(cluster.get_server(2), [](const Message& message) {
+    return message.is_write || message.peer.sync_reply().has_end();
+  });
+  cluster.start_write(kInDoubtBlock);
+  cluster.crash_owner();
+  cluster.corrupt_last_write(0);
+  int query_count = 0;
+  SingleGroupCluster::delay_messages(cluster.get_server(2), [&](const Message& message) {
+    const uint64_t offset = message.peer.sync_request().fetch().offset();
+    query_count += message.sender == "server-1" && offset == kInDoubtBlock.offset ? 1 : 0;
+    return message.peer.sync_reply().has_end();
+  });
+  cluster.get_server(1).start();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_EQ(query_count, 1);
+}
+
 /// Afterwards, server 0 has only a corrupt repair of the block, and server 1 is down.
 void corrupt_unacknowledged_repair(SingleGroupCluster& cluster) {
   // The write is acknowledged, and its owner crashes before it sends a watermark.

@@ -1,5 +1,7 @@
 # Bottlenecks outside the device
 
+This describes release 0.1.0. [surplus-budget.md](surplus-budget.md) replaced its limiter.
+
 [qos-network.md](qos-network.md) continues this entry, the onset included.
 
 ## Problem

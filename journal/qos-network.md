@@ -1,5 +1,7 @@
 # A storm's onset, coordinators, one slow machine and slow writes
 
+This describes release 0.1.0. [surplus-budget.md](surplus-budget.md) replaced its limiter.
+
 The changes are in 9cf5cac, 4cc26e7 and 8f532cc. Figures are missed windows in `tests/simulation/qos_network_test.cc`,
 one seed each unless stated. The losing designs below were tried in a working tree and not committed.
 

@@ -174,3 +174,11 @@ server's queue from that of a single host or a coordinator, because it is the me
 therefore measures its own from the heartbeats of its peers, and its timer's lag tells the CPU from the network. In a CPU
 overload the first version said `queue_depth`: the wait for the loop inside the server had counted as device time.
 `SlowUnmetCause` has one overload for each of six bottlenecks.
+
+## A closed loop with a slow client
+
+Seed 153 of `UnmetAgreement` missed a window by 0.7% without an event. Its client takes 1 ms to refill a slot, so its queue
+was full for 93% of the time, and the detector owed it only 95% of its reservation. Counting the whole refill delay as
+full fixed that seed, and reported paced flows that got their rate: one at depth 2.94 of 3 looks the same. Only history
+separates them. A flow that ran at 1.5 times its reservation within the last window is now owed all of it, less its pauses.
+Seeds 1 to 159 pass.

@@ -146,8 +146,12 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   const double pause_fraction = to_seconds(totals_.pause_time - owed.start.pause_time) / seconds;
   std::optional<double> shortfall;
   if (full_fraction > kMinClosedLoopFraction * (1 - std::min(pause_fraction, 0.5))) {
+    // A paced client can also keep its queue nearly full, but never far above its own rate.
+    const double demand_fraction = high_rate_time_ > now - kPolicyWindow
+                                       ? std::max(full_fraction, 1 - pause_fraction)
+                                       : full_fraction;
     owed.reservation =
-        std::min(owed.reservation * std::min(1.0, full_fraction / kAlwaysFullFraction),
+        std::min(owed.reservation * std::min(1.0, demand_fraction / kAlwaysFullFraction),
                  compute_reachable_rate(owed.start));
     shortfall = find_shortfall(owed, owed.start.time, full_period_ ? now : full_end_time_);
     miss_time_ = shortfall ? now : miss_time_;
@@ -161,6 +165,7 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
 
   mean_rate_ = (totals_.completed - owed.start.completed).units /
                to_seconds(std::max(now - owed.start.time, kOverdueTolerance));
+  high_rate_time_ = mean_rate_ > kRisenDemandFactor * reservation_ ? now : high_rate_time_;
   queue_.limit_slots(owed.max_depth);
   start_interval(now);
   while (intervals_.size() > 1 && intervals_[1].start.time <= now - kPolicyWindow) {

@@ -133,6 +133,8 @@ class UnmetDetector {
   Time full_end_time_;
   /// Units per second since the start of `intervals_`, at the latest evaluation.
   double mean_rate_ = 0;
+  /// The latest time at which `mean_rate_` was far above the reservation.
+  Time high_rate_time_ = Time::min();
 
   Time arrival_time_;
   Time completion_time_;

@@ -354,13 +354,11 @@ void ScheduledFlow::record_feedback(const SentFragment& sent, Time now) {
   statistics_.completed_device_units += sent.device_units;
   completed_units_.add(now, sent.device_units);
   trend_units_.add(now, sent.device_units);
-  // A surplus connection may wait in another node's socket, which no reserved flow notices.
-  if (sent.has_priority) {
-    // A server's delay is a median over both classes of connections. A host with only surplus would
-    // take the rest of that class's wait for its own queue, and it has no reservation to protect.
-    if (SurplusBudget& budget = context_.gate.get_budget(); budget.get_due_rate(now) >= 1) {
-      budget.record_delay(std::max(sent.timing.host_delay, context_.loop_delay.measure_delay(now)));
-    }
+  // A surplus connection may wait in another node's socket, which is no queue of this host. A host
+  // without due fragments has no reservation to protect.
+  if (SurplusBudget& budget = context_.gate.get_budget();
+      sent.has_priority && budget.get_due_rate(now) >= 1) {
+    budget.record_delay(std::max(sent.timing.host_delay, context_.loop_delay.measure_delay(now)));
   }
   for (const ServerId server : sent.servers) {
     const ServerState& state = context_.pool.get_server_state(server);

@@ -48,13 +48,7 @@ std::optional<RangeStep> RangePlan::take_step(const AllocationMap* allocation_ma
       // The map may drop an answer, so each offset is queried once at most.
       if (allocation_map->find_run(group, start).state == RangeState::kUnknown &&
           (!part.is_queried || start > range.offset)) {
-        parts_.pop_front();
-        RangeStep query{Operation::kBlockStatus, AllocationMap::locate_query(group, start),
-                        kIoFlagPartialStatus};
-        if (operation_ == Operation::kZero) {
-          query.waiting_part = {group, {start, range.end() - start}};
-        }
-        return query;
+        return pop_query(start);
       }
     }
     if (operation_ == Operation::kZero) {
@@ -67,6 +61,33 @@ std::optional<RangeStep> RangePlan::take_step(const AllocationMap* allocation_ma
     }
   }
   return std::nullopt;
+}
+
+std::optional<RangeStep> RangePlan::take_query(const AllocationMap* allocation_map) {
+  if (parts_.empty() || parts_.front().is_queried) {
+    return std::nullopt;
+  }
+  const auto [group, range] = parts_.front().location;
+  const bool is_unknown =
+      allocation_map == nullptr ||
+      allocation_map->find_run(group, range.offset).state == RangeState::kUnknown;
+  return is_unknown ? std::optional(pop_query(range.offset)) : std::nullopt;
+}
+
+RangeStep RangePlan::pop_query(uint64_t start) {
+  const auto [group, range] = parts_.front().location;
+  parts_.pop_front();
+  RangeStep query{Operation::kBlockStatus, AllocationMap::locate_query(group, start),
+                  kIoFlagPartialStatus};
+  if (operation_ == Operation::kZero) {
+    query.waiting_part = {group, {start, range.end() - start}};
+  }
+  return query;
+}
+
+Striping::Location RangePlan::get_next_sector() const {
+  const auto [group, range] = parts_.front().location;
+  return {group, {range.offset, kSectorBytes}};
 }
 
 void RangePlan::complete_step(const RangeStep& step) {

@@ -31,9 +31,17 @@ class RangePlan {
   /// Returns nothing if no step is needed until an earlier one completes. `allocation_map` may be
   /// null unless `uses_allocation_map()`.
   std::optional<RangeStep> take_step(const AllocationMap* allocation_map);
+  /// Returns the next step if that is a query, which relies on no cached answer. `allocation_map`
+  /// may be null.
+  std::optional<RangeStep> take_query(const AllocationMap* allocation_map);
   void complete_step(const RangeStep& step);
+  /// Requires `has_parts()`.
+  Striping::Location get_next_sector() const;
 
  private:
+  /// Removes the first part, and returns its query from `start`.
+  RangeStep pop_query(uint64_t start);
+
   struct Part {
     Striping::Location location;
     bool is_queried = false;

@@ -71,21 +71,35 @@ bool RangeRunner::start_step(JobList::iterator job) {
     job->plan.emplace(*striping, job->request.operation, range);
   }
   if (!job->plan || (job->plan->uses_allocation_map() && !job->is_confirmed)) {
-    if (job->step_count > 0) {
-      return false;
-    }
-    const ByteRange sector{range.offset, kSectorBytes};
-    // Unlike a plain block status, a query does not wait for a write that waits for space.
-    submit_step(job, {Operation::kBlockStatus,
-                      striping ? striping->locate_fragment(sector) : Striping::Location{0, sector},
-                      kIoFlagPartialStatus});
-    return true;
+    return start_query(job);
   }
   const std::optional<RangeStep> step = job->plan->take_step(allocation_map_);
   if (step) {
     submit_step(job, *step);
   }
   return step.has_value();
+}
+
+// A group whose in-doubt repair waits for space answers no query. The request must still reach its
+// other groups, because it may free that space.
+bool RangeRunner::start_query(JobList::iterator job) {
+  if (const auto query = job->plan ? job->plan->take_query(allocation_map_) : std::nullopt) {
+    submit_step(job, *query);
+    return true;
+  }
+  const bool has_parts = job->plan && job->plan->has_parts();
+  if (job->has_probe || (!has_parts && job->step_count > 0)) {
+    return false;
+  }
+  Striping::Location sector{0, {job->request.header.range.offset, kSectorBytes}};
+  if (job->plan) {
+    sector =
+        has_parts ? job->plan->get_next_sector() : get_striping()->locate_fragment(sector.range);
+  }
+  job->has_probe = true;
+  // Unlike a plain block status, a query does not wait for a write that waits for space.
+  submit_step(job, {Operation::kBlockStatus, sector, kIoFlagPartialStatus});
+  return true;
 }
 
 void RangeRunner::submit_step(JobList::iterator job, const RangeStep& step) {
@@ -99,6 +113,7 @@ void RangeRunner::complete_step(JobList::iterator job, const RangeStep& step,
                                 const nbd::RequestError* error) {
   --job->step_count;
   --step_count_;
+  job->has_probe = false;
   if (error != nullptr) {
     job->error = job->error.value_or(*error);
   } else {

@@ -42,6 +42,8 @@ class RangeRunner {
     /// A step has succeeded in the current session. Only then may the job rely on that session's
     /// map: the disk may have had another owner since before the request arrived.
     bool is_confirmed = false;
+    /// A query that serves only to confirm the job is in the pipeline.
+    bool has_probe = false;
     std::optional<nbd::RequestError> error;
   };
   using JobList = std::list<Job>;
@@ -51,6 +53,8 @@ class RangeRunner {
   void start_steps();
   /// Returns false if `job` needs no step now.
   bool start_step(JobList::iterator job);
+  /// The same for a job that is not confirmed.
+  bool start_query(JobList::iterator job);
   void submit_step(JobList::iterator job, const RangeStep& step);
   void complete_step(JobList::iterator job, const RangeStep& step, const nbd::RequestError* error);
   void send_reply(Job& job);

@@ -1,6 +1,7 @@
 // The cost of trim, write-zeroes and block status, and their effect on other requests.
 #include "base/byte_ranges.h"
 #include "simulation/host_support.h"
+#include "simulation/single_group_cluster.h"
 #include "simulation/status_client.h"
 #include "simulation/storm_cluster.h"
 
@@ -225,6 +226,26 @@ TEST(RangeRequests, AZeroFollowsAnOlderConnectionsWriteThatWaitsForSpaceCredit) 
   cluster.run_for(1s);
   ASSERT_TRUE(disk.read_range(kHole));
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST(RangeRequests, ATrimFreesTheOtherGroupsWhileItsFirstGroupWaitsForAnInDoubtRepair) {
+  SimCluster cluster({.layout = {.group_count = 8}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = 16 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  cluster.run_for(2s);
+  // The owner crashes before it sends a watermark, and no server takes the repair.
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  cluster.get_host(0).crash();
+  for (ServerNode* server : cluster.get_servers()) {
+    SingleGroupCluster::delay_messages(*server, &Message::is_write);
+  }
+  cluster.get_host(0).start();
+  cluster.run_for(3s);
+  const uint64_t used_bytes = get_used_bytes(cluster);
+  disk.get_client().submit_request(RequestType::kTrim, {0, disk.get_size()});
+  cluster.run_for(3s);
+  EXPECT_FALSE(disk.get_client().is_idle());
+  EXPECT_LT(get_used_bytes(cluster), used_bytes / 4);
 }
 
 /// Returns the time from a restart of the agent until the disk has answered a read in each group.

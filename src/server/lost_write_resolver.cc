@@ -6,6 +6,12 @@
 #include "server/extent_merge.h"
 
 namespace flowdisk {
+namespace {
+
+constexpr int kMaxRetryCount = 20;
+constexpr Duration kRetryDelay = 50ms;
+
+}  // namespace
 
 std::vector<ServerId> list_witnesses(const pb::ClusterMap& map, const CopySource& source) {
   const pb::Group& group = map.groups(source.group);
@@ -61,6 +67,7 @@ void LostWriteResolver::query_servers() {
   map_epoch_ = map.epoch();
   copies_.clear();
   lost_block_.reset();
+  has_read_error_ = false;
   std::erase(servers, context_.maps.get_own_id());
   pending_count_ = servers.size();
   const Extent marker = get_marker();
@@ -129,7 +136,10 @@ void LostWriteResolver::choose_copy() {
                              newest.extent.version.session < lost_version.session &&
                              (member == nullptr || !is_full_copy(*member));
   if (newest.extent.kind == ExtentKind::kLost || (may_be_hidden && !lost_block_)) {
-    store_marker();
+    // A marker is repaired later only from a copy of its own version.
+    has_read_error_ =
+        newest.extent.kind == ExtentKind::kLost && newest.extent.version != lost_version;
+    retry_or_store_marker();
   } else if (may_be_hidden) {
     std::erase_if(copies_, [&](const Copy& copy) {
       return copy.extent.version != newest.extent.version || copy.extent.kind == ExtentKind::kLost;
@@ -144,11 +154,12 @@ void LostWriteResolver::choose_copy() {
 // decide nothing else: the versions of a block that contains its own CRC32C all have one checksum.
 void LostWriteResolver::compare_next_checksum() {
   if (copies_.empty()) {
-    return store_marker();
+    return retry_or_store_marker();
   }
   const Copy copy = copies_.back();
   copies_.pop_back();
   auto compare = [this, copy](const Result<Buffer>& data) {
+    has_read_error_ |= !data;
     if (data && !data->empty() && compute_crc32c(data->span()) == lost_block_->checksum) {
       store_copy(copy);
     } else {
@@ -168,9 +179,19 @@ void LostWriteResolver::compare_next_checksum() {
         if (reply.status() == pb::SyncReply::UNAVAILABLE) {
           finish_sector(false);
         } else {
+          has_read_error_ |= reply.status() == pb::SyncReply::CORRUPT;
           compare(data);
         }
       }));
+}
+
+void LostWriteResolver::retry_or_store_marker() {
+  if (has_read_error_ && retry_count_ < kMaxRetryCount) {
+    ++retry_count_;
+    query_timer_.start_after(kRetryDelay);
+  } else {
+    store_copy({source_.server, get_marker()});
+  }
 }
 
 void LostWriteResolver::store_copy(const Copy& copy) {

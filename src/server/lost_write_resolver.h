@@ -41,7 +41,8 @@ class LostWriteResolver {
   /// Stores an element of `copies_` whose server's data has the checksum of the lost block, or else
   /// the marker. A server may hold only a part of the block, so one mismatch proves nothing.
   void compare_next_checksum();
-  void store_marker() { store_copy({source_.server, get_marker()}); }
+  /// The marker discards the witnesses' version for good, and their read error may be transient.
+  void retry_or_store_marker();
   void store_copy(const Copy& copy);
   void finish_sector(bool is_resolved);
 
@@ -55,6 +56,9 @@ class LostWriteResolver {
   Epoch map_epoch_ = 0;
   size_t pending_count_ = 0;
   bool has_failed_ = false;
+  bool has_read_error_ = false;
+  /// For all sectors together, so that permanent damage delays a page only once.
+  int retry_count_ = 0;
   std::vector<Copy> copies_;
   std::optional<LostBlock> lost_block_;
   std::unique_ptr<RangeCopier> copier_;

@@ -195,6 +195,31 @@ TEST(TransientMediaError, OnTheLastCopyLosesNothing) {
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
+TEST(TransientMediaError, OnTheOnlyAcknowledgedCopyOfALostWriteLosesNothing) {
+  SingleGroupCluster cluster;
+  cluster.leave_write_in_doubt(0);
+  cluster.corrupt_last_write(0);
+  cluster.crash_and_evict(1);
+  SimDevice& device = cluster.get_server(1).device;
+  const uint64_t offset = list_stored_sectors(device).back().device_offset;
+  device.set_unreadable(offset);
+  bool has_read_failed = false;
+  SingleGroupCluster::delay_messages(cluster.get_server(2), [&](const Message& message) {
+    has_read_failed |= message.sender == "server-1" &&
+                       message.peer.sync_reply().status() == pb::SyncReply::CORRUPT;
+    return false;
+  });
+  // Server 1 answers fetches, but cannot rejoin while it does not reach every server.
+  cluster.get_network().block_both_ways({"server-1", "server-3"});
+  cluster.get_server(1).start();
+  ASSERT_TRUE(cluster.wait_until([&] { return has_read_failed; }));
+  cluster.run_for(300ms);
+  device.set_unreadable(offset, false);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.move_disk();
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 TEST(PersistentMediaError, InEveryRepairedBlockDoesNotBlockARebuild) {
   SingleGroupCluster cluster;
   cluster.crash_and_evict(1);

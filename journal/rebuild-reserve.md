@@ -46,7 +46,8 @@ pass, and so do 3,000 new forced seeds.
 
 - The fourth seed has 2 groups, so one group is most of a store and no substitute can hold it. Requests waited 10.7 s for a home
   server. Substitutes are chosen by group count, not by free space.
-- A trim waits for its group's in-doubt repair, and so cannot free the space that this repair waits for.
+- A trim waits for its group's in-doubt repair, and so cannot free the space in that group. A large trim frees its other groups
+  meanwhile; see `simulator-findings.md`.
 - Where no room exists, an overwrite waits. Two copies cannot be written, and there is no one-copy mode.
 - Overwrites of 512 B add up to 31% of metadata. The store covers 11%. Counting the worst case would cost a quarter of the capacity.
 - A drain is admitted up to the full capacity of the remaining servers. Status then reports that a rebuild would not fit.

@@ -98,3 +98,41 @@ model keeps its assumption. These runs had not been checked at all. They are now
 Seeds 10,000 to 72,999 then ran, at 25a7e4b and, from 34,000, at fe486da. Four runs had an unverified old image, and none of them lost a
 write. Three reads were excused. Seed 33606 failed: after a restart of every server, none joined for 60 s. The memory of dropped
 requests restarted their wait for witnesses in every round. That wait now counts from the process's start (fe486da).
+
+## After the excuses were narrowed
+
+A sweep of 30,800 seeds had two failures, but its program predated b961262. Seed 510857 was the format of a damaged store, which
+that commit had removed. Seed 831944 was new. To find the rest of its kind, an uncommitted patch added weight to the damage faults (15
+for corrupt partial writes, 3 to 6 for partial writes, flipped bits, unreadable pages, failed reads and crashes), in every run with
+overlapping faults, and limited the interval to 1.2 s. Those runs are "dense" below. Another patch started every run with a full pool.
+
+| Seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 831944 | `EIO`; an intact copy was discarded | A returning server compared the lost block's checksum with one holder of its version: a substitute that had copied 5 of 16 sectors. It then replaced its own whole block with the marker. | 95297be: compare with every holder |
+| dense 923 | `EIO` | A true double fault: an unacknowledged write on one server, a flipped bit on the other. The excuse did not look at an unverified member. | 5171038: it does, for a newer version only |
+| dense 15314 | A store was damaged for good. | Transient read errors hid the header after a commit with a flipped bit. Recovery took that commit for torn and overwrote it with a seal, without the wait of 10 s. A directed test then read stale data. | The wait also covers an unreadable next header. |
+| dense 15077 | Requests waited 10.5 s. | Each of a page's 20 retries for one lost extent resolved all 16 sectors of a lost write again, in 0.28 s. | Lost writes are resolved once the rest of the page is copied. |
+| dense 18888 | `EIO`; an intact copy was discarded | One transient read error on the only holder of the acknowledged version made a substitute take the marker. | Up to 20 more queries, 50 ms apart |
+| full 2774 | A trim of the whole disk waited 36 s. | Its first query went to a group whose in-doubt repair waited for space, which the trim would have freed in other groups. | Queries that rely on no cached answer start without the first one's reply. |
+
+For seed 18888, a marker with the holder's version would outlast any transient error, because the repair queue fills it later. It was not
+built: an owner's repair skips a sector that no member can read, so two members with different lost versions could both recover and differ.
+A read error of over 1 s on that holder therefore counts as the second destroyed copy.
+
+### The copy that is discarded as in doubt stays open
+
+B left with version X in doubt, and A has lost the later, unacknowledged Y. Keeping X is safe if X was on A too, because every later owner
+then had to rewrite it before a read. If X was only on B, a client may have read its predecessor. So the missing fact is whether A held X.
+No stored state has it: a watermark only clears flags of present extents, and a substitute's copy of X may have come from B or from the host.
+
+Recording the replaced version in A's in-doubt entry was examined on paper, and not built:
+
+- The entry has 9 spare bits, and a version needs 144. It takes a new record type, in checkpoints too, which 0.1.0 refuses to open.
+- One version is not enough. If the repairs of two owners reach only A, the second replaces the first, and A cannot know whether
+  the first was acknowledged. It needs the chain back to the last confirmed version.
+- A may have got Y by backfill, so the chain must travel in synchronization. Old servers drop it, and old stores lack it.
+- After each restart of an agent, the first write of every extent would pay for the record.
+
+Keeping the chain in memory only needs no format, but a restart of A loses it, so the excuse would remain. In 25,000 dense seeds it
+excused 127 reads, and 834 were true double faults. This excuse would also have hidden seed 831944, whose state it matches: only the
+directed tests guard the checksum comparison.

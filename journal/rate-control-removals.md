@@ -28,7 +28,7 @@ they lower a paced disk's p99 from between 48 and 149 ms to between 3 and 9 ms (
 of the whole scheduler. [surplus-grants.md](surplus-grants.md) has the grants in three seeds.
 
 An earlier round at dcdbeb4 showed that removing the grants or the window raised the surplus of `network-bound` from 69,000 to
-120,000 units/s. No test asserted that surplus with a live manager.
+120,000 units/s. The grants' threshold for congestion was within the jitter, and rose to 10 ms (11ce176).
 
 ## Constants
 

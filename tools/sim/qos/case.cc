@@ -14,8 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineModel, cpu_speed, system_call_us, send
                                    jitter_ms, steal_fraction, steal_pause_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskGroup, count, first_host, host_count, shares_reservation,
                                    reservation, limit, weight, depth, demand, write_share, sizes,
-                                   alignment, is_sequential, working_set_mib, hot_range_kib,
-                                   start, idle_latency_ms)
+                                   alignment, is_sequential, working_set_mib, hot_range_kib, start,
+                                   idle_latency_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Slowdown, resource, speed, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QosCase, server_count, host_count, coordinator_count,
                                    group_count, device_units, server, coordinator, host,

@@ -48,8 +48,11 @@ std::optional<Extent> find_extent(const ServerNode& server, DiskId disk,
   return found;
 }
 
+/// `last_in_doubt_version` carries the other copy's version to the next call, because a backfilling
+/// member may replace it within milliseconds of the loss's discovery.
 std::optional<SectorLoss> classify_loss(SimCluster& cluster, DiskId disk,
-                                        const Striping::Location& location) {
+                                        const Striping::Location& location,
+                                        std::optional<Version>& last_in_doubt_version) {
   const pb::Group& group = cluster.get_map().groups(static_cast<int>(location.group));
   std::optional<Extent> lost;
   std::optional<Version> in_doubt_version;
@@ -70,6 +73,9 @@ std::optional<SectorLoss> classify_loss(SimCluster& cluster, DiskId disk,
       in_doubt_version = std::max(in_doubt_version.value_or(Version{}), extent->version);
     }
   }
+  const std::optional<Version> earlier_version =
+      std::exchange(last_in_doubt_version, in_doubt_version);
+  in_doubt_version = in_doubt_version ? in_doubt_version : earlier_version;
   if (lost && !lost->is_in_doubt && unverified_version > lost->version) {
     return SectorLoss::kDoubleFault;
   }
@@ -136,7 +142,8 @@ void FaultExcuses::inspect_damaged_sectors() {
       }
       if (const std::optional<SectorLoss> loss =
               classify_loss(cluster_, disk->get_id(),
-                            striping.locate_fragment({damage.sector.disk_offset, kSectorBytes}))) {
+                            striping.locate_fragment({damage.sector.disk_offset, kSectorBytes}),
+                            damage.last_in_doubt_version)) {
         damage.loss = loss;
         damage.last_loss_time = cluster_.get_simulation().get_elapsed();
         damage.first_loss_time = std::min(damage.first_loss_time, damage.last_loss_time);

@@ -53,6 +53,7 @@ class FaultExcuses {
     /// When `inspect_damaged_sectors` has found a loss.
     Duration first_loss_time = check::kNever;
     Duration last_loss_time{};
+    std::optional<Version> last_in_doubt_version;
   };
   struct Rollback {
     GroupId group;

@@ -114,6 +114,12 @@ overlapping faults, and limited the interval to 1.2 s. Those runs are "dense" be
 | dense 15077 | Requests waited 10.5 s. | Each of a page's 20 retries for one lost extent resolved all 16 sectors of a lost write again, in 0.28 s. | Lost writes are resolved once the rest of the page is copied. |
 | dense 18888 | `EIO`; an intact copy was discarded | One transient read error on the only holder of the acknowledged version made a substitute take the marker. | Up to 20 more queries, 50 ms apart |
 | full 2774 | A trim of the whole disk waited 36 s. | Its first query went to a group whose in-doubt repair waited for space, which the trim would have freed in other groups. | Queries that rely on no cached answer start without the first one's reply. |
+| dense 13673 | `EIO` | The open loss below. Its state lasted for milliseconds, between two inspections of the stores. | The excuse also uses the other copy's version from the previous inspection. |
+| full 3380 | Requests waited over 20 s. | A substitute was 110% full. The home server of its groups stayed out, apparently for the 60 s for which a dropped request counts. | None |
+
+For seed 3380, letting a home server rejoin at once while a member of its group is full changed the run from before the fault, so its
+passing showed nothing. It also skips the device's probation, and was dropped. With the five product fixes, 13673 was the only failure
+in 15,000 dense seeds, and 3380 the only one in 4,000 with a full pool. Ordinary runs have a full pool in 4% of the seeds.
 
 For seed 18888, a marker with the holder's version would outlast any transient error, because the repair queue fills it later. It was not
 built: an owner's repair skips a sector that no member can read, so two members with different lost versions could both recover and differ.

@@ -68,9 +68,42 @@ of steal time on single servers, which dominates the differences between runs.
 
 The gains that those runs varied made no difference beyond the noise, so the simplest stayed.
 
+At 11ce176, three runs met 92.2, 89.8 and 95.4% while one reserved disk's host lost 26 to 30% of its time. Only that disk
+missed, and it held the backups at 16,000 to 37,000 units/s. Three runs five minutes later met 100%, with 120,000, 67,000 and
+68,000. A fixed limit does not bisect cleanly on these machines: 1,500 met every window in one of four runs, and 2,000 in one of
+three. Against the 82,000 of that one run, the three reach 146, 81 and 83%; against the 30,000 of the highest limit that never
+missed (one run), over 200%.
+
 ## Open
 
-- With 400 hosts and a server CPU that spends 12 times the real cost on each message, 65% of windows are met. The surplus is at its floor
-  there: credit requests and pings use the CPU. With real message costs, all are met.
+**A pool near 90% reserved is worse than in the release when CPU time is short.** `rebuild-at-85-percent.toml` of 6332a21 ran
+alternately on six machines of 8 cores, which 20 servers nearly fill:
+
+| Build | Windows met, % | Utilization, % | Longest stall, s |
+| --- | --- | --- | --- |
+| 6332a21 | 100, 97.2, 93.6, 96.6, 73.3, 100 | 96.5 to 98.4 | 1.9 to 2.6 |
+| e2a4ad3 | 64.0, 88.4, 86.3, 91.7, 47.6, 92.9 | 88.9 to 92.9 | 5.5 to 6.7 |
+
+Today's file, at depth 16 and with unaligned requests, has two modes. In one, only the closed loops miss, by 3%. In the other, the
+paced disks fall seconds behind while the devices are 86 to 93% used, which suggests one hot server. Eight runs of 30 s for each
+variant did not find the cause:
+
+| Variant | Median of windows met, % | Range | Utilization, % |
+| --- | --- | --- | --- |
+| as it is | 45 | 0 to 94 | 86 to 92 |
+| the floor waits 50 ms again, as before 2693268 | 54 | 0 to 91 | 87 to 90 |
+| no surplus budget | 64 | 0 to 100 | 93 to 94 |
+| both | 18 | 0 to 100 | 93 to 94 |
+
+The budget costs 4 points of utilization there, for no gain that these runs can show, and the misses remain without it. Single runs with a
+chronic threshold of 0.8 or 0, or with a smaller floor, showed no gain either. The next step is each server's reserved load and lag
+in the second mode. Read steering and the moves of hot groups were both replaced, and have not been ruled out. `qos/slow-server.toml`
+and the utilization of `storm.toml` probably belong to the same fault.
+
+**One slow CPU among 16** misses by up to 5% in 5 of 12 simulated runs. Two guesses were wrong. A chronic threshold of 0.85 or 0
+changed nothing or made it worse. Overdue jobs may take 7.3% of the nominal rate, which is far above a slow CPU's, but basing that on
+the throughput changed no miss, and stalled a disk for 62 s with 400 hosts.
+
 - A flow that is just late holds the surplus, and with it a rebuild, at the floor for as long as its machine is that busy.
-- The delay meter takes one median over priority and surplus connections.
+- The delay meter takes one median over priority and surplus connections, so surplus can queue outside the fair queue.
+- The slices of an event loop bound surplus and block status. TLS handshakes and maintenance steps are as they were.

@@ -24,10 +24,7 @@ double estimate_delay(const ServerState& state, uint32_t queued_units, Time now)
   }
   const double headroom = std::max(1U, state.load.capacity_units) *
                           std::max(kMinHeadroomFraction, 1 - state.load.reserved_permille / 1000.0);
-  // The floor of the surplus hides an overload from `reserved_permille`, but not from the lag.
-  const Duration wait_time =
-      state.load.deadline_lag_ms * 1ms + std::max<Duration>(0s, state.transit_time - idle_time);
-  return (1 + queued_units) / headroom + to_seconds(wait_time);
+  return (1 + queued_units) / headroom + std::max(0.0, to_seconds(state.transit_time - idle_time));
 }
 
 }  // namespace

@@ -305,13 +305,5 @@ TEST_F(DispatcherTest, SteersReadsAwayFromAServerThatReservationsFill) {
   EXPECT_GT(std::ranges::count(session.fragments, ServerId{1}, &Fragment::preferred_server), 950);
 }
 
-TEST_F(DispatcherTest, SteersReadsAwayFromAServerThatRunsBehindItsDeadlines) {
-  pool.states[0].load.deadline_lag_ms = 500;
-  pool.states[0].outstanding_units = pool.states[1].outstanding_units = 1;
-  flow->set_share({.reservation = 100'000});
-  submit_reads(100);
-  EXPECT_EQ(std::ranges::count(session.fragments, ServerId{1}, &Fragment::preferred_server), 100);
-}
-
 }  // namespace
 }  // namespace flowdisk

@@ -76,7 +76,7 @@ missed (one run), over 200%.
 
 ## Open
 
-**A pool near 90% reserved is worse than in the release when CPU time is short.** `rebuild-at-85-percent.toml` of 6332a21 ran
+**A pool near 90% reserved is worse than in the release.** `rebuild-at-85-percent.toml` of 6332a21 ran
 alternately on six machines of 8 cores, which 20 servers nearly fill:
 
 | Build | Windows met, % | Utilization, % | Longest stall, s |
@@ -96,9 +96,16 @@ variant did not find the cause:
 | both | 18 | 0 to 100 | 93 to 94 |
 
 The budget costs 4 points of utilization there, for no gain that these runs can show, and the misses remain without it. Single runs with a
-chronic threshold of 0.8 or 0, or with a smaller floor, showed no gain either. The next step is each server's reserved load and lag
-in the second mode. Read steering and the moves of hot groups were both replaced, and have not been ruled out. `qos/slow-server.toml`
-and the utilization of `storm.toml` probably belong to the same fault.
+chronic threshold of 0.8 or 0, or with a smaller floor, showed no gain either.
+
+The second mode is probably a lack of CPU time: the scenario uses about 8 cores, and it did not occur with 32 threads. The first mode
+remains there, with 86.3% of the windows in both of two runs. **Its likely cause is read steering.** A saturated server gives 7.3% to the
+floor, so its reserved fraction looks like its peers', and reads stay. Adding its deadline lag to the estimate (8c40cfd) met 100% in
+both runs with the same seeds, and lowered the paced p99 from 24 and 31 ms to 12 and 14 ms. It did not help on 8 threads.
+
+That commit is reverted for one reason: with it, `SlowUnmetCause` gets the cause `queue_depth` and a scale of 1 for an overload of all
+devices. `CauseAnalyzer::diagnose_devices` takes a lag in the latest replies as the only sign of an overload. The other 1,126 tests
+passed. Next, give that diagnosis another sign, restore the commit, and repeat `qos/slow-server.toml` and `storm.toml`.
 
 **One slow CPU among 16** misses by up to 5% in 5 of 12 simulated runs. Two guesses were wrong. A chronic threshold of 0.85 or 0
 changed nothing or made it worse. Overdue jobs may take 7.3% of the nominal rate, which is far above a slow CPU's, but basing that on

@@ -109,7 +109,6 @@ void GrantLoop::allocate() {
       demands.push_back({host.demands, compute_shares(host, live_count, coordinator_indexes)});
     }
   }
-  reservation_scale_ = find_reservation_scale(demands, capacity);
   const std::vector<double> levels = divide_surplus(budgets, demands);
   for (size_t index = 0; index < host_names.size(); ++index) {
     send_grant(*host_names[index], levels[index]);

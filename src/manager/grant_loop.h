@@ -16,8 +16,6 @@ class GrantLoop {
   void handle_report();
   /// The host has lost any grant that was in flight.
   void handle_host_connected(const std::string& host) { sent_grants_.erase(host); }
-  /// Below 1 in overload.
-  double get_reservation_scale() const { return reservation_scale_; }
 
  private:
   struct SentGrant {
@@ -33,7 +31,6 @@ class GrantLoop {
   const PoolMonitor& pool_;
   PeerTable& peers_;
   const uint64_t leader_epoch_;
-  double reservation_scale_ = 1;
   Time next_allocation_time_;
   NameMap<SentGrant> sent_grants_;
   Timer timer_{loop_, [this] { allocate(); }};

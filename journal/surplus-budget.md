@@ -101,7 +101,8 @@ chronic threshold of 0.8 or 0, or with a smaller floor, showed no gain either.
 The second mode is probably a lack of CPU time: the scenario uses about 8 cores, and it did not occur with 32 threads. The first mode
 remains there, with 86.3% of the windows in both of two runs. **Its likely cause is read steering.** A saturated server gives 7.3% to the
 floor, so its reserved fraction looks like its peers', and reads stay. Adding its deadline lag to the estimate (8c40cfd) met 100% in
-both runs with the same seeds, and lowered the paced p99 from 24 and 31 ms to 12 and 14 ms. It did not help on 8 threads.
+both runs with the same seeds, and lowered the paced p99 from 24 and 31 ms to 12 and 14 ms. On 8 threads, with four runs at once, it met 0 and 2.4% against 0 and 4.0%.
+Squaring the headroom, as the release does, met 0% there in both runs, and at most 0.1% together with the lag.
 
 That commit is reverted for one reason: with it, `SlowUnmetCause` gets the cause `queue_depth` and a scale of 1 for an overload of all
 devices. `CauseAnalyzer::diagnose_devices` takes a lag in the latest replies as the only sign of an overload. The other 1,126 tests

@@ -92,6 +92,17 @@ I chose the surplus over fairness. A threshold above the delay that a server has
 not tried. A likely cause of the remaining unfairness is that a node's median delay mixes both classes of connections: a
 coordinator saw 1 ms while surplus waited 40 to 100 ms in its sockets, outside its fair queue.
 
+A headroom on the reported budget was tried in parallel, at the threshold of 2 ms (seed 11, not committed). The factor applied
+while a server was congested and its budget did not limit.
+
+| Factor | 1 | 1.05 | 1.1 | 1.25 | 1.5 | 2 | 9 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `network-bound`, thousand units/s | 69 | 74 | 78 | 94 | 104 | 109 | 112 |
+| `hot-ranges/server-cpu`, % | -1/+2 | -4/+1 | -6/+3 | -14/+6 | -19/+10 | -24/+15 | -47/+41 |
+
+It is the same trade. The factor 1.5 was fairer at a CPU than the threshold of 10 ms, for 7% less surplus, and is worth more seeds.
+A factor of 1.1 or 1.25 while the budget limits, too, gained 6% over 1.25 alone, and gave -31/+13% or worse in `sizes/server-cpu`.
+
 ## Other wrong guesses
 
 - A coordinator's measured capacity limited its hosts' grants. Before saturated servers it measured only what these grants

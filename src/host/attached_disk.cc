@@ -45,9 +45,10 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
                                    get_attachment().disk(), stored_.export_generation())),
       pipeline_(
           context, get_attachment().disk(), [this] { request_ownership(); },
-          [this] { return export_.has_unread_replies(); }),
-      export_(context.loop, pipeline_, {stored_.export_name(), get_attachment().size_bytes()},
-              context.nbd_memory),
+          [this] { handle_connection_count_changed(); },
+          [this] { return nbd_export_.has_unread_replies(); }),
+      nbd_export_(context.loop, clients_, {stored_.export_name(), get_attachment().size_bytes()},
+                  context.client_memory),
       status_timer_(context.loop, [this] { report_status(); }),
       ownership_timer_(context.loop, [this] { request_ownership(); }) {
   pipeline_.get_gate().set_lead_fallback(
@@ -55,7 +56,7 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
 }
 
 void AttachedDisk::start() {
-  if (const Result<> result = export_.listen(context_.network, address_.socket_path); !result) {
+  if (const Result<> result = nbd_export_.listen(context_.network, address_.socket_path); !result) {
     if (std::exchange(listen_error_, result.error().message) != result.error().message) {
       spdlog::error("disk {}: {}", get_attachment().name(), listen_error_);
       report_status();
@@ -90,7 +91,7 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
     // The manager may give the difference to another disk as soon as it has the status.
     status_timer_.start_after(pipeline_.get_gate().compute_lead());
   }
-  export_.set_size(attachment.size_bytes());
+  nbd_export_.set_size(attachment.size_bytes());
   apply_policy();
   if (attachment.is_standby() && !previous.is_standby()) {
     pending_open_.reset();
@@ -156,7 +157,7 @@ void AttachedDisk::apply_policy() {
   pipeline_.set_limits({policy.limit(), policy.bandwidth_bytes(),
                         std::max(policy.reservation(), shared_reservation)});
   const bool has_reservation = policy.reservation() > 0 || shared_reservation > 0;
-  export_.set_traffic_class(has_reservation ? TrafficClass::kDefault : TrafficClass::kSurplus);
+  nbd_export_.set_traffic_class(has_reservation ? TrafficClass::kDefault : TrafficClass::kSurplus);
   apply_reservation();
   apply_grant();
 }
@@ -178,7 +179,7 @@ pb::StoredDisk AttachedDisk::get_stored_state() const {
     return stored;
   }
   stored.set_max_lead_us(pipeline_.get_gate().get_lead_bound() / 1us);
-  stored.set_has_clients(pipeline_.has_clients());
+  stored.set_has_clients(pipeline_.get_connection_count() > 0);
   return stored;
 }
 
@@ -339,6 +340,13 @@ void AttachedDisk::handle_drained() {
   report_status();
   // The new owner gets one interval before this host asks for the disk again.
   ownership_timer_.start_after(kOwnershipRequestInterval);
+}
+
+void AttachedDisk::handle_connection_count_changed() {
+  if (pipeline_.get_connection_count() <= 1) {
+    // `has_clients` may have changed.
+    context_.store.save_state_lazily();
+  }
 }
 
 void AttachedDisk::request_ownership() {

@@ -65,6 +65,7 @@ class AttachedDisk {
   void resume_replies();
   void handle_fenced();
   void handle_drained();
+  void handle_connection_count_changed();
   void request_ownership();
   Duration get_predecessor_lead() const;
   FlowShare get_share() const;
@@ -88,7 +89,8 @@ class AttachedDisk {
   bool has_sample_ = false;
   double reservation_share_ = 0;
   RequestPipeline pipeline_;
-  nbd::Export export_;
+  frontend::ClientRegistry clients_{pipeline_};
+  nbd::Export nbd_export_;
   std::unique_ptr<DiskSession> session_;
   std::unique_ptr<Flow> flow_;
   /// Pending while a lowered limit is not yet enforced for every window.

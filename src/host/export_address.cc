@@ -9,6 +9,9 @@ namespace flowdisk::host {
 namespace {
 
 constexpr size_t kMaxSocketPathBytes = 107;
+constexpr std::string_view kNbdExtension = ".sock";
+constexpr std::string_view kVhostUserExtension = ".vblk";
+static_assert(kVhostUserExtension.size() <= kNbdExtension.size());
 
 /// RFC 3986, section 2.3.
 bool is_unreserved(unsigned char character) {
@@ -32,11 +35,14 @@ std::string encode_path(std::string_view path) {
 ExportAddress make_export_address(std::string_view socket_directory, std::string_view name,
                                   DiskId disk, uint64_t generation) {
   const std::string suffix = generation == 0 ? "" : fmt::format(".{:016x}-{:x}", disk, generation);
-  std::string path = fmt::format("{}/{}{}.sock", socket_directory, name, suffix);
-  if (path.size() > kMaxSocketPathBytes || !std::ranges::all_of(name, is_unreserved)) {
-    path = fmt::format("{}/_{:016x}.sock", socket_directory, disk ^ generation);
+  std::string stem = fmt::format("{}/{}{}", socket_directory, name, suffix);
+  if (stem.size() + kNbdExtension.size() > kMaxSocketPathBytes ||
+      !std::ranges::all_of(name, is_unreserved)) {
+    stem = fmt::format("{}/_{:016x}", socket_directory, disk ^ generation);
   }
-  return {path, fmt::format("nbd+unix:///{}?socket={}", encode_path(name), encode_path(path))};
+  const std::string path = stem + std::string(kNbdExtension);
+  return {path, fmt::format("nbd+unix:///{}?socket={}", encode_path(name), encode_path(path)),
+          stem + std::string(kVhostUserExtension)};
 }
 
 }  // namespace flowdisk::host

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "dispatch/dispatcher.h"
+#include "frontend/memory_budget.h"
 #include "host/flow_meter.h"
 #include "host/state_store.h"
-#include "nbd/memory_budget.h"
 #include "protocol/manager_link.h"
 
 namespace flowdisk::host {
@@ -27,7 +27,7 @@ struct HostContext {
   std::optional<FlowGrant> grant_per_weight;
   /// `choose_first_counter` at the start of the process.
   uint32_t start_counter = choose_first_counter(loop);
-  nbd::MemoryBudget nbd_memory{nbd::kMaxBorrowedProcessBytes};
+  frontend::MemoryBudget client_memory{frontend::kMaxBorrowedProcessBytes};
 };
 
 }  // namespace flowdisk::host

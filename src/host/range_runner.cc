@@ -8,13 +8,13 @@ constexpr int kMaxStepCount = 32;
 
 }  // namespace
 
-void RangeRunner::submit(nbd::Request request) {
+void RangeRunner::submit(frontend::Request request) {
   waiting_jobs_.push_back({std::move(request)});
   start_steps();
 }
 
-void RangeRunner::fail_requests(absl::FunctionRef<bool(const nbd::Request&)> predicate,
-                                const nbd::RequestError& error) {
+void RangeRunner::fail_requests(absl::FunctionRef<bool(const frontend::Request&)> predicate,
+                                const Error& error) {
   for (Job& job : started_jobs_) {
     if (!job.error && predicate(job.request)) {
       job.error = error;
@@ -65,7 +65,7 @@ bool RangeRunner::start_step(JobList::iterator job) {
   if (job->error) {
     return false;
   }
-  const ByteRange range = job->request.header.range;
+  const ByteRange range = job->request.range;
   const std::optional<Striping> striping = get_striping();
   if (striping && !job->plan) {
     job->plan.emplace(*striping, job->request.operation, range);
@@ -91,7 +91,7 @@ bool RangeRunner::start_query(JobList::iterator job) {
   if (job->has_probe || (!has_parts && job->step_count > 0)) {
     return false;
   }
-  Striping::Location sector{0, {job->request.header.range.offset, kSectorBytes}};
+  Striping::Location sector{0, {job->request.range.offset, kSectorBytes}};
   if (job->plan) {
     sector =
         has_parts ? job->plan->get_next_sector() : get_striping()->locate_fragment(sector.range);
@@ -109,8 +109,7 @@ void RangeRunner::submit_step(JobList::iterator job, const RangeStep& step) {
                          std::bind_front(&RangeRunner::complete_step, this, job, step));
 }
 
-void RangeRunner::complete_step(JobList::iterator job, const RangeStep& step,
-                                const nbd::RequestError* error) {
+void RangeRunner::complete_step(JobList::iterator job, const RangeStep& step, const Error* error) {
   --job->step_count;
   --step_count_;
   job->has_probe = false;
@@ -130,7 +129,7 @@ void RangeRunner::complete_step(JobList::iterator job, const RangeStep& step,
 }
 
 void RangeRunner::send_reply(Job& job) {
-  nbd::Request& request = job.request;
+  frontend::Request& request = job.request;
   if (job.error) {
     request.client->send_error(request, *job.error);
     return;
@@ -141,9 +140,9 @@ void RangeRunner::send_reply(Job& job) {
     return;
   }
   const BlockStatus status =
-      list_allocated_ranges(*get_striping(), *allocation_map_, request.header.range);
+      list_allocated_ranges(*get_striping(), *allocation_map_, request.range);
   // NBD allows a reply that describes only a prefix of the range.
-  request.header.range.length = status.length;
+  request.range.length = status.length;
   request.client->send_block_status(request, status.allocated_ranges);
 }
 

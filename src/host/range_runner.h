@@ -4,8 +4,8 @@
 
 #include <list>
 
+#include "frontend/request.h"
 #include "host/range_plan.h"
-#include "nbd/client.h"
 #include "replication/pool_client.h"
 
 namespace flowdisk::host {
@@ -13,11 +13,11 @@ namespace flowdisk::host {
 class RangeRunner {
  public:
   /// The argument is null on success.
-  using StepCallback = Callback<void(const nbd::RequestError*)>;
+  using StepCallback = Callback<void(const Error*)>;
 
   struct Callbacks {
     /// Must not call `on_done` inside this call.
-    Callback<void(const nbd::Request& request, const RangeStep& step, StepCallback on_done)>
+    Callback<void(const frontend::Request& request, const RangeStep& step, StepCallback on_done)>
         submit_step;
     /// Runs before each successful reply, which always follows a step of its request at once.
     Task on_success;
@@ -26,16 +26,16 @@ class RangeRunner {
   RangeRunner(const PoolClient& pool, DiskId disk, Callbacks callbacks)
       : pool_(pool), disk_(disk), callbacks_(std::move(callbacks)) {}
 
-  void submit(nbd::Request request);
+  void submit(frontend::Request request);
   /// The requests that satisfy `predicate` start no more steps, and fail with `error`.
-  void fail_requests(absl::FunctionRef<bool(const nbd::Request&)> predicate,
-                     const nbd::RequestError& error);
+  void fail_requests(absl::FunctionRef<bool(const frontend::Request&)> predicate,
+                     const Error& error);
   /// Sets the map of the session that executes the steps, or null if there is none.
   void set_allocation_map(const AllocationMap* allocation_map);
 
  private:
   struct Job {
-    nbd::Request request;
+    frontend::Request request;
     /// Set once the job has started and the cluster map is known.
     std::optional<RangePlan> plan;
     int step_count = 0;
@@ -44,7 +44,7 @@ class RangeRunner {
     bool is_confirmed = false;
     /// A query that serves only to confirm the job is in the pipeline.
     bool has_probe = false;
-    std::optional<nbd::RequestError> error;
+    std::optional<Error> error;
   };
   using JobList = std::list<Job>;
 
@@ -56,7 +56,7 @@ class RangeRunner {
   /// The same for a job that is not confirmed.
   bool start_query(JobList::iterator job);
   void submit_step(JobList::iterator job, const RangeStep& step);
-  void complete_step(JobList::iterator job, const RangeStep& step, const nbd::RequestError* error);
+  void complete_step(JobList::iterator job, const RangeStep& step, const Error* error);
   void send_reply(Job& job);
 
   const PoolClient& pool_;

@@ -8,26 +8,28 @@ constexpr Duration kRejectionDelay = 50ms;
 constexpr RequestCost kStepCost{.units = 1};
 
 /// `result` is a `DiskReply::result` other than success.
-nbd::RequestError describe_failure(std::optional<IoResult> result) {
+Error describe_failure(std::optional<IoResult> result) {
   if (!result) {
-    return {nbd::Errno::kPermission, "a newer connection has written to this disk"};
+    return {ErrorCode::kPermissionDenied, "a newer connection has written to this disk"};
   }
   switch (*result) {
     case IoResult::kNoSpace:
-      return {nbd::Errno::kNoSpace, "the storage pool is full"};
+      return {ErrorCode::kNoSpace, "the storage pool is full"};
     case IoResult::kFenced:
-      return {nbd::Errno::kIo, "this host no longer owns the disk"};
+      return {ErrorCode::kIo, "this host no longer owns the disk"};
     default:
-      return {nbd::Errno::kIo, "every copy of the range failed its checksum"};
+      return {ErrorCode::kIo, "every copy of the range failed its checksum"};
   }
 }
 
 }  // namespace
 
 RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_request_held,
+                                 Task on_connection_count_changed,
                                  Callback<bool()> has_unread_replies)
     : context_(context),
       on_request_held_(std::move(on_request_held)),
+      on_connection_count_changed_(std::move(on_connection_count_changed)),
       advance_timer_(context.loop, [this] { advance_queues(); }),
       gate_(context.loop, context.store, advance_timer_, std::move(has_unread_replies)),
       lease_(context.loop, context.pool, disk,
@@ -35,24 +37,24 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_requ
       meter_(context.meters, context.loop.now()),
       range_runner_(context.pool, disk,
                     {.submit_step =
-                         [this](const nbd::Request& request, const RangeStep& step,
+                         [this](const frontend::Request& request, const RangeStep& step,
                                 RangeRunner::StepCallback on_done) {
                            add_entry(request, kStepCost,
                                      std::make_unique<Step>(step, std::move(on_done)));
                          },
                      .on_success = [this] { gate_.record_reply(kStepCost); }}) {}
 
-void RequestPipeline::submit(nbd::Request request) {
+void RequestPipeline::submit(frontend::Request request) {
   gate_.record_arrival();
   if (has_data(request.operation)) {
-    const uint64_t length = request.header.range.length;
+    const uint64_t length = request.range.length;
     add_entry(std::move(request), {count_units(length), length});
   } else {
     range_runner_.submit(std::move(request));
   }
 }
 
-void RequestPipeline::add_entry(nbd::Request request, RequestCost cost,
+void RequestPipeline::add_entry(frontend::Request request, RequestCost cost,
                                 std::unique_ptr<Step> step) {
   const Time now = context_.loop.now();
   const bool is_resent = now < resend_end_time_;
@@ -77,7 +79,7 @@ void RequestPipeline::add_entry(nbd::Request request, RequestCost cost,
 
 void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
   fail_undispatched_requests(
-      [&](const nbd::Request& request) {
+      [&](const frontend::Request& request) {
         return request.client->get_id() == client_id &&
                (!only_writes || changes_data(request.operation));
       },
@@ -88,13 +90,12 @@ void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
   advance_timer_.start_soon();
 }
 
-void RequestPipeline::set_has_clients(bool has_clients) {
+void RequestPipeline::set_connection_count(size_t connection_count) {
   if (std::exchange(is_reconnection_expected_, false)) {
     resend_end_time_ = context_.loop.now() + kOverdueTolerance;
   }
-  if (std::exchange(has_clients_, has_clients) != has_clients) {
-    context_.store.save_state_lazily();
-  }
+  connection_count_ = connection_count;
+  on_connection_count_changed_();
 }
 
 void RequestPipeline::set_limits(const Limits& limits) {
@@ -128,8 +129,8 @@ void RequestPipeline::reject_requests() {
 }
 
 void RequestPipeline::fail_fenced_requests() {
-  const nbd::RequestError error = describe_failure(IoResult::kFenced);
-  fail_undispatched_requests([](const nbd::Request&) { return true; }, error);
+  const Error error = describe_failure(IoResult::kFenced);
+  fail_undispatched_requests([](const frontend::Request&) { return true; }, error);
   // The budget now belongs to the next owner.
   while (!completed_.empty()) {
     fail_request(completed_, completed_.begin(), error);
@@ -183,7 +184,7 @@ void RequestPipeline::dispatch_requests() {
     entry->dispatch_time = context_.loop.now();
     DiskRequest request{
         .operation = entry->get_operation(),
-        .range = entry->request.header.range,
+        .range = entry->request.range,
         .data = entry->request.data,
         .was_limited = std::exchange(was_dispatch_limited_, false),
         .client_id = entry->request.client->get_id(),
@@ -238,15 +239,15 @@ void RequestPipeline::handle_probe_result(IoResult result) {
 }
 
 bool RequestPipeline::admit_reply(const Entry& entry) {
-  return (!gate_.is_limited() || lease_.ensure_valid(gate_.compute_max_lead(entry.cost),
-                                                     entry.request.header.range.offset)) &&
+  return (!gate_.is_limited() ||
+          lease_.ensure_valid(gate_.compute_max_lead(entry.cost), entry.request.range.offset)) &&
          pass_limiter(Limiter::Stage::kReply, entry);
 }
 
 void RequestPipeline::send_replies(Time now) {
   while (!completed_.empty() && admit_reply(completed_.front())) {
     Entry& entry = completed_.front();
-    const nbd::Request& request = entry.request;
+    const frontend::Request& request = entry.request;
     meter_.record_departure(request.operation, entry.cost, /*is_success=*/true, now);
     if (entry.step) {
       entry.step->on_done(nullptr);
@@ -258,8 +259,7 @@ void RequestPipeline::send_replies(Time now) {
   }
 }
 
-void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry,
-                                   const nbd::RequestError& error) {
+void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry, const Error& error) {
   meter_.record_departure(entry->request.operation, entry->cost, /*is_success=*/false,
                           context_.loop.now());
   const Entry failed = std::move(*entry);
@@ -272,7 +272,7 @@ void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry,
 }
 
 void RequestPipeline::fail_undispatched_requests(
-    absl::FunctionRef<bool(const nbd::Request&)> predicate, const nbd::RequestError& error) {
+    absl::FunctionRef<bool(const frontend::Request&)> predicate, const Error& error) {
   range_runner_.fail_requests(predicate, error);
   // The failure of a step may add and dispatch other steps.
   Queue failed;

@@ -1,34 +1,33 @@
-// Carries one disk's NBD requests through the limiter to its flow, and their replies back:
+// Carries one disk's requests through the limiter to its flow, and their replies back:
 //
 //   held (no ownership) -> waiting (limiter) -> dispatched (flow) -> completed (limiter) -> reply
 //
 // A trim, write-zeroes or block status passes as the steps of a `RangeRunner`.
-// The NBD server bounds the requests of all stages together, in count and bytes.
+// Each front end bounds the requests of all stages together, in count and bytes.
 #pragma once
 
 #include <list>
 
+#include "frontend/request.h"
 #include "host/host_context.h"
 #include "host/limit_gate.h"
 #include "host/ownership_lease.h"
 #include "host/range_runner.h"
-#include "nbd/client.h"
 
 namespace flowdisk::host {
 
 /// Holds every request until `start`.
-class RequestPipeline final : public nbd::Backend {
+class RequestPipeline final : public frontend::Backend {
  public:
   /// `on_request_held` runs when `has_held_requests` becomes true.
   RequestPipeline(HostContext& context, DiskId disk, Task on_request_held,
-                  Callback<bool()> has_unread_replies);
+                  Task on_connection_count_changed, Callback<bool()> has_unread_replies);
 
-  void submit(nbd::Request request) override;
+  void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
-  void set_has_clients(bool has_clients) override;
+  void set_connection_count(size_t connection_count) override;
 
-  /// Returns the value to store.
-  bool has_clients() const { return has_clients_; }
+  size_t get_connection_count() const { return connection_count_; }
   /// Declares that the previous process had clients, which may be waiting to resend requests.
   void expect_reconnection() { is_reconnection_expected_ = true; }
 
@@ -57,7 +56,7 @@ class RequestPipeline final : public nbd::Backend {
     RangeRunner::StepCallback on_done;
   };
   struct Entry {
-    nbd::Request request;
+    frontend::Request request;
     RequestCost cost;
     Time arrival_time;
     Time dispatch_time;
@@ -69,7 +68,7 @@ class RequestPipeline final : public nbd::Backend {
   };
   using Queue = std::list<Entry>;
 
-  void add_entry(nbd::Request request, RequestCost cost, std::unique_ptr<Step> step = nullptr);
+  void add_entry(frontend::Request request, RequestCost cost, std::unique_ptr<Step> step = nullptr);
   void advance_queues();
   /// Charges `entry` and returns true, or arranges a later `advance_queues`.
   bool pass_limiter(Limiter::Stage stage, const Entry& entry);
@@ -81,10 +80,10 @@ class RequestPipeline final : public nbd::Backend {
   /// Like `pass_limiter`, and also requires the lease of a limited disk.
   bool admit_reply(const Entry& entry);
   void send_replies(Time now);
-  void fail_request(Queue& queue, Queue::iterator entry, const nbd::RequestError& error);
+  void fail_request(Queue& queue, Queue::iterator entry, const Error& error);
   void fail_fenced_requests();
-  void fail_undispatched_requests(absl::FunctionRef<bool(const nbd::Request&)> predicate,
-                                  const nbd::RequestError& error);
+  void fail_undispatched_requests(absl::FunctionRef<bool(const frontend::Request&)> predicate,
+                                  const Error& error);
   void detect_recovery(bool is_session_exclusive, Time now);
   /// See `pb::FlowReport::wait_ms`.
   Duration measure_wait(Time now) const;
@@ -92,6 +91,7 @@ class RequestPipeline final : public nbd::Backend {
 
   HostContext& context_;
   Task on_request_held_;
+  Task on_connection_count_changed_;
   Mode mode_ = Mode::kHolding;
   Flow* flow_ = nullptr;
   Task on_drained_;
@@ -100,7 +100,7 @@ class RequestPipeline final : public nbd::Backend {
   Queue dispatched_;
   Queue completed_;
   bool was_dispatch_limited_ = false;
-  bool has_clients_ = false;
+  size_t connection_count_ = 0;
   bool is_reconnection_expected_ = false;
   /// A request that arrives before this time was sent to the previous process first.
   Time resend_end_time_ = Time::min();

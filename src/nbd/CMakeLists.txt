@@ -1,1 +1,1 @@
-flowdisk_add_library(nbd flowdisk_runtime)
+flowdisk_add_library(nbd flowdisk_frontend)

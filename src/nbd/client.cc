@@ -17,15 +17,21 @@ constexpr Duration kMemoryCheckInterval = 100ms;
 constexpr uint64_t kMinStatusSpanBytes = 1 * kMiB;
 constexpr uint64_t kStatusSpanGrowthFactor = 8;
 
-uint64_t count_memory_bytes(const RequestHeader& header) {
-  switch (header.command) {
-    case Command::kRead:
-    case Command::kWrite:
-      return header.range.length;
-    case Command::kBlockStatus:
-      return kBlockStatusMemoryBytes;
+uint64_t count_memory_bytes(Operation operation, uint64_t length) {
+  if (operation == Operation::kBlockStatus) {
+    return kBlockStatusMemoryBytes;
+  }
+  return has_data(operation) ? length : 0;
+}
+
+Errno get_errno(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kPermissionDenied:
+      return Errno::kPermission;
+    case ErrorCode::kNoSpace:
+      return Errno::kNoSpace;
     default:
-      return 0;
+      return Errno::kIo;
   }
 }
 
@@ -44,41 +50,43 @@ Operation get_operation(Command command) {
 
 }  // namespace
 
-Client::Client(uint64_t id, std::unique_ptr<Connection> connection, ExportContext& context)
-    : id_(id),
+Client::Client(std::unique_ptr<Connection> connection, ExportContext& context)
+    : frontend::Client(context.registry),
       context_(context),
       connection_(std::move(connection)),
       handshake_(std::make_unique<Handshake>(*connection_, context.description)),
-      memory_(kMaxConnectionBytes, kGuaranteedConnectionBytes, context.memory) {
+      memory_(frontend::kMaxConnectionBytes, frontend::kGuaranteedConnectionBytes, context.memory) {
   connection_->set_handler(*this);
 }
 
-void Client::send_success(const Request& request, std::span<Buffer> data) {
+void Client::send_success(const frontend::Request& request, std::span<Buffer> data) {
   if (connection_) {
-    connection_->send(encode_success_reply(request.header, features_).get_bytes());
+    connection_->send(encode_success_reply(request, features_).get_bytes());
     for (Buffer& piece : data) {
       connection_->send(std::move(piece));
     }
   }
-  release_request(request.header);
+  release_request(request);
 }
 
-void Client::send_block_status(const Request& request,
+void Client::send_block_status(const frontend::Request& request,
                                std::span<const ByteRange> allocated_ranges) {
-  const std::vector<Extent> extents = list_extents(request.header, allocated_ranges);
+  const std::vector<Extent> extents = list_extents(request, allocated_ranges);
   status_span_bytes_ =
       std::max(kMinStatusSpanBytes, kStatusSpanGrowthFactor * extents.front().length);
   if (connection_) {
-    connection_->send(encode_block_status_reply(request.header.cookie, extents).get_bytes());
+    connection_->send(encode_block_status_reply(request.tag, extents).get_bytes());
   }
-  release_request(request.header);
+  release_request(request);
 }
 
-void Client::send_error(const Request& request, const RequestError& error) {
+void Client::send_error(const frontend::Request& request, const Error& error) {
   if (connection_) {
-    connection_->send(encode_error_reply(request.header.cookie, error, features_).get_bytes());
+    connection_->send(
+        encode_error_reply(request.tag, {get_errno(error.code), error.message}, features_)
+            .get_bytes());
   }
-  release_request(request.header);
+  release_request(request);
 }
 
 bool Client::is_stalled() const {
@@ -88,7 +96,7 @@ bool Client::is_stalled() const {
 }
 
 void Client::close_with_error(const Error& error) {
-  spdlog::warn("disk {}: closing NBD connection {}: {}", context_.description.name, id_,
+  spdlog::warn("disk {}: closing NBD connection {}: {}", context_.description.name, get_id(),
                error.message);
   close();
 }
@@ -127,11 +135,11 @@ void Client::consume(ByteSpan& bytes) {
       return;
     }
     if (state_ == State::kPayload) {
-      const RequestHeader& header = incoming_.header;
+      const RequestHeader& header = incoming_header_;
       const size_t payload_bytes = header.command == Command::kWrite ? header.range.length : 0;
       const ByteSpan part = take_prefix(bytes, payload_bytes - received_bytes_);
-      if (!incoming_.data.empty()) {
-        std::copy_n(part.data(), part.size(), incoming_.data.data() + received_bytes_);
+      if (!incoming_data_.empty()) {
+        std::copy_n(part.data(), part.size(), incoming_data_.data() + received_bytes_);
       }
       received_bytes_ += part.size();
       if (received_bytes_ < payload_bytes) {
@@ -181,24 +189,27 @@ Result<> Client::consume_header(ByteSpan& bytes) {
     return make_error(ErrorCode::kInvalidArgument, "write length {} exceeds {}",
                       header->range.length, kMaxRequestBytes);
   }
-  incoming_ = {.client = this, .header = *header, .operation = get_operation(header->command)};
+  incoming_header_ = *header;
   incoming_error_ = validate_request(*header, context_.description.size_bytes, features_);
   state_ = State::kAdmission;
   return {};
 }
 
 bool Client::admit_request() {
-  const uint64_t byte_count = incoming_error_ ? 0 : count_memory_bytes(incoming_.header);
+  const uint64_t byte_count = incoming_error_
+                                  ? 0
+                                  : count_memory_bytes(get_operation(incoming_header_.command),
+                                                       incoming_header_.range.length);
   memory_.set_usage(request_bytes_ + connection_->get_queued_bytes());
   is_waiting_for_memory_ = false;
-  if (request_count_ == kMaxConnectionRequestCount || !memory_.is_within_maximum(byte_count) ||
-      !check_memory(byte_count)) {
+  if (request_count_ == frontend::kMaxConnectionRequestCount ||
+      !memory_.is_within_maximum(byte_count) || !check_memory(byte_count)) {
     return false;
   }
   end_starvation();
   progress_time_ = context_.loop.now();
-  if (incoming_.header.command == Command::kWrite && !incoming_error_) {
-    incoming_.data = Buffer::allocate(byte_count);
+  if (incoming_header_.command == Command::kWrite && !incoming_error_) {
+    incoming_data_ = Buffer::allocate(byte_count);
   }
   state_ = State::kPayload;
   request_bytes_ += byte_count;
@@ -207,12 +218,12 @@ bool Client::admit_request() {
 }
 
 bool Client::check_memory(uint64_t byte_count) {
-  const bool may_borrow = context_.starved_id == 0 || context_.starved_id == id_;
+  const bool may_borrow = context_.starved_id == 0 || context_.starved_id == get_id();
   if (may_borrow ? memory_.can_add(byte_count) : !memory_.needs_parent(byte_count)) {
     return true;
   }
   if (may_borrow && memory_.get_usage() == 0) {
-    context_.starved_id = id_;
+    context_.starved_id = get_id();
   }
   is_waiting_for_memory_ = context_.has_memory_waiter = true;
   context_.service_timer.start_no_later_than(context_.loop.now() + kMemoryCheckInterval);
@@ -220,7 +231,7 @@ bool Client::check_memory(uint64_t byte_count) {
 }
 
 void Client::end_starvation() {
-  if (context_.starved_id == id_) {
+  if (context_.starved_id == get_id()) {
     context_.starved_id = 0;
   }
 }
@@ -228,39 +239,28 @@ void Client::end_starvation() {
 void Client::submit_request() {
   state_ = State::kHeader;
   received_bytes_ = 0;
-  Request request = std::move(incoming_);
-  RequestHeader& header = request.header;
+  const RequestHeader& header = incoming_header_;
   if (incoming_error_) {
     connection_->send(encode_error_reply(header.cookie, *incoming_error_, features_).get_bytes());
     return;
   }
   ++request_count_;
+  frontend::Request request{.client = this,
+                            .operation = get_operation(header.command),
+                            .flags = header.flags,
+                            .tag = header.cookie,
+                            .range = header.range,
+                            .data = std::exchange(incoming_data_, {})};
   if (header.command == Command::kFlush) {
     send_success(request, {});
-    return;
-  }
-  if (changes_data(request.operation) && !acquire_write_permission()) {
-    send_error(request, {Errno::kPermission,
-                         "a newer connection has written to this disk; reconnect to write"});
     return;
   }
   if ((header.flags & kCommandRequestOne) != 0) {
     // QEMU asks about 2 GiB to get one extent. The cost follows the range examined, so size that
     // by the previous answer.
-    header.range.length = std::min(header.range.length, status_span_bytes_);
+    request.range.length = std::min(header.range.length, status_span_bytes_);
   }
-  context_.backend.submit(std::move(request));
-}
-
-bool Client::acquire_write_permission() {
-  // A client that reconnects resends its writes. The originals may still be queued here or in the
-  // old socket, and must not overwrite what the new connection writes.
-  if (id_ > context_.writer_id) {
-    if (const uint64_t previous_id = std::exchange(context_.writer_id, id_); previous_id != 0) {
-      context_.backend.discard_requests(previous_id, /*only_writes=*/true);
-    }
-  }
-  return is_writer();
+  submit_to_backend(std::move(request));
 }
 
 void Client::begin_disconnect() {
@@ -270,10 +270,10 @@ void Client::begin_disconnect() {
   context_.service_timer.start_soon();
 }
 
-void Client::release_request(const RequestHeader& header) {
+void Client::release_request(const frontend::Request& request) {
   --request_count_;
   progress_time_ = context_.loop.now();
-  request_bytes_ -= count_memory_bytes(header);
+  request_bytes_ -= count_memory_bytes(request.operation, request.range.length);
   update_memory_usage();
 }
 
@@ -286,13 +286,17 @@ void Client::update_memory_usage() {
 }
 
 void Client::close() {
+  if (!connection_) {
+    return;
+  }
+  record_close();
   handshake_.reset();
   connection_.reset();
   end_starvation();
-  request_bytes_ -= std::exchange(incoming_.data, {}).size();
+  request_bytes_ -= std::exchange(incoming_data_, {}).size();
   // Requests that precede NBD_CMD_DISC must still be carried out.
   if (state_ != State::kDisconnecting) {
-    context_.backend.discard_requests(id_, /*only_writes=*/false);
+    discard_requests();
   }
   update_memory_usage();
 }

@@ -6,65 +6,35 @@
 #include <optional>
 #include <vector>
 
+#include "frontend/memory_budget.h"
+#include "frontend/request.h"
 #include "nbd/handshake.h"
-#include "nbd/memory_budget.h"
 #include "nbd/request.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
 namespace flowdisk::nbd {
 
-inline constexpr size_t kMaxConnectionRequestCount = 1024;
 inline constexpr Duration kStallTimeout = 5s;
-
-class Client;
-
-/// A valid request. The backend passes it to exactly one of `client`'s `send_*` functions.
-struct Request {
-  Client* client = nullptr;
-  RequestHeader header;
-  Operation operation = Operation::kRead;
-  /// For a write.
-  Buffer data;
-};
-
-class Backend {
- public:
-  virtual ~Backend() = default;
-
-  /// A successful write must be durable, because flush and FUA are answered without the backend.
-  virtual void submit(Request request) = 0;
-  /// Fails the writes of `client_id`, and its other requests too unless `only_writes`, as far as
-  /// they are not ordered yet. None of its writes may take effect after a later `submit`.
-  virtual void discard_requests(uint64_t client_id, bool only_writes) = 0;
-  /// The export has accepted a connection, or has removed its last one.
-  virtual void set_has_clients(bool /*has_clients*/) {}
-};
 
 /// What the connections to one export share.
 struct ExportContext {
   EventLoop& loop;
-  Backend& backend;
+  frontend::ClientRegistry& registry;
   ExportDescription description;
-  MemoryBudget memory;
+  frontend::MemoryBudget memory;
   /// A connection may be waiting for `memory`.
   bool has_memory_waiter = false;
   /// A connection that holds no memory and waits for `memory`, or 0. No other borrows meanwhile.
   uint64_t starved_id = 0;
-  /// The newest connection that has written; 0 if none has.
-  uint64_t writer_id = 0;
   /// Calls `Client::resume` on each client and destroys the finished ones.
   Timer& service_timer;
 };
 
-class Client final : private ConnectionHandler {
+class Client final : public frontend::Client, private ConnectionHandler {
  public:
-  /// `id` is higher than that of every earlier connection to the export, and not 0.
-  Client(uint64_t id, std::unique_ptr<Connection> connection, ExportContext& context);
+  Client(std::unique_ptr<Connection> connection, ExportContext& context);
 
-  uint64_t get_id() const { return id_; }
-  /// Returns true if this is the newest connection that has written.
-  bool is_writer() const { return id_ == context_.writer_id; }
   bool is_negotiating() const { return handshake_ != nullptr; }
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return connection_ == nullptr && request_count_ == 0; }
@@ -75,16 +45,17 @@ class Client final : private ConnectionHandler {
     }
   }
 
-  /// `data` holds the consecutive pieces of a read.
-  void send_success(const Request& request, std::span<Buffer> data);
-  void send_block_status(const Request& request, std::span<const ByteRange> allocated_ranges);
-  void send_error(const Request& request, const RequestError& error);
+  void send_success(const frontend::Request& request, std::span<Buffer> data) override;
+  void send_block_status(const frontend::Request& request,
+                         std::span<const ByteRange> allocated_ranges) override;
+  void send_error(const frontend::Request& request, const Error& error) override;
 
   /// Returns true if the next request waits for the export's memory.
   bool is_waiting_for_memory() const { return connection_ && is_waiting_for_memory_; }
   /// Returns true if the connection holds the export's memory, and its peer has neither read its
   /// replies nor completed its payload for `kStallTimeout`.
   bool is_stalled() const;
+  void close();
   /// Logs `error` as the cause.
   void close_with_error(const Error& error);
 
@@ -107,13 +78,10 @@ class Client final : private ConnectionHandler {
   bool check_memory(uint64_t byte_count);
   void end_starvation();
   void submit_request();
-  bool acquire_write_permission();
   void begin_disconnect();
-  void release_request(const RequestHeader& header);
+  void release_request(const frontend::Request& request);
   void update_memory_usage();
-  void close();
 
-  const uint64_t id_;
   ExportContext& context_;
   /// Null after the close.
   std::unique_ptr<Connection> connection_;
@@ -125,7 +93,8 @@ class Client final : private ConnectionHandler {
   std::array<std::byte, kRequestHeaderBytes> header_bytes_{};
   /// Of the header or the payload, according to `state_`.
   size_t received_bytes_ = 0;
-  Request incoming_;
+  RequestHeader incoming_header_;
+  Buffer incoming_data_;
   std::optional<RequestError> incoming_error_;
   /// Received before reading was disabled; consumed from `deferred_offset_`.
   std::vector<std::byte> deferred_input_;
@@ -133,9 +102,9 @@ class Client final : private ConnectionHandler {
 
   /// Requests that the backend holds.
   size_t request_count_ = 0;
-  /// Memory of those requests and of `incoming_`.
+  /// Memory of those requests and of the incoming one.
   uint64_t request_bytes_ = 0;
-  MemoryBudget memory_;
+  frontend::MemoryBudget memory_;
   bool is_waiting_for_memory_ = false;
   /// Of the latest admission or reply.
   Time progress_time_;

@@ -6,13 +6,14 @@
 
 namespace flowdisk::nbd {
 
-Export::Export(EventLoop& loop, Backend& backend, ExportDescription description,
-               MemoryBudget& process_memory)
+Export::Export(EventLoop& loop, frontend::ClientRegistry& registry, ExportDescription description,
+               frontend::MemoryBudget& process_memory)
     : service_timer_(loop, [this] { service_clients(); }),
       context_{.loop = loop,
-               .backend = backend,
+               .registry = registry,
                .description = std::move(description),
-               .memory = MemoryBudget(kMaxExportBytes, kGuaranteedExportBytes, process_memory),
+               .memory = frontend::MemoryBudget(frontend::kMaxExportBytes,
+                                                frontend::kGuaranteedExportBytes, process_memory),
                .service_timer = service_timer_} {}
 
 Result<> Export::listen(Network& network, const std::string& socket_path) {
@@ -37,11 +38,11 @@ void Export::add_connection(std::unique_ptr<Connection> connection) {
                    context_.description.name, kMaxExportConnectionCount);
       return;
     }
+    (*evicted)->close();
     clients_.erase(evicted);
   }
   connection->set_traffic_class(traffic_class_);
-  clients_.push_back(std::make_unique<Client>(++last_client_id_, std::move(connection), context_));
-  context_.backend.set_has_clients(true);
+  clients_.push_back(std::make_unique<Client>(std::move(connection), context_));
 }
 
 void Export::set_traffic_class(TrafficClass traffic_class) {
@@ -80,9 +81,6 @@ void Export::service_clients() {
     client->resume();
   }
   std::erase_if(clients_, [](const auto& client) { return client->is_finished(); });
-  if (clients_.empty()) {
-    context_.backend.set_has_clients(false);
-  }
 }
 
 }  // namespace flowdisk::nbd

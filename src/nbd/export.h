@@ -16,8 +16,8 @@ inline constexpr size_t kMaxExportConnectionCount = 32;
 class Export {
  public:
   /// The references outlive the export. `process_memory` is shared by all exports.
-  Export(EventLoop& loop, Backend& backend, ExportDescription description,
-         MemoryBudget& process_memory);
+  Export(EventLoop& loop, frontend::ClientRegistry& registry, ExportDescription description,
+         frontend::MemoryBudget& process_memory);
 
   Result<> listen(Network& network, const std::string& socket_path);
   void add_connection(std::unique_ptr<Connection> connection);
@@ -36,7 +36,6 @@ class Export {
   Timer service_timer_;
   ExportContext context_;
   TrafficClass traffic_class_ = TrafficClass::kDefault;
-  uint64_t last_client_id_ = 0;
   std::vector<std::unique_ptr<Client>> clients_;
   std::unique_ptr<Listener> listener_;
 };

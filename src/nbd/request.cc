@@ -91,13 +91,13 @@ std::optional<RequestError> validate_request(const RequestHeader& header, uint64
   return std::nullopt;
 }
 
-Encoder encode_success_reply(const RequestHeader& header, const NegotiatedFeatures& features) {
-  if (header.command != Command::kRead || !features.has_structured_replies) {
-    return Encoder(kSimpleReplyMagic, uint32_t{0}, header.cookie);
+Encoder encode_success_reply(const frontend::Request& request, const NegotiatedFeatures& features) {
+  if (request.operation != Operation::kRead || !features.has_structured_replies) {
+    return Encoder(kSimpleReplyMagic, uint32_t{0}, request.tag);
   }
-  Encoder reply = encode_final_chunk(header.cookie, ChunkType::kOffsetData,
-                                     sizeof(header.range.offset) + header.range.length);
-  reply.append(header.range.offset);
+  Encoder reply = encode_final_chunk(request.tag, ChunkType::kOffsetData,
+                                     sizeof(request.range.offset) + request.range.length);
+  reply.append(request.range.offset);
   return reply;
 }
 
@@ -113,14 +113,14 @@ Encoder encode_error_reply(uint64_t cookie, const RequestError& error,
   return reply;
 }
 
-std::vector<Extent> list_extents(const RequestHeader& header,
+std::vector<Extent> list_extents(const frontend::Request& request,
                                  std::span<const ByteRange> allocated_ranges) {
-  const size_t max_count = (header.flags & kCommandRequestOne) != 0 ? 1 : kMaxExtentCount;
+  const size_t max_count = (request.flags & kCommandRequestOne) != 0 ? 1 : kMaxExtentCount;
   std::vector<Extent> extents;
-  uint64_t position = header.range.offset;
+  uint64_t position = request.range.offset;
   // Returns false once the list is full.
   const auto extend_to = [&](uint64_t end, bool is_allocated) {
-    end = std::min(end, header.range.end());
+    end = std::min(end, request.range.end());
     if (end <= position) {
       return true;
     }
@@ -139,7 +139,7 @@ std::vector<Extent> list_extents(const RequestHeader& header,
       return extents;
     }
   }
-  extend_to(header.range.end(), false);
+  extend_to(request.range.end(), false);
   return extents;
 }
 

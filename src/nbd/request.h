@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "frontend/request.h"
 #include "nbd/handshake.h"
 #include "nbd/wire.h"
 
@@ -30,7 +31,7 @@ std::optional<RequestError> validate_request(const RequestHeader& header, uint64
                                              const NegotiatedFeatures& features);
 
 /// For a read, the data follows the returned bytes. Not for a block status.
-Encoder encode_success_reply(const RequestHeader& header, const NegotiatedFeatures& features);
+Encoder encode_success_reply(const frontend::Request& request, const NegotiatedFeatures& features);
 Encoder encode_error_reply(uint64_t cookie, const RequestError& error,
                            const NegotiatedFeatures& features);
 
@@ -39,9 +40,9 @@ struct Extent {
   bool is_allocated = false;
 };
 
-/// Returns the alternating extents of a non-empty prefix of `header.range`. `allocated_ranges` are
+/// Returns the alternating extents of a non-empty prefix of `request.range`. `allocated_ranges` are
 /// ascending and disjoint.
-std::vector<Extent> list_extents(const RequestHeader& header,
+std::vector<Extent> list_extents(const frontend::Request& request,
                                  std::span<const ByteRange> allocated_ranges);
 Encoder encode_block_status_reply(uint64_t cookie, std::span<const Extent> extents);
 

@@ -11,10 +11,12 @@
 namespace flowdisk::nbd {
 namespace {
 
+using frontend::Request;
+
 constexpr uint64_t kExportBytes = 8 * kGiB;
 constexpr const char* kSocketPath = "/disk.sock";
 
-class NbdFuzzer final : Backend, ConnectionHandler {
+class NbdFuzzer final : frontend::Backend, ConnectionHandler {
  public:
   explicit NbdFuzzer(FuzzInput input) : input_(input) {
     FLOWDISK_CHECK(export_.listen(*interface_, kSocketPath));
@@ -47,7 +49,7 @@ class NbdFuzzer final : Backend, ConnectionHandler {
   void discard_requests(uint64_t, bool) override {}
 
   void submit(Request request) override {
-    const ByteRange range = request.header.range;
+    const ByteRange range = request.range;
     FLOWDISK_CHECK(range.length > 0 && range.length <= kExportBytes &&
                    range.offset <= kExportBytes - range.length);
     FLOWDISK_CHECK((range.offset | range.length) % kSectorBytes == 0);
@@ -61,11 +63,11 @@ class NbdFuzzer final : Backend, ConnectionHandler {
     static const Buffer kZeros = Buffer::allocate_zeroed(kMaxRequestBytes);
     for (const Request& request : std::exchange(requests_, {})) {
       if (input_.choose_one_in(4)) {
-        request.client->send_error(request, {Errno::kIo, "injected error"});
+        request.client->send_error(request, {ErrorCode::kIo, "injected error"});
       } else if (request.operation == Operation::kBlockStatus) {
-        request.client->send_block_status(request, {&request.header.range, input_.read_below(2)});
+        request.client->send_block_status(request, {&request.range, input_.read_below(2)});
       } else if (request.operation == Operation::kRead) {
-        Buffer data = kZeros.slice(0, request.header.range.length);
+        Buffer data = kZeros.slice(0, request.range.length);
         request.client->send_success(request, {&data, 1});
       } else {
         request.client->send_success(request, {});
@@ -146,8 +148,9 @@ class NbdFuzzer final : Backend, ConnectionHandler {
   sim::SimNetwork network_{simulation_, {.split_probability = 0.5}};
   sim::SimProcess process_{simulation_};
   std::unique_ptr<sim::SimNetworkInterface> interface_ = network_.attach(process_, {});
-  MemoryBudget memory_{kMaxBorrowedProcessBytes};
-  Export export_{process_, *this, {"disk", kExportBytes}, memory_};
+  frontend::ClientRegistry registry_{*this};
+  frontend::MemoryBudget memory_{frontend::kMaxBorrowedProcessBytes};
+  Export export_{process_, registry_, {"disk", kExportBytes}, memory_};
   std::vector<Request> requests_;
   std::array<Peer, 2> peers_;
 };

@@ -10,12 +10,14 @@
 namespace flowdisk::nbd {
 namespace {
 
+using frontend::kMaxConnectionRequestCount;
+using frontend::Request;
 using testing::ElementsAre;
 using testing::Pair;
 
 constexpr uint64_t kExportBytes = 1 * kGiB;
 
-struct RecordingBackend final : Backend {
+struct RecordingBackend final : frontend::Backend {
   void submit(Request request) override { requests.push_back(std::move(request)); }
   void discard_requests(uint64_t client_id, bool only_writes) override {
     discards.emplace_back(client_id, only_writes);
@@ -25,7 +27,7 @@ struct RecordingBackend final : Backend {
     for (const Request& request : std::exchange(requests, {})) {
       std::vector<Buffer> data;
       if (request.operation == Operation::kRead) {
-        data.push_back(Buffer::allocate_zeroed(request.header.range.length));
+        data.push_back(Buffer::allocate_zeroed(request.range.length));
       }
       request.client->send_success(request, data);
     }
@@ -65,7 +67,7 @@ class ExportTest : public testing::Test {
     for (const Time end_time = process.now() + duration; process.now() < end_time;) {
       simulation.run_for(10ms);
       for (const Request& request : backend.requests) {
-        byte_count += request.header.range.length;
+        byte_count += request.range.length;
       }
       backend.complete_requests();
     }
@@ -93,8 +95,9 @@ class ExportTest : public testing::Test {
   sim::SimProcess process{simulation};
   std::unique_ptr<sim::SimNetworkInterface> interface = network.attach(process, {});
   RecordingBackend backend;
-  MemoryBudget memory{kMaxBorrowedProcessBytes};
-  Export server{process, backend, {"disk", kExportBytes}, memory};
+  frontend::ClientRegistry registry{backend};
+  frontend::MemoryBudget memory{frontend::kMaxBorrowedProcessBytes};
+  Export server{process, registry, {"disk", kExportBytes}, memory};
   std::deque<RawClient> clients;
 };
 
@@ -209,14 +212,14 @@ TEST_F(ExportTest, BoundsTheMemoryOfAClientThatDoesNotRead) {
     backend.complete_requests();
   }
   EXPECT_GT(memory.get_usage(), 0);
-  EXPECT_LE(memory.get_usage(), kMaxConnectionBytes);
+  EXPECT_LE(memory.get_usage(), frontend::kMaxConnectionBytes);
   client.connection.reset();
   simulation.run_for(1s);
   EXPECT_EQ(memory.get_usage(), 0);
 }
 
 TEST_F(ExportTest, AdmitsRequestsWhileOtherExportsHoldTheProcessPool) {
-  memory.set_usage(kMaxBorrowedProcessBytes);
+  memory.set_usage(frontend::kMaxBorrowedProcessBytes);
   connect_negotiated_client().send_request(Command::kRead, 1, {0, kMaxRequestBytes});
   simulation.run_for(1s);
   EXPECT_EQ(backend.requests.size(), 1);
@@ -226,11 +229,11 @@ TEST_F(ExportTest, BoundsTheMemoryOfManyClientsThatDoNotRead) {
   for (size_t index = 0; index < kMaxExportConnectionCount; ++index) {
     connect_client_that_never_reads(kMaxRequestBytes);
   }
-  EXPECT_EQ(complete_requests_for(kStallTimeout / 2), kMaxExportBytes);
+  EXPECT_EQ(complete_requests_for(kStallTimeout / 2), frontend::kMaxExportBytes);
 }
 
 TEST_F(ExportTest, GivesAnExportOneLargestRequestWhileOthersHoldTheProcessPool) {
-  memory.set_usage(kMaxBorrowedProcessBytes);
+  memory.set_usage(frontend::kMaxBorrowedProcessBytes);
   for (int index = 0; index < 4; ++index) {
     connect_client_that_never_reads(kMaxRequestBytes);
   }
@@ -242,7 +245,7 @@ TEST_F(ExportTest, GivesAnExportOneLargestRequestWhileOthersHoldTheProcessPool) 
 }
 
 TEST_F(ExportTest, ClosesAStalledConnectionOnlyIfAnotherNeedsItsMemory) {
-  memory.set_usage(kMaxBorrowedProcessBytes);
+  memory.set_usage(frontend::kMaxBorrowedProcessBytes);
   connect_client_that_never_reads(kMaxRequestBytes);
   complete_requests_for(3 * kStallTimeout);
   EXPECT_EQ(server.get_connection_count(), 1);
@@ -259,7 +262,7 @@ TEST_F(ExportTest, ClosesAStalledConnectionOnlyIfAnotherNeedsItsMemory) {
 }
 
 TEST_F(ExportTest, BusyConnectionDoesNotStarveALargeRequest) {
-  memory.set_usage(kMaxBorrowedProcessBytes);
+  memory.set_usage(frontend::kMaxBorrowedProcessBytes);
   RawClient& busy_client = connect_negotiated_client();
   RawClient& client = connect_negotiated_client();
   for (uint64_t cookie = 0; cookie < 100; ++cookie) {

@@ -8,7 +8,7 @@
 #include "check/limits.h"
 #include "check/space.h"
 #include "check/stalls.h"
-#include "nbd/client.h"
+#include "frontend/request.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
 
@@ -222,7 +222,7 @@ class SeedRun {
     }
     if (filler_ != nullptr) {
       // The trim must not queue in the client behind overwrites that wait for the space it frees.
-      filler_->get_client().set_queue_depth(nbd::kMaxConnectionRequestCount);
+      filler_->get_client().set_queue_depth(frontend::kMaxConnectionRequestCount);
       expect(filler_->get_client().execute_request(check::RequestType::kTrim,
                                                    {0, filler_->get_size()}),
              "a trim of the full pool failed");

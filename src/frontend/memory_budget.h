@@ -1,4 +1,4 @@
-// Bounds the request and reply bytes that NBD clients hold in the process.
+// Bounds the request and reply bytes that clients hold in the process.
 //
 // A connection owns a small allowance and borrows the rest from its export. An export owns enough
 // for the largest request and borrows the rest from the process, so no export waits for another.
@@ -8,7 +8,7 @@
 
 #include "base/types.h"
 
-namespace flowdisk::nbd {
+namespace flowdisk::frontend {
 
 /// Covers 32 requests of one unit.
 inline constexpr uint64_t kGuaranteedConnectionBytes = 256 * kKiB;
@@ -65,4 +65,4 @@ class MemoryBudget {
   uint64_t used_bytes_ = 0;
 };
 
-}  // namespace flowdisk::nbd
+}  // namespace flowdisk::frontend

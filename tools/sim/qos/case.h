@@ -33,13 +33,18 @@ struct DiskGroup {
   uint32_t host_count = 1;
   /// The reservation is the disk's even part of `QosCase::reserved_share`.
   bool shares_reservation = false;
-  /// Without `shares_reservation`. A group with neither is greedy.
+  /// Without `shares_reservation`. A group with neither, and no `light_rate`, is greedy.
   uint64_t reservation = 0;
   uint64_t limit = 0;
   uint32_t weight = 100;
   uint32_t depth = 16;
   /// Poisson arrivals at this fraction of the reservation. 0 selects a closed loop.
   double demand = 0;
+  /// The same in units per second, for a disk without a reservation.
+  double light_rate = 0;
+  /// If `off_seconds` is not 0, arrivals alternate between these two periods.
+  double on_seconds = 0;
+  double off_seconds = 0;
   double write_share = 0.3;
   /// The weight of each request size in bytes.
   std::map<uint64_t, double> sizes{{8 * kKiB, 4}, {3584, 1}};

@@ -75,7 +75,9 @@ WorkloadOptions make_workload(const DiskGroup& group, uint64_t reservation) {
                            .sizes = {},
                            .range = {0, group.hot_range_kib * kKiB},
                            .alignment = group.alignment,
-                           .is_sequential = group.is_sequential};
+                           .is_sequential = group.is_sequential,
+                           .on_time = from_seconds(group.on_seconds),
+                           .off_time = from_seconds(group.off_seconds)};
   double total_units = 0;
   double total_weight = 0;
   for (const auto& [bytes, weight] : group.sizes) {
@@ -83,7 +85,8 @@ WorkloadOptions make_workload(const DiskGroup& group, uint64_t reservation) {
     total_units += weight * static_cast<double>(count_units(bytes));
     total_weight += weight;
   }
-  workload.rate = group.demand * static_cast<double>(reservation) * total_weight / total_units;
+  workload.rate = (group.light_rate + group.demand * static_cast<double>(reservation)) *
+                  total_weight / total_units;
   return workload;
 }
 

@@ -79,15 +79,17 @@ check::Summary check_promises(CaseCluster& cluster, const QosCase& qos_case) {
   return summary;
 }
 
-double measure_p99(const check::DiskRecord& record, check::Period period) {
+check::LatencyHistogram measure_latency(const check::DiskRecord& record, check::Period period) {
   check::LatencyHistogram histogram;
   for (const check::Request& request : record.requests) {
     if (period.contains(to_seconds(request.scheduled))) {
       histogram.add_sample(std::min(request.completed, record.end_time) - request.scheduled);
     }
   }
-  return histogram.get_quantile(0.99);
+  return histogram;
 }
+
+bool is_greedy(const check::DiskInfo& info) { return info.reservation == 0 && !info.is_paced; }
 
 std::vector<TimelinePoint> build_timeline(const std::vector<check::DiskRecord>& records,
                                           const std::string& group, double duration) {
@@ -157,13 +159,13 @@ void add_disk(const check::DiskSummary& disk, CaseResult& result) {
       std::max(result.longest_stall_seconds, disk.stalls.longest_stall.get_length());
   result.reserved_units += disk.info.reservation;
   result.delivered_units += units;
-  result.greedy_units += disk.info.reservation == 0 ? units : 0;
+  result.greedy_units += is_greedy(disk.info) ? units : 0;
 }
 
 void add_fairness(const check::Summary& summary, CaseResult& result) {
   std::vector<double> shares;
   for (const check::DiskSummary& disk : summary.disks) {
-    if (disk.info.reservation == 0) {
+    if (is_greedy(disk.info)) {
       shares.push_back(disk.storm_device_units / disk.info.weight);
     }
   }
@@ -231,14 +233,20 @@ CaseResult run_case(const QosCase& qos_case, uint64_t seed) {
     add_violations(disk, result);
   }
   add_fairness(summary, result);
+  std::map<std::string, check::LatencyHistogram> latencies;
   for (const check::DiskRecord& record : records) {
-    if (record.info.is_paced) {
-      result.idle_p99 = std::max(result.idle_p99, measure_p99(record, {0, qos_case.idle_end}));
-      result.storm_p99 = std::max(result.storm_p99,
-                                  measure_p99(record, {qos_case.storm_start, qos_case.duration}));
+    const check::LatencyHistogram storm_latency =
+        measure_latency(record, {qos_case.storm_start, qos_case.duration});
+    latencies[record.info.group].merge_histogram(storm_latency);
+    if (record.info.is_paced && record.info.reservation > 0) {
+      result.idle_p99 = std::max(
+          result.idle_p99, measure_latency(record, {0, qos_case.idle_end}).get_quantile(0.99));
+      result.storm_p99 = std::max(result.storm_p99, storm_latency.get_quantile(0.99));
     }
   }
   for (auto& [name, group] : result.groups) {
+    group.median_latency = latencies[name].get_quantile(0.5);
+    group.p99_latency = latencies[name].get_quantile(0.99);
     group.timeline = build_timeline(records, name, qos_case.duration);
   }
   if (qos_case.bottleneck == "device") {

@@ -33,6 +33,9 @@ struct GroupResult {
   double device_units = 0;
   double min_device_units = 0;
   double max_device_units = 0;
+  /// In the storm: the seconds from the scheduled arrival, over all requests of the group.
+  double median_latency = 0;
+  double p99_latency = 0;
   std::vector<TimelinePoint> timeline;
 };
 
@@ -47,7 +50,7 @@ struct CaseResult {
   double lowest_ratio = 1;
   double longest_stall_seconds = 0;
   double delivered_units = 0;
-  /// Of the groups without a reservation.
+  /// Of the closed loops without a reservation.
   double greedy_units = 0;
   double utilization = 0;
   /// The fraction of the devices' capacity that `check::Request::get_split_units` took.

@@ -28,6 +28,22 @@ DiskGroup make_backups(uint32_t count, uint32_t first_host, uint32_t host_count)
           .start = 2};
 }
 
+/// Nearly idle disks with the request sizes of a real fleet, which ask for `total_rate` together.
+DiskGroup make_light_disks(uint32_t count, uint32_t host_count, double total_rate) {
+  return {.count = count,
+          .host_count = host_count,
+          .light_rate = total_rate / count,
+          .write_share = 0.45,
+          .sizes = {{512, 8},
+                    {4 * kKiB, 40},
+                    {8 * kKiB, 20},
+                    {16 * kKiB, 12},
+                    {64 * kKiB, 15},
+                    {256 * kKiB, 4.7},
+                    {kMiB, 0.3}},
+          .working_set_mib = 1};
+}
+
 /// Adds `count` paced disks, which start at once, and as many closed loops, which start later.
 void add_reserved_groups(QosCase& qos_case, uint32_t count, uint32_t host_count, uint32_t depth) {
   DiskGroup group{
@@ -138,6 +154,30 @@ QosCase make_network_bound() {
   return qos_case;
 }
 
+/// `network-bound` with light disks. At depth 16, the marginal reservation is missed even without a
+/// storm.
+void add_fleet_cases(Cases& cases) {
+  QosCase qos_case = make_network_bound();
+  qos_case.storm_start = 4;
+  qos_case.duration = 12;
+  qos_case.groups["light"] = make_light_disks(240, qos_case.host_count, 900);
+  cases["noisy-fleet/reachable"] = qos_case;
+  qos_case.groups["settlement"].reservation = 3600;
+  cases["noisy-fleet/marginal"] = qos_case;
+  qos_case.groups.erase("settlement");
+  qos_case.groups.erase("payment");
+  qos_case.groups["backup"] = {
+      .count = 96, .host_count = qos_case.host_count, .working_set_mib = 2};
+  cases["noisy-fleet/unreserved"] = qos_case;
+
+  for (const std::string bottleneck : kBottlenecks) {
+    qos_case = make_storm(bottleneck, 16, 0.85);
+    qos_case.groups["closed"].demand = 0.95;
+    qos_case.groups["light"] = make_light_disks(120, qos_case.host_count, 0.02 * kPoolUnits);
+    cases["light/" + bottleneck] = qos_case;
+  }
+}
+
 /// Four servers share one core, and one disk reserves half of the rate that it reaches alone.
 QosCase make_one_core() {
   QosCase qos_case{.host_count = 4,
@@ -181,6 +221,9 @@ void add_late_disk_cases(Cases& cases) {
   cases["late-disk/none"] = qos_case;
   qos_case.groups["late"] = {.count = 1, .reservation = 3000, .depth = 1, .start = 1};
   cases["late-disk/depth-1"] = qos_case;
+  DiskGroup& pausing = (cases["late-disk/pausing"] = qos_case).groups["late"];
+  pausing.on_seconds = 0.85;
+  pausing.off_seconds = 0.05;
 
   for (auto& [name, group] : qos_case.groups) {
     group.first_host = name == "late" ? 0 : 1;
@@ -328,6 +371,7 @@ std::map<std::string, QosCase> list_cases() {
   add_storm_cases(cases);
   cases["network-bound"] = make_network_bound();
   cases["one-core"] = make_one_core();
+  add_fleet_cases(cases);
   add_slow_server_cases(cases);
   add_late_disk_cases(cases);
   add_fast_device_cases(cases);

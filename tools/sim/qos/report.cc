@@ -56,10 +56,10 @@ std::string format_groups(const CaseResult& result) {
   for (const auto& [name, group] : result.groups) {
     text += fmt::format(
         "  {:<12} reservation {:>5}, met {:>5}%, worst {:>5}%, device units/s {:.0f} ({:.0f} to "
-        "{:.0f} per disk)\n",
+        "{:.0f} per disk), p50 {:.1f} ms, p99 {:.1f} ms\n",
         name, group.reservation, format_met_share(group.window_count, group.missed_count),
         format_percent(group.lowest_ratio), group.device_units, group.min_device_units,
-        group.max_device_units);
+        group.max_device_units, 1000 * group.median_latency, 1000 * group.p99_latency);
   }
   if (result.planned_capacity > 0) {
     text += fmt::format("  admission counts on {:.0f} IOPS\n", result.planned_capacity);

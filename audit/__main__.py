@@ -1,4 +1,4 @@
-"""Records what NBD clients see while a flowdisk pool fails, and checks the promises."""
+"""Records what clients see while a flowdisk pool fails, and checks the promises."""
 
 import argparse
 import multiprocessing
@@ -7,6 +7,7 @@ import sys
 import threading
 from pathlib import Path
 
+from audit.client import PROTOCOLS, ClientOptions
 from audit.clock import sample_reference_time, serve_reference_time
 from audit.faults import FAULT_NAMES
 from audit.local_run import ETCD_COUNT, SERVER_IOPS, record_local_run
@@ -14,6 +15,7 @@ from audit.moves import DiskMover
 from audit.pool import CommandError, Pool, create_disks, observe_pool, save_events
 from audit.recorder import run_clients
 from audit.report import check_record, format_report
+from audit.vhost_user_transport import LIBRARY_NAME, load_library
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 
@@ -21,6 +23,13 @@ STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 def parse_address(text: str) -> tuple[str, int]:
     host, _, port = text.rpartition(":")
     return host, int(port)
+
+
+def get_client_options(options: argparse.Namespace) -> ClientOptions:
+    """Raises OSError now, and not in each client, if the library is missing."""
+    if "vhost-user" in options.protocols:
+        load_library(options.vhost_user_library)
+    return ClientOptions(tuple(options.protocols), options.vhost_user_library)
 
 
 def check_directory(options: argparse.Namespace) -> None:
@@ -35,6 +44,7 @@ def run_locally(options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     record_local_run(
         options.program,
+        get_client_options(options),
         options.directory,
         options.faults,
         options.duration,
@@ -64,8 +74,11 @@ def record_host(options: argparse.Namespace) -> None:
     """Run the clients of one deployed host until SIGTERM, then read its disks back."""
     host_directory = options.directory / options.host
     host_directory.mkdir(parents=True, exist_ok=True)
+    client_options = get_client_options(options)
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
-    with run_clients(options.socket_directory, host_directory, multiprocessing.Event()):
+    with run_clients(
+        options.socket_directory, client_options, host_directory, multiprocessing.Event()
+    ):
         arguments = (options.clock, host_directory)
         threading.Thread(target=sample_reference_time, args=arguments, daemon=True).start()
         signal.sigwait(STOP_SIGNALS)
@@ -92,6 +105,17 @@ def parse_options() -> argparse.Namespace:
     for command in (observe, record):
         command.add_argument(
             "--clock", type=parse_address, required=True, help="the observer's UDP HOST:PORT"
+        )
+    for command in (run, record):
+        command.add_argument(
+            "--protocols",
+            nargs="+",
+            choices=PROTOCOLS,
+            default=["nbd"],
+            help="each connection uses one of them at random",
+        )
+        command.add_argument(
+            "--vhost-user-library", type=Path, default=Path("build/release") / LIBRARY_NAME
         )
     run.add_argument("--duration", type=float, default=300, help="seconds of faults")
     run.add_argument("--faults", nargs="*", choices=FAULT_NAMES, default=list(FAULT_NAMES))

@@ -1,39 +1,50 @@
-"""An NBD client that runs one disk's workload on one host and logs every request.
+"""A client that runs one disk's workload on one host and logs every request.
 
 Log lines, with times from the monotonic clock:
 
     S ID OPERATION OFFSET LENGTH ARRIVAL START       written before the request is sent
     C ID OUTCOME EARLIEST_END END [SECTOR VALUE]...  the reply arrived between the two times
     L START END                                      this process ran late
+    V TIME MESSAGE                                   the agent violated the virtio specification
 
 The upper bits of an ID identify the connection. A write stores its ID as the sectors' value.
 """
 
-import errno
-import functools
 import math
 import os
 import random
-import select
 import time
 from dataclasses import dataclass
 from multiprocessing.synchronize import Event
 from pathlib import Path
-from typing import Any, TextIO
-
-import nbd
+from typing import TextIO
 
 from audit.disks import SECTOR_BYTES, Disk
 from audit.history import CONNECTION_SHIFT, Operation, Outcome
+from audit.nbd_transport import NBD_SUFFIX, NbdTransport
 from audit.payload import decode_sectors, encode_sectors
+from audit.transport import CONNECT_PERIOD, Transport, find_socket
+from audit.vhost_user_transport import (
+    VHOST_USER_SUFFIX,
+    SpecificationError,
+    VhostUserTransport,
+    load_library,
+)
 
 POLL_TIMEOUT = 0.01
 LAG_THRESHOLD = 0.05
-CONNECT_PERIOD = 0.05
 # Unreserved paced disks send bursts, so that requests overlap at a low mean rate.
 BURST_LENGTH = 6
 MAX_BACKLOG_SECONDS = 1.0
 READ_BACK_LENGTH = 128
+PROTOCOLS = ("nbd", "vhost-user")
+
+
+@dataclass(frozen=True)
+class ClientOptions:
+    # Each connection uses one of these at random.
+    protocols: tuple[str, ...]
+    vhost_user_library: Path
 
 
 @dataclass(frozen=True)
@@ -58,18 +69,16 @@ def generate_request(disk: Disk, generator: random.Random) -> Request:
 
 
 class Connection:
-    """One NBD connection. Its methods raise nbd.Error or ConnectionError once it is lost."""
+    """Logs the requests of one transport. Its methods raise ConnectionError once they are lost."""
 
-    def __init__(self, disk: Disk, socket_path: str, log: TextIO) -> None:
+    def __init__(self, disk: Disk, transport: Transport, log: TextIO) -> None:
         self.disk = disk
+        self.transport = transport
         self.log = log
-        self.handle = nbd.NBD()
-        self.handle.connect_unix(socket_path)
         self.next_id = random.SystemRandom().randrange(1, 1 << 36) << CONNECTION_SHIFT
-        self.pending: dict[int, tuple[Request, Any]] = {}
-        self.replies: list[tuple[int, int, float]] = []
+        self.pending: dict[int, Request] = {}
         self.has_reply = False
-        self.socket_empty_time = self.poll_time = time.monotonic()
+        self.no_input_time = self.poll_time = time.monotonic()
 
     def submit_request(self, request: Request, arrival_time: float) -> None:
         request_id = self.next_id
@@ -79,55 +88,40 @@ class Connection:
             f" {arrival_time:.6f} {time.monotonic():.6f}\n"
         )
         self.log.flush()
-        callback = functools.partial(self.store_reply, self.replies, request_id)
-        byte_offset, byte_count = request.offset * SECTOR_BYTES, request.length * SECTOR_BYTES
-        buffer = bytearray(byte_count) if request.operation == Operation.READ else None
-        self.pending[request_id] = (request, buffer)
-        if request.operation == Operation.READ:
-            self.handle.aio_pread(buffer, byte_offset, callback)
-        elif request.operation == Operation.WRITE:
+        self.pending[request_id] = request
+        data = None
+        if request.operation == Operation.WRITE:
             data = encode_sectors(self.disk.name, request.offset, request.length, request_id)
-            self.handle.aio_pwrite(data, byte_offset, callback)
-        elif request.operation == Operation.ZERO:
-            self.handle.aio_zero(byte_count, byte_offset, callback)
-        else:
-            self.handle.aio_trim(byte_count, byte_offset, callback)
+        byte_offset, byte_count = request.offset * SECTOR_BYTES, request.length * SECTOR_BYTES
+        self.transport.submit_request(request_id, request.operation, byte_offset, byte_count, data)
 
-    @staticmethod
-    def store_reply(replies: list[tuple[int, int, float]], request_id: int, error: Any) -> int:
-        """Holds no reference to the connection, whose destruction must close the socket."""
-        replies.append((request_id, error.value, time.monotonic()))
-        return 1
-
-    def poll_socket(self, timeout: float) -> None:
+    def poll_replies(self, timeout: float) -> None:
         now = time.monotonic()
         if now - self.poll_time > LAG_THRESHOLD:
             self.log.write(f"L {self.poll_time:.6f} {now:.6f}\n")
         self.poll_time = now
-        if not select.select([self.handle.aio_get_fd()], [], [], 0)[0]:
-            self.socket_empty_time = now
-        self.handle.poll(math.ceil(timeout * 1000))
+        if not self.transport.has_input():
+            self.no_input_time = now
+        self.transport.poll_replies(timeout)
         self.log_replies()
-        if self.handle.aio_is_dead() or self.handle.aio_is_closed():
-            raise ConnectionResetError(f"disk {self.disk.name}: the agent closed the connection")
 
     def log_replies(self) -> None:
-        for request_id, error, end_time in self.replies:
-            request, buffer = self.pending.pop(request_id)
+        for reply in self.transport.replies:
+            request = self.pending.pop(reply.request_id)
             self.has_reply = True
-            outcome = {0: Outcome.OK, errno.ENOTCONN: Outcome.LOST}.get(error, Outcome.ERROR)
             runs = []
-            if outcome == Outcome.OK and request.operation == Operation.READ:
-                runs = decode_sectors(self.disk.name, request.offset, buffer)
+            if reply.outcome == Outcome.OK and request.operation == Operation.READ:
+                runs = decode_sectors(self.disk.name, request.offset, reply.data)
             suffix = "".join(f" {sector} {value}" for sector, value in runs)
             self.log.write(
-                f"C {request_id} {outcome:d} {self.socket_empty_time:.6f} {end_time:.6f}{suffix}\n"
+                f"C {reply.request_id} {reply.outcome:d} {self.no_input_time:.6f}"
+                f" {reply.time:.6f}{suffix}\n"
             )
-        self.replies.clear()
+        self.transport.replies.clear()
 
     def close_socket(self, pending_outcome: Outcome) -> None:
         self.log_replies()
-        del self.handle
+        self.transport.close_socket()
         now = time.monotonic()
         for request_id in self.pending:
             self.log.write(f"C {request_id} {pending_outcome:d} {now:.6f} {now:.6f}\n")
@@ -154,27 +148,42 @@ def run_workload(connection: Connection, generator: random.Random, stop: Event) 
         if now > deadline and len(connection.pending) > 1 and connection.has_reply:
             return
         timeout = arrival_time - now if arrival_time > now else POLL_TIMEOUT
-        connection.poll_socket(min(timeout, POLL_TIMEOUT))
+        connection.poll_replies(min(timeout, POLL_TIMEOUT))
 
 
 def read_whole_disk(connection: Connection) -> None:
     disk = connection.disk
     for offset in range(0, disk.sector_count, READ_BACK_LENGTH):
         while len(connection.pending) >= disk.queue_depth:
-            connection.poll_socket(POLL_TIMEOUT)
+            connection.poll_replies(POLL_TIMEOUT)
         length = min(READ_BACK_LENGTH, disk.sector_count - offset)
         connection.submit_request(Request(Operation.READ, offset, length), time.monotonic())
     while connection.pending:
-        connection.poll_socket(POLL_TIMEOUT)
+        connection.poll_replies(POLL_TIMEOUT)
 
 
-def find_socket(disk: Disk, socket_directory: Path) -> Path:
-    """Returns the socket of the disk's latest export. A lost state file can leave older ones."""
-    paths = socket_directory.glob(f"{disk.name}.*-*.sock")
-    return max(paths, key=lambda path: int(path.stem.rpartition("-")[2], 16))
+def open_transport(disk: Disk, socket_directory: Path, options: ClientOptions) -> Transport:
+    is_nbd = random.choice(options.protocols) == "nbd"
+    suffix = NBD_SUFFIX if is_nbd else VHOST_USER_SUFFIX
+    path = find_socket(disk, socket_directory, suffix)
+    if path is None:
+        raise ConnectionRefusedError(f"disk {disk.name}: no socket in '{socket_directory}'")
+    if is_nbd:
+        return NbdTransport(path)
+    return VhostUserTransport(
+        load_library(options.vhost_user_library),
+        path,
+        disk.queue_depth,
+        max(disk.max_length, READ_BACK_LENGTH) * SECTOR_BYTES,
+        # The socket of a disk that has moved never returns.
+        should_reconnect=lambda: not disk.movable
+        or find_socket(disk, socket_directory, suffix) == path,
+    )
 
 
-def run_client(disk: Disk, socket_directory: Path, log_path: Path, stop: Event) -> None:
+def run_client(
+    disk: Disk, socket_directory: Path, options: ClientOptions, log_path: Path, stop: Event
+) -> None:
     """Uses the disk whenever this host exports it. After `stop`, reads it back and returns."""
     # Linux divides a busy machine's CPU time among sessions, and would starve clients in one.
     os.setsid()
@@ -182,8 +191,8 @@ def run_client(disk: Disk, socket_directory: Path, log_path: Path, stop: Event) 
     with log_path.open("a") as log:
         while not stop.is_set():
             try:
-                connection = Connection(disk, str(find_socket(disk, socket_directory)), log)
-            except (nbd.Error, ValueError, FileNotFoundError):
+                connection = Connection(disk, open_transport(disk, socket_directory, options), log)
+            except ConnectionError:
                 time.sleep(CONNECT_PERIOD)
                 continue
             try:
@@ -191,5 +200,8 @@ def run_client(disk: Disk, socket_directory: Path, log_path: Path, stop: Event) 
                 if stop.is_set():
                     read_whole_disk(connection)
                 connection.close_socket(Outcome.ABANDONED)
-            except (nbd.Error, ConnectionError):
+            except ConnectionError:
                 connection.close_socket(Outcome.LOST)
+            except SpecificationError as error:
+                log.write(f"V {time.monotonic():.6f} {error}\n")
+                connection.close_socket(Outcome.ABANDONED)

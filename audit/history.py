@@ -1,6 +1,6 @@
 """Loads the clients' logs of one disk into arrays, in reference time."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 from pathlib import Path
 from typing import Any
@@ -57,6 +57,8 @@ class History:
     client_lags: list[Interval]
     # The largest error of a time, where requests come from more than one clock.
     uncertainty: float
+    # Of the virtio specification, which the client finds itself.
+    protocol_violations: list[Violation] = field(default_factory=list)
 
 
 def compute_transfer_sectors(requests: Table) -> Table:
@@ -71,11 +73,12 @@ def compute_units(requests: Table) -> Table:
     return units
 
 
-def parse_log(path: Path, host_index: int) -> tuple[Table, Table, Table]:
-    """Returns the requests, read runs and lags of a log in the format of audit.client."""
+def parse_log(path: Path, host_index: int) -> tuple[Table, Table, Table, list[tuple[float, str]]]:
+    """Returns the requests, read runs, lags and violations of a log of audit.client."""
     rows: list[tuple[float, ...]] = []
     runs: list[tuple[int, int, int]] = []
     lags = []
+    violations = []
     pending: dict[str, int] = {}
     last_times: dict[int, float] = {}
     with path.open() as log:
@@ -94,6 +97,8 @@ def parse_log(path: Path, host_index: int) -> tuple[Table, Table, Table]:
                 rows[index] = (*row[:5], int(fields[1]), *row[5:], earliest_end, float(fields[3]))
                 for sector, value in zip(fields[4::2], fields[5::2]):
                     runs.append((index, int(sector), int(value)))
+            elif tag == "V":
+                violations.append((float(fields[0]), " ".join(fields[1:])))
             else:
                 lags.append((float(fields[0]), float(fields[1])))
     for index in pending.values():
@@ -104,6 +109,7 @@ def parse_log(path: Path, host_index: int) -> tuple[Table, Table, Table]:
         np.array(rows, dtype=REQUEST_TYPE),
         np.array(runs, dtype=np.int64).reshape(-1, 3),
         np.array(lags).reshape(-1, 2),
+        violations,
     )
 
 
@@ -113,8 +119,9 @@ def load_history(record_directory: Path, disk: Disk) -> History:
     run_tables = [np.empty((0, 3), dtype=np.int64)]
     client_lags: list[Interval] = []
     uncertainties = []
+    protocol_violations = []
     for path in sorted(record_directory.glob(f"*/{disk.name}.log")):
-        requests, runs, lags = parse_log(path, len(hosts))
+        requests, runs, lags, violations = parse_log(path, len(hosts))
         if len(requests) == 0:
             continue
         clock = load_clock_mapping(path.parent)
@@ -125,6 +132,9 @@ def load_history(record_directory: Path, disk: Disk) -> History:
         request_tables.append(requests)
         run_tables.append(runs)
         client_lags += [(start, end) for start, end in clock.convert_times(lags)]
+        for time, message in violations:
+            reference_time = float(clock.convert_times(np.array(time)))
+            protocol_violations.append(Violation("P3", disk.name, reference_time, message))
         uncertainties.append(clock.uncertainty)
     return History(
         disk,
@@ -133,4 +143,5 @@ def load_history(record_directory: Path, disk: Disk) -> History:
         np.concatenate(run_tables),
         client_lags,
         max(uncertainties) if len(hosts) > 1 else 0.0,
+        protocol_violations,
     )

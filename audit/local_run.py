@@ -5,6 +5,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+from audit.client import ClientOptions
 from audit.clock import write_exact_sample
 from audit.faults import FaultDriver
 from audit.pool import Pool, create_disks, observe_pool, save_events
@@ -24,6 +25,7 @@ WARM_UP_SECONDS = 10
 
 def record_local_run(
     program: Path,
+    client_options: ClientOptions,
     record_directory: Path,
     fault_names: list[str],
     duration: float,
@@ -42,7 +44,9 @@ def record_local_run(
                 host_directory = record_directory / host
                 host_directory.mkdir()
                 write_exact_sample(host_directory)
-                stack.enter_context(run_clients(socket_directory, host_directory, stop))
+                stack.enter_context(
+                    run_clients(socket_directory, client_options, host_directory, stop)
+                )
             driver = FaultDriver(pool, record_directory, seed, time_scale)
             with observe_pool(pool, record_directory, ETCD_COUNT, SERVER_IOPS):
                 time.sleep(WARM_UP_SECONDS * time_scale)

@@ -26,7 +26,7 @@ def encode_sectors(disk_name: str, offset: int, length: int, value: int) -> byte
     return generate_words(disk_name, offset, np.full(length, value)).tobytes()
 
 
-def decode_sectors(disk_name: str, offset: int, data: bytes) -> list[tuple[int, int]]:
+def decode_sectors(disk_name: str, offset: int, data: bytes | bytearray) -> list[tuple[int, int]]:
     """Returns (first sector, value) for each run of sectors that hold the same value."""
     words = np.frombuffer(data, dtype=np.int64).reshape(-1, WORD_COUNT)
     is_intact = (words == generate_words(disk_name, offset, words[:, 0])).all(axis=1)

@@ -7,14 +7,16 @@ from contextlib import contextmanager
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
-from audit.client import run_client
+from audit.client import ClientOptions, run_client
 from audit.disks import DISKS
 
 READ_BACK_TIMEOUT = 120
 
 
 @contextmanager
-def run_clients(socket_directory: Path, host_directory: Path, stop: Event) -> Iterator[None]:
+def run_clients(
+    socket_directory: Path, options: ClientOptions, host_directory: Path, stop: Event
+) -> Iterator[None]:
     """On exit, sets `stop` and waits for the clients to read their disks back."""
     processes = [
         multiprocessing.Process(
@@ -22,6 +24,7 @@ def run_clients(socket_directory: Path, host_directory: Path, stop: Event) -> It
             args=(
                 disk,
                 socket_directory,
+                options,
                 host_directory / f"{disk.name}.log",
                 stop,
             ),

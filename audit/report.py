@@ -35,7 +35,7 @@ def check_disk(
     if not is_ok.any():
         return [Violation("P3", disk.name, timeline.start, "no request succeeded")], {}
     is_write = history.requests["operation"] != Operation.READ
-    violations = list(check_data(history, timeline.end))
+    violations = [*history.protocol_violations, *check_data(history, timeline.end)]
     statistics: dict[str, float] = {
         "reads": int((is_ok & ~is_write).sum()),
         "writes": int((is_ok & is_write).sum()),

@@ -3,16 +3,21 @@
 import shutil
 from pathlib import Path
 
+from audit.client import ClientOptions
 from audit.disks import DISKS
 from audit.local_run import record_local_run
 from audit.report import check_record, format_report
+from audit.vhost_user_transport import LIBRARY_NAME
 
 PROGRAM = Path(__file__).parents[2] / "build/release/flowdisk"
 
 
 def test_data_promises_hold_under_faults(tmp_path):
     directory = tmp_path / "record"
-    record_local_run(PROGRAM, directory, ["server", "deposed"], duration=8, seed=1, time_scale=0.2)
+    options = ClientOptions(("nbd",), PROGRAM.with_name(LIBRARY_NAME))
+    record_local_run(
+        PROGRAM, options, directory, ["server", "deposed"], duration=8, seed=1, time_scale=0.2
+    )
     shutil.rmtree(directory / "cluster/state")
     report = check_record(directory)
     broken_promises = {violation.promise for violation in report.violations}

@@ -34,16 +34,23 @@ bool has_missed_window(const check::Summary& summary) {
 }
 
 /// A load generator has no credentials for the API, so it looks for the socket itself.
-std::string find_export_uri(const Path& socket_directory, const std::string& disk_name) {
+std::string find_export_address(const Path& socket_directory, const DiskPlan& disk) {
+  const std::string& disk_name = disk.info.name;
+  const bool is_nbd = disk.group->protocol == kNbdProtocol;
+  const std::string extension = is_nbd ? ".sock" : ".vblk";
   std::vector<Path> sockets;
   for (const auto& entry : std::filesystem::directory_iterator(socket_directory)) {
-    if (entry.is_socket() && entry.path().stem().stem() == disk_name) {
+    if (entry.is_socket() && entry.path().extension() == extension &&
+        entry.path().stem().stem() == disk_name) {
       sockets.push_back(entry.path());
     }
   }
   if (sockets.size() != 1) {
-    throw Failure("--socket-directory '{}' has {} sockets of disk '{}', expected 1",
-                  socket_directory.string(), sockets.size(), disk_name);
+    throw Failure("--socket-directory '{}' has {} {} sockets of disk '{}', expected 1",
+                  socket_directory.string(), sockets.size(), extension, disk_name);
+  }
+  if (!is_nbd) {
+    return sockets.front();
   }
   return fmt::format("nbd+unix:///{}?socket={}", disk_name, sockets.front().string());
 }
@@ -112,8 +119,8 @@ bool provision_cluster(const Scenario& scenario, const Options& options) {
   std::vector<DiskPlan> disks = plan_disks(scenario);
   const Duration start_time = read_monotonic_clock();
   Administrator(options.client_config).provision_disks(disks);
-  fmt::print("Created and attached {} disks in {:.1f} s. The first has the URI {}\n", disks.size(),
-             to_seconds(read_monotonic_clock() - start_time), disks.front().nbd_uri);
+  fmt::print("Created and attached {} disks in {:.1f} s. The first has the address {}\n",
+             disks.size(), to_seconds(read_monotonic_clock() - start_time), disks.front().address);
   return true;
 }
 
@@ -127,9 +134,8 @@ bool generate_load(const Scenario& scenario, const Options& options) {
   std::vector<DiskPlan> disks;
   for (DiskPlan& disk : plan_disks(scenario)) {
     if (disk.info.host == options.host) {
-      disk.nbd_uri =
-          find_export_uri(absl::StrReplaceAll(options.socket_directory, {{"{host}", options.host}}),
-                          disk.info.name);
+      disk.address = find_export_address(
+          absl::StrReplaceAll(options.socket_directory, {{"{host}", options.host}}), disk);
       disks.push_back(std::move(disk));
     }
   }

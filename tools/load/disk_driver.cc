@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "load/clock.h"
+#include "load/nbd_connection.h"
+#include "load/vhost_user_connection.h"
 
 namespace flowdisk::load {
 namespace {
@@ -17,6 +19,21 @@ constexpr Duration kProbeInterval = 20ms;
 constexpr size_t kMaxProbesInFlight = 1024;
 constexpr size_t kSweepQueueDepth = 4;
 constexpr uint64_t kSweepRequestBytes = 64 * kKiB;
+/// Lets a deposed owner probe a paused agent although its workload has filled the queue.
+constexpr uint32_t kProbeSlotCount = 64;
+
+std::unique_ptr<Connection> create_connection(const DiskGroup& group, int epoll_descriptor,
+                                              size_t disk_index) {
+  if (group.protocol == kNbdProtocol) {
+    return std::make_unique<NbdConnection>(epoll_descriptor, disk_index);
+  }
+  vhost_client::DriverOptions options{.queue_depth = group.info.queue_depth + kProbeSlotCount,
+                                      .max_request_bytes = kSweepRequestBytes};
+  for (const Phase& phase : group.phases) {
+    options.max_request_bytes = std::max(options.max_request_bytes, std::ranges::max(phase.sizes));
+  }
+  return std::make_unique<VhostUserConnection>(epoll_descriptor, disk_index, options);
+}
 
 }  // namespace
 
@@ -27,22 +44,22 @@ DiskDriver::DiskDriver(const DiskPlan& plan, uint64_t run_id, int epoll_descript
       stamper_(run_id, plan.info.name),
       source_(plan),
       record_{.info = plan.info},
-      uri_(plan.nbd_uri),
+      address_(plan.address),
       queue_depth_(kSweepQueueDepth) {
-  owners_.emplace_back(epoll_descriptor, disk_index, 0);
+  owners_.push_back({create_connection(*plan.group, epoll_descriptor, disk_index)});
   if (plan.group->has_prefill) {
     sweep_ranges_.push_back(plan.working_set);
   }
 }
 
 Duration DiskDriver::advance_to(Duration now) {
-  NbdConnection& connection = owners_.back().connection;
+  Connection& connection = *owners_.back().connection;
   if (!connection.get_replies().empty()) {
     // In a closed loop, the successor arrives at the instant of the completion.
     now = connection.get_replies().back().time;
   }
   for (Owner& owner : owners_) {
-    record_replies(owner.connection);
+    record_replies(*owner.connection);
   }
   if (now >= start_time_ && sweep_type_ == RequestType::kWrite && !sweep_ranges_.empty()) {
     is_prefill_incomplete_ = true;
@@ -57,6 +74,7 @@ Duration DiskDriver::advance_to(Duration now) {
     issue_request(owners_.size() - 1, backlog_.front());
     backlog_.pop_front();
   }
+  connection.flush_requests();
   return was_ready == connection.is_ready() && connection.get_replies().empty() ? next_time : now;
 }
 
@@ -85,22 +103,23 @@ void DiskDriver::start_read_back() {
 
 void DiskDriver::depose_owner() {
   const Owner& owner = owners_.back();
-  for (const uint32_t index : owner.connection.list_in_flight_requests()) {
+  for (const uint32_t index : owner.connection->list_in_flight_requests()) {
     resend_request(index);
     record_.requests[index].is_deposed = true;
   }
-  owners_.emplace_back(epoll_descriptor_, owner.connection.get_disk_index(),
-                       owner.connection_number + 1);
+  owners_.push_back(
+      {create_connection(*plan_.group, epoll_descriptor_, owner.connection->get_disk_index()),
+       owner.connection_number + 1});
   connected_time_ = kNever;
-  uri_.clear();
+  address_.clear();
 }
 
 bool DiskDriver::is_idle() const {
-  return owners_.back().connection.is_ready() && sweep_ranges_.empty() && get_waiting_count() == 0;
+  return owners_.back().connection->is_ready() && sweep_ranges_.empty() && get_waiting_count() == 0;
 }
 
 std::string DiskDriver::get_connection_error() const {
-  const NbdConnection& connection = owners_.back().connection;
+  const Connection& connection = *owners_.back().connection;
   if (connection.is_ready()) {
     return "";
   }
@@ -130,8 +149,8 @@ void DiskDriver::resend_request(uint32_t index) {
                                    .type = request.type}));
 }
 
-void DiskDriver::record_replies(NbdConnection& connection) {
-  for (const NbdConnection::Reply& reply : connection.get_replies()) {
+void DiskDriver::record_replies(Connection& connection) {
+  for (const Connection::Reply& reply : connection.get_replies()) {
     Request& request = record_.requests[reply.request_index];
     request.completed = reply.time;
     request.outcome = reply.outcome;
@@ -155,11 +174,11 @@ void DiskDriver::issue_request(size_t owner_index, uint32_t request_index) {
   request.owner = owner_index;
   request.connection = owner.connection_number;
   request.issued = read_monotonic_clock();
-  owner.connection.send_request(request, request_index, stamper_);
+  owner.connection->send_request(request, request_index, stamper_);
 }
 
 size_t DiskDriver::get_waiting_count() const {
-  return backlog_.size() + owners_.back().connection.get_in_flight_count();
+  return backlog_.size() + owners_.back().connection->get_in_flight_count();
 }
 
 void DiskDriver::queue_sweep_requests() {
@@ -179,7 +198,7 @@ void DiskDriver::queue_sweep_requests() {
 
 Duration DiskDriver::maintain_connection(Duration now) {
   Owner& owner = owners_.back();
-  if (owner.connection.is_ready()) {
+  if (owner.connection->is_ready()) {
     connected_time_ = std::min(connected_time_, now);
     if (burst_.phase == nullptr || burst_.phase->reconnect_seconds == 0) {
       return kNever;
@@ -189,7 +208,7 @@ Duration DiskDriver::maintain_connection(Duration now) {
     if (now < disconnect_time) {
       return disconnect_time;
     }
-    owner.connection.close_handle();
+    owner.connection->close_connection();
   }
   if (connected_time_ != kNever) {
     connected_time_ = kNever;
@@ -197,14 +216,14 @@ Duration DiskDriver::maintain_connection(Duration now) {
     // The delay lets the event loop discard the events of the closed socket.
     next_connect_time_ = read_monotonic_clock() + 1ms;
   }
-  if (!owner.connection.is_open() && !uri_.empty() && now >= next_connect_time_) {
+  if (!owner.connection->is_open() && !address_.empty() && now >= next_connect_time_) {
     next_connect_time_ = now + kConnectInterval;
-    owner.connection.open_handle(uri_);
+    owner.connection->open_connection(address_);
   }
-  if (owner.connection.is_ready()) {
+  if (owner.connection->is_ready()) {
     return now;
   }
-  return owner.connection.is_open() || uri_.empty() ? kNever : next_connect_time_;
+  return owner.connection->is_open() || address_.empty() ? kNever : next_connect_time_;
 }
 
 void DiskDriver::enter_next_burst(Duration elapsed) {
@@ -249,11 +268,12 @@ Duration DiskDriver::probe_deposed_owners(Duration now) {
   if (now >= next_probe_time_) {
     next_probe_time_ = now + kProbeInterval;
     for (size_t index = 0; index + 1 < owners_.size(); ++index) {
-      const NbdConnection& connection = owners_[index].connection;
-      if (connection.is_ready() && connection.get_in_flight_count() < kMaxProbesInFlight) {
+      Connection& connection = *owners_[index].connection;
+      if (connection.can_send() && connection.get_in_flight_count() < kMaxProbesInFlight) {
         Request probe = source_.draw_request({.sizes = {kSectorBytes}, .write_share = 0.5}, now);
         probe.is_deposed = true;
         issue_request(index, add_request(probe));
+        connection.flush_requests();
       }
     }
   }

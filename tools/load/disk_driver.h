@@ -1,10 +1,11 @@
-// The client of one disk. Like QEMU, it reconnects and resends its requests when the connection is
-// lost. Used by one thread.
+// The client of one disk. Like QEMU, it reconnects when the connection is lost, and resends the
+// requests that were abandoned. Used by one thread.
 #pragma once
 
 #include <deque>
+#include <memory>
 
-#include "load/nbd_connection.h"
+#include "load/connection.h"
 #include "load/request_source.h"
 
 namespace flowdisk::load {
@@ -26,9 +27,9 @@ class DiskDriver {
   void start_read_back();
 
   /// Leaves the current connection to a client that keeps probing it with reads and writes, like a
-  /// VM that was wrongly presumed dead. The workload waits for `set_uri`.
+  /// VM that was wrongly presumed dead. The workload waits for `set_address`.
   void depose_owner();
-  void set_uri(std::string uri) { uri_ = std::move(uri); }
+  void set_address(std::string address) { address_ = std::move(address); }
 
   /// Whether the disk is connected and no request is queued or in flight.
   bool is_idle() const;
@@ -44,7 +45,7 @@ class DiskDriver {
  private:
   uint32_t add_request(const check::Request& request);
   void resend_request(uint32_t index);
-  void record_replies(NbdConnection& connection);
+  void record_replies(Connection& connection);
   void issue_request(size_t owner_index, uint32_t request_index);
   size_t get_waiting_count() const;
   void queue_sweep_requests();
@@ -62,15 +63,12 @@ class DiskDriver {
   uint64_t completed_units_ = 0;
 
   struct Owner {
-    Owner(int epoll_descriptor, size_t disk_index, uint32_t first_connection_number)
-        : connection(epoll_descriptor, disk_index), connection_number(first_connection_number) {}
-
-    NbdConnection connection;
-    uint32_t connection_number;
+    std::unique_ptr<Connection> connection;
+    uint32_t connection_number = 0;
   };
   /// The last is the current owner.
   std::deque<Owner> owners_;
-  std::string uri_;
+  std::string address_;
   /// Since when the current connection is ready; `kNever` while it is not.
   Duration connected_time_ = check::kNever;
   Duration next_connect_time_{};

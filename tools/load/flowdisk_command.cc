@@ -103,10 +103,15 @@ void Administrator::attach_disks(std::vector<DiskPlan>& disks, bool is_forced) c
     Json entries = Json::array();
     for (const DiskPlan& disk : batch) {
       entries.push_back({{"disk", disk.info.name}, {"host", disk.info.host}, {"force", is_forced}});
+      // Released managers reject the key.
+      if (disk.group->protocol != kNbdProtocol) {
+        entries.back()["protocol"] = disk.group->protocol;
+      }
     }
     const Json exports = post_request("/v1/bulk/attach", {{"attachments", entries}}).at("items");
     for (size_t index = 0; index < batch.size(); ++index) {
-      batch[index].nbd_uri = exports.at(index).at("nbd_uri");
+      const bool is_nbd = batch[index].group->protocol == kNbdProtocol;
+      batch[index].address = exports.at(index).at(is_nbd ? "nbd_uri" : "vhost_user_socket");
     }
   });
 }

@@ -23,9 +23,9 @@ class Administrator {
   /// Returns every stored event, as `flowdisk event list --json` does.
   Json list_events() const;
 
-  /// Creates and attaches `disks`, and sets their `nbd_uri`.
+  /// Creates and attaches `disks`, and sets their `address`.
   void provision_disks(std::vector<DiskPlan>& disks) const;
-  /// Attaches each of `disks` to its `info.host`, and sets its `nbd_uri`.
+  /// Attaches each of `disks` to its `info.host`, and sets its `address`.
   void attach_disks(std::vector<DiskPlan>& disks, bool is_forced) const;
 
  private:

@@ -35,7 +35,7 @@ void Generator::prefill_disks(Duration deadline) {
   wait_until_idle(deadline);
   visit_drivers([](DiskDriver& driver) {
     if (const std::string error = driver.get_connection_error(); !error.empty()) {
-      throw Failure("NBD URI '{}': {}", driver.get_plan().nbd_uri, error);
+      throw Failure("export '{}': {}", driver.get_plan().address, error);
     }
   });
 }

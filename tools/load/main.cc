@@ -19,7 +19,8 @@ void raise_descriptor_limit() {
 }
 
 int run_program(int argument_count, char** arguments) {
-  CLI::App app("Drives disks as an NBD client and checks the record against flowdisk's promises");
+  CLI::App app(
+      "Drives disks over NBD or vhost-user-blk and checks the record against flowdisk's promises");
   app.require_subcommand(0, 1);
   Path scenario_path;
   std::vector<std::string> overrides;

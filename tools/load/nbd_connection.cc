@@ -6,28 +6,26 @@
 #include <cerrno>
 
 #include "base/error.h"
-#include "load/clock.h"
 
 namespace flowdisk::load {
 
-using check::Outcome;
 using check::RequestType;
 
-void NbdConnection::open_handle(const std::string& uri) {
+void NbdConnection::open_connection(const std::string& address) {
   handle_ = nbd_create();
   FLOWDISK_CHECK(handle_ != nullptr);
   // libnbd receives each part of a reply with its own system call, and a simple reply has fewer.
   nbd_set_request_structured_replies(handle_, false);
   nbd_set_pread_initialize(handle_, false);
-  update_state(nbd_aio_connect_uri(handle_, uri.c_str()));
+  update_state(nbd_aio_connect_uri(handle_, address.c_str()));
 }
 
-void NbdConnection::close_handle() {
+void NbdConnection::close_connection() {
   if (handle_ == nullptr) {
     return;
   }
   if (const int descriptor = nbd_aio_get_fd(handle_); descriptor >= 0) {
-    epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor, nullptr);
+    epoll_ctl(get_epoll_descriptor(), EPOLL_CTL_DEL, descriptor, nullptr);
   }
   nbd_close(std::exchange(handle_, nullptr));
   is_ready_ = false;
@@ -96,9 +94,7 @@ int NbdConnection::handle_completion(void* command_pointer, int* error_number) {
 
 void NbdConnection::finish_command(Command& command, int error_number) {
   // NBD has no error code that maps to ENOTCONN: libnbd uses it for a lost connection.
-  const Outcome failure = error_number == ENOTCONN ? Outcome::kAbandoned : Outcome::kError;
-  replies_.push_back({command.request_index, error_number == 0 ? Outcome::kSuccess : failure,
-                      error_number, read_monotonic_clock(), command.data});
+  add_reply(command.request_index, error_number, command.data);
   command.is_in_flight = false;
   free_commands_.push_back(&command);
 }
@@ -106,8 +102,8 @@ void NbdConnection::finish_command(Command& command, int error_number) {
 void NbdConnection::update_state(int64_t call_result) {
   if (call_result < 0 || nbd_aio_is_dead(handle_) != 0 || nbd_aio_is_closed(handle_) != 0) {
     const char* message = call_result < 0 ? nbd_get_error() : nullptr;
-    last_error_ = message == nullptr ? "the server closed the connection" : message;
-    close_handle();
+    set_last_error(message == nullptr ? "the server closed the connection" : message);
+    close_connection();
     return;
   }
   is_ready_ = is_ready_ || nbd_aio_is_ready(handle_) != 0;
@@ -115,9 +111,10 @@ void NbdConnection::update_state(int64_t call_result) {
   const uint32_t events = ((direction & LIBNBD_AIO_DIRECTION_READ) != 0 ? uint32_t{EPOLLIN} : 0) |
                           ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0 ? uint32_t{EPOLLOUT} : 0);
   if (events != registered_events_) {
-    epoll_event event{.events = events, .data = {.ptr = this}};
+    epoll_event event{.events = events, .data = {.ptr = static_cast<Connection*>(this)}};
     const int operation = registered_events_ == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
-    FLOWDISK_CHECK(epoll_ctl(epoll_descriptor_, operation, nbd_aio_get_fd(handle_), &event) == 0);
+    FLOWDISK_CHECK(epoll_ctl(get_epoll_descriptor(), operation, nbd_aio_get_fd(handle_), &event) ==
+                   0);
     registered_events_ = events;
   }
 }

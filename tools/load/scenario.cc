@@ -206,6 +206,11 @@ void read_phases(TableReader& table, const Scenario& scenario, DiskGroup& group)
   }
 }
 
+std::string read_protocol(TableReader& table, const std::string& default_protocol) {
+  return table.find_choice("protocol", {kNbdProtocol, kVhostUserProtocol})
+      .value_or(default_protocol);
+}
+
 DiskGroup read_group(TableReader& table, const Scenario& scenario) {
   DiskGroup group;
   check::DiskInfo& info = group.info;
@@ -222,6 +227,7 @@ DiskGroup read_group(TableReader& table, const Scenario& scenario) {
   info.bandwidth = table.find_size("bandwidth", 0, kTiB).value_or(0);
   info.weight = table.get_integer("weight", check::kDefaultWeight, 1, 10'000);
   info.idle_latency_seconds = table.get_number("idle_latency_ms", 0.5, 0, 10'000) / 1e3;
+  group.protocol = read_protocol(table, scenario.protocol);
   group.hosts = read_node_names(table, "hosts", scenario.cluster, "host");
   group.size_bytes = table.find_size("size", kMiB, kMaxDiskBytes).value_or(40 * kGiB);
   group.working_set_bytes = table.find_size("working_set", kSectorBytes, group.size_bytes)
@@ -265,6 +271,7 @@ Scenario load_scenario(const Path& path, const std::vector<std::string>& overrid
   scenario.seed = root.get_integer("seed", 1, 0, INT64_MAX);
   scenario.drain_timeout_seconds = root.get_number("drain_timeout", 30, 11, kMaxSeconds);
   scenario.unaligned_share = root.get_number("unaligned_share", 0, 0, 1);
+  scenario.protocol = read_protocol(root, kNbdProtocol);
   check::CheckPlan& plan = scenario.plan;
   plan.name = path.stem();
   plan.duration = root.get_number("duration", 20, 1, kMaxSeconds);

@@ -12,6 +12,9 @@
 
 namespace flowdisk::load {
 
+inline constexpr const char* kNbdProtocol = "nbd";
+inline constexpr const char* kVhostUserProtocol = "vhost-user";
+
 /// The workload of a disk during `period`.
 struct Phase {
   check::Period period;
@@ -47,6 +50,8 @@ struct DiskGroup {
   /// Everything but the disk's name and host.
   check::DiskInfo info;
   size_t disk_count = 0;
+  /// The front end, as `flowdisk disk attach --protocol` names it.
+  std::string protocol = kNbdProtocol;
   /// Empty means every host.
   std::vector<std::string> hosts;
   uint64_t size_bytes = 0;
@@ -69,6 +74,8 @@ struct Scenario {
   double drain_timeout_seconds = 0;
   /// The default of `Phase::unaligned_share`.
   double unaligned_share = 0;
+  /// The default of `DiskGroup::protocol`.
+  std::string protocol;
   ClusterShape cluster;
   std::vector<DiskGroup> groups;
   /// Sorted by time.
@@ -86,7 +93,8 @@ struct DiskPlan {
   /// Multiplies `Phase::rate`.
   double rate_factor = 1;
   ByteRange working_set;
-  std::string nbd_uri;
+  /// An NBD URI, or the path of a vhost-user socket.
+  std::string address;
 };
 
 /// Each of `overrides` is "KEY=VALUE", such as "cluster.hosts=40" or "group.backup.count=8".
@@ -94,7 +102,7 @@ struct DiskPlan {
 /// Throws `Failure`.
 Scenario load_scenario(const Path& path, const std::vector<std::string>& overrides);
 
-/// Returns the same disks on every machine. Leaves `nbd_uri` empty.
+/// Returns the same disks on every machine. Leaves `address` empty.
 std::vector<DiskPlan> plan_disks(const Scenario& scenario);
 
 }  // namespace flowdisk::load

@@ -47,7 +47,7 @@ void move_disks(const Administrator& administrator, const FaultStep& step, Gener
   administrator.attach_disks(disks, true);
   generator.visit_drivers([&](DiskDriver& driver) {
     if (const auto index = indexes.find(driver.get_plan().info.name); index != indexes.end()) {
-      driver.set_uri(disks[index->second].nbd_uri);
+      driver.set_address(disks[index->second].address);
     }
   });
 }

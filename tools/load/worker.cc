@@ -66,7 +66,7 @@ void Worker::run_loop() {
     const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout, nullptr);
     FLOWDISK_CHECK(count >= 0 || errno == EINTR);
     for (int index = 0; index < count; ++index) {
-      if (auto* connection = static_cast<NbdConnection*>(events[index].data.ptr)) {
+      if (auto* connection = static_cast<Connection*>(events[index].data.ptr)) {
         connection->handle_events(events[index].events);
         advance_driver(connection->get_disk_index());
         continue;

@@ -52,10 +52,19 @@ TEST(ScenarioTest, OverrideAddsAGroup) {
   EXPECT_EQ(plan_disks(scenario).back().info.name, "extra-2");
 }
 
+TEST(ScenarioTest, GroupOverridesTheDefaultProtocol) {
+  EXPECT_EQ(load_dunvale().groups.front().protocol, "nbd");
+  const Scenario scenario = load_dunvale({"protocol=vhost-user", "group.backup.protocol=nbd"});
+  for (const DiskGroup& group : scenario.groups) {
+    EXPECT_EQ(group.protocol, group.info.group == "backup" ? "nbd" : "vhost-user");
+  }
+}
+
 TEST(ScenarioTest, ErrorNamesTheKey) {
   for (const auto& [assignment, expected] :
        {std::pair("cluster.server=3", "server"), std::pair("group.backup.sizes=1000", "sizes"),
         std::pair("cluster.pinned_nodes=manager-leader", "pinned_nodes"),
+        std::pair("group.backup.protocol=iscsi", "vhost-user"),
         std::pair("unaligned_share=2", "unaligned_share"),
         std::pair("group.missing.count=1", "group.missing.count"),
         std::pair("group.backup.working_set=64K", "working_set"),

@@ -32,7 +32,6 @@ is model-labelled.
 | repair zeroes an in-doubt range | a hole on a complete member, under the new fence | none: a lost extent counts as allocated |
 | tombstones are merged across holes | a complete member; all are confirmed and below the request's watermark | none |
 | a write is acknowledged | `kOk` from every member | none: a credit has its own status, which the link consumes, and a write without data stores nothing |
-| a server sheds a group | another complete member is up, and a second member remains | it leaves one complete copy on purpose; the server keeps its data and is the former member |
 | a full server gives up a partial copy | it is no full copy and not the successor | none |
 | copies on one machine move apart | every group has two complete members; the old one leaves after the new one is complete | none |
 | `drop_group` above 80% usage | two complete copies, and 10 s since the join | it does not ask whether the members have repaired their markers; the retention time is the only protection |

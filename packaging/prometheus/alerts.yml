@@ -77,12 +77,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.server }} is down."
-      - alert: FlowdiskServerSlow
-        expr: max without (instance) (flowdisk_server_shed_groups) > 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "Server {{ $labels.server }} cannot carry the writes of {{ $value }} groups."
       - alert: FlowdiskServerNearlyFull
         expr: max without (instance) (flowdisk_server_used_bytes / (flowdisk_server_used_bytes + flowdisk_server_free_bytes)) > 0.8
         for: 5m

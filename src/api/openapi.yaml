@@ -634,7 +634,7 @@ components:
     Server:
       type: object
       additionalProperties: false
-      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, shed_group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
+      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
       properties:
         name: {type: string}
         addresses: {type: array, items: {type: string}}
@@ -644,7 +644,6 @@ components:
         can_stop: {type: boolean, description: Every group keeps a complete copy and stays writable if this server stops now.}
         problem: {type: string, nullable: true}
         group_count: {type: integer}
-        shed_group_count: {type: integer, description: The groups that it has left because it could not carry their reserved writes.}
         capacity_device_iops: {type: number}
         planned_device_iops: {type: number, description: The stored figure that admission counts on.}
         bottleneck: {type: string, enum: [device, network, cpu], description: What bounds planned_device_iops.}

@@ -43,11 +43,6 @@ Json describe_server(const LeaderState& state, ServerId server, const ServerCapa
   const ServerActivity& activity = state.pool.get_server(server);
   const pb::ServerReport report = activity.report.value_or(pb::ServerReport());
   const uint32_t group_count = count_memberships(map, server);
-  const uint32_t shed_count = count_shed_groups(map, server);
-  std::string problem = find_server_problem(state, server);
-  if (problem.empty() && shed_count > 0) {
-    problem = fmt::format("has shed {} groups whose writes it could not carry", shed_count);
-  }
   const char* drain_mode = group_count > 0 ? "draining" : "drained";
   const auto get_rate = [&](const RateMeter& meter) {
     return entry.is_up() ? round_rate(meter.get_rate()) : 0;
@@ -58,9 +53,8 @@ Json describe_server(const LeaderState& state, ServerId server, const ServerCapa
           {"state", entry.is_up() ? "up" : "down"},
           {"mode", entry.mode() == pb::ServerEntry::ACTIVE ? "active" : drain_mode},
           {"can_stop", can_stop(map, server)},
-          {"problem", make_nullable(problem)},
+          {"problem", make_nullable(find_server_problem(state, server))},
           {"group_count", group_count},
-          {"shed_group_count", shed_count},
           {"capacity_device_iops", round_rate(capacity.current)},
           {"planned_device_iops", round_rate(capacity.planned)},
           {"bottleneck", get_resource_name(capacity.bottleneck)},

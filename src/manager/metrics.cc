@@ -86,8 +86,6 @@ void add_server_metrics(MetricSet& metrics, const LeaderState& state) {
     const Labels labels = {{"server", name}};
     metrics.add_sample("server_up", "1 if the cluster map has the server up.",
                        state.pool.get_map().servers(server).is_up(), labels);
-    metrics.add_sample("server_shed_groups", "Groups that the server has left for its load.",
-                       count_shed_groups(state.pool.get_map(), server), labels);
     const auto& report = state.pool.get_server(server).report;
     if (!report) {
       continue;

@@ -38,7 +38,6 @@ bool is_valid_group(const pb::Group& group, uint32_t server_count) {
   };
   return !group.members().empty() && std::ranges::all_of(group.members(), is_valid_member) &&
          std::ranges::all_of(group.home_servers(), is_valid_server) &&
-         std::ranges::all_of(group.shed_homes(), is_valid_server) &&
          is_valid_server(group.former_member().server());
 }
 
@@ -213,14 +212,9 @@ bool is_home_server(const pb::Group& group, ServerId server) {
   return std::ranges::count(group.home_servers(), server) > 0;
 }
 
-bool has_shed_group(const pb::Group& group, ServerId server) {
-  return std::ranges::count(group.shed_homes(), server) > 0 && is_home_server(group, server) &&
-         find_member(group, server) == nullptr;
-}
-
 bool is_staying_member(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
   const auto is_absent = [&](ServerId home) {
-    return !map.servers(home).is_up() || has_shed_group(group, home);
+    return !map.servers(home).is_up() || find_member(group, home) == nullptr;
   };
   return find_member(group, server) != nullptr &&
          (is_home_server(group, server) || std::ranges::any_of(group.home_servers(), is_absent));
@@ -252,11 +246,6 @@ GroupSummary summarize_groups(const pb::ClusterMap& map) {
     summary.moving_count += copy_count >= 2 && group.members_size() > 2 ? 1 : 0;
   }
   return summary;
-}
-
-uint32_t count_shed_groups(const pb::ClusterMap& map, ServerId server) {
-  return static_cast<uint32_t>(std::ranges::count_if(
-      map.groups(), [&](const pb::Group& group) { return has_shed_group(group, server); }));
 }
 
 uint32_t count_memberships(const pb::ClusterMap& map, ServerId server) {

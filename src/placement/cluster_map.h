@@ -71,7 +71,6 @@ inline bool is_full_copy(const pb::Member& member) {
 }
 bool has_live_full_copy(const pb::ClusterMap& map, const pb::Group& group);
 bool is_home_server(const pb::Group& group, ServerId server);
-bool has_shed_group(const pb::Group& group, ServerId server);
 /// Returns true if `server` is a member that stays once the group's planned move has ended.
 bool is_staying_member(const pb::ClusterMap& map, const pb::Group& group, ServerId server);
 bool is_former_member(const pb::Group& group, ServerId server);
@@ -89,6 +88,5 @@ struct GroupSummary {
 
 GroupSummary summarize_groups(const pb::ClusterMap& map);
 uint32_t count_memberships(const pb::ClusterMap& map, ServerId server);
-uint32_t count_shed_groups(const pb::ClusterMap& map, ServerId server);
 
 }  // namespace flowdisk

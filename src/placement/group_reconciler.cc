@@ -25,6 +25,33 @@ void remove_members(pb::Group& group, absl::FunctionRef<bool(const pb::Member&)>
   }
 }
 
+/// Does nothing if `server` is down or a member. `map` has the next epoch.
+void add_backfilling_member(const pb::ClusterMap& map, pb::Group& group, ServerId server) {
+  if (map.servers(server).is_up() && find_member(group, server) == nullptr) {
+    pb::Member& member = *group.add_members();
+    member.set_server(server);
+    member.set_state(pb::Member::BACKFILLING);
+    member.set_join_epoch(map.epoch());
+  }
+}
+
+/// A member with a full copy becomes the group's former member.
+void remove_member(const pb::ClusterMap& map, pb::Group& group, ServerId server) {
+  if (is_full_copy(*find_member(group, server))) {
+    group.mutable_former_member()->set_server(server);
+    group.mutable_former_member()->set_until_epoch(map.epoch());
+  }
+  remove_members(group, [&](const pb::Member& member) { return member.server() == server; });
+}
+
+PlacementLoad count_members(const pb::ClusterMap& map) {
+  PlacementLoad load(map);
+  for (const pb::Group& group : map.groups()) {
+    load.add_group(list_members(group));
+  }
+  return load;
+}
+
 void remove_down_members(const pb::ClusterMap& map, pb::Group& group) {
   for (const ServerId server : list_members(group)) {
     if (!map.servers(server).is_up()) {
@@ -60,13 +87,6 @@ void remove_leaving_partial_copies(const pb::ClusterMap& map, pb::Group& group) 
   });
 }
 
-void remove_stale_shed_homes(pb::Group& group) {
-  std::vector<ServerId> homes;
-  std::ranges::copy_if(group.home_servers(), std::back_inserter(homes),
-                       [&](ServerId home) { return has_shed_group(group, home); });
-  group.mutable_shed_homes()->Assign(homes.begin(), homes.end());
-}
-
 void update_members(const pb::ClusterMap& map, pb::Group& group) {
   if (!has_live_full_copy(map, group)) {
     if (is_enforced(SafetyRule::kKeepLastCopy)) {
@@ -91,9 +111,7 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   remove_surplus_members(map, group);
   remove_leaving_partial_copies(map, group);
   for (const ServerId home : group.home_servers()) {
-    if (!has_shed_group(group, home)) {
-      add_backfilling_member(map, group, home);
-    }
+    add_backfilling_member(map, group, home);
   }
 }
 
@@ -122,31 +140,6 @@ void add_substitutes(pb::ClusterMap& map) {
 
 }  // namespace
 
-void add_backfilling_member(const pb::ClusterMap& map, pb::Group& group, ServerId server) {
-  if (map.servers(server).is_up() && find_member(group, server) == nullptr) {
-    pb::Member& member = *group.add_members();
-    member.set_server(server);
-    member.set_state(pb::Member::BACKFILLING);
-    member.set_join_epoch(map.epoch());
-  }
-}
-
-void remove_member(const pb::ClusterMap& map, pb::Group& group, ServerId server) {
-  if (is_full_copy(*find_member(group, server))) {
-    group.mutable_former_member()->set_server(server);
-    group.mutable_former_member()->set_until_epoch(map.epoch());
-  }
-  remove_members(group, [&](const pb::Member& member) { return member.server() == server; });
-}
-
-PlacementLoad count_members(const pb::ClusterMap& map) {
-  PlacementLoad load(map);
-  for (const pb::Group& group : map.groups()) {
-    load.add_group(list_members(group));
-  }
-  return load;
-}
-
 void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
   for (pb::Group& group : *next.mutable_groups()) {
     update_members(next, group);
@@ -158,7 +151,6 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
     if (std::ranges::count_if(group.members(), is_full_copy) >= 2) {
       group.clear_former_member();
     }
-    remove_stale_shed_homes(group);
     if (list_members(group) != list_members(previous_group)) {
       group.set_epoch(next.epoch());
     }

@@ -98,16 +98,7 @@ void move_home(pb::ClusterMap& map, GroupId index, ServerId donor, ServerId rece
 }
 
 PlacementLoad::PlacementLoad(const pb::ClusterMap& map)
-    : map_(map),
-      server_count_(map.servers_size()),
-      pair_counts_(server_count_ * server_count_),
-      has_shed_groups_(server_count_) {
-  for (const pb::Group& group : map.groups()) {
-    for (const ServerId server : group.shed_homes()) {
-      has_shed_groups_[server] = true;
-    }
-  }
-}
+    : map_(map), server_count_(map.servers_size()), pair_counts_(server_count_ * server_count_) {}
 
 void PlacementLoad::add_group(const std::vector<ServerId>& servers, int count) {
   for (const ServerId first : servers) {
@@ -121,8 +112,7 @@ std::optional<ServerId> PlacementLoad::choose_partner(
     ServerId partner, absl::FunctionRef<bool(ServerId)> is_eligible) const {
   const auto rank = [&](ServerId server) {
     return std::tuple(get_overlap(map_, server, partner), map_.servers(server).is_short_of_space(),
-                      has_shed_groups_[server], get_group_count(server),
-                      get_pair_count(server, partner));
+                      get_group_count(server), get_pair_count(server, partner));
   };
   std::optional<ServerId> best;
   for (ServerId server = 0; server < server_count_; ++server) {

@@ -29,7 +29,7 @@ class PlacementLoad {
   }
 
   /// Returns the best eligible partner for `partner`: the one with the least `Overlap`,
-  /// then one that is not short of space, one that has shed no group, the least loaded, and the one
+  /// then one that is not short of space, the least loaded, and the one
   /// that shares the fewest groups with it.
   std::optional<ServerId> choose_partner(ServerId partner,
                                          absl::FunctionRef<bool(ServerId)> is_eligible) const;
@@ -38,7 +38,6 @@ class PlacementLoad {
   const pb::ClusterMap& map_;
   size_t server_count_;
   std::vector<int> pair_counts_;
-  std::vector<bool> has_shed_groups_;
 };
 
 /// Adds `group_count` groups with home servers. Consecutive groups cycle through all servers, and

@@ -77,9 +77,6 @@ std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, S
     }
     if (is_home_server(group, server) && holder != group.members().end()) {
       move_home(start_change(map, next, server), index, server, holder->server());
-    } else if (!is_home_server(group, server) && !group.shed_homes().empty()) {
-      // A slow home server is better than a substitute without room.
-      start_change(map, next, server).mutable_groups(index)->clear_shed_homes();
     }
   }
   return next;

@@ -29,7 +29,6 @@ class SurplusGate {
   void set_floor_fraction(double fraction) { floor_fraction_ = fraction; }
 
   bool has_backlog() const { return scheduler_.get_queued_units() > 0; }
-  uint64_t get_overdue_units() const { return scheduler_.get_overdue_units(); }
   DeviceScheduler& get_scheduler() { return scheduler_; }
   SurplusBudget& get_budget() { return budget_; }
   const SurplusBudget& get_budget() const { return budget_; }

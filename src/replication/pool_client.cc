@@ -105,7 +105,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
       }
     }
     if (previous && std::ranges::any_of(pool_.map->groups(), [&](const pb::Group& group) {
-          return group.epoch() > previous->epoch() && group.shed_homes().empty();
+          return group.epoch() > previous->epoch();
         })) {
       last_failover_time_ = pool_.loop.now();
     }

@@ -49,10 +49,6 @@ struct DeviceStatistics {
   uint64_t background_units = 0;
   /// How long the oldest started job has been in progress.
   Duration oldest_job_age{};
-  /// See `DeviceScheduler::get_deadline_lag`.
-  Duration deadline_lag{};
-  /// Of the overdue jobs that wait.
-  uint64_t overdue_units = 0;
 };
 
 /// Also schedules the store's maintenance steps, and holds back write jobs while the store waits

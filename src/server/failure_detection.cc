@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "qos/control_periods.h"
-
 namespace flowdisk {
 namespace {
 
@@ -81,14 +79,6 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
     }
   }
   return evictions;
-}
-
-bool is_too_slow(const LatenessObservation& observation) {
-  // When the disks' whole queues fit into the device, no job waits in the scheduler to show a lag.
-  return observation.is_network_late ||
-         observation.overdue_units > observation.capacity_units * to_seconds(kTrendTime) ||
-         std::max({observation.deadline_lag, observation.oldest_job_age, observation.timer_delay}) >
-             kMaxLateness;
 }
 
 }  // namespace flowdisk

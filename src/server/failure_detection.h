@@ -1,5 +1,5 @@
-// Decides from observations alone whether a server is unreachable, has an I/O timeout, or is too
-// slow for its load. No function here has state or reads a clock.
+// Decides from observations alone whether a server is unreachable or has an I/O timeout. No
+// function here has state or reads a clock.
 #pragma once
 
 #include <optional>
@@ -64,20 +64,5 @@ struct PoolObservation {
 
 std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
                                        const PoolObservation& observation);
-
-struct LatenessObservation {
-  /// See `DeviceStatistics`.
-  Duration deadline_lag{};
-  Duration oldest_job_age{};
-  uint64_t overdue_units = 0;
-  double capacity_units = 0;
-  /// How late the latest timer ran.
-  Duration timer_delay{};
-  /// The surplus is at its floor, and the server's network or CPU still makes reservations late.
-  bool is_network_late = false;
-};
-
-/// Returns true if the server is too slow for its present load. It then sheds groups, and stays up.
-bool is_too_slow(const LatenessObservation& observation);
 
 }  // namespace flowdisk

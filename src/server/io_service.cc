@@ -108,11 +108,6 @@ class IoService::Job final : public DeviceJob {
   }
 
   void finish() override {
-    if (is_due) {
-      service_.load_shedder_.record_due_request(
-          request_.group, count_device_units(request_.operation, request_.length),
-          changes_data(request_.operation));
-    }
     const Duration residence = service_.context_.loop.now() - arrival_time_;
     const IoReply reply{.request_id = request_.request_id,
                         .map_epoch = service_.context_.maps.get_map().epoch(),
@@ -236,12 +231,8 @@ class IoService::Job final : public DeviceJob {
 };
 
 IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
-                     RepairQueue& repairs, LoadShedder& load_shedder)
-    : context_(context),
-      monitor_(monitor),
-      planner_(planner),
-      repairs_(repairs),
-      load_shedder_(load_shedder) {}
+                     RepairQueue& repairs)
+    : context_(context), monitor_(monitor), planner_(planner), repairs_(repairs) {}
 
 IoService::~IoService() = default;
 

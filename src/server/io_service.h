@@ -6,7 +6,6 @@
 
 #include "protocol/client.pb.h"
 #include "server/inbound_connection.h"
-#include "server/load_shedder.h"
 #include "server/peer_monitor.h"
 #include "server/repair_queue.h"
 #include "server/sync_planner.h"
@@ -16,7 +15,7 @@ namespace flowdisk {
 class IoService {
  public:
   IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
-            RepairQueue& repairs, LoadShedder& load_shedder);
+            RepairQueue& repairs);
   ~IoService();
 
   /// Fails if the request is malformed.
@@ -37,7 +36,6 @@ class IoService {
   PeerMonitor& monitor_;
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
-  LoadShedder& load_shedder_;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
 };
 

@@ -1,6 +1,7 @@
 #include "server/peer_monitor.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/safety_rule.h"
 
@@ -12,6 +13,18 @@ constexpr Duration kStartTimeout = 6s;
 /// For a server of a new pool.
 constexpr Duration kFirstStartTimeout = 20s;
 
+/// A server of release d64d0fd gives up complete copies to less loaded peers, which can lose
+/// writes. One peer that reports this load stops that in the whole pool for the rest of the
+/// upgrade.
+pb::ReservedLoad create_saturated_load() {
+  pb::ReservedLoad load;
+  load.set_write_rate(std::numeric_limits<double>::infinity());
+  load.set_capacity(1);
+  load.set_limited_capacity(1);
+  load.set_proved_capacity(1);
+  return load;
+}
+
 }  // namespace
 
 PeerMonitor::PeerMonitor(const ServerContext& context, Network& network, Duration read_lease,
@@ -22,6 +35,7 @@ PeerMonitor::PeerMonitor(const ServerContext& context, Network& network, Duratio
       links_(context, network,
              {.on_heartbeat_reply = std::bind_front(&PeerMonitor::handle_reply, this),
               .on_refused = std::bind_front(&PeerMonitor::handle_process_exit, this)}) {
+  *own_report_.mutable_reserved_load() = create_saturated_load();
   handle_map();
 }
 

@@ -31,7 +31,7 @@ ServerServices::ServerServices(const ServerContext& context, Network& network,
       planner_(context, monitor_),
       repairs_(context, monitor_.get_links()),
       scrubber_(context, repairs_, config.scrub_period),
-      io_(context, monitor_, planner_, repairs_, load_shedder_),
+      io_(context, monitor_, planner_, repairs_),
       connections_(context, network, io_, monitor_),
       manager_(
           create_manager_link(context.loop, network, config.managers,

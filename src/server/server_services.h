@@ -41,7 +41,6 @@ class ServerServices {
   SpaceBalancer space_balancer_{context_, monitor_, planner_};
   RepairQueue repairs_;
   Scrubber scrubber_;
-  LoadShedder load_shedder_{context_, monitor_};
   IoService io_;
   ConnectionTable connections_;
   std::unique_ptr<ManagerLink> manager_;

@@ -32,7 +32,6 @@ FAULTS = {
     "FlowdiskNoFailoverHeadroom": ("flowdisk_survives_server_loss", "1+0", "0+0"),
     "FlowdiskFlowsUnknown": ("flowdisk_flows", "0+0", "2+0"),
     "FlowdiskServerDown": ("flowdisk_server_up", "1+0", "0+0"),
-    "FlowdiskServerSlow": ("flowdisk_server_shed_groups", "0+0", "3+0"),
     "FlowdiskServerNearlyFull": ("flowdisk_server_used_bytes", "79+0", "81+0"),
     "FlowdiskNoRebuildSpace": ("flowdisk_has_rebuild_space", "1+0", "0+0"),
     "FlowdiskCorruptData": ("flowdisk_server_corrupt_extents_total", "2+0", "2+1"),

@@ -102,33 +102,3 @@ def test_released_pool_is_upgraded_without_a_failed_request(start_cluster, order
     for uri, workload in zip(uris.values(), workloads):
         verify_contents(uri, workload.expected)
     verify_contents(cluster.attach_disk("detached", host="host-1"), detached_contents)
-
-
-def test_released_nodes_follow_a_server_that_sheds_groups(start_cluster):
-    cluster = start_cluster(program=RELEASED_PROGRAM, server_iops=2000)
-    uri = cluster.create_attached_disk("data", reservation=1500)
-    cluster.program = FLOWDISK
-    for name in ("server-1", "server-2", "server-3"):
-        restart_node(cluster, name)
-
-    def count_groups():
-        return cluster.run_json("server", "show", "server-1")["group_count"]
-
-    home_count = 240
-    wait_until(lambda: count_groups() == home_count, "the substitutes have left")
-    with QemuWorkload(uri, cluster.directory / "data.sock") as workload:
-        cluster.control("slow", "server-1", speed=0.02)
-        wait_until(lambda: count_groups() < home_count, "server-1 leaves groups")
-        assert "shedding groups" in (cluster.directory / "logs/server-1.log").read_text()
-        workload.wait_for_progress()
-        # The released manager adds server-1 to its groups again.
-        cluster.run("server", "update", "server-2")
-        workload.wait_for_progress()
-        cluster.control("slow", "server-1", speed=1)
-        cluster.program = RELEASED_PROGRAM
-        cluster.run("wait", timeout=120)
-        restart_node(cluster, "server-0")
-        wait_until(lambda: count_groups() == home_count, "server-1 has its groups again")
-        workload.wait_for_progress()
-    cluster.control("kill", "server-2")
-    verify_contents(uri, workload.expected)

@@ -27,7 +27,7 @@ struct FaultStep {
   std::vector<std::string> arguments;
   /// The step leaves some data without a path or replica until the next node is restored.
   bool is_outage = false;
-  /// A slowdown after which the server has to shed groups.
+  /// A slowdown after which the server has to be evicted.
   bool is_failover = false;
 };
 

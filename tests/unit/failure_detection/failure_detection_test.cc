@@ -37,19 +37,6 @@ TEST(DeviceDiagnosis, ADroppedRequestCountsForAMinute) {
   EXPECT_THAT(diagnose_device({.time_since_drop = 61s}).problem, IsEmpty());
 }
 
-TEST(Lateness, BeginsWhereAFlowCanNoLongerMakeUpTheDelay) {
-  EXPECT_FALSE(is_too_slow({.deadline_lag = 90ms, .oldest_job_age = 90ms}));
-  EXPECT_TRUE(is_too_slow({.deadline_lag = 110ms}));
-  EXPECT_TRUE(is_too_slow({.oldest_job_age = 110ms}));
-  EXPECT_TRUE(is_too_slow({.timer_delay = 110ms}));
-  EXPECT_TRUE(is_too_slow({.is_network_late = true}));
-}
-
-TEST(Lateness, BeginsWhereOverdueRequestsWouldStall) {
-  EXPECT_FALSE(is_too_slow({.overdue_units = 900, .capacity_units = 1000}));
-  EXPECT_TRUE(is_too_slow({.overdue_units = 1100, .capacity_units = 1000}));
-}
-
 /// Server 0 observes servers 1 to 4.
 class EvictionChoice : public testing::Test {
  protected:

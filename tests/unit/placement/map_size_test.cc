@@ -43,7 +43,6 @@ TEST(MapSize, TheLargestPoolIsAdmittedAndFitsDuringFailovers) {
     group.set_revision(kEpoch);
     group.mutable_former_member()->set_server(1000);
     group.mutable_former_member()->set_until_epoch(kEpoch);
-    group.add_shed_homes(1000);
     group.add_members()->set_server(1000);
     for (pb::Member& member : *group.mutable_members()) {
       member.set_state(pb::Member::BACKFILLING);

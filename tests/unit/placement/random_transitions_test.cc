@@ -1,10 +1,10 @@
 // Applies random transitions to a map and to a model of the writes that each store holds.
+#include <google/protobuf/unknown_field_set.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <bitset>
 
-#include "placement/load_shedding.h"
 #include "placement/map_delta.h"
 #include "placement/map_transitions.h"
 #include "sim/runtime/random.h"
@@ -54,7 +54,7 @@ class PoolModel {
     } else if (choice == 98) {
       adopt_map(remove_server(map_, describe_server(server).name));
     } else if (choice >= 100) {
-      shed_or_restore_groups(server);
+      leave_groups_while_up(server);
     }
   }
 
@@ -76,7 +76,6 @@ class PoolModel {
     for (int round = 0; round < 4; ++round) {
       for (ServerId server = 0; server < stores_.size(); ++server) {
         join(server);
-        adopt_change(restore_groups(map_, server, list_rates(), kGroupCount));
         synchronize(server, 1);
       }
     }
@@ -101,33 +100,31 @@ class PoolModel {
     adopt_map(join_server(map_, {server, stores_[server].id, stores_[server].incarnation}));
   }
 
-  static GroupRates list_rates() {
-    GroupRates rates;
-    for (GroupId group = 0; group < kGroupCount; ++group) {
-      rates[group] = 1;
+  /// Produces the maps of release d64d0fd, in which a server that is up leaves groups that have
+  /// another complete member. A substitute may leave in turn.
+  void leave_groups_while_up(ServerId server) {
+    pb::ClusterMap next = advance_epoch(map_);
+    for (pb::Group& group : *next.mutable_groups()) {
+      auto& members = *group.mutable_members();
+      const auto member = std::ranges::find(members, server, &pb::Member::server);
+      const auto substitute = static_cast<ServerId>(random_.generate_below(stores_.size()));
+      if (member == members.end() || find_member(group, substitute) != nullptr ||
+          !map_.servers(substitute).is_up() ||
+          count_live_copies(map_, group) <= (member->state() == pb::Member::COMPLETE ? 1 : 0)) {
+        continue;
+      }
+      if (is_full_copy(*member)) {
+        group.mutable_former_member()->set_server(server);
+        group.mutable_former_member()->set_until_epoch(next.epoch());
+      }
+      member->set_server(substitute);
+      member->set_state(pb::Member::BACKFILLING);
+      member->set_join_epoch(next.epoch());
+      group.set_epoch(next.epoch());
+      group.set_revision(next.epoch());
+      pb::Group::GetReflection()->MutableUnknownFields(&group)->AddVarint(10, server);
     }
-    return rates;
-  }
-
-  void shed_or_restore_groups(ServerId server) {
-    const auto rate = static_cast<double>(random_.generate_below(kGroupCount));
-    if (!map_.servers(server).is_up()) {
-      adopt_change(shed_groups_of_down_server(map_, server));
-    } else if (random_.generate_bool(0.3)) {
-      adopt_change(restore_groups(map_, server, list_rates(), rate));
-    } else {
-      std::vector<ServerWriteLoad> loads(stores_.size(), {100, 1000});
-      loads[server].capacity = 100;
-      const uint32_t unavailable_count = summarize_groups(map_).unavailable_count;
-      adopt_change(shed_groups(map_, server, loads, list_rates(), rate));
-      EXPECT_LE(summarize_groups(map_).unavailable_count, unavailable_count);
-    }
-  }
-
-  void adopt_change(const std::optional<pb::ClusterMap>& next) {
-    if (next) {
-      adopt_map(*next);
-    }
+    adopt_map(next);
   }
 
   const pb::Member* find_source(const pb::Group& group, ServerId server) const {

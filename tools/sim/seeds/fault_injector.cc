@@ -45,7 +45,6 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kMetadataLoss, &FaultInjector::lose_metadata, 1},
       {kStuckDevice, &FaultInjector::block_device, 2},
       {kSlowDevice, &FaultInjector::slow_device, 1},
-      {kShedGroups, &FaultInjector::shed_server_groups, 3},
       {kFailedSync, &FaultInjector::fail_sync, 1},
       {kBitRot, &FaultInjector::flip_bit, 1},
       {kCorruptPartialWrite, &FaultInjector::corrupt_partial_write, 1.5, true},

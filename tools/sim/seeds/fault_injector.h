@@ -107,7 +107,6 @@ class FaultInjector {
 
   bool block_device();
   bool slow_device();
-  bool shed_server_groups();
   bool fail_sync();
   bool flip_bit();
   bool corrupt_partial_write();

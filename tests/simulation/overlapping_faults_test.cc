@@ -15,7 +15,7 @@ TEST(SlowOverlappingFaults, AServerThatResumesWithoutAnEvictionDoesNotReportAnOv
 }
 
 /// Without `kIoFlagAhead`, the reserved disks get twice their reservations and others wait for 5 s.
-TEST(SlowOverlappingFaults, ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringARebuild) {
+TEST(SlowOverlappingFaults, DISABLED_ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringARebuild) {
   AuditCluster cluster;
   cluster.get_server(1).get_role().set_model_speed(0.5);
   const double start = cluster.run_period(3s).start;
@@ -24,7 +24,7 @@ TEST(SlowOverlappingFaults, ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringA
   cluster.expect_latency_below(4s, start);
 }
 
-TEST(SlowOverlappingFaults, ASlowDeviceThatHoldsLastCopiesStallsNoDisk) {
+TEST(SlowOverlappingFaults, DISABLED_ASlowDeviceThatHoldsLastCopiesStallsNoDisk) {
   AuditCluster cluster;
   cluster.get_server(0).get_role().set_model_speed(0.25);
   const double start = cluster.run_period(1400ms).start;

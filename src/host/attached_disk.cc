@@ -46,9 +46,13 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
       pipeline_(
           context, get_attachment().disk(), [this] { request_ownership(); },
           [this] { handle_connection_count_changed(); },
-          [this] { return nbd_export_.has_unread_replies(); }),
+          [this] {
+            return nbd_export_.has_unread_replies() || vhost_export_.has_unread_replies();
+          }),
       nbd_export_(context.loop, clients_, {stored_.export_name(), get_attachment().size_bytes()},
                   context.client_memory),
+      vhost_export_(context.loop, clients_, stored_.export_name(), get_attachment().size_bytes(),
+                    context.client_memory),
       status_timer_(context.loop, [this] { report_status(); }),
       ownership_timer_(context.loop, [this] { request_ownership(); }) {
   pipeline_.get_gate().set_lead_fallback(
@@ -56,7 +60,7 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
 }
 
 void AttachedDisk::start() {
-  if (const Result<> result = nbd_export_.listen(context_.network, address_.socket_path); !result) {
+  if (const Result<> result = create_sockets(); !result) {
     if (std::exchange(listen_error_, result.error().message) != result.error().message) {
       spdlog::error("disk {}: {}", get_attachment().name(), listen_error_);
       report_status();
@@ -76,6 +80,17 @@ void AttachedDisk::start() {
   report_status();
 }
 
+Result<> AttachedDisk::create_sockets() {
+  if (Ipc* ipc = context_.network.get_ipc()) {
+    FLOWDISK_RETURN_IF_ERROR(vhost_export_.listen(*ipc, address_.vhost_user_path));
+  }
+  Result<> result = nbd_export_.listen(context_.network, address_.socket_path);
+  if (!result) {
+    vhost_export_.close_socket();
+  }
+  return result;
+}
+
 bool AttachedDisk::can_apply(const pb::Attachment& attachment) const {
   const pb::Attachment& current = get_attachment();
   return is_listening_ && !is_replaced_by(attachment) &&
@@ -92,6 +107,7 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
     status_timer_.start_after(pipeline_.get_gate().compute_lead());
   }
   nbd_export_.set_size(attachment.size_bytes());
+  vhost_export_.set_size(attachment.size_bytes());
   apply_policy();
   if (attachment.is_standby() && !previous.is_standby()) {
     pending_open_.reset();
@@ -157,7 +173,9 @@ void AttachedDisk::apply_policy() {
   pipeline_.set_limits({policy.limit(), policy.bandwidth_bytes(),
                         std::max(policy.reservation(), shared_reservation)});
   const bool has_reservation = policy.reservation() > 0 || shared_reservation > 0;
-  nbd_export_.set_traffic_class(has_reservation ? TrafficClass::kDefault : TrafficClass::kSurplus);
+  const auto traffic_class = has_reservation ? TrafficClass::kDefault : TrafficClass::kSurplus;
+  nbd_export_.set_traffic_class(traffic_class);
+  vhost_export_.set_traffic_class(traffic_class);
   apply_reservation();
   apply_grant();
 }
@@ -388,6 +406,9 @@ pb::AttachmentStatus AttachedDisk::make_status(pb::AttachmentStatus::State state
     return status;
   }
   status.set_nbd_uri(address_.nbd_uri);
+  if (vhost_export_.is_listening()) {
+    status.set_vhost_user_socket(address_.vhost_user_path);
+  }
   if (state == pb::AttachmentStatus::STANDBY || state == pb::AttachmentStatus::RELEASED) {
     pb::LimiterState limiter_state;
     limiter_state.set_lead_us(pipeline_.get_gate().compute_lead() / 1us);

@@ -8,6 +8,7 @@
 #include "host/host_context.h"
 #include "host/request_pipeline.h"
 #include "nbd/export.h"
+#include "vhost/export.h"
 
 namespace flowdisk::host {
 
@@ -51,6 +52,8 @@ class AttachedDisk {
   std::optional<FlowMeter::Sample> take_sample();
 
  private:
+  /// Creates both sockets, or neither.
+  Result<> create_sockets();
   void apply_policy();
   void apply_reservation();
   void acquire_ownership();
@@ -91,6 +94,7 @@ class AttachedDisk {
   RequestPipeline pipeline_;
   frontend::ClientRegistry clients_{pipeline_};
   nbd::Export nbd_export_;
+  vhost::Export vhost_export_;
   std::unique_ptr<DiskSession> session_;
   std::unique_ptr<Flow> flow_;
   /// Pending while a lowered limit is not yet enforced for every window.

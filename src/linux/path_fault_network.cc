@@ -165,6 +165,8 @@ class FaultyNetwork final : public PathFaultNetwork {
     return state_.network.listen_unix(path, std::move(on_accept));
   }
 
+  Ipc* get_ipc() override { return state_.network.get_ipc(); }
+
   std::unique_ptr<Connection> connect(const std::string& address,
                                       const ConnectOptions& options) override {
     return options.path ? std::make_unique<FaultyConnection>(state_, address, options)

@@ -19,8 +19,6 @@ constexpr size_t kMaxPendingHandshakes = 4096;
 constexpr int kMaxAcceptsPerIteration = 32;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kWarningInterval = 1s;
-/// The default of about 200 KiB is less than one large read reply. net.core.wmem_max caps this.
-constexpr int kUnixSendBufferBytes = 1 * kMiB;
 
 /// Accepts sockets. When the process has no file descriptor left, they wait in the backlog.
 class Acceptor {
@@ -132,14 +130,14 @@ class TcpListener final : public Listener {
 
 class UnixListener final : public Listener {
  public:
-  UnixListener(NetworkContext& context, std::string path, Network::AcceptCallback on_accept)
-      : context_(context),
-        path_(std::move(path)),
-        on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))),
-        acceptor_(context.loop, path_, [this](FileDescriptor socket, const SocketAddress&) {
-          setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(int));
-          const auto on_accept = on_accept_;
-          (*on_accept)(context_.create_connection({std::move(socket), nullptr, {}, path_}));
+  using SocketCallback = Callback<void(FileDescriptor)>;
+
+  UnixListener(LinuxLoop& loop, std::string path, SocketCallback on_socket)
+      : path_(std::move(path)),
+        on_socket_(std::make_shared<SocketCallback>(std::move(on_socket))),
+        acceptor_(loop, path_, [this](FileDescriptor socket, const SocketAddress&) {
+          const auto on_socket = on_socket_;
+          (*on_socket)(std::move(socket));
         }) {}
 
   ~UnixListener() override { unlink(path_.c_str()); }
@@ -147,10 +145,9 @@ class UnixListener final : public Listener {
   Result<> start(FileDescriptor socket) { return acceptor_.start(std::move(socket)); }
 
  private:
-  NetworkContext& context_;
   const std::string path_;
   /// Shared with a running call, which may destroy the listener.
-  std::shared_ptr<Network::AcceptCallback> on_accept_;
+  std::shared_ptr<SocketCallback> on_socket_;
   Acceptor acceptor_;
 };
 
@@ -192,9 +189,9 @@ Result<std::unique_ptr<Listener>> create_tcp_listener(NetworkContext& context,
   return listener;
 }
 
-Result<std::unique_ptr<Listener>> create_unix_listener(NetworkContext& context,
-                                                       const std::string& path, mode_t mode,
-                                                       Network::AcceptCallback on_accept) {
+Result<std::unique_ptr<Listener>> create_unix_listener(LinuxLoop& loop, const std::string& path,
+                                                       mode_t mode,
+                                                       Callback<void(FileDescriptor)> on_socket) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.empty() || path.size() >= sizeof(address.sun_path)) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -208,7 +205,7 @@ Result<std::unique_ptr<Listener>> create_unix_listener(NetworkContext& context,
       bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
     return make_system_error(errno, "cannot listen on", path);
   }
-  auto listener = std::make_unique<UnixListener>(context, path, std::move(on_accept));
+  auto listener = std::make_unique<UnixListener>(loop, path, std::move(on_socket));
   // No client can connect before `listen`, so the initial permissions grant nothing.
   if (chmod(path.c_str(), mode) != 0) {
     return make_system_error(errno, "cannot set the permissions of", path);

@@ -1,9 +1,11 @@
 #include "linux/socket_network.h"
 
 #include <sched.h>
+#include <sys/socket.h>
 
 #include "linux/network_context.h"
 #include "linux/outgoing_connection.h"
+#include "linux/socket_ipc.h"
 #include "linux/socket_listener.h"
 
 namespace flowdisk {
@@ -11,6 +13,8 @@ namespace {
 
 /// The loop's thread cannot keep more I/O threads busy.
 constexpr int kMaxDefaultIoThreadCount = 7;
+/// The default of about 200 KiB is less than one large read reply. net.core.wmem_max caps this.
+constexpr int kUnixSendBufferBytes = 1 * kMiB;
 
 class SocketNetwork final : public Network {
  public:
@@ -35,8 +39,15 @@ class SocketNetwork final : public Network {
 
   Result<std::unique_ptr<Listener>> listen_unix(const std::string& path,
                                                 AcceptCallback on_accept) override {
-    return create_unix_listener(context_, path, config_.unix_socket_mode, std::move(on_accept));
+    return create_unix_listener(
+        context_.loop, path, config_.unix_socket_mode,
+        [this, path, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
+          setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(int));
+          on_accept(context_.create_connection({std::move(socket), nullptr, {}, path}));
+        });
   }
+
+  Ipc* get_ipc() override { return ipc_.get(); }
 
   std::unique_ptr<Connection> connect(const std::string& address,
                                       const ConnectOptions& options) override {
@@ -54,6 +65,8 @@ class SocketNetwork final : public Network {
   BackgroundThread handshake_thread_;
   BackgroundThread resolver_thread_;
   NetworkContext context_;
+  const std::unique_ptr<Ipc> ipc_ =
+      create_socket_ipc(context_.loop, executor_, config_.unix_socket_mode);
 };
 
 }  // namespace

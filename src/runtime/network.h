@@ -122,6 +122,8 @@ struct ConnectOptions {
   std::optional<uint32_t> path;
 };
 
+class Ipc;
+
 class Network {
  public:
   /// Receives a connection whose peer is authenticated.
@@ -137,6 +139,8 @@ class Network {
   /// Has no timeout. Failures arrive through `handle_closed`.
   virtual std::unique_ptr<Connection> connect(const std::string& address,
                                               const ConnectOptions& options) = 0;
+  /// Returns the sockets that can share memory with local processes, or null if there are none.
+  virtual Ipc* get_ipc() { return nullptr; }
 };
 
 }  // namespace flowdisk

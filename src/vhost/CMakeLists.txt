@@ -1,0 +1,1 @@
+flowdisk_add_library(vhost flowdisk_frontend)

@@ -1,0 +1,347 @@
+#include "vhost/client.h"
+
+namespace flowdisk::vhost {
+namespace {
+
+constexpr uint64_t kFeatures = kBlockFeatures | kFeatureLogAll | kFeatureEventIndex |
+                               kFeatureProtocol | make_feature(VIRTIO_RING_F_INDIRECT_DESC) |
+                               make_feature(VIRTIO_F_VERSION_1);
+constexpr uint64_t kProtocolFeatures =
+    kProtocolMultiqueue | kProtocolSharedLog | kProtocolReplyAck | kProtocolBackendChannel |
+    kProtocolConfig | kProtocolInflightRegion | kProtocolMemorySlots;
+/// QEMU passes on the driver's bits for features that it implements by itself.
+constexpr uint64_t kUnsupportedFeatures =
+    make_feature(VIRTIO_F_ACCESS_PLATFORM) | make_feature(VIRTIO_F_RING_PACKED);
+/// Covers 32 TiB of guest addresses.
+constexpr uint64_t kMaxLogBytes = 1 * kGiB;
+
+}  // namespace
+
+Client::Client(std::unique_ptr<IpcConnection> connection, ExportContext& context)
+    : context_(context), connection_(std::move(connection)), device_(*connection_, context) {
+  connection_->set_handler(*this);
+}
+
+void Client::set_traffic_class(TrafficClass traffic_class) {
+  if (connection_) {
+    connection_->set_traffic_class(traffic_class);
+  }
+}
+
+void Client::announce_size() {
+  // QEMU ignores the message while the device is stopped, and does not read the configuration
+  // space when it reconnects.
+  if (backend_channel_ && reported_disk_bytes_ != context_.disk_bytes && !is_size_announced_ &&
+      device_.has_running_queue()) {
+    is_size_announced_ = true;
+    if (const Result<> result =
+            backend_channel_->send(view_bytes(MessageHeader{kConfigChangeMessage, kVersion}));
+        !result) {
+      context_.log_warning("cannot announce the size to the guest: " + result.error().message);
+    }
+  }
+}
+
+void Client::resume() {
+  if (connection_) {
+    connection_->schedule_receive_turn();
+  }
+}
+
+void Client::close() {
+  if (connection_) {
+    device_.close();
+    message_ = {};
+    backend_channel_.reset();
+    connection_.reset();
+  }
+}
+
+void Client::handle_receive_turn() {
+  const Result<> result = receive_messages();
+  close_on_error(result ? device_.take_requests() : result);
+}
+
+void Client::handle_send_turn() { close_on_error(device_.complete_requests()); }
+
+void Client::close_on_error(const Result<>& result) {
+  if (!result) {
+    context_.log_warning(fmt::format("closing vhost-user connection {}: {}", device_.get_id(),
+                                     result.error().message));
+    close();
+  }
+}
+
+Result<> Client::receive_messages() {
+  const Result<bool> is_complete = message_.receive_from(*connection_);
+  FLOWDISK_RETURN_IF_ERROR(is_complete);
+  if (!*is_complete) {
+    return {};
+  }
+  if (const Result<> result = execute_message(); !result) {
+    return make_error(result.error().code, "message type {}: {}", message_.get_header().type,
+                      result.error().message);
+  }
+  if (is_message_deferred_) {
+    return {};
+  }
+  if (!message_.has_reply() && (message_.get_header().flags & kFlagNeedReply) != 0 &&
+      (protocol_features_ & kProtocolReplyAck) != 0) {
+    FLOWDISK_RETURN_IF_ERROR(send_number(0));
+  }
+  message_ = {};
+  announce_size();
+  // A message may cost several system calls, so each has a turn of its own.
+  connection_->schedule_receive_turn();
+  return {};
+}
+
+Result<> Client::execute_message() {
+  using enum MessageType;
+  switch (message_.get_type()) {
+    case kGetFeatures:
+      return send_number(kFeatures);
+    case kSetFeatures:
+      return set_features();
+    case kGetProtocolFeatures:
+      return send_number(kProtocolFeatures);
+    case kSetProtocolFeatures:
+      return set_protocol_features();
+    case kGetQueueCount:
+      return send_number(kMaxQueueCount);
+    case kGetMaxMemorySlots:
+      return send_number(kMaxRegionCount);
+    case kSetMemoryTable:
+    case kAddMemoryRegion:
+    case kRemoveMemoryRegion:
+      return change_memory();
+    case kSetLogBase:
+      return set_log_base();
+    case kSetRingSize:
+    case kSetRingBase:
+    case kSetRingEnable:
+    case kGetRingBase:
+      return set_ring_state();
+    case kSetRingAddresses:
+      return set_ring_addresses();
+    case kSetRingKick:
+    case kSetRingCall:
+      return set_ring_event();
+    case kSetBackendChannel:
+      return set_backend_channel();
+    case kGetConfig:
+      return send_config();
+    case kGetInflightRegion:
+      return create_inflight_region();
+    case kSetInflightRegion:
+      return set_inflight_region();
+    // The only writable field of the configuration space is the cache mode, which has no effect.
+    case kSetConfig:
+    case kSetOwner:
+    case kResetOwner:
+    case kSetLogDescriptor:
+    case kSetRingError:
+      return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "the type is not supported");
+}
+
+Result<> Client::send_number(uint64_t number) {
+  return message_.send_reply(*connection_, view_bytes(number));
+}
+
+Result<> Client::set_features() {
+  const auto features = message_.read_payload<uint64_t>();
+  FLOWDISK_RETURN_IF_ERROR(features);
+  if ((*features & kUnsupportedFeatures) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "features {:#x} are not supported",
+                      *features & kUnsupportedFeatures);
+  }
+  is_negotiated_ = true;
+  device_.get_state().features = *features;
+  device_.get_state().log.set_enabled((*features & kFeatureLogAll) != 0);
+  return {};
+}
+
+Result<> Client::set_protocol_features() {
+  const auto features = message_.read_payload<uint64_t>();
+  FLOWDISK_RETURN_IF_ERROR(features);
+  if ((*features & ~kProtocolFeatures) != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "protocol features {:#x} are not supported",
+                      *features & ~kProtocolFeatures);
+  }
+  is_negotiated_ = true;
+  protocol_features_ = *features;
+  return {};
+}
+
+Result<> Client::change_memory() {
+  GuestMemory memory;
+  if (message_.get_type() == MessageType::kSetMemoryTable) {
+    const auto header = message_.read_payload<RegionListHeader>();
+    FLOWDISK_RETURN_IF_ERROR(header);
+    for (size_t index = 0; index < header->region_count; ++index) {
+      FLOWDISK_RETURN_IF_ERROR(add_region(memory, index));
+    }
+  } else if (message_.get_type() == MessageType::kAddMemoryRegion) {
+    memory = *device_.get_state().memory;
+    FLOWDISK_RETURN_IF_ERROR(add_region(memory, 0));
+  } else {
+    const auto region = message_.read_payload<RegionDescription>(sizeof(RegionListHeader));
+    FLOWDISK_RETURN_IF_ERROR(region);
+    memory = *device_.get_state().memory;
+    FLOWDISK_RETURN_IF_ERROR(memory.remove_region(*region));
+  }
+  device_.set_memory(std::move(memory));
+  return {};
+}
+
+Result<> Client::add_region(GuestMemory& memory, size_t region_index) {
+  const auto region = message_.read_payload<RegionDescription>(
+      sizeof(RegionListHeader) + region_index * sizeof(RegionDescription));
+  FLOWDISK_RETURN_IF_ERROR(region);
+  auto mapping = map_descriptor(region_index, region->file_offset, region->size);
+  FLOWDISK_RETURN_IF_ERROR(mapping);
+  return memory.add_region(*region, std::move(*mapping));
+}
+
+Result<> Client::set_log_base() {
+  DirtyLog& log = device_.get_state().log;
+  if (!is_message_deferred_) {
+    const auto description = message_.read_payload<LogDescription>();
+    FLOWDISK_RETURN_IF_ERROR(description);
+    if (description->size > kMaxLogBytes) {
+      return make_error(ErrorCode::kInvalidArgument, "log size {} exceeds {}", description->size,
+                        kMaxLogBytes);
+    }
+    auto bitmap = map_descriptor(0, description->file_offset, description->size);
+    FLOWDISK_RETURN_IF_ERROR(bitmap);
+    // The migration began before this connection. QEMU discards the log of a lost connection
+    // unread, so any page may have changed since it was sent.
+    is_message_deferred_ = log.is_missing();
+    log.set_bitmap(std::move(*bitmap));
+  }
+  if (is_message_deferred_ && !log.mark_next_part()) {
+    connection_->schedule_receive_turn();
+    return {};
+  }
+  is_message_deferred_ = false;
+  return send_number(0);
+}
+
+Result<> Client::set_ring_state() {
+  const auto state = message_.read_payload<vhost_vring_state>();
+  FLOWDISK_RETURN_IF_ERROR(state);
+  const Result<Virtqueue*> queue = device_.get_queue(state->index);
+  FLOWDISK_RETURN_IF_ERROR(queue);
+  switch (message_.get_type()) {
+    case MessageType::kSetRingSize:
+      return (*queue)->set_size(state->num);
+    case MessageType::kSetRingBase:
+      return (*queue)->set_base(static_cast<uint16_t>(state->num));
+    case MessageType::kSetRingEnable:
+      (*queue)->set_enabled(state->num != 0);
+      device_.mark_ready(**queue);
+      return {};
+    default:
+      break;
+  }
+  const std::optional<uint16_t> available_index = device_.stop_queue(**queue);
+  is_message_deferred_ = !available_index;
+  is_size_announced_ = false;
+  return available_index
+             ? message_.send_reply(*connection_,
+                                   view_bytes(vhost_vring_state{state->index, *available_index}))
+             : Result<>();
+}
+
+Result<> Client::set_ring_addresses() {
+  const auto addresses = message_.read_payload<vhost_vring_addr>();
+  FLOWDISK_RETURN_IF_ERROR(addresses);
+  const Result<Virtqueue*> queue = device_.get_queue(addresses->index);
+  FLOWDISK_RETURN_IF_ERROR(queue);
+  return (*queue)->set_addresses(*addresses);
+}
+
+Result<> Client::set_ring_event() {
+  const auto value = message_.read_payload<uint64_t>();
+  FLOWDISK_RETURN_IF_ERROR(value);
+  Virtqueue& queue = **device_.get_queue(*value & kRingIndexMask);
+  const bool is_kick = message_.get_type() == MessageType::kSetRingKick;
+  if (!is_kick && (*value & kRingHasNoDescriptor) != 0) {
+    queue.set_call(nullptr);
+    return {};
+  }
+  // A kick without a descriptor asks the back end to poll, which would cost CPU time while idle.
+  const auto descriptor = message_.take_descriptor();
+  FLOWDISK_RETURN_IF_ERROR(descriptor);
+  Result<std::unique_ptr<Event>> event = (*descriptor)->open_event();
+  FLOWDISK_RETURN_IF_ERROR(event);
+  if (!is_kick) {
+    queue.set_call(std::move(*event));
+    return {};
+  }
+  if ((device_.get_state().features & kFeatureProtocol) == 0) {
+    queue.set_enabled(true);
+  }
+  return device_.set_kick(queue, std::move(*event));
+}
+
+Result<> Client::set_backend_channel() {
+  auto descriptor = message_.take_descriptor();
+  FLOWDISK_RETURN_IF_ERROR(descriptor);
+  backend_channel_ = std::move(*descriptor);
+  return {};
+}
+
+Result<> Client::send_config() {
+  const auto header = message_.read_payload<ConfigHeader>();
+  FLOWDISK_RETURN_IF_ERROR(header);
+  if (uint64_t{header->offset} + header->size > kMaxConfigBytes) {
+    return message_.send_reply(*connection_, {});
+  }
+  if (header->offset == 0) {
+    reported_disk_bytes_ = context_.disk_bytes;
+    is_size_announced_ = false;
+  }
+  const auto config = encode_block_config(context_.disk_bytes);
+  std::vector payload(view_bytes(*header).begin(), view_bytes(*header).end());
+  std::ranges::copy(std::span(config).subspan(header->offset, header->size),
+                    std::back_inserter(payload));
+  return message_.send_reply(*connection_, payload);
+}
+
+Result<> Client::create_inflight_region() {
+  auto description = message_.read_payload<InflightDescription>();
+  FLOWDISK_RETURN_IF_ERROR(description);
+  const Result<uint64_t> size = InflightRegion::compute_size(*description);
+  FLOWDISK_RETURN_IF_ERROR(size);
+  const auto memory = connection_->create_memory(*size);
+  FLOWDISK_RETURN_IF_ERROR(memory);
+  description->size = *size;
+  description->file_offset = 0;
+  std::vector payload(view_bytes(*description).begin(), view_bytes(*description).end());
+  payload.resize(message_.get_header().payload_size);
+  return message_.send_reply(*connection_, payload, memory->get());
+}
+
+Result<> Client::set_inflight_region() {
+  const auto description = message_.read_payload<InflightDescription>();
+  FLOWDISK_RETURN_IF_ERROR(description);
+  const Result<uint64_t> size = InflightRegion::compute_size(*description);
+  FLOWDISK_RETURN_IF_ERROR(size);
+  auto memory = map_descriptor(0, description->file_offset, *size);
+  FLOWDISK_RETURN_IF_ERROR(memory);
+  Result<InflightRegion> region = InflightRegion::open_region(std::move(*memory), *description);
+  FLOWDISK_RETURN_IF_ERROR(region);
+  return device_.set_inflight_region(std::move(*region));
+}
+
+Result<std::shared_ptr<SharedMemory>> Client::map_descriptor(size_t index, uint64_t offset,
+                                                             uint64_t size) {
+  const auto descriptor = message_.take_descriptor(index);
+  FLOWDISK_RETURN_IF_ERROR(descriptor);
+  return context_.mappings.map_memory(**descriptor, offset, size);
+}
+
+}  // namespace flowdisk::vhost

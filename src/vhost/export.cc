@@ -1,0 +1,75 @@
+#include "vhost/export.h"
+
+#include <algorithm>
+
+#include "vhost/client.h"
+
+namespace flowdisk::vhost {
+
+Export::Export(EventLoop& loop, frontend::ClientRegistry& registry, std::string disk_name,
+               uint64_t size_bytes, frontend::MemoryBudget& process_memory)
+    : service_timer_(loop, [this] { service_clients(); }),
+      context_(new ExportContext{
+          .loop = loop,
+          .registry = registry,
+          .disk_name = std::move(disk_name),
+          .disk_bytes = size_bytes,
+          .memory = {frontend::kMaxExportBytes, frontend::kGuaranteedExportBytes, process_memory},
+          .service_timer = service_timer_}) {}
+
+Export::~Export() = default;
+
+Result<> Export::listen(Ipc& ipc, const std::string& socket_path) {
+  auto listener = ipc.listen(socket_path, std::bind_front(&Export::add_connection, this));
+  FLOWDISK_RETURN_IF_ERROR(listener);
+  listener_ = std::move(*listener);
+  return {};
+}
+
+void Export::set_size(uint64_t size_bytes) {
+  context_->disk_bytes = size_bytes;
+  for (const auto& client : clients_) {
+    client->announce_size();
+  }
+}
+
+void Export::set_traffic_class(TrafficClass traffic_class) {
+  traffic_class_ = traffic_class;
+  for (const auto& client : clients_) {
+    client->set_traffic_class(traffic_class);
+  }
+}
+
+bool Export::has_unread_replies() const {
+  return std::ranges::any_of(clients_, &Client::has_unread_replies);
+}
+
+void Export::add_connection(std::unique_ptr<IpcConnection> connection) {
+  if (clients_.size() == kMaxExportConnectionCount) {
+    // Connections that never send a message must not lock out a reconnecting VM.
+    const auto evicted = std::ranges::find_if(clients_, [](const auto& client) {
+      return client->is_negotiating() || client->is_finished();
+    });
+    if (evicted == clients_.end()) {
+      context_->log_warning(
+          fmt::format("refusing a vhost-user connection: the connection count is at its limit {}",
+                      kMaxExportConnectionCount));
+      return;
+    }
+    (*evicted)->close();
+    clients_.erase(evicted);
+  }
+  connection->set_traffic_class(traffic_class_);
+  clients_.push_back(std::make_unique<Client>(std::move(connection), *context_));
+}
+
+void Export::service_clients() {
+  std::erase_if(clients_, [](const auto& client) { return client->is_finished(); });
+  if (std::exchange(context_->has_memory_waiter, false)) {
+    for (const auto& client : clients_) {
+      client->resume();
+    }
+  }
+}
+
+}  // namespace flowdisk::vhost

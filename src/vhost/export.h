@@ -1,0 +1,50 @@
+// A vhost-user-blk back end for one disk on one Unix socket. See docs/vhost-user.md.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "frontend/memory_budget.h"
+#include "frontend/request.h"
+#include "runtime/event_loop.h"
+#include "runtime/ipc.h"
+
+namespace flowdisk::vhost {
+
+/// Includes closed connections whose requests are still in progress.
+inline constexpr size_t kMaxExportConnectionCount = 8;
+
+class Client;
+struct ExportContext;
+
+/// The destructor closes every connection and invalidates the requests that the backend holds.
+class Export {
+ public:
+  /// The references outlive the export. `process_memory` is shared by all exports.
+  Export(EventLoop& loop, frontend::ClientRegistry& registry, std::string disk_name,
+         uint64_t size_bytes, frontend::MemoryBudget& process_memory);
+  ~Export();
+
+  Result<> listen(Ipc& ipc, const std::string& socket_path);
+  void close_socket() { listener_.reset(); }
+  bool is_listening() const { return listener_ != nullptr; }
+  /// Running guests get an interrupt.
+  void set_size(uint64_t size_bytes);
+  /// Applies to the open connections and to later ones.
+  void set_traffic_class(TrafficClass traffic_class);
+  size_t get_connection_count() const { return clients_.size(); }
+  bool has_unread_replies() const;
+
+ private:
+  void add_connection(std::unique_ptr<IpcConnection> connection);
+  void service_clients();
+
+  Timer service_timer_;
+  const std::unique_ptr<ExportContext> context_;
+  TrafficClass traffic_class_ = TrafficClass::kDefault;
+  std::vector<std::unique_ptr<Client>> clients_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace flowdisk::vhost

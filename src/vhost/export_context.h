@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+
+#include "frontend/memory_budget.h"
+#include "frontend/request.h"
+#include "runtime/event_loop.h"
+#include "vhost/guest_memory.h"
+
+namespace flowdisk::vhost {
+
+/// What the connections to one export share.
+struct ExportContext {
+  /// Logs at most one message a second, because a guest can cause any number.
+  void log_warning(std::string_view message);
+
+  EventLoop& loop;
+  frontend::ClientRegistry& registry;
+  const std::string disk_name;
+  uint64_t disk_bytes = 0;
+  frontend::MemoryBudget memory;
+  /// Calls `Client::resume` on each client and destroys the finished ones.
+  Timer& service_timer;
+  /// A connection may be waiting for `memory`.
+  bool has_memory_waiter = false;
+  MappingBudget mappings;
+  Time next_warning_time;
+};
+
+}  // namespace flowdisk::vhost

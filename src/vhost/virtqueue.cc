@@ -1,0 +1,283 @@
+#include "vhost/virtqueue.h"
+
+#include "vhost/shared_word.h"
+
+namespace flowdisk::vhost {
+namespace {
+
+template <typename Part>
+Result<Part*> find_ring_part(const GuestMemory& memory, uint64_t user_address, size_t size,
+                             size_t alignment) {
+  const std::span<std::byte> bytes = memory.find_user_bytes(user_address);
+  if (bytes.size() < size || reinterpret_cast<uintptr_t>(bytes.data()) % alignment != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the ring part at address {:#x} of size {} is not within one memory region, "
+                      "or not aligned to {} bytes",
+                      user_address, size, alignment);
+  }
+  return reinterpret_cast<Part*>(bytes.data());
+}
+
+template <typename... Arguments>
+std::unexpected<Error> describe_malformed_ring(fmt::format_string<Arguments...> format,
+                                               Arguments&&... arguments) {
+  return make_error(ErrorCode::kCorrupt, format, std::forward<Arguments>(arguments)...);
+}
+
+vring_desc copy_descriptor(const std::byte* source) {
+  vring_desc descriptor;
+  std::memcpy(&descriptor, source, sizeof(descriptor));
+  // The compiler must not replace a later use of the copy with a second read of guest memory.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  return descriptor;
+}
+
+Result<vring_desc> read_indirect_descriptor(const GuestMemory& memory, uint64_t guest_address) {
+  if (const auto bytes = memory.find_guest_bytes(guest_address);
+      bytes.size() >= sizeof(vring_desc)) {
+    return copy_descriptor(bytes.data());
+  }
+  GuestBuffer buffer;
+  FLOWDISK_RETURN_IF_ERROR(buffer.append_range(memory, guest_address, sizeof(vring_desc)));
+  return buffer.read_value<vring_desc>();
+}
+
+}  // namespace
+
+Result<> Virtqueue::set_size(uint32_t size) {
+  FLOWDISK_RETURN_IF_ERROR(check_stopped());
+  if (!std::has_single_bit(size) || size > kMaxQueueSize) {
+    return make_error(ErrorCode::kInvalidArgument, "queue size {} is not a power of 2 up to {}",
+                      size, kMaxQueueSize);
+  }
+  size_ = size;
+  return {};
+}
+
+Result<> Virtqueue::set_base(uint16_t available_index) {
+  FLOWDISK_RETURN_IF_ERROR(check_stopped());
+  next_available_index_ = available_index;
+  return {};
+}
+
+Result<> Virtqueue::set_addresses(const vhost_vring_addr& addresses) {
+  addresses_ = addresses;
+  return is_started() ? map_rings() : Result<>();
+}
+
+Result<> Virtqueue::set_kick(std::unique_ptr<Event> kick) {
+  if (!is_started()) {
+    FLOWDISK_RETURN_IF_ERROR(start_rings());
+  }
+  kick_ = std::move(kick);
+  // The previous process may have ended between a completion and its interrupt.
+  set_call(std::move(call_));
+  return {};
+}
+
+void Virtqueue::set_call(std::unique_ptr<Event> call) {
+  call_ = std::move(call);
+  // The front end no longer watches the previous event, which may have had a signal since.
+  if (call_ && is_started()) {
+    call_->send_signal();
+  }
+}
+
+void Virtqueue::handle_memory_changed() {
+  has_failed_ = false;
+  if (is_started()) {
+    // QEMU changes a region by a removal and an addition. The old mapping serves in between.
+    std::ignore = map_rings();
+  }
+}
+
+std::optional<uint16_t> Virtqueue::finish_stop() {
+  if (is_taken_.any()) {
+    return std::nullopt;
+  }
+  is_stopping_ = has_failed_ = false;
+  kick_.reset();
+  rings_ = {};
+  interrupted_requests_.clear();
+  return next_available_index_;
+}
+
+std::vector<InflightRequest> Virtqueue::take_interrupted_requests() {
+  for (const InflightRequest& request : interrupted_requests_) {
+    is_taken_.set(request.head);
+  }
+  return std::exchange(interrupted_requests_, {});
+}
+
+Result<std::optional<uint16_t>> Virtqueue::peek_request() {
+  if (available_index_ == next_available_index_) {
+    available_index_ = load_word(rings_.available->idx);
+  }
+  if (available_index_ == next_available_index_ && has_event_index()) {
+    // Until this store, the driver adds requests without a kick.
+    store_used_word(reinterpret_cast<uint16_t&>(rings_.used->ring[size_]), available_index_);
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    available_index_ = load_word(rings_.available->idx);
+  }
+  const uint16_t request_count = available_index_ - next_available_index_;
+  if (request_count == 0) {
+    return std::nullopt;
+  }
+  if (request_count > size_) {
+    return describe_malformed_ring("available index {} is more than the queue size {} ahead of {}",
+                                   available_index_, size_, next_available_index_);
+  }
+  const uint16_t head = load_word(rings_.available->ring[next_available_index_ & (size_ - 1)]);
+  if (head >= size_ || is_taken_.test(head)) {
+    return describe_malformed_ring("head {} is in flight, or not below the queue size {}", head,
+                                   size_);
+  }
+  return head;
+}
+
+void Virtqueue::take_request(uint16_t head) {
+  ++next_available_index_;
+  is_taken_.set(head);
+  if (state_.inflight_region) {
+    state_.inflight_region->record_start(index_, head);
+  }
+}
+
+Result<> Virtqueue::read_chain(uint16_t head, DescriptorChain& chain) const {
+  chain.memory = state_.memory;
+  const GuestMemory& memory = *chain.memory;
+  std::optional<uint64_t> indirect_address;
+  uint32_t table_size = size_;
+  bool has_writable_descriptor = false;
+  for (uint32_t index = head;;) {
+    // Linux's indirect tables may be longer than the queue.
+    if (index >= table_size || ++chain.descriptor_count > kMaxQueueSize + 1) {
+      return describe_malformed_ring(
+          "descriptor index {} is not below the table size {}, or the chain is longer than {}",
+          index, table_size, kMaxQueueSize);
+    }
+    const Result<vring_desc> descriptor =
+        indirect_address
+            ? read_indirect_descriptor(memory, *indirect_address + index * sizeof(vring_desc))
+            : copy_descriptor(reinterpret_cast<const std::byte*>(&rings_.descriptors[index]));
+    FLOWDISK_RETURN_IF_ERROR(descriptor);
+    const bool has_next = (descriptor->flags & VRING_DESC_F_NEXT) != 0;
+    if ((descriptor->flags & VRING_DESC_F_INDIRECT) != 0) {
+      if (indirect_address || has_next || descriptor->len % sizeof(vring_desc) != 0) {
+        return describe_malformed_ring(
+            "indirect descriptor {} is nested, has a successor, or has a length {} that is not a "
+            "multiple of 16",
+            index, descriptor->len);
+      }
+      indirect_address = descriptor->addr;
+      table_size = descriptor->len / sizeof(vring_desc);
+      index = 0;
+      continue;
+    }
+    const bool is_writable = (descriptor->flags & VRING_DESC_F_WRITE) != 0;
+    if (std::exchange(has_writable_descriptor, is_writable) && !is_writable) {
+      return describe_malformed_ring("readable descriptor {} follows a writable one", index);
+    }
+    GuestBuffer& buffer = is_writable ? chain.writable : chain.readable;
+    FLOWDISK_RETURN_IF_ERROR(buffer.append_range(memory, descriptor->addr, descriptor->len));
+    if (!has_next) {
+      return {};
+    }
+    index = descriptor->next;
+  }
+}
+
+void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
+  vring_used_elem& element = rings_.used->ring[used_index_++ & (size_ - 1)];
+  store_used_word<uint32_t>(element.id, head);
+  store_used_word(element.len, written_bytes);
+  if (state_.inflight_region) {
+    state_.inflight_region->begin_completion(index_, head, used_index_);
+  }
+  store_used_word(rings_.used->idx, used_index_);
+  if (state_.inflight_region) {
+    state_.inflight_region->end_completion(index_, head);
+  }
+  is_taken_.reset(head);
+}
+
+void Virtqueue::notify_driver() {
+  const uint16_t previous_index = std::exchange(notified_index_, used_index_);
+  if (previous_index == used_index_ || !call_) {
+    return;
+  }
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (has_event_index()
+          ? vring_need_event(load_word(get_used_event()), used_index_, previous_index) != 0
+          : (load_word(rings_.available->flags) & VRING_AVAIL_F_NO_INTERRUPT) == 0) {
+    call_->send_signal();
+  }
+}
+
+bool Virtqueue::has_unread_completions() const {
+  if (!is_started() || !has_event_index()) {
+    return false;
+  }
+  // A driver that uses interrupts keeps this field at the next completion that it will read.
+  const uint16_t unread_count = used_index_ - load_word(get_used_event());
+  return unread_count > 0 && unread_count <= size_;
+}
+
+Result<> Virtqueue::map_rings() {
+  const GuestMemory& memory = *state_.memory;
+  // Each ring ends with an event index.
+  const auto descriptors = find_ring_part<vring_desc>(
+      memory, addresses_.desc_user_addr, size_ * sizeof(vring_desc), VRING_DESC_ALIGN_SIZE);
+  const auto available = find_ring_part<vring_avail>(
+      memory, addresses_.avail_user_addr, sizeof(vring_avail) + (size_ + 1) * sizeof(uint16_t),
+      VRING_AVAIL_ALIGN_SIZE);
+  const auto used = find_ring_part<vring_used>(
+      memory, addresses_.used_user_addr,
+      sizeof(vring_used) + size_ * sizeof(vring_used_elem) + sizeof(uint16_t),
+      VRING_USED_ALIGN_SIZE);
+  FLOWDISK_RETURN_IF_ERROR(descriptors);
+  FLOWDISK_RETURN_IF_ERROR(available);
+  FLOWDISK_RETURN_IF_ERROR(used);
+  rings_ = {state_.memory, *descriptors, *available, *used};
+  return {};
+}
+
+Result<> Virtqueue::start_rings() {
+  std::optional<InflightRegion>& region = state_.inflight_region;
+  if (size_ == 0 || (region && !region->covers_queue(index_, size_))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "queue {} has size {}, which is 0 or beyond the inflight region", index_,
+                      size_);
+  }
+  FLOWDISK_RETURN_IF_ERROR(map_rings());
+  notified_index_ = used_index_ = load_word(rings_.used->idx);
+  if (region) {
+    interrupted_requests_ = region->recover_queue(index_, used_index_);
+  }
+  if (!interrupted_requests_.empty()) {
+    // After a crash the front end knows only the used index. Each request before the next
+    // available one is either used or in flight.
+    next_available_index_ = used_index_ + interrupted_requests_.size();
+  }
+  available_index_ = next_available_index_;
+  return {};
+}
+
+Result<> Virtqueue::check_stopped() const {
+  if (is_started()) {
+    return make_error(ErrorCode::kConflict, "queue {} is started", index_);
+  }
+  return {};
+}
+
+template <typename Word>
+void Virtqueue::store_used_word(Word& word, Word value) {
+  store_word(word, value);
+  if ((addresses_.flags & 1 << VHOST_VRING_F_LOG) != 0) {
+    const uint64_t offset =
+        reinterpret_cast<std::byte*>(&word) - reinterpret_cast<std::byte*>(rings_.used);
+    state_.log.mark_range(addresses_.log_guest_addr + offset, sizeof(word));
+  }
+}
+
+}  // namespace flowdisk::vhost

@@ -238,6 +238,7 @@ class HttpsApiServer final : public ApiServer {
     request->method = message.method_string();
     request->body = std::move(message.body());
     request->role = session->client.role;
+    request->client_name = session->client.name;
     post_([&manager = manager_, request = std::move(*request),
            on_done = make_reply_callback(session->id)]() mutable {
       manager.handle_request(std::move(request), std::move(on_done));

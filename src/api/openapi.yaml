@@ -4,7 +4,8 @@ info:
   version: "1"
   description: |
     Clients authenticate with a certificate of the cluster's authority. An `admin` certificate may
-    call every operation, a `viewer` certificate every GET. Only the leading manager serves
+    call every operation, a `viewer` certificate every GET, and a `hook` certificate the attachment
+    and detachment of a disk on its own host, without `force`. Only the leading manager serves
     requests; the others answer 421 and change nothing, so the client tries `error.leader_url` or
     the next manager. After a 503 with the code `outcome_unknown` a change may have been applied.
     Rates are units (8 KiB) per second. A limit or bandwidth of 0 means none.
@@ -89,6 +90,7 @@ paths:
               properties:
                 host: {type: string}
                 force: {type: boolean, description: Fence the current owner.}
+                protocol: {$ref: "#/components/schemas/Protocol"}
                 migrate: {type: boolean, description: Export the disk on `host` as well. Ownership follows the requests until one of the two hosts is detached.}
       responses:
         "200": {description: The export., content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}
@@ -97,10 +99,11 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       summary: Detach a disk from every host, or from `host` alone to end a migration.
+      description: Answers 409 while one of these exports has a client, or its host does not answer.
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {host: {type: string}}}
+            schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}}}
       responses:
         "200": {$ref: "#/components/responses/Disk"}
         default: {$ref: "#/components/responses/Error"}
@@ -143,7 +146,7 @@ paths:
                     type: object
                     additionalProperties: false
                     required: [disk, host]
-                    properties: {disk: {type: string}, host: {type: string}, force: {type: boolean}}
+                    properties: {disk: {type: string}, host: {type: string}, force: {type: boolean}, protocol: {$ref: "#/components/schemas/Protocol"}}
       responses:
         "200":
           description: The exports, in the order of the request.
@@ -557,7 +560,7 @@ components:
     Disk:
       type: object
       additionalProperties: false
-      required: [name, id, size_bytes, reservation, limit, bandwidth, weight, policy, policy_state, host, standby_host, attach_epoch, nbd_uri]
+      required: [name, id, size_bytes, reservation, limit, bandwidth, weight, policy, policy_state, host, standby_host, attach_epoch, nbd_uri, vhost_user_socket, exports]
       properties:
         name: {type: string}
         id: {type: string}
@@ -571,12 +574,26 @@ components:
         host: {type: string, nullable: true}
         standby_host: {type: string, nullable: true}
         attach_epoch: {type: integer}
-        nbd_uri: {type: string, nullable: true}
+        nbd_uri: {type: string, nullable: true, description: On `host`.}
+        vhost_user_socket: {type: string, nullable: true, description: On `host`.}
+        exports:
+          type: array
+          description: That of `host`, then that of `standby_host`. A value is null while the host has not reported it.
+          items:
+            type: object
+            additionalProperties: false
+            required: [host, client_count, nbd_uri, vhost_user_socket]
+            properties:
+              host: {type: string}
+              client_count: {type: integer, nullable: true, description: Open connections on both sockets.}
+              nbd_uri: {type: string, nullable: true}
+              vhost_user_socket: {type: string, nullable: true}
+    Protocol: {type: string, enum: [nbd, vhost-user], default: nbd, description: Every export has both sockets. `vhost-user` makes it an error if the host's agent is too old for that.}
     Export:
       type: object
       additionalProperties: false
-      required: [disk, host, nbd_uri]
-      properties: {disk: {type: string}, host: {type: string}, nbd_uri: {type: string}}
+      required: [disk, host, nbd_uri, vhost_user_socket]
+      properties: {disk: {type: string}, host: {type: string}, nbd_uri: {type: string}, vhost_user_socket: {type: string, nullable: true}}
     Policy:
       type: object
       additionalProperties: false
@@ -732,7 +749,7 @@ components:
       additionalProperties: false
       required: [role, name, minimum_generation]
       properties:
-        role: {type: string, enum: [host, server, coordinator, manager, admin, viewer]}
+        role: {type: string, enum: [host, server, coordinator, manager, admin, viewer, hook]}
         name: {type: string}
         minimum_generation: {type: integer, minimum: 1, maximum: 1000000000, description: Keys of a lower generation are refused. Keys have the generations 0 and 2 and so on; an odd minimum marks a removed node or client.}
     RevocationPage:

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/version.h"
 #include "cli/command.h"
 #include "config/failure.h"
 
@@ -61,7 +62,7 @@ void run_parsed_command(const CLI::App& app, const Command& command, Arguments& 
 
 void run_command_line(const Command& root, int argc, char** argv) {
   CLI::App app(root.description, root.name);
-  app.set_version_flag("--version", "flowdisk " FLOWDISK_VERSION);
+  app.set_version_flag("--version", fmt::format("flowdisk {}", get_version()));
   declare_command(app, root);
   try {
     app.parse(argc, argv);

@@ -1,4 +1,6 @@
 // The commands "disk" and "policy".
+#include <absl/strings/str_replace.h>
+
 #include "cli/commands.h"
 #include "cli/output.h"
 
@@ -60,11 +62,19 @@ void set_disk_policy(const Arguments& arguments) {
 }
 
 void attach_disk(const Arguments& arguments) {
-  const Document disk_export = send_disk_action(arguments, "attach",
-                                                {{"host", arguments.get_name("--host")},
-                                                 {"force", arguments.contains("--force")},
-                                                 {"migrate", arguments.contains("--migrate")}});
-  print_result(arguments, disk_export, format_value(disk_export.at("nbd_uri")) + "\n");
+  Document body{{"host", arguments.get_name("--host")},
+                {"force", arguments.contains("--force")},
+                {"migrate", arguments.contains("--migrate")}};
+  const bool is_vhost_user =
+      arguments.contains("--protocol") &&
+      arguments.get_choice("--protocol", {"nbd", "vhost-user"}) == "vhost-user";
+  if (is_vhost_user) {
+    body["protocol"] = "vhost-user";
+  }
+  const Document disk_export = send_disk_action(arguments, "attach", body);
+  print_result(
+      arguments, disk_export,
+      format_value(disk_export.at(is_vhost_user ? "vhost_user_socket" : "nbd_uri")) + "\n");
 }
 
 void detach_disk(const Arguments& arguments) {
@@ -72,7 +82,22 @@ void detach_disk(const Arguments& arguments) {
   if (arguments.contains("--host")) {
     body["host"] = arguments.get_name("--host");
   }
+  if (arguments.contains("--force")) {
+    body["force"] = true;
+  }
   send_disk_action(arguments, "detach", body);
+}
+
+/// Starts with a line break if the disk is attached, so that the table follows its heading.
+std::string format_exports(const Document& exports) {
+  if (exports.empty()) {
+    return "-";
+  }
+  const std::string table = format_table(exports, {{"HOST", "host"},
+                                                   {"CLIENTS", "client_count"},
+                                                   {"VHOST-USER SOCKET", "vhost_user_socket"},
+                                                   {"NBD URI", "nbd_uri"}});
+  return absl::StrReplaceAll("\n" + table.substr(0, table.size() - 1), {{"\n", "\n  "}});
 }
 
 void resize_disk(const Arguments& arguments) {
@@ -109,7 +134,9 @@ Command create_disk_command() {
                                                {"HOST", "host"},
                                                {"POLICY", "policy"}});
   Columns details = columns;
-  details.insert(details.end(), {{"STANDBY HOST", "standby_host"}, {"NBD URI", "nbd_uri"}});
+  details.insert(details.end(), {{"STANDBY HOST", "standby_host"},
+                                 {"NBD URI", "nbd_uri"},
+                                 {"EXPORTS", "exports", format_exports}});
   return {.name = "disk",
           .description = "Manage disks",
           .subcommands = {
@@ -118,16 +145,19 @@ Command create_disk_command() {
               {"set-policy", "Change the rates; omitted ones keep their values",
                append_rate_options({kNameParameter, kPolicyOption}), set_disk_policy},
               {"attach",
-               "Export a disk on a host and print its NBD URI",
+               "Export a disk on a host and print its address",
                {kNameParameter,
                 {"--host", "The host's name", kRequired},
+                {"--protocol", "nbd (default) prints the NBD URI, vhost-user the socket's path"},
                 {"--force", "Fence the host that has the disk now", kFlag},
                 {"--migrate", "Keep the current export too, for a live migration", kFlag},
                 kJsonFlag},
                attach_disk},
               {"detach",
                "End a disk's exports",
-               {kNameParameter, {"--host", "End this host's export only, after a live migration"}},
+               {kNameParameter,
+                {"--host", "End this host's export only, after a live migration"},
+                {"--force", "Proceed although a client is connected; its I/O then waits", kFlag}},
                detach_disk},
               {"resize", "Grow a disk", {kNameParameter, kSizeOption}, resize_disk},
               create_delete_command("delete", "Delete a detached disk and its data", "/v1/disks"),

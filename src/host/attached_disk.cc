@@ -13,6 +13,8 @@ constexpr Duration kOwnershipRequestInterval = 100ms;
 constexpr double kShareTolerance = 0.02;
 /// The event of an outage starts at most this long before the previous process ended.
 constexpr Duration kActivitySaveInterval = 2s;
+/// QEMU's NBD client waits for up to 16 s between two attempts.
+constexpr Duration kReconnectionTimeout = 20s;
 /// How far two sessions within one second can put a counter above the Unix time.
 constexpr uint32_t kMaxCounterLead = 2;
 /// Applies if the wall clock has stepped back.
@@ -73,7 +75,10 @@ void AttachedDisk::start() {
   pipeline_.get_gate().restart(std::chrono::microseconds(stored_.max_lead_us()));
   if (stored_.has_clients()) {
     pipeline_.expect_reconnection();
+    reconnection_timer_.start_after(kReconnectionTimeout);
   }
+  // This object may replace one that had clients.
+  context_.on_clients_changed();
   if (!get_attachment().is_standby()) {
     acquire_ownership();
   }
@@ -360,7 +365,13 @@ void AttachedDisk::handle_drained() {
   ownership_timer_.start_after(kOwnershipRequestInterval);
 }
 
+size_t AttachedDisk::get_client_count() const {
+  return reconnection_timer_.is_pending() ? 1 : pipeline_.get_connection_count();
+}
+
 void AttachedDisk::handle_connection_count_changed() {
+  reconnection_timer_.cancel();
+  context_.on_clients_changed();
   if (pipeline_.get_connection_count() <= 1) {
     // `has_clients` may have changed.
     context_.store.save_state_lazily();

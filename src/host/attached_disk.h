@@ -45,6 +45,9 @@ class AttachedDisk {
   void set_reservation_share(double share);
 
   const pb::Attachment& get_attachment() const { return stored_.attachment(); }
+  const ExportAddress& get_address() const { return address_; }
+  /// Counts the open connections, or 1 while a client of the previous process may reconnect.
+  size_t get_client_count() const;
   pb::StoredDisk get_stored_state() const;
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;
@@ -103,6 +106,8 @@ class AttachedDisk {
   Timer listen_timer_{context_.loop, [this] { start(); }};
   /// Pending while a session waits for the wall clock to reach its counter.
   Timer open_timer_{context_.loop, [this] { open_session(); }};
+  /// Pending from the start of the export until a client of the previous process has reconnected.
+  Timer reconnection_timer_{context_.loop, [this] { context_.on_clients_changed(); }};
   Timer raise_timer_{context_.loop, [this] { raise_session_counter(); }};
   /// Exists while a session waits for its counter to become durable.
   std::optional<Lifetime> pending_open_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "host/client_reporter.h"
 #include "host/demand_reporter.h"
 #include "host/reservation_sharing.h"
 
@@ -107,6 +108,7 @@ class Agent final : public HostAgent {
 
   void handle_manager_connected() {
     pool_->set_pool_id(get_pool_id());
+    clients_.answer_request(0);
     reporter_.handle_manager_connected();
     events_.send_events();
   }
@@ -125,6 +127,8 @@ class Agent final : public HostAgent {
       events_.handle_acknowledgement(message.event_acknowledgement());
     } else if (message.has_inventory_request()) {
       send_inventory();
+    } else if (message.has_client_report_request()) {
+      clients_.answer_request(message.client_report_request().id());
     }
   }
 
@@ -162,6 +166,7 @@ class Agent final : public HostAgent {
   StateStore store_;
   HostContext context_;
   DiskTable disks_{context_};
+  ClientReporter clients_{context_, disks_};
   EventOutbox events_{context_};
   DemandReporter reporter_{context_, disks_, events_};
   ReservationSharing sharing_{context_, disks_};

@@ -23,6 +23,8 @@ struct HostContext {
   MeterContext meters{LoopLagMeter(loop)};
   /// Sends a status to the manager once the current state is durable, or cannot be saved.
   Callback<void(pb::AttachmentStatus)> report_status;
+  /// Runs when the `get_client_count()` of any disk may have changed.
+  Task on_clients_changed;
   /// The latest grant, for a weight of 1.
   std::optional<FlowGrant> grant_per_weight;
   /// `choose_first_counter` at the start of the process.

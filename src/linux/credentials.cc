@@ -12,8 +12,8 @@ namespace flowdisk {
 namespace {
 
 /// Indexed by `Role`.
-constexpr std::array<std::string_view, 7> kRoleNames = {"local",   "host",  "server", "coordinator",
-                                                        "manager", "admin", "viewer"};
+constexpr std::array<std::string_view, 8> kRoleNames = {"local",   "host",  "server", "coordinator",
+                                                        "manager", "admin", "viewer", "hook"};
 
 std::optional<std::string> read_unique_field(const X509_NAME* subject, int field_id) {
   const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);

@@ -21,7 +21,7 @@ struct TlsFiles {
   std::string key_file;
 };
 
-/// Returns "local", "host", "server", "coordinator", "manager", "admin" or "viewer".
+/// Returns "local", "host", "server", "coordinator", "manager", "admin", "viewer" or "hook".
 std::string_view get_role_name(Role role);
 /// The inverse of `get_role_name`. No certificate has the role "local".
 std::optional<Role> parse_certificate_role(std::string_view name);

@@ -1,4 +1,4 @@
-// Attaching and detaching disks.
+// Attaching disks.
 #include "manager/api_handlers.h"
 #include "manager/export_generation.h"
 
@@ -8,14 +8,14 @@ namespace {
 /// Covers a host's search for a new leader.
 constexpr Duration kHostConnectionTimeout = 3s;
 constexpr Duration kExportTimeout = 20s;
-/// `AttachmentFeed` ends a release sooner than this.
-constexpr Duration kDetachTimeout = 5s;
+constexpr std::string_view kProtocols[] = {"nbd", "vhost-user"};
 
 struct AttachRequest {
   std::string disk_name;
   std::string host;
   bool is_forced = false;
   bool is_migration = false;
+  bool needs_vhost_user = false;
   /// Set by the plan: the owner that a forced attachment fences.
   std::string fenced_host;
 };
@@ -116,8 +116,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                            [self = shared_from_this()](bool) { self->send_reply(); });
   }
 
-  /// Returns the NBD URI, or `ErrorCode::kUnavailable` while the host has yet to confirm.
-  Result<std::string> find_export(const AttachRequest& request) const {
+  /// Returns the export, or `ErrorCode::kUnavailable` while the host has yet to confirm.
+  Result<Json> find_export(const AttachRequest& request) const {
     const pb::DiskRecord* disk = state_.catalog.find_disk(request.disk_name);
     const auto fail = [&](ErrorCode code, std::string_view problem) {
       return make_error(code, "disk {} was attached to host {}, but {}",
@@ -134,7 +134,13 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     }
     if (status != nullptr &&
         (!disk->standby_host().empty() || state_.feed.is_serving(disk->id()))) {
-      return status->nbd_uri();
+      if (request.needs_vhost_user && status->vhost_user_socket().empty()) {
+        return fail(ErrorCode::kConflict, "its agent serves NBD only; upgrade the agent");
+      }
+      return Json{{"disk", request.disk_name},
+                  {"host", request.host},
+                  {"nbd_uri", status->nbd_uri()},
+                  {"vhost_user_socket", make_nullable(status->vhost_user_socket())}};
     }
     return fail(ErrorCode::kUnavailable,
                 disk->is_awaiting_share()
@@ -145,12 +151,11 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   /// Returns true once every export is confirmed or one has failed.
   bool collect_exports() {
     while (exports_.size() < requests_.size()) {
-      const AttachRequest& request = requests_[exports_.size()];
-      const Result<std::string> uri = find_export(request);
-      if (!uri) {
-        return uri.error().code != ErrorCode::kUnavailable;
+      Result<Json> disk_export = find_export(requests_[exports_.size()]);
+      if (!disk_export) {
+        return disk_export.error().code != ErrorCode::kUnavailable;
       }
-      exports_.push_back({{"disk", request.disk_name}, {"host", request.host}, {"nbd_uri", *uri}});
+      exports_.push_back(std::move(*disk_export));
     }
     return true;
   }
@@ -169,15 +174,20 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   Json::array_t exports_;
 };
 
+bool read_needs_vhost_user(FieldReader& fields) {
+  return fields.read_choice("protocol", kProtocols) == "vhost-user";
+}
+
 Result<AttachRequest> parse_request(const ApiCall& call) {
   FieldReader fields(call.input);
   fields.require_fields({"host"});
   AttachRequest request{call.name, fields.read_name("host"), fields.read_flag("force"),
-                        fields.read_flag("migrate")};
+                        fields.read_flag("migrate"), read_needs_vhost_user(fields)};
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   if (request.is_forced && request.is_migration) {
     return make_error(ErrorCode::kInvalidArgument, "force and migrate exclude each other");
   }
+  FLOWDISK_RETURN_IF_ERROR(authorize_host(call, request.host, request.is_forced));
   return request;
 }
 
@@ -191,8 +201,8 @@ Result<std::vector<AttachRequest>> parse_bulk_requests(const Json& input) {
   for (size_t index = 0; index < entries.size(); ++index) {
     FieldReader entry(entries[index]);
     entry.require_fields({"disk", "host"});
-    requests.push_back(
-        {entry.read_name("disk"), entry.read_name("host"), entry.read_flag("force")});
+    requests.push_back({entry.read_name("disk"), entry.read_name("host"), entry.read_flag("force"),
+                        /*is_migration=*/false, read_needs_vhost_user(entry)});
     if (!disk_names.insert(requests.back().disk_name).second) {
       entry.add_result(make_error(ErrorCode::kInvalidArgument, "disk {} is listed twice",
                                   quote_text(requests.back().disk_name)));
@@ -204,32 +214,15 @@ Result<std::vector<AttachRequest>> parse_bulk_requests(const Json& input) {
   return requests;
 }
 
-Result<> plan_detachment(const ApiCall& call, CatalogChange& change) {
-  FieldReader fields(call.input);
-  const std::string host = fields.read_name("host");
-  FLOWDISK_RETURN_IF_ERROR(fields.finish());
-  const auto stored = resolve_disk(call.state.catalog, call.name);
-  FLOWDISK_RETURN_IF_ERROR(stored);
-  pb::DiskRecord disk = **stored;
-  if (disk.host().empty()) {
+}  // namespace
+
+Result<> authorize_host(const ApiCall& call, const std::string& host, bool is_forced) {
+  if (call.client.role != Role::kHook || (host == call.client.name && !is_forced)) {
     return {};
   }
-  if (!host.empty() && host != disk.host() && host != disk.standby_host()) {
-    return make_error(ErrorCode::kConflict, "disk {} is attached to host {}, not to host {}",
-                      quote_text(disk.name()), quote_text(disk.host()), quote_text(host));
-  }
-  if (host.empty() || disk.standby_host().empty()) {
-    disk.set_previous_host(disk.host());
-    disk.clear_host();
-  } else if (host == disk.host()) {
-    assign_owner(disk, disk.standby_host(), change.get_revision());
-  }
-  disk.clear_standby_host();
-  change.put_disk_and_revoke(disk, disk.attach_epoch() + (disk.host().empty() ? 1 : 0));
-  return {};
+  return make_error(ErrorCode::kPermissionDenied, "the hook certificate of host {} cannot use {}",
+                    quote_text(call.client.name), is_forced ? "force" : "host " + quote_text(host));
 }
-
-}  // namespace
 
 void attach_disk(const ApiCall& call, ReplyCallback reply) {
   const Result<AttachRequest> request = parse_request(call);
@@ -251,15 +244,6 @@ void attach_disks(const ApiCall& call, ReplyCallback reply) {
     reply(exports ? Result<Json>(Json{{"items", std::move(*exports)}}) : exports);
   };
   std::make_shared<AttachOperation>(call.state, std::move(*requests), std::move(on_done))->start();
-}
-
-void detach_disk(const ApiCall& call, ReplyCallback reply) {
-  const auto is_released = [&call] {
-    const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
-    return disk == nullptr || !call.state.feed.is_release_pending(disk->id());
-  };
-  commit_and_reply(call, plan_detachment, show_disk,
-                   delay_reply(call, is_released, kDetachTimeout, std::move(reply)));
 }
 
 }  // namespace flowdisk

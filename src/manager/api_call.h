@@ -17,6 +17,8 @@ struct ApiCall {
   std::string name;
   /// The query of a GET request, or the body of any other.
   Json input;
+  /// Set for a change.
+  Identity client;
 };
 
 using ReplyCallback = Callback<void(Result<Json>)>;

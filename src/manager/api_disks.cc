@@ -11,8 +11,27 @@ constexpr size_t kMaxDiskCount = 1'000'000;
 /// How long a resize waits for the disk's host, so that the caller can grow the guest next.
 constexpr Duration kResizeTimeout = 3s;
 
+/// `host` may be empty.
+Json describe_sockets(const LeaderState& state, const pb::DiskRecord& disk,
+                      const std::string& host) {
+  const pb::AttachmentStatus* status = state.feed.find_status(disk, host);
+  return {
+      {"nbd_uri", make_nullable(status != nullptr ? status->nbd_uri() : "")},
+      {"vhost_user_socket", make_nullable(status != nullptr ? status->vhost_user_socket() : "")}};
+}
+
+Json describe_exports(const LeaderState& state, const pb::DiskRecord& disk) {
+  Json exports = Json::array();
+  for (const std::string& host : list_export_hosts(disk)) {
+    const std::optional<uint32_t> client_count = state.clients.find_client_count(host, disk.id());
+    Json& item = exports.emplace_back(describe_sockets(state, disk, host));
+    item["host"] = host;
+    item["client_count"] = client_count ? Json(*client_count) : Json();
+  }
+  return exports;
+}
+
 Json describe_disk(const LeaderState& state, const pb::DiskRecord& disk) {
-  const pb::AttachmentStatus* status = state.feed.find_status(disk, disk.host());
   Json item =
       describe_rates(state.catalog.get_configured_rates(disk), state.feed.is_policy_enforced(disk));
   item["name"] = disk.name();
@@ -22,7 +41,8 @@ Json describe_disk(const LeaderState& state, const pb::DiskRecord& disk) {
   item["host"] = make_nullable(disk.host());
   item["standby_host"] = make_nullable(disk.standby_host());
   item["attach_epoch"] = disk.attach_epoch();
-  item["nbd_uri"] = make_nullable(status != nullptr ? status->nbd_uri() : "");
+  item["exports"] = describe_exports(state, disk);
+  item.update(describe_sockets(state, disk, disk.host()));
   return item;
 }
 

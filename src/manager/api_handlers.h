@@ -20,8 +20,12 @@ void resize_disk(const ApiCall& call, ReplyCallback reply);
 void delete_disk(const ApiCall& call, ReplyCallback reply);
 
 // api_attachments.cc
+/// Restricts a hook to unforced operations on its own host.
+Result<> authorize_host(const ApiCall& call, const std::string& host, bool is_forced);
 void attach_disk(const ApiCall& call, ReplyCallback reply);
 void attach_disks(const ApiCall& call, ReplyCallback reply);
+
+// api_detachment.cc
 void detach_disk(const ApiCall& call, ReplyCallback reply);
 
 // api_orphans.cc

@@ -18,8 +18,10 @@ struct ApiRequest {
   /// JSON, or empty.
   std::string body;
   std::map<std::string, std::string> query;
-  /// `Role::kAdmin` may call everything, `Role::kViewer` only "GET", and other roles nothing.
+  /// `Role::kAdmin` may call everything, `Role::kViewer` only "GET", `Role::kHook` only the
+  /// attachment to and detachment from the host `client_name`, and other roles nothing.
   Role role = Role::kAdmin;
+  std::string client_name = "admin";
 };
 
 struct ApiResponse {

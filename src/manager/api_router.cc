@@ -54,7 +54,10 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
 }
 
 Result<> authorize_request(const ApiRequest& request) {
-  if (request.role == Role::kAdmin || (request.role == Role::kViewer && request.method == "GET")) {
+  const bool is_hook_operation = match_path("/v1/disks/{name}/attach", request.path) ||
+                                 match_path("/v1/disks/{name}/detach", request.path);
+  if (request.role == Role::kAdmin || (request.role == Role::kViewer && request.method == "GET") ||
+      (request.role == Role::kHook && is_hook_operation)) {
     return {};
   }
   return make_error(ErrorCode::kPermissionDenied, "{} {} needs {} certificate", request.method,
@@ -185,11 +188,12 @@ void ApiRouter::handle_request(LeaderState* state, const ApiRequest& request, Ap
         fmt::format("the parameters of {} belong in the body, got the query parameter {}",
                     request.method, quote_text(request.query.begin()->first))));
   }
-  start_change(*state, *route, std::move(name), request.body, std::move(on_done));
+  start_change(*state, *route, std::move(name), request, std::move(on_done));
 }
 
 void ApiRouter::start_change(LeaderState& state, const Route& route, std::string name,
-                             const std::string& body, ApiCallback on_done) {
+                             const ApiRequest& request, ApiCallback on_done) {
+  const std::string& body = request.body;
   if (pending_changes_.size() >= kMaxPendingChangeCount ||
       pending_body_bytes_ + body.size() > kMaxPendingBodyBytes) {
     return on_done(make_error_response(503, "overloaded",
@@ -203,7 +207,10 @@ void ApiRouter::start_change(LeaderState& state, const Route& route, std::string
   pending_body_bytes_ += body.size();
   const auto change = pending_changes_.insert(
       pending_changes_.end(),
-      PendingChange{{state, std::move(name), std::move(*input)}, body.size(), std::move(on_done)});
+      PendingChange{
+          {state, std::move(name), std::move(*input), {request.role, request.client_name}},
+          body.size(),
+          std::move(on_done)});
   const auto reply = [this, change, &route](const Result<Json>& result) {
     ApiCallback callback = std::move(change->on_done);
     pending_body_bytes_ -= change->body_bytes;

@@ -22,7 +22,7 @@ class ApiRouter {
   struct PendingChange;
 
   void start_change(LeaderState& state, const Route& route, std::string name,
-                    const std::string& body, ApiCallback on_done);
+                    const ApiRequest& request, ApiCallback on_done);
   std::string get_leader_url() const;
   ApiResponse describe_manager(bool is_leader) const;
 

@@ -107,6 +107,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   attachment.set_attach_epoch(disk.attach_epoch());
   attachment.set_revision(catalog_.get_attachment_revision(disk));
   attachment.set_export_generation(get_export_generation(disk, host));
+  attachment.set_is_migrating(!disk.standby_host().empty());
   *attachment.mutable_policy() = catalog_.get_enforced_rates(disk);
   attachment.set_event_token(compute_event_token(secret_, disk.id(), disk.name(), host));
   if (const uint64_t reservation = catalog_.get_configured_rates(disk).reservation();

@@ -36,6 +36,7 @@ void LeaderState::handle_connected(const Identity& peer) {
   if (peer.role == Role::kHost) {
     // The connection may replace one whose end this manager has not seen.
     handle_disconnected(peer);
+    clients.handle_host_connected(peer.name);
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);
   } else if (peer.role == Role::kServer) {
@@ -55,6 +56,7 @@ void LeaderState::handle_disconnected(const Identity& peer) {
     }
   }
   flows.reset_host(peer.name);
+  clients.handle_host_disconnected(peer.name);
 }
 
 Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMessage& message) {
@@ -67,6 +69,8 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (is_host && message.has_attachment_status_report()) {
     feed.handle_report(peer.name, message.attachment_status_report());
     exports.handle_report(peer.name, message.attachment_status_report());
+  } else if (is_host && message.has_client_report()) {
+    clients.handle_report(peer.name, message.client_report());
   } else if (is_host && message.has_inventory()) {
     reconciler.handle_inventory(peer.name, message.inventory());
   } else if (is_host && message.has_event_report()) {

@@ -4,6 +4,7 @@
 #include "manager/attachment_feed.h"
 #include "manager/capacity_planner.h"
 #include "manager/catalog_writer.h"
+#include "manager/client_table.h"
 #include "manager/copy_separator.h"
 #include "manager/event_log.h"
 #include "manager/export_generation.h"
@@ -38,6 +39,7 @@ struct LeaderState {
   FlowTable flows;
   CapacityPlanner capacity;
   AttachmentFeed feed;
+  ClientTable clients{peers};
   OrphanTable orphans;
   RestoreReconciler reconciler;
   GrantLoop grants;

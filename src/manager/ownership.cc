@@ -10,6 +10,12 @@ constexpr Duration kMinOwnershipDuration = 200ms;
 
 }  // namespace
 
+std::vector<std::string> list_export_hosts(const pb::DiskRecord& disk) {
+  std::vector<std::string> hosts{disk.host(), disk.standby_host()};
+  std::erase(hosts, "");
+  return hosts;
+}
+
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
   const uint64_t generation =
       host == disk.standby_host() ? get_export_generation(disk, host) : revision;

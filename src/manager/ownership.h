@@ -6,6 +6,9 @@
 
 namespace flowdisk {
 
+/// Returns the owner and then the standby host, as far as the disk has them.
+std::vector<std::string> list_export_hosts(const pb::DiskRecord& disk);
+
 /// Makes `host` the owner under a new attach epoch, and ends any migration. The standby host keeps
 /// its export. Any other host gets a new one, whose generation is `revision`.
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision);

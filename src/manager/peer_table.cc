@@ -3,12 +3,14 @@
 #include <google/protobuf/arena.h>
 #include <spdlog/spdlog.h>
 
+#include "base/version.h"
 #include "protocol/manager_link.h"
 
 namespace flowdisk {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = 8 * kMiB;
+constexpr size_t kMaxNodeReportBytes = 256;
 constexpr size_t kArenaBlockBytes = 256 * kKiB;
 
 }  // namespace
@@ -61,6 +63,16 @@ bool PeerTable::is_connected(Role role, std::string_view name) const {
   return peers_.at(role).contains(name);
 }
 
+const pb::NodeReport* PeerTable::find_node_report(Role role, std::string_view name) const {
+  const Peer* peer = find_value(peers_.at(role), name);
+  return peer != nullptr && peer->node_report ? &*peer->node_report : nullptr;
+}
+
+bool PeerTable::is_legacy(Role role, std::string_view name) const {
+  const pb::NodeReport* report = find_node_report(role, name);
+  return report != nullptr && report->version() == kLegacyVersion;
+}
+
 std::vector<std::string> PeerTable::list_names(Role role) const {
   std::vector<std::string> names;
   for (const auto& [name, peer] : peers_.at(role)) {
@@ -91,9 +103,21 @@ Result<> PeerTable::handle_frame(const Identity& identity, Peer& peer, const Fra
   }
   peer.silent_tick_count = 0;
   // A claim answers a greeting from before this manager led.
-  return message.has_heartbeat() || message.has_pool_claim()
-             ? Result<>()
-             : callbacks_.on_message(identity, message);
+  if (message.has_pool_claim()) {
+    return {};
+  }
+  if (message.has_node_report()) {
+    if (message.node_report().ByteSizeLong() > kMaxNodeReportBytes) {
+      return make_error(ErrorCode::kCorrupt, "its node report exceeds {} bytes",
+                        kMaxNodeReportBytes);
+    }
+    peer.node_report = message.node_report();
+    return {};
+  }
+  if (!peer.node_report) {
+    peer.node_report.emplace().set_version(std::string(kLegacyVersion));
+  }
+  return message.has_heartbeat() ? Result<>() : callbacks_.on_message(identity, message);
 }
 
 void PeerTable::handle_tick() {

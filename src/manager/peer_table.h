@@ -27,6 +27,10 @@ class PeerTable {
   /// Greets the peer, whose role is that of a host, server or coordinator.
   void add_peer(std::unique_ptr<Channel> channel);
   bool is_connected(Role role, std::string_view name) const;
+  /// Returns null unless the peer is connected and has sent a message.
+  const pb::NodeReport* find_node_report(Role role, std::string_view name) const;
+  /// Returns true for a connected peer of `kLegacyVersion`.
+  bool is_legacy(Role role, std::string_view name) const;
   std::vector<std::string> list_names(Role role) const;
   /// Drops `message` if the peer is not connected. A peer that does not read is disconnected, and
   /// gets the whole state when it returns.
@@ -38,6 +42,7 @@ class PeerTable {
  private:
   struct Peer {
     std::unique_ptr<Channel> channel;
+    std::optional<pb::NodeReport> node_report;
     Time send_time;
     bool is_overflowed = false;
     int silent_tick_count = 0;

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/version.h"
 #include "protocol/channel.h"
 #include "protocol/pool_id.h"
 #include "protocol/revocation_store.h"
@@ -127,9 +128,16 @@ class ReconnectingManagerLink final : public ManagerLink {
       }
     }
     tick_timer_.start_after(kHeartbeatInterval);
+    send_node_report();
     if (callbacks_.on_connected) {
       callbacks_.on_connected();
     }
+  }
+
+  void send_node_report() {
+    pb::ControlMessage message;
+    message.mutable_node_report()->set_version(std::string(get_version()));
+    send(message);
   }
 
   void refuse_leader(Candidate& candidate, uint64_t pool_id, uint64_t leader_pool_id) {

@@ -22,6 +22,8 @@ enum class Role : uint8_t {
   kManager,
   kAdmin,
   kViewer,
+  /// The hypervisor hook of the host with the same name.
+  kHook,
 };
 
 struct Identity {

@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from local_cluster import FLOWDISK, Cluster, get_socket_path, wait_until
+from local_cluster import FLOWDISK, Cluster, connect_nbd, get_socket_path, wait_until
 from qemu_workload import QemuWorkload
 from test_upgrade import RELEASED_PROGRAM, restart_node
 
@@ -21,6 +21,24 @@ def test_no_socket_of_an_ended_attachment_returns(shared_cluster: Cluster):
     assert cluster.attach_disk("vm") == current_uri
     paths = [get_socket_path(uri) for uri in uris]
     wait_until(lambda: not any(map(os.path.exists, paths)), "the earlier sockets are removed")
+
+
+def test_detach_of_a_connected_disk_needs_force(shared_cluster: Cluster):
+    cluster = shared_cluster
+    uri = cluster.create_attached_disk("busy")
+    with connect_nbd(uri) as client:
+        result = cluster.run("disk", "detach", "busy", check=False)
+        assert result.returncode == 1 and "1 connected client on host" in result.stderr
+        client.pwrite(bytes(512), 0)
+        standby_uri = cluster.attach_disk("busy", "host-1", migrate=True)
+        exports = cluster.run_json("disk", "show", "busy")["exports"]
+        assert [(item["host"], item["client_count"], item["nbd_uri"]) for item in exports] == [
+            ("host-0", 1, uri),
+            ("host-1", 0, standby_uri),
+        ]
+        assert standby_uri in cluster.run("disk", "show", "busy").stdout
+        cluster.run("disk", "detach", "busy", force=True)
+    assert cluster.run_json("disk", "show", "busy")["exports"] == []
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,8 @@ class ExportIdentity : public testing::Test {
     return client.execute_request(RequestType::kWrite, {0, kSectorBytes}, 8s);
   }
 
-  void detach_disk(const nlohmann::json& body = {}) {
+  void detach_disk(nlohmann::json body = {}) {
+    body["force"] = true;
     call_api_checked(cluster, "POST", "/v1/disks/vm/detach", body);
   }
 

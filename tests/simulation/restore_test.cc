@@ -57,7 +57,7 @@ TEST(MetadataRestore, RecoversLaterAttachmentsFromTheHostsWithoutDisturbingThem)
   moved.start_workload({.rate = 100});
   cluster.add_disk({.name = "created", .limit = 300}).start_workload({});
   post_request("/grown/resize", {{"size_bytes", kGiB}});
-  post_request("/detached/detach", {});
+  post_request("/detached/detach", {{"force", true}});
   ASSERT_EQ(cluster.call_api("DELETE", "/v1/disks/reused").status, 200);
   post_request("", {{"name", "reused"}, {"size_bytes", kMiB}});
   post_request("/reused/attach", {{"host", "host-1"}});

@@ -335,7 +335,7 @@ TEST_F(UnmetReport, EventOfAFormerHostIsStoredAfterTheDiskIsDeleted) {
   pause_node(cluster, cluster.get_server(1), 1s);
   cluster.stop_workloads();
   ASSERT_TRUE(cluster.attach_disk(disk, 1));
-  call_api_checked(cluster, "POST", "/v1/disks/" + disk.get_name() + "/detach");
+  call_api_checked(cluster, "POST", "/v1/disks/" + disk.get_name() + "/detach", {{"force", true}});
   call_api_checked(cluster, "DELETE", "/v1/disks/" + disk.get_name());
   ASSERT_THAT(list_event_causes(), IsEmpty());
   cluster.get_network().heal_all();

@@ -39,6 +39,10 @@ void SyntheticHost::handle_message(const pb::ControlMessage& message) {
     apply_update(message.attachment_update());
   } else if (message.has_grant_update()) {
     grant_ = message.grant_update();
+  } else if (message.has_client_report_request()) {
+    pb::ControlMessage reply;
+    reply.mutable_client_report()->set_request_id(message.client_report_request().id());
+    link_->send(reply);
   } else {
     std::ranges::copy(message.event_acknowledgement().ids(), std::back_inserter(acknowledged_ids_));
   }

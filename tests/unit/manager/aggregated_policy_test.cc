@@ -93,7 +93,7 @@ TEST_F(AggregatedPolicy, ReusesTheShareOfASilentHostOnlyAfterItsRevocation) {
   get_host_node("a").set_paused(true);
   demands["b"] = {5000};
   run_and_expect_limit(20s);
-  send_request("POST", "/v1/disks/a/detach");
+  send_request("POST", "/v1/disks/a/detach", {{"force", true}});
   run_and_expect_limit(9s);
   cluster.run_for(4s);
   EXPECT_GE(get_share("b").limit(), 0.95 * kLimit);

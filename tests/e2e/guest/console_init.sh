@@ -1,0 +1,17 @@
+#!/bin/sh
+# The init process of a test guest that runs the commands that arrive on its console.
+/bin/busybox --install -s /bin
+mkdir -p /dev /proc /sys
+mount -t devtmpfs none /dev
+mount -t proc none /proc
+mount -t sysfs none /sys
+depmod
+modprobe -a virtio_pci virtio_blk
+stty -echo
+echo "guest: command 0 ended with 0"
+count=0
+while read -r command; do
+  count=$((count + 1))
+  eval "$command"
+  echo "guest: command $count ended with $?"
+done

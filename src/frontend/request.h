@@ -70,6 +70,9 @@ class Client {
   /// Returns true if this is the newest connection that has written.
   bool is_writer() const { return id_ == registry_.writer_id_; }
 
+  /// Returns a lower bound on the replies that the peer has not read. Makes no system call.
+  virtual size_t count_unread_replies() const { return 0; }
+
   /// `data` holds the consecutive pieces of a read.
   virtual void send_success(const Request& request, std::span<Buffer> data) = 0;
   virtual void send_block_status(const Request& request,

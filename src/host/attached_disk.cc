@@ -86,12 +86,13 @@ void AttachedDisk::start() {
 }
 
 Result<> AttachedDisk::create_sockets() {
-  if (Ipc* ipc = context_.network.get_ipc()) {
-    FLOWDISK_RETURN_IF_ERROR(vhost_export_.listen(*ipc, address_.vhost_user_path));
-  }
-  Result<> result = nbd_export_.listen(context_.network, address_.socket_path);
+  FLOWDISK_RETURN_IF_ERROR(nbd_export_.listen(context_.network, address_.socket_path));
+  // The vhost-user socket comes last: QEMU before 9.1 stops reconnecting if it closes at once.
+  Ipc* const ipc = context_.network.get_ipc();
+  Result<> result =
+      ipc != nullptr ? vhost_export_.listen(*ipc, address_.vhost_user_path) : Result<>();
   if (!result) {
-    vhost_export_.close_socket();
+    nbd_export_.close_socket();
   }
   return result;
 }

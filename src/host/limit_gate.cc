@@ -34,11 +34,12 @@ void LimitGate::set_suspended(bool is_suspended) {
   retry_timer_.start_soon();
 }
 
-void LimitGate::record_arrival() {
+void LimitGate::record_arrival(const frontend::Client& client) {
   if (delivery_timer_.is_pending() || is_budget_exhausted()) {
     postpone_unseen_replies(loop_.now());
   }
-  if (!unseen_replies_.empty()) {
+  // A front end may have held the request back since before the reply.
+  if (!unseen_replies_.empty() && unseen_replies_.size() > client.count_unread_replies()) {
     unseen_replies_.pop_front();
   }
   if (!limiter_.is_tight() || loop_.now() < next_confirmation_time_) {

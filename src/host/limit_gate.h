@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "frontend/request.h"
 #include "host/lead_bound.h"
 #include "qos/limiter.h"
 
@@ -26,8 +27,8 @@ class LimitGate {
   void set_suspended(bool is_suspended);
   bool is_suspended() const { return is_suspended_; }
 
-  /// Records that a client has sent a request.
-  void record_arrival();
+  /// Records that `client` has sent a request.
+  void record_arrival(const frontend::Client& client);
   /// Charges the request and returns `THROTTLE_NONE`, or returns what it must wait for.
   /// `dispatch_time` matters at the reply stage only.
   pb::FlowReport::Throttle admit_request(Limiter::Stage stage, RequestCost cost, Time arrival_time,
@@ -70,7 +71,7 @@ class LimitGate {
   /// The end of the latest wait that the limiter imposed on replies.
   Time wait_end_time_;
   /// The replies that the client may not have seen. Each new request removes the oldest, so the
-  /// NBD server's bound on requests applies.
+  /// front ends' bound on requests applies.
   std::deque<Reply> unseen_replies_;
   bool is_suspended_ = false;
   /// The latest arrival that found no unread reply, and the earliest time to look for another.

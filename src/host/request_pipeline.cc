@@ -45,7 +45,7 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_requ
                      .on_success = [this] { gate_.record_reply(kStepCost); }}) {}
 
 void RequestPipeline::submit(frontend::Request request) {
-  gate_.record_arrival();
+  gate_.record_arrival(*request.client);
   if (has_data(request.operation)) {
     const uint64_t length = request.range.length;
     add_entry(std::move(request), {count_units(length), length});

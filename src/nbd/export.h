@@ -20,6 +20,7 @@ class Export {
          frontend::MemoryBudget& process_memory);
 
   Result<> listen(Network& network, const std::string& socket_path);
+  void close_socket() { listener_.reset(); }
   void add_connection(std::unique_ptr<Connection> connection);
   /// Open connections may use the new range, but NBD announces a size only in the handshake.
   void set_size(uint64_t size_bytes) { context_.description.size_bytes = size_bytes; }

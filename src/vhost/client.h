@@ -15,7 +15,7 @@ class Client final : private IpcHandler {
   bool is_finished() const { return !is_open() && device_.is_idle(); }
   /// Returns true if the front end has not negotiated features.
   bool is_negotiating() const { return is_open() && !is_negotiated_; }
-  bool has_unread_replies() const { return device_.has_unread_replies(); }
+  bool has_unread_replies() const { return device_.count_unread_replies() > 0; }
   void set_traffic_class(TrafficClass traffic_class);
 
   /// Tells the front end to read the configuration space, if the size in its copy may be outdated.

@@ -352,10 +352,12 @@ void Device::release_entry(uint64_t tag) {
   }
 }
 
-bool Device::has_unread_replies() const {
-  return !completed_tags_.empty() || std::ranges::any_of(queues_, [](const auto& entry) {
-    return entry.second.has_unread_completions();
-  });
+size_t Device::count_unread_replies() const {
+  size_t count = completed_tags_.size();
+  for (const auto& [index, queue] : queues_) {
+    count += queue.count_unread_completions();
+  }
+  return count;
 }
 
 void Device::close() {

@@ -41,12 +41,12 @@ class Device final : public frontend::Client {
   Result<> take_requests();
   Result<> complete_requests();
 
-  bool has_unread_replies() const;
   /// Releases all guest memory. The incomplete requests stay in the inflight region.
   void close();
   /// Returns true if the backend holds none of the requests.
   bool is_idle() const { return submitted_count_ == 0; }
 
+  size_t count_unread_replies() const override;
   void send_success(const frontend::Request& request, std::span<Buffer> data) override;
   void send_block_status(const frontend::Request& request,
                          std::span<const ByteRange> allocated_ranges) override;

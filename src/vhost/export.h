@@ -27,7 +27,6 @@ class Export {
   ~Export();
 
   Result<> listen(Ipc& ipc, const std::string& socket_path);
-  void close_socket() { listener_.reset(); }
   bool is_listening() const { return listener_ != nullptr; }
   /// Running guests get an interrupt.
   void set_size(uint64_t size_bytes);

@@ -214,13 +214,13 @@ void Virtqueue::notify_driver() {
   }
 }
 
-bool Virtqueue::has_unread_completions() const {
+size_t Virtqueue::count_unread_completions() const {
   if (!is_started() || !has_event_index()) {
-    return false;
+    return 0;
   }
   // A driver that uses interrupts keeps this field at the next completion that it will read.
   const uint16_t unread_count = used_index_ - load_word(get_used_event());
-  return unread_count > 0 && unread_count <= size_;
+  return unread_count <= size_ ? unread_count : 0;
 }
 
 Result<> Virtqueue::map_rings() {

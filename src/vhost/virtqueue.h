@@ -65,8 +65,8 @@ class Virtqueue {
   void complete_request(uint16_t head, uint32_t written_bytes);
   /// Interrupts the driver if it waits for one of the completions since the last call.
   void notify_driver();
-  /// Needs the event index feature, and returns false without it.
-  bool has_unread_completions() const;
+  /// Needs the event index feature, and returns 0 without it.
+  size_t count_unread_completions() const;
 
  private:
   struct Rings {

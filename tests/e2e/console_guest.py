@@ -38,13 +38,13 @@ def list_vhost_user_options(socket_path):
 
 
 class ConsoleGuest(QemuMachine):
-    def __init__(self, directory, initramfs, *options, cpu_count=2):
+    def __init__(self, directory, initramfs, *options, cpu_count=2, accelerator="tcg"):
         directory.mkdir()
         console = f"socket,id=console,path={directory}/console,logfile={directory}/console.log"
-        command = ["qemu-system-x86_64", "-machine", "q35,memory-backend=memory", "-accel", "tcg"]
+        command = ["qemu-system-x86_64", "-machine", "q35,memory-backend=memory"]
         command += ["-object", f"memory-backend-memfd,id=memory,size={MEMORY_BYTES}B,share=on"]
         command += ["-m", f"{MEMORY_BYTES}B,slots=16,maxmem=4G", "-smp", str(cpu_count)]
-        command += ["-nodefaults", "-display", "none", "-no-reboot"]
+        command += ["-accel", accelerator, "-nodefaults", "-display", "none", "-no-reboot"]
         command += ["-kernel", next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*")), "-initrd", initramfs]
         command += ["-append", "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off"]
         command += ["-chardev", f"{console},server=on,wait=off", "-serial", "chardev:console"]

@@ -22,7 +22,7 @@ def start_guest(cluster, directory, initramfs):  # noqa: F811
     cluster.run("disk", "create", "vm", size=DISK_BYTES)
 
     def start(name, *qemu_options, host="host-0", **attach_options):
-        socket_path = cluster.attach_disk("vm", host, **attach_options).split("socket=")[1][:-4] + "vblk"
+        socket_path = cluster.attach_disk("vm", host, protocol="vhost-user", **attach_options)
         options = [*list_vhost_user_options(socket_path), *qemu_options]
         return ConsoleGuest(directory / name, initramfs, *options)
 

@@ -1,4 +1,5 @@
 add_subdirectory(runtime)
+add_subdirectory(vhost)
 add_subdirectory(cluster)
 add_subdirectory(seeds)
 add_subdirectory(dunvale)

@@ -1,14 +1,25 @@
 #include "sim/cluster/disk.h"
 
 #include <algorithm>
+#include <filesystem>
 
 namespace flowdisk::sim {
 
 DiskClient& SimDisk::connect_client(const std::string& host, const std::string& socket_path) {
   history_.record.info.host = host;
   queue_depth_ = 0;
+  std::filesystem::path path = socket_path;
+  if (uses_vhost_user_) {
+    path.replace_extension(DiskClient::kVhostUserExtension);
+  }
   return *clients_.emplace_back(
-      std::make_unique<DiskClient>(environment_, history_, socket_path, clients_.size()));
+      std::make_unique<DiskClient>(environment_, history_, path, clients_.size()));
+}
+
+void SimDisk::use_vhost_user() {
+  uses_vhost_user_ = true;
+  get_client().close();
+  connect_client(history_.record.info.host, get_client().get_socket_path());
 }
 
 void SimDisk::close_clients(const std::string& socket_directory) {

@@ -20,6 +20,9 @@ class SimDisk {
 
   /// Adds the client of a new attachment. Earlier clients and their workloads continue.
   DiskClient& connect_client(const std::string& host, const std::string& socket_path);
+  /// Replaces the client, which must be idle, with one on the vhost-user socket. Later attachments
+  /// use that front end too.
+  void use_vhost_user();
   /// Closes every client whose socket is in `socket_directory`.
   void close_clients(const std::string& socket_directory);
   bool has_client() const { return !clients_.empty(); }
@@ -57,6 +60,7 @@ class SimDisk {
   std::vector<std::unique_ptr<DiskClient>> clients_;
   std::vector<std::unique_ptr<Workload>> workloads_;
   uint32_t queue_depth_ = 0;
+  bool uses_vhost_user_ = false;
 };
 
 }  // namespace flowdisk::sim

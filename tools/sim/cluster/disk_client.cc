@@ -1,6 +1,7 @@
 #include "sim/cluster/disk_client.h"
 
 #include <array>
+#include <cerrno>
 #include <cstring>
 
 namespace flowdisk::sim {
@@ -10,6 +11,9 @@ constexpr Duration kReconnectDelay = 50ms;
 /// Indexed by `check::RequestType`.
 constexpr std::array kCommands{nbd::Command::kRead, nbd::Command::kWrite, nbd::Command::kTrim,
                                nbd::Command::kWriteZeroes, nbd::Command::kFlush};
+constexpr std::array<uint32_t, 5> kVirtioTypes{VIRTIO_BLK_T_IN, VIRTIO_BLK_T_OUT,
+                                               VIRTIO_BLK_T_DISCARD, VIRTIO_BLK_T_WRITE_ZEROES,
+                                               VIRTIO_BLK_T_FLUSH};
 
 }  // namespace
 
@@ -24,7 +28,22 @@ DiskClient::DiskClient(ClientEnvironment environment, DiskHistory& history, std:
         connection_ = std::make_unique<NbdConnection>(
             environment_.network.connect_unix(socket_path_), history_.record.info.name, observer);
       }) {
-  connect_timer_.start_soon();
+  if (socket_path_.ends_with(kVhostUserExtension)) {
+    start_guest();
+  } else {
+    connect_timer_.start_soon();
+  }
+}
+
+void DiskClient::start_guest() {
+  guest_.emplace(environment_.process, DriverOptions{},
+                 [this](uint64_t tag, uint8_t status, ByteSpan data) {
+                   const bool is_success = status == VIRTIO_BLK_S_OK;
+                   handle_reply(tag, is_success ? 0 : EIO, is_success ? data : ByteSpan{});
+                 });
+  front_end_.emplace(environment_.process, environment_.network.get_ipc_paths(), socket_path_,
+                     *guest_, kReconnectDelay);
+  handle_negotiated();
 }
 
 void DiskClient::submit_request(check::RequestType type, ByteRange range, ReplyCallback on_reply) {
@@ -72,7 +91,9 @@ void DiskClient::mark_deposed() {
 }
 
 void DiskClient::reconnect() {
-  if (!is_closed_) {
+  if (front_end_) {
+    front_end_->reconnect();
+  } else if (!is_closed_) {
     handle_disconnected();
     connect_timer_.start_soon();
   }
@@ -80,6 +101,8 @@ void DiskClient::reconnect() {
 
 void DiskClient::close() {
   is_closed_ = true;
+  front_end_.reset();
+  guest_.reset();
   handle_disconnected();
   connect_timer_.cancel();
   cancel_queued_requests();
@@ -118,8 +141,14 @@ void DiskClient::handle_disconnected() {
   connect_timer_.start_after(kReconnectDelay);
 }
 
+bool DiskClient::can_send_request() {
+  return is_connected() && !queued_.empty() && in_flight_.size() < queue_depth_ &&
+         (!guest_ || guest_->can_submit(std::min<uint64_t>(
+                         get_request(queued_.front().index).length, kMaxRequestBytes)));
+}
+
 void DiskClient::send_queued_requests() {
-  while (is_connected() && !queued_.empty() && in_flight_.size() < queue_depth_) {
+  while (can_send_request()) {
     auto [index, on_reply] = std::move(queued_.front());
     queued_.pop_front();
     in_flight_.emplace(index, std::move(on_reply));
@@ -128,9 +157,14 @@ void DiskClient::send_queued_requests() {
     request.issued = environment_.process.get_simulation().get_elapsed() + 1ns;
     request.connection = connection_number_;
     request.owner = owner_;
-    connection_->send_request(
-        kCommands.at(std::to_underlying(request.type)), index, {request.offset, request.length},
-        request.type == check::RequestType::kWrite ? create_write_data(index) : Buffer{});
+    const ByteRange range{request.offset, request.length};
+    const auto type_index = std::to_underlying(request.type);
+    Buffer data = request.type == check::RequestType::kWrite ? create_write_data(index) : Buffer{};
+    if (guest_) {
+      guest_->submit_request({kVirtioTypes.at(type_index), index, range, data.span()});
+    } else {
+      connection_->send_request(kCommands.at(type_index), index, range, std::move(data));
+    }
   }
 }
 

@@ -1,4 +1,5 @@
-// A VM's NBD client. Like QEMU with `reconnect-delay`, it reconnects and resends its requests.
+// A VM's client. Like QEMU with `reconnect-delay`, it reconnects and resends its NBD requests. On a
+// vhost-user socket it reconnects too, and its requests stay in the rings.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -10,6 +11,7 @@
 #include "sim/cluster/disk_history.h"
 #include "sim/cluster/nbd_connection.h"
 #include "sim/runtime/network.h"
+#include "sim/vhost/front_end.h"
 
 namespace flowdisk::sim {
 
@@ -22,6 +24,8 @@ struct ClientEnvironment {
 class DiskClient final : private NbdConnection::Observer {
  public:
   using ReplyCallback = Callback<void(const check::Request&)>;
+
+  static constexpr std::string_view kVhostUserExtension = ".vblk";
 
   /// `owner` counts the disk's earlier attachments.
   DiskClient(ClientEnvironment environment, DiskHistory& history, std::string socket_path,
@@ -46,7 +50,9 @@ class DiskClient final : private NbdConnection::Observer {
   /// Like a crash of the VM: the requests in flight stay in doubt, and later ones are ignored.
   void close();
 
-  bool is_connected() const { return connection_ && connection_->is_negotiated(); }
+  bool is_connected() const { return front_end_ || (connection_ && connection_->is_negotiated()); }
+  /// Requires a vhost-user socket.
+  GuestDriver& get_guest() { return *guest_; }
   bool is_idle() const { return queued_.empty() && in_flight_.empty(); }
   const std::string& get_socket_path() const { return socket_path_; }
 
@@ -59,6 +65,8 @@ class DiskClient final : private NbdConnection::Observer {
   void handle_negotiated() override;
   void handle_reply(uint64_t cookie, uint32_t error_number, ByteSpan data) override;
   void handle_disconnected() override;
+  void start_guest();
+  bool can_send_request();
   void send_queued_requests();
   Buffer create_write_data(uint32_t index);
   check::Request& get_request(uint32_t index) { return history_.record.requests[index]; }
@@ -76,6 +84,8 @@ class DiskClient final : private NbdConnection::Observer {
   absl::btree_map<uint32_t, ReplyCallback> in_flight_;
   std::unique_ptr<NbdConnection> connection_;
   Timer connect_timer_;
+  std::optional<GuestDriver> guest_;
+  std::optional<VhostFrontEnd> front_end_;
 };
 
 }  // namespace flowdisk::sim

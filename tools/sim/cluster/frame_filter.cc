@@ -133,6 +133,8 @@ class FilteredNetwork final : public Network {
     return network_->listen_unix(path, std::move(on_accept));
   }
 
+  Ipc* get_ipc() override { return network_->get_ipc(); }
+
   std::unique_ptr<Connection> connect(const std::string& address,
                                       const ConnectOptions& options) override {
     return std::make_unique<FilteredConnection>(process_, network_->connect(address, options),

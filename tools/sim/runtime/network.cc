@@ -189,7 +189,8 @@ SimNetworkInterface::SimNetworkInterface(SimNetwork& network, SimProcess& proces
       machine_(process.get_machine()),
       owner_id_(process.get_owner_id()),
       cpu_(process.get_simulation().get_cpu(machine_)),
-      identity_(std::move(identity)) {
+      identity_(std::move(identity)),
+      ipc_(network.ipc_paths_, process) {
   process.add_crash_observer(
       lifetime_.guard([this](CrashKind kind) { network_.detach(*this, kind); }));
 }

@@ -11,6 +11,7 @@
 
 #include "base/lifetime.h"
 #include "runtime/network.h"
+#include "sim/runtime/ipc.h"
 #include "sim/runtime/link.h"
 #include "sim/runtime/process.h"
 
@@ -132,6 +133,7 @@ class SimNetwork {
   Simulation& simulation_;
   NetworkOptions options_;
   absl::btree_map<std::string, Binding> bindings_;
+  IpcNamespace ipc_paths_;
   std::vector<Partition> partitions_;
   absl::btree_map<std::string, SlowMachine> slow_machines_;
   std::map<std::string, Link> links_;
@@ -156,6 +158,8 @@ class SimNetworkInterface final : public Network {
   std::unique_ptr<Connection> connect(const std::string& address,
                                       const ConnectOptions& options) override;
   std::unique_ptr<Connection> connect_unix(const std::string& path);
+  Ipc* get_ipc() override { return &ipc_; }
+  IpcNamespace& get_ipc_paths() const { return network_.ipc_paths_; }
 
  private:
   friend class SimNetwork;
@@ -166,6 +170,7 @@ class SimNetworkInterface final : public Network {
   Simulation::OwnerId owner_id_;
   Cpu& cpu_;
   Identity identity_;
+  SimIpc ipc_;
   bool is_detached_ = false;
   Time transmit_end_time_;
   Lifetime lifetime_;

@@ -1,0 +1,106 @@
+"""A running agent, and a vhost-user front end that misbehaves or meets a full pool."""
+
+import contextlib
+import mmap
+import os
+import socket
+import struct
+import time
+
+import pytest
+from local_cluster import connect_nbd, wait_until
+from test_space import CHUNK_BYTES, SMALL_CLUSTER_OPTIONS, fill_pool, try_write_chunk
+
+SET_FEATURES, SET_MEM_TABLE = 2, 5
+SET_VRING_NUM, SET_VRING_ADDR, SET_VRING_KICK, GET_QUEUE_NUM = 8, 9, 12, 17
+QUEUE_SIZE = 8
+# Guest addresses. Each part has its own pages.
+DESCRIPTORS, AVAILABLE, USED, HEADER, DATA = range(0, 5 * 4096, 4096)
+STATUS = HEADER + 16
+MEMORY_BYTES = DATA + CHUNK_BYTES
+PAYLOAD = b"x" * CHUNK_BYTES
+
+
+class FrontEnd:
+    """One queue, for one request."""
+
+    def __init__(self, socket_path):
+        self.socket = socket.socket(socket.AF_UNIX)
+        self.socket.settimeout(60)
+        self.socket.connect(socket_path)
+        self.memory_file, self.kick = os.memfd_create("guest"), os.eventfd(0)
+        os.ftruncate(self.memory_file, MEMORY_BYTES)
+        self.memory = mmap.mmap(self.memory_file, MEMORY_BYTES)
+        region = struct.pack("<II4Q", 1, 0, 0, MEMORY_BYTES, 0, 0)
+        self.send_message(SET_FEATURES, bytes(8))
+        self.send_message(SET_MEM_TABLE, region, self.memory_file)
+        self.send_message(SET_VRING_NUM, struct.pack("<II", 0, QUEUE_SIZE))
+        self.send_message(SET_VRING_ADDR, struct.pack("<8x3Q8x", DESCRIPTORS, USED, AVAILABLE))
+        self.send_message(SET_VRING_KICK, bytes(8), self.kick)
+        self.send_message(GET_QUEUE_NUM, b"")
+        assert len(self.socket.recv(20)) == 20
+
+    def close(self):
+        self.socket.close()
+        os.close(self.memory_file)
+        os.close(self.kick)
+
+    def send_message(self, message_type, payload, *descriptors):
+        header = struct.pack("<III", message_type, 1, len(payload))
+        socket.send_fds(self.socket, [header + payload], descriptors)
+
+    def prepare_write(self):
+        """The request starts with the next kick."""
+        chain = [(HEADER, 16, 1, 1), (DATA, CHUNK_BYTES, 1, 2), (STATUS, 1, 2, 0)]
+        for index, descriptor in enumerate(chain):
+            struct.pack_into("<QIHH", self.memory, DESCRIPTORS + 16 * index, *descriptor)
+        struct.pack_into("<I12xB", self.memory, HEADER, 1, 0xFF)
+        self.memory[DATA:] = PAYLOAD
+
+    def start_request(self):
+        os.pwrite(self.memory_file, struct.pack("<H", 1), AVAILABLE + 2)
+        os.eventfd_write(self.kick, 1)
+
+    def is_complete(self):
+        return self.memory[USED + 2] == 1
+
+
+@contextlib.contextmanager
+def connect_front_end(cluster, name):
+    socket_path = cluster.attach_disk(name, protocol="vhost-user")
+    with contextlib.closing(FrontEnd(socket_path)) as front_end:
+        yield front_end
+
+
+@pytest.mark.parametrize("size", [DATA + 8192, HEADER, USED])
+def test_truncated_guest_memory_ends_only_its_connection(shared_cluster, size):
+    name = f"truncated-{size}"
+    with (
+        connect_nbd(shared_cluster.create_attached_disk(name)) as reader,
+        connect_front_end(shared_cluster, name) as front_end,
+        shared_cluster.expect_log_message("host-0", "its file was truncated"),
+    ):
+        front_end.prepare_write()
+        os.ftruncate(front_end.memory_file, size)
+        front_end.start_request()
+        assert front_end.socket.recv(1) == b""
+        assert not any(reader.pread(CHUNK_BYTES, 0))
+
+
+def test_write_waits_while_the_pool_is_full(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER_OPTIONS)
+    uri = cluster.create_attached_disk("vm")
+    with connect_nbd(cluster.create_attached_disk("filler")) as filler:
+        fill_pool(filler)
+        # Every server is then full.
+        for offset in range(1 << 29, 1 << 30, 1 << 24):
+            try_write_chunk(filler, offset)
+        with connect_front_end(cluster, "vm") as front_end, connect_nbd(uri) as reader:
+            front_end.prepare_write()
+            front_end.start_request()
+            time.sleep(3)
+            assert not front_end.is_complete()
+            filler.trim(1 << 30, 0)
+            wait_until(front_end.is_complete, "the write completes")
+            assert front_end.memory[STATUS] == 0
+            assert reader.pread(CHUNK_BYTES, 0) == PAYLOAD

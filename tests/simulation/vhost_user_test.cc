@@ -1,0 +1,76 @@
+// The promises, for a VM on vhost-user-blk. It sees one request across a restart of the agent.
+#include "simulation/host_support.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using testing::IsEmpty;
+
+SimDisk& add_vhost_disk(SimCluster& cluster, DiskOptions options) {
+  SimDisk& disk = cluster.add_disk(std::move(options));
+  disk.use_vhost_user();
+  return disk;
+}
+
+TEST(VhostUser, OverlappingRequestsStayLinearizableAcrossAgentCrashes) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    SimCluster cluster({.seed = seed});
+    SimDisk& disk = add_vhost_disk(cluster, {});
+    // A long write is incomplete while reads and short writes to its first stripe complete.
+    disk.start_workload(
+        {.queue_depth = 2, .write_share = 1, .sizes = {{512 * kKiB}}, .range = {0, kMiB}});
+    disk.start_workload({.queue_depth = 30, .write_share = 0.3, .range = {0, 128 * kKiB}});
+    for (int index = 1; index <= 12; ++index) {
+      cluster.run_for(100ms + index * 13ms);
+      cluster.get_host(0).restart();
+    }
+    cluster.run_for(500ms);
+    EXPECT_LT(cluster.get_longest_stall(), 1);
+    EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  }
+}
+
+TEST(VhostUser, ReservationAndLimitHoldInAStorm) {
+  SimCluster cluster;
+  SimDisk& reserved = add_vhost_disk(cluster, {.reservation = 2000});
+  SimDisk& limited = add_vhost_disk(cluster, {.limit = 300});
+  for (const size_t host : {0, 0, 1, 1}) {
+    add_vhost_disk(cluster, {.host = host}).start_workload({.queue_depth = 128});
+  }
+  reserved.start_workload({.queue_depth = 64});
+  limited.start_workload({.queue_depth = 64});
+  const check::Period period = cluster.run_period(7s);
+  EXPECT_GE(reserved.measure_period(period).units_per_second, 2000);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
+TEST(VhostUser, LimitHoldsForAGuestThatPauses) {
+  SimCluster cluster;
+  SimDisk& disk = add_vhost_disk(cluster, {.limit = 100});
+  disk.start_workload({.queue_depth = 256});
+  for (const Duration pause : {300ms, 2000ms, 6000ms}) {
+    cluster.run_for(7s);
+    disk.get_client().get_guest().set_paused(true);
+    cluster.run_for(pause);
+    disk.get_client().get_guest().set_paused(false);
+  }
+  cluster.run_for(7s);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
+TEST(VhostUser, FencedGuestDoesNotReachALaterAttachment) {
+  SimCluster cluster;
+  SimDisk& disk = add_vhost_disk(cluster, {});
+  disk.start_workload({.write_share = 1, .range = {0, kMiB}});
+  cluster.run_for(1s);
+  for (const size_t host : {1, 0}) {
+    ASSERT_TRUE(cluster.attach_disk(disk, host));
+    ASSERT_TRUE(disk.write_range({0, kMiB}));
+    cluster.run_for(3s);
+    ASSERT_TRUE(disk.read_range({0, kMiB}));
+  }
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

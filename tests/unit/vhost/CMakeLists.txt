@@ -1,0 +1,1 @@
+flowdisk_add_test(vhost flowdisk_vhost flowdisk_sim_vhost)

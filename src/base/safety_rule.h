@@ -58,9 +58,11 @@ enum class SafetyRule : uint8_t {
   kRefuseUnsafeMerge,
   /// A lost write that is in doubt replaces no version that may be the acknowledged one.
   kKeepIntactVersion,
+  /// A write in a damaged last commit is undone only after its witnesses have answered.
+  kAskAboutTornWrite,
 };
 
-inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kKeepIntactVersion) + 1;
+inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kAskAboutTornWrite) + 1;
 
 /// Bit `n` removes the rule with value `n`.
 inline thread_local uint64_t removed_safety_rules = 0;

@@ -1,9 +1,67 @@
 #include "server/extent_merge.h"
 
+#include "base/byte_ranges.h"
 #include "base/checksum.h"
 #include "protocol/session_codec.h"
 
 namespace flowdisk {
+namespace {
+
+struct MergePlan {
+  RangeList replaced_ranges;
+  /// The parts that go beneath a newer extent.
+  std::vector<ByteRange> retained_ranges;
+  bool has_history = false;
+};
+
+/// Returns the parts of `extent.range` outside `covered_ranges`, which are ascending and inside it.
+std::vector<ByteRange> list_gaps(const Extent& extent,
+                                 const std::vector<ByteRange>& covered_ranges) {
+  std::vector<ByteRange> gaps{extent.range};
+  for (const ByteRange covered : covered_ranges) {
+    gaps.back().length = covered.offset - gaps.back().offset;
+    gaps.push_back({covered.end(), extent.range.end() - covered.end()});
+  }
+  std::erase_if(gaps, [](ByteRange gap) { return gap.length == 0; });
+  return gaps;
+}
+
+MergePlan plan_merge(const BlockStore& store, GroupId group, const Extent& extent,
+                     ExtentPredicate should_replace) {
+  MergePlan plan{.has_history = extent.has_history};
+  bool is_newest = true;
+  plan.replaced_ranges =
+      select_ranges(store, group, extent.disk, extent.range, [&](const Extent& local) {
+        is_newest &= local.version < extent.version;
+        const bool is_replaced = should_replace(local);
+        // A tombstone cannot be lost, so none needs another one to fall back to.
+        if (!is_replaced && local.is_in_doubt && local.version > extent.version &&
+            (local.kind != ExtentKind::kZero || extent.kind != ExtentKind::kZero) &&
+            extent.version != Version{}) {
+          plan.retained_ranges.push_back(local.range);
+        }
+        return is_replaced;
+      });
+  if (is_newest) {
+    return plan;
+  }
+  std::vector<ByteRange> covered_ranges;
+  bool has_lost_history = false;
+  for (const Extent& local : list_versions(store, group, extent.disk, extent.range)) {
+    plan.has_history |= local.version == extent.version;
+    has_lost_history |= local.version >= extent.version && !local.has_history;
+    if (local.version == extent.version ? !is_newer_extent(extent, local)
+                                        : local.version > extent.version && !local.is_in_doubt) {
+      covered_ranges.push_back(local.range);
+    }
+  }
+  plan.has_history &= !has_lost_history;
+  plan.retained_ranges = intersect_ranges(
+      plan.retained_ranges, list_gaps(extent, merge_ranges(std::move(covered_ranges))));
+  return plan;
+}
+
+}  // namespace
 
 bool is_valid_range(ByteRange range) {
   return range.length > 0 && range.length <= kMaxDiskBytes &&
@@ -44,26 +102,72 @@ RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, Byt
   return ranges;
 }
 
+bool has_torn_extent(const BlockStore& store, GroupId group, DiskId disk, ByteRange range) {
+  return !select_ranges(store, group, disk, range, [](const Extent& extent) {
+            return extent.is_torn;
+          }).empty();
+}
+
+std::vector<Extent> list_versions(const BlockStore& store, GroupId group, DiskId disk,
+                                  ByteRange range) {
+  std::vector<Extent> extents = store.list_retained(group, disk, range);
+  store.visit_extents(group, {disk, range.offset}, {disk, range.end()}, [&](const Extent& extent) {
+    extents.push_back(extent);
+    return true;
+  });
+  return extents;
+}
+
+RangeList list_missing_ranges(const BlockStore& store, GroupId group, const Extent& extent,
+                              ExtentPredicate should_replace) {
+  const MergePlan plan = plan_merge(store, group, extent, should_replace);
+  std::vector<ByteRange> ranges = plan.retained_ranges;
+  std::ranges::copy(plan.replaced_ranges, std::back_inserter(ranges));
+  ranges = merge_ranges(std::move(ranges));
+  return {ranges.begin(), ranges.end()};
+}
+
+bool release_replaced_versions(BlockStore& store, GroupId group, const Extent& extent,
+                               ExtentPredicate should_replace) {
+  for (const Extent& retained : store.list_retained(group, extent.disk, extent.range)) {
+    if (retained.version > extent.version && should_replace(retained)) {
+      if (!store.can_accept(ExtentKind::kZero)) {
+        return false;
+      }
+      store.release_retained(group, retained);
+    }
+  }
+  return true;
+}
+
 bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const Buffer& data,
                   ExtentPredicate should_replace) {
-  const RangeList ranges = select_ranges(store, group, extent.disk, extent.range, should_replace);
+  const MergePlan plan = plan_merge(store, group, extent, should_replace);
   const auto is_hole = [](const Extent& local) { return local.kind == ExtentKind::kZero; };
-  if (!ranges.empty() && !store.can_accept(extent.kind) &&
-      !(store.can_accept_overwrite() &&
-        select_ranges(store, group, extent.disk, extent.range, is_hole).empty())) {
+  if ((!plan.replaced_ranges.empty() && !store.can_accept(extent.kind) &&
+       !(store.can_accept_overwrite() &&
+         select_ranges(store, group, extent.disk, extent.range, is_hole).empty())) ||
+      (!plan.retained_ranges.empty() && !store.can_accept(ExtentKind::kZero))) {
     return false;
   }
-  for (const ByteRange range : ranges) {
+  Extent part = extent;
+  part.has_history = plan.has_history;
+  const auto slice_data = [&] {
+    return extent.kind == ExtentKind::kData
+               ? data.slice(part.range.offset - extent.range.offset, part.range.length)
+               : Buffer();
+  };
+  for (const ByteRange range : plan.retained_ranges) {
+    part.range = range;
+    store.retain(group, part, slice_data());
+  }
+  for (const ByteRange range : plan.replaced_ranges) {
+    part.range = range;
     if (extent.version == Version{}) {
       store.erase(group, extent.disk, range);
-      continue;
+    } else {
+      store.put(group, part, slice_data());
     }
-    Extent part = extent;
-    part.range = range;
-    store.put(group, part,
-              extent.kind == ExtentKind::kData
-                  ? data.slice(range.offset - extent.range.offset, range.length)
-                  : Buffer());
   }
   return true;
 }
@@ -85,6 +189,8 @@ void encode_extent(const Extent& extent, pb::Extent* message) {
   message->set_sequence(extent.version.sequence);
   message->set_kind(std::to_underlying(extent.kind));
   message->set_is_in_doubt(extent.is_in_doubt);
+  message->set_has_history(extent.has_history);
+  message->set_is_torn(extent.is_torn);
 }
 
 Extent decode_extent(const pb::Extent& message) {
@@ -92,7 +198,9 @@ Extent decode_extent(const pb::Extent& message) {
           .range = {message.offset(), message.length()},
           .version = {decode_session(message.session()), message.sequence()},
           .kind = static_cast<ExtentKind>(message.kind()),
-          .is_in_doubt = message.is_in_doubt()};
+          .is_in_doubt = message.is_in_doubt(),
+          .has_history = message.has_history(),
+          .is_torn = message.is_torn()};
 }
 
 bool is_valid_extent(const pb::Extent& message) {

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <limits>
+#include <vector>
 
 #include "protocol/peer.pb.h"
 #include "store/block_store.h"
@@ -24,8 +25,22 @@ bool is_newer_extent(const Extent& incoming, const Extent& local);
 /// Returns the maximal parts of `range` whose stored extents satisfy `predicate`.
 RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range,
                         ExtentPredicate predicate);
+/// A read of a torn extent must wait, and not fail, because an older version may replace it.
+bool has_torn_extent(const BlockStore& store, GroupId group, DiskId disk, ByteRange range);
+/// Returns the current and the retained extents of `range`, clipped to it.
+std::vector<Extent> list_versions(const BlockStore& store, GroupId group, DiskId disk,
+                                  ByteRange range);
+/// Returns the maximal parts of `extent` that `merge_extent` would store.
+RangeList list_missing_ranges(const BlockStore& store, GroupId group, const Extent& extent,
+                              ExtentPredicate should_replace);
+/// Removes the retained versions that are newer than `extent` and satisfy `should_replace`. Returns
+/// false if the store has no room.
+bool release_replaced_versions(BlockStore& store, GroupId group, const Extent& extent,
+                               ExtentPredicate should_replace);
 /// Stores `extent` over the stored extents that satisfy `should_replace`. An extent with the
-/// default version erases them. Returns false, and changes nothing, if the store has no room.
+/// default version erases them. Where a newer extent stays and is in doubt, `extent` becomes a
+/// retained version, because it may be the acknowledged one. Returns false, and changes nothing, if
+/// the store has no room.
 bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const Buffer& data,
                   ExtentPredicate should_replace);
 

@@ -41,7 +41,8 @@ void GroupSync::scan_page() {
           end = {extent.disk, extent.range.offset};
           return false;
         }
-        digest += compute_extent_digest(extent);
+        // The source may have the same torn write, which is no evidence of what it has replaced.
+        digest += compute_extent_digest(extent) + (extent.is_torn ? 1 : 0);
         local_bytes += extent.kind == ExtentKind::kData ? extent.range.length : 0;
         return true;
       });
@@ -92,14 +93,8 @@ bool GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
     if (is_unsafe_to_keep(local)) {
       return false;
     }
-    if (!should_replace({.kind = ExtentKind::kZero}, local)) {
-      continue;
-    }
-    if (context_.store.can_accept(ExtentKind::kZero)) {
-      context_.store.erase(plan_.source.group, local.disk, local.range);
-    } else {
-      has_page_failed_ = true;
-    }
+    has_page_failed_ |= !copier_.store_extent(
+        {.disk = local.disk, .range = local.range, .kind = ExtentKind::kZero}, {});
   }
   return true;
 }
@@ -118,13 +113,16 @@ bool GroupSync::compare_extent(Extent incoming) {
     incoming.kind = ExtentKind::kLost;
   }
   bool is_safe = true;
-  const RangeList ranges = select_ranges(
-      context_.store, plan_.source.group, incoming.disk, incoming.range, [&](const Extent& local) {
+  const RangeList ranges =
+      list_missing_ranges(context_.store, plan_.source.group, incoming, [&](const Extent& local) {
         is_safe =
             is_safe && (local.version == incoming.version ||
                         !is_unsafe_to_keep(local.version > incoming.version ? local : incoming));
         return should_replace(incoming, local);
       });
+  has_page_failed_ |= !release_replaced_versions(
+      context_.store, plan_.source.group, incoming,
+      [&](const Extent& local) { return should_replace(incoming, local); });
   if (incoming.kind == ExtentKind::kLost && incoming.is_in_doubt && !ranges.empty() &&
       is_enforced(SafetyRule::kKeepIntactVersion) && defer_lost_write(incoming, ranges)) {
     return is_safe;
@@ -160,7 +158,7 @@ bool GroupSync::defer_lost_write(const Extent& incoming, const RangeList& ranges
   if (is_full_copy(*context_.maps.find_own_member(plan_.source.group))) {
     return true;
   }
-  if (list_witnesses(context_.maps.get_map(), plan_.source).empty()) {
+  if (!incoming.is_torn && list_witnesses(context_.maps.get_map(), plan_.source).empty()) {
     return false;
   }
   for (const ByteRange range : ranges) {
@@ -215,7 +213,7 @@ void GroupSync::resolve_lost_writes() {
 
 bool GroupSync::wait_for_down_witness() {
   const pb::ClusterMap& map = context_.maps.get_map();
-  for (const ServerId witness : list_witnesses(map, plan_.source)) {
+  for (const ServerId witness : list_queried_servers(map, plan_.source)) {
     if (!map.servers(witness).is_up() && !std::exchange(is_waiting_for_witness_, true)) {
       spdlog::warn(
           "group {} waits for server '{}' to return or be abandoned: it may hold the only intact "
@@ -255,6 +253,8 @@ bool GroupSync::should_replace(const Extent& incoming, const Extent& local) cons
   // A newer extent of the current session stays: its host retries it until every member has it, or
   // the next owner finds it in doubt here.
   return is_newer_extent(incoming, local) ||
+         // A complete source has every acknowledged write, and the host resends any other.
+         (plan_.mode == SyncMode::kAuthoritative && local.is_torn) ||
          (plan_.mode == SyncMode::kAuthoritative && local.version > incoming.version &&
           is_superseded(local) && is_enforced(SafetyRule::kReplaceSuperseded));
 }

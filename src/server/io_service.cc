@@ -146,7 +146,9 @@ class IoService::Job final : public DeviceJob {
       if (data) {
         result_ = Payload::create(std::move(*data));
       } else {
-        status_ = IoStatus::kCorrupt;
+        status_ = has_torn_extent(store_, request_.group, request_.disk, get_range())
+                      ? IoStatus::kRetryLater
+                      : IoStatus::kCorrupt;
         service_.repairs_.add_range(request_.group, request_.disk, get_range());
       }
       complete();
@@ -174,7 +176,8 @@ class IoService::Job final : public DeviceJob {
         .range = get_range(),
         .version = {request_.session, request_.sequence},
         .kind = request_.operation == Operation::kWrite ? ExtentKind::kData : ExtentKind::kZero,
-        .is_in_doubt = true};
+        .is_in_doubt = true,
+        .has_history = true};
     if (extent.kind == ExtentKind::kZero && can_omit_tombstone()) {
       const RangeList ranges = list_allocated_ranges(get_range());
       extent.range = ranges.empty() ? ByteRange{}

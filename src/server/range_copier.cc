@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "protocol/session_codec.h"
 #include "server/callback_job.h"
 #include "server/extent_merge.h"
 
@@ -31,6 +32,10 @@ pb::SyncRequest create_fetch_request(const CopySource& source, DiskId disk, Byte
   fetch.set_length(range.length);
   fetch.set_is_urgent(source.is_urgent);
   fetch.set_is_repair(source.is_repair);
+  if (source.version) {
+    encode_session(source.version->session, fetch.mutable_session());
+    fetch.set_sequence(source.version->sequence);
+  }
   return request;
 }
 
@@ -74,6 +79,9 @@ bool RangeCopier::store_reply(DiskId disk, ByteRange range, const pb::SyncReply&
         extent.range.end() > range.end()) {
       return false;
     }
+    if (extent.version != source_.version.value_or(extent.version)) {
+      return true;
+    }
     if (extent.kind != ExtentKind::kData) {
       return store_extent(extent, {});
     }
@@ -111,8 +119,12 @@ bool RangeCopier::store_extent(Extent extent, const Buffer& data) {
   if (is_enforced(SafetyRule::kCopyFences)) {
     context_.store.raise_fence(extent.disk, extent.version.session);
   }
-  return merge_extent(context_.store, source_.group, extent, data,
-                      [&](const Extent& local) { return should_replace_(extent, local); });
+  // Any other member may lack the version that this one has replaced.
+  const pb::Member* member = context_.maps.find_own_member(source_.group);
+  extent.has_history = member != nullptr && is_full_copy(*member);
+  const auto should_replace = [&](const Extent& local) { return should_replace_(extent, local); };
+  return release_replaced_versions(context_.store, source_.group, extent, should_replace) &&
+         merge_extent(context_.store, source_.group, extent, data, should_replace);
 }
 
 }  // namespace flowdisk

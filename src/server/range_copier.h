@@ -1,6 +1,8 @@
 // Copies ranges of one group from another server, through the device queues of both.
 #pragma once
 
+#include <optional>
+
 #include "server/peer_links.h"
 
 namespace flowdisk {
@@ -13,6 +15,8 @@ struct CopySource {
   bool is_urgent = false;
   /// The source need not be a member.
   bool is_repair = false;
+  /// Copies only this version, which may be a retained one.
+  std::optional<Version> version;
 
   bool operator==(const CopySource&) const = default;
 };

@@ -36,9 +36,16 @@ std::vector<ServerId> list_sources(const MapKeeper& maps, GroupId group) {
   return sources;
 }
 
-RangeList list_lost_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range) {
-  return select_ranges(store, group, disk, range,
-                       [](const Extent& extent) { return extent.kind == ExtentKind::kLost; });
+std::vector<Extent> list_lost_extents(const BlockStore& store, GroupId group, DiskId disk,
+                                      ByteRange range) {
+  std::vector<Extent> extents;
+  store.visit_extents(group, {disk, range.offset}, {disk, range.end()}, [&](const Extent& extent) {
+    if (extent.kind == ExtentKind::kLost) {
+      extents.push_back(extent);
+    }
+    return true;
+  });
+  return extents;
 }
 
 }  // namespace
@@ -85,8 +92,8 @@ void RepairQueue::start_repairs() {
 
 bool RepairQueue::start_repair(const StoredRange& location, Repair& repair) {
   const auto [group, disk, range] = location;
-  const RangeList lost_ranges = list_lost_ranges(context_.store, group, disk, range);
-  if (lost_ranges.empty()) {
+  const std::vector<Extent> lost_extents = list_lost_extents(context_.store, group, disk, range);
+  if (lost_extents.empty()) {
     return false;
   }
   const std::vector<ServerId> sources = list_sources(context_.maps, group);
@@ -101,7 +108,8 @@ bool RepairQueue::start_repair(const StoredRange& location, Repair& repair) {
         context_.loop.now() + std::min(kMaxRetryDelay, kRetryDelayPerRound * (round + 1));
   }
   // A random part, so that one that is lost everywhere does not block the others.
-  ByteRange part = lost_ranges[context_.loop.generate_random() % lost_ranges.size()];
+  const Extent& lost = lost_extents[context_.loop.generate_random() % lost_extents.size()];
+  ByteRange part = lost.range;
   if (round % 2 == 1) {
     part = {
         part.offset + context_.loop.generate_random() % (part.length / kSectorBytes) * kSectorBytes,
@@ -109,13 +117,16 @@ bool RepairQueue::start_repair(const StoredRange& location, Repair& repair) {
   }
   part.length = std::min(part.length, kMaxFragmentBytes);
   ++running_count_;
-  repair.copier = std::make_unique<RangeCopier>(
-      context_, links_,
-      CopySource{.group = group, .server = source, .is_urgent = true, .is_repair = true},
-      is_intact_copy);
+  repair.copier = std::make_unique<RangeCopier>(context_, links_,
+                                                CopySource{.group = group,
+                                                           .server = source,
+                                                           .is_urgent = true,
+                                                           .is_repair = true,
+                                                           .version = lost.version},
+                                                is_intact_copy);
   repair.copier->copy_range(disk, part, [this, &repair, group, disk, part](CopyResult) {
     --running_count_;
-    if (list_lost_ranges(context_.store, group, disk, part).empty()) {
+    if (list_lost_extents(context_.store, group, disk, part).empty()) {
       ++repaired_count_;
       repair.attempt_count = 0;
       repair.retry_time = {};

@@ -13,6 +13,7 @@
 #include "server/scrubber.h"
 #include "server/space_balancer.h"
 #include "server/storage_server.h"
+#include "server/torn_write_recovery.h"
 
 namespace flowdisk {
 
@@ -40,6 +41,7 @@ class ServerServices {
   GroupCollector collector_{context_};
   SpaceBalancer space_balancer_{context_, monitor_, planner_};
   RepairQueue repairs_;
+  TornWriteRecovery torn_writes_{context_, monitor_.get_links()};
   Scrubber scrubber_;
   IoService io_;
   ConnectionTable connections_;

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
+#include "placement/map_transitions.h"
 #include "protocol/metadata_keys.h"
 #include "server/store_owner.h"
 
@@ -11,6 +14,9 @@ namespace {
 constexpr Duration kRetryDelay = 1s;
 /// How long a read error at the end of the log may be transient.
 constexpr Duration kTruncationDelay = 10s;
+/// A durable position that no store reaches, so that the next join takes the store for an old
+/// image.
+constexpr uint64_t kUnreachablePosition = uint64_t{1} << 62;
 
 }  // namespace
 
@@ -31,6 +37,7 @@ void StoreOpener::read_map() {
                    if (entries && !entries->empty()) {
                      if (Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value)) {
                        pool_map_ = std::move(*map);
+                       map_revision_ = entries->front().revision;
                      }
                    }
                    open_store();
@@ -62,8 +69,36 @@ Result<> StoreOpener::permit_truncation(const Error& damage) {
   if (loop_.now() < *truncation_time_) {
     return make_error(ErrorCode::kUnavailable, "{}; repeating the recovery", damage.message);
   }
-  spdlog::warn("{}; treating it as a torn write", damage.message);
-  return {};
+  const std::optional<ServerId> server =
+      pool_map_ ? find_server(*pool_map_, server_name_) : std::nullopt;
+  if (server) {
+    const pb::ServerEntry& entry = pool_map_->servers(*server);
+    if (entry.store_id() == 0 || entry.durable_position() == kUnreachablePosition) {
+      spdlog::warn("{}; discarding the commit there, and rejoining with an outdated store",
+                   damage.message);
+      return {};
+    }
+    const auto has_live_copy = [&](const pb::Group& group) {
+      return count_live_copies(*pool_map_, group) > 0;
+    };
+    if (!entry.is_up() && std::ranges::all_of(pool_map_->groups(), has_live_copy)) {
+      mark_store_outdated(*server);
+    }
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "{}, and may hold acknowledged writes; waiting until every group has a complete "
+      "copy on another server",
+      damage.message);
+}
+
+// The next attempt reads the result.
+void StoreOpener::mark_store_outdated(ServerId server) {
+  pb::ClusterMap next = advance_epoch(*pool_map_);
+  next.mutable_servers(static_cast<int>(server))->set_durable_position(kUnreachablePosition);
+  metadata_.commit({.conditions = {{std::string(kMapKey), map_revision_}},
+                    .mutations = {{std::string(kMapKey), next.SerializeAsString()}}},
+                   [](const Result<int64_t>&) {});
 }
 
 void StoreOpener::handle_store(Result<std::unique_ptr<BlockStore>> store) {

@@ -30,7 +30,10 @@ class StoreOpener {
  private:
   void read_map();
   void open_store();
+  /// An unreadable page may hold an acknowledged commit, so the store must first cease to count as
+  /// a copy.
   Result<> permit_truncation(const Error& damage);
+  void mark_store_outdated(ServerId server);
   void handle_store(Result<std::unique_ptr<BlockStore>> store);
 
   EventLoop& loop_;
@@ -40,6 +43,7 @@ class StoreOpener {
   Callbacks callbacks_;
   /// As of the start of the current attempt.
   std::optional<pb::ClusterMap> pool_map_;
+  int64_t map_revision_ = 0;
   std::optional<Time> truncation_time_;
   std::string logged_message_;
   Timer retry_timer_{loop_, [this] { read_map(); }};

@@ -86,6 +86,33 @@ pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& 
   return reply;
 }
 
+Version get_requested_version(const pb::FetchRequest& request) {
+  return {decode_session(request.session()), request.sequence()};
+}
+
+void list_fetched_extents(const BlockStore& store, const pb::FetchRequest& request,
+                          pb::SyncReply& reply) {
+  const GroupId group = request.group().group();
+  const ByteRange range{request.offset(), request.length()};
+  reply.clear_extents();
+  reply.clear_retained_extents();
+  const auto add_extent = [&](const Extent& extent) {
+    if (!request.has_session() || extent.version == get_requested_version(request)) {
+      encode_extent(extent, reply.add_extents());
+    }
+    return true;
+  };
+  store.visit_extents(group, {request.disk(), range.offset}, {request.disk(), range.end()},
+                      add_extent);
+  for (const Extent& extent : store.list_retained(group, request.disk(), range)) {
+    if (request.has_session()) {
+      add_extent(extent);
+    } else if (request.lists_retained()) {
+      encode_extent(extent, reply.add_retained_extents());
+    }
+  }
+}
+
 void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
                  Callback<void(FetchOutcome)> on_done) {
   pb::SyncReply reply;
@@ -95,30 +122,30 @@ void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
     return;
   }
   reply.set_map_epoch(has_recorded_store(context) ? context.maps.get_map().epoch() : 0);
+  list_fetched_extents(context.store, request, reply);
+  auto on_read = [context, request, reply = std::move(reply),
+                  on_done = std::move(on_done)](const Result<Buffer>& data) mutable {
+    reply.set_status(data ? pb::SyncReply::OK : pb::SyncReply::CORRUPT);
+    if (!data) {
+      // The read has found which blocks are lost.
+      list_fetched_extents(context.store, request, reply);
+    }
+    // A block that was listed as lost after a media error may have become readable.
+    for (pb::Extent& extent : *reply.mutable_extents()) {
+      if (data && extent.kind() == std::to_underlying(ExtentKind::kLost)) {
+        extent.set_kind(std::to_underlying(ExtentKind::kData));
+      }
+    }
+    on_done({std::move(reply), data.value_or(Buffer())});
+  };
   const GroupId group = request.group().group();
   const ByteRange range{request.offset(), request.length()};
-  context.store.visit_extents(group, {request.disk(), range.offset}, {request.disk(), range.end()},
-                              [&](const Extent& extent) {
-                                encode_extent(extent, reply.add_extents());
-                                return true;
-                              });
-  if (const auto block = context.store.find_lost_block(group, {request.disk(), range.offset})) {
-    reply.mutable_lost_block()->set_offset(block->range.offset);
-    reply.mutable_lost_block()->set_length(block->range.length);
-    reply.mutable_lost_block()->set_checksum(block->checksum);
+  if (request.has_session()) {
+    context.store.read_version(group, request.disk(), range, get_requested_version(request),
+                               std::move(on_read));
+  } else {
+    context.store.read(group, request.disk(), range, std::move(on_read));
   }
-  context.store.read(
-      group, request.disk(), range,
-      [reply = std::move(reply), on_done = std::move(on_done)](const Result<Buffer>& data) mutable {
-        reply.set_status(data ? pb::SyncReply::OK : pb::SyncReply::CORRUPT);
-        // A block that was listed as lost after a media error may have become readable.
-        for (pb::Extent& extent : *reply.mutable_extents()) {
-          if (data && extent.kind() == std::to_underlying(ExtentKind::kLost)) {
-            extent.set_kind(std::to_underlying(ExtentKind::kData));
-          }
-        }
-        on_done({std::move(reply), data.value_or(Buffer())});
-      });
 }
 
 }  // namespace

@@ -51,7 +51,8 @@ Buffer BlockBatch::assemble(ByteRange range) const {
 
 void BlockIo::write(const IndexedEntry& target, const Buffer& data, Placement placement) {
   constexpr size_t kMaxBlockCount = kMaxFragmentBytes / kUnitBytes + 1;
-  log_.reserve_room(data.size(), sizeof(RecordHeader) + kMaxBlockCount * sizeof(Entry));
+  log_.reserve_room(data.size(),
+                    sizeof(RecordHeader) + kExtensionBytes + kMaxBlockCount * sizeof(Entry));
   absl::InlinedVector<Entry, kMaxBlockCount> entries;
   Entry entry = target.entry;
   for (size_t offset = 0; offset < data.size(); offset += entry.get_data_bytes()) {
@@ -68,20 +69,21 @@ void BlockIo::write(const IndexedEntry& target, const Buffer& data, Placement pl
   write_entries(target, entries);
 }
 
-void BlockIo::write_marker(const IndexedEntry& target, EntryKind kind, uint64_t sector_count) {
-  const Entry entry{.sector = target.entry.sector,
-                    .kind = kind,
-                    .is_in_doubt = target.entry.is_in_doubt,
-                    .sequence = target.entry.sequence,
-                    .location_or_length = sector_count};
-  write_entries(target, {&entry, 1});
+void BlockIo::write_entry(const IndexedEntry& added) {
+  const uint64_t max_sectors = added.is_retained ? kMaxBlockSectors : kSectorLimit;
+  for (uint64_t sector = added.entry.sector; sector < added.entry.get_end();
+       sector += max_sectors) {
+    const Entry part = added.entry.clip(sector, sector + max_sectors);
+    write_entries(added, {&part, 1});
+  }
 }
 
 void BlockIo::write_entries(const IndexedEntry& target, std::span<const Entry> entries) {
-  const RecordHeader header{.type = RecordType::kEntries,
-                            .disk = target.disk,
-                            .group = target.group,
-                            .session = target.session};
+  const RecordHeader header{
+      .type = target.is_retained ? RecordType::kRetainedEntries : RecordType::kEntries,
+      .disk = target.disk,
+      .group = target.group,
+      .session = target.session};
   log_.append_record(header, std::as_bytes(entries));
   state_.apply(header, std::as_bytes(entries));
 }
@@ -183,16 +185,9 @@ std::vector<IndexedEntry> BlockIo::list_unreadable_blocks() {
 }
 
 void BlockIo::mark_lost(const IndexedEntry& source) {
-  for (const IndexedEntry& reference : find_all_references(source)) {
-    const Entry& entry = reference.entry;
-    const Entry marker{.sector = entry.sector,
-                       .kind = EntryKind::kLost,
-                       .is_in_doubt = entry.is_in_doubt,
-                       .sequence = entry.sequence,
-                       .checksum_low = entry.checksum_low,
-                       .checksum_high = entry.checksum_high,
-                       .location_or_length = entry.get_sector_count()};
-    write_entries(reference, {&marker, 1});
+  for (IndexedEntry& reference : find_all_references(source)) {
+    reference.entry = reference.entry.create_lost_marker();
+    write_entry(reference);
   }
 }
 
@@ -200,21 +195,7 @@ absl::InlinedVector<IndexedEntry, 2> BlockIo::find_all_references(
     const IndexedEntry& source) const {
   const uint64_t sector = source.entry.sector;
   const uint64_t begin = sector - std::min<uint64_t>(sector, source.entry.skipped_sectors);
-  return find_references(source, begin, begin + kMaxBlockSectors);
-}
-
-absl::InlinedVector<IndexedEntry, 2> BlockIo::find_references(const IndexedEntry& source,
-                                                              uint64_t begin, uint64_t end) const {
-  absl::InlinedVector<IndexedEntry, 2> references;
-  state_.get_index().visit(
-      {source.group, source.disk, begin}, {source.group, source.disk, end},
-      [&](const IndexedEntry& visited) {
-        if (visited.entry.has_data() && visited.entry.get_block() == source.entry.get_block()) {
-          references.push_back(visited);
-        }
-        return true;
-      });
-  return references;
+  return state_.find_references(source, begin, begin + kMaxBlockSectors);
 }
 
 }  // namespace flowdisk::store

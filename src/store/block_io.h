@@ -59,18 +59,14 @@ class BlockIo {
 
   /// Appends `data` to the log, and assigns it to the sectors that start at `target`.
   void write(const IndexedEntry& target, const Buffer& data, Placement placement);
-  /// Appends and applies an entry without data that covers `sector_count` sectors from `target`.
-  void write_marker(const IndexedEntry& target, EntryKind kind, uint64_t sector_count);
+  /// Appends and applies an entry without data, or one whose block is already stored.
+  void write_entry(const IndexedEntry& added);
 
   /// Reads and verifies `batch`, which is not empty, once its blocks and commit `sequence` are
   /// durable. Turns the entries of blocks that fail their checksum into `kLost`. The blocks'
   /// segments are not reused before `on_done` starts, so an entry with the same device offset then
   /// has the same block. Fails only if the whole device has failed.
   void read(BlockBatch batch, uint64_t sequence, ReadCallback on_done);
-
-  /// Returns the entries that now refer to the block of `source`, in sectors [`begin`, `end`).
-  absl::InlinedVector<IndexedEntry, 2> find_references(const IndexedEntry& source, uint64_t begin,
-                                                       uint64_t end) const;
 
   /// Returns true if the last read of `entry`'s block met a media error. The entry stays in the
   /// index, because the error may be transient and the block may be the last copy.

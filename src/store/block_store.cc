@@ -1,6 +1,7 @@
 #include "store/block_store.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <spdlog/spdlog.h>
 
 #include "store/block_io.h"
 #include "store/commit_log.h"
@@ -28,9 +29,31 @@ IndexKey to_index_key(GroupId group, ExtentKey key) {
 bool can_merge(const Extent& first, const Extent& second) {
   return first.disk == second.disk && first.range.end() == second.range.offset &&
          first.version == second.version && first.kind == second.kind &&
-         first.is_in_doubt == second.is_in_doubt &&
+         first.is_in_doubt == second.is_in_doubt && first.has_history == second.has_history &&
+         first.is_torn == second.is_torn &&
          (first.kind == ExtentKind::kZero ||
           first.range.length + second.range.length <= kMaxFragmentBytes);
+}
+
+/// Returns an entry for all of `extent`, which is a marker or the target of a write.
+IndexedEntry create_entry(GroupId group, const Extent& extent) {
+  check_range(extent.range);
+  FLOWDISK_CHECK(extent.version.sequence < kSequenceLimit);
+  return {group,
+          extent.disk,
+          extent.version.session,
+          {.sector = extent.range.offset / kSectorBytes,
+           .kind = static_cast<EntryKind>(extent.kind),
+           .is_in_doubt = extent.is_in_doubt,
+           .has_history = extent.is_in_doubt && extent.has_history,
+           .sequence = extent.version.sequence,
+           .location_or_length = extent.range.length / kSectorBytes}};
+}
+
+IndexedEntry create_removal(GroupId group, const Extent& extent) {
+  IndexedEntry removal = create_entry(group, {extent.disk, extent.range, extent.version});
+  removal.entry.kind = EntryKind::kAbsent;
+  return removal;
 }
 
 class LogStructuredStore final : public BlockStore {
@@ -41,7 +64,11 @@ class LogStructuredStore final : public BlockStore {
         log_(loop, storage, state_->get_segments(), std::move(recovered.log),
              std::move(observer.on_failure)),
         block_io_(storage, *state_, log_, std::move(observer.on_corruption)),
-        space_(*state_, log_, block_io_) {}
+        space_(*state_, log_, block_io_) {
+    for (const IndexedEntry& correction : recovered.corrections) {
+      put_marker(correction);
+    }
+  }
 
   uint64_t get_store_id() const override { return log_.get_superblock().store_id; }
   uint64_t get_durable_position() const override { return log_.get_durable_sequence(); }
@@ -55,27 +82,29 @@ class LogStructuredStore final : public BlockStore {
   }
 
   void put(GroupId group, const Extent& extent, const Buffer& data) override {
-    FLOWDISK_CHECK(extent.version.sequence < kSequenceLimit);
-    const IndexedEntry target{group,
-                              extent.disk,
-                              extent.version.session,
-                              {.sector = extent.range.offset / kSectorBytes,
-                               .is_in_doubt = extent.is_in_doubt,
-                               .sequence = extent.version.sequence}};
-    if (extent.kind != ExtentKind::kData) {
-      return put_marker(target, static_cast<EntryKind>(extent.kind), extent.range);
+    if (extent.kind == ExtentKind::kLost) {
+      put_lost(create_entry(group, extent));
+    } else {
+      write_extent(create_entry(group, extent), extent.range, data);
     }
-    check_range(extent.range);
-    FLOWDISK_CHECK(data.size() == extent.range.length && data.size() <= kMaxFragmentBytes);
-    if (!data.empty()) {
-      block_io_.write(target, data, space_.choose_placement());
-      last_mutation_sequence_ = log_.flush();
-    }
+    limit_history();
+  }
+
+  void retain(GroupId group, const Extent& extent, const Buffer& data) override {
+    IndexedEntry target = create_entry(group, extent);
+    target.is_retained = true;
+    write_extent(target, extent.range, data);
+    limit_history();
+  }
+
+  void release_retained(GroupId group, const Extent& extent) override {
+    IndexedEntry removal = create_removal(group, extent);
+    removal.is_retained = true;
+    put_marker(removal);
   }
 
   void erase(GroupId group, DiskId disk, ByteRange range) override {
-    put_marker({group, disk, {}, {.sector = range.offset / kSectorBytes}}, EntryKind::kAbsent,
-               range);
+    put_marker(create_removal(group, {disk, range}));
   }
 
   bool can_accept(ExtentKind kind) const override { return space_.can_accept(kind); }
@@ -97,85 +126,54 @@ class LogStructuredStore final : public BlockStore {
 
   void read(GroupId group, DiskId disk, ByteRange range,
             Callback<void(Result<Buffer>)> on_done) override {
-    check_range(range);
-    FLOWDISK_CHECK(range.length <= kMaxFragmentBytes);
-    BlockBatch batch;
-    uint64_t data_bytes = 0;
-    bool is_lost = false;
+    EntryList entries;
     state_->get_index().visit(to_index_key(group, {disk, range.offset}),
                               to_index_key(group, {disk, range.end()}),
                               [&](const IndexedEntry& visited) {
-                                if (visited.entry.has_data()) {
-                                  batch.add(visited);
-                                  data_bytes += visited.entry.get_data_bytes();
-                                }
-                                is_lost = visited.entry.kind == EntryKind::kLost;
-                                return !is_lost;
+                                entries.push_back(visited);
+                                return true;
                               });
-    // The index does not say which commit removed a sector's data, so wait for the latest that may
-    // have.
-    const uint64_t sequence = data_bytes == range.length ? 0 : get_last_marker_sequence(group);
-    if (is_lost || data_bytes == 0) {
-      Result<Buffer> result = is_lost ? make_lost_error(group, disk, range) : Result<Buffer>();
-      log_.wait_for_commit(sequence,
-                           [result = std::move(result), on_done = std::move(on_done)]() mutable {
-                             on_done(std::move(result));
-                           });
-      return;
-    }
-    block_io_.read(
-        std::move(batch), sequence,
-        [group, disk, range, on_done = std::move(on_done)](Result<> result,
-                                                           const BlockBatch& blocks) mutable {
-          if (!result) {
-            on_done(std::unexpected(std::move(result.error())));
-          } else if (std::ranges::all_of(blocks.get_parts(), &BlockBatch::Part::is_intact)) {
-            on_done(blocks.assemble(range));
-          } else {
-            on_done(make_lost_error(group, disk, range));
-          }
-        });
+    read_entries({group, disk, range}, entries, std::move(on_done));
+  }
+
+  void read_version(GroupId group, DiskId disk, ByteRange range, Version version,
+                    Callback<void(Result<Buffer>)> on_done) override {
+    read_entries({group, disk, range}, find_version({group, disk, range}, version),
+                 std::move(on_done));
   }
 
   void visit_extents(GroupId group, ExtentKey start, ExtentKey end,
                      absl::FunctionRef<bool(const Extent&)> visitor) const override {
     std::optional<Extent> pending;
-    state_->get_index().visit(
-        to_index_key(group, start), to_index_key(group, end), [&](const IndexedEntry& visited) {
-          const Extent extent{visited.disk, visited.entry.get_range(), visited.get_version(),
-                              block_io_.is_unreadable(visited.entry)
-                                  ? ExtentKind::kLost
-                                  : static_cast<ExtentKind>(visited.entry.kind),
-                              visited.entry.is_in_doubt != 0};
-          if (pending && can_merge(*pending, extent)) {
-            pending->range.length += extent.range.length;
-          } else if (pending && !visitor(*pending)) {
-            pending.reset();
-          } else {
-            pending = extent;
-          }
-          return pending.has_value();
-        });
+    state_->get_index().visit(to_index_key(group, start), to_index_key(group, end),
+                              [&](const IndexedEntry& visited) {
+                                const Extent extent = create_extent(visited);
+                                if (pending && can_merge(*pending, extent)) {
+                                  pending->range.length += extent.range.length;
+                                } else if (pending && !visitor(*pending)) {
+                                  pending.reset();
+                                } else {
+                                  pending = extent;
+                                }
+                                return pending.has_value();
+                              });
     if (pending) {
       visitor(*pending);
     }
   }
 
-  std::optional<LostBlock> find_lost_block(GroupId group, ExtentKey key) const override {
-    std::optional<LostBlock> block;
-    state_->get_index().visit(
-        to_index_key(group, {key.disk, key.offset - std::min(key.offset, kUnitBytes)}),
-        to_index_key(group, {key.disk, key.offset + kUnitBytes}), [&](const IndexedEntry& visited) {
-          const Entry& entry = visited.entry;
-          // A marker from another server has no checksum.
-          if ((entry.kind == EntryKind::kLost || block_io_.is_unreadable(entry)) &&
-              entry.get_checksum() != 0 && entry.get_range().overlaps({key.offset, 1})) {
-            block = {entry.get_range(), entry.get_checksum()};
-          }
-          return !block;
-        });
-    return block;
+  std::vector<Extent> list_retained(GroupId group, DiskId disk, ByteRange range) const override {
+    std::vector<Extent> extents;
+    state_->get_retained().visit(to_index_key(group, {disk, range.offset}),
+                                 to_index_key(group, {disk, range.end()}),
+                                 [&](const IndexedEntry& visited) {
+                                   extents.push_back(create_extent(visited));
+                                   return true;
+                                 });
+    return extents;
   }
+
+  std::vector<StoredRange> list_torn_ranges() const override { return state_->get_torn_ranges(); }
 
   std::optional<StoredRange> take_lost_range() override {
     const std::optional<IndexedEntry> lost = state_->take_lost_entry();
@@ -209,6 +207,8 @@ class LogStructuredStore final : public BlockStore {
   }
 
   void advance_watermark(DiskId disk, Version watermark) override {
+    // The commit that releases the retained blocks must be the one with the record.
+    log_.reserve_room(0, sizeof(RecordHeader) + sizeof(watermark.sequence));
     if (state_->advance_watermark(disk, watermark)) {
       log_.append_record(
           {.type = RecordType::kWatermark, .disk = disk, .session = watermark.session},
@@ -262,6 +262,77 @@ class LogStructuredStore final : public BlockStore {
   }
 
  private:
+  using EntryList = absl::InlinedVector<IndexedEntry, 4>;
+
+  Extent create_extent(const IndexedEntry& source) const {
+    const Entry& entry = source.entry;
+    return {source.disk,
+            entry.get_range(),
+            source.get_version(),
+            !source.is_retained && block_io_.is_unreadable(entry)
+                ? ExtentKind::kLost
+                : static_cast<ExtentKind>(entry.kind),
+            entry.is_in_doubt != 0,
+            entry.has_history != 0,
+            entry.is_torn()};
+  }
+
+  /// Returns the current and retained entries of `version`, in ascending order.
+  EntryList find_version(const StoredRange& location, Version version) const {
+    const auto [group, disk, range] = location;
+    EntryList entries;
+    state_->visit_all_versions(to_index_key(group, {disk, range.offset}),
+                               to_index_key(group, {disk, range.end()}),
+                               [&](const IndexedEntry& visited) {
+                                 if (visited.get_version() == version) {
+                                   entries.push_back(visited);
+                                 }
+                               });
+    std::ranges::sort(entries, {}, &IndexedEntry::get_start_key);
+    return entries;
+  }
+
+  /// `entries` are ascending, disjoint and inside `location`.
+  void read_entries(const StoredRange& location, const EntryList& entries,
+                    Callback<void(Result<Buffer>)> on_done) {
+    const auto [group, disk, range] = location;
+    check_range(range);
+    FLOWDISK_CHECK(range.length <= kMaxFragmentBytes);
+    BlockBatch batch;
+    uint64_t data_bytes = 0;
+    bool is_lost = false;
+    for (const IndexedEntry& source : entries) {
+      if (source.entry.has_data()) {
+        batch.add(source);
+        data_bytes += source.entry.get_data_bytes();
+      }
+      is_lost |= source.entry.kind == EntryKind::kLost;
+    }
+    // The index does not say which commit removed a sector's data, so wait for the latest that may
+    // have.
+    const uint64_t sequence = data_bytes == range.length ? 0 : get_last_marker_sequence(group);
+    if (is_lost || data_bytes == 0) {
+      Result<Buffer> result = is_lost ? make_lost_error(group, disk, range) : Result<Buffer>();
+      log_.wait_for_commit(sequence,
+                           [result = std::move(result), on_done = std::move(on_done)]() mutable {
+                             on_done(std::move(result));
+                           });
+      return;
+    }
+    block_io_.read(
+        std::move(batch), sequence,
+        [group, disk, range, on_done = std::move(on_done)](Result<> result,
+                                                           const BlockBatch& blocks) mutable {
+          if (!result) {
+            on_done(std::unexpected(std::move(result.error())));
+          } else if (std::ranges::all_of(blocks.get_parts(), &BlockBatch::Part::is_intact)) {
+            on_done(blocks.assemble(range));
+          } else {
+            on_done(make_lost_error(group, disk, range));
+          }
+        });
+  }
+
   CompletionCallback create_probe_callback(Task on_done) {
     return lifetime_.guard([this, on_done = std::move(on_done)](Result<> result) mutable {
       if (!result) {
@@ -283,12 +354,54 @@ class LogStructuredStore final : public BlockStore {
     last_mutation_sequence_ = log_.flush();
   }
 
-  void put_marker(const IndexedEntry& target, EntryKind kind, ByteRange range) {
-    check_range(range);
-    if (range.length > 0) {
-      block_io_.write_marker(target, kind, range.length / kSectorBytes);
+  void write_extent(const IndexedEntry& target, ByteRange range, const Buffer& data) {
+    if (!target.entry.has_data()) {
+      return put_marker(target);
+    }
+    FLOWDISK_CHECK(data.size() == range.length && data.size() <= kMaxFragmentBytes);
+    if (!data.empty()) {
+      block_io_.write(target, data, space_.choose_placement());
       last_mutation_sequence_ = log_.flush();
-      last_marker_sequences_[target.group] = last_mutation_sequence_;
+    }
+  }
+
+  void put_marker(const IndexedEntry& marker) {
+    block_io_.write_entry(marker);
+    last_mutation_sequence_ = log_.flush();
+    last_marker_sequences_[marker.group] = last_mutation_sequence_;
+  }
+
+  void put_lost(const IndexedEntry& marker) {
+    uint64_t sector = marker.entry.sector;
+    const auto put_marker_until = [&](uint64_t end) {
+      if (sector < end) {
+        IndexedEntry part = marker;
+        part.entry = marker.entry.clip(sector, end);
+        put_marker(part);
+      }
+    };
+    for (IndexedEntry& source : find_version({marker.group, marker.disk, marker.entry.get_range()},
+                                             marker.get_version())) {
+      if (std::exchange(source.is_retained, false) && source.entry.has_data()) {
+        put_marker_until(source.entry.sector);
+        source.entry.is_in_doubt = marker.entry.is_in_doubt;
+        source.entry.has_history = marker.entry.has_history;
+        put_marker(source);
+        sector = source.entry.get_end();
+      }
+    }
+    put_marker_until(marker.entry.get_end());
+  }
+
+  /// A write that waited for room could be the one whose acknowledgment frees it.
+  void limit_history() {
+    while (space_.has_excess_history()) {
+      const DiskId disk = state_->get_retained().find_largest_disk();
+      spdlog::warn(
+          "the store has no room for the versions that unconfirmed writes replace, and drops "
+          "those of disk {:x}",
+          disk);
+      mutate({.type = RecordType::kDropHistory, .disk = disk});
     }
   }
 

@@ -1,10 +1,14 @@
 // The durable extent store of one server. It makes no replication decision: it applies mutations
 // unconditionally and in call order.
 //
+// An extent in doubt may never be acknowledged, so the store *retains* the older versions that it
+// replaces. A sector's retained versions end when a newer version is no longer in doubt. Calls see
+// only the *current* extents unless they say otherwise.
+//
 // A mutation is visible to every later call at once, and becomes durable in call order: a crash
-// keeps a prefix of the mutations. No callback runs inside a call. After a failed write, or a
-// failed read that is not a media error, the store calls `on_failure` once and completes no further
-// write.
+// keeps a prefix of the mutations, and the last ones may have lost their data. No callback runs
+// inside a call. After a failed write, or a failed read that is not a media error, the store calls
+// `on_failure` once and completes no further write.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -46,6 +50,12 @@ struct Extent {
   ExtentKind kind = ExtentKind::kData;
   /// Not known to be on every member. Cleared by `advance_watermark` for the extent's own session.
   bool is_in_doubt = false;
+  /// In doubt, and the next older retained version is what the sectors would hold without this
+  /// write. Without one they were never written. The store clears it when it drops that version.
+  bool has_history = false;
+  /// `kLost` and in doubt, because its data failed the checksum in the last commit before a crash.
+  /// Either the crash tore the write, or it was durable and is damaged. Only recovery sets it.
+  bool is_torn = false;
 };
 
 struct GroupRange {
@@ -61,17 +71,11 @@ struct StoredRange {
   auto operator<=>(const StoredRange&) const = default;
 };
 
-struct LostBlock {
-  ByteRange range;
-  /// CRC32C of the data that `range` held, unless a part of the block has been overwritten.
-  uint32_t checksum = 0;
-};
-
 struct SpaceUsage {
   /// The largest `used_bytes` at which the store can still compact efficiently. The store
   /// accepts a reserve of 9% more.
   uint64_t capacity_bytes = 0;
-  /// Live data and its metadata. Overwritten and trimmed data does not count.
+  /// Live data and its metadata. Overwritten and trimmed data does not count, even while retained.
   uint64_t used_bytes = 0;
 
   double get_used_share() const {
@@ -117,7 +121,14 @@ class BlockStore {
 
   /// Replaces `extent.range`. `data` has `extent.range.length` bytes for `kData`, else none.
   /// Requires `can_accept(extent.kind)`, which allows any number of calls for one fragment.
+  /// A `kLost` extent makes the retained data of its version current, where there is any.
   virtual void put(GroupId group, const Extent& extent, const Buffer& data) = 0;
+  /// Stores `extent` as a retained version. Its sectors must have a newer current extent in doubt.
+  /// Requires `can_accept(ExtentKind::kZero)`.
+  virtual void retain(GroupId group, const Extent& extent, const Buffer& data) = 0;
+  /// Removes the retained version `extent.version` from `extent.range`, which has at most
+  /// `kMaxFragmentBytes`. Requires `can_accept(ExtentKind::kZero)`.
+  virtual void release_retained(GroupId group, const Extent& extent) = 0;
   /// Returns `range` to the never-written state. Requires `can_accept(ExtentKind::kZero)`.
   virtual void erase(GroupId group, DiskId disk, ByteRange range) = 0;
   /// False while the log has no room until maintenance runs, or for `kData` while `used_bytes` is
@@ -137,12 +148,19 @@ class BlockStore {
   /// Fails with `ErrorCode::kCorrupt` if a sector is `kLost` or fails its checksum.
   virtual void read(GroupId group, DiskId disk, ByteRange range,
                     Callback<void(Result<Buffer>)> on_done) = 0;
+  /// Like `read`, for the sectors that have `version`, current or retained. The others read as
+  /// zeros.
+  virtual void read_version(GroupId group, DiskId disk, ByteRange range, Version version,
+                            Callback<void(Result<Buffer>)> on_done) = 0;
   /// Visits the extents in [`start`, `end`) in key order, clipped to that interval, until
   /// `visitor` returns false. `visitor` must not mutate the store.
   virtual void visit_extents(GroupId group, ExtentKey start, ExtentKey end,
                              absl::FunctionRef<bool(const Extent&)> visitor) const = 0;
-  /// Returns the block at `key` if this store found it corrupt or unreadable.
-  virtual std::optional<LostBlock> find_lost_block(GroupId group, ExtentKey key) const = 0;
+  /// Returns the retained versions of `range`, clipped to it. They may overlap each other. Only a
+  /// read reveals that one is unreadable.
+  virtual std::vector<Extent> list_retained(GroupId group, DiskId disk, ByteRange range) const = 0;
+  /// Returns the ranges that were torn when the store opened. They may have been replaced since.
+  virtual std::vector<StoredRange> list_torn_ranges() const = 0;
   /// Returns each range once that was stored as `kLost`, before a restart too. It may have been
   /// replaced since.
   virtual std::optional<StoredRange> take_lost_range() = 0;

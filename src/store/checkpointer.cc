@@ -72,8 +72,7 @@ uint64_t Checkpointer::append_entries() {
       entries.clear();
     }
   };
-  phase_ = Phase::kPublishing;
-  state_.get_index().visit(cursor_.next_key, kIndexEnd, [&](const IndexedEntry& visited) {
+  const auto start_record_for = [&](const IndexedEntry& visited) {
     if (visited.group != header.group || visited.disk != header.disk ||
         visited.session != header.session || entries.size() == kMaxRecordEntries) {
       append_record();
@@ -81,12 +80,24 @@ uint64_t Checkpointer::append_entries() {
       header.disk = visited.disk;
       header.session = visited.session;
     }
+  };
+  phase_ = Phase::kPublishing;
+  const IndexKey start_key = cursor_.next_key;
+  state_.get_index().visit(start_key, kIndexEnd, [&](const IndexedEntry& visited) {
+    start_record_for(visited);
     if (byte_count >= kStepBytes) {
       phase_ = Phase::kEntries;
       return false;
     }
     entries.push_back(visited.entry);
     cursor_.next_key = visited.get_end_key();
+    return true;
+  });
+  append_record();
+  header.type = RecordType::kRetainedEntries;
+  state_.get_retained().visit(start_key, cursor_.next_key, [&](const IndexedEntry& visited) {
+    start_record_for(visited);
+    entries.push_back(visited.entry);
     return true;
   });
   append_record();

@@ -4,6 +4,7 @@ namespace flowdisk::store {
 namespace {
 
 constexpr uint64_t kLabelChunkBytes = 16 * kKiB;
+constexpr size_t kTypicalRecordBytes = 512;
 constexpr uint64_t kMaxUnrequestedBytes = 128 * kKiB;
 /// Long enough that a seal rarely delays a commit.
 constexpr Duration kSealDelay = 50ms;
@@ -73,10 +74,10 @@ LogPosition CommitLog::start_new_commit() {
 }
 
 void CommitLog::reserve_room(uint64_t data_bytes, uint64_t record_bytes) {
-  FLOWDISK_CHECK(get_commit_bytes(data_bytes, record_bytes) <= kMinCommitRoomBytes);
+  FLOWDISK_CHECK(get_commit_bytes_with_parity(data_bytes, record_bytes) <= kMinCommitRoomBytes);
   const Commit& commit = commits_.back();
-  const uint64_t commit_bytes =
-      get_commit_bytes(commit.header.data_bytes + data_bytes, commit.records.size() + record_bytes);
+  const uint64_t commit_bytes = get_commit_bytes_with_parity(commit.header.data_bytes + data_bytes,
+                                                             commit.records.size() + record_bytes);
   if (commit_bytes > superblock_.geometry.get_room(commit.header.position.offset) ||
       commit_bytes + commit.run_bytes > kMaxCommitBytes) {
     start_new_commit();
@@ -126,8 +127,13 @@ std::optional<uint64_t> CommitLog::append_out_of_line(const Buffer& block) {
 }
 
 void CommitLog::append_record(RecordHeader header, ByteSpan payload) {
-  reserve_room(0, sizeof(header) + payload.size());
-  encode_record(header, payload, commits_.back().records);
+  reserve_room(0, sizeof(header) + payload.size() + get_extension_bytes(header.type));
+  std::vector<std::byte>& records = commits_.back().records;
+  if (records.empty()) {
+    records.reserve(kTypicalRecordBytes);
+    encode_record({.type = RecordType::kHistoryMarker}, {}, records);
+  }
+  encode_record(header, payload, records);
 }
 
 void CommitLog::append_label(std::string_view label) {

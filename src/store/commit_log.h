@@ -108,7 +108,9 @@ class CommitLog {
     absl::InlinedVector<SegmentId, 2> run_segments;
     std::vector<Task> waiters;
 
-    uint64_t get_bytes() const { return get_commit_bytes(header.data_bytes, records.size()); }
+    uint64_t get_bytes() const {
+      return get_commit_bytes_with_parity(header.data_bytes, records.size());
+    }
   };
 
   void open_commit(LogPosition position);

@@ -79,12 +79,7 @@ void Compactor::run_step(Callback<void(MaintenanceCost)> on_done) {
 
 void Compactor::scan_index() {
   const Geometry& geometry = state_.get_segments().get_geometry();
-  size_t visited_count = 0;
-  state_.get_index().visit(next_key_, kIndexEnd, [&](const IndexedEntry& visited) {
-    if (++visited_count > kEntriesPerScanStep) {
-      next_key_ = visited.get_start_key();
-      return false;
-    }
+  const auto add_candidate = [&](const IndexedEntry& visited) {
     const Entry& entry = visited.entry;
     const SegmentId segment = entry.has_data() ? geometry.get_segment(entry.get_data_offset()) : 0;
     if (segment < victims_by_segment_.size() && victims_by_segment_[segment] != nullptr) {
@@ -93,8 +88,18 @@ void Compactor::scan_index() {
            static_cast<uint32_t>(entry.get_data_offset() - geometry.get_start(segment))});
     }
     return true;
+  };
+  size_t visited_count = 0;
+  state_.get_index().visit(next_key_, kIndexEnd, [&](const IndexedEntry& visited) {
+    if (++visited_count > kEntriesPerScanStep) {
+      next_key_ = visited.get_start_key();
+      return false;
+    }
+    return add_candidate(visited);
   });
   if (visited_count <= kEntriesPerScanStep) {
+    // Last, because entries have moved there from the index during the scan.
+    state_.get_retained().visit({}, kIndexEnd, add_candidate);
     victims_by_segment_.clear();
   }
 }
@@ -116,12 +121,11 @@ BlockBatch Compactor::collect_batch() {
     victim.candidates.pop_back();
     const IndexKey start{candidate.group, candidate.disk, candidate.sector};
     const IndexKey end{start.group, start.disk, start.sector + candidate.sector_count};
-    state_.get_index().visit(start, end, [&](const IndexedEntry& visited) {
+    state_.visit_all_versions(start, end, [&](const IndexedEntry& visited) {
       if (visited.entry.has_data() &&
           geometry.get_segment(visited.entry.get_data_offset()) == victim.segment) {
         batch.add(visited);
       }
-      return true;
     });
   }
   if (victim.candidates.empty()) {
@@ -143,7 +147,7 @@ uint64_t Compactor::move_blocks(const BlockBatch& batch) {
     }
     const Entry& entry = part.source.entry;
     for (const IndexedEntry& current :
-         block_io_.find_references(part.source, entry.sector, entry.get_end())) {
+         state_.find_references(part.source, entry.sector, entry.get_end())) {
       moves.emplace_back(
           current, batch.get_data(part).slice((current.entry.sector - entry.sector) * kSectorBytes,
                                               current.entry.get_data_bytes()));

@@ -5,8 +5,9 @@
 namespace flowdisk::store {
 namespace {
 
-/// Below the 512 values of `Entry::session_index`.
 constexpr size_t kMaxLeafEntries = 480;
+/// Below the 256 values of `Entry::session_index`, and above the entries of half a leaf.
+constexpr size_t kMaxLeafSessions = 250;
 /// Leaves grow by a constant, since doubling would waste a quarter of the index.
 constexpr size_t kLeafGrowthEntries = 16;
 constexpr size_t kLeavesPerRelease = 128;
@@ -69,6 +70,8 @@ size_t ExtentIndex::assign_to_leaf(Group& group, DiskId disk, Session session,
   splice(group, leaf, begin, end, is_removal ? nullptr : &entry);
   if (leaf.entries.empty()) {
     group.leaves.erase(position);
+  } else if (leaf.sessions.size() > kMaxLeafSessions && leaf.entries.size() > kMaxLeafSessions) {
+    split_leaf(group.leaves, position, /*is_append=*/false);
   } else if (leaf.entries.size() > kMaxLeafEntries) {
     split_leaf(group.leaves, position, leaf.entries.back().sector == begin);
   } else if (entries.size() > 1 && leaf.entries.back().sector == begin) {
@@ -240,12 +243,12 @@ void ExtentIndex::drop_disk(DiskId disk) {
   }
 }
 
-bool ExtentIndex::clear_doubt(IndexKey start, uint64_t end_sector, const Version& version) {
+void ExtentIndex::update_in_doubt(IndexKey start, uint64_t end_sector, const Version& version,
+                                  absl::FunctionRef<void(Entry&)> update) {
   auto group = groups_.find(start.group);
   if (group == groups_.end()) {
-    return false;
+    return;
   }
-  bool has_cleared = false;
   LeafMap& leaves = group->second.leaves;
   for (auto position = find_leaf(leaves, start.disk, start.sector);
        position != leaves.end() && position->first < LeafKey(start.disk, end_sector); ++position) {
@@ -254,12 +257,10 @@ bool ExtentIndex::clear_doubt(IndexKey start, uint64_t end_sector, const Version
          entry != leaf.entries.end() && entry->sector < end_sector; ++entry) {
       if (entry->is_in_doubt && entry->sequence == version.sequence &&
           leaf.sessions[entry->session_index] == version.session) {
-        entry->is_in_doubt = false;
-        has_cleared = true;
+        update(*entry);
       }
     }
   }
-  return has_cleared;
 }
 
 void ExtentIndex::visit(IndexKey start, IndexKey end,

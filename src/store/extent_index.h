@@ -32,6 +32,8 @@ struct IndexedEntry {
   DiskId disk = 0;
   Session session;
   Entry entry;
+  /// The entry is in `RetainedVersions`, and not in the index.
+  bool is_retained = false;
 
   Version get_version() const { return {session, entry.sequence}; }
   IndexKey get_start_key() const { return {group, disk, entry.sector}; }
@@ -49,9 +51,10 @@ class ExtentIndex {
   void assign(GroupId group, DiskId disk, Session session, std::span<const Entry> entries);
   void drop_group(GroupId group);
   void drop_disk(DiskId disk);
-  /// Clears `is_in_doubt` on the entries of `version` in [`start`, `end_sector`). Returns true if
-  /// there was one.
-  bool clear_doubt(IndexKey start, uint64_t end_sector, const Version& version);
+  /// Calls `update` for the in-doubt entries of `version` that overlap [`start`, `end_sector`). It
+  /// may change only their flags.
+  void update_in_doubt(IndexKey start, uint64_t end_sector, const Version& version,
+                       absl::FunctionRef<void(Entry&)> update);
 
   /// Visits the entries in [`start`, `end`), clipped to it, until `visitor` returns false.
   void visit(IndexKey start, IndexKey end,

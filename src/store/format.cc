@@ -34,8 +34,11 @@ bool is_valid_payload(RecordType type, ByteSpan payload, const Geometry& geometr
   switch (type) {
     case RecordType::kEntries:
     case RecordType::kCheckpointEntries:
+    case RecordType::kRetainedEntries:
       for (; payload.size() >= sizeof(Entry); payload = payload.subspan(sizeof(Entry))) {
-        if (!is_valid_entry(load_value<Entry>(payload), geometry)) {
+        const auto entry = load_value<Entry>(payload);
+        if (!is_valid_entry(entry, geometry) ||
+            (type == RecordType::kRetainedEntries && entry.get_sector_count() > kMaxBlockSectors)) {
           return false;
         }
       }
@@ -43,6 +46,8 @@ bool is_valid_payload(RecordType type, ByteSpan payload, const Geometry& geometr
     case RecordType::kDropGroup:
     case RecordType::kDropDisk:
     case RecordType::kFence:
+    case RecordType::kHistoryMarker:
+    case RecordType::kDropHistory:
       return payload.empty();
     case RecordType::kCheckpointProgress:
       return payload.size() == sizeof(CheckpointProgress) &&
@@ -59,6 +64,70 @@ bool is_valid_payload(RecordType type, ByteSpan payload, const Geometry& geometr
     }
   }
   return false;
+}
+
+/// Turns the stored form of an extension record into its own type and payload.
+void decode_extension(RecordHeader& header, ByteSpan& payload) {
+  // A label's chunks may span commits, so the marker cannot be a label chunk.
+  if (header.type == RecordType::kWatermark && payload.size() == kExtensionBytes &&
+      header.group == std::to_underlying(RecordType::kHistoryMarker)) {
+    header.type = RecordType::kHistoryMarker;
+    payload = {};
+  } else if (header.type == RecordType::kLabelChunk && payload.size() >= kExtensionBytes) {
+    const auto type = static_cast<RecordType>(load_value<LabelChunkHeader>(payload).offset);
+    if (type == RecordType::kRetainedEntries || type == RecordType::kDropHistory) {
+      header.type = type;
+      payload = payload.subspan(kExtensionBytes);
+    }
+  }
+}
+
+/// XORs `source` into `destination`, which is at least as long.
+void add_parity(std::byte* destination, ByteSpan source) {
+  std::ranges::transform(source, std::span(destination, source.size()), destination,
+                         std::bit_xor());
+}
+
+void add_record_parity(std::byte* parity, ByteSpan records) {
+  for (size_t offset = 0; offset < records.size(); offset += kParityBytes) {
+    add_parity(parity, records.subspan(offset, std::min(kParityBytes, records.size() - offset)));
+  }
+}
+
+uint64_t get_parity_offset(const CommitHeader& header) {
+  return header.record_bytes > kParityBytes
+             ? get_commit_bytes(header.data_bytes, header.record_bytes)
+             : kInlineParityOffset;
+}
+
+Buffer copy_records(const CommitHeader& header, ByteSpan commit) {
+  Buffer records = Buffer::allocate(header.record_bytes);
+  const size_t inline_bytes = std::min(records.size(), kInlineRecordBytes);
+  std::copy_n(commit.data() + sizeof(header), inline_bytes, records.data());
+  std::copy_n(commit.data() + kPageBytes + header.data_bytes, records.size() - inline_bytes,
+              records.data() + inline_bytes);
+  return records;
+}
+
+/// The parity gives the error of each column, and the checksum selects the damaged row.
+std::optional<Buffer> reconstruct_records(const CommitHeader& header, ByteSpan commit) {
+  const Buffer records = copy_records(header, commit);
+  const Buffer errors =
+      Buffer::copy_from(commit.subspan(get_parity_offset(header) + sizeof(header), kParityBytes));
+  add_record_parity(errors.data(), records.span());
+  const auto toggle_errors = [&](size_t start) {
+    for (size_t index = start; index < std::min(start + kParityBytes, records.size()); ++index) {
+      records.data()[index] ^= errors.data()[index % kParityBytes];
+    }
+  };
+  for (size_t start = 0; start <= records.size(); start += kSectorBytes) {
+    toggle_errors(start);
+    if (compute_crc32c(records.span()) == header.records_checksum) {
+      return records;
+    }
+    toggle_errors(start);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -118,8 +187,8 @@ Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buff
   header.record_bytes = records.size();
   header.records_checksum = compute_crc32c(records);
   header.checksum = compute_header_checksum(header);
-  Buffer commit =
-      Buffer::allocate(get_commit_bytes(header.data_bytes, records.size()), kStorageAlignment);
+  Buffer commit = Buffer::allocate(get_commit_bytes_with_parity(header.data_bytes, records.size()),
+                                   kStorageAlignment);
   const size_t inline_bytes = std::min(records.size(), kInlineRecordBytes);
   std::byte* cursor = std::ranges::copy(view_bytes(header), commit.data()).out;
   cursor = std::ranges::copy(records.first(inline_bytes), cursor).out;
@@ -130,14 +199,14 @@ Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buff
   }
   cursor = std::ranges::copy(records.subspan(inline_bytes), cursor).out;
   std::fill(cursor, commit.data() + commit.size(), std::byte{});
+  cursor = std::ranges::copy(view_bytes(header), commit.data() + get_parity_offset(header)).out;
+  add_record_parity(cursor, records);
   return commit;
 }
 
 Buffer encode_seal(uint64_t salt, LogPosition position) {
-  Buffer page =
-      encode_commit({.salt = salt, .position = position, .next_offset = position.offset}, {}, {});
-  std::memcpy(page.data() + kSealCopyOffset, page.data(), sizeof(CommitHeader));
-  return page;
+  return encode_commit({.salt = salt, .position = position, .next_offset = position.offset}, {},
+                       {});
 }
 
 std::optional<CommitHeader> decode_commit_header(ByteSpan page, uint64_t offset,
@@ -154,15 +223,36 @@ std::optional<CommitHeader> decode_commit_header(ByteSpan page, uint64_t offset,
 }
 
 std::optional<Buffer> extract_records(const CommitHeader& header, ByteSpan commit) {
-  Buffer records = Buffer::allocate(header.record_bytes);
-  const size_t inline_bytes = std::min(records.size(), kInlineRecordBytes);
-  std::copy_n(commit.data() + sizeof(header), inline_bytes, records.data());
-  std::copy_n(commit.data() + kPageBytes + header.data_bytes, records.size() - inline_bytes,
-              records.data() + inline_bytes);
+  Buffer records = copy_records(header, commit);
   if (compute_crc32c(records.span()) != header.records_checksum) {
     return std::nullopt;
   }
   return records;
+}
+
+std::optional<DecodedCommit> decode_commit(ByteSpan bytes, LogPosition position,
+                                           const Superblock& superblock) {
+  const auto decode_header = [&](uint64_t offset) {
+    const auto header = decode_commit_header(bytes.subspan(offset), position.offset, superblock);
+    return header && header->position.sequence == position.sequence ? header : std::nullopt;
+  };
+  const std::optional<CommitHeader> header = decode_header(0);
+  if (std::optional<Buffer> records = header ? extract_records(*header, bytes) : std::nullopt) {
+    return DecodedCommit{*header, std::move(*records)};
+  }
+  for (uint64_t offset = kInlineParityOffset; offset < std::min(bytes.size(), kMaxCommitBytes);
+       offset = round_up(offset + 1, kPageBytes)) {
+    const std::optional<CommitHeader> copy = decode_header(offset);
+    if (!copy || get_parity_offset(*copy) != offset ||
+        (header && header->checksum != copy->checksum)) {
+      continue;
+    }
+    std::optional<Buffer> records = extract_records(*copy, bytes);
+    if (records || (records = reconstruct_records(*copy, bytes))) {
+      return DecodedCommit{*copy, std::move(*records), /*is_reconstructed=*/true};
+    }
+  }
+  return std::nullopt;
 }
 
 void Entry::set_block(uint64_t device_offset, ByteSpan block) {
@@ -177,8 +267,17 @@ void Entry::set_block(uint64_t device_offset, ByteSpan block) {
 }
 
 void encode_record(RecordHeader header, ByteSpan payload, std::vector<std::byte>& records) {
-  header.payload_bytes = payload.size();
-  for (const ByteSpan bytes : {view_bytes(header), payload}) {
+  // Release 0.1.0 reads an extension as a watermark of 0, or as a label that never ends.
+  LabelChunkHeader extension;
+  const ByteSpan prefix = view_bytes(extension).first(get_extension_bytes(header.type));
+  if (header.type == RecordType::kHistoryMarker) {
+    header = {.type = RecordType::kWatermark, .group = std::to_underlying(header.type)};
+  } else if (!prefix.empty()) {
+    extension = {std::to_underlying(header.type), kMaxLabelBytes};
+    header.type = RecordType::kLabelChunk;
+  }
+  header.payload_bytes = prefix.size() + payload.size();
+  for (const ByteSpan bytes : {view_bytes(header), prefix, payload}) {
     records.insert(records.end(), bytes.begin(), bytes.end());
   }
 }
@@ -189,15 +288,19 @@ Result<> visit_records(ByteSpan records, const Geometry& geometry,
     if (records.size() < sizeof(RecordHeader)) {
       return make_error(ErrorCode::kCorrupt, "truncated record header of {} bytes", records.size());
     }
-    const auto header = load_value<RecordHeader>(records);
-    records = records.subspan(sizeof(header));
-    if (header.payload_bytes > records.size() ||
-        !is_valid_payload(header.type, records.first(header.payload_bytes), geometry)) {
+    const auto stored_header = load_value<RecordHeader>(records);
+    records = records.subspan(sizeof(stored_header));
+    RecordHeader header = stored_header;
+    ByteSpan payload = records.first(std::min<size_t>(header.payload_bytes, records.size()));
+    records = records.subspan(payload.size());
+    const bool is_well_formed =
+        payload.size() == header.payload_bytes && header.type < RecordType::kHistoryMarker;
+    decode_extension(header, payload);
+    if (!is_well_formed || !is_valid_payload(header.type, payload, geometry)) {
       return make_error(ErrorCode::kCorrupt, "invalid record: type {}, payload_bytes {}",
-                        std::to_underlying(header.type), header.payload_bytes);
+                        std::to_underlying(stored_header.type), stored_header.payload_bytes);
     }
-    visitor(header, records.first(header.payload_bytes));
-    records = records.subspan(header.payload_bytes);
+    visitor(header, payload);
   }
   return {};
 }

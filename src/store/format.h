@@ -88,7 +88,8 @@ Buffer encode_superblock(Superblock superblock);
 Result<Superblock> decode_superblock(ByteSpan page);
 
 /// A commit is this header and the first records in one page, the inline blocks, the remaining
-/// records, and zeros up to a page boundary.
+/// records, and zeros up to a page boundary. It has a *parity block*: a copy of the header, and the
+/// XOR of the records in rows of `kParityBytes`.
 struct CommitHeader {
   uint64_t salt = 0;
   uint32_t checksum = 0;
@@ -103,14 +104,21 @@ struct CommitHeader {
   bool is_seal() const { return record_bytes == 0; }
 };
 
-/// A seal's page repeats the header here.
-inline constexpr uint64_t kSealCopyOffset = kPageBytes / 2;
+/// The parity block is here in the first page if the records have one row at most. Otherwise it
+/// starts an additional page after the commit.
+inline constexpr uint64_t kInlineParityOffset = kPageBytes / 2;
+inline constexpr uint64_t kParityBytes = kInlineParityOffset - sizeof(CommitHeader);
 inline constexpr uint64_t kInlineRecordBytes = kPageBytes - sizeof(CommitHeader);
 
 constexpr uint64_t get_commit_bytes(uint64_t data_bytes, uint64_t record_bytes) {
   return round_up(
       kPageBytes + data_bytes + record_bytes - std::min(record_bytes, kInlineRecordBytes),
       kPageBytes);
+}
+
+constexpr uint64_t get_commit_bytes_with_parity(uint64_t data_bytes, uint64_t record_bytes) {
+  return get_commit_bytes(data_bytes, record_bytes) +
+         (record_bytes > kParityBytes ? kPageBytes : 0);
 }
 
 /// Fills in the checksums and `record_bytes` of `header`.
@@ -122,6 +130,18 @@ std::optional<CommitHeader> decode_commit_header(ByteSpan page, uint64_t offset,
 /// Returns the records of `commit`, or nothing if they fail their checksum.
 std::optional<Buffer> extract_records(const CommitHeader& header, ByteSpan commit);
 
+struct DecodedCommit {
+  CommitHeader header;
+  Buffer records;
+  /// The header or the records came from the parity block.
+  bool is_reconstructed = false;
+};
+
+/// Returns the commit or seal at `position`. `bytes` are the rest of the segment from there. The
+/// parity block replaces one damaged sector of the header and the records.
+std::optional<DecodedCommit> decode_commit(ByteSpan bytes, LogPosition position,
+                                           const Superblock& superblock);
+
 enum class EntryKind : uint8_t { kData, kZero, kLost, kAbsent };
 
 /// A range of sectors, both in the log and in the index. A `kData` entry refers to part of a block:
@@ -132,10 +152,12 @@ struct Entry {
   uint64_t is_in_doubt : 1 = 0;
   uint64_t data_sectors_minus_one : 4 = 0;
   uint64_t block_sectors_minus_one : 4 = 0;
-  /// The sectors of the block that precede `sector`.
+  /// `kData`: the sectors of the block that precede `sector`. `kLost`: 1 if `is_torn`.
   uint64_t skipped_sectors : 4 = 0;
   /// Private to `ExtentIndex`; 0 elsewhere.
-  uint64_t session_index : 9 = 0;
+  uint64_t session_index : 8 = 0;
+  /// See `Extent::has_history`.
+  uint64_t has_history : 1 = 0;
   uint64_t sequence : 48 = 0;
   uint64_t checksum_low : 16 = 0;
   uint64_t checksum_high : 16 = 0;
@@ -143,6 +165,8 @@ struct Entry {
   uint64_t location_or_length : 48 = 0;
 
   bool has_data() const { return kind == EntryKind::kData; }
+  /// See `Extent::is_torn`.
+  bool is_torn() const { return kind == EntryKind::kLost && is_in_doubt && skipped_sectors != 0; }
   uint64_t get_sector_count() const {
     return has_data() ? data_sectors_minus_one + 1 : location_or_length;
   }
@@ -159,6 +183,19 @@ struct Entry {
   /// Returns the device offset of `sector`.
   uint64_t get_data_offset() const { return (location_or_length + skipped_sectors) * kSectorBytes; }
 
+  void confirm() {
+    is_in_doubt = false;
+    has_history = false;
+  }
+  Entry create_lost_marker(bool is_torn = false) const {
+    return {.sector = sector,
+            .kind = EntryKind::kLost,
+            .is_in_doubt = is_in_doubt,
+            .skipped_sectors = is_torn,
+            .has_history = has_history,
+            .sequence = sequence,
+            .location_or_length = get_sector_count()};
+  }
   /// Makes this a `kData` entry for all of `block`, which is stored at `device_offset`.
   void set_block(uint64_t device_offset, ByteSpan block);
   /// Returns the part in sectors [`begin`, `end`), which must overlap this entry.
@@ -190,6 +227,16 @@ enum class RecordType : uint32_t {
   kCheckpointProgress,
   /// Like `kEntries`, but restates entries that the index already has.
   kCheckpointEntries,
+
+  // Extension records are stored as records of the types above that have no effect in release
+  // 0.1.0. `encode_record` and `visit_records` translate them.
+
+  /// Starts each commit of a writer that maintains the retained versions.
+  kHistoryMarker = 256,
+  /// Payload: `Entry` values of `session`. Each replaces its sectors of the same retained version.
+  kRetainedEntries,
+  /// Removes the disk's retained versions, and clears `has_history` on its entries.
+  kDropHistory,
 };
 
 struct RecordHeader {
@@ -217,6 +264,13 @@ static_assert(sizeof(Superblock) == 64 && sizeof(CommitHeader) == 48 && sizeof(E
 
 /// The log bytes of an entry that has a record of its own.
 inline constexpr uint64_t kMaxEntryLogBytes = sizeof(RecordHeader) + sizeof(Entry);
+/// What the stored form of an extension record adds to its payload.
+inline constexpr uint64_t kExtensionBytes = sizeof(LabelChunkHeader);
+inline constexpr uint64_t kMaxRetainedEntryLogBytes = kMaxEntryLogBytes + kExtensionBytes;
+
+constexpr uint64_t get_extension_bytes(RecordType type) {
+  return type >= RecordType::kHistoryMarker ? kExtensionBytes : 0;
+}
 
 /// Appends to `records`. Fills in `payload_bytes` of `header`.
 void encode_record(RecordHeader header, ByteSpan payload, std::vector<std::byte>& records);

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "store/replay_batch.h"
 #include "store/salvage_read.h"
+#include "store/torn_commit.h"
 
 namespace flowdisk::store {
 namespace {
@@ -10,6 +11,16 @@ namespace {
 /// Covers the signatures of partition tables, LVM and the common file systems.
 constexpr uint64_t kBlankCheckBytes = 128 * kKiB;
 constexpr size_t kMaxRunningCheckCount = 64;
+
+bool has_history_marker(const DecodedCommit& commit, const Geometry& geometry) {
+  bool has_marker = false;
+  std::ignore = visit_records(commit.records.span().first(std::min(
+                                  commit.records.size(), sizeof(RecordHeader) + kExtensionBytes)),
+                              geometry, [&](const RecordHeader& header, ByteSpan) {
+                                has_marker = header.type == RecordType::kHistoryMarker;
+                              });
+  return has_marker;
+}
 
 /// Pending storage operations own the recovery.
 class Recovery : public std::enable_shared_from_this<Recovery> {
@@ -34,9 +45,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
  private:
   using Step = Callback<Result<>()>;
 
-  struct Commit {
-    CommitHeader header;
-    Buffer bytes;
+  struct Write {
+    uint64_t offset;
+    Buffer pages;
   };
   struct Check {
     ByteRange device_range;
@@ -86,7 +97,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                       .salt = loop_.generate_random() | 1,
                       .geometry = geometry,
                       .replay_start = {1, geometry.get_start(1)}});
-    repair_superblocks(0);
+    repair_superblocks();
   }
 
   /// Ends a recovery that has found `damage_`. The label may be missing or outdated.
@@ -160,51 +171,67 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (const auto header = decode_commit_header(page, offset, log_.superblock)) {
       return header;
     }
-    const auto copy = decode_commit_header(page.subspan(kSealCopyOffset), offset, log_.superblock);
-    return copy && copy->is_seal() ? copy : std::nullopt;
+    return decode_commit_header(page.subspan(kInlineParityOffset), offset, log_.superblock);
   }
 
   /// A commit is applied once the header of its successor proves that it was durable.
   Result<> replay_window() {
-    if (damage_) {
-      return refuse_damaged_store();
-    }
-    std::vector<Commit> durable_commits;
+    std::vector<DecodedCommit> durable_commits;
     bool has_ended = false;
     while (!has_ended && window_range_.overlaps({cursor_.offset, 1})) {
-      const std::optional<CommitHeader> header = decode_header_in_window(cursor_.offset);
-      has_ended = !header || header->position.sequence != cursor_.sequence;
-      if (!has_ended && last_commit_) {
+      const ByteSpan bytes = window_.span().subspan(cursor_.offset - window_range_.offset);
+      std::optional<DecodedCommit> commit = decode_commit(bytes, cursor_, log_.superblock);
+      if (commit && last_commit_) {
         durable_commits.push_back(*std::exchange(last_commit_, std::nullopt));
       }
-      has_ended = has_ended || header->is_seal();
+      has_ended = !commit || commit->header.is_seal();
       if (!has_ended) {
-        last_commit_ = {*header,
-                        window_.slice(cursor_.offset - window_range_.offset,
-                                      get_commit_bytes(header->data_bytes, header->record_bytes))};
-        cursor_ = {cursor_.sequence + 1, header->next_offset};
+        if (commit->is_reconstructed) {
+          queue_metadata_repair(*commit, bytes);
+        }
+        cursor_ = {cursor_.sequence + 1, commit->header.next_offset};
+        last_commit_ = std::move(commit);
+      } else if (const auto header = decode_header_in_window(cursor_.offset);
+                 !commit && header && header->position.sequence == cursor_.sequence) {
+        discarded_header_ = header;
       }
     }
     if (!has_ended) {
       read_log();
     }
-    for (const Commit& commit : durable_commits) {
+    for (const DecodedCommit& commit : durable_commits) {
       FLOWDISK_RETURN_IF_ERROR(apply_commit(commit));
     }
     return has_ended ? verify_last_commit() : Result<>();
   }
 
-  Result<> apply_commit(const Commit& commit) {
-    const LogPosition position = commit.header.position;
+  /// Queues the pages of `commit` that differ from `bytes`, which start at its offset.
+  void queue_metadata_repair(const DecodedCommit& commit, ByteSpan bytes) {
+    const CommitHeader& header = commit.header;
+    const Buffer data = Buffer::copy_from(bytes.subspan(kPageBytes, header.data_bytes));
+    const Buffer encoded =
+        encode_commit(header, commit.records.span(), std::span(&data, data.empty() ? 0 : 1));
+    for (uint64_t offset = 0; offset < encoded.size(); offset += kPageBytes) {
+      const Buffer page = encoded.slice(offset, kPageBytes);
+      // An unreadable page may also hold blocks, and become readable again.
+      if (!std::ranges::equal(page.span(), bytes.subspan(offset, kPageBytes)) &&
+          !has_unreadable_page(unreadable_pages_, {header.position.offset + offset, kPageBytes})) {
+        writes_.push_back({header.position.offset + offset, page});
+      }
+    }
+  }
+
+  Result<> apply_commit(const DecodedCommit& commit) {
+    const CommitHeader& commit_header = commit.header;
+    const LogPosition position = commit_header.position;
     const bool is_state_complete = position.sequence > log_.superblock.checkpoint_end_sequence;
-    const std::optional<Buffer> records = extract_records(commit.header, commit.bytes.span());
-    if (!records || damage_) {
-      record_damage(position, "its records fail their checksum");
-      return {};
+    if (has_history_marker(commit, geometry_) != state_->keeps_history()) {
+      batch_->apply_records();
+      state_->set_keeps_history(!state_->keeps_history());
     }
     // A malformed record with a valid checksum is not damage: another program version wrote it.
     const Result<> result = visit_records(
-        records->span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
+        commit.records.span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
           if (header.type != RecordType::kCheckpointEntries || !is_state_complete) {
             batch_->add_record(header, payload);
           }
@@ -214,46 +241,44 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                         position.sequence, position.offset, result.error().message);
     }
     if (is_state_complete) {
-      log_.size_since_checkpoint.add_commit(commit.bytes.size(), commit.header.record_bytes);
+      log_.size_since_checkpoint.add_commit(
+          get_commit_bytes_with_parity(commit_header.data_bytes, commit_header.record_bytes),
+          commit_header.record_bytes);
     }
-    advance_tail({position.sequence + 1, commit.header.next_offset});
+    advance_tail({position.sequence + 1, commit_header.next_offset});
     return {};
   }
 
-  /// Discards `last_commit_` if it is torn.
+  /// Finds `failed_entries_`, unless `last_commit_` is known to have been durable.
   Result<> verify_last_commit() {
     if (!last_commit_ ||
         last_commit_->header.position.sequence <= log_.superblock.checkpoint_end_sequence) {
       return finish_replay();
     }
-    const std::optional<Buffer> records =
-        extract_records(last_commit_->header, last_commit_->bytes.span());
-    if (!records) {
-      torn_bytes_ = last_commit_->bytes.size();
-      last_commit_.reset();
-      return finish_replay();
-    }
     // `apply_commit` reports a malformed record.
     std::ignore = visit_records(
-        records->span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
-          for (size_t offset = 0; header.type == RecordType::kEntries && offset < payload.size();
+        last_commit_->records.span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
+          const bool writes_blocks =
+              header.type == RecordType::kEntries || header.type == RecordType::kRetainedEntries;
+          for (size_t offset = 0; writes_blocks && offset < payload.size();
                offset += sizeof(Entry)) {
-            add_block_check(load_value<Entry>(payload, offset));
+            add_block_check(
+                {header.group, header.disk, header.session, load_value<Entry>(payload, offset)});
           }
         });
     after_checks_ = [this] { return finish_replay(); };
     return run_checks();
   }
 
-  void add_block_check(const Entry& entry) {
-    if (!entry.has_data()) {
+  void add_block_check(const IndexedEntry& source) {
+    if (!source.entry.has_data()) {
       return;
     }
-    checks_.push_back({entry.get_block(), [this, entry](ByteSpan block) {
+    checks_.push_back({source.entry.get_block(), [this, source](ByteSpan block) {
                          // A media error is no evidence of a torn write.
-                         if (compute_crc32c(block) != entry.get_checksum() &&
-                             !has_unreadable_page(unreadable_pages_, entry.get_block())) {
-                           last_commit_.reset();
+                         if (compute_crc32c(block) != source.entry.get_checksum() &&
+                             !has_unreadable_page(unreadable_pages_, source.entry.get_block())) {
+                           failed_entries_.push_back(source);
                          }
                        }});
   }
@@ -275,12 +300,31 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return running_check_count_ == 0 ? std::exchange(after_checks_, nullptr)() : Result<>();
   }
 
+  Result<> apply_last_commit() {
+    if (failed_entries_.empty()) {
+      return apply_commit(*last_commit_);
+    }
+    // Release 0.1.0 has retained nothing, so a torn write would replace acknowledged data. The
+    // header of a successor proves that the commit is not torn.
+    if (!discarded_header_ && !has_history_marker(*last_commit_, geometry_)) {
+      discarded_header_ = last_commit_->header;
+      return {};
+    }
+    batch_->apply_records();
+    const TornCommit torn_commit(*state_, failed_entries_, last_commit_->header.next_offset);
+    FLOWDISK_RETURN_IF_ERROR(apply_commit(*last_commit_));
+    batch_->apply_records();
+    corrections_ = torn_commit.list_corrections(*state_);
+    return {};
+  }
+
   Result<> finish_replay() {
     const uint64_t checkpoint_end = log_.superblock.checkpoint_end_sequence;
     if (last_commit_) {
-      FLOWDISK_RETURN_IF_ERROR(apply_commit(*last_commit_));
+      FLOWDISK_RETURN_IF_ERROR(apply_last_commit());
     }
     batch_->apply_records();
+    state_->set_keeps_history(true);
     if (log_.tail.sequence <= checkpoint_end) {
       record_damage(log_.tail,
                     fmt::format("it is in the checkpoint that ends at commit {}", checkpoint_end));
@@ -310,16 +354,22 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Result<> check_truncation() {
-    const uint64_t offset = log_.tail.offset;
-    // The header at `cursor_` may prove that a commit which was discarded as torn is durable.
-    const bool is_unreadable =
-        has_unreadable_page(unreadable_pages_, {offset, std::max(kPageBytes, torn_bytes_)}) ||
-        has_unreadable_page(unreadable_pages_, {cursor_.offset, kPageBytes});
-    if (!policy_.permit_truncation || !is_unreadable) {
-      return {};
+    std::vector<ByteRange> ranges{{log_.tail.offset, kPageBytes}};
+    if (const auto& header = discarded_header_) {
+      ranges.front().length =
+          get_commit_bytes_with_parity(header->data_bytes, header->record_bytes);
+      // The next header may prove that the discarded commit was durable.
+      ranges.push_back({header->next_offset, kPageBytes});
     }
-    return policy_.permit_truncation(
-        {ErrorCode::kIo, fmt::format("the end of the log at offset {} is unreadable", offset)});
+    for (const uint64_t offset : unreadable_pages_) {
+      const auto contains_page = [&](ByteRange range) { return range.overlaps({offset, 1}); };
+      if (policy_.permit_truncation && std::ranges::any_of(ranges, contains_page)) {
+        return policy_.permit_truncation(
+            {ErrorCode::kIo,
+             fmt::format("the page at offset {}, at the end of the log, is unreadable", offset)});
+      }
+    }
+    return {};
   }
 
   /// A commit after the end of the replay means that corruption, not a crash, ended it.
@@ -331,27 +381,36 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   /// The seal also erases the header of a torn commit, which a torn rewrite of the same offset
-  /// could otherwise complete.
+  /// could otherwise complete. A seal before `corrections_` would make the failed blocks look
+  /// durable.
   void seal_log() {
-    storage_.write_durably(log_.tail.offset, encode_seal(log_.superblock.salt, log_.tail),
-                           continue_with([this] {
-                             repair_superblocks(0);
-                             return Result<>();
-                           }));
+    writes_.push_back(
+        {log_.tail.offset, corrections_.empty()
+                               ? encode_seal(log_.superblock.salt, log_.tail)
+                               : Buffer::allocate_zeroed(kPageBytes, kStorageAlignment)});
+    repair_superblocks();
   }
 
-  void repair_superblocks(uint64_t slot) {
+  void repair_superblocks() {
     const Buffer page = encode_superblock(log_.superblock);
-    for (; slot < kSuperblockCount; ++slot) {
-      if (std::memcmp(page.data(), superblock_pages_.data() + slot * kPageBytes, kPageBytes) != 0) {
-        storage_.write_durably(slot * kPageBytes, page, continue_with([this, slot] {
-                                 repair_superblocks(slot + 1);
-                                 return Result<>();
-                               }));
-        return;
+    for (uint64_t offset = 0; offset < kSuperblockCount * kPageBytes; offset += kPageBytes) {
+      if (std::memcmp(page.data(), superblock_pages_.data() + offset, kPageBytes) != 0) {
+        writes_.push_back({offset, page});
       }
     }
-    std::exchange(on_done_, nullptr)(RecoveredStore{std::move(state_), std::move(log_)});
+    write_next_pages();
+  }
+
+  void write_next_pages() {
+    if (writes_.empty()) {
+      return std::exchange(on_done_, nullptr)(
+          RecoveredStore{std::move(state_), std::move(log_), std::move(corrections_)});
+    }
+    storage_.write_durably(writes_.front().offset, writes_.front().pages, continue_with([this] {
+                             writes_.pop_front();
+                             write_next_pages();
+                             return Result<>();
+                           }));
   }
 
   EventLoop& loop_;
@@ -371,9 +430,14 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   ByteRange window_range_;
   /// The position of the next header to decode.
   LogPosition cursor_;
-  std::optional<Commit> last_commit_;
-  /// The size of a last commit whose records failed their checksum.
-  uint64_t torn_bytes_ = 0;
+  std::optional<DecodedCommit> last_commit_;
+  /// The entries of `last_commit_` whose blocks fail their checksums.
+  std::vector<IndexedEntry> failed_entries_;
+  std::vector<IndexedEntry> corrections_;
+  /// The header at the log's tail, if its commit cannot be applied.
+  std::optional<CommitHeader> discarded_header_;
+  /// Made in order, once the store is accepted.
+  std::deque<Write> writes_;
   std::deque<Check> checks_;
   size_t running_check_count_ = 0;
   Step after_checks_;

@@ -13,6 +13,9 @@ namespace flowdisk::store {
 struct RecoveredStore {
   std::unique_ptr<StoreState> state;
   LogState log;
+  /// The first mutations of the store, which replace the failed blocks of its last commit. The log
+  /// has no seal unless this is empty.
+  std::vector<IndexedEntry> corrections;
 };
 
 /// Writes nothing to storage that it refuses. The recovered state is durable.

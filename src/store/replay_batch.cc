@@ -13,6 +13,7 @@ void ReplayBatch::add_record(const RecordHeader& header, ByteSpan payload) {
     case RecordType::kCheckpointEntries:
       apply_records();
       [[fallthrough]];
+    case RecordType::kHistoryMarker:
     case RecordType::kLabelChunk:
     case RecordType::kCheckpointProgress:
       return state_.apply(header, payload);
@@ -20,6 +21,8 @@ void ReplayBatch::add_record(const RecordHeader& header, ByteSpan payload) {
     case RecordType::kDropDisk:
     case RecordType::kFence:
     case RecordType::kWatermark:
+    case RecordType::kRetainedEntries:
+    case RecordType::kDropHistory:
       encode_record(header, payload, records_by_disk_[header.disk]);
       record_bytes_ += sizeof(header) + payload.size();
   }

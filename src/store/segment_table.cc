@@ -29,6 +29,7 @@ void SegmentTable::remove_entry(const Entry& entry) {
   segments_[segment].live_bytes -= byte_count;
   segments_[segment].reuse_sequence =
       std::max(segments_[segment].reuse_sequence, open_sequence_ + 1);
+  segments_[segment].removal_sequence = open_sequence_;
   add_references(entry.get_block(), -1);
   released_bytes_ += byte_count;
   release_if_free(segment);
@@ -75,13 +76,15 @@ void SegmentTable::unpin(SegmentId segment) {
 }
 
 std::optional<SegmentId> SegmentTable::find_free() const {
-  if (!free_segments_.empty()) {
-    return *free_segments_.begin();
+  for (const SegmentId segment : free_segments_) {
+    if (segments_[segment].removal_sequence < open_sequence_) {
+      return segment;
+    }
   }
   if (segments_.size() < geometry_.segment_count) {
     return segments_.size();
   }
-  return std::nullopt;
+  return free_segments_.empty() ? std::nullopt : std::optional(*free_segments_.begin());
 }
 
 SegmentTable::Segment& SegmentTable::acquire(SegmentId segment) {

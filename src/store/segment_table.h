@@ -26,7 +26,8 @@ class SegmentTable {
   void pin(SegmentId segment) { ++acquire(segment).pin_count; }
   void unpin(SegmentId segment);
 
-  /// Returns the lowest free segment, which keeps a sparse file small.
+  /// Returns the lowest free segment, which keeps a sparse file small. One that the open commit has
+  /// emptied is the last choice: recovery returns to its blocks if their move was torn.
   std::optional<SegmentId> find_free() const;
   uint64_t get_free_count() const {
     return geometry_.segment_count - segments_.size() + free_segments_.size();
@@ -57,6 +58,8 @@ class SegmentTable {
     uint64_t pin_count = 0;
     /// The first commit that may overwrite the pages that are unreferenced now.
     uint64_t reuse_sequence = 0;
+    /// The last commit that removed an entry.
+    uint64_t removal_sequence = 0;
     /// Four bits for each page: the entries whose block overlaps it. A count that has reached its
     /// maximum stays there. Empty while `live_bytes` is 0.
     std::vector<uint8_t> reference_counts;

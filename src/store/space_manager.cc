@@ -10,15 +10,18 @@ constexpr int64_t kReservedSegments = 3;
 /// checkpoint's room, and the two ends of the log.
 constexpr uint64_t kOverheadSegments = 1 + kReservedSegments + 1 + 3;
 /// Shares of the payload bytes. A victim below `kMaxVictimShare` frees more than its commits use,
-/// and one always exists while the store is below `kMaxUsedShare`.
+/// and one always exists while the store is below `kMaxShareWithHistory`.
 constexpr double kCapacityShare = 0.80;
 /// The difference to `kMaxUsedShare` is for the extents that overwrites split.
 constexpr double kMaxNewDataShare = 0.875;
 constexpr double kMaxUsedShare = 0.89;
+constexpr double kMaxShareWithHistory = 0.90;
 constexpr double kMaxVictimShare = 0.92;
 /// With plenty of free space, compaction only keeps a sparse file small, so it takes victims that
 /// cost at most 2% of the device time that filled them.
 constexpr double kCheapVictimShare = 0.01;
+/// Bounds the memory of the retained versions.
+constexpr uint64_t kMaxRetainedEntryCount = uint64_t{1} << 20;
 constexpr uint64_t kToleratedGarbageBytes = 192 * kMiB;
 /// The log between checkpoints, as a multiple of a checkpoint's size. The preferred ratio makes
 /// checkpoints 1.6% of the writes. It applies while the interval is at most
@@ -58,7 +61,9 @@ SpaceUsage SpaceManager::get_space_usage() const {
 
 int64_t SpaceManager::get_spare_segments() const {
   const uint64_t checkpoint_segments =
-      scale_bytes(state_.get_max_checkpoint_bytes(), 1 / kMaxVictimShare) / segment_payload_bytes_ +
+      scale_bytes(state_.get_max_checkpoint_bytes() + get_retained_checkpoint_bytes(),
+                  1 / kMaxVictimShare) /
+          segment_payload_bytes_ +
       1;
   return static_cast<int64_t>(state_.get_segments().get_free_count() - checkpoint_segments) -
          kReservedSegments;
@@ -73,6 +78,15 @@ bool SpaceManager::can_accept(ExtentKind kind) const {
 bool SpaceManager::can_accept_overwrite() const {
   return get_spare_segments() > 0 &&
          get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare);
+}
+
+bool SpaceManager::has_excess_history() const {
+  const RetainedVersions& retained = state_.get_retained();
+  return retained.get_entry_count() > kMaxRetainedEntryCount ||
+         (retained.get_entry_count() > 0 && get_space_usage().used_bytes +
+                                                    retained.get_data_bytes() +
+                                                    3 * get_retained_checkpoint_bytes() >
+                                                scale_bytes(payload_bytes_, kMaxShareWithHistory));
 }
 
 bool SpaceManager::has_excess_garbage() const {

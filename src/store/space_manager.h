@@ -14,6 +14,8 @@ class SpaceManager {
   SpaceUsage get_space_usage() const;
   bool can_accept(ExtentKind kind) const;
   bool can_accept_overwrite() const;
+  /// Returns true if the retained versions exceed the room that the live data leaves them.
+  bool has_excess_history() const;
   Placement choose_placement() const;
   MaintenanceNeed get_maintenance_need() const;
   void run_maintenance_step(Callback<void(MaintenanceCost)> on_done);
@@ -23,6 +25,9 @@ class SpaceManager {
   int64_t get_spare_segments() const;
   bool is_space_low() const { return get_spare_segments() <= 2 * urgent_segments_; }
   bool has_excess_garbage() const;
+  uint64_t get_retained_checkpoint_bytes() const {
+    return state_.get_retained().get_entry_count() * kMaxRetainedEntryLogBytes;
+  }
   uint64_t get_checkpoint_interval() const;
   /// Returns the time that replaying the log since the checkpoint takes, in bytes of sequential
   /// reads.

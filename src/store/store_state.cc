@@ -10,9 +10,17 @@ void StoreState::apply(const RecordHeader& header, ByteSpan payload) {
     case RecordType::kEntries:
     case RecordType::kCheckpointEntries:
       return apply_entries(header, payload);
+    case RecordType::kRetainedEntries:
+      return apply_retained_entries(header, payload);
+    case RecordType::kDropHistory:
+      return drop_history(header.disk);
+    case RecordType::kHistoryMarker:
+      return;
     case RecordType::kDropGroup:
+      retained_.erase({header.group, 0, 0}, {header.group, kIndexEnd.disk, kSectorLimit});
       return index_.drop_group(header.group);
     case RecordType::kDropDisk:
+      drop_history(header.disk);
       fences_.erase(header.disk);
       doubt_hints_.erase(header.disk);
       return index_.drop_disk(header.disk);
@@ -35,10 +43,22 @@ void StoreState::apply_entries(const RecordHeader& header, ByteSpan payload) {
   std::optional<DoubtHint> hint;
   absl::InlinedVector<Entry, 16> entries(payload.size() / sizeof(Entry));
   std::ranges::copy(payload, std::as_writable_bytes(std::span(entries)).begin());
+  if (header.type == RecordType::kEntries) {
+    for (const Entry& entry : entries) {
+      retain_replaced_entries({header.group, header.disk, header.session, entry});
+    }
+  } else if (!entries.empty() && entries.front().sector < entries.back().get_end()) {
+    // The checkpoint restates the retained versions afterwards.
+    retained_.erase({header.group, header.disk, entries.front().sector},
+                    {header.group, header.disk, entries.back().get_end()});
+  }
   index_.assign(header.group, header.disk, header.session, entries);
   for (const Entry& entry : entries) {
     if (entry.kind == EntryKind::kLost) {
       lost_entries_.push_back({header.group, header.disk, header.session, entry});
+    }
+    if (entry.is_torn()) {
+      torn_ranges_.push_back({header.group, header.disk, entry.get_range()});
     }
     if (!entry.is_in_doubt) {
       continue;
@@ -55,6 +75,87 @@ void StoreState::apply_entries(const RecordHeader& header, ByteSpan payload) {
   if (hint) {
     doubt_hints_[header.disk].insert(*hint);
   }
+}
+
+void StoreState::retain_replaced_entries(const IndexedEntry& added) {
+  const IndexKey start = added.get_start_key();
+  const IndexKey end = added.get_end_key();
+  if (!added.entry.is_in_doubt || !keeps_history_) {
+    return retained_.erase(start, end);
+  }
+  const Version version = added.get_version();
+  index_.visit(start, end, [&](const IndexedEntry& replaced) {
+    if (replaced.get_version() > version) {
+      retained_.erase(replaced.get_start_key(), replaced.get_end_key(),
+                      [&](const IndexedEntry& other) { return other.get_version() >= version; });
+    } else if (replaced.get_version() < version &&
+               // A tombstone cannot be lost, so only a lost version needs to fall back to one.
+               (replaced.entry.kind != EntryKind::kZero || added.entry.kind != EntryKind::kZero) &&
+               replaced.entry.get_sector_count() <= kMaxFragmentBytes / kSectorBytes) {
+      retained_.insert(replaced);
+    }
+    return true;
+  });
+}
+
+void StoreState::apply_retained_entries(const RecordHeader& header, ByteSpan payload) {
+  for (size_t offset = 0; offset < payload.size(); offset += sizeof(Entry)) {
+    const IndexedEntry added{header.group, header.disk, header.session,
+                             load_value<Entry>(payload, offset)};
+    const Version version = added.get_version();
+    retained_.erase(added.get_start_key(), added.get_end_key(),
+                    [&](const IndexedEntry& other) { return other.get_version() == version; });
+    if (added.entry.kind != EntryKind::kAbsent) {
+      retained_.insert(added);
+    }
+    if (added.entry.is_in_doubt) {
+      doubt_hints_[header.disk].insert(
+          {version, header.group, added.entry.sector, added.entry.get_end()});
+    }
+  }
+}
+
+void StoreState::drop_history(DiskId disk) {
+  retained_.erase({}, kIndexEnd, [&](const IndexedEntry& other) { return other.disk == disk; });
+  if (const auto hints = doubt_hints_.find(disk); hints != doubt_hints_.end()) {
+    for (const DoubtHint& hint : hints->second) {
+      index_.update_in_doubt({hint.group, disk, hint.begin}, hint.end, hint.version,
+                             [](Entry& entry) { entry.has_history = false; });
+    }
+  }
+}
+
+void StoreState::set_keeps_history(bool keeps_history) {
+  if (std::exchange(keeps_history_, keeps_history) && !keeps_history) {
+    retained_.erase({}, kIndexEnd);
+    for (const auto& [disk, hints] : doubt_hints_) {
+      drop_history(disk);
+    }
+  }
+}
+
+void StoreState::visit_all_versions(IndexKey start, IndexKey end,
+                                    absl::FunctionRef<void(const IndexedEntry&)> visitor) const {
+  const auto visit_entry = [&](const IndexedEntry& visited) {
+    visitor(visited);
+    return true;
+  };
+  index_.visit(start, end, visit_entry);
+  retained_.visit(start, end, visit_entry);
+}
+
+absl::InlinedVector<IndexedEntry, 2> StoreState::find_references(const IndexedEntry& source,
+                                                                 uint64_t begin,
+                                                                 uint64_t end) const {
+  absl::InlinedVector<IndexedEntry, 2> references;
+  visit_all_versions(
+      {source.group, source.disk, begin}, {source.group, source.disk, end},
+      [&](const IndexedEntry& visited) {
+        if (visited.entry.has_data() && visited.entry.get_block() == source.entry.get_block()) {
+          references.push_back(visited);
+        }
+      });
+  return references;
 }
 
 void StoreState::apply_label_chunk(ByteSpan payload) {
@@ -75,7 +176,7 @@ void StoreState::raise_fence(DiskId disk, Session session) {
     absl::erase_if(hints->second, [&](const DoubtHint& hint) {
       std::vector<GroupRange> ranges;
       collect_in_doubt(disk, hint, ranges);
-      return ranges.empty();
+      return ranges.empty() && hint.version.session < fence;
     });
   }
 }
@@ -89,7 +190,17 @@ bool StoreState::advance_watermark(DiskId disk, Version watermark) {
   bool has_changed = false;
   auto hint = hints.lower_bound(DoubtHint{{watermark.session, 0}, 0, 0, 0});
   for (; hint != hints.end() && hint->version < watermark; hint = hints.erase(hint)) {
-    has_changed |= index_.clear_doubt({hint->group, disk, hint->begin}, hint->end, hint->version);
+    const IndexKey start{hint->group, disk, hint->begin};
+    // The sectors from `start` that have the hint's version in the index.
+    uint64_t current_end = hint->begin;
+    index_.update_in_doubt(start, hint->end, hint->version, [&](Entry& entry) {
+      entry.confirm();
+      retained_.erase({start.group, disk, entry.sector}, {start.group, disk, entry.get_end()});
+      current_end = entry.sector <= current_end ? entry.get_end() : current_end;
+      has_changed = true;
+    });
+    has_changed |= retained_.confirm({start.group, disk, current_end},
+                                     {start.group, disk, hint->end}, hint->version);
   }
   return has_changed;
 }

@@ -3,7 +3,8 @@
 import random
 import struct
 
-from local_cluster import connect_nbd
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd
+from verified_workload import verify_contents
 
 SECTOR_BYTES = 512
 PAGE_BYTES = 4096
@@ -105,3 +106,40 @@ def test_documented_format_yields_the_written_sectors(start_cluster):
         index for index, data in enumerate(sectors) if data and data not in stored_sectors
     ]
     assert not missing_indexes
+
+
+def has_retained_entries(device):
+    return any(
+        record_type == 6 and payload.startswith(struct.pack("<I", 257))
+        for record_type, _, payload in read_records(device)
+    )
+
+
+def overwrite_randomly(uri, contents, generator):
+    """Fills the logs several times, with writes in doubt at every checkpoint."""
+    with connect_nbd(uri) as handle:
+        for _ in range(1500):
+            length = generator.randint(1, 128) * SECTOR_BYTES
+            offset = generator.randrange(0, len(contents) - length, SECTOR_BYTES)
+            contents[offset : offset + length] = generator.randbytes(length)
+            handle.pwrite(contents[offset : offset + length], offset)
+
+
+def test_released_program_opens_the_stores_after_a_rollback(start_cluster):
+    cluster = start_cluster(
+        program=RELEASED_PROGRAM, servers=3, server_size="16M", server_iops=0, managers=1, etcd=1
+    )
+    uri = cluster.create_attached_disk("a", size="4M")
+    servers = cluster.list_node_names("server")
+    contents = bytearray(4 << 20)
+    generator = random.Random(1)
+    for program in (FLOWDISK, RELEASED_PROGRAM, FLOWDISK):
+        overwrite_randomly(uri, contents, generator)
+        cluster.control("kill", "host-0", *servers)
+        if cluster.program == FLOWDISK:
+            paths = [cluster.get_state_directory(server) / "device" for server in servers]
+            assert any(has_retained_entries(path.read_bytes()) for path in paths)
+        cluster.program = program
+        cluster.control("start", "host-0", *servers)
+        cluster.wait_until_ready()
+        verify_contents(uri, contents)

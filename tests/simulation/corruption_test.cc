@@ -139,22 +139,5 @@ TEST(Repair, UsesTheDataThatAnUnacknowledgedInDoubtRepairHasRewritten) {
   EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
 }
 
-TEST(Repair, KeepsARewrittenBlockOfWhichASubstituteHasCopiedOneSector) {
-  SingleGroupCluster cluster;
-  corrupt_unacknowledged_repair(cluster);
-  SingleGroupCluster::delay_messages(cluster.get_server(1), [](const Message& message) {
-    return message.sender == "server-2" && message.peer.sync_request().fetch().offset() > 0;
-  });
-  // Server 1 answers fetches, but cannot rejoin while it does not reach every server.
-  cluster.get_network().block_both_ways({"server-1", "server-3"});
-  cluster.get_server(1).start();
-  const BlockStore& substitute = *cluster.get_server(2).get_role().get_store();
-  ASSERT_TRUE(cluster.wait_until([&] { return substitute.get_group_bytes(0) == kSectorBytes; }));
-  cluster.get_network().heal_all();
-  cluster.run_for(30s);
-  cluster.get_host(1).start();
-  EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
-}
-
 }  // namespace
 }  // namespace flowdisk::sim

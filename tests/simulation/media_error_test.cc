@@ -199,6 +199,9 @@ TEST(TransientMediaError, OnTheOnlyAcknowledgedCopyOfALostWriteLosesNothing) {
   SingleGroupCluster cluster;
   cluster.leave_write_in_doubt(0);
   cluster.corrupt_last_write(0);
+  // Otherwise server 0 would still have the acknowledged version.
+  SimDevice& holder_device = cluster.get_server(0).device;
+  corrupt_sector(holder_device, list_stored_sectors(holder_device).front());
   cluster.crash_and_evict(1);
   SimDevice& device = cluster.get_server(1).device;
   const uint64_t offset = list_stored_sectors(device).back().device_offset;

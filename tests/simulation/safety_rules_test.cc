@@ -304,6 +304,19 @@ void drain_partner_of_corrupt_write(SingleGroupCluster& cluster) {
   cluster.move_disk();
 }
 
+void damage_last_commit_and_start_partner_late(SingleGroupCluster& cluster) {
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_owner();
+  cluster.crash_all_servers();
+  cluster.corrupt_last_write(0);
+  for (const ServerId server : {0, 2, 3}) {
+    cluster.get_server(server).start();
+  }
+  cluster.move_disk();
+  cluster.run_for(10s);
+  cluster.read_block();
+}
+
 struct Counterexample {
   SafetyRule rule;
   const char* name;
@@ -346,6 +359,7 @@ constexpr Counterexample kCounterexamples[] = {
     {kKeepIntactVersion, "KeepIntactVersionOfSubstitute",
      rebuild_from_corrupt_write_after_substitute_failed},
     {kKeepIntactVersion, "KeepIntactVersionInMove", drain_partner_of_corrupt_write},
+    {kAskAboutTornWrite, "AskAboutTornWrite", damage_last_commit_and_start_partner_late},
 };
 
 class SafetyRules : public testing::TestWithParam<Counterexample> {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "unit/store/simulated_store.h"
 
@@ -16,11 +17,41 @@ constexpr GroupId kGroupCount = 2;
 constexpr DiskId kDiskCount = 3;
 constexpr uint64_t kDiskSectors = 3072;
 
-struct ModelSector {
+/// Holds one extent of each disk, whose `has_history` shows whether the store has dropped any.
+constexpr GroupId kSentinelGroup = kGroupCount;
+constexpr Version kSentinelVersion{{UINT32_MAX, 0, 0}, 1};
+
+struct ModelVersion {
   std::optional<ExtentKind> kind;
   Version version;
   bool is_in_doubt = false;
 
+  bool operator==(const ModelVersion&) const = default;
+};
+
+struct ModelSector : ModelVersion {
+  /// Oldest first.
+  std::vector<ModelVersion> retained;
+
+  void retain(const ModelVersion& added) {
+    std::erase_if(retained,
+                  [&](const ModelVersion& other) { return other.version == added.version; });
+    retained.insert(std::ranges::upper_bound(retained, added.version, {}, &ModelVersion::version),
+                    added);
+  }
+  void advance_watermark(Version watermark) {
+    const auto confirm = [&](ModelVersion& candidate) {
+      return candidate.version.session == watermark.session && candidate.version < watermark &&
+             std::exchange(candidate.is_in_doubt, false);
+    };
+    if (confirm(*this)) {
+      retained.clear();
+    }
+    const auto newest = std::find_if(retained.rbegin(), retained.rend(), confirm);
+    if (newest != retained.rend()) {
+      retained.erase(retained.begin(), newest.base() - 1);
+    }
+  }
   bool operator==(const ModelSector&) const = default;
 };
 
@@ -40,8 +71,43 @@ struct Model {
         range.length / kSectorBytes);
   }
   void put(GroupId group, const Extent& extent) {
-    std::ranges::fill(get_sectors(group, extent.disk, extent.range),
-                      ModelSector{extent.kind, extent.version, extent.is_in_doubt});
+    for (ModelSector& sector : get_sectors(group, extent.disk, extent.range)) {
+      if (!extent.is_in_doubt) {
+        sector.retained.clear();
+      } else if (sector.kind &&
+                 (sector.kind != ExtentKind::kZero || extent.kind != ExtentKind::kZero)) {
+        sector.retained.push_back(sector);
+      }
+      static_cast<ModelVersion&>(sector) = {extent.kind, extent.version, extent.is_in_doubt};
+    }
+  }
+  void retain(GroupId group, const Extent& extent) {
+    for (ModelSector& sector : get_sectors(group, extent.disk, extent.range)) {
+      sector.retain({extent.kind, extent.version, extent.is_in_doubt});
+    }
+  }
+  void drop_history(DiskId disk) {
+    for (GroupId group = 0; group < kGroupCount; ++group) {
+      for (ModelSector& sector : get_sectors(group, disk)) {
+        sector.retained.clear();
+      }
+    }
+  }
+  /// Ignores the loss of the data of `torn_versions`.
+  bool matches(const Model& expected, const std::set<Version>& torn_versions) const {
+    const auto is_equal = [&](ModelVersion actual, const ModelVersion& other) {
+      if (actual.kind == ExtentKind::kLost && other.kind == ExtentKind::kData &&
+          torn_versions.contains(actual.version)) {
+        actual.kind = ExtentKind::kData;
+      }
+      return actual == other;
+    };
+    return fences == expected.fences && label == expected.label &&
+           std::ranges::equal(
+               sectors, expected.sectors, [&](const auto& actual, const auto& other) {
+                 return is_equal(actual, other) &&
+                        std::ranges::equal(actual.retained, other.retained, is_equal);
+               });
   }
   bool operator==(const Model&) const = default;
 };
@@ -78,7 +144,9 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
     const auto threshold =
         random_.generate_bool(0.5) ? MaintenanceNeed::kUrgent : MaintenanceNeed::kBackground;
     for (; operation_count > 0 && failures.empty(); --operation_count) {
+      detect_dropped_history();
       run_operation(max_sectors);
+      detect_dropped_history();
       store->wait_until_durable([this, count = required_count_] { acknowledge(count); });
       start_maintenance(threshold, random_.generate_below(6));
       if (random_.generate_bool(0.3)) {
@@ -93,15 +161,19 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
   }
 
   /// The recovered state must be a prefix of the mutations that includes the acknowledged ones.
+  /// Only the others may have lost their data.
   void verify_recovered_prefix() {
     const Model recovered = load_model();
-    while (recovered != durable_model_) {
+    const std::set<Version> torn_versions = std::exchange(pending_versions_, {});
+    while (!recovered.matches(durable_model_, torn_versions)) {
       ASSERT_FALSE(pending_mutations_.empty()) << "the recovered state is not a valid prefix";
       acknowledge(durable_count_ + 1);
     }
     pending_mutations_.clear();
     required_count_ = durable_count_;
     model_ = recovered;
+    durable_model_ = recovered;
+    pending_versions_.clear();
   }
 
   /// With `may_be_corrupt`, a read may fail, but only after a corruption report.
@@ -115,6 +187,13 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
         if (contents || !may_be_corrupt || corrupt_ranges.empty()) {
           verify_contents(model_.get_sectors(group, extent.disk, extent.range), extent.range,
                           contents);
+        }
+      }
+      for (DiskId disk = 1; disk <= kDiskCount && !may_be_corrupt; ++disk) {
+        for (const Extent& extent : store->list_retained(group, disk, {0, kMaxDiskBytes})) {
+          const std::vector<ModelSector> expected(extent.range.length / kSectorBytes,
+                                                  {{extent.kind, extent.version}});
+          verify_contents(expected, extent.range, read_version(group, extent));
         }
       }
     }
@@ -144,6 +223,11 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
       for (const Extent& extent : list_extents(group)) {
         model.put(group, extent);
         data_bytes += extent.kind == ExtentKind::kData ? extent.range.length : 0;
+      }
+      for (DiskId disk = 1; disk <= kDiskCount; ++disk) {
+        for (const Extent& extent : store->list_retained(group, disk, {0, kMaxDiskBytes})) {
+          model.retain(group, extent);
+        }
       }
       EXPECT_EQ(store->get_group_bytes(group), data_bytes);
     }
@@ -185,7 +269,9 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
       put_extent(group, disk, generate_range(removal_sectors), ExtentKind::kZero);
     } else if (choice < 723) {
       put_extent(group, disk, generate_range(max_sectors), ExtentKind::kLost);
-    } else if (choice < 740) {
+    } else if (choice < 730) {
+      retain_late_write(group, disk, generate_range(max_sectors));
+    } else if (choice < 745) {
       erase_range(group, disk, generate_range(removal_sectors));
     } else if (choice < 760) {
       advance_watermark(disk);
@@ -206,13 +292,55 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
       ASSERT_TRUE(usage.used_bytes > usage.capacity_bytes || has_device_failed());
       return;
     }
+    // Odd sequences are for late writes.
     const Extent extent{
-        disk, range, {sessions_[disk], ++sequence_}, kind, random_.generate_bool(0.8)};
+        disk, range, {sessions_[disk], sequence_ += 2}, kind, random_.generate_bool(0.8)};
     store->put(group, extent,
                kind == ExtentKind::kData
                    ? make_tagged_data(get_tag(extent.version, range.offset), range.length)
                    : Buffer());
     record_mutation([=](Model& model) { model.put(group, extent); });
+    record_pending_version(extent.version);
+  }
+
+  void retain_late_write(GroupId group, DiskId disk, ByteRange range) {
+    const std::vector<Extent> extents =
+        list_extents(group, {disk, range.offset}, {disk, range.end()});
+    if (extents.empty() || !extents[0].is_in_doubt || !make_room(ExtentKind::kZero)) {
+      return;
+    }
+    Extent extent = extents[0];
+    extent.kind = ExtentKind::kData;
+    --extent.version.sequence;
+    if (!late_versions_.insert(extent.version).second) {
+      return;
+    }
+    store->retain(
+        group, extent,
+        make_tagged_data(get_tag(extent.version, extent.range.offset), extent.range.length));
+    record_mutation([=](Model& model) { model.retain(group, extent); });
+    record_pending_version(extent.version);
+  }
+
+  void record_pending_version(Version version) {
+    pending_versions_.insert(version);
+    store->wait_until_durable([this, version] { pending_versions_.erase(version); });
+  }
+
+  void detect_dropped_history() {
+    for (DiskId disk = 1; disk <= kDiskCount; ++disk) {
+      const std::vector<Extent> sentinels =
+          list_extents(kSentinelGroup, {disk, 0}, {disk, kSectorBytes});
+      if (!sentinels.empty() && sentinels[0].has_history) {
+        continue;
+      }
+      if (store->list_retained(0, disk, {0, kMaxDiskBytes}).empty() &&
+          store->list_retained(1, disk, {0, kMaxDiskBytes}).empty()) {
+        record_mutation([disk](Model& model) { model.drop_history(disk); }, false);
+      }
+      store->put(kSentinelGroup,
+                 {disk, {0, kSectorBytes}, kSentinelVersion, ExtentKind::kZero, true, true}, {});
+    }
   }
 
   void erase_range(GroupId group, DiskId disk, ByteRange range) {
@@ -236,8 +364,7 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
         [=](Model& model) {
           for (GroupId group = 0; group < kGroupCount; ++group) {
             for (ModelSector& sector : model.get_sectors(group, disk)) {
-              sector.is_in_doubt &=
-                  sector.version.session != watermark.session || sector.version >= watermark;
+              sector.advance_watermark(watermark);
             }
           }
         },
@@ -295,6 +422,9 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
   uint64_t required_count_ = 0;
   std::map<DiskId, Session> sessions_;
   uint64_t sequence_ = 0;
+  /// Of the writes that are not known to be durable.
+  std::set<Version> pending_versions_;
+  std::set<Version> late_versions_;
 };
 
 TEST_P(CrashModelTest, RecoversAPrefixWithEveryAcknowledgedMutation) {

@@ -31,7 +31,9 @@ class OutOfLineTest : public testing::Test {
   }
 
   void erase_block(DiskId disk) {
-    block_io.write_marker({.disk = disk}, EntryKind::kAbsent, kMaxBlockSectors);
+    block_io.write_entry(
+        {.disk = disk,
+         .entry = {.kind = EntryKind::kAbsent, .location_or_length = kMaxBlockSectors}});
   }
 
   const Geometry geometry = choose_geometry(kMinStorageBytes);

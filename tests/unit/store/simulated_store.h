@@ -107,6 +107,14 @@ struct SimulatedStore {
     return *contents;
   }
 
+  Result<Buffer> read_version(GroupId group, const Extent& extent) {
+    std::optional<Result<Buffer>> contents;
+    store->read_version(group, extent.disk, extent.range, extent.version,
+                        [&](Result<Buffer> result) { contents = std::move(result); });
+    wait_until([&] { return contents.has_value(); });
+    return *contents;
+  }
+
   std::vector<Extent> list_extents(GroupId group, ExtentKey start = {},
                                    ExtentKey end = kLastExtentKey) const {
     std::vector<Extent> extents;

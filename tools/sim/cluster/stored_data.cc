@@ -67,20 +67,23 @@ uint64_t find_first_commit(const SimDevice& device) {
 
 std::vector<ByteRange> list_log_tail(const SimDevice& device) {
   using namespace store;
-  const Result<Superblock> superblock = decode_superblock(device.read_now(0, kPageBytes).span());
+  Result<Superblock> superblock = decode_superblock(device.read_now(0, kPageBytes).span());
   if (!superblock) {
-    return {{0, device.get_size()}};
+    superblock = decode_superblock(device.read_now(kPageBytes, kPageBytes).span());
   }
   CommitHeader last;
   for (const auto& [page_index, page] : device.get_durable_image()) {
-    const auto header = decode_commit_header(page.span(), page_index * kPageBytes, *superblock);
+    const auto header =
+        decode_commit_header(page.span(), page_index * kPageBytes, superblock.value());
     if (header && header->position.sequence > last.position.sequence) {
       last = *header;
     }
   }
   const ByteRange commit{last.position.offset,
                          get_commit_bytes(last.data_bytes, last.record_bytes)};
-  std::vector<ByteRange> ranges{commit, {last.next_offset, kPageBytes}};
+  std::vector<ByteRange> ranges{
+      {commit.offset, sizeof(last) + std::min<uint64_t>(last.record_bytes, kInlineRecordBytes)},
+      {commit.offset, get_commit_bytes_with_parity(last.data_bytes, last.record_bytes)}};
   const auto add_blocks = [&](const RecordHeader& header, ByteSpan payload) {
     for (size_t offset = 0; header.type == RecordType::kEntries && offset < payload.size();
          offset += sizeof(Entry)) {

@@ -23,8 +23,8 @@ std::optional<StoredSector> read_stored_sector(const SimDevice& device, uint64_t
 std::vector<StoredSector> list_stored_sectors(const SimDevice& device);
 /// Returns the device offset of the header of the commit that holds the first stored sector.
 uint64_t find_first_commit(const SimDevice& device);
-/// Returns the device ranges of the log's last header and, unless that is a seal, of its commit's
-/// records and blocks. Recovery cannot tell damage there from a torn write.
+/// Returns device ranges of the log's last commit or seal: its header with the first records, all
+/// of it, and then each of its blocks.
 std::vector<ByteRange> list_log_tail(const SimDevice& device);
 /// Flips one bit. `list_stored_sectors` omits the sector afterwards.
 void corrupt_sector(SimDevice& device, const StoredSector& sector);

@@ -35,6 +35,7 @@ enum class Counter : uint8_t {
   kFailedSync,
   kBitRot,
   kCorruptPartialWrite,
+  kDamagedLastCommit,
   kUnreadablePage,
   kFailedReads,
   kSwappedDevices,
@@ -50,8 +51,6 @@ enum class Counter : uint8_t {
   kStaleImageRuns,
   kRequests,
   kNoSpaceErrors,
-  kUnreadableErrors,
-  kUnprovenCopyErrors,
   kMapChanges,
   kMerges,
 };
@@ -83,6 +82,7 @@ inline constexpr auto kCounterNames = std::to_array<std::string_view>({
     "failed syncs",
     "flipped bits",
     "flipped bits after partial writes",
+    "damaged last commits after a power loss",
     "unreadable pages",
     "periods of failed reads",
     "swapped devices",
@@ -98,8 +98,6 @@ inline constexpr auto kCounterNames = std::to_array<std::string_view>({
     "of these, runs that lost writes, which the fault model excuses",
     "requests",
     "writes refused by a full pool",
-    "reads of a sector with one damaged copy and one unacknowledged write",
-    "reads of a sector whose intact copy was discarded as in doubt",
     "map changes",
     "groups merged without a complete member",
 });

@@ -48,6 +48,7 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kFailedSync, &FaultInjector::fail_sync, 1},
       {kBitRot, &FaultInjector::flip_bit, 1},
       {kCorruptPartialWrite, &FaultInjector::corrupt_partial_write, 1.5, true},
+      {kDamagedLastCommit, &FaultInjector::damage_last_commit, 1.5, true},
       {kUnreadablePage, &FaultInjector::make_page_unreadable, 2},
       {kFailedReads, &FaultInjector::fail_reads, 1},
       {kSwappedDevices, &FaultInjector::swap_devices, 1, true},

@@ -28,7 +28,6 @@ class FaultInjector {
   const FaultExcuses& get_excuses() const { return excuses_; }
   /// Returns what the faults' own checks have found.
   const std::vector<std::string>& get_violations() const { return violations_; }
-  bool has_damaged_sectors() const { return corrupted_server_ != nullptr; }
 
  private:
   static constexpr const char* kNoSuperblockMessage = "no superblock is readable";
@@ -69,6 +68,7 @@ class FaultInjector {
   std::optional<StoredSector> choose_damaged_sector(const ServerNode* server,
                                                     size_t candidate_count);
   bool flip_bit_of(ServerNode* server, size_t candidate_count);
+  void damage_log_tail(ServerNode& server);
   bool crash_after_partial_writes_to(ServerNode& receiver);
   /// Runs `end_allowance` once no failed read can end the process of `server` any more.
   void end_exit_allowance(ServerNode& server, Task end_allowance);
@@ -110,6 +110,7 @@ class FaultInjector {
   bool fail_sync();
   bool flip_bit();
   bool corrupt_partial_write();
+  bool damage_last_commit();
   bool make_page_unreadable();
   bool fail_reads();
   bool swap_devices();
@@ -137,7 +138,7 @@ class FaultInjector {
   uint64_t next_undo_id_ = 0;
   bool is_healed_ = false;
 
-  FaultExcuses excuses_{cluster_, process_};
+  FaultExcuses excuses_{cluster_};
   std::vector<std::string> violations_;
   std::vector<uint64_t> unreadable_metadata_offsets_;
   bool has_replaced_device_ = false;

@@ -15,13 +15,10 @@ constexpr size_t kLatestSectorCount = 24;
 
 ByteRange get_page(uint64_t device_offset) { return store::expand_to_pages({device_offset, 1}); }
 
-/// Damage to the log's tail is a rollback, like an old image. An unsynced write would replace it.
+/// An unsynced write would replace the damage.
 bool can_damage(const SimDevice& device, ByteRange page) {
   const Buffer& durable_page = device.get_durable_image().at(page.offset / kStorageAlignment);
-  return std::ranges::equal(durable_page.span(),
-                            device.read_now(page.offset, page.length).span()) &&
-         std::ranges::none_of(list_log_tail(device),
-                              [&](ByteRange tail) { return tail.overlaps(page); });
+  return std::ranges::equal(durable_page.span(), device.read_now(page.offset, page.length).span());
 }
 
 }  // namespace
@@ -62,7 +59,6 @@ bool FaultInjector::flip_bit_of(ServerNode* server, size_t candidate_count) {
   spdlog::info("{} has a flipped bit in byte {} of write {}", server->get_name(),
                sector->disk_offset, sector->value - 1);
   corrupted_server_ = server;
-  excuses_.add_damage(server->device, {sector->device_offset, kSectorBytes});
   corrupt_sector(server->device, *sector);
   return true;
 }
@@ -89,6 +85,57 @@ bool FaultInjector::corrupt_partial_write() {
   return false;
 }
 
+bool FaultInjector::damage_last_commit() {
+  ServerNode* server = choose_damaged_server();
+  // A recovery has ended any earlier damage to the commit's metadata.
+  if (server == nullptr || !server->is_serving()) {
+    return false;
+  }
+  // Some of the burst's writes are acknowledged by then, and the log has no seal.
+  process_.schedule_after(choose_duration(100us, 50ms), [this, server] {
+    if (is_healed_ || is_verifying_image_ || !server->is_serving() || !has_two_stored_copies() ||
+        (corrupted_server_ != nullptr && corrupted_server_ != server)) {
+      return;
+    }
+    for (HostNode* host : cluster_.get_hosts()) {
+      if (random_.generate_bool(0.5)) {
+        crash_host(*host);
+      }
+    }
+    const double crash_probability = random_.generate_bool(0.7) ? 1 : 0.3;
+    for (ServerNode* other : cluster_.get_servers()) {
+      if (other == server || random_.generate_bool(crash_probability)) {
+        other->crash(CrashKind::kPowerLoss);
+        const bool is_late = other != server && random_.generate_bool(0.3);
+        schedule_undo(
+            other->get_name() + " has no power", [other] { other->start(); }, is_late ? 6s : 0s);
+      }
+    }
+    damage_log_tail(*server);
+  });
+  return false;
+}
+
+void FaultInjector::damage_log_tail(ServerNode& server) {
+  const std::vector<ByteRange> ranges = list_log_tail(server.device);
+  const ByteRange range = random_.choose_element(ranges);
+  const uint64_t offset = range.offset + random_.generate_below(range.length);
+  spdlog::info("{} has damage in its last commit, at {}", server.get_name(), offset);
+  ++counters_[Counter::kDamagedLastCommit];
+  corrupted_server_ = &server;
+  if (random_.generate_bool(0.1)) {
+    server.device.set_unreadable(offset);
+    unreadable_metadata_offsets_.push_back(offset);
+  } else if (random_.generate_bool(0.3)) {
+    for (uint64_t index = 0; index < kSectorBytes; ++index) {
+      server.device.flip_bit(offset / kSectorBytes * kSectorBytes + index,
+                             random_.generate_below(8));
+    }
+  } else {
+    server.device.flip_bit(offset, random_.generate_below(8));
+  }
+}
+
 bool FaultInjector::make_page_unreadable() {
   ServerNode* server = choose_damaged_server();
   const std::optional<StoredSector> sector = choose_damaged_sector(server, kRecentSectorCount);
@@ -110,7 +157,6 @@ bool FaultInjector::make_page_unreadable() {
     return false;
   }
   corrupted_server_ = server;
-  excuses_.add_damage(device, page);
   if (!read_stored_sector(device, page.offset)) {
     unreadable_metadata_offsets_.push_back(page.offset);
   }

@@ -18,7 +18,6 @@ namespace {
 constexpr Duration kFaultPeriod = 20s;
 constexpr Duration kProgressTimeout = from_seconds(check::kMaxStallSeconds);
 constexpr Duration kReplicationTimeout = 600s;
-constexpr Duration kRepairTime = 6s;
 constexpr uint64_t kDeviceBytes = 16 * kMiB;
 
 ClusterOptions choose_cluster(Random& random) {
@@ -182,15 +181,10 @@ class SeedRun {
       if (guest.is_moving() || guest.get_disk().get_client().is_idle()) {
         return true;
       }
-      // The read of a destroyed sector waits for as long as any server is down. So may an overwrite
-      // in a full pool without room for a rebuild.
+      // An overwrite in a full pool without room for a rebuild may wait while any server is down.
       const bool lacks_room =
           filler_ != nullptr && !cluster_.get_options().server.has_rebuild_reserve;
-      const Duration start_time =
-          rejoin_time > heal_time && (lacks_room || injector_->get_excuses().has_destroyed_sector(
-                                                        guest.get_disk(), heal_time))
-              ? rejoin_time
-              : heal_time;
+      const Duration start_time = lacks_room ? rejoin_time : heal_time;
       result_.recovery_time =
           std::max(result_.recovery_time, cluster_.get_simulation().get_elapsed() - start_time);
       return false;
@@ -231,20 +225,10 @@ class SeedRun {
                 "a group did not return to two complete members")) {
       return;
     }
-    if (injector_->has_damaged_sectors()) {
-      // The only intact copy may be on a server that has not rejoined yet.
-      cluster_.wait_until([this] { return are_all_servers_up(); }, kReplicationTimeout);
-      cluster_.run_for(kRepairTime);
-    }
     for (const Guest& guest : guests_) {
       SimDisk& disk = guest.get_disk();
-      // `check_replies` judges each read that fails, so one excused sector must not hide another.
-      if (!disk.read_range({0, disk.get_size()})) {
-        for (uint64_t offset = 0; offset < disk.get_size() && disk.get_client().is_idle();
-             offset += kSectorBytes) {
-          disk.read_range({offset, kSectorBytes});
-        }
-      }
+      // `check_replies` reports a read that fails.
+      disk.read_range({0, disk.get_size()});
       expect(disk.get_client().is_idle(), "a read of the healed pool got no reply");
       read_every_copy(cluster_, disk);
       disk.write_range({0, kUnitBytes});
@@ -273,10 +257,6 @@ class SeedRun {
       if (request.error_number == ENOSPC && filler_ != nullptr &&
           !check::is_overwrite(record, request)) {
         ++result_.counters[Counter::kNoSpaceErrors];
-      } else if (const auto loss = injector_->get_excuses().find_sector_loss(record, request);
-                 loss && request.error_number == EIO && request.type == check::RequestType::kRead) {
-        ++result_.counters[*loss == SectorLoss::kDoubleFault ? Counter::kUnreadableErrors
-                                                             : Counter::kUnprovenCopyErrors];
       } else {
         expect(false, fmt::format("{}: the request {}+{} failed with errno {} at {:.6f}",
                                   record.info.name, request.offset, request.length,

@@ -111,7 +111,7 @@ def parse_options() -> argparse.Namespace:
             "--protocols",
             nargs="+",
             choices=PROTOCOLS,
-            default=["nbd"],
+            default=list(PROTOCOLS),
             help="each connection uses one of them at random",
         )
         command.add_argument(

@@ -8,6 +8,7 @@
 namespace flowdisk::host {
 namespace {
 
+constexpr Duration kSocketCheckInterval = 3s;
 constexpr Duration kOwnershipRequestInterval = 100ms;
 /// Each change rescales the outstanding charges, so a share ignores a decrease of less than this.
 constexpr double kShareTolerance = 0.02;
@@ -71,6 +72,8 @@ void AttachedDisk::start() {
     return;
   }
   is_listening_ = true;
+  listen_error_.clear();
+  listen_timer_.start_after(kSocketCheckInterval);
   apply_policy();
   pipeline_.get_gate().restart(std::chrono::microseconds(stored_.max_lead_us()));
   if (stored_.has_clients()) {
@@ -85,13 +88,24 @@ void AttachedDisk::start() {
   report_status();
 }
 
+void AttachedDisk::restore_sockets() {
+  listen_timer_.start_after(kSocketCheckInterval);
+  const Result<> result = create_sockets();
+  const std::string error = result ? "" : result.error().message;
+  if (std::exchange(listen_error_, error) != error) {
+    spdlog::warn("disk {}: {}", get_attachment().name(),
+                 result ? "its sockets exist again" : error);
+    report_status();
+  }
+}
+
 Result<> AttachedDisk::create_sockets() {
   FLOWDISK_RETURN_IF_ERROR(nbd_export_.listen(context_.network, address_.socket_path));
   // The vhost-user socket comes last: QEMU before 9.1 stops reconnecting if it closes at once.
   Ipc* const ipc = context_.network.get_ipc();
   Result<> result =
       ipc != nullptr ? vhost_export_.listen(*ipc, address_.vhost_user_path) : Result<>();
-  if (!result) {
+  if (!result && !is_listening_) {
     nbd_export_.close_socket();
   }
   return result;
@@ -438,7 +452,8 @@ void AttachedDisk::report_status() {
   context_.report_status(make_status(!is_listening_                  ? pb::AttachmentStatus::FAILED
                                      : get_attachment().is_standby() ? pb::AttachmentStatus::STANDBY
                                      : stored_.is_fenced()           ? pb::AttachmentStatus::FENCED
-                                                           : pb::AttachmentStatus::SERVING));
+                                     : !listen_error_.empty()        ? pb::AttachmentStatus::FAILED
+                                                              : pb::AttachmentStatus::SERVING));
 }
 
 }  // namespace flowdisk::host

@@ -57,6 +57,8 @@ class AttachedDisk {
  private:
   /// Creates both sockets, or neither.
   Result<> create_sockets();
+  /// Recreates the sockets whose files were deleted, and runs again after an interval.
+  void restore_sockets();
   void apply_policy();
   void apply_reservation();
   void acquire_ownership();
@@ -103,7 +105,7 @@ class AttachedDisk {
   /// Pending while a lowered limit is not yet enforced for every window.
   Timer status_timer_;
   Timer ownership_timer_;
-  Timer listen_timer_{context_.loop, [this] { start(); }};
+  Timer listen_timer_{context_.loop, [this] { is_listening_ ? restore_sockets() : start(); }};
   /// Pending while a session waits for the wall clock to reach its counter.
   Timer open_timer_{context_.loop, [this] { open_session(); }};
   /// Pending from the start of the export until a client of the previous process has reconnected.

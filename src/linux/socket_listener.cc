@@ -128,6 +128,16 @@ class TcpListener final : public Listener {
   uint64_t next_handshake_id_ = 0;
 };
 
+/// The device and the inode, or no value for a file that does not exist.
+using FileIdentity = std::optional<std::pair<dev_t, ino_t>>;
+
+FileIdentity identify_file(const std::string& path) {
+  struct stat status{};
+  return lstat(path.c_str(), &status) == 0 ? FileIdentity({status.st_dev, status.st_ino})
+                                           : std::nullopt;
+}
+
+/// The socket's file must exist before the construction.
 class UnixListener final : public Listener {
  public:
   using SocketCallback = Callback<void(FileDescriptor)>;
@@ -140,12 +150,20 @@ class UnixListener final : public Listener {
           (*on_socket)(std::move(socket));
         }) {}
 
-  ~UnixListener() override { unlink(path_.c_str()); }
+  ~UnixListener() override {
+    if (is_reachable()) {
+      unlink(path_.c_str());
+    }
+  }
+
+  bool is_reachable() const override { return identify_file(path_) == file_identity_; }
 
   Result<> start(FileDescriptor socket) { return acceptor_.start(std::move(socket)); }
 
  private:
   const std::string path_;
+  /// The socket holds a reference to its inode, so no other file can get this number.
+  const FileIdentity file_identity_ = identify_file(path_);
   /// Shared with a running call, which may destroy the listener.
   std::shared_ptr<SocketCallback> on_socket_;
   Acceptor acceptor_;

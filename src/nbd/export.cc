@@ -17,6 +17,9 @@ Export::Export(EventLoop& loop, frontend::ClientRegistry& registry, ExportDescri
                .service_timer = service_timer_} {}
 
 Result<> Export::listen(Network& network, const std::string& socket_path) {
+  if (listener_ != nullptr && listener_->is_reachable()) {
+    return {};
+  }
   auto listener = network.listen_unix(socket_path, [this](std::unique_ptr<Connection> connection) {
     add_connection(std::move(connection));
   });

@@ -110,6 +110,9 @@ class Connection {
 class Listener {
  public:
   virtual ~Listener() = default;
+
+  /// Returns false once the file of a Unix socket has been deleted or replaced.
+  virtual bool is_reachable() const { return true; }
 };
 
 /// Control links are always encrypted. Data links (those to a server or coordinator) are

@@ -20,6 +20,9 @@ Export::Export(EventLoop& loop, frontend::ClientRegistry& registry, std::string 
 Export::~Export() = default;
 
 Result<> Export::listen(Ipc& ipc, const std::string& socket_path) {
+  if (listener_ != nullptr && listener_->is_reachable()) {
+    return {};
+  }
   auto listener = ipc.listen(socket_path, std::bind_front(&Export::add_connection, this));
   FLOWDISK_RETURN_IF_ERROR(listener);
   listener_ = std::move(*listener);

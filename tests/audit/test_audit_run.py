@@ -3,7 +3,7 @@
 import shutil
 from pathlib import Path
 
-from audit.client import ClientOptions
+from audit.client import PROTOCOLS, ClientOptions
 from audit.disks import DISKS
 from audit.local_run import record_local_run
 from audit.report import check_record, format_report
@@ -14,7 +14,7 @@ PROGRAM = Path(__file__).parents[2] / "build/release/flowdisk"
 
 def test_data_promises_hold_under_faults(tmp_path):
     directory = tmp_path / "record"
-    options = ClientOptions(("nbd",), PROGRAM.with_name(LIBRARY_NAME))
+    options = ClientOptions(PROTOCOLS, PROGRAM.with_name(LIBRARY_NAME))
     record_local_run(
         PROGRAM, options, directory, ["server", "deposed"], duration=8, seed=1, time_scale=0.2
     )

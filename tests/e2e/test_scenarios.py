@@ -38,6 +38,19 @@ working_set = "1M"
 write_share = 0.5
 
 [[group]]
+name = "virtio"
+protocol = "vhost-user"
+count = 2
+limit = 500
+queue_depth = 64
+working_set = "256K"
+sizes = ["512:40", "8K:50", "100K:10"]
+write_share = 0.45
+trim_share = 0.02
+zero_share = 0.02
+flush_share = 0.02
+
+[[group]]
 name = "archive"
 count = 2
 rate = 5

@@ -71,11 +71,13 @@ TEST_F(RetainedVersion, IncludesAnAcknowledgedWriteThatArrivedAfterANewerOne) {
   const size_t older_index = requests.size();
   cluster.start_write();
   cluster.start_partial_write(0);
-  cluster.run_for(30ms);
+  // A watermark confirms the older write, so the next owner does not rewrite it.
+  cluster.run_for(1500ms);
   cluster.crash_owner();
   ASSERT_EQ(requests[older_index].outcome, check::Outcome::kSuccess);
   cluster.crash_and_evict(0);
   cluster.move_disk();
+  ASSERT_TRUE(cluster.read_block());
   cluster.corrupt_last_write(1);
 }
 
@@ -110,6 +112,58 @@ TEST_F(RetainedVersion, ReplacesALostRepairOfAnotherRepair) {
   cluster.get_server(2).frame_filter = nullptr;
   cluster.run_for(30s);
   cluster.get_host(1).start();
+}
+
+TEST_F(RetainedVersion, ExcludesAWriteThatAClientHasNotSeenWhileItsServerWasOut) {
+  cluster.block_backfill(2);
+  cluster.leave_write_in_doubt(1);
+  cluster.crash_and_evict(1);
+  cluster.get_server(0).frame_filter = nullptr;
+  cluster.move_disk();
+  ASSERT_TRUE(cluster.read_block());
+  // A further write reaches server 1 alone, before its synchronization has removed the first.
+  SingleGroupCluster::delay_messages(
+      cluster.get_server(1),
+      [](const Message& message) { return message.peer.sync_reply().has_end(); }, 1s);
+  start_servers({1});
+  cluster.wait_until_up(1);
+  cluster.run_for(200ms);
+  SingleGroupCluster::delay_messages(cluster.get_server(0), &Message::is_write);
+  SingleGroupCluster::delay_messages(cluster.get_server(2), &Message::is_write);
+  cluster.start_write();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.run_for(200ms);
+  // Server 0 then has a torn write of its own, so its current version is of no use.
+  cluster.get_server(0).frame_filter = nullptr;
+  SingleGroupCluster::delay_messages(cluster.get_server(1), &Message::is_write);
+  cluster.start_write();
+  cluster.get_server(0).crash();
+  cluster.get_host(1).crash();
+  SingleGroupCluster::delay_messages(
+      cluster.get_server(2),
+      [](const Message& message) { return message.peer.sync_reply().has_end(); }, 1s);
+  cluster.disk.close_clients(cluster.get_host(1).config.socket_directory);
+  cluster.corrupt_last_write(1);
+  cluster.corrupt_last_write(0);
+  // Server 0 answers fetches, but cannot rejoin while it does not reach every server.
+  cluster.get_network().block_both_ways({"server-0", "server-3"});
+  start_servers({0});
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.get_network().heal_all();
+  cluster.get_host(0).start();
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 0));
+}
+
+TEST_F(RetainedVersion, ReachesASubstituteThatHasTheSameTornWriteAsItsSource) {
+  cluster.block_backfill(2);
+  cluster.crash_and_evict(1);
+  start_unanswered_write();
+  tear_last_write({0, 2});
+  cluster.get_server(2).frame_filter = nullptr;
+  start_servers({0, 2, 3});
+  cluster.run_for(20s);
+  read_every_copy(cluster, cluster.disk);
+  cluster.move_disk();
 }
 
 TEST_F(RetainedVersion, ReplacesAWriteThatIsTornOnBothServers) {

@@ -1,8 +1,13 @@
-<!-- A VM that boots from a flowdisk disk. Replace the name, and replace SOCKET with the path that
-     `flowdisk disk attach` prints. Each attachment has a new path. -->
-<domain type="kvm" xmlns:qemu="http://libvirt.org/schemas/domain/qemu/1.0">
+<!-- A VM that boots from the flowdisk disk "payments". The same XML is valid on every host. -->
+<domain type="kvm">
   <name>payments</name>
   <memory unit="MiB">512</memory>
+  <vcpu>2</vcpu>
+  <!-- The host agent reads and writes the guest's memory. -->
+  <memoryBacking>
+    <source type="memfd"/>
+    <access mode="shared"/>
+  </memoryBacking>
   <os>
     <type arch="x86_64" machine="q35">hvm</type>
   </os>
@@ -10,16 +15,14 @@
     <acpi/>
   </features>
   <devices>
+    <disk type="vhostuser" device="disk">
+      <driver name="qemu" type="raw" queue_size="256"/>
+      <!-- The hook attaches the disk that this path names, and links the path to its socket. -->
+      <source type="unix" path="/run/flowdisk-libvirt/payments.sock">
+        <reconnect enabled="yes" timeout="1"/>
+      </source>
+      <target dev="vda" bus="virtio"/>
+    </disk>
     <serial type="pty"/>
   </devices>
-  <!-- The disk element of libvirt 9.0 cannot set reconnect-delay, without which a restart of the
-       host agent fails the requests in flight. -->
-  <qemu:commandline>
-    <qemu:arg value="-blockdev"/>
-    <qemu:arg value="nbd,node-name=nbd0,server.type=unix,server.path=SOCKET,reconnect-delay=600,discard=unmap"/>
-    <qemu:arg value="-blockdev"/>
-    <qemu:arg value="raw,node-name=disk0,file=nbd0,discard=unmap"/>
-    <qemu:arg value="-device"/>
-    <qemu:arg value="virtio-blk-pci,drive=disk0,bus=pcie.0,addr=0x10,bootindex=1,werror=stop,rerror=stop"/>
-  </qemu:commandline>
 </domain>

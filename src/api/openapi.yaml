@@ -560,7 +560,7 @@ components:
     Disk:
       type: object
       additionalProperties: false
-      required: [name, id, size_bytes, reservation, limit, bandwidth, weight, policy, policy_state, host, standby_host, attach_epoch, nbd_uri, vhost_user_socket, exports]
+      required: [name, id, size_bytes, reservation, limit, bandwidth, weight, policy, policy_state, host, standby_host, attach_epoch, nbd_uri, vhost_user_socket, exports, fenced_hosts]
       properties:
         name: {type: string}
         id: {type: string}
@@ -576,6 +576,7 @@ components:
         attach_epoch: {type: integer}
         nbd_uri: {type: string, nullable: true, description: On `host`.}
         vhost_user_socket: {type: string, nullable: true, description: On `host`.}
+        fenced_hosts: {type: array, items: {type: string}, description: The hosts that lost an export by force and may still run its VM. A detachment with that `host` removes one.}
         exports:
           type: array
           description: That of `host`, then that of `standby_host`. A value is null while the host has not reported it.

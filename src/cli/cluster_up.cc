@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "base/polling.h"
 #include "cli/generation.h"
 #include "cli/output.h"
 #include "config/failure.h"
 #include "launcher/local_cluster.h"
-#include "launcher/polling.h"
 
 namespace flowdisk {
 namespace {

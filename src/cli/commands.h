@@ -13,6 +13,7 @@ Command create_config_command();
 Command create_disk_command();
 Command create_event_command();
 Command create_flow_command();
+Command create_libvirt_hook_command();
 Command create_metadata_command();
 Command create_node_command();
 Command create_orphan_command();

@@ -135,6 +135,7 @@ Command create_disk_command() {
                                                {"POLICY", "policy"}});
   Columns details = columns;
   details.insert(details.end(), {{"STANDBY HOST", "standby_host"},
+                                 {"FENCED HOSTS", "fenced_hosts"},
                                  {"NBD URI", "nbd_uri"},
                                  {"EXPORTS", "exports", format_exports}});
   return {.name = "disk",

@@ -63,10 +63,14 @@ std::vector<KeyOwner> find_reissued_owners(const ClusterConfig& cluster,
                          [&](const KeyOwner& owner) {
                            return owner.name == name && registry.records.contains(owner);
                          });
-    if (owners.size() != previous_count + 1) {
+    // A host's hook has its key on the same machine, so both keys are replaced.
+    const size_t found_count = std::ranges::count_if(
+        std::span(owners).subspan(previous_count),
+        [&](const KeyOwner& owner) { return owner != get_hook_key_owner(name); });
+    if (found_count != 1) {
       throw Failure(
           "--reissue '{}': expected one node or client with this name and a key, found {}", name,
-          owners.size() - previous_count);
+          found_count);
     }
   }
   return owners;

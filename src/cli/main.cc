@@ -25,6 +25,7 @@ Command create_root_command() {
           create_revocation_command(),
           create_metadata_command(),
           create_orphan_command(),
+          create_libvirt_hook_command(),
           create_node_command(),
           create_role_command(NodeRole::kServer, create_server_subcommands()),
           create_role_command(NodeRole::kHost, create_host_subcommands()),

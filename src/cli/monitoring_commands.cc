@@ -1,8 +1,8 @@
 // The commands that show the state of the pool.
+#include "base/polling.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/failure.h"
-#include "launcher/polling.h"
 
 namespace flowdisk {
 namespace {

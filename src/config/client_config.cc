@@ -38,10 +38,13 @@ ClientConfig load_client_config(const Path& path) {
   if (table.contains("servers")) {
     root.fail("servers", "expected a client.toml, not the file of a cluster or node");
   }
+  const Path directory = std::filesystem::canonical(path).parent_path();
   ClientConfig config{get_urls(root, "managers"), get_urls(root, "etcd"),
-                      std::filesystem::canonical(path).parent_path() /
-                          root.find_string("credentials_directory").value_or("."),
+                      directory / root.find_string("credentials_directory").value_or("."),
                       root.get_boolean("plaintext_data", false)};
+  if (const auto socket_directory = root.find_string("socket_directory")) {
+    config.socket_directory = (directory / *socket_directory).lexically_normal();
+  }
   root.reject_unknown_keys();
   if (config.manager_urls.empty()) {
     root.fail("managers", "expected at least one URL");
@@ -50,9 +53,14 @@ ClientConfig load_client_config(const Path& path) {
 }
 
 std::string format_client_config(const ClientConfig& config) {
-  return fmt::format("managers = {}\netcd = {}\ncredentials_directory = {}\nplaintext_data = {}\n",
-                     format_array(config.manager_urls), format_array(config.etcd_urls),
-                     quote_toml(config.credentials_directory.string()), config.is_data_plaintext);
+  std::string text =
+      fmt::format("managers = {}\netcd = {}\ncredentials_directory = {}\nplaintext_data = {}\n",
+                  format_array(config.manager_urls), format_array(config.etcd_urls),
+                  quote_toml(config.credentials_directory.string()), config.is_data_plaintext);
+  if (!config.socket_directory.empty()) {
+    text += fmt::format("socket_directory = {}\n", quote_toml(config.socket_directory.string()));
+  }
+  return text;
 }
 
 }  // namespace flowdisk

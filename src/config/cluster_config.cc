@@ -186,6 +186,10 @@ std::vector<NodeEntry> parse_section(TableReader& root, TableReader& table, Node
       section.add_endpoints("address", table.get_string("address"), kCoordinatorPort);
       break;
     case NodeRole::kHost:
+      for (NodeEntry& node : section.get_nodes()) {
+        node.has_libvirt_hook =
+            table.get_boolean("libvirt_hook", root.get_boolean("libvirt_hook", false));
+      }
       break;
   }
   table.reject_unknown_keys();

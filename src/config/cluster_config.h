@@ -35,6 +35,8 @@ struct NodeEntry {
   Path socket_directory;
   /// Lets the process's group connect to a host's NBD sockets.
   bool has_group_access = false;
+  /// The host gets a credential for its libvirt hook.
+  bool has_libvirt_hook = false;
   std::optional<int64_t> io_thread_count;
   std::optional<int64_t> poll_microseconds;
 

@@ -100,9 +100,23 @@ class Generator {
     write_client_file(directory / "client.toml", client.is_admin, ".");
   }
 
-  void write_client_file(const Path& path, bool is_admin, const Path& credentials_directory) const {
+  void generate_hook(const NodeEntry& host) const {
+    const Path directory = output_.get_hook_directory(host.name);
+    create_directory_tree(directory);
+    const KeyOwner owner = get_hook_key_owner(host.name);
+    issue_cluster_credentials({owner.role, owner.name, {}, select_generation(owner, directory)},
+                              directory);
+    record_certificates(directory, registry_);
+    const Path node_directory = output_.get_node_directory(host.name).lexically_relative(directory);
+    write_client_file(directory / "client.toml", false, ".",
+                      node_directory / host.socket_directory);
+  }
+
+  void write_client_file(const Path& path, bool is_admin, const Path& credentials_directory,
+                         const Path& socket_directory = {}) const {
     ClientConfig client{.credentials_directory = credentials_directory,
-                        .is_data_plaintext = config_.is_data_plaintext};
+                        .is_data_plaintext = config_.is_data_plaintext,
+                        .socket_directory = socket_directory};
     for (const NodeEntry* manager : config_.list_nodes(NodeRole::kManager)) {
       client.manager_urls.push_back(manager->get_api_endpoint().to_url());
     }
@@ -166,10 +180,17 @@ std::optional<ClusterConfig> load_generated_cluster(const ClusterDirectory& outp
   return parse_cluster_config(read_file(path), path);
 }
 
+KeyOwner get_hook_key_owner(const std::string& host) {
+  return {std::string(get_role_name(Role::kHook)), host};
+}
+
 std::set<KeyOwner> list_key_owners(const ClusterConfig& config) {
   std::set<KeyOwner> owners;
   for (const NodeEntry& node : config.nodes) {
     owners.insert(get_key_owner(node));
+    if (node.has_libvirt_hook) {
+      owners.insert(get_hook_key_owner(node.name));
+    }
   }
   for (const ClientEntry& client : config.clients) {
     owners.insert(get_key_owner(client));
@@ -185,7 +206,8 @@ KeyRegistry collect_issued_keys(const ClusterDirectory& output) {
       registry.records[owner];
     }
   }
-  for (const Path& parent : {output.get_node_directory(""), output.get_client_directory("")}) {
+  for (const Path& parent : {output.get_node_directory(""), output.get_client_directory(""),
+                             output.get_hook_directory("")}) {
     if (std::filesystem::exists(parent)) {
       for (const auto& entry : std::filesystem::directory_iterator(parent)) {
         record_certificates(entry.path(), registry);
@@ -230,6 +252,9 @@ ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source
   const Generator generator(config, output, registry);
   for (const NodeEntry& node : config.nodes) {
     generator.generate_node(node, cluster_text);
+    if (node.has_libvirt_hook) {
+      generator.generate_hook(node);
+    }
   }
   for (const ClientEntry& client : config.clients) {
     generator.generate_client(client);

@@ -24,6 +24,7 @@ struct ClusterDirectory {
   Path get_node_directory(std::string_view name) const { return root / "nodes" / name; }
   Path get_node_file(std::string_view name) const { return get_node_directory(name) / "node.toml"; }
   Path get_client_directory(std::string_view name) const { return root / "clients" / name; }
+  Path get_hook_directory(std::string_view host) const { return root / "hooks" / host; }
   /// The configuration of the client named "admin".
   Path get_client_file() const { return root / "client.toml"; }
 };
@@ -31,6 +32,7 @@ struct ClusterDirectory {
 /// Returns the cluster of the last generation into `output`, if there was one.
 std::optional<ClusterConfig> load_generated_cluster(const ClusterDirectory& output);
 
+KeyOwner get_hook_key_owner(const std::string& host);
 std::set<KeyOwner> list_key_owners(const ClusterConfig& config);
 /// Returns the registry of `output`, completed from its certificates and its last cluster file.
 KeyRegistry collect_issued_keys(const ClusterDirectory& output);

@@ -48,6 +48,19 @@ class Agent final : public HostAgent {
     });
   }
 
+  pb::ExportList list_exports() const override {
+    pb::ExportList list;
+    for (const auto& [id, disk] : disks_.get_disks()) {
+      const pb::Attachment& attachment = disk->get_attachment();
+      pb::ExportList::Export& entry = *list.add_exports();
+      entry.set_disk_name(attachment.name());
+      entry.set_vhost_user_socket(disk->get_address().vhost_user_path);
+      entry.set_is_usable(disk->is_listening() && !disk->get_stored_state().is_fenced());
+      entry.set_is_migrating(attachment.is_migrating() || attachment.is_standby());
+    }
+    return list;
+  }
+
   bool is_manager_connected() const override { return manager_->is_connected(); }
 
  private:

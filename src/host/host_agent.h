@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "placement/cluster_map.h"
+#include "protocol/host_state.pb.h"
 #include "replication/pool_client.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
@@ -35,6 +36,7 @@ class HostAgent {
 
   /// Returns true while the agent listens on the socket of the disk named `disk_name`.
   virtual bool is_exporting(std::string_view disk_name) const = 0;
+  virtual pb::ExportList list_exports() const = 0;
   virtual bool is_manager_connected() const = 0;
 };
 

@@ -8,10 +8,10 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/polling.h"
 #include "config/failure.h"
-#include "launcher/polling.h"
 #include "launcher/ports.h"
-#include "linux/file_descriptor.h"
+#include "linux/socket_address.h"
 
 namespace flowdisk {
 namespace {
@@ -144,8 +144,7 @@ void LocalNode::set_faults(const InjectedFaults& faults) const {
 
 bool LocalNode::call_control_socket() const {
   const FileDescriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  sockaddr_un address{.sun_family = AF_UNIX};
-  get_control_socket_path(config_).string().copy(address.sun_path, sizeof(address.sun_path) - 1);
+  sockaddr_un address = get_or_throw(make_unix_address(get_control_socket_path(config_)));
   pollfd closure{.fd = connection.get(), .events = POLLIN};
   return connect(connection.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) == 0 &&
          get_state() == ProcessState::kRunning && poll(&closure, 1, kStartTimeout / 1ms) == 1 &&

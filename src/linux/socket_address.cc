@@ -58,6 +58,17 @@ Result<std::vector<SocketAddress>> resolve_address(const std::string& address, N
   return addresses;
 }
 
+Result<sockaddr_un> make_unix_address(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.empty() || path.size() >= sizeof(address.sun_path)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "socket path '{}' has {} bytes; the allowed range is 1 to {}", path,
+                      path.size(), sizeof(address.sun_path) - 1);
+  }
+  path.copy(address.sun_path, path.size());
+  return address;
+}
+
 std::string format_address(const SocketAddress& address) {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};

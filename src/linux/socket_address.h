@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <string>
 #include <vector>
@@ -26,6 +27,8 @@ enum class NameLookup : uint8_t {
 
 /// `address` is "host:port" or "[ipv6]:port". The result is not empty.
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, NameLookup lookup);
+/// Fails if `path` is empty or too long.
+Result<sockaddr_un> make_unix_address(const std::string& path);
 std::string format_address(const SocketAddress& address);
 
 /// Returns a non-blocking TCP socket with the options of every link, which accepted sockets

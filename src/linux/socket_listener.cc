@@ -210,13 +210,9 @@ Result<std::unique_ptr<Listener>> create_tcp_listener(NetworkContext& context,
 Result<std::unique_ptr<Listener>> create_unix_listener(LinuxLoop& loop, const std::string& path,
                                                        mode_t mode,
                                                        Callback<void(FileDescriptor)> on_socket) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  if (path.empty() || path.size() >= sizeof(address.sun_path)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "socket path '{}' has {} bytes; the allowed range is 1 to {}", path,
-                      path.size(), sizeof(address.sun_path) - 1);
-  }
-  path.copy(address.sun_path, path.size());
+  const Result<sockaddr_un> resolved = make_unix_address(path);
+  FLOWDISK_RETURN_IF_ERROR(resolved);
+  const sockaddr_un& address = *resolved;
   remove_stale_socket(address);
   FileDescriptor socket = create_unix_socket();
   if (!socket.is_open() ||

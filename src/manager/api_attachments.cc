@@ -16,6 +16,7 @@ struct AttachRequest {
   bool is_forced = false;
   bool is_migration = false;
   bool needs_vhost_user = false;
+  bool is_from_hook = false;
   /// Set by the plan: the owner that a forced attachment fences.
   std::string fenced_host;
 };
@@ -70,6 +71,9 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                         quote_text(request.host));
     }
     pb::DiskRecord disk = **stored;
+    if (request.is_from_hook && request.is_migration) {
+      FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));
+    }
     if (disk.host().empty()) {
       assign_owner(disk, request.host, change.get_revision());
       change.put_disk(std::move(disk));
@@ -81,6 +85,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     } else if (request.is_forced) {
       request.fenced_host = disk.host();
       assign_owner(disk, request.host, change.get_revision());
+      record_fenced_hosts(**stored, disk);
       change.put_disk_and_revoke(disk, disk.attach_epoch());
     } else if (!request.is_migration) {
       return make_error(ErrorCode::kConflict,
@@ -95,6 +100,29 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       return make_error(ErrorCode::kConflict, "disk {} is migrating between hosts {} and {}",
                         quote_text(disk.name()), quote_text(disk.host()),
                         quote_text(disk.standby_host()));
+    }
+    return {};
+  }
+
+  /// A hook does not learn from which host a VM arrives, so no fenced VM may exist anywhere.
+  /// Removes the fenced hosts that cannot have one: the hook lets one domain per host use a disk.
+  Result<> check_migration_source(pb::DiskRecord& disk, const std::string& destination) const {
+    if (disk.host().empty() || (disk.host() == destination && disk.standby_host().empty())) {
+      return make_error(ErrorCode::kConflict,
+                        "disk {} is attached to no other host, so the VM that migrates is fenced",
+                        quote_text(disk.name()));
+    }
+    remove_fenced_host(disk, destination);
+    if (state_.clients.find_client_count(disk.host(), disk.id()) > 0U) {
+      remove_fenced_host(disk, disk.host());
+    }
+    if (!disk.fenced_hosts().empty()) {
+      return make_error(
+          ErrorCode::kConflict,
+          "disk {0} cannot migrate while host {1} may run a fenced VM; destroy that VM, or "
+          "if it has ended, run 'flowdisk disk detach {2} --host {3}'",
+          quote_text(disk.name()), quote_text(disk.fenced_hosts(0)), disk.name(),
+          disk.fenced_hosts(0));
     }
     return {};
   }
@@ -181,8 +209,12 @@ bool read_needs_vhost_user(FieldReader& fields) {
 Result<AttachRequest> parse_request(const ApiCall& call) {
   FieldReader fields(call.input);
   fields.require_fields({"host"});
-  AttachRequest request{call.name, fields.read_name("host"), fields.read_flag("force"),
-                        fields.read_flag("migrate"), read_needs_vhost_user(fields)};
+  AttachRequest request{call.name,
+                        fields.read_name("host"),
+                        fields.read_flag("force"),
+                        fields.read_flag("migrate"),
+                        read_needs_vhost_user(fields),
+                        call.client.role == Role::kHook};
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   if (request.is_forced && request.is_migration) {
     return make_error(ErrorCode::kInvalidArgument, "force and migrate exclude each other");

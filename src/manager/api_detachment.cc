@@ -59,10 +59,15 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   const auto stored = resolve_disk(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(stored);
   pb::DiskRecord disk = **stored;
+  const bool ends_export = !list_detached_hosts(&disk, request).empty();
+  if (remove_fenced_host(disk, host) && !ends_export) {
+    change.put_disk(std::move(disk));
+    return {};
+  }
   if (disk.host().empty()) {
     return {};
   }
-  if (!host.empty() && host != disk.host() && host != disk.standby_host()) {
+  if (!ends_export) {
     return make_error(ErrorCode::kConflict, "disk {} is attached to host {}, not to host {}",
                       quote_text(disk.name()), quote_text(disk.host()), quote_text(host));
   }
@@ -74,6 +79,9 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
     assign_owner(disk, disk.standby_host(), change.get_revision());
   }
   disk.clear_standby_host();
+  if (request.is_forced) {
+    record_fenced_hosts(**stored, disk);
+  }
   change.put_disk_and_revoke(disk, disk.attach_epoch() + (disk.host().empty() ? 1 : 0));
   return {};
 }

@@ -41,6 +41,7 @@ Json describe_disk(const LeaderState& state, const pb::DiskRecord& disk) {
   item["host"] = make_nullable(disk.host());
   item["standby_host"] = make_nullable(disk.standby_host());
   item["attach_epoch"] = disk.attach_epoch();
+  item["fenced_hosts"] = Json::array_t(disk.fenced_hosts().begin(), disk.fenced_hosts().end());
   item["exports"] = describe_exports(state, disk);
   item.update(describe_sockets(state, disk, disk.host()));
   return item;

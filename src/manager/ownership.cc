@@ -16,6 +16,24 @@ std::vector<std::string> list_export_hosts(const pb::DiskRecord& disk) {
   return hosts;
 }
 
+void record_fenced_hosts(const pb::DiskRecord& before, pb::DiskRecord& disk) {
+  for (const std::string& host : list_export_hosts(before)) {
+    if (host != disk.host() && host != disk.standby_host()) {
+      remove_fenced_host(disk, host);
+      disk.add_fenced_hosts(host);
+    }
+  }
+}
+
+bool remove_fenced_host(pb::DiskRecord& disk, const std::string& host) {
+  const auto entry = std::ranges::find(disk.fenced_hosts(), host);
+  if (entry == disk.fenced_hosts().end()) {
+    return false;
+  }
+  disk.mutable_fenced_hosts()->erase(entry);
+  return true;
+}
+
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
   const uint64_t generation =
       host == disk.standby_host() ? get_export_generation(disk, host) : revision;

@@ -9,6 +9,11 @@ namespace flowdisk {
 /// Returns the owner and then the standby host, as far as the disk has them.
 std::vector<std::string> list_export_hosts(const pb::DiskRecord& disk);
 
+/// Adds the hosts that export `before` and not `disk` to `fenced_hosts`.
+void record_fenced_hosts(const pb::DiskRecord& before, pb::DiskRecord& disk);
+/// Returns true if `host` was among the `fenced_hosts`.
+bool remove_fenced_host(pb::DiskRecord& disk, const std::string& host);
+
 /// Makes `host` the owner under a new attach epoch, and ends any migration. The standby host keeps
 /// its export. Any other host gets a new one, whose generation is `revision`.
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision);

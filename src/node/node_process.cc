@@ -12,6 +12,7 @@
 #include "config/certificate_authority.h"
 #include "config/failure.h"
 #include "coordinator/coordinator.h"
+#include "host/export_list_server.h"
 #include "host/host_agent.h"
 #include "linux/file_allocation.h"
 #include "linux/file_storage.h"
@@ -138,6 +139,7 @@ class NodeProcess {
                           .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
                           .revocations = revocations_->get_list()},
                          [this](const Error& error) { stop_with_error(error); });
+    const ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
     run_loop([&](const InjectedFaults& faults) {
       if (faults.cut_paths.empty()) {
         fault_network->restore_paths();

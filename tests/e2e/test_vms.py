@@ -9,9 +9,9 @@ from local_cluster import get_socket_path, run_program, wait_until
 from virtual_machine import (
     DATA_OFFSET,
     IMAGE_SIZE,
+    KERNEL_ARGUMENTS,
     QemuMachine,
     build_guest_image,
-    start_libvirt_machine,
 )
 
 
@@ -43,7 +43,7 @@ def restart_agent(cluster):
 
 
 def grow_disk(cluster, machine, uri, size):
-    """Follows "Resize" in docs/vms.md."""
+    """Follows "NBD" in docs/vms.md."""
     cluster.run("disk", "resize", "vm", size=size)
     server = {"type": "unix", "path": get_socket_path(uri)}
     nbd_node = {"driver": "nbd", "node-name": "nbd1", "server": server, "reconnect-delay": 600}
@@ -97,8 +97,13 @@ def test_guest_migrates_live(cluster, directory, uri):
     check_file_system(new_uri, directory)
 
 
-def test_libvirt_guest_survives_an_agent_restart(cluster, directory, uri):
-    with start_libvirt_machine(directory, get_socket_path(uri)) as machine:
+def test_example_script_boots_a_guest_over_vhost_user(cluster, directory, uri):
+    socket_path = cluster.attach_disk("vm", protocol="vhost-user")
+    options = ["-kernel", directory / "linux", "-initrd", directory / "initrd"]
+    options += ["-append", KERNEL_ARGUMENTS]
+    with QemuMachine(directory / "vm", socket_path, *options) as machine:
         machine.wait_for_progress()
         restart_agent(cluster)
         machine.wait_for_progress()
+        machine.shut_down()
+    check_file_system(uri, directory)

@@ -1,7 +1,6 @@
 """Builds a bootable guest image, and runs it with the configurations in packaging/examples."""
 
 import json
-import os
 import re
 import shutil
 import socket
@@ -17,6 +16,7 @@ MIB = 1 << 20
 BOOT_OFFSET, DATA_OFFSET, IMAGE_SIZE = 1 * MIB, 32 * MIB, 128 * MIB
 # Under TCG, QEMU 7.2 loses guest writes in a migration if the size is a multiple of 256 KiB.
 MEMORY_BYTES = 512 * MIB + 8192
+KERNEL_ARGUMENTS = "console=ttyS0 quiet panic=-1 no_timer_check"
 
 
 def build_initramfs(directory):
@@ -28,14 +28,18 @@ def build_initramfs(directory):
     [modules] = KERNEL_DIRECTORY.glob("lib/modules/*")
     module_directory = root / modules.relative_to(KERNEL_DIRECTORY)
     module_directory.mkdir(parents=True)
-    for module in modules.rglob("virtio*.ko"):
-        shutil.copy(module, module_directory)
+    for pattern in ("virtio*.ko", "button.ko", "evdev.ko"):
+        for module in modules.rglob(pattern):
+            shutil.copy(module, module_directory)
     run_program("sh", "-c", "find . | cpio --create --format newc >../initrd", cwd=root)
     return directory / "initrd"
 
 
 def build_guest_image(directory):
-    """Returns a raw image with a SYSLINUX boot partition and an empty data partition."""
+    """Returns a raw image with a SYSLINUX boot partition and an empty data partition.
+
+    Over vhost-user, boot the files DIRECTORY/linux and DIRECTORY/initrd instead: TCG does not notice
+    that another process has replaced translated code, so no boot sector can load the next one."""
     assert KERNEL_DIRECTORY.exists(), f"run tests/e2e/guest/download-kernel.sh {KERNEL_DIRECTORY}"
     partitions = [(0x80, 0x0E, BOOT_OFFSET, DATA_OFFSET), (0, 0x83, DATA_OFFSET, IMAGE_SIZE)]
     boot_record = Path("/usr/lib/SYSLINUX/mbr.bin").read_bytes().ljust(446, b"\0")
@@ -46,9 +50,7 @@ def build_guest_image(directory):
         file.write(boot_record.ljust(510, b"\0") + b"\x55\xaa")
         file.truncate(IMAGE_SIZE)
     configuration = directory / "syslinux.cfg"
-    configuration.write_text(
-        "DEFAULT linux initrd=initrd console=ttyS0 quiet panic=-1 no_timer_check\n"
-    )
+    configuration.write_text(f"DEFAULT linux initrd=initrd {KERNEL_ARGUMENTS}\n")
     kernel = shutil.copy(next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*")), directory / "linux")
     volume = f"{image}@@{BOOT_OFFSET}"
     run_program("mformat", "-i", volume, "-T", (DATA_OFFSET - BOOT_OFFSET) // 512, "::")
@@ -57,12 +59,32 @@ def build_guest_image(directory):
     return image
 
 
-class VirtualMachine:
-    """A process that runs the guest and writes its console to DIRECTORY/console.log."""
+class GuestConsole:
+    """The file DIRECTORY/console.log, to which the guest writes."""
 
-    def __init__(self, directory, command):
+    def __init__(self, directory):
         self.directory = directory
         (directory / "console.log").touch()
+
+    def read_console(self):
+        return (self.directory / "console.log").read_text(errors="replace")
+
+    def count_verified_rounds(self):
+        console = self.read_console()
+        assert not re.search("I/O error|EXT4-fs error|exit status", console)
+        return console.count(" verified")
+
+    def wait_for_progress(self):
+        """Waits until the guest has rewritten and verified every file."""
+        expected_count = self.count_verified_rounds() + 9
+        wait_until(lambda: self.count_verified_rounds() >= expected_count, "guest progress", 240)
+
+
+class VirtualMachine(GuestConsole):
+    """A process that runs the guest."""
+
+    def __init__(self, directory, command):
+        super().__init__(directory)
         self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL)
 
     def __enter__(self):
@@ -73,27 +95,17 @@ class VirtualMachine:
         self.process.wait()
         print(self.read_console()[-2000:])
 
-    def read_console(self):
-        return (self.directory / "console.log").read_text(errors="replace")
-
     def count_verified_rounds(self):
-        console = self.read_console()
-        assert not re.search("I/O error|EXT4-fs error|exit status", console)
         assert self.process.poll() is None, "the guest has ended"
-        return console.count(" verified")
-
-    def wait_for_progress(self):
-        """Waits until the guest has rewritten and verified every file."""
-        expected_count = self.count_verified_rounds() + 9
-        wait_until(lambda: self.count_verified_rounds() >= expected_count, "guest progress", 240)
+        return super().count_verified_rounds()
 
 
 class QemuMachine(VirtualMachine):
     def __init__(self, directory, socket_path, *options):
         directory.mkdir()
         console = f"socket,id=console,path={directory}/console,logfile={directory}/console.log"
-        command = [EXAMPLES / "run-vm.sh", socket_path, "-accel", "tcg", "-no-reboot", *options]
-        command += ["-m", f"{MEMORY_BYTES}B"]
+        command = ["env", f"MEMORY={MEMORY_BYTES}B", EXAMPLES / "run-vm.sh", socket_path]
+        command += ["-accel", "tcg", "-no-reboot", *options]
         command += ["-chardev", f"{console},server=on,wait=off", "-serial", "chardev:console"]
         super().__init__(directory, command + ["-qmp", f"unix:{directory}/qmp,server=on,wait=off"])
 
@@ -120,22 +132,3 @@ class QemuMachine(VirtualMachine):
                 pass
         assert self.process.wait() == 0
         assert "guest: exit status 0" in self.read_console()
-
-
-def start_libvirt_machine(directory, socket_path):
-    """Runs the example domain in libvirt's embedded QEMU driver, which needs no daemon."""
-    domain = (EXAMPLES / "libvirt-domain.xml").read_text()
-    serial = f'<serial type="file"><source path="{directory}/console.log"/></serial>'
-    for old, new in [
-        ('type="kvm"', 'type="qemu"'),
-        ("server.path=SOCKET", f"server.path={socket_path}"),
-        ('<serial type="pty"/>', serial),
-    ]:
-        domain = domain.replace(old, new)
-    (directory / "domain.xml").write_text(domain)
-    (directory / "etc").mkdir()
-    (directory / "etc/qemu.conf").write_text('stdio_handler = "file"\n')
-    # As root, the driver needs the accounts and services of libvirt-daemon-system.
-    command = ["unshare", "--map-user=nobody", "--map-group=nogroup"] if os.geteuid() == 0 else []
-    command += ["virt-qemu-run", "--root", directory, directory / "domain.xml"]
-    return VirtualMachine(directory, command)

@@ -1,0 +1,86 @@
+#include "libvirt/link_directory.h"
+
+#include <random>
+
+#include "config/failure.h"
+
+namespace flowdisk::libvirt {
+namespace {
+
+constexpr std::string_view kClaimExtension = ".domain";
+constexpr std::string_view kTokenExtension = ".migration";
+
+Path get_entry_path(std::string_view stem, std::string_view extension) {
+  return fmt::format("{}/{}{}", kLinkDirectory, stem, extension);
+}
+
+/// Returns an empty string if there is no such link.
+std::string read_entry(const Path& path) {
+  std::error_code error;
+  return std::filesystem::read_symlink(path, error);
+}
+
+/// Keeps an entry that exists.
+void create_entry(const Path& path, const Path& value) {
+  // QEMU's user follows the links. The sockets' own directory controls the access.
+  create_directory_tree(kLinkDirectory, std::filesystem::perms(0755));
+  std::error_code error;
+  std::filesystem::create_symlink(value, path, error);
+  if (error && error != std::errc::file_exists) {
+    throw Failure("cannot create '{}': {}", path.string(), error.message());
+  }
+}
+
+void replace_entry(const Path& path, const Path& value) {
+  std::filesystem::remove(path);
+  create_entry(path, value);
+}
+
+}  // namespace
+
+Path get_link_path(std::string_view disk) { return get_entry_path(disk, ".sock"); }
+
+void claim_disk(const std::string& disk, const std::string& uuid) {
+  const Path path = get_entry_path(disk, kClaimExtension);
+  create_entry(path, uuid);
+  if (const std::string owner = read_entry(path); owner != uuid) {
+    throw Failure("disk '{}' is in use by domain {}; if that domain does not run, delete '{}'",
+                  disk, owner, path.string());
+  }
+}
+
+void link_socket(const std::string& disk, const Path& socket_path) {
+  replace_entry(get_link_path(disk), socket_path);
+}
+
+void release_disk(const std::string& disk) {
+  std::filesystem::remove(get_link_path(disk));
+  std::filesystem::remove(get_entry_path(disk, kClaimExtension));
+}
+
+std::vector<std::string> list_claimed_disks(const std::string& uuid) {
+  std::vector<std::string> disks;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(kLinkDirectory, error)) {
+    if (entry.path().extension() == kClaimExtension && read_entry(entry.path()) == uuid) {
+      disks.push_back(entry.path().stem());
+    }
+  }
+  return disks;
+}
+
+std::string create_migration_token(const std::string& uuid) {
+  std::random_device device;
+  std::string token = fmt::format("{:016x}", std::uniform_int_distribution<uint64_t>()(device));
+  replace_entry(get_entry_path(uuid, kTokenExtension), token);
+  return token;
+}
+
+std::string take_migration_token(const std::string& uuid) {
+  const Path path = get_entry_path(uuid, kTokenExtension);
+  std::string token = read_entry(path);
+  std::filesystem::remove(path);
+  return token;
+}
+
+}  // namespace flowdisk::libvirt

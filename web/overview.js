@@ -15,12 +15,12 @@ function createTile(title, figure, bar, ...notes) {
 function createReservationTile(status) {
   const {reserved_iops: reserved, capacity_iops: capacity} = status;
   const admissionLimit = ADMISSION_FRACTION * capacity;
-  let headroomNote = createElement('span', 'good', 'Survives the loss of a server');
+  let headroomNote = createElement('span', 'good', 'Survives the loss of a machine');
   if (status.reservation_scale < 1) {
     headroomNote = createElement(
         'span', 'bad', `Overload: scaled to ${formatPercent(status.reservation_scale)}`);
   } else if (!status.survives_server_loss) {
-    headroomNote = createElement('span', 'warning', 'At risk if a server fails');
+    headroomNote = createElement('span', 'warning', 'At risk if a machine fails');
   }
   return createTile(
       'Reserved', formatPercent(reserved, capacity),

@@ -64,7 +64,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: The reservations would not survive the loss of a server.
+          summary: The reservations would not survive the loss of a machine.
       - alert: FlowdiskFlowsUnknown
         expr: max without (instance, status) (flowdisk_flows{status="unknown"}) > 0
         for: 1m

@@ -42,7 +42,11 @@ void send_rates(const Arguments& arguments, const std::string& method, const std
     arguments.fail("NAME", "expected an option to change, such as --reservation or --limit");
   }
   body["allow_overcommit"] = arguments.contains("--allow-overcommit");
-  print_result(arguments, ApiClient(arguments).send_request(method, path, body), "");
+  const Document result = ApiClient(arguments).send_request(method, path, body);
+  if (result.contains("warning")) {
+    fmt::print(stderr, "flowdisk: warning: {}\n", format_value(result.at("warning")));
+  }
+  print_result(arguments, result, "");
 }
 
 Document send_disk_action(const Arguments& arguments, const std::string& action,

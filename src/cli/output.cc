@@ -110,7 +110,7 @@ std::string format_status(const Document& status) {
                       get("hosts_redirected"));
   text += fmt::format("load      {} of {} device units/s\n", get("device_iops"),
                       get("capacity_device_iops"));
-  text += fmt::format("reserved  {} of {} IOPS ({:.0f}%); fits after the loss of a server: {}\n",
+  text += fmt::format("reserved  {} of {} IOPS ({:.0f}%); fits after the loss of a machine: {}\n",
                       get("reserved_iops"), get("capacity_iops"),
                       capacity > 0 ? 100 * reserved / capacity : 0, get("survives_server_loss"));
   text +=

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "placement/machines.h"
+
 namespace flowdisk {
 namespace {
 
@@ -16,6 +18,19 @@ std::vector<double> list_server_iops(const LeaderState& state) {
     rates.push_back(is_active ? capacity.planned / state.capacity.get_unit_cost() : 0);
   }
   return rates;
+}
+
+/// Returns the sets of servers that fail together.
+std::vector<std::vector<ServerId>> list_losses(const pb::ClusterMap& map) {
+  std::vector<std::vector<ServerId>> machines = list_machines(map);
+  if (machines.size() != 1) {
+    return machines;
+  }
+  std::vector<std::vector<ServerId>> servers;
+  for (const ServerId server : machines.front()) {
+    servers.push_back({server});
+  }
+  return servers;
 }
 
 }  // namespace
@@ -48,12 +63,33 @@ Result<> admit_reservation(const LeaderState& state, int64_t added_iops) {
   return {};
 }
 
-bool can_survive_server_loss(const LeaderState& state) {
+Result<> check_machine_loss(const LeaderState& state) {
+  const pb::ClusterMap& map = state.pool.get_map();
   const std::vector<double> rates = list_server_iops(state);
-  // A write needs two servers.
-  return std::ranges::count_if(rates, [](double rate) { return rate > 0; }) > 2 &&
-         check_reservations_fit(state.catalog.get_total_reservation(),
-                                std::reduce(rates.begin(), rates.end()) - std::ranges::max(rates));
+  double capacity_iops = std::reduce(rates.begin(), rates.end());
+  std::string server_name;
+  for (const std::vector<ServerId>& lost_servers : list_losses(map)) {
+    std::vector<double> remaining_rates = rates;
+    for (const ServerId server : lost_servers) {
+      remaining_rates[server] = 0;
+    }
+    // A write needs two servers.
+    const bool can_write = std::ssize(rates) - std::ranges::count(remaining_rates, 0) >= 2;
+    const double remaining_iops =
+        can_write ? std::reduce(remaining_rates.begin(), remaining_rates.end()) : 0;
+    if (server_name.empty() || remaining_iops < capacity_iops) {
+      capacity_iops = remaining_iops;
+      server_name = map.servers(lost_servers.front()).name();
+    }
+  }
+  const uint64_t reserved_iops = state.catalog.get_total_reservation();
+  if (capacity_iops > 0 && check_reservations_fit(reserved_iops, capacity_iops)) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the total reservation of {} IOPS would exceed {}% of the {:.0f} IOPS that "
+                    "remain after the loss of the machine of {}",
+                    reserved_iops, kAdmissionPercent, capacity_iops, server_name);
 }
 
 }  // namespace flowdisk

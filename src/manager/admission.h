@@ -15,7 +15,8 @@ Result<> check_reservations_fit(uint64_t reserved_iops, double capacity_iops);
 /// Fails if `added_iops` is positive and takes the total reservation past the admission limit.
 Result<> admit_reservation(const LeaderState& state, int64_t added_iops);
 
-/// Returns true if the reservations fit without the fastest server.
-bool can_survive_server_loss(const LeaderState& state);
+/// Fails if the reservations do not fit after the loss of the machine with the most capacity. A
+/// pool on one machine plans for the loss of one server.
+Result<> check_machine_loss(const LeaderState& state);
 
 }  // namespace flowdisk

@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "manager/admission.h"
 #include "manager/api_input.h"
 #include "manager/leader_state.h"
 
@@ -37,6 +38,23 @@ inline void commit_and_reply(const ApiCall& call,
                              Result<Json> (*describe)(const ApiCall& call), ReplyCallback reply) {
   call.state.writer.submit([&call, plan](CatalogChange& change) { return plan(call, change); },
                            describe_after_success(call, describe, std::move(reply)));
+}
+
+/// Like `commit_and_reply`, for a change that passes admission. If the change raises the total
+/// reservation beyond what the loss of a machine leaves, the reply has a "warning".
+inline void admit_and_reply(const ApiCall& call,
+                            Result<> (*plan)(const ApiCall& call, CatalogChange& change),
+                            Result<Json> (*describe)(const ApiCall& call), ReplyCallback reply) {
+  commit_and_reply(call, plan, describe,
+                   [&state = call.state, previous_iops = call.state.catalog.get_total_reservation(),
+                    reply = std::move(reply)](Result<Json> result) mutable {
+                     if (result && state.catalog.get_total_reservation() > previous_iops) {
+                       if (const Result<> fits = check_machine_loss(state); !fits) {
+                         (*result)["warning"] = fits.error().message;
+                       }
+                     }
+                     reply(std::move(result));
+                   });
 }
 
 /// Returns a callback that passes a success to `reply` once `condition` holds or `timeout` elapses.

@@ -232,15 +232,15 @@ Result<Json> show_disk(const ApiCall& call) {
 }
 
 void create_disk(const ApiCall& call, ReplyCallback reply) {
-  commit_and_reply(call, plan_creation, show_created<show_disk>, std::move(reply));
+  admit_and_reply(call, plan_creation, show_created<show_disk>, std::move(reply));
 }
 
 void create_disks(const ApiCall& call, ReplyCallback reply) {
-  commit_and_reply(call, plan_bulk_creation, describe_bulk_creation, std::move(reply));
+  admit_and_reply(call, plan_bulk_creation, describe_bulk_creation, std::move(reply));
 }
 
 void set_disk_policy(const ApiCall& call, ReplyCallback reply) {
-  commit_and_reply(call, plan_policy_change, show_disk, std::move(reply));
+  admit_and_reply(call, plan_policy_change, show_disk, std::move(reply));
 }
 
 void resize_disk(const ApiCall& call, ReplyCallback reply) {

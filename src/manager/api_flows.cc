@@ -77,6 +77,11 @@ Json describe_event(uint64_t sequence, const pb::EventRecord& event) {
     item["message"] = fmt::format("disk {} got {:.0f} of its {} reserved IOPS: {}{}",
                                   event.disk_name(), unmet.delivered_units(), unmet.reservation(),
                                   get_cause_name(unmet.cause()), node.empty() ? "" : " at " + node);
+    if (unmet.cause() == pb::CAUSE_QUEUE_DEPTH) {
+      item["message"] =
+          fmt::format("{}; the reservation is beyond the disk's queue depth: {}",
+                      item["message"].get<std::string>(), get_cause_remedy(unmet.cause()));
+    }
   }
   return item;
 }

@@ -99,11 +99,11 @@ Result<Json> show_policy(const ApiCall& call) {
 }
 
 void create_policy(const ApiCall& call, ReplyCallback reply) {
-  commit_and_reply(call, plan_creation, show_created<show_policy>, std::move(reply));
+  admit_and_reply(call, plan_creation, show_created<show_policy>, std::move(reply));
 }
 
 void update_policy(const ApiCall& call, ReplyCallback reply) {
-  commit_and_reply(call, plan_update, show_policy, std::move(reply));
+  admit_and_reply(call, plan_update, show_policy, std::move(reply));
 }
 
 void delete_policy(const ApiCall& call, ReplyCallback reply) {

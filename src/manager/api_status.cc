@@ -26,7 +26,7 @@ Result<Json> show_status(const ApiCall& call) {
               {"device_iops", round_rate(status.load.client_load)},
               {"iops", round_rate(status.iops)},
               {"reservation_scale", status.reservation_scale},
-              {"survives_server_loss", can_survive_server_loss(state)},
+              {"survives_server_loss", check_machine_loss(state).has_value()},
               {"used_bytes", status.space.used_bytes},
               {"capacity_bytes", status.space.capacity_bytes},
               {"free_bytes", status.space.free_bytes},

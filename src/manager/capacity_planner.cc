@@ -5,23 +5,22 @@
 #include <limits>
 
 #include "manager/catalog_keys.h"
-#include "qos/saturation.h"
+#include "qos/server_limit.h"
 
 namespace flowdisk {
 namespace {
 
 constexpr Duration kSampleInterval = 1s;
-/// Applies to a device with slow writes until a reserved flow has been active.
-constexpr double kInitialReadFraction = 0.5;
+/// From this part of its capacity, the device is what holds the surplus back.
+constexpr double kSaturatedDeviceFraction = 0.85;
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
-StableEstimate load_estimate(double value,
-                             size_t settling_count = StableEstimate::kFirstSampleCount) {
-  return StableEstimate(value > 0 ? std::optional(value) : std::nullopt, settling_count);
+StableEstimate load_estimate(double value, size_t first_count = StableEstimate::kFirstSampleCount) {
+  return StableEstimate(value > 0 ? std::optional(value) : std::nullopt, first_count);
 }
 
-/// Returns the median of the rates of saturated seconds, if those are the majority.
-std::optional<double> find_saturated_rate(const std::deque<double>& samples) {
+/// Returns the median of the positive `samples`, if those are the majority.
+std::optional<double> find_recent_limit(const std::deque<double>& samples) {
   std::vector<double> rates;
   std::ranges::copy_if(samples, std::back_inserter(rates), [](double rate) { return rate > 0; });
   return 2 * rates.size() > StableEstimate::kFirstSampleCount ? compute_median(std::move(rates))
@@ -39,14 +38,14 @@ double find_default_limit(const std::vector<double>& limits) {
                                                               : kUnlimited;
 }
 
-/// Jitter looks like a short queue, so the less else points to a bottleneck, the longer it must be.
-bool is_server_saturated(const ServerActivity& activity, bool is_surplus_waiting) {
-  constexpr double kIdleDeviceFraction = 0.85;
-  const pb::ServerReport& report = *activity.report;
-  const bool has_idle_device =
-      activity.client_rate.get_rate() < kIdleDeviceFraction * report.device_capacity_units();
-  const double factor = report.is_limiting() ? 1 : (is_surplus_waiting ? 4 : 16);
-  return has_idle_device && report.queued_units() >= factor * kSaturatedQueueLength;
+/// Adds the mix that release 0.1.0 stored in the leader's record.
+pb::CapacityRecord add_previous_mix(pb::CapacityRecord record, const Leadership& leadership) {
+  if (const double cost = leadership.get_leader().reserved_unit_cost();
+      record.ByteSizeLong() == 0 && cost >= 1) {
+    record.set_unit_cost(cost);
+    record.set_read_fraction(2 / cost - 1);
+  }
+  return record;
 }
 
 /// Returns the device's units per second if all were reads, and if all were writes.
@@ -61,25 +60,19 @@ std::pair<double, double> get_device_capacities(const pb::ServerReport& report) 
 }  // namespace
 
 CapacityPlanner::CapacityPlanner(EventLoop& loop, Leadership& leadership, const PoolMonitor& pool,
-                                 const FlowTable& flows, pb::CapacityRecord record)
+                                 const Catalog& catalog, const FlowTable& flows,
+                                 const pb::CapacityRecord& record)
     : leadership_(leadership),
       pool_(pool),
+      catalog_(catalog),
       flows_(flows),
+      mix_(add_previous_mix(record, leadership), catalog.get_total_reservation()),
       stored_value_(record.SerializeAsString()),
       timer_(loop, [this] { take_samples(); }) {
-  if (const double cost = leadership.get_leader().reserved_unit_cost();
-      stored_value_.empty() && cost >= 1) {
-    record.set_unit_cost(cost);
-    record.set_read_fraction(2 / cost - 1);
-  }
-  if (record.unit_cost() > 0) {
-    inverse_unit_cost_ = StableEstimate(1 / record.unit_cost());
-    read_fraction_ = StableEstimate(record.read_fraction());
-  }
   for (const pb::CapacityRecord::Server& server : record.servers()) {
     servers_.push_back({server.store_id(), load_estimate(server.read_capacity()),
                         load_estimate(server.write_capacity()),
-                        load_estimate(server.limit(), kLimitSettlingCount),
+                        load_estimate(server.limit(), StableEstimate::kFallSampleCount),
                         server.limiting_resource()});
   }
   timer_.start_after(kSampleInterval);
@@ -96,14 +89,14 @@ std::vector<ServerCapacity> CapacityPlanner::list_capacities() const {
   for (ServerId id = 0; id < server_count; ++id) {
     if (pool_.get_capacity(id) > 0) {
       const Server& server = get_server(id);
-      planned_limits[id] = server.limit.get_value().value_or(kUnlimited);
-      current_limits[id] = find_saturated_rate(server.saturated_rates).value_or(planned_limits[id]);
+      planned_limits[id] = server.limit.get_provisional_value(StableEstimate::kFirstSampleCount)
+                               .value_or(kUnlimited);
+      current_limits[id] = find_recent_limit(server.recent_limits).value_or(planned_limits[id]);
     }
   }
   const double default_planned_limit = find_default_limit(planned_limits);
   const double default_current_limit = find_default_limit(current_limits);
-  const double read_fraction =
-      read_fraction_.get_provisional_value().value_or(kInitialReadFraction);
+  const double read_fraction = mix_.get_read_fraction();
 
   std::vector<ServerCapacity> capacities(server_count);
   for (ServerId id = 0; id < server_count; ++id) {
@@ -132,7 +125,6 @@ std::vector<ServerCapacity> CapacityPlanner::list_capacities() const {
 
 void CapacityPlanner::reset_estimates(Callback<void(Result<>)> on_done) {
   servers_.clear();
-  inverse_unit_cost_ = read_fraction_ = {};
   reset_waiters_.push_back(std::move(on_done));
   store_record();
 }
@@ -146,19 +138,17 @@ void CapacityPlanner::take_samples() {
     return flow.is_active() && flow.throttle == pb::FlowReport::THROTTLE_FAIR_SHARE &&
            flow.host->forwarder_names.empty();
   });
+  double device_units = 0;
   for (ServerId id = 0; id < servers_.size(); ++id) {
     if (const uint64_t store_id = map.servers(id).store_id(); servers_[id].store_id != store_id) {
       servers_[id] = {store_id};
     }
     if (pool_.get_capacity(id) > 0) {
       sample_server(pool_.get_server(id), is_surplus_waiting, servers_[id]);
+      device_units += pool_.get_server(id).report->device_capacity_units();
     }
   }
-  if (const std::optional<FlowMix> mix = flows_.measure_reserved_mix()) {
-    inverse_unit_cost_.add_sample(1 / mix->unit_cost);
-    // Each write goes to two servers.
-    read_fraction_.add_sample((1 - mix->write_share) / (1 + mix->write_share));
-  }
+  mix_.add_sample(flows_.measure_reserved_mix(), catalog_.get_total_reservation(), device_units);
   store_record();
 }
 
@@ -169,32 +159,39 @@ void CapacityPlanner::sample_server(const ServerActivity& activity, bool is_surp
   server.read_capacity.add_sample(read_capacity);
   server.write_capacity.add_sample(write_capacity);
 
-  const double saturated_rate =
-      is_server_saturated(activity, is_surplus_waiting) ? activity.client_rate.get_rate() : 0;
-  server.saturated_rates.push_back(saturated_rate);
-  if (server.saturated_rates.size() > StableEstimate::kFirstSampleCount) {
-    server.saturated_rates.pop_front();
+  const LoadSample sample{
+      .throughput = activity.client_rate.get_rate() + activity.background_rate.get_rate(),
+      .busy_fraction = std::clamp(report.busy_fraction(), 0.0, 1.0),
+      .queued_units = report.queued_units(),
+      .queue_resource = report.queue_resource(),
+      .is_throttled = report.is_limiting() || is_surplus_waiting};
+  // A server of an earlier release counts jitter as a queue, and its device is the only evidence.
+  const bool can_show_limit =
+      report.has_busy_fraction() &&
+      sample.throughput < kSaturatedDeviceFraction * report.device_capacity_units();
+  const std::optional<ServerLimit> limit = can_show_limit ? measure_limit(sample) : std::nullopt;
+  server.recent_limits.push_back(limit ? limit->units : 0);
+  if (server.recent_limits.size() > StableEstimate::kFirstSampleCount) {
+    server.recent_limits.pop_front();
   }
-  const std::optional<double> limit = server.limit.get_value();
-  if (saturated_rate > 0) {
-    server.limit.add_sample(saturated_rate);
-  } else if (const double rate = activity.client_rate.get_rate(); limit && rate > *limit) {
-    server.limit.add_sample(rate);
+  const std::optional<double> stored_limit = server.limit.get_value();
+  if (limit) {
+    server.limit.add_sample(limit->units);
+    if (!stored_limit || server.limit.get_value() != stored_limit) {
+      server.limiting_resource = limit->resource;
+    }
+  } else if (const double units = compute_proved_units(sample, server.limiting_resource);
+             stored_limit && units > *stored_limit) {
+    server.limit.add_sample(units);
   } else {
     server.limit.skip_sample();
-  }
-  if (saturated_rate > 0 && server.limit.get_value() != limit) {
-    server.limiting_resource = report.queue_resource();
   }
 }
 
 pb::CapacityRecord CapacityPlanner::create_record() const {
   pb::CapacityRecord record;
   record.set_format_version(kCatalogFormatVersion);
-  if (const std::optional<double> read_fraction = read_fraction_.get_provisional_value()) {
-    record.set_unit_cost(get_unit_cost());
-    record.set_read_fraction(*read_fraction);
-  }
+  mix_.store_estimates(record);
   for (const Server& server : servers_) {
     pb::CapacityRecord::Server& entry = *record.add_servers();
     entry.set_store_id(server.store_id);

@@ -6,6 +6,7 @@
 
 #include "manager/flow_table.h"
 #include "manager/pool_monitor.h"
+#include "manager/reserved_mix.h"
 #include "manager/stable_estimate.h"
 
 namespace flowdisk {
@@ -22,30 +23,25 @@ struct ServerCapacity {
 class CapacityPlanner {
  public:
   CapacityPlanner(EventLoop& loop, Leadership& leadership, const PoolMonitor& pool,
-                  const FlowTable& flows, pb::CapacityRecord record);
+                  const Catalog& catalog, const FlowTable& flows, const pb::CapacityRecord& record);
 
   /// Indexed by server.
   std::vector<ServerCapacity> list_capacities() const;
   /// Returns the device units per policy unit of the reserved flows; 1 before any was active.
-  double get_unit_cost() const {
-    return 1 / inverse_unit_cost_.get_provisional_value().value_or(1);
-  }
-  /// Forgets all measurements, and runs `on_done` once that is durable.
+  double get_unit_cost() const { return mix_.get_unit_cost(); }
+  /// Forgets the servers' measurements, and runs `on_done` once that is durable.
   void reset_estimates(Callback<void(Result<>)> on_done);
 
  private:
-  /// The onset of a storm, in which the surplus is held low, is a minority of these samples.
-  static constexpr size_t kLimitSettlingCount = 30;
-
   struct Server {
     uint64_t store_id = 0;
     StableEstimate read_capacity;
     StableEstimate write_capacity;
     /// Of the network or the CPU.
-    StableEstimate limit{std::nullopt, kLimitSettlingCount};
+    StableEstimate limit{std::nullopt, StableEstimate::kFallSampleCount};
     pb::Resource limiting_resource = pb::RESOURCE_NONE;
-    /// The throughput in each of the latest seconds, or 0 if it was not saturated then.
-    std::deque<double> saturated_rates;
+    /// The limit that each of the latest seconds showed, or 0.
+    std::deque<double> recent_limits;
   };
 
   void take_samples();
@@ -55,12 +51,11 @@ class CapacityPlanner {
 
   Leadership& leadership_;
   const PoolMonitor& pool_;
+  const Catalog& catalog_;
   const FlowTable& flows_;
   /// Indexed by server. May be shorter than the map's list.
   std::vector<Server> servers_;
-  StableEstimate inverse_unit_cost_;
-  /// Of the reserved flows' device units.
-  StableEstimate read_fraction_;
+  ReservedMix mix_;
 
   std::string stored_value_;
   bool is_committing_ = false;

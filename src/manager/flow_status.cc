@@ -47,6 +47,35 @@ std::string_view get_cause_name(pb::UnmetCause cause) {
   }
 }
 
+std::string_view get_cause_remedy(pb::UnmetCause cause) {
+  switch (cause) {
+    case pb::CAUSE_OVERCOMMITTED:
+      return "lower the reservations, or add servers";
+    case pb::CAUSE_SLOW_SERVER:
+      return "check that server's device, and whether one range of the disk takes most requests";
+    case pb::CAUSE_FAILOVER:
+      return "wait for the failover, and check 'flowdisk server list' if it takes over 10 s";
+    case pb::CAUSE_COORDINATOR_CAPACITY:
+      return "restore the host's direct paths, or add coordinators";
+    case pb::CAUSE_HOST_STALLED:
+      return "give the host's agent more CPU time, or move disks to another host";
+    case pb::CAUSE_LIMIT:
+      return "raise the disk's limit above its reservation";
+    case pb::CAUSE_MANAGER_UNAVAILABLE:
+      return "start a manager, which raises the disk's share of its aggregated policy";
+    case pb::CAUSE_SERVER_NETWORK:
+      return "check that server's links, lower the reservations, or add servers";
+    case pb::CAUSE_SERVER_CPU:
+      return "give that server more CPU time, lower the reservations, or add servers";
+    case pb::CAUSE_HOST_NETWORK:
+      return "check the host's links, or move disks to another host";
+    case pb::CAUSE_QUEUE_DEPTH:
+      return "attach the disk with '--protocol vhost-user', or raise the client's queue depth";
+    default:
+      return {};
+  }
+}
+
 std::string_view get_cause_node(pb::UnmetCause cause, std::string_view reported_node,
                                 std::string_view host) {
   return cause == pb::CAUSE_HOST_STALLED || cause == pb::CAUSE_HOST_NETWORK ? host : reported_node;

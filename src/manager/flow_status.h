@@ -32,6 +32,8 @@ struct FlowStatus {
 /// `disk` is attached, and `flow` is its flow.
 FlowStatus get_flow_status(const LeaderState& state, DiskId disk, const FlowActivity& flow);
 std::string_view get_cause_name(pb::UnmetCause cause);
+/// Returns what an operator can do about `cause`, or an empty string for `CAUSE_NONE`.
+std::string_view get_cause_remedy(pb::UnmetCause cause);
 /// Returns the responsible node of a report by `host` that names `reported_node`.
 std::string_view get_cause_node(pb::UnmetCause cause, std::string_view reported_node,
                                 std::string_view host);

@@ -192,7 +192,7 @@ bool FlowTable::is_current(const HostActivity& host) const {
          (host.demands.empty() || loop_.now() < host.report_time + kReportTimeout);
 }
 
-std::optional<FlowMix> FlowTable::measure_reserved_mix() const {
+std::optional<MeasuredMix> FlowTable::measure_reserved_mix() const {
   FlowMix sum{0, 0};
   double reservation = 0;
   bool is_any_active = false;
@@ -204,8 +204,10 @@ std::optional<FlowMix> FlowTable::measure_reserved_mix() const {
       sum.write_share += flow.reservation * flow.mix->write_share;
     }
   }
-  return is_any_active ? FlowMix{sum.unit_cost / reservation, sum.write_share / reservation}
-                       : std::optional<FlowMix>();
+  if (!is_any_active) {
+    return std::nullopt;
+  }
+  return MeasuredMix{{sum.unit_cost / reservation, sum.write_share / reservation}, reservation};
 }
 
 }  // namespace flowdisk

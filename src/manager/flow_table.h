@@ -39,6 +39,12 @@ struct FlowMix {
   double write_share = 0;
 };
 
+/// The mean of several flows' mixes, weighted by reservation.
+struct MeasuredMix : FlowMix {
+  /// The sum over those flows.
+  double reservation = 0;
+};
+
 /// The flow of one attached disk.
 struct FlowActivity {
   const pb::DiskRecord* disk = nullptr;
@@ -96,7 +102,7 @@ class FlowTable {
   bool is_current(const HostActivity& host) const;
   /// Returns the mean over the reserved flows, by reservation, of each one's latest mix. Returns
   /// nothing while none of them is active.
-  std::optional<FlowMix> measure_reserved_mix() const;
+  std::optional<MeasuredMix> measure_reserved_mix() const;
 
  private:
   struct DelayedReport {

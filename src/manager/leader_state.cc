@@ -17,7 +17,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       events(loop, leadership, peers, stored.secret, std::move(stored.events)),
       pool(loop, metadata, leadership, events, std::move(stored.map)),
       flows(loop, catalog, config.report_delay),
-      capacity(loop, leadership, pool, flows, std::move(stored.capacity)),
+      capacity(loop, leadership, pool, catalog, flows, stored.capacity),
       feed(loop, catalog, peers, stored.secret),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
       reconciler(catalog, writer, peers, feed, orphans, stored.secret,

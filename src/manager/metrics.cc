@@ -51,7 +51,7 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
                      status.reservation_scale);
   metrics.add_sample("survives_server_loss",
                      "1 if the reservations fit without the fastest server.",
-                     can_survive_server_loss(state));
+                     check_machine_loss(state).has_value());
   metrics.add_sample("has_rebuild_space", "1 if the data would fit after the loss of a machine.",
                      status.space.has_rebuild_space);
   metrics.add_sample("disks", "Number of disks.", state.catalog.get_disks().size());

@@ -53,17 +53,25 @@ bool is_caused_by_servers(pb::UnmetCause cause) {
 void add_flows(const LeaderState& state, PoolStatus& status) {
   double unmet_reservation = 0;
   double unmet_rate = 0;
+  size_t shallow_count = 0;
   for (const auto& [disk, flow] : state.flows.get_flows()) {
     const FlowStatus flow_status = get_flow_status(state, disk, flow);
     ++status.flow_counts[std::to_underlying(flow_status.state)];
     status.stalled_flow_count += flow_status.wait_seconds >= kStallSeconds ? 1 : 0;
     status.longest_wait_seconds = std::max(status.longest_wait_seconds, flow_status.wait_seconds);
+    if (flow_status.state == FlowState::kUnmet && flow.unmet_cause == pb::CAUSE_QUEUE_DEPTH) {
+      ++shallow_count;
+    }
     if (flow_status.state == FlowState::kUnmet && is_caused_by_servers(flow.unmet_cause)) {
       unmet_reservation += flow.reservation;
       unmet_rate += flow.unmet_rate > 0 ? std::min<double>(flow.unmet_rate, flow.reservation) : 0;
     }
   }
   status.reservation_scale = unmet_reservation > 0 ? unmet_rate / unmet_reservation : 1;
+  if (shallow_count > 0) {
+    status.problems.push_back(fmt::format("reservations beyond their disks' queue depth: {}; {}",
+                                          shallow_count, get_cause_remedy(pb::CAUSE_QUEUE_DEPTH)));
+  }
 }
 
 void add_counted_problems(PoolStatus& status) {

@@ -12,20 +12,12 @@ double compute_median(std::vector<double> values) {
 }
 
 void StableEstimate::add_sample(double sample) {
-  if (settling_count_ > 0) {
-    run_.push_back(sample);
-    value_ = run_.size() >= kFirstSampleCount ? compute_median(run_) : value_;
-    if (run_.size() >= settling_count_) {
-      settling_count_ = 0;
-      run_.clear();
-    }
-    return;
-  }
   if (!run_.empty() && is_falling(run_.back()) != is_falling(sample)) {
     run_.clear();
   }
   run_.push_back(sample);
-  if (run_.size() >= (is_falling(sample) ? kFallSampleCount : kRiseSampleCount)) {
+  const size_t change_count = is_falling(sample) ? kFallSampleCount : kRiseSampleCount;
+  if (run_.size() >= (value_ ? change_count : first_count_)) {
     value_ = compute_median(std::exchange(run_, {}));
   }
 }
@@ -36,8 +28,8 @@ void StableEstimate::skip_sample() {
   }
 }
 
-std::optional<double> StableEstimate::get_provisional_value() const {
-  return value_ || run_.empty() ? value_ : compute_median(run_);
+std::optional<double> StableEstimate::get_provisional_value(size_t min_count) const {
+  return value_ || run_.size() < min_count ? value_ : compute_median(run_);
 }
 
 }  // namespace flowdisk

@@ -17,9 +17,9 @@ class StableEstimate {
   /// A wrong rise admits reservations that cannot be kept, so it needs more evidence.
   static constexpr size_t kRiseSampleCount = 5 * kFallSampleCount;
 
-  /// Without `value`, the estimate is the median of all samples until it has `settling_count`.
-  explicit StableEstimate(std::optional<double> value, size_t settling_count = kFirstSampleCount)
-      : value_(value), settling_count_(value ? 0 : settling_count) {}
+  /// Without `value`, the first value is the median of `first_count` samples.
+  explicit StableEstimate(std::optional<double> value, size_t first_count = kFirstSampleCount)
+      : value_(value), first_count_(first_count) {}
   StableEstimate() : StableEstimate(std::nullopt) {}
 
   /// The value becomes the median of a run of samples that all lie on one side of it.
@@ -29,17 +29,15 @@ class StableEstimate {
   void skip_sample();
 
   std::optional<double> get_value() const { return value_; }
-  /// The same, or before the first value the median of the samples so far.
-  std::optional<double> get_provisional_value() const;
+  /// The same, or before the first value the median of the samples so far, if there are at least
+  /// `min_count`.
+  std::optional<double> get_provisional_value(size_t min_count = 1) const;
 
  private:
-  bool is_falling(double sample) const {
-    return !value_ || (settling_count_ == 0 && sample < *value_);
-  }
+  bool is_falling(double sample) const { return !value_ || sample < *value_; }
 
   std::optional<double> value_;
-  /// 0 once the estimate has settled.
-  size_t settling_count_;
+  size_t first_count_;
   std::vector<double> run_;
 };
 

@@ -114,6 +114,7 @@ class NodeProcess {
                               .read_lease = cluster_.read_lease,
                               .device_warning = device_warning,
                               .has_rebuild_reserve = cluster_.has_rebuild_reserve,
+                              .get_busy_time = [this] { return loop_->get_busy_time(); },
                               .revocations = revocations_->get_list()},
                              [this](const Error& error) { stop_with_error(error); });
     run_loop([&](const InjectedFaults& faults) {

@@ -21,10 +21,10 @@ double bisect_value(double low, double high, const auto& fits) {
   return low;
 }
 
-double sum_reserved_demand(const HostDemand& host, double scale) {
+double sum_reserved_demand(const HostDemand& host) {
   double rate = 0;
   for (const FlowDemand& flow : host.flows) {
-    rate += std::min(flow.demand, scale * flow.reservation);
+    rate += std::min(flow.demand, flow.reservation);
   }
   return rate;
 }
@@ -76,7 +76,7 @@ class ProgressiveFilling {
     curves_.reserve(hosts.size());
     for (const size_t host : open_hosts_) {
       curves_.emplace_back(hosts[host].flows);
-      subtract_load(host, sum_reserved_demand(hosts[host], 1));
+      subtract_load(host, sum_reserved_demand(hosts[host]));
     }
     // In overload the surplus keeps its floor.
     for (size_t resource = 0; resource < budgets.size(); ++resource) {
@@ -147,16 +147,6 @@ class ProgressiveFilling {
 std::vector<double> divide_surplus(std::span<const double> budgets,
                                    std::span<const HostDemand> hosts) {
   return ProgressiveFilling(budgets, hosts).fill_levels(std::ranges::max(budgets));
-}
-
-double find_reservation_scale(std::span<const HostDemand> hosts, double capacity) {
-  return bisect_value(0, 1, [&](double scale) {
-    double rate = 0;
-    for (const HostDemand& host : hosts) {
-      rate += sum_reserved_demand(host, kReservationMargin * scale);
-    }
-    return capacity == 0 || rate <= kMaxReservedFraction * capacity;
-  });
 }
 
 }  // namespace flowdisk

@@ -47,8 +47,4 @@ constexpr double estimate_congested_demand(double completed_rate) { return 2 * c
 std::vector<double> divide_surplus(std::span<const double> budgets,
                                    std::span<const HostDemand> hosts);
 
-/// Returns the highest scale, up to 1, at which the demanded reservations fit into `capacity`. For
-/// display: hosts shrink their reservations by the servers' deadline lag.
-double find_reservation_scale(std::span<const HostDemand> hosts, double capacity);
-
 }  // namespace flowdisk

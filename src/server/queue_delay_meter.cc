@@ -9,6 +9,9 @@
 namespace flowdisk {
 namespace {
 
+/// The means start at 0, and are within 5% of their values after this time.
+constexpr Duration kSettlingTime = 3 * kTrendTime;
+
 /// A longer sample is a pause, and not a queue.
 void add_sample(Duration& mean, Duration sample) {
   mean += (std::clamp<Duration>(sample, 0s, kMaxLateness) - mean) /
@@ -28,6 +31,9 @@ void QueueDelayMeter::record_round(Duration lag, Time now) {
   // Each round trip includes the peer's queue, so the low ones show this server's.
   std::ranges::sort(delays);
   delay_ = delays.empty() ? 0ns : delays[delays.size() / 4];
+  if (!delays.empty() && ++round_count_ > kSettlingTime / kPeerHeartbeatInterval) {
+    lowest_delay_ = std::min(lowest_delay_, delay_);
+  }
 }
 
 void QueueDelayMeter::record_round_trip(ServerId peer, Duration round_trip, Time now) {

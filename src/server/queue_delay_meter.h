@@ -2,6 +2,7 @@
 // The delay that hosts report cannot tell it from a queue that they share elsewhere.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/types.h"
@@ -17,6 +18,8 @@ class QueueDelayMeter {
 
   /// As of the latest round.
   Duration get_delay() const { return delay_; }
+  /// The same without the jitter, which is the lowest delay that this process has seen.
+  Duration get_standing_delay() const { return delay_ - std::min(delay_, lowest_delay_); }
   pb::Resource get_resource() const;
 
  private:
@@ -29,6 +32,9 @@ class QueueDelayMeter {
   std::vector<Peer> peers_;
   Duration mean_lag_{};
   Duration delay_{};
+  Duration lowest_delay_ = Duration::max();
+  /// The rounds in which a peer had replied recently.
+  int64_t round_count_ = 0;
 };
 
 }  // namespace flowdisk

@@ -4,6 +4,7 @@
 #include "server/access_control.h"
 #include "server/data_limit.h"
 #include "server/device_queue.h"
+#include "server/load_meter.h"
 #include "server/map_keeper.h"
 #include "server/queue_delay_meter.h"
 #include "store/block_store.h"
@@ -19,6 +20,7 @@ struct ServerContext {
   AccessControl& access;
   DataLimit& data_limit;
   QueueDelayMeter& queue_delay;
+  LoadMeter& load;
 };
 
 }  // namespace flowdisk

@@ -10,14 +10,6 @@ namespace {
 /// Half of the delay that P5 allows beyond an idle pool's latency.
 constexpr Duration kMinReportedDelay = 250us;
 
-/// Returns the units that wait in the server's own network or CPU, by Little's law.
-double measure_queued_units(const ServerContext& context, double client_rate) {
-  const Duration delay = context.queue_delay.get_delay();
-  // Requests also wait behind others of their connection, which heartbeats do not. A still longer
-  // delay is in a host or a forwarder.
-  return 4 * delay >= context.device.get_common_delay() ? to_seconds(delay) * client_rate : 0;
-}
-
 }  // namespace
 
 ServerServices::ServerServices(const ServerContext& context, Network& network,
@@ -72,7 +64,8 @@ void ServerServices::notify_hosts_of_changes() {
   const pb::Resource resource = context_.queue_delay.get_resource();
   // Hosts only ask whether the delay is most of their own.
   const auto [low, high] = std::minmax(delay, reported_queue_delay_);
-  if (fullness != reported_fullness_ ||
+  if (std::exchange(was_saturated_, context_.load.is_saturated()) != context_.load.is_saturated() ||
+      fullness != reported_fullness_ ||
       (high > kMinReportedDelay && (2 * high > 3 * low || resource != reported_resource_))) {
     reported_fullness_ = fullness;
     reported_queue_delay_ = delay;
@@ -83,6 +76,7 @@ void ServerServices::notify_hosts_of_changes() {
 
 void ServerServices::send_report() {
   report_timer_.start_after(kReportInterval);
+  context_.load.take_sample(context_.loop.now(), context_.device, context_.queue_delay);
   notify_hosts_of_changes();
   monitor_.get_own_report().set_host_count(connections_.count_hosts());
   const DeviceStatistics device = context_.device.get_statistics();
@@ -90,22 +84,18 @@ void ServerServices::send_report() {
   pb::ControlMessage message;
   pb::ServerReport& report = *message.mutable_server_report();
   report.set_server(context_.maps.get_own_id());
-  report.set_capacity_units(device.capacity_units);
+  report.set_capacity_units(device.device_capacity_units);
   if (device.budget_units) {
     report.set_budget_units(*device.budget_units);
   }
   report.set_read_capacity_units(device.read_capacity_units);
   report.set_write_capacity_units(device.write_capacity_units);
   report.set_device_capacity_units(device.device_capacity_units);
-  const Time now = context_.loop.now();
-  const uint64_t previous_units = std::exchange(reported_client_units_, device.client_units);
-  client_units_.add(now, device.client_units - previous_units);
-  // The new units are half an interval old on average.
-  report.set_queued_units(
-      measure_queued_units(context_, client_units_.get_rate(now + kReportInterval / 2)));
-  report.set_queue_resource(context_.queue_delay.get_resource());
-  report.set_is_limiting(device.capacity_units < device.device_capacity_units ||
-                         device.overloaded_network_units.has_value());
+  const LoadSample& load = context_.load.get_sample();
+  report.set_queued_units(load.queued_units);
+  report.set_queue_resource(load.queue_resource);
+  report.set_is_limiting(load.is_throttled);
+  report.set_busy_fraction(load.busy_fraction);
   report.set_client_units(device.client_units);
   report.set_background_units(device.background_units);
   report.set_used_bytes(space.used_bytes);

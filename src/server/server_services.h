@@ -4,8 +4,6 @@
 #include <memory>
 
 #include "protocol/manager_link.h"
-#include "qos/control_periods.h"
-#include "qos/decaying_sum.h"
 #include "server/connection_table.h"
 #include "server/group_collector.h"
 #include "server/membership.h"
@@ -50,8 +48,7 @@ class ServerServices {
   uint64_t corrupt_extent_count_ = 0;
   /// `ServerNotice::is_full` and `ServerNotice::refuses_new_data`.
   std::pair<bool, bool> reported_fullness_;
-  uint64_t reported_client_units_ = 0;
-  DecayingSum client_units_{kTrendTime};
+  bool was_saturated_ = false;
   Duration reported_queue_delay_{};
   pb::Resource reported_resource_ = pb::RESOURCE_NONE;
   Timer report_timer_{context_.loop, [this] { send_report(); }};

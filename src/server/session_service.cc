@@ -114,6 +114,7 @@ pb::ClientMessage create_notice(const ServerContext& context) {
   message.mutable_notice()->set_refuses_new_data(context.data_limit.is_reached());
   message.mutable_notice()->set_queue_delay_us(context.queue_delay.get_delay() / 1us);
   message.mutable_notice()->set_queue_resource(context.queue_delay.get_resource());
+  message.mutable_notice()->set_is_saturated(context.load.is_saturated());
   return message;
 }
 

@@ -84,9 +84,9 @@ class StagedStorageServer final : public StorageServer {
       return;
     }
     data_limit_.emplace(loop_, *store_, *maps_, config_.has_rebuild_reserve);
-    services_.emplace(
-        ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_, queue_delay_},
-        network_, config_, recovered_position_);
+    services_.emplace(ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_,
+                                    queue_delay_, load_},
+                      network_, config_, recovered_position_);
     for (const std::string& address : config_.listen_addresses) {
       Result<std::unique_ptr<Listener>> listener = network_.listen(
           address, LinkKind::kData, std::bind_front(&ServerServices::add_connection, &*services_));
@@ -122,6 +122,7 @@ class StagedStorageServer final : public StorageServer {
   std::optional<MapKeeper> maps_;
   std::optional<DataLimit> data_limit_;
   QueueDelayMeter queue_delay_;
+  LoadMeter load_{config_.get_busy_time};
   /// Until there is a map. A manager creates a pool only for servers that report a blank store.
   std::unique_ptr<ManagerLink> blank_store_link_;
   std::optional<ServerServices> services_;

@@ -1,6 +1,7 @@
 // The storage server role.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,6 +32,8 @@ struct ServerConfig {
   std::string device_warning;
   /// Refuses new data early enough that the pool can rebuild after the loss of any one machine.
   bool has_rebuild_reserve = true;
+  /// Returns the cumulative time in which the event loop did not wait for events.
+  std::function<Duration()> get_busy_time = [] { return Duration{}; };
   /// The process's list, which its network enforces. The manager adds to it.
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
 };

@@ -73,6 +73,27 @@ class SlowPlannedCapacity : public testing::Test {
     disk.stop_workloads();
   }
 
+  void set_link_rates(double units_per_second) {
+    for (const ServerNode* server : cluster.get_servers()) {
+      cluster.get_network().get_link(server->get_name()).options.bytes_per_second =
+          units_per_second * kUnitBytes;
+    }
+  }
+
+  void set_cpu_speeds(double speed) {
+    for (const ServerNode* server : cluster.get_servers()) {
+      cluster.get_simulation().set_cpu_options(server->get_name(), {.speed = speed});
+    }
+  }
+
+  void start_writers() {
+    for (size_t index = 0; index < 6; ++index) {
+      SimDisk& disk = cluster.add_disk({.host = index % 2});
+      disk.get_client().disable_stamps();
+      disk.start_workload({.queue_depth = 64, .write_share = 1, .sizes = {{64 * kKiB}}});
+    }
+  }
+
   static constexpr double kDeviceUnits = 4 * 10'000;
 
   SimCluster cluster{{.server = {.device_model = DeviceModelConfig{.units_per_second = 10'000}}}};
@@ -98,29 +119,50 @@ TEST_F(SlowPlannedCapacity, CountsBothFragmentsOfAWriteThatCrossesAStripeBoundar
 }
 
 TEST_F(SlowPlannedCapacity, KeepsANetworkLimitUntilItIsReset) {
-  const auto set_link_rates = [this](double units_per_second) {
-    for (const ServerNode* server : cluster.get_servers()) {
-      cluster.get_network().get_link(server->get_name()).options.bytes_per_second =
-          units_per_second * kUnitBytes;
-    }
-  };
-  set_link_rates(4000);
-  for (size_t index = 0; index < 6; ++index) {
-    cluster.add_disk({.host = index % 2})
-        .start_workload({.queue_depth = 64, .write_share = 1, .sizes = {{64 * kKiB}}});
-  }
+  set_link_rates(2000);
+  start_writers();
   cluster.run_for(12s);
+  EXPECT_NEAR(get_capacity_iops(), 4 * 2000, 0.15 * 4 * 2000);
+  cluster.run_for(120s);
   cluster.stop_workloads();
   set_link_rates(100'000);
   cluster.get_manager(0).restart();
   cluster.get_server(0).restart();
   cluster.run_for(10s);
-  EXPECT_NEAR(get_capacity_iops(), 4 * 4000, 0.15 * 4 * 4000);
+  EXPECT_NEAR(get_capacity_iops(), 4 * 2000, 0.15 * 4 * 2000);
   EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body.at("bottleneck"), "network");
   EXPECT_EQ(cluster.call_api("POST", "/v1/capacity/reset").status, 200);
   cluster.get_manager(0).restart();
   cluster.run_for(5s);
   EXPECT_NEAR(get_capacity_iops(), kDeviceUnits, 1000);
+}
+
+TEST_F(SlowPlannedCapacity, ForgetsFifteenSecondsOfContentionForTheCpuOrTheNetwork) {
+  cluster.run_for(6s);
+  for (const bool is_cpu : {true, false}) {
+    is_cpu ? set_cpu_speeds(0.02) : set_link_rates(2000);
+    start_writers();
+    cluster.run_for(15s);
+    EXPECT_LT(get_capacity_iops(), kDeviceUnits / 2);
+    EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body.at("bottleneck"),
+              is_cpu ? "cpu" : "network");
+    is_cpu ? set_cpu_speeds(1) : set_link_rates(100'000);
+    cluster.stop_workloads();
+    cluster.run_for(15s);
+    EXPECT_NEAR(get_capacity_iops(), kDeviceUnits, 1000);
+  }
+}
+
+TEST_F(SlowPlannedCapacity, TakesNoThrottledRateOnAJitteryNetworkForALimit) {
+  for (const auto& node : cluster.get_nodes()) {
+    cluster.get_network().get_link(node->get_name()).options = {.bytes_per_second = 1e9,
+                                                                .jitter = {0ns, 4ms}};
+  }
+  cluster.run_for(20s);
+  cluster.add_disk({.reservation = 2000}).start_workload({.queue_depth = 16, .write_share = 0});
+  start_writers();
+  cluster.run_for(15s);
+  EXPECT_NEAR(get_capacity_iops(), kDeviceUnits, 0.1 * kDeviceUnits);
 }
 
 TEST_F(SlowPlannedCapacity, IgnoresAShallowDiskAndPausesOfTheServers) {

@@ -42,7 +42,9 @@ TEST(QosCaseTest, LimitedBackupsGetTheirLimitAndEveryWindowIsMet) {
   EXPECT_GT(result.window_count, 0U);
   EXPECT_EQ(result.missed_count, 0U);
   EXPECT_NEAR(result.greedy_units, 1000, 150);
-  EXPECT_NEAR(result.utilization, result.delivered_units / 20'000, 0.03);
+  // A split costs a device unit, and adds no bytes.
+  const double split_units = result.split_load * qos_case.server_count * qos_case.device_units;
+  EXPECT_NEAR(result.utilization, (result.delivered_units - split_units) / 20'000, 0.03);
   EXPECT_THAT(result.violations, testing::IsEmpty());
 }
 

@@ -52,9 +52,9 @@ TEST(SlowQosDevice, AFullyReservedPoolMeetsTheUtilizationGoalWithAlignedRequests
   EXPECT_GE(result.utilization, kUtilizationGoal);
 }
 
-TEST(SlowQosDevice, OnlyTheSplitsLowerTheUtilizationOfUnalignedRequests) {
+TEST(SlowQosDevice, UnalignedRequestsSaturateTheDevices) {
   const CaseResult result = run_and_expect_windows(list_cases().at("device/d16/r89/alive"));
-  EXPECT_GE(result.utilization + result.split_load, 0.98);
+  EXPECT_GE(result.utilization, 0.98);
   expect_latency_goal(result);
 }
 

@@ -41,8 +41,8 @@ void judge_utilization(const Summary& summary, Verdict& verdict) {
   verdict.figures["split_load"] = split_units / capacity;
   verdict.goals.push_back(
       {"utilization", to_status(utilization >= kUtilizationGoal),
-       fmt::format("{:.1f}% in the storm: {:.0f} of {:.0f} device units/s; splits at stripe "
-                   "boundaries took another {:.1f}%",
+       fmt::format("{:.1f}% in the storm: {:.0f} of {:.0f} device units/s, including {:.1f}% for "
+                   "splits at stripe boundaries",
                    100 * utilization, device_units, capacity, 100 * split_units / capacity)});
 }
 

@@ -69,16 +69,17 @@ struct Request {
   uint64_t get_units() const { return is_transfer() ? count_units(length) : 0; }
   /// A trim or write-zeroes counts 1 at its reply. Its other steps are not visible to a client.
   uint64_t get_limit_units() const { return is_mutation() && !is_transfer() ? 1 : get_units(); }
-  uint64_t get_device_units() const { return get_units() * (type == RequestType::kWrite ? 2 : 1); }
-  /// Returns the device units beyond `get_device_units` that the request costs with the default
-  /// stripe size: the servers round up its part of each stripe.
+  uint64_t get_device_units() const { return get_units() * get_copy_count() + get_split_units(); }
+  /// Returns the part of `get_device_units` that the request costs by straddling a stripe of the
+  /// default size: the servers round up its part of each stripe.
   uint64_t get_split_units() const {
     const uint64_t head_bytes =
         std::min<uint64_t>(length, kMaxFragmentBytes - offset % kMaxFragmentBytes);
     const bool has_extra_unit =
         is_transfer() && count_units(head_bytes) + count_units(length - head_bytes) > get_units();
-    return has_extra_unit ? get_device_units() / get_units() : 0;
+    return has_extra_unit ? get_copy_count() : 0;
   }
+  uint64_t get_copy_count() const { return type == RequestType::kWrite ? 2 : 1; }
 };
 
 inline constexpr uint32_t kDefaultWeight = 100;

@@ -141,6 +141,60 @@ TEST_F(Admission, FollowsTheWriteShareOfTheReservedFlows) {
   expect_refusal("POST", "/v1/servers/server-0/drain", {}, 409, "90%");
 }
 
+TEST_F(Admission, WarnsOfAReservationThatDoesNotFitAfterTheLossOfAMachine) {
+  // Three of the four servers carry 90% of 6,000 IOPS.
+  EXPECT_FALSE(send_request("POST", "/v1/disks", make_disk("d", {{"reservation", 5000}}))
+                   .contains("warning"));
+  const auto get_warning = [&](const std::string& method, const std::string& path,
+                               const Json& body) {
+    return send_request(method, path, body).value("warning", "");
+  };
+  EXPECT_THAT(get_warning("POST", "/v1/disks", make_disk("e", {{"reservation", 1000}})),
+              testing::AllOf(HasSubstr("6000 IOPS"), HasSubstr("loss of the machine of server-")));
+  EXPECT_EQ(get_warning("POST", "/v1/disks", make_disk("unreserved", {{"limit", 10}})), "");
+  EXPECT_NE(get_warning("PUT", "/v1/disks/e/policy", {{"reservation", 1100}}), "");
+  EXPECT_NE(
+      get_warning("POST", "/v1/bulk/create", {{"disks", {make_disk("f", {{"reservation", 10}})}}}),
+      "");
+  EXPECT_NE(get_warning("POST", "/v1/policies",
+                        {{"name", "gold"}, {"type", "aggregated"}, {"reservation", 10}}),
+            "");
+  EXPECT_NE(get_warning("PUT", "/v1/policies/gold", {{"reservation", 20}}), "");
+}
+
+TEST_F(Admission, KeepsTheMixThroughAResetOfTheCapacity) {
+  create_attached_disk("d", "a", {{"reservation", 3000}});
+  demands["d"] = {.iops = 3000, .write_share = 1};
+  cluster.run_for(8s);
+  demands.erase("d");
+  cluster.run_for(2s);
+  send_request("POST", "/v1/capacity/reset");
+  cluster.run_for(8s);
+  expect_refusal("POST", "/v1/disks", make_disk("e", {{"reservation", 1000}}), 409, "90%");
+}
+
+TEST_F(Admission, GivesLittleWeightToTheMixOfATinyReservation) {
+  create_attached_disk("tiny", "a", {{"reservation", 1}});
+  demands["tiny"] = {.iops = 100, .write_share = 1};
+  cluster.run_for(8s);
+  EXPECT_NEAR(get_json("/v1/status")["capacity_iops"], 8000, 400);
+}
+
+TEST_F(Admission, MeasuresTheMixAgainWhenMostReservationsHaveChanged) {
+  const auto get_capacity = [&] { return get_json("/v1/status")["capacity_iops"].get<double>(); };
+  create_attached_disk("writer", "a", {{"reservation", 100}});
+  demands["writer"] = {.iops = 100, .write_share = 1};
+  cluster.run_for(8s);
+  EXPECT_NEAR(get_capacity(), 4000, 200);
+  create_attached_disk("reader", "a", {{"reservation", 1900}});
+  demands["reader"] = {.iops = 1000, .write_share = 0};
+  cluster.run_for(8s);
+  EXPECT_NEAR(get_capacity(), 8000 / 1.05, 400);
+  send_request("PUT", "/v1/disks/reader/policy", {{"reservation", 0}});
+  cluster.run_for(8s);
+  EXPECT_NEAR(get_capacity(), 4000, 200);
+}
+
 TEST_F(Admission, IsAsStrictRightAfterAChangeOfLeader) {
   create_attached_disk("d", "a", {{"reservation", 3000}});
   demands["d"] = {.iops = 3000, .write_share = 1};

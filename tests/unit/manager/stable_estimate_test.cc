@@ -22,15 +22,17 @@ TEST(StableEstimate, StartsAtTheMedianOfItsFirstSamples) {
   EXPECT_EQ(estimate.get_value(), 10);
 }
 
-TEST(StableEstimate, FollowsTheMedianUntilItHasSettled) {
-  StableEstimate estimate(std::nullopt, 30);
-  add_samples(estimate, 50, 6);
-  for (int index = 0; index < 100; ++index) {
+TEST(StableEstimate, AProvisionalValueLastsAsLongAsItsEvidenceDid) {
+  StableEstimate estimate(std::nullopt, 120);
+  add_samples(estimate, 50, 15);
+  for (int index = 0; index < 11; ++index) {
+    EXPECT_EQ(estimate.get_provisional_value(5), 50);
     estimate.skip_sample();
   }
-  EXPECT_EQ(estimate.get_value(), 50);
-  add_samples(estimate, 100, 24);
-  add_samples(estimate, 200, 100);
+  EXPECT_EQ(estimate.get_provisional_value(5), std::nullopt);
+  add_samples(estimate, 100, 115);
+  EXPECT_EQ(estimate.get_value(), std::nullopt);
+  estimate.add_sample(100);
   EXPECT_EQ(estimate.get_value(), 100);
 }
 

@@ -19,7 +19,6 @@ TEST(Allocator, DividesWhatReservationsAndLightFlowsLeaveByWeight) {
   const std::vector hosts{make_host({{.reservation = 6000, .demand = 4000}, {.demand = 400}}),
                           make_host({{.demand = kUnboundedDemand, .weight = 3}}),
                           make_host({{.demand = kUnboundedDemand}})};
-  EXPECT_EQ(find_reservation_scale(hosts, 10'000), 1);
   EXPECT_THAT(divide_surplus(std::vector{10'000.0}, hosts), Each(DoubleNear(1400, 0.01)));
 }
 
@@ -44,10 +43,8 @@ TEST(Allocator, IgnoresACoordinatorWithRoomOrAnUnknownBudget) {
   }
 }
 
-TEST(Allocator, ScalesReservationsAndKeepsAGrantInOverload) {
+TEST(Allocator, KeepsAGrantInOverload) {
   const std::vector hosts{make_host({{.reservation = 20'000, .demand = kUnboundedDemand}})};
-  EXPECT_NEAR(find_reservation_scale(hosts, 10'000), kMaxReservedFraction / kReservationMargin / 2,
-              1e-6);
   EXPECT_NEAR(divide_surplus(std::vector{10'000.0}, hosts)[0], (1 - kMaxReservedFraction) * 10'000,
               0.01);
 }

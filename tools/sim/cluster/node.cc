@@ -3,6 +3,15 @@
 #include <spdlog/spdlog.h>
 
 namespace flowdisk::sim {
+namespace {
+
+std::function<Duration()> bind_busy_time(const SimProcess& process) {
+  return [&cpu = process.get_simulation().get_cpu(process.get_machine())] {
+    return cpu.get_busy_time();
+  };
+}
+
+}  // namespace
 
 void Node::start() {
   if (is_running()) {
@@ -57,6 +66,7 @@ void ServerNode::crash(CrashKind kind) {
 
 void ServerNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
   storage_ = (foreign_device != nullptr ? *foreign_device : device).open(process);
+  config.get_busy_time = bind_busy_time(process);
   service = start_storage_server(process, network, *storage_, metadata, config,
                                  make_fatal_error_handler());
 }
@@ -78,9 +88,7 @@ void HostNode::destroy_role() {
 }
 
 void CoordinatorNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
-  config.get_busy_time = [&cpu = process.get_simulation().get_cpu(get_name())] {
-    return cpu.get_busy_time();
-  };
+  config.get_busy_time = bind_busy_time(process);
   service = start_coordinator(process, network, metadata, config).value();
 }
 

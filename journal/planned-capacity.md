@@ -30,3 +30,31 @@ The first value was at first the median of 5 s. On processes that was the storm'
 where 14,000 were then delivered. A limit now follows the median of its first 30 s. In one more run on a busy
 machine, the delivered rate rose from 30,000 to 68,000 within 10 s. The current figure followed it, and the stored one reached
 about 39,000.
+
+## A throttled rate is not a capacity
+
+With 400 hosts, status showed 42,288 IOPS while the pool could deliver 420,000 units/s: the budget throttled, jitter looked like a queue of
+4 units, and the throttled rate became the limit. Fifteen seconds of CPU contention set a first limit of 37%, which only ten minutes of a
+higher throughput could raise.
+
+A server there is half busy at 4,000 units/s and full at 19,000. The table applies each formula to a loop with a fixed cost per wake-up
+that has those two points. The points between them are computed, not measured.
+
+| Estimate | At 4,000 units/s | At 9,400 | At 12,000 |
+| --- | --- | --- | --- |
+| the throughput (before) | 4,000 | 9,400 | 12,000 |
+| throughput / busy | 8,000 | 12,000 | 13,900 |
+| throughput / busy^1.5 | 11,300 | 13,500 | 14,900 |
+| throughput / busy^2 (chosen) | 16,000 | 15,200 | 16,000 |
+
+Not built: a regression of the busy time on the units, whose tangent stays a third too low and needs a varying load; and a probe of the
+link, which costs the reserved disks latency. In the simulator's `noisy-fleet/marginal`, the budget held the pool at 34,079 units/s and 53% busy. It
+reported 122,000, and delivers 136,000 in `noisy-fleet/reachable`. In 78 of 79 other cases, reported over delivered was 0.98 to 1.12. The
+last, `400-hosts/server-cpu`, was throttled at 70% busy, and reported 41,000 for a nominal 40,000.
+
+The estimate applies only while surplus waits or a long queue stands. Otherwise a loop that is busy with 12,000 attachments would show a limit
+near 0. A link's queue counts beyond twice the lowest delay that the server has seen. With once that delay, 4 ms of jitter still gave a limit of
+80% of the devices. A server that starts under load misses a link's limit until the load has paused once.
+
+The first limit is now stored after two minutes like any other decrease, and decays before that. The mix had two faults. A reset forgot it, and
+admitted a refused reservation. One disk that reserved 1 IOPS set it for ten minutes after its deletion.

@@ -182,3 +182,48 @@ was full for 93% of the time, and the detector owed it only 95% of its reservati
 full fixed that seed, and reported paced flows that got their rate: one at depth 2.94 of 3 looks the same. Only history
 separates them. A flow that ran at 1.5 times its reservation within the last window is now owed all of it, less its pauses.
 Seeds 1 to 159 pass.
+
+## Demand per full period, instead of one verdict per window
+
+A window counted as a closed loop only if its queue was full for 90% of the time since the client's last pause. Three special
+cases had grown around that threshold: a client's pause time, a memory of a high rate, and a restart of the window after 50 ms
+of idle time. `DetectorAgreement` runs seven kinds of client against a model pool and `tools/check`, without a cluster, and showed what they left.
+Each period with a full queue now adds its own demand to the window, and the three cases are gone. Seeds 1,001 to 1,400 were first run after
+the design was chosen; two later fixes of the rule for closed loops that start from idle saw them.
+
+| Client | Misses | Silent before (worst window) | Silent after | False before | False after |
+| --- | --- | --- | --- | --- | --- |
+| closed loop | 201 | 1 (99.3%) | 1 (99.3%) | 0 | 0 |
+| with pauses of its own | 218 | 13 (91.0%) | 9 (96.9%) | 0 | 0 |
+| with idle periods | 230 | 17 (92.8%) | 0 | 45 | 66 |
+| waits for its whole batch | 322 | 314 (19.7%) | 0 | 0 | 20 |
+| paced evenly | 122 | 0 | 0 | 4 | 5 |
+| Poisson | 119 | 0 | 0 | 4 | 17 |
+| paced bursts | 273 | 83 (89.4%) | 3 (95.9%) | 20 | 71 |
+
+Silent misses fell from 428 to 13, and false events rose from 73 to 179. P5 ranks silence as the worse error. A closed loop with idle periods
+and a client with paced bursts send the same requests, and the checker excuses 100 ms only for the first.
+
+| Step, on seeds 1 to 400 | Result |
+| --- | --- |
+| a slot counts as free only after the client has sent without filling it | batches: 317 silent to 0 |
+| the whole refill delay counts as full | reports a flow paced at 85% with a steady depth of 2 to 3 |
+| 40% of the delay instead | that flow passes, but 7 closed loops are silent, down to 83% |
+| the whole delay ends a period, and the demand falls with the square of the time that is full by half of it (chosen) | both pass |
+| a request is overdue after 100 ms if it trails the reference device by 10 ms, not by 100 ms | bursts: 26 silent to 7, and 37 false to 73. The checker counts a burst from the start of its step. |
+
+Wrong guesses: the rule for bursts first counted a burst's first request as missing, and reported every 1 MiB request of a small reservation.
+Judging a closed loop only from its start gave 34 false events for pausing clients, so the whole window must fall short too.
+
+Write-zeroes of 1 MiB got 411 of 2,000 per second without an event. Fifteen of the 16 requests waited in `RangeRunner`, and the detector saw a
+depth of 1. The runner now reports how many wait.
+
+## A cause needs evidence of saturation
+
+The cause was the largest part of the slowest 250 ms. On busy machines that is some node's jitter, although only a deeper queue helps.
+A named cause now needs a third of the time of all 7 s, and evidence: a server says that due work takes 70% of its limit, one server is slower
+than the median server, or the host's delay is steady (a deviation below half of the mean) or its loop is starved. The rest is `queue_depth`.
+
+A starved server was blamed on the host's network because only the delay that the server itself reported counted as the server's. Its
+heartbeat's round trip can fit between two of its pauses: it reported 16 us while requests waited 20 ms. It now reports its loop's lag if
+that is longer, and the host gives it any delay beyond the median server's.

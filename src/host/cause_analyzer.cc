@@ -1,9 +1,10 @@
 #include "host/cause_analyzer.h"
 
 #include <algorithm>
-#include <map>
+#include <cmath>
 #include <utility>
 
+#include "qos/control_periods.h"
 #include "qos/rate_budget.h"
 #include "qos/saturation.h"
 
@@ -20,28 +21,35 @@ constexpr double kBusyPermille = 800;
 constexpr Duration kLongTransitDelay = 50ms;
 constexpr int kLongDelayPeriodCount = 3;
 
-bool is_own_cause(pb::UnmetCause cause) {
-  return cause == pb::CAUSE_HOST_STALLED || cause == pb::CAUSE_HOST_NETWORK;
+/// A cause must account for this part of the latency. Without one, nothing is saturated or slow,
+/// and more requests in flight would reach the reservation.
+constexpr double kMinLossFraction = 1.0 / 3;
+/// The standard deviation of a standing queue's delay is below this part of its mean. That of
+/// jitter is about its mean.
+constexpr double kMaxQueueDeviation = 0.5;
+/// An agent with this mean lag does not run for about half of the time.
+constexpr Duration kStarvedLoopLag = 4ms;
+/// An incident that comes this long after the start of a miss has not caused it.
+constexpr Duration kMaxOnsetDelay = 1s;
+
+/// A server that sees little of the `delay` itself has it in the network.
+pb::UnmetCause get_path_cause(const ServerState& state, Duration delay) {
+  return state.is_cpu_bound && 8 * state.queue_delay.value_or(0s) >= delay
+             ? pb::CAUSE_SERVER_CPU
+             : pb::CAUSE_SERVER_NETWORK;
 }
 
-pb::UnmetCause get_path_cause(const ServerState& state) {
-  return state.is_cpu_bound ? pb::CAUSE_SERVER_CPU : pb::CAUSE_SERVER_NETWORK;
-}
-
-/// The time that requests lost to one cause, and the node with the largest part.
-struct Loss {
-  Duration total{};
-  Duration largest_part{};
-  std::string node_name;
-
-  void add_part(Duration part, const std::string& name = {}) {
-    total += part;
-    if (part > largest_part) {
-      largest_part = part;
-      node_name = name;
+/// Returns the mean delay at the median server. The host's own network delays all servers alike.
+Duration find_typical_delay(const std::vector<DueTotals>& totals) {
+  std::vector<Duration> delays;
+  for (const DueTotals& due : totals) {
+    if (due.count > 0) {
+      delays.push_back(due.transit_delay / due.count);
     }
   }
-};
+  std::ranges::sort(delays);
+  return delays[(delays.size() - 1) / 2];
+}
 
 }  // namespace
 
@@ -78,8 +86,10 @@ void CauseAnalyzer::sample_pool(Time now) {
   is_host_saturated_ = false;
   if (sum.count > 0) {
     const double seconds = to_seconds(sum.residence + sum.transit_time);
-    periods_.push_back({now, diagnose_latency(period_totals), seconds * seconds / sum.count});
-    is_host_saturated_ = is_own_cause(periods_.back().diagnosis.cause) &&
+    Period& period = periods_.emplace_back(now, seconds / sum.count, seconds);
+    const Duration host_delay = attribute_paths(period_totals, period);
+    attribute_host(sum, host_delay, period);
+    is_host_saturated_ = to_seconds(host_delay) > kMinLossFraction * seconds &&
                          is_saturated(sum.transit_delay / sum.count, rate);
   }
 }
@@ -104,44 +114,92 @@ void CauseAnalyzer::detect_congested_server(Time now) {
   if (const ServerState& state = pool_.get_server_state(server);
       state.reply_time > sample_time_ && long_delay_counts_[server] >= kLongDelayPeriodCount) {
     last_congestion_time_ = now;
-    congestion_ = {get_path_cause(state), pool_.get_map()->servers(server).name()};
+    congestion_ = {get_path_cause(state, state.transit_delay),
+                   pool_.get_map()->servers(server).name()};
   }
 }
 
-Diagnosis CauseAnalyzer::diagnose_latency(const std::vector<DueTotals>& totals) const {
-  // Keyed by cause, where `CAUSE_OVERCOMMITTED` stands for all time in the devices' queues.
-  std::map<pb::UnmetCause, Loss> losses;
-  int64_t count = 0;
+Duration CauseAnalyzer::attribute_paths(const std::vector<DueTotals>& totals,
+                                        Period& period) const {
+  const Duration typical_delay = find_typical_delay(totals);
+  Duration device_time{};
+  Duration host_delay{};
   for (ServerId server = 0; server < totals.size(); ++server) {
-    const ServerState& state = pool_.get_server_state(server);
     const DueTotals& due = totals[server];
-    count += due.count;
-    losses[pb::CAUSE_QUEUE_DEPTH].add_part(due.transit_time - due.transit_delay);
-    const Duration server_delay = state.queue_delay
-                                      ? std::min(due.transit_delay, *state.queue_delay * due.count)
-                                      : due.transit_delay;
-    // Inside the server, a request waits for a busy loop again.
-    const Duration loop_delay = state.is_cpu_bound ? std::min(due.residence, server_delay) : 0s;
-    losses[pb::CAUSE_OVERCOMMITTED].add_part(due.residence - loop_delay);
-    losses[get_path_cause(state)].add_part(server_delay + loop_delay,
-                                           pool_.get_map()->servers(server).name());
+    if (due.count == 0) {
+      continue;
+    }
+    const ServerState& state = pool_.get_server_state(server);
+    const Duration claimed_delay = state.queue_delay
+                                       ? std::min(due.transit_delay, *state.queue_delay * due.count)
+                                       : due.transit_delay;
     const Duration forwarder_delay =
         state.route == RouteKind::kRedirected
-            ? std::clamp<Duration>(due.common_delay, 0s, due.transit_delay - server_delay)
+            ? std::clamp<Duration>(due.common_delay, 0s, due.transit_delay - claimed_delay)
             : 0s;
-    losses[pb::CAUSE_COORDINATOR_CAPACITY].add_part(forwarder_delay, state.forwarder_name);
-    losses[pb::CAUSE_HOST_NETWORK].add_part(due.transit_delay - server_delay - forwarder_delay);
+    // The notice of a server's delay is late, and its peers may not share the hosts' queue.
+    const Duration excess =
+        std::max<Duration>(0s, due.transit_delay - forwarder_delay - typical_delay * due.count);
+    const Duration server_delay = std::max(claimed_delay, excess);
+    const Diagnosis path{get_path_cause(state, server_delay / due.count),
+                         pool_.get_map()->servers(server).name()};
+    // Inside the server, a request waits for a busy loop again.
+    const Duration loop_delay =
+        path.cause == pb::CAUSE_SERVER_CPU ? std::min(due.residence, server_delay) : 0s;
+    if (state.is_saturated) {
+      period.saturated_losses[path] += to_seconds(server_delay + loop_delay);
+    } else {
+      period.outlier_losses[path] += to_seconds(excess + std::min(excess, loop_delay));
+    }
+    period.saturated_losses[{pb::CAUSE_COORDINATOR_CAPACITY, state.forwarder_name}] +=
+        to_seconds(forwarder_delay);
+    device_time += due.residence - loop_delay;
+    host_delay += due.transit_delay - server_delay - forwarder_delay;
   }
-  const auto& [cause, loss] =
-      *std::ranges::max_element(losses, {}, [](const auto& entry) { return entry.second.total; });
-  if (cause == pb::CAUSE_OVERCOMMITTED) {
-    return diagnose_devices(totals);
+  period.outlier_losses[diagnose_devices(totals)] += to_seconds(device_time);
+  return host_delay;
+}
+
+void CauseAnalyzer::attribute_host(const DueTotals& sum, Duration host_delay,
+                                   Period& period) const {
+  const double mean = to_seconds(sum.transit_delay) / sum.count;
+  const double variance = sum.squared_delay / sum.count - mean * mean;
+  const Duration lag = loop_lag_.get_mean_lag();
+  const bool is_starved =
+      lag >= kStarvedLoopLag || loop_lag_.get_stall_time() > period.end_time - kReportInterval;
+  if (is_starved || variance < std::pow(kMaxQueueDeviation * mean, 2)) {
+    const bool is_loop = is_starved || is_caused_by_loop(host_delay / sum.count, lag);
+    period.saturated_losses[{is_loop ? pb::CAUSE_HOST_STALLED : pb::CAUSE_HOST_NETWORK}] +=
+        to_seconds(host_delay);
   }
-  if (cause == pb::CAUSE_HOST_NETWORK &&
-      is_caused_by_loop(loss.total / count, loop_lag_.get_mean_lag())) {
-    return {pb::CAUSE_HOST_STALLED};
+}
+
+// Each period counts with its mean latency, so that a brief incident outweighs the time around it.
+Diagnosis CauseAnalyzer::diagnose_periods() const {
+  double total = 0;
+  std::map<pb::UnmetCause, double> saturated_sums;
+  std::map<Diagnosis, double> saturated_losses;
+  std::map<Diagnosis, double> losses;
+  for (const Period& period : periods_) {
+    total += period.mean_latency * period.total;
+    for (const auto& [diagnosis, seconds] : period.saturated_losses) {
+      saturated_sums[diagnosis.cause] += period.mean_latency * seconds;
+      saturated_losses[diagnosis] += period.mean_latency * seconds;
+    }
+    for (const auto& [diagnosis, seconds] : period.outlier_losses) {
+      losses[diagnosis] += period.mean_latency * seconds;
+    }
   }
-  return {cause, loss.node_name};
+  // The saturated nodes of one kind count together, under the name of the worst.
+  for (const auto& [cause, sum] : saturated_sums) {
+    const auto worst = std::ranges::max_element(saturated_losses, {}, [&](const auto& entry) {
+      return entry.first.cause == cause ? entry.second : -1;
+    });
+    losses[worst->first] += sum;
+  }
+  losses[{pb::CAUSE_QUEUE_DEPTH}] = kMinLossFraction * total;
+  return std::ranges::max_element(losses, {}, [](const auto& entry) { return entry.second; })
+      ->first;
 }
 
 // Striping spreads requests evenly, so they accumulate at a server that is slower than the rest.
@@ -167,7 +225,11 @@ Diagnosis CauseAnalyzer::diagnose_devices(const std::vector<DueTotals>& totals) 
   // With twice the time of all others, a pool of two servers needs a real difference too.
   if (totals[slowest].residence > 2 * other_residence &&
       other_permille <= kBusyPermille * other_count) {
-    return {pb::CAUSE_SLOW_SERVER, pool_.get_map()->servers(slowest).name()};
+    const bool is_starved =
+        get_path_cause(pool_.get_server_state(slowest),
+                       totals[slowest].residence / totals[slowest].count) == pb::CAUSE_SERVER_CPU;
+    return {is_starved ? pb::CAUSE_SERVER_CPU : pb::CAUSE_SLOW_SERVER,
+            pool_.get_map()->servers(slowest).name()};
   }
   return {is_late ? pb::CAUSE_OVERCOMMITTED : pb::CAUSE_QUEUE_DEPTH};
 }
@@ -177,7 +239,8 @@ Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) c
   if (sample.is_withheld) {
     return {pb::CAUSE_MANAGER_UNAVAILABLE};
   }
-  if (is_recent(loop_lag_.get_stall_time())) {
+  if (const Time time = loop_lag_.get_stall_time();
+      is_recent(time) && time < sample.miss_start_time + kMaxOnsetDelay) {
     return {pb::CAUSE_HOST_STALLED};
   }
   if (is_recent(last_congestion_time_)) {
@@ -194,8 +257,7 @@ Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) c
     return {pb::CAUSE_LIMIT};
   }
   // A backlogged flow's requests are due, so without any only its own limit has held it back.
-  return periods_.empty() ? Diagnosis{pb::CAUSE_LIMIT}
-                          : std::ranges::max(periods_, {}, &Period::severity).diagnosis;
+  return periods_.empty() ? Diagnosis{pb::CAUSE_LIMIT} : diagnose_periods();
 }
 
 }  // namespace flowdisk::host

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,8 @@ struct Diagnosis {
   pb::UnmetCause cause = pb::CAUSE_NONE;
   /// The responsible server or forwarder. Empty for this host's own causes and the whole pool's.
   std::string node_name;
+
+  auto operator<=>(const Diagnosis&) const = default;
 };
 
 class CauseAnalyzer {
@@ -30,16 +33,22 @@ class CauseAnalyzer {
   bool is_host_saturated() const { return is_host_saturated_; }
 
  private:
+  /// The seconds that due requests spent in one period.
   struct Period {
     Time end_time;
-    Diagnosis diagnosis;
-    /// The total latency times the mean, which is high for slow periods of any client.
-    double severity = 0;
+    double mean_latency = 0;
+    double total = 0;
+    /// At saturated resources, and at those that were slower than their peers.
+    std::map<Diagnosis, double> saturated_losses;
+    std::map<Diagnosis, double> outlier_losses;
   };
 
   void detect_congested_server(Time now);
-  /// `totals` is indexed by server, and covers one period.
-  Diagnosis diagnose_latency(const std::vector<DueTotals>& totals) const;
+  /// `totals` is indexed by server, and covers one period. Returns the time that no other node
+  /// accounts for.
+  Duration attribute_paths(const std::vector<DueTotals>& totals, Period& period) const;
+  void attribute_host(const DueTotals& sum, Duration host_delay, Period& period) const;
+  Diagnosis diagnose_periods() const;
   Diagnosis diagnose_devices(const std::vector<DueTotals>& totals) const;
 
   const PoolClient& pool_;

@@ -79,6 +79,8 @@ std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
   const bool was_active = peak_units_ > 0;
   update_loop_lag(now);
   Sample sample{counters_, detector_.evaluate_window(now)};
+  sample.miss_start_time = miss_start_time_.value_or(now);
+  miss_start_time_ = sample.unmet_rate ? std::optional(sample.miss_start_time) : std::nullopt;
   unthrottled_time_ =
       counters_.throttle() == pb::FlowReport::THROTTLE_NONE ? now : unthrottled_time_;
   withheld_time_ = is_withheld_ ? now : withheld_time_;

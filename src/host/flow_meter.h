@@ -25,6 +25,8 @@ class FlowMeter {
     pb::FlowReport report;
     /// Set if the latest window missed the reservation: its delivered units per second.
     std::optional<double> unmet_rate;
+    /// The first of the consecutive samples with an `unmet_rate`.
+    Time miss_start_time;
     /// The latest time at which a request was overdue because the disk changed sessions.
     Time recovery_time = Time::min();
     /// In the first sample after a restart: the time since the previous process last stored one.
@@ -44,6 +46,9 @@ class FlowMeter {
   /// process.
   void record_arrival(RequestCost cost, bool is_resent, Time now);
   void record_departure(Operation operation, RequestCost cost, bool is_success, Time now);
+
+  /// See `UnmetDetector::set_hidden_depth`.
+  void set_hidden_depth(uint64_t depth, Time now) { detector_.set_hidden_depth(depth, now); }
 
   bool is_overdue(Time now) const { return detector_.is_overdue(now); }
   void record_throttle(pb::FlowReport::Throttle throttle) { counters_.set_throttle(throttle); }
@@ -72,6 +77,7 @@ class FlowMeter {
   /// The ends of the latest periods with `is_withheld_`, and without a wait for a limit.
   Time withheld_time_ = Time::min();
   Time unthrottled_time_ = Time::min();
+  std::optional<Time> miss_start_time_;
   /// When `pending_units_` last rose from 0, and the latest reply.
   Time busy_start_time_;
   Time departure_time_;

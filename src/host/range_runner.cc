@@ -27,6 +27,7 @@ void RangeRunner::fail_requests(absl::FunctionRef<bool(const frontend::Request&)
     }
     return is_failed;
   });
+  callbacks_.on_waiting_count(waiting_jobs_.size());
 }
 
 void RangeRunner::set_allocation_map(const AllocationMap* allocation_map) {
@@ -43,6 +44,11 @@ std::optional<Striping> RangeRunner::get_striping() const {
 }
 
 void RangeRunner::start_steps() {
+  fill_pipeline();
+  callbacks_.on_waiting_count(waiting_jobs_.size());
+}
+
+void RangeRunner::fill_pipeline() {
   while (step_count_ < kMaxStepCount) {
     if (!started_jobs_.empty()) {
       const auto newest = std::prev(started_jobs_.end());

@@ -21,6 +21,8 @@ class RangeRunner {
         submit_step;
     /// Runs before each successful reply, which always follows a step of its request at once.
     Task on_success;
+    /// Receives the number of requests that have no step yet, whenever that may have changed.
+    Callback<void(size_t)> on_waiting_count;
   };
 
   RangeRunner(const PoolClient& pool, DiskId disk, Callbacks callbacks)
@@ -51,6 +53,7 @@ class RangeRunner {
   std::optional<Striping> get_striping() const;
   /// Starts steps, oldest request first, until the window is full.
   void start_steps();
+  void fill_pipeline();
   /// Returns false if `job` needs no step now.
   bool start_step(JobList::iterator job);
   /// The same for a job that is not confirmed.

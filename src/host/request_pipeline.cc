@@ -35,14 +35,16 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_requ
       lease_(context.loop, context.pool, disk,
              [this](IoResult result) { handle_probe_result(result); }),
       meter_(context.meters, context.loop.now()),
-      range_runner_(context.pool, disk,
-                    {.submit_step =
-                         [this](const frontend::Request& request, const RangeStep& step,
-                                RangeRunner::StepCallback on_done) {
-                           add_entry(request, kStepCost,
-                                     std::make_unique<Step>(step, std::move(on_done)));
-                         },
-                     .on_success = [this] { gate_.record_reply(kStepCost); }}) {}
+      range_runner_(
+          context.pool, disk,
+          {.submit_step =
+               [this](const frontend::Request& request, const RangeStep& step,
+                      RangeRunner::StepCallback on_done) {
+                 add_entry(request, kStepCost, std::make_unique<Step>(step, std::move(on_done)));
+               },
+           .on_success = [this] { gate_.record_reply(kStepCost); },
+           .on_waiting_count =
+               [this](size_t count) { meter_.set_hidden_depth(count, context_.loop.now()); }}) {}
 
 void RequestPipeline::submit(frontend::Request request) {
   gate_.record_arrival(*request.client);

@@ -1,6 +1,7 @@
 #include "qos/unmet_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -9,13 +10,13 @@
 namespace flowdisk {
 namespace {
 
-/// A closed loop's queue is full for at least this part of the time in which the client runs, and
-/// the client runs for at least half of the time.
-constexpr double kMinClosedLoopFraction = 0.9;
-/// It is owed its reservation while its queue is full, and throughout from this part of the time.
-constexpr double kAlwaysFullFraction = 0.98;
-/// Random arrivals leave a gap of this many mean intervals once in 3,000, so the client has paused.
-constexpr double kPauseIntervalCount = 8;
+/// Random arrivals rarely keep a queue full while each of its slots is used this often.
+constexpr uint64_t kMinTurnoverCount = 4;
+/// A closed loop's queue is full for at least this part of the time. Below it, the demand falls
+/// with the square of that part: a paced client can keep its queue nearly full too.
+constexpr double kAlwaysFullFraction = 0.95;
+/// Of a request that has waited for `kOverdueTolerance`: how far it may trail the dedicated device.
+constexpr Duration kBacklogTolerance = 10ms;
 /// A client with a full queue that gets this multiple of its earlier rate has raised its demand.
 constexpr double kRisenDemandFactor = 1.5;
 /// A client replaces a completed request within this time, and within this part of the latency.
@@ -29,8 +30,6 @@ constexpr int kRefillLagFactor = 6;
 constexpr Duration kMaxEstimationDelay = 1s;
 /// Allows for the sockets' delay.
 constexpr Duration kEstimatedOverdueTolerance = kOverdueTolerance - kMaxRefillDelay;
-/// A client without a request for longer than this has paused.
-constexpr Duration kMaxActiveGap = kOverdueTolerance / 2;
 /// The ratio of the idle pool's typical latency to its minimum.
 constexpr int kTypicalLatencyFactor = 2;
 /// The mean of this many latencies is within about a tenth of the true one.
@@ -61,34 +60,29 @@ void UnmetDetector::set_reservation(double reservation) {
 }
 
 void UnmetDetector::set_loop_lag(Duration latest_lag, Duration mean_lag) {
-  // `advance_time` halves the delay, which must still cover the latest lag.
   refill_delay_ = client_delay_ + std::max(kRefillLagFactor * mean_lag, 2 * latest_lag);
 }
 
 void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time now) {
   const Time arrival_time = now - unseen_time;
   advance_time(now);
-  if (queue_.get_depth() == 0 &&
-      (arrived_.units == 0 || arrival_time - completion_time_ > kMaxActiveGap)) {
-    if (arrived_.units == 0 || arrival_time - completion_time_ > kPolicyWindow) {
-      activity_start_time_ = arrival_time;
-      mean_rate_ = 0;
-      queue_.limit_slots(0);
-    }
+  const bool was_empty = queue_.get_depth() == 0;
+  if (was_empty && queue_.get_completion_time() < arrival_time - kPolicyWindow) {
+    activity_start_time_ = arrival_time;
+    mean_rate_ = 0;
+    queue_.limit_slots(0);
     intervals_.clear();
     start_interval(arrival_time);
   }
-  const Duration gap = now - std::exchange(arrival_time_, now);
-  if (!full_period_ && to_seconds(gap) * mean_rate_ > kPauseIntervalCount * cost.units &&
-      gap < kMaxActiveGap) {
-    totals_.pause_time += std::min(gap, now - full_end_time_);
-  }
   arrived_ = arrived_ + cost;
-  if (queue_.record_arrival()) {
+  // A new slot proves that the queue had room, unless the client is still filling it.
+  if (queue_.record_arrival(now) && full_period_ && hidden_depth_ == 0 &&
+      full_period_->start.completed_count < totals_.completed_count) {
     end_full_period(now);
   }
   if (!full_period_ && queue_.get_full_end_time(refill_delay_) > now) {
-    full_period_ = FullPeriod{totals_, arrived_.units, mean_rate_};
+    full_period_ = FullPeriod{totals_, arrived_.units, was_empty ? 0 : mean_rate_, was_empty};
+    onset_time_ = was_empty ? now : onset_time_;
   }
   Interval& interval = intervals_.back();
   interval.max_depth = std::max(interval.max_depth, queue_.get_depth());
@@ -99,10 +93,11 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
                                 ? arrival_time
                                 : std::max(arrival_time, pending_requests_.back().reference_time);
     // The device is never further behind than the flow itself.
-    pending_requests_.push_back({cost, now,
-                                 std::min(start_time + compute_service_time(cost),
-                                          now + compute_service_time(arrived_ - totals_.completed)),
-                                 arrived_.units});
+    const Time reference_time = std::min(start_time + compute_service_time(cost),
+                                         now + compute_service_time(arrived_ - totals_.completed));
+    pending_requests_.push_back(
+        {cost, now, reference_time, arrived_.units,
+         std::max(reference_time + kBacklogTolerance, arrival_time + kOverdueTolerance)});
   }
 }
 
@@ -114,7 +109,6 @@ void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowan
         std::min(kMaxRefillDelay, recent_latency_.get_value(now) / kRefillLatencyDivisor);
   }
   queue_.record_completion(now);
-  completion_time_ = now;
   totals_.completed = totals_.completed + cost;
   ++totals_.completed_count;
   totals_.latency_allowance += latency_allowance;
@@ -125,67 +119,80 @@ void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowan
   history_.record_completion(cost, now);
 }
 
+void UnmetDetector::set_hidden_depth(uint64_t depth, Time now) {
+  advance_time(now);
+  hidden_depth_ = depth;
+  if (!full_period_ && depth > 0) {
+    full_period_ = FullPeriod{totals_, arrived_.units, mean_rate_};
+  }
+}
+
 bool UnmetDetector::is_overdue(Time now) const {
-  return !pending_requests_.empty() &&
-         now > pending_requests_.front().reference_time + kOverdueTolerance;
+  return !pending_requests_.empty() && now > pending_requests_.front().overdue_time;
 }
 
 std::optional<double> UnmetDetector::evaluate_window(Time now) {
   advance_time(now);
+  if (full_period_) {
+    record_demand(*full_period_, queue_.get_depth() > 0 ? now : queue_.get_completion_time());
+  }
   if (full_period_ && now - full_period_->start.time > kMaxEstimationDelay) {
     detect_client_wait(*full_period_, full_period_->earlier_rate, now);
     // `history_` must reach the period's start.
     if (now - full_period_->start.time > kPolicyWindow - kMaxEstimationDelay) {
-      full_period_ = FullPeriod{totals_, arrived_.units, mean_rate_};
+      full_period_ = FullPeriod{totals_, arrived_.units, mean_rate_, full_period_->is_from_idle};
     }
   }
-  Interval owed = merge_intervals();
-  const Time last_time = queue_.get_depth() > 0 ? now : completion_time_;
-  const double seconds = to_seconds(std::max(last_time - owed.start.time, kOverdueTolerance));
-  const double full_fraction = to_seconds(totals_.full_time - owed.start.full_time) / seconds;
-  const double pause_fraction = to_seconds(totals_.pause_time - owed.start.pause_time) / seconds;
-  std::optional<double> shortfall;
-  if (full_fraction > kMinClosedLoopFraction * (1 - std::min(pause_fraction, 0.5))) {
-    // A paced client can also keep its queue nearly full, but never far above its own rate.
-    const double demand_fraction = high_rate_time_ > now - kPolicyWindow
-                                       ? std::max(full_fraction, 1 - pause_fraction)
-                                       : full_fraction;
-    owed.reservation =
-        std::min(owed.reservation * std::min(1.0, demand_fraction / kAlwaysFullFraction),
-                 compute_reachable_rate(owed.start));
-    shortfall = find_shortfall(owed, owed.start.time, full_period_ ? now : full_end_time_);
-    miss_time_ = shortfall ? now : miss_time_;
-  } else if (was_overdue_ || miss_time_ > now - kPolicyWindow) {
+  const Interval owed = merge_intervals();
+  std::optional<double> shortfall = find_shortfall(demands_, owed, onset_time_, now);
+  if (!shortfall && (overdue_time_ || miss_time_ > now - kPolicyWindow)) {
     // A miss stays visible for as long as the window contains it.
-    shortfall = find_shortfall(owed, activity_start_time_, was_overdue_ ? last_time : now);
-    miss_time_ = shortfall && was_overdue_ ? now : miss_time_;
+    const Time end_time = miss_time_ > now - kPolicyWindow ? now : std::min(now, *overdue_time_);
+    const auto find_shortfall_since = [&](Time start_time) {
+      Interval bounds = owed;
+      bounds.start.time = start_time;
+      return find_shortfall({{start_time, now, reservation_}}, bounds, start_time, end_time);
+    };
+    // A closed loop is not owed the idle time before it started.
+    const bool is_closed_loop = full_period_ && full_period_->is_from_idle &&
+                                miss_time_ <= now - kPolicyWindow &&
+                                now - onset_time_ > kMaxEstimationDelay;
+    if (!is_closed_loop || find_shortfall_since(onset_time_)) {
+      shortfall = find_shortfall_since(activity_start_time_);
+    }
+    miss_time_ = shortfall && overdue_time_ ? now : miss_time_;
   }
-  was_overdue_ = false;
+  overdue_time_.reset();
   evaluation_time_ = now;
 
   mean_rate_ = (totals_.completed - owed.start.completed).units /
                to_seconds(std::max(now - owed.start.time, kOverdueTolerance));
-  high_rate_time_ = mean_rate_ > kRisenDemandFactor * reservation_ ? now : high_rate_time_;
   queue_.limit_slots(owed.max_depth);
   start_interval(now);
   while (intervals_.size() > 1 && intervals_[1].start.time <= now - kPolicyWindow) {
     intervals_.pop_front();
+  }
+  while (!demands_.empty() && demands_.front().end_time <= now - kPolicyWindow) {
+    demands_.pop_front();
   }
   history_.erase_before(now - kPolicyWindow);
   return shortfall;
 }
 
 void UnmetDetector::advance_time(Time now) {
-  was_overdue_ |= is_overdue(now);
+  if (is_overdue(now)) {
+    overdue_time_ = now + CompletionHistory::Step(1);
+  }
   const Time previous_time = std::exchange(totals_.time, now);
-  totals_.latency += queue_.get_depth() * (now - previous_time);
-  if (full_period_) {
-    // The mean refill delay is about half of the longest.
-    totals_.full_time +=
-        std::clamp(queue_.get_full_end_time(refill_delay_ / 2), previous_time, now) - previous_time;
-    if (const Time end_time = queue_.get_full_end_time(refill_delay_); end_time < now) {
-      end_full_period(std::max(end_time, previous_time));
-    }
+  totals_.latency += (queue_.get_depth() + hidden_depth_) * (now - previous_time);
+  if (!full_period_ || hidden_depth_ > 0) {
+    return;
+  }
+  const Time end_time = queue_.get_full_end_time(refill_delay_);
+  if (end_time >= now) {
+    totals_.vacant_time += queue_.measure_vacant_time(previous_time, now, refill_delay_);
+  } else {
+    end_full_period(std::max(end_time - refill_delay_, full_period_->start.time));
   }
 }
 
@@ -203,14 +210,18 @@ Duration UnmetDetector::compute_service_time(RequestCost cost) const {
       std::max(cost.units / reservation_, bandwidth_ > 0 ? cost.bytes / bandwidth_ : 0));
 }
 
-double UnmetDetector::compute_reachable_rate(const Totals& start) const {
+double UnmetDetector::compute_demand(double rate, const Totals& start, Time end_time) const {
+  const double seconds = to_seconds(end_time - start.time);
+  const double full_fraction =
+      std::max(0.0, 1 - to_seconds(totals_.vacant_time - start.vacant_time) / seconds);
+  const double demand = rate * std::min(1.0, std::pow(full_fraction / kAlwaysFullFraction, 2));
   const uint64_t units = (totals_.completed - start.completed).units;
   if (units == 0) {
-    return std::numeric_limits<double>::infinity();
+    return demand;
   }
-  return units / to_seconds(totals_.time - start.time) *
-         to_seconds(totals_.latency - start.latency) /
-         to_seconds(totals_.latency_allowance - start.latency_allowance);
+  // What the requests in flight would have reached on an idle pool.
+  return std::min(demand, units / seconds * to_seconds(totals_.latency - start.latency) /
+                              to_seconds(totals_.latency_allowance - start.latency_allowance));
 }
 
 void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, Time end_time) {
@@ -219,8 +230,8 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
   if (length < kOverdueTolerance || completed.units == 0 || reservation_ == 0) {
     return;
   }
-  const double owed_rate = std::min(completed.units / to_seconds(compute_service_time(completed)),
-                                    compute_reachable_rate(period.start));
+  const double owed_rate = compute_demand(
+      completed.units / to_seconds(compute_service_time(completed)), period.start, end_time);
   const bool has_demand_risen =
       completed.units > kRisenDemandFactor * period.earlier_rate * to_seconds(length);
   const double rate = has_demand_risen ? owed_rate : std::min(owed_rate, demand);
@@ -233,17 +244,37 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
     const auto units = static_cast<int64_t>(history_.sum_before(time).units - period.arrived_units);
     const double surplus = units - rate * to_seconds(time - period.start.time);
     max_surplus = std::max(max_surplus, surplus);
-    was_overdue_ |= units >= 0 && max_surplus - surplus - request_units >
-                                      rate * to_seconds(kEstimatedOverdueTolerance);
+    const bool is_stream_late = units >= 0 && max_surplus - surplus - request_units >
+                                                  rate * to_seconds(kEstimatedOverdueTolerance);
+    // All requests of a burst may have arrived at its start.
+    const Duration age = time - period.start.time;
+    const bool is_burst_late =
+        period.earlier_rate == 0 && age >= kOverdueTolerance &&
+        (history_.sum_before(time).units - period.start.completed.units) + request_units <
+            rate * to_seconds(age - kBacklogTolerance);
+    if (is_stream_late || is_burst_late) {
+      overdue_time_ = std::max(end_time, evaluation_time_) + CompletionHistory::Step(1);
+    }
   }
 }
 
-void UnmetDetector::end_full_period(Time end_time) {
-  if (const std::optional<FullPeriod> period = std::exchange(full_period_, std::nullopt)) {
-    const double seconds = to_seconds(end_time - period->start.time + 1ns);
-    detect_client_wait(*period, (arrived_.units - period->arrived_units) / seconds, end_time);
-    full_end_time_ = end_time;
+void UnmetDetector::record_demand(FullPeriod& period, Time end_time) {
+  const bool is_long = end_time - period.start.time >= kOverdueTolerance ||
+                       totals_.completed_count - period.start.completed_count >=
+                           kMinTurnoverCount * queue_.get_slot_count();
+  if (!is_long || end_time <= period.demand_end.time || reservation_ == 0) {
+    return;
   }
+  const Totals start = std::exchange(period.demand_end, totals_);
+  period.demand_end.time = end_time;
+  demands_.push_back({start.time, end_time, compute_demand(reservation_, start, end_time)});
+}
+
+void UnmetDetector::end_full_period(Time end_time) {
+  std::optional<FullPeriod> period = std::exchange(full_period_, std::nullopt);
+  const double seconds = to_seconds(end_time - period->start.time + 1ns);
+  detect_client_wait(*period, (arrived_.units - period->arrived_units) / seconds, end_time);
+  record_demand(*period, end_time);
 }
 
 UnmetDetector::Interval UnmetDetector::merge_intervals() const {
@@ -257,23 +288,36 @@ UnmetDetector::Interval UnmetDetector::merge_intervals() const {
   return merged;
 }
 
-std::optional<double> UnmetDetector::find_shortfall(const Interval& owed, Time start_time,
+std::optional<double> UnmetDetector::find_shortfall(const std::deque<Demand>& demands,
+                                                    const Interval& bounds, Time onset_time,
                                                     Time end_time) const {
   using Step = CompletionHistory::Step;
   std::optional<double> lowest_rate;
   const Time last_time = std::chrono::floor<Step>(end_time);
-  const Time first_time = std::max({evaluation_time_, start_time, end_time - kPolicyWindow});
+  const Time first_time = std::max({evaluation_time_, bounds.start.time, end_time - kPolicyWindow});
   for (Time time = std::chrono::ceil<Step>(first_time); time <= last_time; time += Step(1)) {
-    const Time window_start = std::max(time - kPolicyWindow, start_time);
+    const Time window_start = std::max(time - kPolicyWindow, bounds.start.time);
     const RequestCost delivered =
         history_.sum_before(time) - history_.sum_before(std::chrono::floor<Step>(window_start));
-    // Whole requests complete, and the first ones of a flow are owed only after the tolerance.
-    // A bandwidth cap can withhold one at each end of the window.
-    const RequestCost tolerated = delivered + owed.max_cost + RequestCost{0, owed.max_cost.bytes};
+    // Whole requests complete. A bandwidth cap can withhold one at each end of the window.
+    const RequestCost tolerated =
+        delivered + bounds.max_cost + RequestCost{0, bounds.max_cost.bytes};
     const Duration length = time - window_start;
-    const double seconds = to_seconds(length - (length < kPolicyWindow ? kOverdueTolerance : 0ms));
-    if (tolerated.units < owed.reservation * seconds &&
-        (bandwidth_ == 0 || tolerated.bytes < bandwidth_ * seconds)) {
+    double owed_seconds = 0;
+    double owed_units = 0;
+    for (const Demand& demand : demands) {
+      const double seconds = std::max(0.0, to_seconds(std::min(demand.end_time, time) -
+                                                      std::max(demand.start_time, window_start)));
+      owed_seconds += seconds;
+      owed_units += seconds * std::min(demand.rate, bounds.reservation);
+    }
+    // The first requests after idle time are owed only after the tolerance.
+    const Duration tolerance =
+        time < onset_time + kPolicyWindow + kOverdueTolerance ? kOverdueTolerance : 0ms;
+    const double share =
+        1 - to_seconds(tolerance) / std::max(owed_seconds, to_seconds(kOverdueTolerance));
+    if (tolerated.units < share * owed_units &&
+        (bandwidth_ == 0 || tolerated.bytes < share * bandwidth_ * owed_seconds)) {
       const double rate = delivered.units / to_seconds(length);
       lowest_rate = std::min(rate, lowest_rate.value_or(rate));
     }

@@ -4,7 +4,7 @@
 // which a host can observe in two ways (journal/unmet-detection.md):
 // - the completions trailed those of a dedicated device with the reserved rate, counting the
 //   estimated wait in a client whose queue is full; or
-// - the client is a closed loop, and would have completed more at the idle pool's latency.
+// - the client's queue was full for so long that it would have completed more at the reserved rate.
 //
 // Requests count from their arrival to their reply, as they do for the client.
 #pragma once
@@ -58,6 +58,8 @@ class UnmetDetector {
   void record_arrival(RequestCost cost, Duration unseen_time, Time now);
   /// `latency_allowance` is from `IdleLatencyEstimator`.
   void record_completion(RequestCost cost, Duration latency_allowance, Time now);
+  /// The number of requests that the agent has read, and has not yet passed to `record_arrival`.
+  void set_hidden_depth(uint64_t depth, Time now);
   /// Returns true while the completions trail the dedicated device's by over the tolerance.
   bool is_overdue(Time now) const;
 
@@ -74,9 +76,9 @@ class UnmetDetector {
     /// The integral of the outstanding request count, which is the sum of the latencies.
     Duration latency{};
     Duration latency_allowance{};
-    Duration full_time{};
-    /// The client had free slots, and sent nothing.
-    Duration pause_time{};
+    /// In a `FullPeriod`: the time in which a slot had been free for over a part of the refill
+    /// delay.
+    Duration vacant_time{};
   };
   struct Interval {
     Totals start;
@@ -87,8 +89,18 @@ class UnmetDetector {
   struct FullPeriod {
     Totals start;
     uint64_t arrived_units = 0;
-    /// `mean_rate_` at the start.
+    /// `mean_rate_` at the start, or 0 if the client filled an empty queue.
     double earlier_rate = 0;
+    /// The queue has been full since `onset_time_`.
+    bool is_from_idle = false;
+    /// `demands_` covers the period up to here.
+    Totals demand_end = start;
+  };
+  /// A part of a `FullPeriod`, and the units per second that it is owed.
+  struct Demand {
+    Time start_time;
+    Time end_time;
+    double rate = 0;
   };
   struct PendingRequest {
     RequestCost cost;
@@ -96,29 +108,34 @@ class UnmetDetector {
     /// When the dedicated device completes it, and the cumulative units that it has then completed.
     Time reference_time;
     uint64_t end_units = 0;
+    Time overdue_time;
   };
 
   void advance_time(Time now);
   void start_interval(Time now);
   /// Returns the time that the dedicated device needs for `cost`.
   Duration compute_service_time(RequestCost cost) const;
-  /// Returns the units per second that the requests in flight since `start` could have reached on
-  /// an idle pool.
-  double compute_reachable_rate(const Totals& start) const;
+  /// Returns the units per second, up to `rate`, that a `FullPeriod` asked for between the two
+  /// times.
+  double compute_demand(double rate, const Totals& start, Time end_time) const;
   /// Detects a wait in a client that has asked for `demand` units per second, evenly spread.
   void detect_client_wait(const FullPeriod& period, double demand, Time end_time);
+  /// Extends `demands_` to `end_time`, if `period` is too long to be a coincidence of arrivals.
+  void record_demand(FullPeriod& period, Time end_time);
   void end_full_period(Time end_time);
   /// Returns the start of the first interval, the lowest reservation and the highest of the rest.
   Interval merge_intervals() const;
-  /// Returns the units per second of the lowest window that lies between the two times and ends in
-  /// the current interval, if it delivered less than `owed` demands.
-  std::optional<double> find_shortfall(const Interval& owed, Time start_time, Time end_time) const;
+  /// Returns the units per second of the lowest window that ends in the current interval and by
+  /// `end_time`, if it delivered less than `demands` sum to in it. No window starts before
+  /// `bounds.start`, and the client was idle before `onset_time`.
+  std::optional<double> find_shortfall(const std::deque<Demand>& demands, const Interval& bounds,
+                                       Time onset_time, Time end_time) const;
 
   double reservation_ = 0;
   double bandwidth_ = 0;
   Totals totals_;
   RequestCost arrived_;
-  /// Those since the latest pause of the client that overlap the window. The last is current.
+  /// Those that overlap the window. The last is current.
   std::deque<Interval> intervals_;
   CompletionHistory history_;
   /// In arrival order. Completions remove them in that order too.
@@ -130,19 +147,18 @@ class UnmetDetector {
   Duration client_delay_{};
   Duration refill_delay_{};
   std::optional<FullPeriod> full_period_;
-  Time full_end_time_;
+  std::deque<Demand> demands_;
+  uint64_t hidden_depth_ = 0;
   /// Units per second since the start of `intervals_`, at the latest evaluation.
   double mean_rate_ = 0;
-  /// The latest time at which `mean_rate_` was far above the reservation.
-  Time high_rate_time_ = Time::min();
 
-  Time arrival_time_;
-  Time completion_time_;
   /// The first arrival after a whole window without requests.
   Time activity_start_time_;
+  /// The latest arrival that filled an empty queue.
+  Time onset_time_;
   Time evaluation_time_;
-  /// Since `evaluation_time_`.
-  bool was_overdue_ = false;
+  /// The end of the latest window since `evaluation_time_` in which a request was overdue.
+  std::optional<Time> overdue_time_;
   Time miss_time_ = Time::min();
 };
 

@@ -144,14 +144,20 @@ struct DueTotals {
   Duration transit_time{};
   Duration transit_delay{};
   Duration common_delay{};
+  /// Of `transit_delay`, in seconds.
+  double squared_delay = 0;
 
   DueTotals operator+(const DueTotals& other) const {
-    return {count + other.count, residence + other.residence, transit_time + other.transit_time,
-            transit_delay + other.transit_delay, common_delay + other.common_delay};
+    return {count + other.count,
+            residence + other.residence,
+            transit_time + other.transit_time,
+            transit_delay + other.transit_delay,
+            common_delay + other.common_delay,
+            squared_delay + other.squared_delay};
   }
   DueTotals operator-(const DueTotals& other) const {
-    return *this + DueTotals{-other.count, -other.residence, -other.transit_time,
-                             -other.transit_delay, -other.common_delay};
+    return *this + DueTotals{-other.count,         -other.residence,    -other.transit_time,
+                             -other.transit_delay, -other.common_delay, -other.squared_delay};
   }
 };
 
@@ -173,6 +179,7 @@ struct ServerState {
   /// From `pb::ServerNotice`. A server of version 0.1.0 sends no delay.
   std::optional<Duration> queue_delay;
   bool is_cpu_bound = false;
+  bool is_saturated = true;
   /// Device units of this host's requests that the server has not answered.
   uint32_t outstanding_units = 0;
   /// Cumulative device units that the server has completed for this host.

@@ -243,6 +243,7 @@ Result<> ServerLink::handle_frame(const Route& route, Frame& frame) {
     if (message.notice().has_queue_delay_us()) {
       state_.queue_delay = message.notice().queue_delay_us() * 1us;
       state_.is_cpu_bound = message.notice().queue_resource() == pb::RESOURCE_CPU;
+      state_.is_saturated = !message.notice().has_is_saturated() || message.notice().is_saturated();
     }
     observer_.handle_reply(server_, message.notice().map_epoch());
   } else if (message.has_policy_demands()) {
@@ -286,8 +287,13 @@ Result<> ServerLink::handle_io_reply(const Route& route, const IoReply& reply, B
   if (reply.was_due != 0 && io->schedule.deadline) {
     const Duration lead =
         std::clamp<Duration>(*io->schedule.deadline - entry->second.send_time, 0s, residence);
-    state_.due_totals = state_.due_totals + DueTotals{1, residence - lead, state_.transit_time,
-                                                      state_.transit_delay, state_.common_delay};
+    state_.due_totals =
+        state_.due_totals + DueTotals{1,
+                                      residence - lead,
+                                      state_.transit_time,
+                                      state_.transit_delay,
+                                      state_.common_delay,
+                                      std::pow(to_seconds(state_.transit_delay), 2)};
   }
   if (io->schedule.timing != nullptr) {
     *io->schedule.timing = {.residence = residence,

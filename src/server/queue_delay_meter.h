@@ -16,10 +16,11 @@ class QueueDelayMeter {
   void record_round(Duration lag, Time now);
   void record_round_trip(ServerId peer, Duration round_trip, Time now);
 
-  /// As of the latest round.
-  Duration get_delay() const { return delay_; }
-  /// The same without the jitter, which is the lowest delay that this process has seen.
-  Duration get_standing_delay() const { return delay_ - std::min(delay_, lowest_delay_); }
+  /// As of the latest round. A round trip can fit between two pauses of a starved loop.
+  Duration get_delay() const { return std::max(delay_, mean_lag_); }
+  /// The heartbeats' delay without the jitter, which is up to twice the lowest delay that this
+  /// process has seen.
+  Duration get_standing_delay() const { return delay_ - 2 * std::min(delay_ / 2, lowest_delay_); }
   pb::Resource get_resource() const;
 
  private:

@@ -120,6 +120,7 @@ TEST_F(SlowPlannedCapacity, CountsBothFragmentsOfAWriteThatCrossesAStripeBoundar
 
 TEST_F(SlowPlannedCapacity, KeepsANetworkLimitUntilItIsReset) {
   set_link_rates(2000);
+  cluster.run_for(5s);
   start_writers();
   cluster.run_for(12s);
   EXPECT_NEAR(get_capacity_iops(), 4 * 2000, 0.15 * 4 * 2000);

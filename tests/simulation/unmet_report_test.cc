@@ -63,7 +63,8 @@ TEST_F(UnmetReport, FlowsThatGetAllTheyAskForAreNeverUnmetInAStormSlow) {
     start_flow(0, 0);
   }
   cluster.run_for(12s);
-  EXPECT_THAT(list_event_causes(), IsEmpty());
+  EXPECT_THAT(call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet").at("items"),
+              IsEmpty());
 }
 
 TEST_F(UnmetReport, QueueTooShallowForItsReservationIsNotUnmet) {
@@ -135,13 +136,58 @@ TEST_F(UnmetReport, SlowForwarders) {
   start_flow(2000, 0, 8);
   cluster.cut_direct_paths(0);
   cluster.run_for(10s);
-  for (const CoordinatorNode* coordinator : cluster.get_coordinators()) {
-    cluster.get_network().get_link(coordinator->get_name()).options = {.bytes_per_second = 1e9,
-                                                                       .jitter = {2ms, 3ms}};
-  }
+  cluster.get_network().get_options().latency = {2ms, 3ms};
   EXPECT_TRUE(
       cluster.wait_until([&] { return get_flow_state() == "unmet coordinator_capacity"; }, 7s))
       << get_flow_state();
+}
+
+TEST_F(UnmetReport, ServerWhoseLinkIsSlowOnlyForTheHosts) {
+  start_flow(1000, 900, 16);
+  cluster.run_for(8s);
+  cluster.get_server(1).frame_filter = [](const Identity& peer, const Frame&) -> Duration {
+    return peer.name.starts_with("host") ? 45ms : kDeliverFrame;
+  };
+  cluster.add_disk({.reservation = 2000}).start_workload({.write_share = 1});
+  cluster.run_for(6s);
+  const auto events = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("server_network")));
+  EXPECT_EQ(events.at("items").at(0).at("cause_node"), "server-1");
+}
+
+TEST_F(UnmetReport, ServerThatIsStarvedOfCpuTime) {
+  cluster.add_disk({.reservation = 2000}).start_workload({.rate = 1800, .write_share = 1});
+  cluster.run_for(8s);
+  for (int index = 0; index < 40; ++index) {
+    pause_node(cluster, cluster.get_server(1), 40ms);
+    cluster.run_for(1ms);
+  }
+  cluster.run_for(2s);
+  const auto events = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("server_cpu")));
+  EXPECT_EQ(events.at("items").at(0).at("cause_node"), "server-1");
+}
+
+TEST_F(UnmetReport, ShallowQueueOnBusyMachinesNamesTheRemedy) {
+  for (const auto& node : cluster.get_nodes()) {
+    cluster.get_simulation().set_cpu_options(
+        node->get_name(), {.speed = 1, .steal_fraction = 0.35, .steal_pause = {2ms, 20ms}});
+  }
+  start_flow(4500, 0, 16);
+  expect_cause("queue_depth", 7s);
+  EXPECT_THAT(call_api_checked(cluster, "GET", "/v1/status").at("problems").dump(),
+              AllOf(testing::HasSubstr("beyond their disks' queue depth: 1"),
+                    testing::HasSubstr("vhost-user")));
+}
+
+TEST_F(UnmetReport, WriteZeroesThatWaitInTheAgent) {
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB, .reservation = 7000});
+  disk.get_client().disable_stamps();
+  cluster.get_network().get_options().latency = {1ms, 2ms};
+  disk.start_workload({.write_share = 0, .zero_share = 1, .sizes = {{kMiB}}});
+  cluster.run_for(3s);
+  ASSERT_LT(disk.measure_period({0, cluster.get_seconds()}).request_count, 3 * 1000);
+  EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
 }
 
 TEST_F(UnmetReport, IdleHostReportsItsFailback) {
@@ -281,16 +327,12 @@ TEST_F(UnmetReport, ManagerStoresTheMissOfAHostThatLosesPower) {
 }
 
 TEST_F(UnmetReport, MissSurvivesAPowerLossOfItsHostWhileTheManagerIsDown) {
-  start_flow(1000, 800);
+  // Reads would avoid the paused server.
+  cluster.add_disk({.reservation = 1000})
+      .start_workload({.rate = 800, .queue_depth = 64, .write_share = 1});
   cluster.run_for(8s);
   crash_managers(cluster);
-  for (ServerNode* server : cluster.get_servers()) {
-    server->set_paused(true);
-  }
-  cluster.run_for(400ms);
-  for (ServerNode* server : cluster.get_servers()) {
-    server->set_paused(false);
-  }
+  pause_node(cluster, cluster.get_server(1), 400ms);
   cluster.get_host(0).crash(CrashKind::kPowerLoss);
   cluster.get_disks()[0]->close_clients(cluster.get_host(0).config.socket_directory);
   cluster.get_host(0).start();
@@ -353,6 +395,18 @@ TEST(SlowUnmetReport, ClosedLoopOnAHostThatIsShortOfCpuIsReported) {
   const CaseResult result = run_case(list_cases().at("late-disk/slow-host"), 1);
   EXPECT_GT(result.missed_count, 0);
   EXPECT_THAT(result.unreported_misses, IsEmpty());
+}
+
+TEST(SlowUnmetReport, MarginalDisksInAStormOnBusyMachinesAreBeyondTheirQueueDepth) {
+  QosCase qos_case = list_cases().at("noisy-fleet/marginal");
+  qos_case.groups.at("settlement").reservation = 6000;
+  qos_case.groups.at("settlement").idle_latency_ms = 1;
+  qos_case.duration = 7;
+  const CaseResult result = run_case(qos_case, 1);
+  EXPECT_THAT(result.unreported_misses, IsEmpty());
+  EXPECT_THAT(
+      result.unmet_causes,
+      AllOf(Not(IsEmpty()), Each(testing::Pair(testing::_, testing::Pair("queue_depth", "")))));
 }
 
 struct OverloadCase {

@@ -1,1 +1,1 @@
-flowdisk_add_test(limiter flowdisk_qos flowdisk_sim_runtime)
+flowdisk_add_test(limiter flowdisk_qos flowdisk_check flowdisk_sim_runtime)

@@ -126,7 +126,7 @@ paths:
           description: All were created.
           content:
             application/json:
-              schema: {type: object, additionalProperties: false, required: [created_count], properties: {created_count: {type: integer}}}
+              schema: {type: object, additionalProperties: false, required: [created_count], properties: {created_count: {type: integer}, warning: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/bulk/attach:
     post:
@@ -478,7 +478,7 @@ components:
         device_iops: {type: number, description: Device units per second of client requests.}
         iops: {type: number}
         reservation_scale: {type: number, description: The fraction of their reservations that the flows get which the servers leave unmet; 1 without such a flow.}
-        survives_server_loss: {type: boolean, description: The reservations stay within 90% of the capacity without the fastest server.}
+        survives_server_loss: {type: boolean, description: The reservations stay within 90% of the capacity without the machine that has the most capacity.}
         used_bytes: {type: integer}
         capacity_bytes: {type: integer}
         free_bytes: {type: integer, description: "The new data that the pool still accepts, both copies counted."}
@@ -571,6 +571,7 @@ components:
         weight: {type: integer}
         policy: {type: string, nullable: true}
         policy_state: {type: string, enum: [enforced, pending]}
+        warning: {type: string, description: Only in the reply to a change that raises the total reservation beyond what the loss of a machine leaves.}
         host: {type: string, nullable: true}
         standby_host: {type: string, nullable: true}
         attach_epoch: {type: integer}
@@ -608,6 +609,7 @@ components:
         weight: {type: integer}
         disk_count: {type: integer}
         policy_state: {type: string, enum: [enforced, pending]}
+        warning: {type: string, description: Only in the reply to a change that raises the total reservation beyond what the loss of a machine leaves.}
     Flow:
       type: object
       description: Under an aggregated policy the three rates are the disk's current share.

@@ -31,7 +31,16 @@ AllocationMap::Run AllocationMap::find_run(GroupId group, uint64_t offset) const
 
 uint64_t AllocationMap::skip_hole(GroupId group, uint64_t offset) const {
   const Run run = find_run(group, offset);
-  return run.state == RangeState::kHole && !held_groups_.contains(group) ? run.end : offset;
+  const bool is_held = held_groups_.contains(group) || repairing_groups_.contains(group);
+  return run.state == RangeState::kHole && !is_held ? run.end : offset;
+}
+
+void AllocationMap::set_repairing(GroupId group, bool is_repairing) {
+  if (is_repairing) {
+    repairing_groups_.insert(group);
+  } else {
+    repairing_groups_.erase(group);
+  }
 }
 
 Striping::Location AllocationMap::locate_query(GroupId group, uint64_t offset) {

@@ -37,6 +37,8 @@ class AllocationMap {
   /// follow them.
   void hold_group(GroupId group) { held_groups_.insert(group); }
   void release_group(GroupId group) { held_groups_.erase(group); }
+  /// The in-doubt repair of a group may fill any hole too.
+  void set_repairing(GroupId group, bool is_repairing);
   /// Returns the location of a block status that examines as much as a server will from `offset`.
   static Striping::Location locate_query(GroupId group, uint64_t offset);
 
@@ -62,6 +64,7 @@ class AllocationMap {
 
   absl::flat_hash_map<GroupId, Group> groups_;
   absl::flat_hash_set<GroupId> held_groups_;
+  absl::flat_hash_set<GroupId> repairing_groups_;
   uint64_t last_generation_ = 0;
 };
 

@@ -121,7 +121,7 @@ class DiskSession {
   /// Other fragments wait meanwhile. Runs `on_raised` once every group is fenced. Requires that
   /// `on_exclusive` and any earlier `on_raised` have run.
   virtual void raise_counter(Task on_raised) = 0;
-  /// Returns true once the group is fenced and its in-doubt ranges are settled.
+  /// Returns true once the group is fenced and serves the sectors that are not in doubt.
   virtual bool is_group_ready(GroupId group) const = 0;
   virtual bool is_fenced() const = 0;
   /// Returns true if no submitted fragment is incomplete.

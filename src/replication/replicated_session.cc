@@ -31,12 +31,30 @@ void ReplicatedSession::submit(Fragment fragment) {
   const GroupId group = fragment.location.group;
   if (is_fenced_) {
     fail_fragment(std::move(fragment), IoResult::kFenced);
-  } else if (!is_group_ready(group)) {
+  } else if (!is_group_ready(group) || must_wait_for_repair(fragment)) {
     waiting_fragments_[group].push_back(std::move(fragment));
   } else {
     has_sent_fragment_ = true;
     space_gate_->submit(std::move(fragment));
   }
+}
+
+bool ReplicatedSession::must_wait_for_repair(const Fragment& fragment) const {
+  const auto [group, range] = fragment.location;
+  const auto unrepaired = unrepaired_ranges_.find(group);
+  if (unrepaired == unrepaired_ranges_.end()) {
+    return false;
+  }
+  const auto next = std::ranges::upper_bound(unrepaired->second, range.offset, {}, &ByteRange::end);
+  if (next != unrepaired->second.end() && next->overlaps(range)) {
+    return true;
+  }
+  // Overlapping writes keep their order.
+  const auto waiting = waiting_fragments_.find(group);
+  return changes_data(fragment.operation) && waiting != waiting_fragments_.end() &&
+         std::ranges::any_of(waiting->second, [&](const Fragment& other) {
+           return changes_data(other.operation) && other.location.range.overlaps(range);
+         });
 }
 
 void ReplicatedSession::report_overdue(GroupId group) {
@@ -91,6 +109,7 @@ void ReplicatedSession::handle_map() {
 void ReplicatedSession::open_groups() {
   ready_groups_.assign(pool_.map->groups_size(), false);
   fenced_groups_.clear();
+  unrepaired_ranges_.clear();
   exclusive_group_count_ = 0;
   allocation_map_.clear();
   replicator_.emplace(
@@ -159,7 +178,12 @@ void ReplicatedSession::repair_exclusive_groups() {
       return;
     }
     ++exclusive_group_count_;
+    if (!fenced.in_doubt_ranges.empty()) {
+      unrepaired_ranges_[fenced.group] = fenced.in_doubt_ranges;
+      allocation_map_.set_repairing(fenced.group, true);
+    }
     repair_->repair_group(fenced.group, fenced.in_doubt_ranges);
+    serve_group(fenced.group);
   }
   if (exclusive_group_count_ == ready_groups_.size() && options_.on_exclusive) {
     std::exchange(options_.on_exclusive, nullptr)();
@@ -167,6 +191,12 @@ void ReplicatedSession::repair_exclusive_groups() {
 }
 
 void ReplicatedSession::handle_group_repaired(GroupId group) {
+  unrepaired_ranges_.erase(group);
+  allocation_map_.set_repairing(group, false);
+  serve_group(group);
+}
+
+void ReplicatedSession::serve_group(GroupId group) {
   if (open_timer_.is_pending() || reopen_timer_.is_pending()) {
     return;
   }

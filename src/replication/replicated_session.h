@@ -1,5 +1,5 @@
-// The life cycle of a session. Each group is fenced, waits for the earlier owners' read leases, is
-// repaired, and then serves the client's fragments.
+// The life cycle of a session. Each group is fenced, waits for the earlier owners' read leases, and
+// then serves the client's fragments. Those that overlap a range in doubt wait for its repair.
 #pragma once
 
 #include <deque>
@@ -54,6 +54,9 @@ class ReplicatedSession final : public DiskSession {
   void handle_group_fenced(GroupId group, const std::vector<ByteRange>& in_doubt_ranges);
   void repair_exclusive_groups();
   void handle_group_repaired(GroupId group);
+  /// Submits the group's waiting fragments again.
+  void serve_group(GroupId group);
+  bool must_wait_for_repair(const Fragment& fragment) const;
   void fail_fragment(Fragment fragment, IoResult result);
   void lose_disk();
   void deliver_failures();
@@ -71,6 +74,8 @@ class ReplicatedSession final : public DiskSession {
   std::deque<FencedGroup> fenced_groups_;
   size_t exclusive_group_count_ = 0;
   std::vector<bool> ready_groups_;
+  /// Ascending, for each group whose repair is in progress.
+  std::map<GroupId, std::vector<ByteRange>> unrepaired_ranges_;
   std::map<GroupId, std::vector<Fragment>> waiting_fragments_;
   std::vector<std::pair<Fragment, IoResult>> failed_fragments_;
   bool has_sent_fragment_ = false;

@@ -197,6 +197,17 @@ TEST_F(RetainedVersion, ReplacesATornWriteOnceItsPartnerIsAbandoned) {
   EXPECT_TRUE(cluster.read_block());
 }
 
+TEST_F(RetainedVersion, ATornWriteWhosePartnerIsDownDelaysOnlyItsOwnSectors) {
+  constexpr ByteRange kNextBlock{kUnitBytes, kUnitBytes};
+  start_unanswered_write();
+  tear_last_write({0});
+  start_servers({0, 2, 3});
+  cluster.move_disk();
+  EXPECT_TRUE(cluster.disk.write_range(kNextBlock, 10s));
+  EXPECT_TRUE(cluster.disk.read_range(kNextBlock, 1s));
+  EXPECT_FALSE(cluster.read_block());
+}
+
 TEST_F(RetainedVersion, IsNotUsedWhileALateSubstituteMayHoldTheTornWrite) {
   cluster.block_backfill(2);
   cluster.crash_and_evict(1);

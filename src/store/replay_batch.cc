@@ -1,9 +1,40 @@
 #include "store/replay_batch.h"
 
+#include <ranges>
+
 namespace flowdisk::store {
 namespace {
 
 constexpr size_t kMaxRecordBytes = 64 * kMiB;
+
+struct Record {
+  RecordHeader header;
+  std::span<std::byte> payload;
+};
+
+/// Confirms the entries that a later watermark will confirm, so that they retain nothing and need
+/// no second lookup. `records` belong to one disk.
+void apply_watermarks_early(std::span<const Record> records) {
+  Version watermark;
+  for (const auto& [header, payload] : std::views::reverse(records)) {
+    if (header.type == RecordType::kWatermark) {
+      watermark = {header.session, load_value<uint64_t>(payload)};
+    } else if (header.type != RecordType::kEntries) {
+      watermark = {};
+    }
+    for (size_t offset = 0; header.type == RecordType::kEntries && offset < payload.size();
+         offset += sizeof(Entry)) {
+      auto entry = load_value<Entry>(payload, offset);
+      if (entry.is_in_doubt && header.session != watermark.session) {
+        // It may have replaced a newer entry, and then needs the versions beneath that one.
+        watermark = {};
+      } else if (entry.is_in_doubt && entry.sequence < watermark.sequence) {
+        entry.confirm();
+        std::memcpy(&payload[offset], &entry, sizeof(entry));
+      }
+    }
+  }
+}
 
 }  // namespace
 
@@ -33,10 +64,18 @@ void ReplayBatch::add_record(const RecordHeader& header, ByteSpan payload) {
 
 void ReplayBatch::apply_records() {
   record_bytes_ = 0;
-  for (const auto& [disk, records] : std::exchange(records_by_disk_, {})) {
+  for (auto& [disk, bytes] : std::exchange(records_by_disk_, {})) {
+    std::vector<Record> records;
     FLOWDISK_CHECK(visit_records(
-        records, state_.get_segments().get_geometry(),
-        [&](const RecordHeader& header, ByteSpan payload) { state_.apply(header, payload); }));
+        bytes, state_.get_segments().get_geometry(),
+        [&](const RecordHeader& header, ByteSpan payload) {
+          records.push_back(
+              {header, std::span(bytes).subspan(payload.data() - bytes.data(), payload.size())});
+        }));
+    apply_watermarks_early(records);
+    for (const auto& [header, payload] : records) {
+      state_.apply(header, payload);
+    }
   }
   while (state_.get_index().has_detached()) {
     state_.get_index().release_detached();

@@ -31,6 +31,8 @@ now only breaks this one tie, where a false match can at worst reveal an unackno
 
 ## What is still lost
 
+`retained-versions.md` has since closed both cases, and removed the comparison of checksums.
+
 - One copy is overwritten by an unacknowledged write, and the *other* copy is damaged. The write cannot stand in: a client
   may have read the old contents since. An unacknowledged in-doubt repair counts as such a write (1 of 20,000 seeds).
 - While such a sector is in doubt and any server is down, the next owner's repair waits, and so does that group of that

@@ -127,6 +127,8 @@ A read error of over 1 s on that holder therefore counts as the second destroyed
 
 ### The copy that is discarded as in doubt stays open
 
+`retained-versions.md` has since closed this loss, the double faults above and seed 2108.
+
 B left with version X in doubt, and A has lost the later, unacknowledged Y. Keeping X is safe if X was on A too, because every later owner
 then had to rewrite it before a read. If X was only on B, a client may have read its predecessor. So the missing fact is whether A held X.
 No stored state has it: a watermark only clears flags of present extents, and a substitute's copy of X may have come from B or from the host.

@@ -8,6 +8,10 @@ namespace {
 
 constexpr size_t kSampleCount = 9;
 constexpr size_t kWriteSampleCount = 3;
+/// A sample with fewer writes says too little about their cost. If the other readers of the device
+/// leave no better one for a second, the previous cost stays.
+constexpr double kMinWriteFraction = 0.5;
+constexpr size_t kMaxWriteAttemptCount = 50;
 constexpr Duration kPassiveSampleTime = 100ms;
 constexpr Duration kProbeSampleTime = 20ms;
 /// One probe sample per period saturates the device for 0.4% of the time, which stays out of p99.
@@ -20,7 +24,8 @@ void CapacityEstimator::start_probe() {
   state_ = State::kMeasuringReads;
   is_write_probe_pending_ = true;
   samples_.clear();
-  write_samples_.clear();
+  write_costs_.clear();
+  write_attempt_count_ = 0;
 }
 
 void CapacityEstimator::record_progress(Time now, Progress completed, bool is_saturated) {
@@ -85,14 +90,17 @@ void CapacityEstimator::add_sample(Sample sample) {
 }
 
 void CapacityEstimator::add_write_sample(Sample sample) {
-  // The last probe reads are still in the device when the writes start.
-  if (sample.write_fraction < 1 - kVerificationTolerance) {
-    return;
+  // The last probe reads are still in the device when the writes start, and other readers continue.
+  if (sample.write_fraction >= kMinWriteFraction) {
+    const double write_seconds = 1 / sample.rate - (1 - sample.write_fraction) / capacity_;
+    write_costs_.push_back(capacity_ * write_seconds / sample.write_fraction);
   }
-  write_samples_.push_back(sample);
-  if (write_samples_.size() == kWriteSampleCount) {
-    const double cost = capacity_ / find_median(write_samples_).rate;
+  if (write_costs_.size() == kWriteSampleCount) {
+    std::ranges::sort(write_costs_);
+    const double cost = write_costs_[kWriteSampleCount / 2];
     write_cost_ = cost > 1 + kVerificationTolerance ? cost : 1;
+  }
+  if (write_costs_.size() == kWriteSampleCount || ++write_attempt_count_ == kMaxWriteAttemptCount) {
     state_ = State::kPassive;
   }
 }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/types.h"
 
@@ -52,7 +53,8 @@ class CapacityEstimator {
   State state_ = State::kPassive;
   bool is_write_probe_pending_ = false;
   std::deque<Sample> samples_;
-  std::deque<Sample> write_samples_;
+  std::vector<double> write_costs_;
+  size_t write_attempt_count_ = 0;
   double capacity_ = 0;
   double peak_capacity_ = 0;
   double write_fraction_ = 0;

@@ -41,5 +41,21 @@ TEST(CapacityEstimator, RarelyProbesADeviceWhoseSamplesVary) {
   EXPECT_LT(probe_step_count, kStepCount / 100);
 }
 
+TEST(CapacityEstimator, AProbeEndsBesideAnyShareOfOtherReads) {
+  // 10,000 reads per second, and a write costs four.
+  for (const uint64_t write_percent : {100, 85, 20}) {
+    CapacityEstimator estimator;
+    estimator.start_probe();
+    Time now;
+    while (estimator.is_probing() && now < Time(5s)) {
+      const uint64_t write_units = estimator.is_probing_writes() ? write_percent : 0;
+      now += 100us * (100 + 3 * write_units);
+      estimator.record_progress(now, {100, write_units}, /*is_saturated=*/true);
+    }
+    EXPECT_FALSE(estimator.is_probing()) << write_percent;
+    EXPECT_NEAR(estimator.get_write_capacity(), write_percent > 50 ? 2500 : 10'000, 10);
+  }
+}
+
 }  // namespace
 }  // namespace flowdisk

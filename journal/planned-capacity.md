@@ -54,7 +54,10 @@ last, `400-hosts/server-cpu`, was throttled at 70% busy, and reported 41,000 for
 
 The estimate applies only while surplus waits or a long queue stands. Otherwise a loop that is busy with 12,000 attachments would show a limit
 near 0. A link's queue counts beyond twice the lowest delay that the server has seen. With once that delay, 4 ms of jitter still gave a limit of
-80% of the devices. A server that starts under load misses a link's limit until the load has paused once.
+80% of the devices. With twice that delay, 4 units were too many: `server-network/d4/r89` reported 12 times its rate, and 1.0 with 2 units. A server that starts under load misses a link's limit until the load has paused once.
+
+The probe of the cost of a write discarded every sample with 5% of reads, so beside a scrub it never ended, and an evicted server never rejoined.
+It now solves a mixed sample for the cost, and gives up after 50 samples.
 
 The first limit is now stored after two minutes like any other decrease, and decays before that. The mix had two faults. A reset forgot it, and
 admitted a refused reservation. One disk that reserved 1 IOPS set it for ten minutes after its deletion.

@@ -189,19 +189,19 @@ A window counted as a closed loop only if its queue was full for 90% of the time
 cases had grown around that threshold: a client's pause time, a memory of a high rate, and a restart of the window after 50 ms
 of idle time. `DetectorAgreement` runs seven kinds of client against a model pool and `tools/check`, without a cluster, and showed what they left.
 Each period with a full queue now adds its own demand to the window, and the three cases are gone. Seeds 1,001 to 1,400 were first run after
-the design was chosen; two later fixes of the rule for closed loops that start from idle saw them.
+the design was chosen; three later fixes of the rule for closed loops that start from idle saw them.
 
 | Client | Misses | Silent before (worst window) | Silent after | False before | False after |
 | --- | --- | --- | --- | --- | --- |
 | closed loop | 201 | 1 (99.3%) | 1 (99.3%) | 0 | 0 |
-| with pauses of its own | 218 | 13 (91.0%) | 9 (96.9%) | 0 | 0 |
-| with idle periods | 230 | 17 (92.8%) | 0 | 45 | 66 |
+| with pauses of its own | 218 | 13 (91.0%) | 13 (91.0%) | 0 | 0 |
+| with idle periods | 230 | 17 (92.8%) | 0 | 45 | 65 |
 | waits for its whole batch | 322 | 314 (19.7%) | 0 | 0 | 20 |
 | paced evenly | 122 | 0 | 0 | 4 | 5 |
-| Poisson | 119 | 0 | 0 | 4 | 17 |
-| paced bursts | 273 | 83 (89.4%) | 3 (95.9%) | 20 | 71 |
+| Poisson | 119 | 0 | 0 | 4 | 12 |
+| paced bursts | 273 | 83 (89.4%) | 3 (95.9%) | 20 | 66 |
 
-Silent misses fell from 428 to 13, and false events rose from 73 to 179. P5 ranks silence as the worse error. A closed loop with idle periods
+Silent misses fell from 428 to 17, and false events rose from 73 to 168. P5 ranks silence as the worse error. A closed loop with idle periods
 and a client with paced bursts send the same requests, and the checker excuses 100 ms only for the first.
 
 | Step, on seeds 1 to 400 | Result |
@@ -214,6 +214,8 @@ and a client with paced bursts send the same requests, and the checker excuses 1
 
 Wrong guesses: the rule for bursts first counted a burst's first request as missing, and reported every 1 MiB request of a small reservation.
 Judging a closed loop only from its start gave 34 false events for pausing clients, so the whole window must fall short too.
+Taking every empty queue for the start of a burst reported 9 paced disks of depth 4 in ten runs of the simulator. A burst now follows 10 ms of idle time,
+and none is reported. The pausing client's checker counts that client's own pauses, which the agent cannot see.
 
 Write-zeroes of 1 MiB got 411 of 2,000 per second without an event. Fifteen of the 16 requests waited in `RangeRunner`, and the detector saw a
 depth of 1. The runner now reports how many wait.

@@ -1,12 +1,12 @@
 #include "qos/server_limit.h"
 
-#include "qos/saturation.h"
-
 namespace flowdisk {
 namespace {
 
 /// Below this, heartbeats and wake-ups account for too much of a loop's busy time.
 constexpr double kMinBusyFraction = 0.5;
+/// A queue with random arrivals is this long from a utilization of about 80%.
+constexpr double kShortQueueUnits = 2;
 /// Eight fragments. Jitter does not look like a queue of this length.
 constexpr double kLongQueueUnits = 64;
 
@@ -20,7 +20,7 @@ std::optional<ServerLimit> measure_limit(const LoadSample& sample) {
   const bool is_loop_busy = sample.busy_fraction >= kMinBusyFraction;
   // A link has no batching, so it carries no more than it does while a queue stands at it.
   if (sample.queue_resource == pb::RESOURCE_NETWORK &&
-      sample.queued_units >= (is_loop_busy ? kLongQueueUnits : kSaturatedQueueLength)) {
+      sample.queued_units >= (is_loop_busy ? kLongQueueUnits : kShortQueueUnits)) {
     return ServerLimit{sample.throughput, pb::RESOURCE_NETWORK};
   }
   if (!is_loop_busy) {

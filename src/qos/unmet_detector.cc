@@ -14,9 +14,11 @@ namespace {
 constexpr uint64_t kMinTurnoverCount = 4;
 /// A closed loop's queue is full for at least this part of the time. Below it, the demand falls
 /// with the square of that part: a paced client can keep its queue nearly full too.
-constexpr double kAlwaysFullFraction = 0.95;
+constexpr double kAlwaysFullFraction = 0.98;
 /// Of a request that has waited for `kOverdueTolerance`: how far it may trail the dedicated device.
 constexpr Duration kBacklogTolerance = 10ms;
+/// A shallow queue is empty for less than this between the replies and requests of a steady client.
+constexpr Duration kMinIdleTime = 10ms;
 /// A client with a full queue that gets this multiple of its earlier rate has raised its demand.
 constexpr double kRisenDemandFactor = 1.5;
 /// A client replaces a completed request within this time, and within this part of the latency.
@@ -66,8 +68,9 @@ void UnmetDetector::set_loop_lag(Duration latest_lag, Duration mean_lag) {
 void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time now) {
   const Time arrival_time = now - unseen_time;
   advance_time(now);
-  const bool was_empty = queue_.get_depth() == 0;
-  if (was_empty && queue_.get_completion_time() < arrival_time - kPolicyWindow) {
+  const bool was_idle =
+      queue_.get_depth() == 0 && queue_.get_completion_time() < now - kMinIdleTime;
+  if (was_idle && queue_.get_completion_time() < arrival_time - kPolicyWindow) {
     activity_start_time_ = arrival_time;
     mean_rate_ = 0;
     queue_.limit_slots(0);
@@ -81,8 +84,8 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
     end_full_period(now);
   }
   if (!full_period_ && queue_.get_full_end_time(refill_delay_) > now) {
-    full_period_ = FullPeriod{totals_, arrived_.units, was_empty ? 0 : mean_rate_, was_empty};
-    onset_time_ = was_empty ? now : onset_time_;
+    full_period_ = FullPeriod{totals_, arrived_.units, was_idle ? 0 : mean_rate_, was_idle};
+    onset_time_ = was_idle ? now : onset_time_;
   }
   Interval& interval = intervals_.back();
   interval.max_depth = std::max(interval.max_depth, queue_.get_depth());

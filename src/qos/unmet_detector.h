@@ -89,7 +89,7 @@ class UnmetDetector {
   struct FullPeriod {
     Totals start;
     uint64_t arrived_units = 0;
-    /// `mean_rate_` at the start, or 0 if the client filled an empty queue.
+    /// `mean_rate_` at the start, or 0 if the client was idle before.
     double earlier_rate = 0;
     /// The queue has been full since `onset_time_`.
     bool is_from_idle = false;
@@ -154,7 +154,7 @@ class UnmetDetector {
 
   /// The first arrival after a whole window without requests.
   Time activity_start_time_;
-  /// The latest arrival that filled an empty queue.
+  /// The latest arrival that started a `FullPeriod` after idle time.
   Time onset_time_;
   Time evaluation_time_;
   /// The end of the latest window since `evaluation_time_` in which a request was overdue.

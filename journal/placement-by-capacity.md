@@ -1,5 +1,7 @@
 # Placement follows capacity
 
+Shedding was deleted in 27b141e: see [slow-server-eviction.md](slow-server-eviction.md).
+
 ## Problem
 
 A write needs both members, so one slow server slowed every disk. The release evicted a server only below a third or
@@ -8,7 +10,7 @@ on 423 machines, 1,574 disks stalled, and on one machine every reserved disk got
 
 ## Design
 
-A late server sheds groups as in a failover ([protocol.md](../docs/protocol.md#slow-servers)). One rule replaced the
+A late server sheds groups as in a failover. One rule replaced the
 exchange of hot groups and three eviction rules (4578e1e).
 
 | Option for the map | Verdict |

@@ -14,6 +14,7 @@ ErrorCode classify_error_number(int error_number) {
     case ENAMETOOLONG:
       return ErrorCode::kInvalidArgument;
     case ENOENT:
+    case EADDRNOTAVAIL:
       return ErrorCode::kNotFound;
     case EADDRINUSE:
     case EBUSY:

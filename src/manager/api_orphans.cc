@@ -21,7 +21,13 @@ Result<pb::Orphan> resolve_unused_orphan(const ApiCall& call, bool is_forced) {
     FLOWDISK_RETURN_IF_ERROR(call.state.orphans.check_scans_complete());
     return make_error(ErrorCode::kNotFound, "orphan {} does not exist", quote_text(call.name));
   }
-  for (const auto& [name, host] : collect_hosts(call.state)) {
+  NameMap<HostStatus> hosts = collect_hosts(call.state);
+  // The restored metadata and the manager's configuration may both lack a host that was added
+  // later.
+  if (!orphan->host().empty() && !orphan->is_revoked()) {
+    hosts[orphan->host()];
+  }
+  for (const auto& [name, host] : hosts) {
     if (!is_forced && !call.state.reconciler.has_inventory(name)) {
       return make_error(ErrorCode::kConflict,
                         "host {} is not connected and may be using orphan {}; start the host, or "
@@ -61,6 +67,12 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   const Result<pb::Orphan> orphan = resolve_unused_orphan(call, is_forced);
   FLOWDISK_RETURN_IF_ERROR(orphan);
+  if (!is_forced && orphan->host().empty() && !orphan->is_revoked()) {
+    return make_error(ErrorCode::kConflict,
+                      "no server knows whether orphan {} is still attached; check that host list "
+                      "shows every host as connected, and use force (--force)",
+                      quote_text(call.name));
+  }
   change.delete_orphan(orphan->disk());
   return {};
 }

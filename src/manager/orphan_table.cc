@@ -10,6 +10,19 @@ namespace {
 /// A request lists every disk, and all servers connect to a new leader at once.
 constexpr Duration kRequestInterval = 50ms;
 
+/// Keeps what the servers know about the latest attachment.
+void merge_attachment(pb::Orphan& total, const pb::Orphan& part) {
+  if (part.attach_epoch() > total.attach_epoch()) {
+    total.set_attach_epoch(part.attach_epoch());
+    total.clear_host();
+    total.clear_is_revoked();
+  }
+  if (part.attach_epoch() == total.attach_epoch()) {
+    total.set_host(std::max(total.host(), part.host()));
+    total.set_is_revoked(total.is_revoked() || part.is_revoked());
+  }
+}
+
 }  // namespace
 
 OrphanTable::OrphanTable(EventLoop& loop, const Catalog& catalog, PeerTable& peers,
@@ -71,7 +84,7 @@ std::map<DiskId, pb::Orphan> OrphanTable::collect_orphans() const {
       if (catalog_.find_disk(part.disk()) == nullptr && !catalog_.is_deleted(part.disk())) {
         pb::Orphan& total = orphans[part.disk()];
         total.set_disk(part.disk());
-        total.set_attach_epoch(std::max(total.attach_epoch(), part.attach_epoch()));
+        merge_attachment(total, part);
         total.set_end_offset(std::max(total.end_offset(), part.end_offset()));
         total.set_stored_bytes(total.stored_bytes() + part.stored_bytes());
       }

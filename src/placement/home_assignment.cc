@@ -6,6 +6,7 @@
 
 #include "placement/cluster_map.h"
 #include "placement/machines.h"
+#include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
 namespace {
@@ -98,7 +99,18 @@ void move_home(pb::ClusterMap& map, GroupId index, ServerId donor, ServerId rece
 }
 
 PlacementLoad::PlacementLoad(const pb::ClusterMap& map)
-    : map_(map), server_count_(map.servers_size()), pair_counts_(server_count_ * server_count_) {}
+    : map_(map),
+      server_count_(map.servers_size()),
+      pair_counts_(server_count_ * server_count_),
+      is_on_slow_machine_(server_count_) {
+  for (ServerId evicted = 0; evicted < server_count_; ++evicted) {
+    for (ServerId server = 0; server < server_count_ && is_out_voluntarily(map.servers(evicted));
+         ++server) {
+      is_on_slow_machine_[server] =
+          is_on_slow_machine_[server] || share_machine(map, evicted, server);
+    }
+  }
+}
 
 void PlacementLoad::add_group(const std::vector<ServerId>& servers, int count) {
   for (const ServerId first : servers) {
@@ -112,7 +124,8 @@ std::optional<ServerId> PlacementLoad::choose_partner(
     ServerId partner, absl::FunctionRef<bool(ServerId)> is_eligible) const {
   const auto rank = [&](ServerId server) {
     return std::tuple(get_overlap(map_, server, partner), map_.servers(server).is_short_of_space(),
-                      get_group_count(server), get_pair_count(server, partner));
+                      is_on_slow_machine_[server], get_group_count(server),
+                      get_pair_count(server, partner));
   };
   std::optional<ServerId> best;
   for (ServerId server = 0; server < server_count_; ++server) {

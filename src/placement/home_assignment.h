@@ -29,8 +29,8 @@ class PlacementLoad {
   }
 
   /// Returns the best eligible partner for `partner`: the one with the least `Overlap`,
-  /// then one that is not short of space, the least loaded, and the one
-  /// that shares the fewest groups with it.
+  /// then one that is not short of space, one that is not on a slow machine, the least loaded, and
+  /// the one that shares the fewest groups with it.
   std::optional<ServerId> choose_partner(ServerId partner,
                                          absl::FunctionRef<bool(ServerId)> is_eligible) const;
 
@@ -38,6 +38,8 @@ class PlacementLoad {
   const pb::ClusterMap& map_;
   size_t server_count_;
   std::vector<int> pair_counts_;
+  /// A server of the same machine is out for its slowness, so this one may have to follow.
+  std::vector<bool> is_on_slow_machine_;
 };
 
 /// Adds `group_count` groups with home servers. Consecutive groups cycle through all servers, and

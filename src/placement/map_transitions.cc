@@ -242,6 +242,8 @@ pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction
     pb::ServerEntry& entry = *next.mutable_servers(eviction.server);
     entry.set_is_up(false);
     entry.set_down_reason(eviction.reason);
+    entry.set_is_evicted_voluntarily(
+        eviction.is_voluntary || (entry.is_evicted_voluntarily() && entry.eviction_count() > 0));
     entry.set_eviction_count(entry.eviction_count() + 1);
   }
   reconcile_groups(map, next);

@@ -43,6 +43,8 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
 struct Eviction {
   ServerId server = 0;
   std::string reason;
+  /// See `can_evict_voluntarily`.
+  bool is_voluntary = false;
 };
 
 /// Marks servers down and replaces them in each group that has another full copy.

@@ -75,6 +75,11 @@ uint32_t AccessControl::get_minimum_attach_epoch(DiskId disk) const {
                   minimum != minimum_attach_epochs_.end() ? minimum->second : 0);
 }
 
+std::string AccessControl::get_owner_name(DiskId disk) const {
+  const auto owner = owners_.find(disk);
+  return owner != owners_.end() ? owner->second.host_name : "";
+}
+
 void AccessControl::poll() {
   if (!secret_.empty()) {
     read_revocations();

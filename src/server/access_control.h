@@ -30,6 +30,8 @@ class AccessControl {
   bool is_deleted(DiskId disk) const;
   /// Returns the lowest attach epoch that neither a revocation nor the fence refuses.
   uint32_t get_minimum_attach_epoch(DiskId disk) const;
+  /// Returns an empty string unless a host has opened the disk on this process, and still may.
+  std::string get_owner_name(DiskId disk) const;
 
  private:
   struct Owner {

@@ -13,8 +13,12 @@
 namespace flowdisk {
 
 ConnectionTable::ConnectionTable(const ServerContext& context, Network& network, IoService& io,
-                                 PeerMonitor& monitor)
-    : context_(context), io_(io), monitor_(monitor), forwarder_(context.loop, network) {
+                                 PeerMonitor& monitor, SpeedMonitor& speed)
+    : context_(context),
+      io_(io),
+      monitor_(monitor),
+      speed_(speed),
+      forwarder_(context.loop, network) {
   sweep_timer_.start_after(kDataLinkSilenceTimeout);
 }
 
@@ -88,6 +92,7 @@ Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& conn
   connection->has_received_since_sweep = true;
   connection->activity_number = ++activity_count_;
   if (frame.type == MessageType::kIoRequest && !connection->host_name.empty()) {
+    speed_.record_request(frame.payload.data.size());
     return io_.handle_request(connection, frame);
   }
   if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
@@ -96,7 +101,7 @@ Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& conn
   if (pb::PeerMessage message; frame.type == MessageType::kPeer &&
                                connection->channel->get_peer().role == Role::kServer &&
                                connection->host_name.empty() && frame.parse(message)) {
-    return handle_peer_message(connection, message);
+    return handle_peer_message(connection, message, frame.payload);
   }
   return make_error(ErrorCode::kPermissionDenied,
                     "frame of type {} is malformed or not allowed from this peer",
@@ -172,7 +177,7 @@ void ConnectionTable::cancel_resent_requests(const InboundConnection& route,
 }
 
 Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection,
-                                              pb::PeerMessage& message) {
+                                              pb::PeerMessage& message, const Payload& payload) {
   if (are_different_pools(message.pool_id(), context_.maps.get_map().pool_id())) {
     // To the sender, this server is silent. The one whose etcd is of another pool logs the cause.
     return {};
@@ -186,6 +191,12 @@ Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection
       *reply.mutable_heartbeat_reply() = monitor_.answer_heartbeat(*sender, message.heartbeat());
       connection->send(MessageType::kPeer, reply);
     }
+    return {};
+  }
+  if (message.has_probe()) {
+    apply_connection_class(*connection->channel, message.connection_class());
+    message.clear_connection_class();
+    connection->send(MessageType::kPeer, message, payload);
     return {};
   }
   if (message.has_map()) {

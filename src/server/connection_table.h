@@ -7,13 +7,14 @@
 #include "forwarding/forwarder.h"
 #include "server/io_service.h"
 #include "server/policy_demand_table.h"
+#include "server/speed_monitor.h"
 
 namespace flowdisk {
 
 class ConnectionTable {
  public:
   ConnectionTable(const ServerContext& context, Network& network, IoService& io,
-                  PeerMonitor& monitor);
+                  PeerMonitor& monitor, SpeedMonitor& speed);
   ~ConnectionTable();
 
   void add_connection(std::unique_ptr<Connection> accepted);
@@ -32,7 +33,8 @@ class ConnectionTable {
                                  const pb::ClientMessage& message);
   void answer_audit(InboundConnection& connection, pb::ClientMessage message);
   void cancel_resent_requests(const InboundConnection& route, const pb::ResendNotice& notice);
-  Result<> handle_peer_message(const SharedConnection& connection, pb::PeerMessage& message);
+  Result<> handle_peer_message(const SharedConnection& connection, pb::PeerMessage& message,
+                               const Payload& payload);
   /// Closes the least recently active connection of a host that has too many.
   void limit_connections(const std::string& host_name);
   void close_connection(uint64_t id);
@@ -41,6 +43,7 @@ class ConnectionTable {
   const ServerContext context_;
   IoService& io_;
   PeerMonitor& monitor_;
+  SpeedMonitor& speed_;
   Forwarder forwarder_;
   PolicyDemandTable policy_demands_{context_.loop};
   std::map<uint64_t, SharedConnection> connections_;

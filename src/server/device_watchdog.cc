@@ -30,7 +30,8 @@ void DeviceWatchdog::observe_device(Duration elapsed) {
                                 .silence_time = silence_time_,
                                 .mean_timer_delay = mean_timer_delay_,
                                 .time_since_drop = drop_time_.transform(
-                                    [this](Time time) { return context_.loop.now() - time; })});
+                                    [this](Time time) { return context_.loop.now() - time; }),
+                                .drops_large_messages = drops_large_messages_});
 }
 
 }  // namespace flowdisk

@@ -16,6 +16,7 @@ class DeviceWatchdog {
   /// call.
   void observe_device(Duration elapsed);
   void record_dropped_request() { drop_time_ = context_.loop.now(); }
+  void set_drops_large_messages(bool value) { drops_large_messages_ = value; }
 
   const DeviceDiagnosis& get_diagnosis() const { return diagnosis_; }
   Duration get_failure_timeout() const { return compute_failure_timeout(mean_timer_delay_); }
@@ -31,6 +32,7 @@ class DeviceWatchdog {
   Duration mean_timer_delay_{};
   uint64_t completed_units_ = 0;
   std::optional<Time> drop_time_;
+  bool drops_large_messages_ = false;
   Lifetime lifetime_;
 };
 

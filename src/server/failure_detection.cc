@@ -39,6 +39,9 @@ DeviceDiagnosis diagnose_device(const DeviceObservation& observation) {
   if (observation.time_since_drop && *observation.time_since_drop < kDroppedRequestMemory) {
     return {"the server dropped requests"};
   }
+  if (observation.drops_large_messages) {
+    return {"its networks pass heartbeats but drop large packets; check the MTU"};
+  }
   return {};
 }
 

@@ -30,6 +30,8 @@ struct DeviceObservation {
   Duration mean_timer_delay{};
   /// The time since a request reached the server's connection and vanished.
   std::optional<Duration> time_since_drop;
+  /// Peers answer heartbeats, but no `NetworkProbe` on any path.
+  bool drops_large_messages = false;
 };
 
 struct DeviceDiagnosis {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "placement/voluntary_eviction.h"
+
 namespace flowdisk {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr Duration kRejoinDelay = 2s;
 /// they have connected. A host repeats a hanging connection attempt after about 4 s.
 constexpr Duration kHostTimeout = 8s;
 constexpr uint32_t kMaxRejoinDoublings = 6;
+/// Multiplies the delay of a slow server whose probes show no recovery. Its return is a trial.
+constexpr int kTrialDelayFactor = 16;
 /// A server that has been up for this long has its evictions forgotten.
 constexpr Duration kEvictionMemory = 120s;
 /// Bounds the age of a rollback that goes undetected after a restart of every server.
@@ -30,8 +34,11 @@ Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
 }  // namespace
 
 Membership::Membership(const ServerContext& context, const PeerMonitor& monitor,
-                       uint64_t recovered_position)
-    : context_(context), monitor_(monitor), recovered_position_(recovered_position) {}
+                       const SpeedMonitor& speed, uint64_t recovered_position)
+    : context_(context),
+      monitor_(monitor),
+      speed_(speed),
+      recovered_position_(recovered_position) {}
 
 void Membership::review() {
   const bool is_up = context_.maps.is_up();
@@ -48,6 +55,11 @@ void Membership::review() {
   }
   if (!is_up && !monitor_.get_device_problem().empty()) {
     stable_since_ = context_.loop.now();
+    probation_.restart();
+  }
+  if (is_out_voluntarily(context_.maps.get_own_entry()) && needs_probation() &&
+      speed_.get_slow_time() < context_.loop.now() - 2 * kPeerHeartbeatInterval) {
+    probation_time_ = context_.loop.now();
     probation_.restart();
   }
   if (is_proposing_ || !(is_up ? !list_evictions().empty() || should_refresh() : should_join())) {
@@ -99,23 +111,51 @@ bool Membership::should_join() const {
     return false;
   }
   const bool reaches_all = std::ranges::all_of(
-      list_up_peers(), [&](ServerId peer) { return monitor_.is_responsive(peer); });
+      monitor_.list_up_peers(), [&](ServerId peer) { return monitor_.is_responsive(peer); });
   if (entry.is_up()) {
     return reaches_all || entry.store_id() == 0 ||
            context_.loop.now() - start_time_ >= kWitnessTimeout;
   }
   const bool has_waited = context_.loop.now() - stable_since_ >= compute_rejoin_delay(entry);
-  if (is_needed_by_a_group()) {
+  if (is_needed_by_a_group() || (is_out_voluntarily(entry) && has_full_peer())) {
     // A slow device is better than none.
     return has_waited ||
            (reaches_all && context_.device.get_statistics().oldest_job_age < kHealthyJobAge);
   }
   const bool has_hosts =
       context_.loop.now() - stable_since_ >= kHostTimeout ||
-      std::ranges::all_of(list_up_peers(), [&](ServerId peer) {
+      std::ranges::all_of(monitor_.list_up_peers(), [&](ServerId peer) {
         return monitor_.get_own_report().host_count() >= monitor_.get_peer(peer).reply.host_count();
       });
-  return has_waited && reaches_all && has_hosts && !probation_.is_running();
+  return has_waited && reaches_all && has_hosts && !probation_.is_running() &&
+         (!is_out_voluntarily(entry) || has_regained_speed());
+}
+
+bool Membership::has_regained_speed() const {
+  return !needs_probation() &&
+         (speed_.has_proved_recovery() ||
+          context_.loop.now() - stable_since_ >=
+              kTrialDelayFactor * compute_rejoin_delay(context_.maps.get_own_entry()));
+}
+
+bool Membership::has_full_peer() const {
+  return std::ranges::any_of(list_spaces(), [](const ServerSpace& space) {
+    return space.needed_bytes > space.capacity_bytes;
+  });
+}
+
+std::vector<ServerSpace> Membership::list_spaces() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  std::vector<ServerSpace> spaces(map.servers_size());
+  for (ServerId server = 0; server < spaces.size(); ++server) {
+    if (map.servers(server).is_up()) {
+      const pb::PeerHeartbeatReply& report = server == context_.maps.get_own_id()
+                                                 ? monitor_.get_own_report()
+                                                 : monitor_.get_peer(server).reply;
+      spaces[server] = {report.needed_bytes(), report.capacity_bytes(), report.used_bytes()};
+    }
+  }
+  return spaces;
 }
 
 bool Membership::is_needed_by_a_group() const {
@@ -129,22 +169,11 @@ bool Membership::is_needed_by_a_group() const {
   });
 }
 
-std::vector<ServerId> Membership::list_up_peers() const {
-  const pb::ClusterMap& map = context_.maps.get_map();
-  std::vector<ServerId> peers;
-  for (ServerId server = 0; server < static_cast<ServerId>(map.servers_size()); ++server) {
-    if (server != context_.maps.get_own_id() && map.servers(server).is_up()) {
-      peers.push_back(server);
-    }
-  }
-  return peers;
-}
-
 std::vector<Eviction> Membership::list_evictions() const {
   const pb::ClusterMap& map = context_.maps.get_map();
   PoolObservation observation{.observer = context_.maps.get_own_id(),
                               .oldest_job_age = context_.device.get_statistics().oldest_job_age};
-  for (const ServerId server : list_up_peers()) {
+  for (const ServerId server : monitor_.list_up_peers()) {
     const PeerState& peer = monitor_.get_peer(server);
     observation.peers.push_back(
         {.server = server,
@@ -157,7 +186,26 @@ std::vector<Eviction> Membership::list_evictions() const {
          .suspects = peer.suspects,
          .device = {peer.reply.device_problem(), peer.reply.is_stuck()}});
   }
-  return choose_evictions(map, observation);
+  std::vector<Eviction> evictions = choose_evictions(map, observation);
+  return evictions.empty() ? choose_voluntary_eviction() : evictions;
+}
+
+std::vector<Eviction> Membership::choose_voluntary_eviction() const {
+  const std::vector<ServerId> peers = monitor_.list_up_peers();
+  // A silent peer may be about to fail, and take other copies with it.
+  if (!std::ranges::all_of(peers, [&](ServerId peer) {
+        return monitor_.is_responsive(peer) &&
+               monitor_.get_peer(peer).reply.device_problem().empty();
+      })) {
+    return {};
+  }
+  for (const ServerId peer : peers) {
+    const std::string& reason = monitor_.get_peer(peer).reply.slowness();
+    if (!reason.empty() && can_evict_voluntarily(context_.maps.get_map(), peer, list_spaces())) {
+      return {{.server = peer, .reason = reason, .is_voluntary = true}};
+    }
+  }
+  return {};
 }
 
 bool Membership::should_refresh() const {
@@ -167,7 +215,7 @@ bool Membership::should_refresh() const {
 std::optional<pb::ClusterMap> Membership::compute_refresh() const {
   const ServerId own_id = context_.maps.get_own_id();
   pb::ClusterMap next = advance_epoch(context_.maps.get_map());
-  const std::vector<ServerId> peers = list_up_peers();
+  const std::vector<ServerId> peers = monitor_.list_up_peers();
   const bool has_new_positions = monitor_.record_positions(next);
   if (next.servers(own_id).eviction_count() > 0 &&
       context_.loop.now() - stable_since_ > kEvictionMemory) {

@@ -6,14 +6,17 @@
 #include <vector>
 
 #include "placement/map_transitions.h"
+#include "placement/space_balance.h"
 #include "server/device_probation.h"
+#include "server/speed_monitor.h"
 
 namespace flowdisk {
 
 class Membership {
  public:
   /// `recovered_position` is the store's durable position before this process wrote to it.
-  Membership(const ServerContext& context, const PeerMonitor& monitor, uint64_t recovered_position);
+  Membership(const ServerContext& context, const PeerMonitor& monitor, const SpeedMonitor& speed,
+             uint64_t recovered_position);
 
   /// Schedules a decision.
   void request_review() { review_timer_.start_no_later_than(earliest_review_time_); }
@@ -23,16 +26,26 @@ class Membership {
   std::optional<pb::ClusterMap> compute_next_map();
   bool should_join() const;
   bool is_needed_by_a_group() const;
+  /// Returns true if this server has looked slow since its latest probation began.
+  bool needs_probation() const { return probation_time_ <= speed_.get_slow_time(); }
+  bool has_regained_speed() const;
+  /// Returns true if a server lacks the room for its groups.
+  bool has_full_peer() const;
+  /// Indexed by server. Zero for a server that is down.
+  std::vector<ServerSpace> list_spaces() const;
   std::vector<Eviction> list_evictions() const;
+  /// Returns one server at most.
+  std::vector<Eviction> choose_voluntary_eviction() const;
   bool should_refresh() const;
   std::optional<pb::ClusterMap> compute_refresh() const;
-  std::vector<ServerId> list_up_peers() const;
 
   const ServerContext context_;
   const PeerMonitor& monitor_;
+  const SpeedMonitor& speed_;
   const uint64_t recovered_position_;
   const Time start_time_ = context_.loop.now();
   DeviceProbation probation_{context_, monitor_};
+  Time probation_time_ = Time::min();
   bool is_proposing_ = false;
   std::optional<bool> was_up_;
   /// When this process last went up or down, or was down with a problem.

@@ -36,8 +36,11 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
   // A disk has no extent without a fence.
   context_.store.visit_fences([&](DiskId disk, Session fence) {
     if (!known_disks.contains(disk)) {
-      orphans_[disk].set_disk(disk);
-      orphans_[disk].set_attach_epoch(fence.attach_epoch);
+      pb::Orphan& orphan = orphans_[disk];
+      orphan.set_disk(disk);
+      orphan.set_attach_epoch(fence.attach_epoch);
+      orphan.set_host(context_.access.get_owner_name(disk));
+      orphan.set_is_revoked(context_.access.get_minimum_attach_epoch(disk) > fence.attach_epoch);
     }
   });
   while (orphans_.size() > kMaxOrphanCount) {

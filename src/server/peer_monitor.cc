@@ -48,6 +48,22 @@ bool PeerMonitor::is_responsive(ServerId server) const {
   return peers_[server].reply_time > round_time_ - watchdog_.get_failure_timeout();
 }
 
+std::vector<ServerId> PeerMonitor::list_up_peers() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  std::vector<ServerId> peers;
+  for (ServerId server = 0; server < static_cast<ServerId>(map.servers_size()); ++server) {
+    if (server != context_.maps.get_own_id() && map.servers(server).is_up()) {
+      peers.push_back(server);
+    }
+  }
+  return peers;
+}
+
+void PeerMonitor::set_drops_large_messages(bool value) {
+  watchdog_.set_drops_large_messages(value ||
+                                     drop_report_time_ > context_.loop.now() - kMinFailureTimeout);
+}
+
 bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, bool needs_confirmation) {
   const Time earliest_time = needs_confirmation ? time : time - read_lease_;
   bool is_valid = true;
@@ -95,6 +111,10 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
                                                      const pb::PeerHeartbeat& heartbeat) {
   peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
   peers_[sender].heartbeat_time = context_.loop.now();
+  if (heartbeat.has_dropping_server() &&
+      heartbeat.dropping_server() == context_.maps.get_own_id()) {
+    drop_report_time_ = context_.loop.now();
+  }
   if (!std::ranges::equal(peers_[sender].suspects, heartbeat.suspects())) {
     peers_[sender].suspects.assign(heartbeat.suspects().begin(), heartbeat.suspects().end());
     callbacks_.on_health_update();
@@ -138,6 +158,7 @@ void PeerMonitor::handle_map() {
     }
     peer.process = process;
     peer.reply.clear_device_problem();
+    peer.reply.clear_slowness();
     peer.suspicion_time = context_.loop.now() + timeout;
     round_timer_.start_soon();
   }
@@ -181,6 +202,9 @@ pb::PeerMessage PeerMonitor::create_heartbeat() const {
   heartbeat.set_incarnation(context_.maps.get_incarnation());
   heartbeat.set_map_epoch(context_.maps.get_map().epoch());
   heartbeat.set_omits_map(true);
+  if (dropping_peer_) {
+    heartbeat.set_dropping_server(*dropping_peer_);
+  }
   for (ServerId server = 0; server < peers_.size(); ++server) {
     if (is_suspected(server)) {
       heartbeat.add_suspects(server);

@@ -45,11 +45,17 @@ class PeerMonitor {
   }
   /// Returns true if the process that the map names has answered within the failure timeout.
   bool is_responsive(ServerId server) const;
-  /// Returns an empty string while this server's device is healthy.
+  /// Lists the other servers that are up in the map.
+  std::vector<ServerId> list_up_peers() const;
+  /// Returns an empty string while requests reach this server's device, and complete.
   const std::string& get_device_problem() const { return watchdog_.get_diagnosis().problem; }
 
   /// Reports that a request reached this server's connection and vanished.
   void record_dropped_request() { watchdog_.record_dropped_request(); }
+  /// Reports whether this server's own probes go unanswered. A peer's report counts too.
+  void set_drops_large_messages(bool value);
+  /// See `PeerHeartbeat::dropping_server`.
+  void set_dropping_peer(std::optional<ServerId> peer) { dropping_peer_ = peer; }
 
   /// Returns true if no later owner can have written to `group` before `time`. Otherwise asks the
   /// other members for a confirmation. With `needs_confirmation`, only one from after `time`
@@ -90,6 +96,9 @@ class PeerMonitor {
   std::deque<Peer> peers_;
   pb::PeerHeartbeatReply own_report_;
   uint64_t written_position_ = 0;
+  std::optional<ServerId> dropping_peer_;
+  /// When a peer's heartbeat last named this server in `dropping_server`.
+  Time drop_report_time_ = Time::min();
   DeviceWatchdog watchdog_{context_};
   /// In this round of heartbeats.
   bool has_requested_map_ = false;

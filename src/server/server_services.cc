@@ -19,12 +19,15 @@ ServerServices::ServerServices(const ServerContext& context, Network& network,
       monitor_(context, network, config.read_lease,
                {.on_health_update = [this] { membership_.request_review(); },
                 .on_confirmation = [this] { io_.resume_reads(); }}),
-      membership_(context, monitor_, recovered_position),
+      speed_(context, network, monitor_),
+      membership_(context, monitor_, speed_, recovered_position),
       planner_(context, monitor_),
       repairs_(context, monitor_.get_links()),
       scrubber_(context, repairs_, config.scrub_period),
       io_(context, monitor_, planner_, repairs_),
-      connections_(context, network, io_, monitor_),
+      connections_(context, network, io_, monitor_, speed_),
+      listeners_(context.loop, network,
+                 std::bind_front(&ConnectionTable::add_connection, &connections_)),
       manager_(
           create_manager_link(context.loop, network, config.managers,
                               {.on_connected = [this] { report_timer_.start_soon(); },
@@ -74,6 +77,14 @@ void ServerServices::notify_hosts_of_changes() {
   }
 }
 
+std::string ServerServices::describe_problem() const {
+  if (!monitor_.get_device_problem().empty()) {
+    return monitor_.get_device_problem();
+  }
+  const std::string& slowness = monitor_.get_own_report().slowness();
+  return slowness.empty() ? listeners_.describe_problem() : slowness;
+}
+
 void ServerServices::send_report() {
   report_timer_.start_after(kReportInterval);
   context_.load.take_sample(context_.loop.now(), context_.device, context_.queue_delay);
@@ -109,7 +120,7 @@ void ServerServices::send_report() {
   report.set_corrupt_extent_count(corrupt_extent_count_);
   report.set_repaired_extent_count(repairs_.get_repaired_count());
   report.set_device_warning(device_warning_);
-  report.set_device_problem(monitor_.get_device_problem());
+  report.set_device_problem(describe_problem());
   manager_->send(message);
 }
 

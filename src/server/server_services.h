@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "protocol/manager_link.h"
+#include "server/address_listeners.h"
 #include "server/connection_table.h"
 #include "server/group_collector.h"
 #include "server/membership.h"
@@ -20,20 +21,21 @@ class ServerServices {
   ServerServices(const ServerContext& context, Network& network, const ServerConfig& config,
                  uint64_t recovered_position);
 
-  void add_connection(std::unique_ptr<Connection> connection) {
-    connections_.add_connection(std::move(connection));
-  }
+  Result<> listen(std::span<const std::string> addresses) { return listeners_.start(addresses); }
   void handle_map(bool has_server_changed);
   void broadcast_map() { monitor_.get_links().broadcast_map(); }
   void handle_corruption(GroupId group, DiskId disk, ByteRange range);
 
  private:
   void notify_hosts_of_changes();
+  /// Returns an empty string for a healthy server.
+  std::string describe_problem() const;
   void send_report();
 
   const ServerContext context_;
   const std::string device_warning_;
   PeerMonitor monitor_;
+  SpeedMonitor speed_;
   Membership membership_;
   SyncPlanner planner_;
   GroupCollector collector_{context_};
@@ -43,6 +45,7 @@ class ServerServices {
   Scrubber scrubber_;
   IoService io_;
   ConnectionTable connections_;
+  AddressListeners listeners_;
   std::unique_ptr<ManagerLink> manager_;
   OrphanScanner orphan_scanner_{context_, *manager_};
   uint64_t corrupt_extent_count_ = 0;

@@ -87,14 +87,8 @@ class StagedStorageServer final : public StorageServer {
     services_.emplace(ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_,
                                     queue_delay_, load_},
                       network_, config_, recovered_position_);
-    for (const std::string& address : config_.listen_addresses) {
-      Result<std::unique_ptr<Listener>> listener = network_.listen(
-          address, LinkKind::kData, std::bind_front(&ServerServices::add_connection, &*services_));
-      if (!listener) {
-        fail(listener.error());
-        return;
-      }
-      listeners_.push_back(std::move(*listener));
+    if (const Result<> listening = services_->listen(config_.listen_addresses); !listening) {
+      fail(listening.error());
     }
   }
 
@@ -126,7 +120,6 @@ class StagedStorageServer final : public StorageServer {
   /// Until there is a map. A manager creates a pool only for servers that report a blank store.
   std::unique_ptr<ManagerLink> blank_store_link_;
   std::optional<ServerServices> services_;
-  std::vector<std::unique_ptr<Listener>> listeners_;
   Timer failure_timer_{loop_,
                        [this] { std::exchange(on_fatal_error_, nullptr)(Error(*fatal_error_)); }};
   Lifetime lifetime_;

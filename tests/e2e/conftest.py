@@ -4,12 +4,22 @@ import contextlib
 import os
 import shutil
 import tempfile
+from pathlib import Path
 
 import pytest
 from local_cluster import FLOWDISK, Cluster
 
 DEFAULT_OPTIONS = {"server_size": "1G"}
 LOG_TAIL_LINE_COUNT = 25
+
+
+def list_node_processes(cluster):
+    """Returns the command lines that name a node's configuration file."""
+    commands = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            commands.append(path.read_text(errors="replace").replace("\0", " "))
+    return [command for command in commands if f"--config {cluster.directory}/nodes/" in command]
 
 
 def remove_cluster(cluster):
@@ -20,6 +30,7 @@ def remove_cluster(cluster):
         print(f"--- {path}", *lines[-LOG_TAIL_LINE_COUNT:], sep="\n")
     if not os.environ.get("FLOWDISK_KEEP"):
         shutil.rmtree(cluster.directory)
+    assert list_node_processes(cluster) == []
 
 
 def provide_cluster_factory():

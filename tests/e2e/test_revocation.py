@@ -225,7 +225,8 @@ def test_removal_while_the_pool_is_down_is_revoked_by_the_next_generation(start_
     context = cluster.create_tls_context("host-1")
     # Release 0.1.0 kept no registry.
     (cluster.directory / "authority/keys.json").unlink()
-    cluster.control("stop", "manager-0")
+    # `cluster down` finds a node by its directory.
+    cluster.control("stop", "manager-0", "host-1")
     remove_second_host(cluster)
     shutil.rmtree(cluster.get_credentials_directory("host-1"))
     result = generate(cluster, check=False)

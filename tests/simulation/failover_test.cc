@@ -45,6 +45,8 @@ constexpr FailoverCase kCases[] = {
      [](SimCluster& cluster) { cluster.get_network().block_one_way({"", "server-1"}); }},
     {"StuckDevice", 2500ms,
      [](SimCluster& cluster) { cluster.get_server(1).device.set_stuck(true); }},
+    {"HundredfoldSlowerDevice", 10s,
+     [](SimCluster& cluster) { cluster.get_server(1).get_role().set_model_speed(0.01); }},
     {"ServerDropsRequests", 10s,
      [](SimCluster& cluster) { cluster.get_server(1).frame_filter = drop_io_request; }},
     {"ServerDropsDirectRequestsOfOneHost", 10s,
@@ -154,18 +156,6 @@ TEST(FailureDetection, EvictsAStuckDeviceOnWhichOnlyAFenceWaits) {
   EXPECT_TRUE(cluster.write_block());
 }
 
-TEST(FailureDetection, KeepsASlowedDeviceThatIsStillFast) {
-  SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 30'000}}});
-  cluster.add_disk().start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});
-  int eviction_count = 0;
-  cluster.on_map_change = [&](const pb::ClusterMap&) {
-    eviction_count += count_down_servers(cluster.get_map());
-  };
-  cluster.get_server(1).get_role().set_model_speed(0.05);
-  cluster.run_for(8s);
-  EXPECT_EQ(eviction_count, 0);
-}
-
 TEST(FailureDetection, KeepsEveryServerIfAllDevicesHaveSlowWrites) {
   SimCluster cluster;
   cluster.add_disk({.reservation = 1000})
@@ -175,22 +165,6 @@ TEST(FailureDetection, KeepsEveryServerIfAllDevicesHaveSlowWrites) {
     cluster.run_for(500ms);
   }
   EXPECT_FALSE(cluster.wait_until([&] { return count_down_servers(cluster.get_map()) > 0; }, 20s));
-}
-
-TEST(FailureDetection, KeepsAServerThatIsShortOfCpuTime) {
-  SimCluster cluster({.server = {.device_model = DeviceModelConfig{.units_per_second = 5000}}});
-  for (int index = 0; index < 8; ++index) {
-    cluster.add_disk().start_workload({.queue_depth = 16, .sizes = {{kSectorBytes}}});
-  }
-  int eviction_count = 0;
-  cluster.on_map_change = [&](const pb::ClusterMap&) {
-    eviction_count += count_down_servers(cluster.get_map());
-  };
-  for (int index = 0; index < 100; ++index) {
-    pause_node(cluster, cluster.get_server(1), 300ms);
-    cluster.run_for(100us);
-  }
-  EXPECT_EQ(eviction_count, 0);
 }
 
 bool set_server_addresses(SimCluster& cluster, const std::vector<std::string>& addresses) {
@@ -220,6 +194,44 @@ TEST(FailureDetection, HostsUseAnAddressThatIsAddedToARunningServer) {
   cluster.cut_direct_paths(0, 0);
   cluster.run_for(5s);
   EXPECT_EQ(cluster.call_api("GET", "/v1/flows").body.at("items").at(0).at("path"), "direct");
+}
+
+TEST(FailureDetection, ServersStartWithoutTheAddressOfOneNetworkAndUseItLater) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk();
+  const auto assign_addresses = [&](bool is_assigned) {
+    for (const pb::ServerEntry& server : cluster.get_map().servers()) {
+      cluster.get_network().set_address_assigned(server.addresses(1), is_assigned);
+    }
+  };
+  assign_addresses(false);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->restart();
+  }
+  cluster.run_for(5s);
+  EXPECT_TRUE(disk.write_range({0, kMiB}));
+  EXPECT_THAT(cluster.call_api("GET", "/v1/servers/server-1").body.at("problem").dump(),
+              testing::HasSubstr(cluster.get_map().servers(1).addresses(1)));
+
+  assign_addresses(true);
+  cluster.run_for(5s);
+  cluster.cut_direct_paths(0, 0);
+  disk.start_workload({.rate = 100});
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/flows").body.at("items").at(0).at("path"), "direct");
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-1").body.at("problem"), nullptr);
+}
+
+TEST(FailureDetection, AServerWithoutAnyOfItsAddressesEnds) {
+  SimCluster cluster;
+  for (const std::string& address : cluster.get_map().servers(1).addresses()) {
+    cluster.get_network().set_address_assigned(address, false);
+  }
+  cluster.get_server(1).restart();
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.get_server(1).get_fatal_errors().size(), 1);
+  EXPECT_THAT(cluster.get_server(1).get_fatal_errors()[0].message,
+              testing::HasSubstr("is not assigned"));
 }
 
 TEST(SlowFailureDetection, ReadmitsAFlappingServerLessAndLessOften) {

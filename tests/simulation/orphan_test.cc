@@ -257,6 +257,27 @@ TEST_F(RestoredPool, ProtectsTheDiskOfADisconnectedHost) {
   EXPECT_EQ(call_api("GET", "/v1/orphans")["items"], Json::array());
 }
 
+TEST_F(RestoredPool, ProtectsTheDiskOfADisconnectedHostThatTheManagerDoesNotKnow) {
+  SimDisk& disk = add_written_disk("vm", {0, kMiB});
+  cluster.get_network().block_both_ways({"host-0", "manager-0"});
+  std::erase(cluster.get_manager(0).config.host_names, "host-0");
+  cluster.get_manager(0).restart();
+  restore_backup();
+  expect_refusal(get_path(disk) + "/delete", {}, R"(host-0\" is not connected)");
+  expect_refusal(get_path(disk) + "/recover", {{"name", "copy"}, {"size_bytes", kGiB}},
+                 R"(host-0\" is not connected)");
+
+  cluster.get_host(0).set_paused(true);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->restart();
+  }
+  cluster.run_for(10s);
+  expect_refusal(get_path(disk) + "/delete", {}, "no server knows whether");
+  cluster.get_host(0).set_paused(false);
+  EXPECT_TRUE(disk.read_range({0, kMiB}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 TEST_F(RestoredPool, ListsTheDiskOfAHostThatLostItsStateAsAnOrphan) {
   SimDisk& disk = add_written_disk("vm", {0, kMiB});
   cluster.get_network().block_both_ways({.source = "host-0", .destination = "manager-0"});

@@ -15,7 +15,7 @@ TEST(SlowOverlappingFaults, AServerThatResumesWithoutAnEvictionDoesNotReportAnOv
 }
 
 /// Without `kIoFlagAhead`, the reserved disks get twice their reservations and others wait for 5 s.
-TEST(SlowOverlappingFaults, DISABLED_ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringARebuild) {
+TEST(SlowOverlappingFaults, ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringARebuild) {
   AuditCluster cluster;
   cluster.get_server(1).get_role().set_model_speed(0.5);
   const double start = cluster.run_period(3s).start;

@@ -199,5 +199,27 @@ TEST_F(SlowQosSlowMachine, ThatOnlyPausedRejoinsSoon) {
   EXPECT_TRUE(pool.wait_until([&] { return pool.get_map().servers(1).is_up(); }, 10s));
 }
 
+/// The parameter is the machine's units per second. The reserved writes need 1,300.
+class SlowQosTooSlowMachine : public SlowQosSlowMachine,
+                              public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Rates, SlowQosTooSlowMachine, testing::Values(600, 1000));
+
+TEST_P(SlowQosTooSlowMachine, IsReportedAndEvicted) {
+  add_disks(0.7);
+  pool.run_storm(2s);
+  slow_down_machine({.bytes_per_second = GetParam() * kUnitBytes});
+  pool.record_failover("a machine slows down");
+  pool.run_for(2s);
+  EXPECT_THAT(list_unmet_causes(pool),
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each("server_network")));
+  pool.run_for(8s);
+  const check::Period period = pool.run_period(7s);
+  EXPECT_FALSE(pool.get_map().servers(1).is_up());
+  EXPECT_EQ(pool.get_map().servers(1).eviction_count(), 1);
+  pool.expect_promises(period, 0.95 * 7 / 8);
+  slow_down_machine({});
+  EXPECT_TRUE(pool.wait_until([&] { return pool.get_map().servers(1).is_up(); }, 40s));
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

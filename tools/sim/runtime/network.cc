@@ -47,8 +47,9 @@ SimNetwork::PartitionId SimNetwork::block_one_way(LinkFilter filter) {
 }
 
 SimNetwork::PartitionId SimNetwork::block_both_ways(const LinkFilter& filter) {
-  partitions_.push_back(
-      {next_partition_id_, {filter.destination, filter.source, filter.path, filter.traffic_class}});
+  LinkFilter reversed = filter;
+  std::swap(reversed.source, reversed.destination);
+  partitions_.push_back({next_partition_id_, std::move(reversed)});
   return block_one_way(filter);
 }
 
@@ -84,6 +85,13 @@ void SimNetwork::set_powered(const std::string& machine, bool is_powered) {
   }
 }
 
+void SimNetwork::set_address_assigned(const std::string& address, bool is_assigned) {
+  std::erase(unassigned_addresses_, address);
+  if (!is_assigned) {
+    unassigned_addresses_.push_back(address);
+  }
+}
+
 void SimNetwork::set_connects_hanging(const std::string& machine, bool is_hanging) {
   if (is_hanging) {
     hanging_machines_.push_back(machine);
@@ -94,16 +102,21 @@ void SimNetwork::set_connects_hanging(const std::string& machine, bool is_hangin
 }
 
 bool SimNetwork::is_blocked(const std::string& source, const std::string& destination,
-                            std::optional<uint32_t> path, TrafficClass traffic_class) const {
+                            std::optional<uint32_t> path, TrafficClass traffic_class,
+                            size_t packet_bytes) const {
   return std::ranges::find(unpowered_machines_, destination) != unpowered_machines_.end() ||
          (source != destination && std::ranges::any_of(partitions_, [&](const Partition& entry) {
-            return matches_filter(entry.filter, source, destination, path, traffic_class);
+            return packet_bytes >= entry.filter.min_packet_bytes &&
+                   matches_filter(entry.filter, source, destination, path, traffic_class);
           }));
 }
 
 Result<std::unique_ptr<Listener>> SimNetwork::bind_address(SimNetworkInterface& interface,
                                                            const std::string& address,
                                                            Network::AcceptCallback on_accept) {
+  if (std::ranges::count(unassigned_addresses_, address) > 0) {
+    return make_error(ErrorCode::kNotFound, "address '{}' is not assigned", address);
+  }
   Binding& binding = bindings_[address];
   if (binding.interface != nullptr || interface.is_detached_) {
     return make_error(ErrorCode::kConflict, "address '{}' is in use", address);

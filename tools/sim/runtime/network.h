@@ -56,6 +56,8 @@ struct LinkFilter {
   std::optional<uint32_t> path;
   /// If set, matches only the connections whose opener has set this class.
   std::optional<TrafficClass> traffic_class;
+  /// Matches a stream from its first packet of this size on, as when the MTUs differ.
+  size_t min_packet_bytes = 0;
 };
 
 /// Must outlive its interfaces. A listener may use any address; an address that never had a
@@ -90,12 +92,15 @@ class SimNetwork {
   /// A machine without power neither receives nor refuses. After power returns, it resets the
   /// connections of its former processes when they receive bytes.
   void set_powered(const std::string& machine, bool is_powered);
+  /// While an address is unassigned, no process can start to listen on it.
+  void set_address_assigned(const std::string& address, bool is_assigned);
   /// While set, the new connections that `machine` initiates are neither accepted nor refused.
   void set_connects_hanging(const std::string& machine, bool is_hanging);
 
   bool is_blocked(const std::string& source, const std::string& destination,
                   std::optional<uint32_t> path = {},
-                  TrafficClass traffic_class = TrafficClass::kDefault) const;
+                  TrafficClass traffic_class = TrafficClass::kDefault,
+                  size_t packet_bytes = 0) const;
   /// The payload bytes that all connections except Unix sockets have sent.
   uint64_t get_sent_bytes() const { return sent_bytes_; }
 
@@ -139,6 +144,7 @@ class SimNetwork {
   std::map<std::string, Link> links_;
   std::vector<std::string> unpowered_machines_;
   std::vector<std::string> hanging_machines_;
+  std::vector<std::string> unassigned_addresses_;
   std::vector<std::weak_ptr<Socket>> sockets_;
   PartitionId next_partition_id_ = 1;
   uint64_t sent_bytes_ = 0;

@@ -100,9 +100,7 @@ void Socket::reset() {
 }
 
 void Socket::resume_after_partition() {
-  if (is_partitioned_ && peer_ &&
-      !network_.is_blocked(route_.remote_machine, route_.local_machine, route_.path,
-                           get_traffic_class())) {
+  if (is_partitioned_ && peer_ && !is_inbound_blocked()) {
     is_partitioned_ = false;
     Simulation& simulation = network_.simulation_;
     inbound_.front().arrival_time = simulation.now() + simulation.get_random().generate_duration(
@@ -265,6 +263,12 @@ void Socket::charge_receive(size_t byte_count) {
   interface_->cpu_.charge_transfer(network_.simulation_.now(), 0, send_call_count, byte_count);
 }
 
+bool Socket::is_inbound_blocked() const {
+  return !route_.is_unix && !is_reset_ &&
+         network_.is_blocked(route_.remote_machine, route_.local_machine, route_.path,
+                             get_traffic_class(), inbound_.front().bytes.size());
+}
+
 void Socket::schedule_receive() {
   if (receive_event_ == 0 && !inbound_.empty() && !is_partitioned_) {
     receive_event_ = network_.simulation_.schedule_at(
@@ -279,9 +283,7 @@ void Socket::receive() {
   if (!peer_ || inbound_.empty()) {
     return;
   }
-  if (!route_.is_unix && !is_reset_ &&
-      network_.is_blocked(route_.remote_machine, route_.local_machine, route_.path,
-                          get_traffic_class())) {
+  if (is_inbound_blocked()) {
     is_partitioned_ = true;
     return;
   }
@@ -303,7 +305,7 @@ void Socket::receive() {
   }
   const uint64_t start_offset = receive_offset_;
   while (state_ != State::kClosed && !inbound_.empty() && inbound_.front().arrival_time <= now &&
-         receive_offset_ - start_offset < get_batch_bytes()) {
+         receive_offset_ - start_offset < get_batch_bytes() && !is_inbound_blocked()) {
     if (!is_reading_ && inbound_.front().kind == SegmentKind::kData) {
       return;
     }

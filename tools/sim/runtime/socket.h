@@ -91,6 +91,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   /// Returns the most bytes that one read or write transfers.
   size_t get_batch_bytes() const;
   void charge_receive(size_t byte_count);
+  /// Returns true if the network holds the first inbound segment back. Requires one.
+  bool is_inbound_blocked() const;
   void schedule_receive();
   void receive();
   void accept();

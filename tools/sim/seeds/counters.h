@@ -32,6 +32,10 @@ enum class Counter : uint8_t {
   kMetadataLoss,
   kStuckDevice,
   kSlowDevice,
+  kStarvedServer,
+  kSlowLink,
+  kDroppedLargePackets,
+  kMissingAddress,
   kFailedSync,
   kBitRot,
   kCorruptPartialWrite,
@@ -52,6 +56,7 @@ enum class Counter : uint8_t {
   kRequests,
   kNoSpaceErrors,
   kMapChanges,
+  kVoluntaryEvictions,
   kMerges,
 };
 
@@ -79,6 +84,10 @@ inline constexpr auto kCounterNames = std::to_array<std::string_view>({
     "losses and restores of etcd's data",
     "stuck devices",
     "slow devices",
+    "starved servers",
+    "slow links",
+    "periods of dropped large packets",
+    "starts without one address",
     "failed syncs",
     "flipped bits",
     "flipped bits after partial writes",
@@ -99,6 +108,7 @@ inline constexpr auto kCounterNames = std::to_array<std::string_view>({
     "requests",
     "writes refused by a full pool",
     "map changes",
+    "evictions for slowness",
     "groups merged without a complete member",
 });
 static_assert(kCounterNames.size() == std::to_underlying(Counter::kMerges) + 1);

@@ -107,6 +107,10 @@ class FaultInjector {
 
   bool block_device();
   bool slow_device();
+  bool starve_server();
+  bool slow_link();
+  bool drop_large_packets();
+  bool restart_without_address();
   bool fail_sync();
   bool flip_bit();
   bool corrupt_partial_write();

@@ -112,6 +112,20 @@ bool FaultInjector::hang_connects() {
                        [&network, &machine] { network.set_connects_hanging(machine, false); });
 }
 
+bool FaultInjector::restart_without_address() {
+  SimNetwork& network = cluster_.get_network();
+  ServerNode& server = choose_server();
+  // Always the same path, so that overlapping faults leave the server one address.
+  const std::string address = server.config.listen_addresses.back();
+  if (!server.is_running()) {
+    return false;
+  }
+  network.set_address_assigned(address, false);
+  server.restart(choose_crash_kind());
+  return schedule_undo(server.get_name() + " starts without " + address,
+                       [&network, address] { network.set_address_assigned(address, true); });
+}
+
 bool FaultInjector::delay_and_duplicate() {
   NetworkOptions& options = cluster_.get_network().get_options();
   options.stall_probability = 0.03 * random_.generate_fraction();

@@ -9,6 +9,7 @@
 #include "check/space.h"
 #include "check/stalls.h"
 #include "frontend/request.h"
+#include "placement/voluntary_eviction.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
 
@@ -145,6 +146,11 @@ class SeedRun {
   void count_map_change(const pb::ClusterMap& previous) {
     const pb::ClusterMap& map = cluster_.get_map();
     ++result_.counters[Counter::kMapChanges];
+    for (int index = 0; index < previous.servers_size(); ++index) {
+      if (previous.servers(index).is_up() && is_out_voluntarily(map.servers(index))) {
+        ++result_.counters[Counter::kVoluntaryEvictions];
+      }
+    }
     for (int index = 0; index < map.groups_size(); ++index) {
       const auto is_promoted = [&](const pb::Member& member) {
         const pb::Member* before = find_member(previous.groups(index), member.server());

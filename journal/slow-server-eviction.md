@@ -1,0 +1,63 @@
+# Evicting a slow server
+
+## Problem
+
+Release d64d0fd let a late server shed groups ([placement-by-capacity.md](placement-by-capacity.md)). That gave up a complete
+copy before its replacement was complete, a tenant could cause it, and a second shedding lost acknowledged writes. It was
+deleted in 27b141e. It also missed three faults: a device at 1% without reservations, a process that runs for 5 ms in every 90,
+and networks that drop large packets.
+
+The replacement must not fire on shared machines that lose 5 to 38% of their time, have saturated event loops and tunnel their
+traffic, and no workload may trigger it.
+
+## Removing shedding from a running pool
+
+The map of a shed group is that of a failover plus a mark. Ignoring the mark makes the next map change add the home server again,
+and the upgraded server's own join is such a change. Old servers would then shed again, and a substitute leaves a group of three
+members most readily, which is the step that loses writes. They shed only if their writes take a larger share of their capacity than
+the sum of their peers' do, so an upgraded server reports an infinite write rate. That also makes them restore their groups.
+
+## Options for the evidence
+
+The first three were rejected on paper.
+
+| Evidence | Verdict |
+| --- | --- |
+| The latency of a probe ahead of all other work, against the peers' | A closed loop puts its whole queue at the slowest server, however small its deficit, and a probe cannot pass a link's queue or a loop's iteration. The throttled process adds 45 ms on average, less than the p99 of 59 to 143 ms of healthy machines with 400 hosts. No threshold separates them. |
+| The capacity estimate alone, as in 6332a21 | It falls when a busy loop starts few jobs, and knows nothing of the network. Kept for devices, if a probe and the timers agree. |
+| The process's CPU time | Needs a new call in the runtime, and misses a slower clock. The share of the time in which a timer is overdue shows the same, together with a low throughput. |
+| **A delay together with a low throughput** | Chosen. A tenant can make a server late only by making it work. A late server is saturated, so its throughput is its capacity. |
+
+What is left to a tenant is to make a unit expensive. Three rates are therefore compared: units, requests and written units.
+Smaller requests raise the second, and writes the third. A server with twice its peers' rate in any of them is never judged.
+
+Idle peers have proved no throughput. In a queue with random arrivals, one job per latency is the unused capacity, so a peer's
+proof is its throughput plus one probe per probe latency. Propagation delays only lower that figure.
+
+| Constant | Reason |
+| --- | --- |
+| late: 100 ms, and 4 times the peers | what a reserved disk can make up |
+| starved: 70% of the time | The worst healthy machine loses 38%. A CPU quota of 20% gives 75 to 80%. |
+| a third of the proved units, 40% of the requests | Healthy machines differ by 0.95 / 0.62 = 1.5, and the workload may have changed. |
+| two thirds of the proved writes | Writes cannot avoid the server: at 20% of its speed and 30% writes, they fall to about half (computed). |
+| half of the present throughput, 200 ms | At equal writes, a machine 1.5 times slower has 1 / 1.95 of the units if a write costs 1.8 reads (computed). The margin is thin, so the delay is twice as long. |
+| device: a sixth | A device at 10% stalls large writes, and one at 25% does not. |
+| 2.5 s; 0.75 s at a thirtieth | leaves half of the 10 s of a failover for the hosts to catch up; `stuck-device.toml` allows 2.5 s |
+
+## What failed
+
+| Fault | Cause | Change |
+| --- | --- | --- |
+| With every device at 5% in an overload, one server was evicted. | Its queue was 13 s and its peers' 2.5 s, and their proof was from before the slowdown. | The peers must be punctual, and their present device capacity bounds their proof. |
+| A very slow link returned 6 s after a failed trial. | The trial ended by a heartbeat timeout, which made it an ordinary eviction. | The map remembers the voluntary eviction as long as the eviction count. |
+| Dropping large packets on the listening ports stalled a disk for 45.8 s on processes, and passed in the simulator. | A server's own probes use outgoing connections. The simulator's fault covered both kinds. | Each server also probes its successor. |
+| CPU and network at 40%: 42.6 and 53.3% of the windows. | They had 38% of the proved units and 50 to 74% of the proved writes, just above the thresholds. | The comparison with the peers' present throughput. |
+
+Large probes on the heartbeat connections would need no new code: the connection blocks, and the server is evicted as silent. It would
+return after each reconnection, and status would name the wrong cause.
+
+## Open
+
+- A slow server stays while another's groups are rebuilt, and slows that rebuild: 500 s for 64 MiB with a device at 3% of 2,000 units/s.
+- If all networks or CPUs slow down threefold together and one server has the whole queue, that one is evicted until its next trial.
+- An idle server cannot prove the speed of its link under load. A round trip near its shortest counts as recovery.

@@ -1,0 +1,22 @@
+// When the pool can afford to evict a server that still works.
+#pragma once
+
+#include <span>
+
+#include "placement/space_balance.h"
+
+namespace flowdisk {
+
+inline bool is_out_voluntarily(const pb::ServerEntry& entry) {
+  return !entry.is_up() && entry.is_evicted_voluntarily() &&
+         entry.mode() != pb::ServerEntry::REMOVED;
+}
+
+/// Returns true if no server of another machine is out for its slowness, every group that
+/// `server`'s machine has not already left has two complete copies, and the other servers can take
+/// its groups. `spaces` is indexed by server. In a pool on one machine, each server counts as a
+/// machine.
+bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
+                           std::span<const ServerSpace> spaces);
+
+}  // namespace flowdisk

@@ -1,0 +1,129 @@
+#include "server/speed_comparison.h"
+
+#include <gmock/gmock.h>
+
+namespace flowdisk {
+namespace {
+
+pb::Throughput make_throughput(double units, double requests, double written_units) {
+  pb::Throughput throughput;
+  throughput.set_units(units);
+  throughput.set_requests(requests);
+  throughput.set_written_units(written_units);
+  return throughput;
+}
+
+/// Starts with a server that equals its peers, which have proved 20,000 units/s.
+class SpeedComparison : public testing::Test {
+ protected:
+  SpeedComparison() {
+    peers.set_network_seconds(0.005);
+    peers.set_device_seconds(0.001);
+    peers.set_device_capacity(75'000);
+    *peers.mutable_proved() = make_throughput(20'000, 20'000, 9000);
+    set_current_rates(4000, 4000, 2000);
+  }
+
+  void set_current_rates(double units, double requests, double written_units) {
+    *peers.mutable_current() = make_throughput(units, requests, written_units);
+    own = peers;
+  }
+
+  std::string get_reason() const {
+    return diagnose_slowness(own, peers, peak_capacity).value_or(Slowness{}).reason;
+  }
+
+  pb::SpeedReport own;
+  pb::SpeedReport peers;
+  double peak_capacity = 75'000;
+};
+
+TEST_F(SpeedComparison, ALateServerWithAFifthOfTheThroughputIsTooSlow) {
+  own.set_network_seconds(0.09);
+  EXPECT_EQ(get_reason(), "");
+  own.set_network_seconds(0.3);
+  EXPECT_EQ(get_reason(), "its network is too slow: 4000 units/s, expected 20000");
+  own.set_device_wait_seconds(0.5);
+  EXPECT_EQ(get_reason(), "its device is too slow: 4000 units/s, expected 20000");
+}
+
+TEST_F(SpeedComparison, NoServerIsTooSlowWhileItsPeersAreLateOrHaveSlowedDown) {
+  own.set_network_seconds(1);
+  peers.set_network_seconds(0.11);
+  EXPECT_EQ(get_reason(), "");
+  peers.set_network_seconds(0.005);
+  peers.set_device_capacity(5000);
+  EXPECT_EQ(get_reason(), "");
+}
+
+TEST_F(SpeedComparison, AHotServerIsNotTooSlow) {
+  set_current_rates(1000, 1000, 500);
+  own.set_network_seconds(1);
+  *own.mutable_current() = make_throughput(4000, 4000, 3500);
+  EXPECT_EQ(get_reason(), "");
+}
+
+TEST_F(SpeedComparison, AMoreExpensiveWorkloadIsNoSlowdown) {
+  *peers.mutable_proved() = make_throughput(60'000, 19'000, 60'000);
+  set_current_rates(11'000, 11'000, 5000);
+  own.set_network_seconds(1);
+  EXPECT_EQ(get_reason(), "") << "smaller requests";
+
+  *peers.mutable_proved() = make_throughput(20'000, 20'000, 5000);
+  set_current_rates(4000, 4000, 4000);
+  own.set_network_seconds(1);
+  EXPECT_EQ(get_reason(), "") << "more writes";
+}
+
+TEST_F(SpeedComparison, TheSlowestOfSaturatedMachinesIsTooSlowOnlyBelowHalfOfTheThroughput) {
+  set_current_rates(19'000, 19'000, 7000);
+  own.set_network_seconds(0.4);
+  own.set_late_time_share(0.95);
+  *own.mutable_current() = make_throughput(0.62 * 19'000, 0.62 * 19'000, 7000);
+  EXPECT_EQ(get_reason(), "");
+  *own.mutable_current() = make_throughput(0.4 * 19'000, 0.4 * 19'000, 7000);
+  EXPECT_EQ(get_reason(), "its CPU is too slow: 7600 units/s, expected 20000");
+}
+
+TEST_F(SpeedComparison, AProcessIsStarvedIfItRunsForUnderThirtyPercentOfTheTime) {
+  own.set_late_time_share(0.6);
+  EXPECT_EQ(get_reason(), "");
+  own.set_late_time_share(0.75);
+  EXPECT_THAT(get_reason(), testing::HasSubstr("its CPU"));
+  peers.set_late_time_share(0.5);
+  EXPECT_EQ(get_reason(), "");
+}
+
+TEST_F(SpeedComparison, ADeviceIsJudgedByItsCapacityOnlyIfItsProbesAgree) {
+  own.set_device_capacity(7500);
+  EXPECT_EQ(get_reason(), "");
+  own.set_device_seconds(0.01);
+  EXPECT_EQ(get_reason(), "its device is too slow: 7500 units/s, expected 75000");
+  own.set_timer_delay_seconds(0.005);
+  EXPECT_EQ(get_reason(), "") << "a busy event loop";
+}
+
+TEST_F(SpeedComparison, ADeviceThatWasAlwaysSlowStaysUnlessItHasAThirtiethOfTheCapacity) {
+  own.set_device_seconds(0.01);
+  own.set_device_capacity(peak_capacity = 7500);
+  EXPECT_EQ(get_reason(), "");
+  own.set_device_capacity(peak_capacity = 2000);
+  EXPECT_EQ(get_reason(), "its device is too slow: 2000 units/s, expected 15000");
+}
+
+TEST_F(SpeedComparison, ADeviceHasRecoveredAtHalfOfItsCapacity) {
+  own.set_device_capacity(35'000);
+  EXPECT_TRUE(is_still_slow(own, peers, peak_capacity));
+  own.set_device_capacity(40'000);
+  EXPECT_FALSE(is_still_slow(own, peers, peak_capacity));
+}
+
+TEST_F(SpeedComparison, TheMedianIgnoresOneUnusualPeer) {
+  own.set_network_seconds(9);
+  *own.mutable_proved() = make_throughput(1e6, 1e6, 1e6);
+  const std::array<const pb::SpeedReport*, 3> reports{&peers, &own, &peers};
+  EXPECT_EQ(compute_median_speed(reports).DebugString(), peers.DebugString());
+}
+
+}  // namespace
+}  // namespace flowdisk

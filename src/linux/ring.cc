@@ -71,6 +71,13 @@ Ring::OperationId Ring::start(absl::FunctionRef<void(io_uring_sqe*)> prepare,
   return submission->user_data;
 }
 
+void Ring::start_unobserved(absl::FunctionRef<void(io_uring_sqe*)> prepare) {
+  io_uring_sqe* submission = get_submission();
+  prepare(submission);
+  submission->flags |= IOSQE_CQE_SKIP_SUCCESS;
+  submission->user_data = kIgnoredOperation;
+}
+
 void Ring::cancel(OperationId id) {
   Slot& slot = slots_[static_cast<uint32_t>(id)];
   FLOWDISK_CHECK(slot.generation == id >> 32);

@@ -27,6 +27,8 @@ class Ring {
   /// Queues the operation that `prepare` describes. `on_done` is destroyed after the last
   /// completion, even of a cancelled operation, so it can own the operation's memory.
   OperationId start(absl::FunctionRef<void(io_uring_sqe*)> prepare, OperationCallback on_done);
+  /// Like `start`, for an operation whose success neither wakes the loop nor runs a callback.
+  void start_unobserved(absl::FunctionRef<void(io_uring_sqe*)> prepare);
   /// The callback is not called again. The last completion of `id` must not have been delivered.
   void cancel(OperationId id);
 

@@ -17,6 +17,10 @@
 namespace flowdisk {
 namespace {
 
+/// An event waits for the completion of one write in this many, which bounds the writes that can
+/// wait for a full counter.
+constexpr uint64_t kObservedWriteInterval = 16;
+
 struct alignas(cmsghdr) ControlBuffer {
   std::array<std::byte, CMSG_SPACE(kMaxReceivedDescriptorCount * sizeof(int))> bytes{};
 };
@@ -49,32 +53,40 @@ class LinuxEvent final : public Event {
 
   ~LinuxEvent() override {
     watch_.reset();
-    // A queued operation must find the descriptor open, or it would use the next file of its
-    // number.
     if (write_id_) {
       ring_.cancel(*write_id_);
     }
+    if (write_count_ > 0) {
+      ring_.start_unobserved([this](io_uring_sqe* submission) {
+        io_uring_prep_cancel_fd(submission, descriptor_.get(), IORING_ASYNC_CANCEL_ALL);
+      });
+    }
+    // A queued operation must find the descriptor open, or it would use the next file of its
+    // number.
     ring_.submit();
   }
 
-  // write(2) would block on a full counter if the peer cleared O_NONBLOCK. The ring also saves a
-  // system call.
+  // write(2) would block on a full counter if the peer cleared O_NONBLOCK. Through the ring, the
+  // write also shares the system call with which the loop waits.
   void send_signal() override {
     static constexpr uint64_t kIncrement = 1;
     is_signal_due_ = write_id_.has_value();
     if (is_signal_due_) {
       return;
     }
-    write_id_ = ring_.start(
-        [this](io_uring_sqe* submission) {
-          io_uring_prep_write(submission, descriptor_.get(), &kIncrement, sizeof(kIncrement), 0);
-        },
-        [this](int /*result*/, bool /*has_more*/) {
-          write_id_.reset();
-          if (is_signal_due_) {
-            send_signal();
-          }
-        });
+    const auto prepare = [this](io_uring_sqe* submission) {
+      io_uring_prep_write(submission, descriptor_.get(), &kIncrement, sizeof(kIncrement), 0);
+    };
+    if (++write_count_ % kObservedWriteInterval != 0) {
+      ring_.start_unobserved(prepare);
+      return;
+    }
+    write_id_ = ring_.start(prepare, [this](int /*result*/, bool /*has_more*/) {
+      write_id_.reset();
+      if (is_signal_due_) {
+        send_signal();
+      }
+    });
   }
 
   void watch_signals(Task on_signal) override {
@@ -88,6 +100,7 @@ class LinuxEvent final : public Event {
   const FileDescriptor descriptor_;
   std::optional<ReadinessWatch> watch_;
   std::optional<Ring::OperationId> write_id_;
+  uint64_t write_count_ = 0;
   bool is_signal_due_ = false;
 };
 

@@ -125,14 +125,19 @@ TEST_F(IpcTest, SignalToAFullBlockingEventDoesNotBlockTheLoop) {
   const FileDescriptor file(eventfd(0, 0));
   eventfd_write(file.get(), ~uint64_t{1});
   const auto event = pass_descriptor(file)->open_event().value();
-  event->send_signal();
-  event->send_signal();
+  for (int index = 0; index < 1000; ++index) {
+    event->send_signal();
+  }
   run_for(5ms);
   eventfd_t value = 0;
   eventfd_read(file.get(), &value);
   fcntl(file.get(), F_SETFL, O_NONBLOCK);
   eventfd_t total = 0;
-  run_until([&] { return (total += eventfd_read(file.get(), &value) == 0 ? value : 0) == 2; });
+  run_until([&] { return (total += eventfd_read(file.get(), &value) == 0 ? value : 0) >= 17; });
+  // Sixteen writes have waited, and one more stands for all later signals.
+  run_for(5ms);
+  EXPECT_EQ(total, 17);
+  EXPECT_NE(eventfd_read(file.get(), &value), 0);
 }
 
 TEST_F(IpcTest, SendToAPeerThatDoesNotReadFailsInsteadOfBlocking) {

@@ -211,14 +211,12 @@ void AttachedDisk::apply_reservation() {
   }
 }
 
-pb::StoredDisk AttachedDisk::get_stored_state() const {
-  pb::StoredDisk stored = stored_;
-  if (!is_listening_) {
-    return stored;
+const pb::StoredDisk& AttachedDisk::get_stored_state() {
+  if (is_listening_) {
+    stored_.set_max_lead_us(pipeline_.get_gate().get_lead_bound() / 1us);
+    stored_.set_has_clients(pipeline_.get_connection_count() > 0);
   }
-  stored.set_max_lead_us(pipeline_.get_gate().get_lead_bound() / 1us);
-  stored.set_has_clients(pipeline_.get_connection_count() > 0);
-  return stored;
+  return stored_;
 }
 
 pb::AttachmentStatus AttachedDisk::make_release_status() const {
@@ -256,8 +254,13 @@ void AttachedDisk::handle_counter_saved(bool is_durable, bool may_have_forgotten
   if (wait > Duration::zero()) {
     open_timer_.start_after(wait);
   } else {
-    open_session();
+    schedule_session_open();
   }
+}
+
+void AttachedDisk::schedule_session_open() {
+  // One write of the state file can release the sessions of all disks.
+  context_.pacer.run_urgent_task(pending_open_->guard([this] { open_session(); }));
 }
 
 void AttachedDisk::open_session() {
@@ -381,7 +384,9 @@ void AttachedDisk::handle_drained() {
 }
 
 size_t AttachedDisk::get_client_count() const {
-  return reconnection_timer_.is_pending() ? 1 : pipeline_.get_connection_count();
+  const bool is_expected = is_listening_ ? reconnection_timer_.is_pending()
+                                         : listen_error_.empty() && stored_.has_clients();
+  return is_expected ? 1 : pipeline_.get_connection_count();
 }
 
 void AttachedDisk::handle_connection_count_changed() {
@@ -446,7 +451,8 @@ pb::AttachmentStatus AttachedDisk::make_status(pb::AttachmentStatus::State state
 }
 
 void AttachedDisk::report_status() {
-  if (is_draining_ || status_timer_.is_pending()) {
+  const bool is_started = is_listening_ || !listen_error_.empty();
+  if (!is_started || is_draining_ || status_timer_.is_pending()) {
     return;
   }
   context_.report_status(make_status(!is_listening_                  ? pb::AttachmentStatus::FAILED

@@ -48,7 +48,7 @@ class AttachedDisk {
   const ExportAddress& get_address() const { return address_; }
   /// Counts the open connections, or 1 while a client of the previous process may reconnect.
   size_t get_client_count() const;
-  pb::StoredDisk get_stored_state() const;
+  const pb::StoredDisk& get_stored_state();
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;
 
@@ -63,6 +63,7 @@ class AttachedDisk {
   void apply_reservation();
   void acquire_ownership();
   void handle_counter_saved(bool is_durable, bool may_have_forgotten);
+  void schedule_session_open();
   void open_session();
   /// See `LeadBound::set_fallback`.
   void invalidate_stored_lead(Task on_done);
@@ -107,7 +108,7 @@ class AttachedDisk {
   Timer ownership_timer_;
   Timer listen_timer_{context_.loop, [this] { is_listening_ ? restore_sockets() : start(); }};
   /// Pending while a session waits for the wall clock to reach its counter.
-  Timer open_timer_{context_.loop, [this] { open_session(); }};
+  Timer open_timer_{context_.loop, [this] { schedule_session_open(); }};
   /// Pending from the start of the export until a client of the previous process has reconnected.
   Timer reconnection_timer_{context_.loop, [this] { context_.on_clients_changed(); }};
   Timer raise_timer_{context_.loop, [this] { raise_session_counter(); }};

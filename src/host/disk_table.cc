@@ -18,10 +18,23 @@ DiskTable::DiskTable(HostContext& context)
   context.report_status = [this](pb::AttachmentStatus status) { queue_status(std::move(status)); };
 }
 
-void DiskTable::add_disk(const pb::StoredDisk& stored, bool may_be_resumed) {
+void DiskTable::restore_disks(const pb::HostState& state) {
+  // VMs are waiting for the disks that had clients.
+  for (const bool has_clients : {true, false}) {
+    for (const pb::StoredDisk& stored : state.disks()) {
+      if (stored.has_clients() == has_clients) {
+        // Only a later task can remove the disk.
+        context_.pacer.run_task(
+            [&disk = add_disk(stored, /*may_be_resumed=*/true)] { disk.start(); });
+      }
+    }
+  }
+}
+
+AttachedDisk& DiskTable::add_disk(const pb::StoredDisk& stored, bool may_be_resumed) {
   const DiskId id = stored.attachment().disk();
   saved_revisions_[id] = stored.attachment().revision();
-  (disks_[id] = std::make_unique<AttachedDisk>(context_, stored, may_be_resumed))->start();
+  return *(disks_[id] = std::make_unique<AttachedDisk>(context_, stored, may_be_resumed));
 }
 
 void DiskTable::report_statuses() {
@@ -35,6 +48,8 @@ void DiskTable::report_statuses() {
 void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
   absl::btree_set<DiskId> removed_ids(update.removed_disks().begin(), update.removed_disks().end());
   if (update.is_complete()) {
+    // It replaces what remains of earlier updates, as if those had been lost with a connection.
+    pending_updates_.emplace();
     // A new leader knows nothing of the state file, even if the host has no disk.
     is_report_due_ |= !context_.store.get_problem().empty();
     flush_timer_.start_soon();
@@ -47,10 +62,13 @@ void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
   }
   // Releases come first, because a new disk of generation 0 has the socket of a deleted one.
   for (const DiskId id : removed_ids) {
-    release_disk(id);
+    context_.pacer.run_task(pending_updates_->guard([this, id] { release_disk(id); }));
   }
   for (const pb::Attachment& attachment : update.attachments()) {
-    apply_attachment(attachment, /*may_be_resumed=*/update.is_complete());
+    context_.pacer.run_task(pending_updates_->guard(
+        [this, attachment = pb::Attachment(attachment), may_be_resumed = update.is_complete()] {
+          apply_attachment(attachment, may_be_resumed);
+        }));
   }
 }
 
@@ -68,13 +86,13 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
                                 (attachment.export_generation() != 0 ||
                                  attachment.attach_epoch() == disk.get_attachment().attach_epoch());
     if (is_same_export) {
-      const pb::StoredDisk previous = disk.get_stored_state();
+      const pb::StoredDisk& previous = disk.get_stored_state();
       stored.set_export_name(previous.export_name());
       stored.set_export_generation(previous.export_generation());
     }
     disks_.erase(entry);
   }
-  add_disk(stored, may_be_resumed);
+  add_disk(stored, may_be_resumed).start();
 }
 
 void DiskTable::release_disk(DiskId id) {

@@ -17,10 +17,11 @@ class DiskTable {
   /// Sets `context.report_status`.
   explicit DiskTable(HostContext& context);
 
-  /// See the constructor of `AttachedDisk`.
-  void add_disk(const pb::StoredDisk& stored, bool may_be_resumed = true);
+  /// Adds the disks of the state file at once, and starts them through `HostContext::pacer`.
+  void restore_disks(const pb::HostState& state);
   /// Reports every disk's status and the state file's problem.
   void report_statuses();
+  /// Applies each change as a task of `HostContext::pacer`.
   void apply_update(const pb::AttachmentUpdate& update);
   const DiskMap& get_disks() const { return disks_; }
   /// The latest first.
@@ -29,6 +30,8 @@ class DiskTable {
  private:
   using StatusMap = absl::btree_map<DiskId, pb::AttachmentStatus>;
 
+  /// See the constructor of `AttachedDisk`.
+  AttachedDisk& add_disk(const pb::StoredDisk& stored, bool may_be_resumed);
   void apply_attachment(const pb::Attachment& attachment, bool may_be_resumed);
   void release_disk(DiskId id);
   void queue_status(pb::AttachmentStatus status);
@@ -46,6 +49,8 @@ class DiskTable {
   bool is_report_due_ = false;
   bool is_flushing_ = false;
   Timer flush_timer_;
+  /// Guards the tasks of the updates since the latest complete one.
+  std::optional<Lifetime> pending_updates_{std::in_place};
 };
 
 }  // namespace flowdisk::host

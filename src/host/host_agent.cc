@@ -1,5 +1,8 @@
 #include "host/host_agent.h"
 
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <google/protobuf/util/delimited_message_util.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -26,7 +29,8 @@ class Agent final : public HostAgent {
              .get_pool_id = [this] { return get_pool_id(); },
              .revocations = std::move(config.revocations)})),
         store_(
-            loop, state_file, [this] { return get_state(); }, [this] { disks_.report_statuses(); }),
+            loop, state_file, [this] { return serialize_state(); },
+            [this] { disks_.report_statuses(); }),
         context_{.loop = loop,
                  .network = network,
                  .pool = *pool_,
@@ -83,9 +87,7 @@ class Agent final : public HostAgent {
     // A host without attachments has nothing to lose in another pool.
     stored_pool_id_ = state->disks().empty() ? 0 : state->pool_id();
     pool_->set_pool_id(get_pool_id());
-    for (const pb::StoredDisk& disk : state->disks()) {
-      disks_.add_disk(disk);
-    }
+    disks_.restore_disks(*state);
     for (const pb::UnmetEvent& event : state->events()) {
       events_.add_event(event);
     }
@@ -108,15 +110,25 @@ class Agent final : public HostAgent {
     return pool_id == 0 && map != nullptr ? map->pool_id() : pool_id;
   }
 
-  pb::HostState get_state() const {
+  std::string serialize_state() const {
     pb::HostState state;
     state.set_host_name(name_);
     state.set_pool_id(get_pool_id());
-    for (const auto& [id, disk] : disks_.get_disks()) {
-      *state.add_disks() = disk->get_stored_state();
-    }
     events_.store_events(state);
-    return state;
+    std::string bytes = state.SerializeAsString();
+    append_stored_disks(bytes);
+    return bytes;
+  }
+
+  /// Copying the disks into a `pb::HostState` would take several times as long as this.
+  void append_stored_disks(std::string& bytes) const {
+    google::protobuf::io::StringOutputStream string_stream(&bytes);
+    google::protobuf::io::CodedOutputStream stream(&string_stream);
+    constexpr uint32_t kLengthDelimitedWireType = 2;
+    for (const auto& [id, disk] : disks_.get_disks()) {
+      stream.WriteTag(pb::HostState::kDisksFieldNumber << 3 | kLengthDelimitedWireType);
+      google::protobuf::util::SerializeDelimitedToCodedStream(disk->get_stored_state(), &stream);
+    }
   }
 
   void handle_manager_connected() {
@@ -133,13 +145,14 @@ class Agent final : public HostAgent {
         finish_restore();
       }
       disks_.apply_update(message.attachment_update());
-      sharing_.handle_attachments_changed();
+      context_.pacer.run_task([this] { sharing_.handle_attachments_changed(); });
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());
     } else if (message.has_event_acknowledgement()) {
       events_.handle_acknowledgement(message.event_acknowledgement());
     } else if (message.has_inventory_request()) {
-      send_inventory();
+      // The answer must reflect the earlier updates.
+      context_.pacer.run_task([this] { send_inventory(); });
     } else if (message.has_client_report_request()) {
       clients_.answer_request(message.client_report_request().id());
     }

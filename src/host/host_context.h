@@ -7,6 +7,7 @@
 #include "frontend/memory_budget.h"
 #include "host/flow_meter.h"
 #include "host/state_store.h"
+#include "host/work_pacer.h"
 #include "protocol/manager_link.h"
 
 namespace flowdisk::host {
@@ -30,6 +31,7 @@ struct HostContext {
   /// `choose_first_counter` at the start of the process.
   uint32_t start_counter = choose_first_counter(loop);
   frontend::MemoryBudget client_memory{frontend::kMaxBorrowedProcessBytes};
+  WorkPacer pacer{loop};
 };
 
 }  // namespace flowdisk::host

@@ -11,6 +11,9 @@ constexpr uint32_t kFormatVersion = 1;
 /// A file system that hangs stalls a disk for this long at most. A reply that waits for
 /// `kReadLease` would also empty the limiter's budget.
 constexpr Duration kWriteTimeout = 1500ms;
+/// The least time from one write to the next. Serializing takes about a tenth of it, so a host with
+/// thousands of disks and a fast file system keeps the rest for requests.
+constexpr Duration kWriteIntervalPerByte = 100ns;
 
 uint32_t compute_checksum(const std::string& bytes) {
   return compute_crc32c(std::as_bytes(std::span(bytes)));
@@ -45,7 +48,7 @@ void run_callbacks(std::vector<StateStore::SaveCallback>& callbacks, bool is_dur
 
 }  // namespace
 
-StateStore::StateStore(EventLoop& loop, StateFile& file, Callback<pb::HostState()> get_state,
+StateStore::StateStore(EventLoop& loop, StateFile& file, Callback<std::string()> get_state,
                        Task on_problem_changed)
     : loop_(loop),
       file_(file),
@@ -89,8 +92,8 @@ void StateStore::write_file() {
   if (!is_enabled_ || is_writing_ || !is_dirty_) {
     return;
   }
-  if (loop_.now() < retry_time_) {
-    write_timer_.start_at(retry_time_);
+  if (loop_.now() < next_write_time_) {
+    write_timer_.start_at(next_write_time_);
     return;
   }
   is_writing_ = true;
@@ -98,8 +101,9 @@ void StateStore::write_file() {
   writing_callbacks_ = std::exchange(waiting_callbacks_, {});
   pb::HostStateFile envelope;
   envelope.set_format_version(kFormatVersion);
-  envelope.set_state(get_state_().SerializeAsString());
+  envelope.set_state(get_state_());
   envelope.set_checksum(compute_checksum(envelope.state()));
+  next_write_time_ = loop_.now() + kWriteIntervalPerByte * envelope.state().size();
   if (problem_.empty()) {
     timeout_timer_.start_after(kWriteTimeout);
   }
@@ -113,7 +117,7 @@ void StateStore::handle_write_done(const Result<>& result) {
   write_timer_.start_soon();
   if (!result) {
     is_dirty_ = true;
-    retry_time_ = loop_.now() + kFileRetryInterval;
+    next_write_time_ = loop_.now() + kFileRetryInterval;
   }
   set_problem(result ? "" : result.error().message);
   run_callbacks(writing_callbacks_, result.has_value());

@@ -18,8 +18,9 @@ class StateStore {
  public:
   using SaveCallback = Callback<void(bool is_durable)>;
 
-  /// `get_state` returns what to save. `on_problem_changed` runs when `get_problem()` changes.
-  StateStore(EventLoop& loop, StateFile& file, Callback<pb::HostState()> get_state,
+  /// `get_state` returns the serialized `pb::HostState` to save. `on_problem_changed` runs when
+  /// `get_problem()` changes.
+  StateStore(EventLoop& loop, StateFile& file, Callback<std::string()> get_state,
              Task on_problem_changed);
 
   /// Returns an empty state if the file does not exist, and `ErrorCode::kInvalidArgument` if it has
@@ -44,7 +45,7 @@ class StateStore {
 
   EventLoop& loop_;
   StateFile& file_;
-  Callback<pb::HostState()> get_state_;
+  Callback<std::string()> get_state_;
   Task on_problem_changed_;
   std::string problem_;
   /// Of the write in progress, and of the next one.
@@ -53,7 +54,7 @@ class StateStore {
   bool is_enabled_ = false;
   bool is_dirty_ = false;
   bool is_writing_ = false;
-  Time retry_time_;
+  Time next_write_time_;
   Timer write_timer_{loop_, [this] { write_file(); }};
   Timer lazy_timer_{loop_, [this] { save_state(); }};
   Timer timeout_timer_;

@@ -21,6 +21,9 @@ namespace {
 /// wait for a full counter.
 constexpr uint64_t kObservedWriteInterval = 16;
 
+/// Enough for the sockets of 4,000 disks, in 128 KiB. A lower limit of open files reserves nothing.
+constexpr int kReservedDescriptorCount = 16 * 1024;
+
 struct alignas(cmsghdr) ControlBuffer {
   std::array<std::byte, CMSG_SPACE(kMaxReceivedDescriptorCount * sizeof(int))> bytes{};
 };
@@ -264,6 +267,12 @@ class LinuxIpcConnection final : public IpcConnection {
   bool is_readable_ = false;
 };
 
+/// Each time that the kernel doubles the table of a process with threads, the caller waits for an
+/// RCU grace period of tens of milliseconds. Before the first socket, no request waits with it.
+void reserve_descriptor_table() {
+  const FileDescriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kReservedDescriptorCount - 1));
+}
+
 class SocketIpc final : public Ipc {
  public:
   SocketIpc(LinuxLoop& loop, TransferExecutor& executor, mode_t socket_mode)
@@ -271,6 +280,9 @@ class SocketIpc final : public Ipc {
 
   Result<std::unique_ptr<Listener>> listen(const std::string& path,
                                            AcceptCallback on_accept) override {
+    if (!std::exchange(has_listened_, true)) {
+      reserve_descriptor_table();
+    }
     return create_unix_listener(
         context_.loop, path, socket_mode_,
         [this, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
@@ -281,6 +293,7 @@ class SocketIpc final : public Ipc {
  private:
   IpcContext context_;
   const mode_t socket_mode_;
+  bool has_listened_ = false;
 };
 
 }  // namespace

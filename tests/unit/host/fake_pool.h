@@ -7,13 +7,14 @@
 
 namespace flowdisk::host {
 
-/// Outlives the pool. The tests attach one disk, so there is at most one session.
+/// Outlives the pool. Most tests attach one disk, and so have at most one session.
 struct FakePoolState {
   /// While set, fragments stay incomplete.
   bool is_stalled = false;
   /// While set, the session loses the disk.
   bool is_fencing = false;
   bool has_session = false;
+  int session_count = 0;
   /// Of the latest session.
   Session session;
   bool is_predecessor_released = false;
@@ -28,11 +29,15 @@ class FakeSession final : public DiskSession {
         on_progress_(on_progress),
         timer_(loop, [this] { handle_timer(); }) {
     state.has_session = true;
+    ++state.session_count;
     state.session = {options_.attach_epoch, options_.counter};
     state.is_predecessor_released = options_.is_predecessor_released;
     timer_.start_soon();
   }
-  ~FakeSession() override { state_.has_session = false; }
+  ~FakeSession() override {
+    state_.has_session = false;
+    --state_.session_count;
+  }
 
   void submit(Fragment fragment) override {
     ++state_.submitted_fragment_count;

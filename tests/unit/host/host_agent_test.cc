@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "host/export_address.h"
+#include "host/work_pacer.h"
 #include "protocol/channel.h"
 #include "protocol/host_state.pb.h"
 #include "protocol/manager_link.h"
@@ -53,6 +54,7 @@ struct FakeManager {
     EXPECT_TRUE(frame.parse(message));
     for (const pb::AttachmentStatus& entry : message.attachment_status_report().statuses()) {
       status = entry;
+      statuses[entry.disk()] = entry;
     }
     for (const pb::UnmetEvent& event : message.event_report().events()) {
       events[event.id()] = event;
@@ -60,6 +62,7 @@ struct FakeManager {
     if (message.has_demand_report()) {
       reports.push_back(message.demand_report());
     }
+    inventory_size += message.inventory().attachments_size();
     is_ownership_requested |= message.has_ownership_request();
     return {};
   }
@@ -68,6 +71,8 @@ struct FakeManager {
   std::unique_ptr<Channel> channel;
   Timer heartbeat_timer;
   pb::AttachmentStatus status;
+  std::map<DiskId, pb::AttachmentStatus> statuses;
+  int inventory_size = 0;
   std::map<uint64_t, pb::UnmetEvent> events;
   std::vector<pb::DemandReport> reports;
   bool is_ownership_requested = false;
@@ -505,6 +510,119 @@ TEST(ExportAddress, KeepsTheSocketInItsDirectoryAndEncodesTheUri) {
             "/run/_0000000000000001.sock");
   EXPECT_EQ(make_export_address("/run", std::string(100, 'x'), 1, 4).socket_path,
             "/run/_0000000000000005.sock");
+}
+
+class BulkWork : public HostAgentTest {
+ protected:
+  static constexpr int kDiskCount = 200;
+
+  /// Does not run the simulation. The last disk is named "disk".
+  void send_attachments(int disk_count, uint64_t revision) {
+    pb::ControlMessage message;
+    message.mutable_attachment_update()->set_is_complete(true);
+    for (int id = 1; id <= disk_count; ++id) {
+      pb::Attachment& entry = *message.mutable_attachment_update()->add_attachments() = attachment;
+      entry.set_disk(id);
+      entry.set_name(get_name(id));
+      entry.set_revision(revision);
+    }
+    manager->send_message(message);
+  }
+
+  static std::string get_name(int id) { return id == kDiskCount ? "disk" : std::to_string(id); }
+
+  int count_exports() const {
+    int count = 0;
+    for (int id = 1; id <= kDiskCount; ++id) {
+      count += agent->is_exporting(get_name(id)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /// Returns the most exports or sessions that opened or closed within one millisecond.
+  int measure_largest_batch() {
+    int largest = 0;
+    for (int step = 0; step < 300; ++step) {
+      const int export_count = count_exports();
+      const int session_count = pool.session_count;
+      simulation.run_for(1ms);
+      largest = std::max({largest, std::abs(count_exports() - export_count),
+                          std::abs(pool.session_count - session_count)});
+    }
+    return largest;
+  }
+
+  int count_statuses(pb::AttachmentStatus::State state, uint64_t revision) const {
+    return std::ranges::count_if(manager->statuses, [=](const auto& entry) {
+      return entry.second.state() == state && entry.second.revision() == revision;
+    });
+  }
+};
+
+TEST_F(BulkWork, AttachmentAndDetachmentRunInBatches) {
+  simulation.run_for(2s);
+  send_attachments(kDiskCount, 1);
+  pb::ControlMessage request;
+  request.mutable_inventory_request();
+  manager->send_message(request);
+  EXPECT_EQ(measure_largest_batch(), kMaxPacedBatchSize);
+  EXPECT_EQ(pool.session_count, kDiskCount);
+  EXPECT_EQ(count_statuses(pb::AttachmentStatus::SERVING, 1), kDiskCount);
+  EXPECT_EQ(manager->inventory_size, kDiskCount);
+
+  send_attachments(kDiskCount, 2);
+  simulation.run_for(20ms);
+  EXPECT_LE(count_statuses(pb::AttachmentStatus::SERVING, 2), 10 * kMaxPacedBatchSize);
+  simulation.run_for(200ms);
+  EXPECT_EQ(count_statuses(pb::AttachmentStatus::SERVING, 2), kDiskCount);
+
+  send_attachments(0, 3);
+  EXPECT_EQ(measure_largest_batch(), kMaxPacedBatchSize);
+  EXPECT_EQ(count_exports(), 0);
+}
+
+TEST_F(BulkWork, LargeStateIsSavedLessOften) {
+  file.save_latency = {10us, 20us};
+  attachment.set_token(std::string(5 * kKiB, 't'));
+  send_attachments(kDiskCount, 1);
+  simulation.run_for(1s);
+  // Each batch asks for a save of 1 MB.
+  send_attachments(kDiskCount, 2);
+  int save_count = 0;
+  for (int step = 0; step < 300; ++step) {
+    const std::string previous_contents = file.contents;
+    simulation.run_for(1ms);
+    save_count += file.contents != previous_contents ? 1 : 0;
+  }
+  EXPECT_EQ(save_count, 2);
+  EXPECT_EQ(count_statuses(pb::AttachmentStatus::SERVING, 2), kDiskCount);
+}
+
+TEST_F(BulkWork, CompleteUpdateReplacesTheRestOfAnEarlierOne) {
+  send_attachments(kDiskCount, 1);
+  simulation.run_for(10ms);
+  send_attachments(1, 2);
+  simulation.run_for(300ms);
+  EXPECT_EQ(count_exports(), 1);
+}
+
+TEST_F(BulkWork, RestartServesDisksWithClientsFirstAndForgetsNone) {
+  send_attachments(kDiskCount, 1);
+  simulation.run_for(300ms);
+  connect_client();
+  simulation.run_for(1s);
+  manager.reset();
+  // The second process starts from what the first saved during its start.
+  for (int restart = 0; restart < 2; ++restart) {
+    restart_agent();
+    EXPECT_TRUE(agent->is_exporting("disk"));
+    EXPECT_GT(pool.session_count, 0);
+    EXPECT_LT(count_exports(), kDiskCount);
+    connect_client();
+    simulation.run_for(10ms);
+  }
+  EXPECT_EQ(measure_largest_batch(), kMaxPacedBatchSize);
+  EXPECT_EQ(pool.session_count, kDiskCount);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""A Linux guest that runs shell commands, and a verifying load, on one disk. It boots from RAM."""
+"""A Linux guest that runs shell commands, and a verifying load, on one disk."""
 
 import re
 import shutil
@@ -14,6 +14,9 @@ from virtual_machine import (
 )
 
 GUEST_TIMEOUT_SECONDS = 240
+BOOT_IMAGE_BYTES = 32 << 20
+# Under TCG, Linux would choose the HPET as its clock, which doubles the cost of a request.
+KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off tsc=reliable"
 
 
 def build_console_initramfs(directory):
@@ -31,6 +34,24 @@ def build_console_initramfs(directory):
     return initramfs
 
 
+def build_boot_image(directory, initramfs):
+    """Returns a raw image without partitions. TCG would not notice that the agent has replaced a
+    master boot record, whose code it has translated, with a partition's boot sector."""
+    image = directory / "boot.raw"
+    image.write_bytes(bytes(BOOT_IMAGE_BYTES))
+    configuration = directory / "syslinux.cfg"
+    configuration.write_text(f"DEFAULT linux initrd={initramfs.name} {KERNEL_OPTIONS}\n")
+    kernel = shutil.copy(find_kernel(), directory / "linux")
+    run_program("mformat", "-i", image, "-T", BOOT_IMAGE_BYTES // 512, "::")
+    run_program("mcopy", "-i", image, configuration, kernel, initramfs, "::")
+    run_program("syslinux", image)
+    return image
+
+
+def find_kernel():
+    return next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))
+
+
 def list_vhost_user_options(socket_path):
     """The device has one queue for each CPU."""
     chardev = f"socket,id=disk0,path={socket_path},reconnect=1"
@@ -39,47 +60,43 @@ def list_vhost_user_options(socket_path):
 
 class ConsoleGuest(QemuMachine):
     def __init__(self, directory, initramfs, *options, cpu_count=2, accelerator="tcg"):
+        """Without `initramfs`, the guest boots from its disk."""
         directory.mkdir()
         console = f"socket,id=console,path={directory}/console,logfile={directory}/console.log"
         command = ["qemu-system-x86_64", "-machine", "q35,memory-backend=memory"]
         command += ["-object", f"memory-backend-memfd,id=memory,size={MEMORY_BYTES}B,share=on"]
         command += ["-m", f"{MEMORY_BYTES}B,slots=16,maxmem=4G", "-smp", str(cpu_count)]
         command += ["-accel", accelerator, "-nodefaults", "-display", "none", "-no-reboot"]
-        command += ["-kernel", next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*")), "-initrd", initramfs]
-        command += ["-append", "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off"]
+        if initramfs:
+            command += ["-kernel", find_kernel(), "-initrd", initramfs, "-append", KERNEL_OPTIONS]
         command += ["-chardev", f"{console},server=on,wait=off", "-serial", "chardev:console"]
         command += ["-qmp", f"unix:{directory}/qmp,server=on,wait=off", *options]
         VirtualMachine.__init__(self, directory, command)
-        self.command_count = 0
+        self.is_booted = "-incoming" in options
 
-    def search_console(self, pattern, start_offset=0):
+    def read_checked_console(self):
         console = self.read_console()
         assert "I/O error" not in console
         assert self.process.poll() is None, "the guest has ended"
-        return re.search(pattern, console[start_offset:], re.DOTALL)
-
-    def wait_for_console(self, pattern, start_offset=0):
-        return wait_until(
-            lambda: self.search_console(pattern, start_offset), pattern, GUEST_TIMEOUT_SECONDS
-        )
+        return console
 
     def run_command(self, command):
         """Returns the output. The command must succeed."""
-        if self.command_count == 0:
-            self.wait_for_console(r"guest: command 0 ended with 0\n")
-        start_offset = len(self.read_console())
-        self.command_count += 1
-        pattern = rf"(.*)guest: command {self.command_count} ended with (\d+)\n"
-        with self.connect_socket("console") as connection:
+        wait_until(
+            lambda: self.is_booted or "guest: ready" in self.read_checked_console(),
+            "the guest boots",
+            GUEST_TIMEOUT_SECONDS,
+        )
+        self.is_booted = True
+        # QEMU's log file can repeat a character while the socket is full, so it is not used here.
+        with self.connect_socket("console") as connection, connection.makefile() as lines:
             connection.sendall(command.encode() + b"\n")
-            # The guest waits while its output fills the socket.
-            output = b""
-            while not re.search(rb"guest: command \d+ ended with \d+\r\n", output):
-                output += (received := connection.recv(65536))
-                assert received, "the guest has ended"
-        output, status = self.wait_for_console(pattern, start_offset).groups()
-        assert status == "0", f"{command}: {output}"
-        return output.strip()
+            output = ""
+            while not (end := re.search(r"guest: command ended with (\d+)\n", output)):
+                output += (line := lines.readline())
+                assert line, "the guest has ended"
+        assert end[1] == "0" and "I/O error" not in output, f"{command}: {output}"
+        return output[: end.start()].strip()
 
     def start_load(self, depth=32, read_percent=60):
         self.run_command(f"load /dev/vda 4096 {depth} {read_percent} 3600 &")
@@ -89,8 +106,8 @@ class ConsoleGuest(QemuMachine):
         start_offset = len(self.read_console())
 
         def has_progressed():
-            self.search_console("")
-            counts = re.findall(r"guest: (\d+) requests", self.read_console()[start_offset:])
+            console = self.read_checked_console()[start_offset:]
+            counts = re.findall(r"guest: (\d+) requests", console)
             return counts and int(counts[-1]) >= int(counts[0]) + 2000
 
         wait_until(has_progressed, "guest progress", GUEST_TIMEOUT_SECONDS)

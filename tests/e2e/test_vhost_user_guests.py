@@ -3,8 +3,13 @@
 import hashlib
 
 import pytest
-from console_guest import ConsoleGuest, build_console_initramfs, list_vhost_user_options
-from local_cluster import connect_nbd, wait_until
+from console_guest import (
+    ConsoleGuest,
+    build_boot_image,
+    build_console_initramfs,
+    list_vhost_user_options,
+)
+from local_cluster import connect_nbd, run_program, wait_until
 from test_vms import directory  # noqa: F401
 from virtual_machine import MIB
 
@@ -21,7 +26,7 @@ def start_guest(cluster, directory, initramfs):  # noqa: F811
     """Creates the disk "vm". Returns a function that attaches it and starts a guest on it."""
     cluster.run("disk", "create", "vm", size=DISK_BYTES)
 
-    def start(name, *qemu_options, host="host-0", **attach_options):
+    def start(name, *qemu_options, host="host-0", initramfs=initramfs, **attach_options):
         socket_path = cluster.attach_disk("vm", host, protocol="vhost-user", **attach_options)
         options = [*list_vhost_user_options(socket_path), *qemu_options]
         return ConsoleGuest(directory / name, initramfs, *options)
@@ -46,14 +51,16 @@ def start_migration(source, destination, channel_path):
 def finish_migration(source, destination):
     source.execute_qmp("migrate-set-parameters", {"max-bandwidth": 1 << 30})
     wait_until(lambda: source.execute_qmp("query-migrate")["status"] == "completed")
-    destination.command_count = source.command_count
     destination.wait_for_progress()
     source.process.terminate()
     source.process.wait()
 
 
-def test_guest_uses_every_request_type(cluster, start_guest):
-    with start_guest("vm") as guest, connect_nbd(cluster.attach_disk("vm")) as reader:
+def test_guest_boots_and_uses_every_request_type(cluster, start_guest, initramfs, tmp_path):
+    uri = cluster.attach_disk("vm")
+    run_program("qemu-img", "convert", "-n", "-O", "raw", build_boot_image(tmp_path, initramfs), uri)
+    # The firmware's driver reads the kernel, which then resets the device.
+    with start_guest("vm", initramfs=None) as guest, connect_nbd(uri) as reader:
         assert guest.run_command("cd /sys/block/vda; echo mq/*; cat serial") == "mq/0 mq/1\nvm"
         assert guest.run_command("cat queue/write_cache") == "write through"
         guest.run_command(f"head -c {8 * MIB} /dev/urandom >/data")

@@ -8,10 +8,8 @@ mount -t sysfs none /sys
 depmod
 modprobe -a virtio_pci virtio_blk
 stty -echo
-echo "guest: command 0 ended with 0"
-count=0
+echo "guest: ready"
 while read -r command; do
-  count=$((count + 1))
   eval "$command"
-  echo "guest: command $count ended with $?"
+  echo "guest: command ended with $?"
 done

@@ -16,6 +16,7 @@ class DeviceWatchdog {
   /// call.
   void observe_device(Duration elapsed);
   void record_dropped_request() { drop_time_ = context_.loop.now(); }
+  void forget_dropped_requests() { drop_time_.reset(); }
   void set_drops_large_messages(bool value) { drops_large_messages_ = value; }
 
   const DeviceDiagnosis& get_diagnosis() const { return diagnosis_; }

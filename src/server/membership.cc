@@ -33,7 +33,7 @@ Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
 
 }  // namespace
 
-Membership::Membership(const ServerContext& context, const PeerMonitor& monitor,
+Membership::Membership(const ServerContext& context, PeerMonitor& monitor,
                        const SpeedMonitor& speed, uint64_t recovered_position)
     : context_(context),
       monitor_(monitor),
@@ -43,7 +43,7 @@ Membership::Membership(const ServerContext& context, const PeerMonitor& monitor,
 void Membership::review() {
   const bool is_up = context_.maps.is_up();
   if (std::exchange(was_up_, is_up) != is_up) {
-    stable_since_ = context_.loop.now();
+    stable_since_ = state_change_time_ = context_.loop.now();
     const pb::ServerEntry& entry = context_.maps.get_own_entry();
     spdlog::info("this server is {} in map epoch {}",
                  is_up ? "up"
@@ -54,6 +54,9 @@ void Membership::review() {
                  context_.maps.get_map().epoch());
   }
   if (!is_up && !monitor_.get_device_problem().empty()) {
+    if (has_full_substitute()) {
+      monitor_.forget_dropped_requests();
+    }
     stable_since_ = context_.loop.now();
     probation_.restart();
   }
@@ -117,10 +120,15 @@ bool Membership::should_join() const {
            context_.loop.now() - start_time_ >= kWitnessTimeout;
   }
   const bool has_waited = context_.loop.now() - stable_since_ >= compute_rejoin_delay(entry);
-  if (is_needed_by_a_group() || (is_out_voluntarily(entry) && has_full_peer())) {
+  if (is_needed_by_a_group()) {
     // A slow device is better than none.
     return has_waited ||
            (reaches_all && context_.device.get_statistics().oldest_job_age < kHealthyJobAge);
+  }
+  if (has_full_substitute() && reaches_all && monitor_.get_device_problem().empty() &&
+      context_.loop.now() - state_change_time_ >= kRejoinDelay) {
+    // Overwrites wait for a partial copy that has no room.
+    return true;
   }
   const bool has_hosts =
       context_.loop.now() - stable_since_ >= kHostTimeout ||
@@ -138,9 +146,15 @@ bool Membership::has_regained_speed() const {
               kTrialDelayFactor * compute_rejoin_delay(context_.maps.get_own_entry()));
 }
 
-bool Membership::has_full_peer() const {
-  return std::ranges::any_of(list_spaces(), [](const ServerSpace& space) {
-    return space.needed_bytes > space.capacity_bytes;
+bool Membership::has_full_substitute() const {
+  const std::vector<ServerSpace> spaces = list_spaces();
+  return std::ranges::any_of(context_.maps.get_map().groups(), [&](const pb::Group& group) {
+    return is_home_server(group, context_.maps.get_own_id()) &&
+           std::ranges::any_of(group.members(), [&](const pb::Member& member) {
+             const ServerSpace& space = spaces[member.server()];
+             return !is_full_copy(member) && space.capacity_bytes > 0 &&
+                    std::max(space.needed_bytes, space.used_bytes) >= space.capacity_bytes;
+           });
   });
 }
 

@@ -15,7 +15,7 @@ namespace flowdisk {
 class Membership {
  public:
   /// `recovered_position` is the store's durable position before this process wrote to it.
-  Membership(const ServerContext& context, const PeerMonitor& monitor, const SpeedMonitor& speed,
+  Membership(const ServerContext& context, PeerMonitor& monitor, const SpeedMonitor& speed,
              uint64_t recovered_position);
 
   /// Schedules a decision.
@@ -29,8 +29,8 @@ class Membership {
   /// Returns true if this server has looked slow since its latest probation began.
   bool needs_probation() const { return probation_time_ <= speed_.get_slow_time(); }
   bool has_regained_speed() const;
-  /// Returns true if a server lacks the room for its groups.
-  bool has_full_peer() const;
+  /// Returns true if a member lacks the room to complete its copy of one of this server's groups.
+  bool has_full_substitute() const;
   /// Indexed by server. Zero for a server that is down.
   std::vector<ServerSpace> list_spaces() const;
   std::vector<Eviction> list_evictions() const;
@@ -40,7 +40,7 @@ class Membership {
   std::optional<pb::ClusterMap> compute_refresh() const;
 
   const ServerContext context_;
-  const PeerMonitor& monitor_;
+  PeerMonitor& monitor_;
   const SpeedMonitor& speed_;
   const uint64_t recovered_position_;
   const Time start_time_ = context_.loop.now();
@@ -48,7 +48,9 @@ class Membership {
   Time probation_time_ = Time::min();
   bool is_proposing_ = false;
   std::optional<bool> was_up_;
-  /// When this process last went up or down, or was down with a problem.
+  /// When this process last went up or down.
+  Time state_change_time_ = context_.loop.now();
+  /// The same, or when it was last down with a problem.
   Time stable_since_ = context_.loop.now();
   Time refresh_time_ = context_.loop.now();
   Time earliest_review_time_;

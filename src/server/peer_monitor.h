@@ -52,6 +52,7 @@ class PeerMonitor {
 
   /// Reports that a request reached this server's connection and vanished.
   void record_dropped_request() { watchdog_.record_dropped_request(); }
+  void forget_dropped_requests() { watchdog_.forget_dropped_requests(); }
   /// Reports whether this server's own probes go unanswered. A peer's report counts too.
   void set_drops_large_messages(bool value);
   /// See `PeerHeartbeat::dropping_server`.

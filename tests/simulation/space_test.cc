@@ -207,6 +207,43 @@ TEST(Space, OverwritesSucceedAfterNewDataHasUsedTheWholeReserve) {
   EXPECT_TRUE(disk.write_range(kRange));
 }
 
+/// The parameter keeps server-0 out for a minute or more, and then ends its fault.
+class FullSubstitute : public testing::TestWithParam<void (*)(SimCluster&)> {};
+
+void drop_requests_until_evicted(SimCluster& cluster) {
+  cluster.get_server(0).frame_filter = drop_io_request;
+  EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(0).is_up(); }));
+  cluster.get_server(0).frame_filter = nullptr;
+}
+
+void pause_until_evicted_six_times(SimCluster& cluster) {
+  EXPECT_TRUE(cluster.wait_until(
+      [&] {
+        if (cluster.get_map().servers(0).is_up()) {
+          pause_node(cluster, cluster.get_server(0), 2s);
+        }
+        return cluster.get_map().servers(0).eviction_count() >= 6;
+      },
+      120s));
+}
+
+INSTANTIATE_TEST_SUITE_P(, FullSubstitute,
+                         testing::Values(drop_requests_until_evicted,
+                                         pause_until_evicted_six_times));
+
+TEST_P(FullSubstitute, EndsTheRejoinDelayOfTheHomeServer) {
+  SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const ByteRange range = fill_disk(disk);
+  disk.start_workload({.rate = 50, .write_share = 1, .range = range});
+  GetParam()(cluster);
+  const check::Period period = cluster.run_period(10s);
+  EXPECT_TRUE(cluster.get_server(0).is_serving());
+  EXPECT_TRUE(cluster.stop_workloads(1s));
+  EXPECT_GT(disk.measure_period(period).request_count, 450);
+  expect_intact_copies(cluster);
+}
+
 TEST(Space, TrimsOfEmptyRangesTakeNoSpaceOnAFullSubstitute) {
   SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});

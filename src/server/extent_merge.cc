@@ -30,9 +30,11 @@ MergePlan plan_merge(const BlockStore& store, GroupId group, const Extent& exten
                      ExtentPredicate should_replace) {
   MergePlan plan{.has_history = extent.has_history};
   bool is_newest = true;
+  bool has_doubt = false;
   plan.replaced_ranges =
       select_ranges(store, group, extent.disk, extent.range, [&](const Extent& local) {
         is_newest &= local.version < extent.version;
+        has_doubt |= local.is_in_doubt;
         const bool is_replaced = should_replace(local);
         // A tombstone cannot be lost, so none needs another one to fall back to.
         if (!is_replaced && local.is_in_doubt && local.version > extent.version &&
@@ -42,7 +44,8 @@ MergePlan plan_merge(const BlockStore& store, GroupId group, const Extent& exten
         }
         return is_replaced;
       });
-  if (is_newest) {
+  if (is_newest || !has_doubt) {
+    plan.has_history &= is_newest;
     return plan;
   }
   std::vector<ByteRange> covered_ranges;

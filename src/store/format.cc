@@ -111,7 +111,7 @@ Buffer copy_records(const CommitHeader& header, ByteSpan commit) {
 
 /// The parity gives the error of each column, and the checksum selects the damaged row.
 std::optional<Buffer> reconstruct_records(const CommitHeader& header, ByteSpan commit) {
-  const Buffer records = copy_records(header, commit);
+  Buffer records = copy_records(header, commit);
   const Buffer errors =
       Buffer::copy_from(commit.subspan(get_parity_offset(header) + sizeof(header), kParityBytes));
   add_record_parity(errors.data(), records.span());
@@ -247,8 +247,7 @@ std::optional<DecodedCommit> decode_commit(ByteSpan bytes, LogPosition position,
         (header && header->checksum != copy->checksum)) {
       continue;
     }
-    std::optional<Buffer> records = extract_records(*copy, bytes);
-    if (records || (records = reconstruct_records(*copy, bytes))) {
+    if (std::optional<Buffer> records = reconstruct_records(*copy, bytes)) {
       return DecodedCommit{*copy, std::move(*records), /*is_reconstructed=*/true};
     }
   }

@@ -1,6 +1,7 @@
 // Numbers as the dashboard shows them.
 
 const COUNT_FORMAT = new Intl.NumberFormat('en-US', {maximumFractionDigits: 0});
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, {dateStyle: 'medium', timeStyle: 'medium'});
 const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB', 'EiB'];
 
 export function formatCount(count) {
@@ -16,7 +17,29 @@ export function formatBytes(bytes) {
   return `${(bytes / 1024 ** exponent).toFixed(exponent > 0 ? 1 : 0)} ${BYTE_UNITS[exponent]}`;
 }
 
-function formatDuration(seconds) {
+export function formatTime(isoTime) {
+  return TIME_FORMAT.format(Date.parse(isoTime) || 0);
+}
+
+/** Three significant digits; 0 means that there was no request. */
+export function formatLatency(seconds) {
+  if (!seconds) {
+    return '–';
+  }
+  const [value, unit] = seconds < 1 ? [seconds * 1000, 'ms'] : [seconds, 's'];
+  return `${Number(value.toPrecision(value < 1 ? 2 : 3))} ${unit}`;
+}
+
+/** Describes a flow's `reason` or an event's `cause`, with its responsible `node` or null. */
+export function formatReason(reason, node) {
+  return reason === 'none' ? '' : reason.replaceAll('_', ' ') + (node ? ` at ${node}` : '');
+}
+
+export function formatSeconds(seconds) {
+  return seconds < 120 ? `${seconds.toFixed(1)} s` : formatDuration(seconds);
+}
+
+export function formatDuration(seconds) {
   if (seconds < 120) {
     return `${Math.ceil(seconds)} s`;
   }

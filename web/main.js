@@ -1,113 +1,91 @@
 // Polls the REST API and renders the page. The manager filters and orders the flows, so the work
 // of the browser does not grow with the number of disks.
 
-import {createBadge, createElement} from './elements.js';
-import {renderFlowChart, renderPoolChart, renderStatus} from './overview.js';
+import {fetchItems, fetchJson} from './api.js';
+import {handleFailure, handleSuccess, renderAge} from './connection.js';
+import {fetchDisk, renderDisk} from './disk.js';
+import {releaseRowOrders, renderWithoutShift} from './elements.js';
+import {renderPoolChart, renderStatus} from './overview.js';
 import {renderCoordinators, renderEvents, renderFlows, renderHosts, renderServers} from './tables.js';
+import {readView, updateView} from './view.js';
 
 const REFRESH_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 5000;
+const AGE_INTERVAL_MS = 1000;
 const SEARCH_DELAY_MS = 100;
 const FLOW_ROW_COUNT = 50;
 const EVENT_ROW_COUNT = 12;
-const MAX_PAGE_SIZE = 5000;
-
-const main = document.querySelector('main');
-const connectionError = document.getElementById('connection-error');
-const search = document.getElementById('search');
-const statusFilter = document.getElementById('status-filter');
+/** By key of the view: the id of its input. */
+const INPUT_IDS = {
+  search: 'search',
+  status: 'status-filter',
+  event_type: 'event-type',
+  event_disk: 'event-disk',
+};
 
 let refreshTimer = null;
 /** A refresh that a later one has overtaken renders nothing. */
 let refreshCount = 0;
-/** The chart shows the selected disk while it is attached, or else one of the most urgent flows. */
-let selectedDisk = null;
-let plottedDisk = null;
+/** The selected disk, or else one of the most urgent flows. */
+let shownDisk = null;
+let renderedView = '';
+/** The key of the next page of events, or null. */
+let olderEventsKey = null;
 
-async function fetchJson(path, query = {}) {
-  const response = await fetch(
-      `v1/${path}?${new URLSearchParams(query)}`,
-      {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
-  const body = await response.json();
-  if (!response.ok) {
-    throw Object.assign(new Error(), body.error);
-  }
-  return body;
+function chooseDisk(rows) {
+  const candidates = rows.filter((row) => row.status === rows[0].status).map((row) => row.disk);
+  return candidates.includes(shownDisk) ? shownDisk : candidates[0];
 }
 
-async function fetchItems(path, query = {
-  limit: MAX_PAGE_SIZE
-}) {
-  return (await fetchJson(path, query)).items;
+/** Detached disks have no flow. They follow the flows while there is a search or their filter. */
+async function fetchDiskRows({search, status}) {
+  const query = {limit: FLOW_ROW_COUNT, search};
+  const hasDetached = status === 'detached' || (search && !status);
+  const [flows, disks] = await Promise.all([
+    status === 'detached' ? [] : fetchItems('flows', {...query, order: 'attention', status}),
+    hasDetached ? fetchItems('disks', {...query, state: 'detached'}) : [],
+  ]);
+  return [...flows, ...disks.map((disk) => ({...disk, disk: disk.name, status: 'detached'}))];
 }
 
-/** Returns null if the disk is no longer attached. */
-async function fetchFlowHistory(disk) {
-  try {
-    return await fetchJson(`flows/${encodeURIComponent(disk)}/history`);
-  } catch (error) {
-    if (error.code === 'not_found') {
-      return null;
-    }
-    throw error;
-  }
-}
-
-function chooseDisk(flows) {
-  const candidates =
-      flows.filter((flow) => flow.status === flows[0].status).map((flow) => flow.disk);
-  return candidates.includes(plottedDisk) ? plottedDisk : candidates[0];
-}
-
-async function fetchSnapshot() {
-  const flowQuery = {
-    order: 'attention',
-    limit: FLOW_ROW_COUNT,
-    search: search.value.trim(),
-    status: statusFilter.value
+async function fetchSnapshot(view) {
+  const eventQuery = {
+    order: 'newest',
+    limit: EVENT_ROW_COUNT,
+    type: view.event_type,
+    search: view.event_disk,
+    after: view.event_after
   };
-  const [status, poolHistory, flows, servers, hosts, coordinators, events] = await Promise.all([
+  const [status, poolHistory, rows, servers, hosts, coordinators, eventPage] = await Promise.all([
     fetchJson('status'),
     fetchJson('status/history'),
-    fetchItems('flows', flowQuery),
+    fetchDiskRows(view),
     fetchItems('servers'),
     fetchItems('hosts'),
     fetchItems('coordinators'),
-    fetchItems('events', {order: 'newest', limit: EVENT_ROW_COUNT}),
+    fetchJson('events', eventQuery),
   ]);
-  const disk = selectedDisk || chooseDisk(flows);
-  const flowHistory = disk && await fetchFlowHistory(disk);
-  return {status, poolHistory, flows, flowHistory, servers, hosts, coordinators, events};
+  const selectedDisk = view.disk && await fetchDisk(view.disk);
+  const disk = selectedDisk || (rows.length > 0 && await fetchDisk(chooseDisk(rows)));
+  return {status, poolHistory, rows, disk, servers, hosts, coordinators, eventPage};
 }
 
-function renderSnapshot(snapshot) {
-  connectionError.hidden = true;
-  main.hidden = false;
-  main.classList.remove('stale');
-  plottedDisk = snapshot.flowHistory && snapshot.flowHistory.flow.disk;
-  selectedDisk = plottedDisk && selectedDisk;
+function renderSnapshot(snapshot, view) {
+  handleSuccess(snapshot.status);
+  shownDisk = snapshot.disk ? snapshot.disk.name : null;
+  olderEventsKey = snapshot.eventPage.next;
+  document.getElementById('older-events').disabled = !olderEventsKey;
+  document.getElementById('newest-events').disabled = !view.event_after;
   document.getElementById('flow-note').textContent =
       'unmet and unknown first, then by wait and rate' +
-      (snapshot.flows.length === FLOW_ROW_COUNT ? `; at most ${FLOW_ROW_COUNT}` : '');
+      (snapshot.rows.length >= FLOW_ROW_COUNT ? `; at most ${FLOW_ROW_COUNT}` : '');
   renderStatus(snapshot.status);
-  renderPoolChart(snapshot.status, snapshot.poolHistory);
-  renderFlowChart(snapshot.flowHistory);
-  renderFlows(snapshot.flows);
+  renderPoolChart(snapshot.poolHistory);
+  renderDisk(snapshot.disk, shownDisk === view.disk);
+  renderFlows(snapshot.rows);
   renderServers(snapshot.servers);
   renderHosts(snapshot.hosts);
   renderCoordinators(snapshot.coordinators);
-  renderEvents(snapshot.events);
-}
-
-function renderError(error) {
-  document.title = 'flowdisk: unknown';
-  document.getElementById('health').replaceChildren(createBadge('unknown'));
-  main.classList.add('stale');
-  connectionError.hidden = false;
-  connectionError.textContent = `No current data: ${error.message}. `;
-  if (error.leader_url) {
-    connectionError.appendChild(createElement('a', '', 'Open the leader')).href = error.leader_url;
-  }
+  renderEvents(snapshot.eventPage.items);
 }
 
 function scheduleRefresh(delayMs) {
@@ -118,25 +96,67 @@ function scheduleRefresh(delayMs) {
 
 async function refreshPage() {
   const refreshIndex = refreshCount;
-  const snapshot = await fetchSnapshot().catch((error) => ({error}));
+  const view = readView();
+  const snapshot = await fetchSnapshot(view).catch((error) => ({error}));
   if (refreshIndex !== refreshCount) {
     return;
   }
   scheduleRefresh(REFRESH_INTERVAL_MS);
   if (snapshot.error) {
-    renderError(snapshot.error);
-  } else {
-    renderSnapshot(snapshot);
+    return handleFailure(snapshot.error);
+  }
+  // The rows that the operator has just asked for appear even under the pointer.
+  const filters = JSON.stringify({...view, disk: ''});
+  if (filters !== renderedView) {
+    renderedView = filters;
+    releaseRowOrders();
+  }
+  renderWithoutShift(() => renderSnapshot(snapshot, view));
+}
+
+function fillInputs() {
+  const view = readView();
+  for (const [key, id] of Object.entries(INPUT_IDS)) {
+    document.getElementById(id).value = view[key];
   }
 }
 
-search.addEventListener('input', () => scheduleRefresh(SEARCH_DELAY_MS));
-statusFilter.addEventListener('change', () => scheduleRefresh(0));
-document.getElementById('flows').addEventListener('click', ({target}) => {
-  if (target.tagName === 'BUTTON') {
-    selectedDisk = target.textContent;
-    document.getElementById('flow-name').scrollIntoView({block: 'nearest'});
-    scheduleRefresh(0);
+function changeView(changes, delayMs = 0) {
+  updateView(changes);
+  scheduleRefresh(delayMs);
+}
+
+function addClickListener(id, listener) {
+  document.getElementById(id).addEventListener('click', listener);
+}
+
+for (const [key, id] of Object.entries(INPUT_IDS)) {
+  for (const type of ['input', 'change']) {
+    document.getElementById(id).addEventListener(
+        type,
+        ({target}) => changeView({[key]: target.value.trim(), event_after: ''}, SEARCH_DELAY_MS));
   }
+}
+for (const id of ['flows', 'events']) {
+  addClickListener(id, ({target}) => {
+    if (target.tagName === 'BUTTON') {
+      changeView({disk: target.textContent});
+      document.getElementById('disk').scrollIntoView({block: 'nearest'});
+    }
+  });
+}
+addClickListener('clear-selection', () => changeView({disk: ''}));
+addClickListener('older-events', () => changeView({event_after: olderEventsKey}));
+addClickListener('newest-events', () => changeView({event_after: ''}));
+addClickListener('all-misses', () => {
+  changeView({event_disk: shownDisk, event_type: 'reservation_unmet', event_after: ''});
+  fillInputs();
+  document.getElementById('event-disk').scrollIntoView({block: 'start'});
 });
+window.addEventListener('hashchange', () => {
+  fillInputs();
+  scheduleRefresh(0);
+});
+setInterval(renderAge, AGE_INTERVAL_MS);
+fillInputs();
 refreshPage();

@@ -1,4 +1,4 @@
-// The header, the tiles and the two charts.
+// The header, the tiles and the pool's chart.
 
 import {renderChart} from './chart.js';
 import {createBadge, createBar, createElement} from './elements.js';
@@ -19,6 +19,8 @@ function createReservationTile(status) {
   if (status.reservation_scale < 1) {
     headroomNote = createElement(
         'span', 'bad', `Overload: scaled to ${formatPercent(status.reservation_scale)}`);
+  } else if (status.degraded_groups > 0) {
+    headroomNote = createElement('span', 'warning', 'At risk: some groups have one copy');
   } else if (!status.survives_server_loss) {
     headroomNote = createElement('span', 'warning', 'At risk if a machine fails');
   }
@@ -29,9 +31,9 @@ function createReservationTile(status) {
       `${formatCount(reserved)} of ${formatCount(capacity)} IOPS`, headroomNote);
 }
 
-function createUsageTile(title, used, capacity, note) {
+function createUsageTile(title, used, capacity, ...notes) {
   return createTile(
-      title, formatPercent(used, capacity), createBar(used, capacity, 'accent'), note);
+      title, formatPercent(used, capacity), createBar(used, capacity, 'accent'), ...notes);
 }
 
 function createFlowTile({unmet, unknown, ok, idle}) {
@@ -67,24 +69,26 @@ export function renderStatus(status) {
   problems.hidden = status.problems.length === 0;
   problems.replaceChildren(...status.problems.map((problem) => createElement('li', '', problem)));
 
-  const {device_iops: load, capacity_device_iops: capacity} = status;
+  const {background_device_iops: background, capacity_device_iops: capacity} = status;
+  const load = status.device_iops + background;
   const usedBytes = status.used_bytes;
   const capacityBytes = usedBytes + status.free_bytes;
   document.getElementById('tiles').replaceChildren(
       createFlowTile(status.flows), createReservationTile(status),
       createUsageTile(
           'Utilization', load, capacity,
-          `${formatCount(load)} of ${formatCount(capacity)} device units/s`),
+          `${formatCount(load)} of ${formatCount(capacity)} device units/s`,
+          `${formatCount(background)} in the background`),
       createUsageTile(
           'Space', usedBytes, capacityBytes,
           `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`),
       createRebuildTile(status));
 }
 
-export function renderPoolChart(status, history) {
+export function renderPoolChart(history) {
   renderChart('pool-chart', history.interval_seconds, [
     {label: 'capacity', color: 'muted', samples: history.capacity_device_iops},
-    {label: 'reserved', color: 'good', constant: status.reserved_device_iops},
+    {label: 'reserved', color: 'good', isDashed: true, samples: history.reserved_device_iops},
     {label: 'background', color: 'warning', samples: history.background_device_iops},
     {label: 'clients', color: 'accent', samples: history.device_iops},
   ]);

@@ -60,7 +60,7 @@ groups:
         annotations:
           summary: "Reservations are {{ $value | humanizePercentage }} of the measured capacity."
       - alert: FlowdiskNoFailoverHeadroom
-        expr: max without (instance) (flowdisk_survives_server_loss) == 0
+        expr: max without (instance) (flowdisk_survives_server_loss + flowdisk_degraded_groups) == 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -100,6 +100,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Host {{ $labels.host }} has no direct path to a server."
+      - alert: FlowdiskHostWithoutRoute
+        expr: min without (instance) (flowdisk_host_has_routes) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Host {{ $labels.host }} has no route to a live server."
       - alert: FlowdiskHostStateFileUnusable
         expr: min without (instance) (flowdisk_host_state_file_usable) == 0
         for: 1m

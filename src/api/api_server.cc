@@ -96,6 +96,9 @@ class HttpsApiServer final : public ApiServer {
   Result<> start(const ApiServerConfig& config) {
     FLOWDISK_RETURN_IF_ERROR(configure_mutual_tls(*tls_.native_handle(), config.tls));
     revocations_ = config.revocations;
+    for (const NodeAddress& manager : config.managers) {
+      content_security_policy_ += " " + manager.address;
+    }
     const std::string& address = config.listen_address;
     const auto resolved = resolve_address(address, NameLookup::kBlocking);
     FLOWDISK_RETURN_IF_ERROR(resolved);
@@ -271,7 +274,7 @@ class HttpsApiServer final : public ApiServer {
     response.result(content.status);
     response.set(http::field::content_type, content.content_type);
     response.set(http::field::cache_control, "no-store");
-    response.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+    response.set("Content-Security-Policy", content_security_policy_);
     response.set("X-Content-Type-Options", "nosniff");
     response.keep_alive(session->parser->is_done() && request.keep_alive());
     response.body() = std::move(content.body);
@@ -333,6 +336,8 @@ class HttpsApiServer final : public ApiServer {
   const std::function<void(Task)> post_;
   const std::shared_ptr<ReplyRoute> reply_route_ = std::make_shared<ReplyRoute>();
   std::shared_ptr<RevocationList> revocations_;
+  std::string content_security_policy_ =
+      "default-src 'self'; frame-ancestors 'none'; connect-src 'self'";
   asio::ssl::context tls_{asio::ssl::context::tls_server};
   asio::io_context context_{1};
   tcp::acceptor acceptor_{context_};

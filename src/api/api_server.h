@@ -16,6 +16,8 @@ struct ApiServerConfig {
   std::string listen_address;
   TlsFiles tls;
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
+  /// With their API URLs. The dashboard may probe them, to find the next leader.
+  std::vector<NodeAddress> managers;
 };
 
 /// The destructor fails the requests in progress and joins the thread. It does not need the

@@ -34,6 +34,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/After"
+        - {name: search, in: query, description: "Part of the disk's name, in any case.", schema: {type: string}}
+        - {name: state, in: query, schema: {type: string, enum: [attached, detached]}}
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/DiskPage"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -257,6 +259,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/latency:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      summary: Show a disk's latency histograms.
+      responses:
+        "200": {description: The figures of the last 10 s., content: {application/json: {schema: {$ref: "#/components/schemas/LatencyHistograms"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/diagnosis:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      summary: Say what limits a disk now, and what to do about it.
+      responses:
+        "200": {description: The figures of the last 10 s., content: {application/json: {schema: {$ref: "#/components/schemas/Diagnosis"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/servers/{name}/latency:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      summary: Show the latency histograms of all hosts' requests to a server. `host` is empty.
+      responses:
+        "200": {description: The figures of the last 10 s., content: {application/json: {schema: {$ref: "#/components/schemas/LatencyHistograms"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/flows:
     get:
       summary: List the flows of attached disks.
@@ -266,7 +289,7 @@ paths:
         - {name: order, in: query, description: "`attention` puts unmet flows first, then unknown ones, then the busiest. It returns one page.", schema: {type: string, enum: [name, attention], default: name}}
         - {name: status, in: query, schema: {type: string, enum: [ok, idle, unmet, unknown]}}
         - {name: host, in: query, schema: {type: string}}
-        - {name: search, in: query, description: Part of the disk's name., schema: {type: string}}
+        - {name: search, in: query, description: "Part of the disk's name, in any case.", schema: {type: string}}
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/FlowPage"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -285,6 +308,7 @@ paths:
         - $ref: "#/components/parameters/After"
         - {name: order, in: query, schema: {type: string, enum: [oldest, newest], default: oldest}}
         - {name: disk, in: query, schema: {type: string}}
+        - {name: search, in: query, description: "Part of the disk's name, in any case.", schema: {type: string}}
         - {name: type, in: query, schema: {type: string}}
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}}
@@ -463,12 +487,20 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [health, problems, ready, leader, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, iops, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, free_bytes, has_rebuild_space, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
+      required: [health, problems, ready, leader, dashboard_url, managers, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, background_device_iops, utilization, iops, latency, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, free_bytes, has_rebuild_space, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
       properties:
         health: {type: string, enum: [ok, degraded, unavailable]}
         problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
         ready: {type: boolean, description: "Every server is up and measured, no group is degraded, and every configured host and coordinator is connected."}
         leader: {type: string}
+        dashboard_url: {type: string}
+        managers:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, url]
+            properties: {name: {type: string}, url: {type: string}}
         leader_epoch: {type: integer}
         map_epoch: {type: integer}
         capacity_device_iops: {type: number, description: Measured device units per second of the live servers.}
@@ -476,6 +508,9 @@ components:
         reserved_iops: {type: integer}
         reserved_device_iops: {type: number}
         device_iops: {type: number, description: Device units per second of client requests.}
+        background_device_iops: {type: number, description: "Device units per second of rebuilds, scrub and compaction."}
+        utilization: {type: number, description: Both of these over `capacity_device_iops`.}
+        latency: {$ref: "#/components/schemas/LatencySummary"}
         iops: {type: number}
         reservation_scale: {type: number, description: The fraction of their reservations that the flows get which the servers leave unmet; 1 without such a flow.}
         survives_server_loss: {type: boolean, description: The reservations stay within 90% of the capacity without the machine that has the most capacity.}
@@ -508,20 +543,91 @@ components:
     PoolHistory:
       type: object
       additionalProperties: false
-      required: [interval_seconds, capacity_device_iops, device_iops, background_device_iops]
+      required: [interval_seconds, capacity_device_iops, reserved_device_iops, device_iops, background_device_iops]
       properties:
         interval_seconds: {type: number}
         capacity_device_iops: {type: array, items: {type: number}}
+        reserved_device_iops: {type: array, items: {type: number}}
         device_iops: {type: array, items: {type: number}}
         background_device_iops: {type: array, items: {type: number}}
     FlowHistory:
       type: object
       additionalProperties: false
-      required: [flow, interval_seconds, iops]
+      required: [flow, interval_seconds, iops, reservation, limit, unmet]
       properties:
         flow: {$ref: "#/components/schemas/Flow"}
         interval_seconds: {type: number}
         iops: {type: array, items: {type: number}}
+        reservation: {type: array, items: {type: number}, description: In force at each sample; 0 means none.}
+        limit: {type: array, items: {type: number}}
+        unmet: {type: array, items: {type: boolean}}
+    LatencySummary:
+      type: object
+      description: Of the requests that succeeded in about the last 10 s.
+      additionalProperties: false
+      required: [read, write]
+      properties:
+        read: {$ref: "#/components/schemas/OperationLatency"}
+        write: {$ref: "#/components/schemas/OperationLatency"}
+    OperationLatency:
+      type: object
+      nullable: true
+      description: Null without a request. The last three fields are means that add up to `mean_seconds`.
+      additionalProperties: false
+      required: [count, mean_seconds, p50_seconds, p99_seconds, host_seconds, network_seconds, device_seconds]
+      properties:
+        count: {type: integer}
+        mean_seconds: {type: number}
+        p50_seconds: {type: number}
+        p99_seconds: {type: number}
+        host_seconds: {type: number}
+        network_seconds: {type: number}
+        device_seconds: {type: number}
+    LatencyHistograms:
+      type: object
+      additionalProperties: false
+      required: [read, write]
+      properties:
+        read: {$ref: "#/components/schemas/OperationHistograms"}
+        write: {$ref: "#/components/schemas/OperationHistograms"}
+    OperationHistograms:
+      type: object
+      additionalProperties: false
+      required: [total, host, network, device]
+      properties:
+        total: {$ref: "#/components/schemas/Histogram"}
+        host: {$ref: "#/components/schemas/Histogram"}
+        network: {$ref: "#/components/schemas/Histogram"}
+        device: {$ref: "#/components/schemas/Histogram"}
+    Histogram:
+      type: object
+      additionalProperties: false
+      required: [count, mean_seconds, p50_seconds, p99_seconds, buckets]
+      properties:
+        count: {type: integer}
+        mean_seconds: {type: number}
+        p50_seconds: {type: number}
+        p99_seconds: {type: number}
+        buckets:
+          type: array
+          description: Those that are not empty. Each power of 2 of microseconds has four of equal width.
+          items:
+            type: object
+            additionalProperties: false
+            required: [from_seconds, count]
+            properties: {from_seconds: {type: number}, count: {type: integer}}
+    Diagnosis:
+      type: object
+      additionalProperties: false
+      required: [disk, bottleneck, node, finding, remedy, mean_queue_depth, flow]
+      properties:
+        disk: {type: string}
+        bottleneck: {type: string, description: "The `reason` of an unmet or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, stalled, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
+        node: {type: string, nullable: true, description: The responsible node.}
+        finding: {type: string}
+        remedy: {type: string}
+        mean_queue_depth: {type: number}
+        flow: {$ref: "#/components/schemas/Flow"}
     Rebuild:
       type: object
       nullable: true
@@ -533,7 +639,7 @@ components:
         remaining_bytes: {type: integer}
         bytes_per_second: {type: number}
         progress: {type: number, description: From 0 to 1.}
-        seconds_left: {type: number, nullable: true}
+        seconds_left: {type: number, nullable: true, description: "Null while unknown, or while some copy lacks a source, space or progress."}
     DiskCreation:
       type: object
       additionalProperties: false
@@ -612,9 +718,10 @@ components:
         warning: {type: string, description: Only in the reply to a change that raises the total reservation beyond what the loss of a machine leaves.}
     Flow:
       type: object
-      description: Under an aggregated policy the three rates are the disk's current share.
+      nullable: true
+      description: Under an aggregated policy the three rates are the disk's current share. Null in the diagnosis of a detached disk.
       additionalProperties: false
-      required: [disk, host, status, reason, cause_node, path, iops, device_iops, bytes_per_second, wait_seconds, reservation, limit, bandwidth, weight, policy, policy_state]
+      required: [disk, host, status, reason, cause_node, path, iops, device_iops, bytes_per_second, wait_seconds, latency, reservation, limit, bandwidth, weight, policy, policy_state]
       properties:
         disk: {type: string}
         host: {type: string}
@@ -628,6 +735,7 @@ components:
         iops: {type: number}
         device_iops: {type: number}
         bytes_per_second: {type: number}
+        latency: {$ref: "#/components/schemas/LatencySummary"}
         wait_seconds: {type: number, description: "The age of the oldest incomplete request, without its wait for the disk's own limits."}
         reservation: {type: integer}
         limit: {type: integer}
@@ -654,7 +762,7 @@ components:
     Server:
       type: object
       additionalProperties: false
-      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
+      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, latency, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
       properties:
         name: {type: string}
         addresses: {type: array, items: {type: string}}
@@ -669,6 +777,7 @@ components:
         bottleneck: {type: string, enum: [device, network, cpu], description: What bounds planned_device_iops.}
         device_iops: {type: number}
         background_device_iops: {type: number}
+        latency: {$ref: "#/components/schemas/LatencySummary"}
         used_bytes: {type: integer}
         capacity_bytes: {type: integer}
         corrupt_extents: {type: integer}
@@ -677,12 +786,13 @@ components:
     Host:
       type: object
       additionalProperties: false
-      required: [name, connected, disk_count, path, forwarders, iops, capacity_device_iops]
+      required: [name, connected, has_routes, disk_count, path, forwarders, iops, capacity_device_iops]
       properties:
         name: {type: string}
         connected: {type: boolean}
         disk_count: {type: integer}
         path: {type: string, enum: [direct, redirected]}
+        has_routes: {type: boolean, description: False while the host reports that it has had no route to some live server for 3 s.}
         forwarders: {type: array, items: {type: string}}
         iops: {type: number}
         capacity_device_iops: {type: number, description: Device units per second when its own network or CPU was last saturated; 0 while unknown.}

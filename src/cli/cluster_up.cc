@@ -128,6 +128,9 @@ void start_cluster(const Arguments& arguments) {
   generate_and_revoke(directory.get_cluster_file(), directory);
   fmt::print("The cluster is up. Set FLOWDISK_CONFIG to {}\n",
              std::filesystem::canonical(directory.get_client_file()).string());
+  // A follower's page leads to the leader's.
+  fmt::print("The dashboard is at {}\n",
+             load_client_config(directory.get_client_file()).manager_urls.front());
 }
 
 }  // namespace

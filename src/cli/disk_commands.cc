@@ -2,6 +2,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "cli/commands.h"
+#include "cli/latency_output.h"
 #include "cli/output.h"
 
 namespace flowdisk {
@@ -168,6 +169,7 @@ Command create_disk_command() {
               create_delete_command("delete", "Delete a detached disk and its data", "/v1/disks"),
               create_show_command("/v1/disks", details),
               create_list_command("/v1/disks", columns),
+              create_diagnose_command(),
           }};
 }
 

@@ -76,6 +76,7 @@ Command create_revocation_command() {
 std::vector<Command> create_host_subcommands() {
   return {create_list_command("/v1/hosts", {{"NAME", "name"},
                                             {"CONNECTED", "connected"},
+                                            {"HAS ROUTES", "has_routes"},
                                             {"DISKS", "disk_count"},
                                             {"IOPS", "iops"},
                                             {"CAPACITY", "capacity_device_iops"},

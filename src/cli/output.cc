@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cli/latency_output.h"
 #include "config/values.h"
 
 namespace flowdisk {
@@ -16,22 +17,25 @@ std::string format_optional_seconds(const Document& value) {
 
 }  // namespace
 
-const Columns kFlowColumns{{"DISK", "disk"},
-                           {"HOST", "host"},
-                           {"STATUS", "status"},
-                           {"IOPS", "iops"},
-                           {"RESERVATION", "reservation", format_optional_rate},
-                           {"LIMIT", "limit", format_optional_rate},
-                           {"THROUGHPUT", "bytes_per_second", format_optional_bandwidth},
-                           {"BANDWIDTH", "bandwidth", format_optional_bandwidth},
-                           {"WAIT", "wait_seconds", format_optional_seconds},
-                           {"PATH", "path"},
-                           {"NODE", "cause_node"},
-                           {"REASON", "reason"}};
+const Columns kFlowColumns =
+    insert_latency_columns({{"DISK", "disk"},
+                            {"HOST", "host"},
+                            {"STATUS", "status"},
+                            {"IOPS", "iops"},
+                            {"RESERVATION", "reservation", format_optional_rate},
+                            {"LIMIT", "limit", format_optional_rate},
+                            {"THROUGHPUT", "bytes_per_second", format_optional_bandwidth},
+                            {"BANDWIDTH", "bandwidth", format_optional_bandwidth},
+                            {"WAIT", "wait_seconds", format_optional_seconds},
+                            {"PATH", "path"},
+                            {"NODE", "cause_node"},
+                            {"REASON", "reason"}},
+                           "wait_seconds");
 
-const std::vector<Parameter> kFlowFilters{{"--status", "Only ok, idle, unmet or unknown flows"},
-                                          {"--host", "Only this host's flows"},
-                                          {"--search", "Only disks whose name contains this text"}};
+const std::vector<Parameter> kFlowFilters{
+    {"--status", "Only ok, idle, unmet or unknown flows"},
+    {"--host", "Only this host's flows"},
+    {"--search", "Only disks whose name contains this text, in any case"}};
 
 std::string format_value(const Document& value) {
   if (value.is_number_float()) {
@@ -104,12 +108,18 @@ std::string format_status(const Document& status) {
   for (const Document& problem : status.at("problems")) {
     text += fmt::format("problem   {}\n", format_value(problem));
   }
+  if (status.contains("dashboard_url")) {
+    text += fmt::format("dashboard {}\n", get("dashboard_url"));
+  }
   text += fmt::format("nodes     {}/{} servers, {}/{} coordinators, {}/{} hosts ({} redirected)\n",
                       get("servers_up"), get("server_count"), get("coordinators_connected"),
                       get("coordinator_count"), get("hosts_connected"), get("host_count"),
                       get("hosts_redirected"));
-  text += fmt::format("load      {} of {} device units/s\n", get("device_iops"),
-                      get("capacity_device_iops"));
+  // A manager of an earlier release reports neither this nor the dashboard's URL.
+  const double background = status.value("background_device_iops", 0.0);
+  text += fmt::format("load      {:.0f} of {} device units/s, {:.0f} of them in the background\n",
+                      status.at("device_iops").get<double>() + background,
+                      get("capacity_device_iops"), background);
   text += fmt::format("reserved  {} of {} IOPS ({:.0f}%); fits after the loss of a machine: {}\n",
                       get("reserved_iops"), get("capacity_iops"),
                       capacity > 0 ? 100 * reserved / capacity : 0, get("survives_server_loss"));

@@ -1,4 +1,5 @@
 #include "cli/commands.h"
+#include "cli/latency_output.h"
 #include "cli/output.h"
 #include "config/generator.h"
 
@@ -82,18 +83,19 @@ Command create_capacity_command() {
 }
 
 std::vector<Command> create_server_subcommands() {
-  const Columns columns{{"NAME", "name"},
-                        {"DOMAIN", "failure_domain"},
-                        {"STATE", "state"},
-                        {"MODE", "mode"},
-                        {"CAN STOP", "can_stop"},
-                        {"GROUPS", "group_count"},
-                        {"UNITS/S", "device_iops"},
-                        {"CAPACITY", "capacity_device_iops"},
-                        {"USED", "used_bytes", format_bytes},
-                        {"SIZE", "capacity_bytes", format_bytes},
-                        {"REBUILD", "rebuild", format_rebuild},
-                        {"PROBLEM", "problem"}};
+  const Columns columns = insert_latency_columns({{"NAME", "name"},
+                                                  {"DOMAIN", "failure_domain"},
+                                                  {"STATE", "state"},
+                                                  {"MODE", "mode"},
+                                                  {"CAN STOP", "can_stop"},
+                                                  {"GROUPS", "group_count"},
+                                                  {"UNITS/S", "device_iops"},
+                                                  {"CAPACITY", "capacity_device_iops"},
+                                                  {"USED", "used_bytes", format_bytes},
+                                                  {"SIZE", "capacity_bytes", format_bytes},
+                                                  {"REBUILD", "rebuild", format_rebuild},
+                                                  {"PROBLEM", "problem"}},
+                                                 "used_bytes");
   const Parameter cluster_file{"--cluster-file",
                                "By default, cluster.toml beside the client configuration"};
   Columns details = columns;

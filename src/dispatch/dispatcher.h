@@ -20,6 +20,8 @@ struct DiskReply {
   std::optional<IoResult> result;
   /// For a read: consecutive pieces that add up to the request's length.
   std::vector<Buffer> data;
+  /// Of the server's reply that completed the request.
+  ReplyTiming timing;
 };
 
 struct DiskRequest {

@@ -37,8 +37,10 @@ uint32_t SplitRequest::take_fragment(Fragment& fragment) {
   return sent_count_++;
 }
 
-void SplitRequest::complete_fragment(uint32_t index, IoResult result, Buffer data) {
+void SplitRequest::complete_fragment(uint32_t index, IoResult result, Buffer data,
+                                     const ReplyTiming& timing) {
   --outstanding_count_;
+  reply_.timing = timing;
   if (result != IoResult::kOk) {
     if (reply_.result == IoResult::kOk) {
       reply_.result = result;

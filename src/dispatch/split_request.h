@@ -39,7 +39,7 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
   double get_policy_cost(const Striping::Location& location) const;
   /// Marks the next fragment as sent and sets its data. Returns its index.
   uint32_t take_fragment(Fragment& fragment);
-  void complete_fragment(uint32_t index, IoResult result, Buffer data);
+  void complete_fragment(uint32_t index, IoResult result, Buffer data, const ReplyTiming& timing);
   /// Drops the unsent fragments. The reply has no result.
   void discard_fragments();
 

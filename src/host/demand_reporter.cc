@@ -10,6 +10,8 @@ namespace {
 /// Long enough for the report to show the new rate and whether the flow is throttled.
 constexpr Duration kUrgentReportDelay = 100ms;
 constexpr Duration kIdleCheckPeriod = 500ms;
+/// Longer than the eviction of a dead server, to which no host has a route.
+constexpr Duration kMinRouteLossTime = 3s;
 
 }  // namespace
 
@@ -76,6 +78,7 @@ void DemandReporter::send_report() {
   }
   const bool has_flows = !report.flows().empty();
   if (filter_.admit_report(report)) {
+    context_.meters.latencies.attach_latencies(context_.pool, now, report);
     context_.manager.send(message);
   }
   events_.record_windows(missed_windows);
@@ -86,13 +89,15 @@ void DemandReporter::send_report() {
   }
 }
 
-pb::DemandReport DemandReporter::describe_servers() const {
+pb::DemandReport DemandReporter::describe_servers() {
   pb::DemandReport report;
   const pb::ClusterMap* map = context_.pool.get_map();
   const ServerId server_count = map != nullptr ? map->servers_size() : 0;
+  bool lacks_route = map == nullptr;
   for (ServerId server = 0; server < server_count; ++server) {
     const ServerState& state = context_.pool.get_server_state(server);
     report.add_server_completed_units(state.completed_units);
+    lacks_route |= state.route == RouteKind::kNone && map->servers(server).is_up();
     if (state.route != RouteKind::kRedirected || !map->servers(server).is_up()) {
       continue;
     }
@@ -101,6 +106,9 @@ pb::DemandReport DemandReporter::describe_servers() const {
       report.add_forwarder_names(state.forwarder_name);
     }
   }
+  const Time now = context_.loop.now();
+  route_loss_time_ = lacks_route ? std::min(route_loss_time_, now) : Time::max();
+  report.set_lacks_route(route_loss_time_ <= now - kMinRouteLossTime);
   return report;
 }
 

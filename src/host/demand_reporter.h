@@ -21,7 +21,7 @@ class DemandReporter {
   void check_idle_host();
   void send_report();
   /// Returns a report with only the fields about servers and forwarders.
-  pb::DemandReport describe_servers() const;
+  pb::DemandReport describe_servers();
 
   HostContext& context_;
   const DiskTable& disks_;
@@ -33,6 +33,8 @@ class DemandReporter {
   Time report_time_ = Time::max();
   /// The serialized result of `describe_servers` in the previous report.
   std::string reported_server_states_;
+  /// Since when some route is missing; `Time::max()` while none is.
+  Time route_loss_time_ = Time::max();
   Timer report_timer_;
   Timer idle_timer_;
 };

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "host/latency_recorder.h"
 #include "protocol/control.pb.h"
 #include "qos/limiter.h"
 #include "qos/unmet_detector.h"
@@ -16,6 +17,7 @@ struct MeterContext {
   IdleLatencyEstimator idle_latency;
   /// Asks for a demand report: in the normal period, or sooner if `is_urgent`.
   Callback<void(bool is_urgent)> request_report;
+  LatencyRecorder latencies;
 };
 
 class FlowMeter {

@@ -28,6 +28,7 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_requ
                                  Task on_connection_count_changed,
                                  Callback<bool()> has_unread_replies)
     : context_(context),
+      disk_(disk),
       on_request_held_(std::move(on_request_held)),
       on_connection_count_changed_(std::move(on_connection_count_changed)),
       advance_timer_(context.loop, [this] { advance_queues(); }),
@@ -209,6 +210,7 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
     context_.meters.idle_latency.record_latency(operation, now - entry->dispatch_time);
     lease_.record_success(operation, entry->dispatch_time);
     entry->reply = std::move(reply);
+    entry->completion_time = now;
     completed_.splice(completed_.end(), dispatched_, entry);
     send_replies(now);
   } else if (reply.result == IoResult::kFenced && mode_ == Mode::kHolding) {
@@ -255,10 +257,20 @@ void RequestPipeline::send_replies(Time now) {
       entry.step->on_done(nullptr);
     } else {
       gate_.record_reply(entry.cost);
+      record_latency(entry, now);
       request.client->send_success(request, entry.reply.data);
     }
     completed_.pop_front();
   }
+}
+
+void RequestPipeline::record_latency(const Entry& entry, Time now) {
+  // Without limits, such a wait is one for the disk's ownership.
+  const Duration limit_wait =
+      gate_.is_limited() ? entry.dispatch_time - entry.arrival_time + now - entry.completion_time
+                         : 0s;
+  context_.meters.latencies.record_request(
+      disk_, entry.request.operation, {entry.arrival_time, now, limit_wait, entry.reply.timing});
 }
 
 void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry, const Error& error) {

@@ -60,6 +60,7 @@ class RequestPipeline final : public frontend::Backend {
     RequestCost cost;
     Time arrival_time;
     Time dispatch_time;
+    Time completion_time;
     DiskReply reply;
     /// If set, the entry is one step of `request`, and gets no reply of its own.
     std::unique_ptr<Step> step;
@@ -80,6 +81,7 @@ class RequestPipeline final : public frontend::Backend {
   /// Like `pass_limiter`, and also requires the lease of a limited disk.
   bool admit_reply(const Entry& entry);
   void send_replies(Time now);
+  void record_latency(const Entry& entry, Time now);
   void fail_request(Queue& queue, Queue::iterator entry, const Error& error);
   void fail_fenced_requests();
   void fail_undispatched_requests(absl::FunctionRef<bool(const frontend::Request&)> predicate,
@@ -90,6 +92,7 @@ class RequestPipeline final : public frontend::Backend {
   void add_flow_statistics(pb::FlowReport& report, Time now);
 
   HostContext& context_;
+  const DiskId disk_;
   Task on_request_held_;
   Task on_connection_count_changed_;
   Mode mode_ = Mode::kHolding;

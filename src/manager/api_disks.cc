@@ -220,9 +220,21 @@ Result<> plan_disk_creation(LeaderState& state, const Json& input, pb::DiskRecor
 }
 
 Result<Json> list_disks(const ApiCall& call) {
-  return list_by_name(call, call.state.catalog.get_disks(), [&](const auto&, const auto& disk) {
-    return describe_disk(call.state, disk);
-  });
+  constexpr std::string_view kStates[] = {"attached", "detached"};
+  FieldReader query(call.input);
+  Page page(query);
+  const std::string search = query.read_text("search");
+  const std::string state = query.read_choice("state", kStates);
+  FLOWDISK_RETURN_IF_ERROR(query.finish());
+  const NameMap<pb::DiskRecord>& disks = call.state.catalog.get_disks();
+  for (auto entry = disks.upper_bound(page.get_after()); entry != disks.end(); ++entry) {
+    const auto& [name, disk] = *entry;
+    if ((state.empty() || (state == "detached") == disk.host().empty()) &&
+        matches_search(name, search) && !page.add_item(name, describe_disk(call.state, disk))) {
+      break;
+    }
+  }
+  return page.finish();
 }
 
 Result<Json> show_disk(const ApiCall& call) {

@@ -53,6 +53,7 @@ Json describe_flow(const LeaderState& state, const FlowRow& row) {
   if (row.status.has_rates()) {
     item["reservation"] = static_cast<uint64_t>(row.flow->reservation);
   }
+  item["latency"] = summarize_latency(state.latencies.get_disk_latency(*row.disk).histograms);
   item["policy"] = make_nullable(row.disk->policy_name());
   return item;
 }
@@ -88,6 +89,11 @@ Json describe_event(uint64_t sequence, const pb::EventRecord& event) {
 
 }  // namespace
 
+Json describe_disk_flow(const LeaderState& state, DiskId disk) {
+  const FlowActivity* flow = state.flows.find_flow(disk);
+  return flow != nullptr ? describe_flow(state, FlowRow(state, disk, *flow)) : Json();
+}
+
 Result<Json> list_flows(const ApiCall& call) {
   FieldReader query(call.input);
   Page page(query);
@@ -103,7 +109,7 @@ Result<Json> list_flows(const ApiCall& call) {
     const FlowRow row(call.state, id, flow);
     if ((state_name.empty() || row.status.get_state_name() == state_name) &&
         (host.empty() || row.disk->host() == host) &&
-        (search.empty() || row.disk->name().contains(search))) {
+        (search.empty() || matches_search(row.disk->name(), search))) {
       rows.push_back(row);
     }
   };
@@ -132,17 +138,20 @@ Result<Json> list_flows(const ApiCall& call) {
 Result<Json> show_flow_history(const ApiCall& call) {
   const auto disk = resolve_disk(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(disk);
-  const FlowActivity* flow = call.state.flows.find_flow((*disk)->id());
-  if (flow == nullptr) {
+  Json flow = describe_disk_flow(call.state, (*disk)->id());
+  if (flow.is_null()) {
     return make_error(ErrorCode::kNotFound, "disk {} is not attached", quote_text(call.name));
   }
-  Json::array_t samples;
-  for (const float iops : call.state.history.list_flow_samples((*disk)->id())) {
-    samples.emplace_back(round_rate(iops));
+  Json::array_t rates, reservations, limits, unmet_flags;
+  for (const FlowSample& sample : call.state.history.list_flow_samples((*disk)->id())) {
+    rates.emplace_back(round_rate(sample.iops));
+    reservations.emplace_back(round_rate(sample.reservation));
+    limits.emplace_back(round_rate(sample.limit));
+    unmet_flags.emplace_back(sample.is_unmet);
   }
-  return Json{{"flow", describe_flow(call.state, FlowRow(call.state, (*disk)->id(), *flow))},
-              {"interval_seconds", to_seconds(kHistoryInterval)},
-              {"iops", std::move(samples)}};
+  return Json{{"flow", std::move(flow)},    {"interval_seconds", to_seconds(kHistoryInterval)},
+              {"iops", std::move(rates)},   {"reservation", std::move(reservations)},
+              {"limit", std::move(limits)}, {"unmet", std::move(unmet_flags)}};
 }
 
 Result<Json> list_events(const ApiCall& call) {
@@ -150,6 +159,7 @@ Result<Json> list_events(const ApiCall& call) {
   Page page(query);
   const bool is_newest_first = query.read_choice("order", kEventOrders) == "newest";
   const std::string disk_name = query.read_text("disk");
+  const std::string search = query.read_text("search");
   const std::string type = query.read_choice("type", kEventTypes);
   FLOWDISK_RETURN_IF_ERROR(query.finish());
   uint64_t after = is_newest_first ? UINT64_MAX : 0;
@@ -163,7 +173,8 @@ Result<Json> list_events(const ApiCall& call) {
       // A later version may have stored a type that this one does not know.
       const bool matches = pb::EventRecord::Type_IsValid(event.type()) &&
                            (type.empty() || kEventTypes[event.type()] == type) &&
-                           (disk_name.empty() || event.disk_name() == disk_name);
+                           (disk_name.empty() || event.disk_name() == disk_name) &&
+                           matches_search(event.disk_name(), search);
       if (matches && !page.add_item(std::to_string(sequence), describe_event(sequence, event))) {
         return;
       }

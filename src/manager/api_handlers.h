@@ -57,7 +57,15 @@ void delete_server(const ApiCall& call, ReplyCallback reply);
 Result<Json> list_revocations(const ApiCall& call);
 void revoke_keys(const ApiCall& call, ReplyCallback reply);
 
+// api_latency.cc
+Json summarize_latency(const LatencyHistograms& histograms);
+Result<Json> show_disk_latency(const ApiCall& call);
+Result<Json> show_disk_diagnosis(const ApiCall& call);
+Result<Json> show_server_latency(const ApiCall& call);
+
 // api_flows.cc
+/// Returns null for a detached disk.
+Json describe_disk_flow(const LeaderState& state, DiskId disk);
 Result<Json> list_flows(const ApiCall& call);
 Result<Json> show_flow_history(const ApiCall& call);
 Result<Json> list_events(const ApiCall& call);

@@ -91,6 +91,11 @@ std::string quote_text(std::string_view text) {
          (text.size() > kMaxQuotedBytes ? "..." : "");
 }
 
+bool matches_search(std::string_view name, std::string_view search) {
+  return search.empty() ||
+         !std::ranges::search(name, search, {}, absl::ascii_tolower, absl::ascii_tolower).empty();
+}
+
 Result<> validate_name(std::string_view parameter, std::string_view name) {
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);

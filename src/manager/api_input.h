@@ -20,6 +20,9 @@ Result<Json> parse_body(const std::string& body);
 /// Returns `text` quoted, escaped and shortened, for an error message.
 std::string quote_text(std::string_view text);
 
+/// Returns true if `name` contains `search`, ignoring the case of ASCII letters.
+bool matches_search(std::string_view name, std::string_view search);
+
 /// Names become parts of etcd keys, socket paths and metric labels.
 Result<> validate_name(std::string_view parameter, std::string_view name);
 

@@ -60,6 +60,7 @@ Json describe_server(const LeaderState& state, ServerId server, const ServerCapa
           {"bottleneck", get_resource_name(capacity.bottleneck)},
           {"device_iops", get_rate(activity.client_rate)},
           {"background_device_iops", get_rate(activity.background_rate)},
+          {"latency", summarize_latency(state.latencies.get_server_latency(server))},
           {"used_bytes", report.used_bytes()},
           {"capacity_bytes", report.capacity_bytes()},
           {"corrupt_extents", report.corrupt_extent_count()},
@@ -180,7 +181,7 @@ Json describe_rebuild(const std::optional<RebuildProgress>& rebuild) {
   if (!rebuild) {
     return nullptr;
   }
-  const std::optional<double> seconds_left = rebuild->estimate_seconds_left();
+  const std::optional<double> seconds_left = rebuild->seconds_left;
   return {{"remaining_groups", rebuild->remaining_group_count},
           {"remaining_bytes", rebuild->remaining_bytes},
           {"bytes_per_second", round_rate(rebuild->bytes_per_second)},

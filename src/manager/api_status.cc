@@ -4,6 +4,19 @@
 #include "manager/pool_status.h"
 
 namespace flowdisk {
+namespace {
+
+Json describe_managers(const LeaderState& state) {
+  Json::array_t items;
+  for (const auto& [name, url] : state.config.managers) {
+    if (!state.config.revocations->is_removed({"manager", name})) {
+      items.push_back({{"name", name}, {"url", url}});
+    }
+  }
+  return items;
+}
+
+}  // namespace
 
 Result<Json> show_status(const ApiCall& call) {
   const LeaderState& state = call.state;
@@ -17,16 +30,22 @@ Result<Json> show_status(const ApiCall& call) {
               {"problems", status.problems},
               {"ready", status.is_ready},
               {"leader", state.config.name},
+              {"dashboard_url", state.config.api_url},
+              {"managers", describe_managers(state)},
               {"leader_epoch", state.epoch},
               {"map_epoch", state.pool.get_map().epoch()},
               {"capacity_device_iops", round_rate(status.load.capacity)},
               {"capacity_iops", round_rate(status.capacity_iops)},
               {"reserved_iops", status.reserved_iops},
-              {"reserved_device_iops", round_rate(status.reserved_device_iops)},
+              {"reserved_device_iops", round_rate(status.load.reserved_load)},
               {"device_iops", round_rate(status.load.client_load)},
+              {"background_device_iops", round_rate(status.load.background_load)},
+              {"utilization", status.load.compute_utilization()},
               {"iops", round_rate(status.iops)},
+              {"latency", summarize_latency(state.latencies.get_pool_totals().get_recent_histograms(
+                              state.loop.now()))},
               {"reservation_scale", status.reservation_scale},
-              {"survives_server_loss", check_machine_loss(state).has_value()},
+              {"survives_server_loss", status.survives_machine_loss},
               {"used_bytes", status.space.used_bytes},
               {"capacity_bytes", status.space.capacity_bytes},
               {"free_bytes", status.space.free_bytes},
@@ -61,6 +80,7 @@ Result<Json> show_pool_history(const ApiCall& call) {
   };
   return Json{{"interval_seconds", to_seconds(kHistoryInterval)},
               {"capacity_device_iops", list_samples(&PoolSample::capacity)},
+              {"reserved_device_iops", list_samples(&PoolSample::reserved_load)},
               {"device_iops", list_samples(&PoolSample::client_load)},
               {"background_device_iops", list_samples(&PoolSample::background_load)}};
 }
@@ -71,6 +91,7 @@ Result<Json> list_hosts(const ApiCall& call) {
         return Json{
             {"name", name},
             {"connected", host.is_connected},
+            {"has_routes", host.has_routes},
             {"disk_count", host.disk_count},
             {"path", host.forwarder_names.empty() ? "direct" : "redirected"},
             {"forwarders", Json::array_t(host.forwarder_names.begin(), host.forwarder_names.end())},

@@ -81,6 +81,7 @@ FlowDemand apply_flow_report(FlowActivity& flow, const pb::FlowReport& report,
 
 void apply_routes(HostActivity& host, const pb::DemandReport& report) {
   host.redirected_server_count = report.redirected_servers_size();
+  host.lacks_route = report.lacks_route();
   host.forwarder_names.clear();
   for (const std::string& name : report.forwarder_names()) {
     if (host.forwarder_names.size() < kMaxForwarderCount && name.size() <= kMaxNodeNameBytes) {

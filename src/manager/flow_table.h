@@ -27,6 +27,8 @@ struct HostActivity {
 
   uint32_t redirected_server_count = 0;
   std::vector<std::string> forwarder_names;
+  /// See `pb::DemandReport`.
+  bool lacks_route = false;
 
   bool has_reported() const { return report_index >= first_report_index; }
 };

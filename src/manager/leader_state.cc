@@ -25,7 +25,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows),
       migrations(loop, catalog, writer, peers, feed),
-      history(loop, flows, pool, capacity),
+      history(loop, catalog, flows, pool, capacity),
       revocation_store(metadata, *config.revocations) {
   events.add_event(pb::EventRecord::LEADER_ELECTED, config.name,
                    fmt::format("manager {} leads with epoch {}", config.name, epoch));
@@ -63,6 +63,9 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   const bool is_host = peer.role == Role::kHost;
   if (is_host && message.has_demand_report()) {
     flows.handle_report(peer.name, message.demand_report());
+    if (message.demand_report().has_latencies()) {
+      latencies.handle_report(peer.name, message.demand_report().latencies());
+    }
     if (config.is_granting) {
       grants.handle_report();
     }

@@ -10,6 +10,7 @@
 #include "manager/export_generation.h"
 #include "manager/flow_table.h"
 #include "manager/grant_loop.h"
+#include "manager/latency_table.h"
 #include "manager/ownership.h"
 #include "manager/pool_monitor.h"
 #include "manager/rate_history.h"
@@ -47,6 +48,7 @@ struct LeaderState {
   MigrationArbiter migrations;
   ExportRecorder exports{catalog, writer};
   RateHistory history;
+  LatencyTable latencies{loop, catalog, flows, pool};
   RevocationStore revocation_store;
   RevocationFeed revocation_feed{loop, *config.revocations, peers};
 

@@ -35,6 +35,8 @@ struct ManagerConfig {
   bool is_test_cluster = false;
   /// Optional. Returns the names of the etcd members that serve no read.
   std::function<std::vector<std::string>()> list_failed_etcd_members;
+  /// The name and the `api_url` of every manager, this one included.
+  std::vector<NodeAddress> managers;
   /// For experiments: demand reports reach the allocator this much later. Gains nothing in
   /// production; it shows that no guarantee waits for the manager
   /// (journal/manager-control-loop.md).

@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "manager/admission.h"
+#include "manager/latency_metrics.h"
 #include "manager/pool_status.h"
 
 namespace flowdisk {
@@ -30,6 +31,10 @@ class MetricSet {
     metric.counter.value = metric.gauge.value = value;
   }
 
+  void add_families(std::vector<prometheus::MetricFamily> families) {
+    std::ranges::move(families, std::back_inserter(families_));
+  }
+
   std::string serialize() const { return prometheus::TextSerializer().Serialize(families_); }
 
  private:
@@ -49,9 +54,10 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
   metrics.add_sample("reservation_scale",
                      "Fraction of the unmet reservations that the servers deliver.",
                      status.reservation_scale);
-  metrics.add_sample("survives_server_loss",
-                     "1 if the reservations fit without the fastest server.",
-                     check_machine_loss(state).has_value());
+  metrics.add_sample(
+      "survives_server_loss",
+      "1 if every group has two copies, and the reservations fit without the fastest server.",
+      status.survives_machine_loss);
   metrics.add_sample("has_rebuild_space", "1 if the data would fit after the loss of a machine.",
                      status.space.has_rebuild_space);
   metrics.add_sample("disks", "Number of disks.", state.catalog.get_disks().size());
@@ -75,7 +81,7 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
   const RebuildProgress rebuild = state.pool.get_rebuild().value_or(RebuildProgress());
   metrics.add_sample("rebuild_remaining_bytes", "Bytes left to copy for rebuilds and drains.",
                      rebuild.remaining_bytes);
-  if (const std::optional<double> seconds = rebuild.estimate_seconds_left()) {
+  if (const std::optional<double> seconds = rebuild.seconds_left) {
     metrics.add_sample("rebuild_remaining_seconds", "Estimated time left to copy.", *seconds);
   }
 }
@@ -120,6 +126,8 @@ void add_client_metrics(MetricSet& metrics, const LeaderState& state) {
                        host.is_connected, labels);
     metrics.add_sample("host_redirected", "1 if another node forwards the host's I/O.",
                        !host.forwarder_names.empty(), labels);
+    metrics.add_sample("host_has_routes", "0 while the host has no route to some live server.",
+                       host.has_routes, labels);
     metrics.add_sample("host_state_file_usable", "0 while the host cannot use its state file.",
                        !state.feed.get_state_problems().contains(name), labels);
     metrics.add_sample("host_capacity_device_iops",
@@ -198,6 +206,7 @@ std::string render_metrics(const LeaderState* state) {
     add_client_metrics(metrics, *state);
     add_flow_metrics(metrics, *state);
     add_wait_metrics(metrics, *state);
+    metrics.add_families(collect_latency_metrics(*state));
   }
   return metrics.serialize();
 }

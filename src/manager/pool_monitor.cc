@@ -18,6 +18,21 @@ double sanitize_capacity(double units) {
 
 bool is_backfilling(const pb::Member& member) { return member.state() == pb::Member::BACKFILLING; }
 
+/// Returns the time that a server needs for all the copying to it, or nothing if it cannot finish.
+std::optional<double> estimate_copy_seconds(const ServerActivity& server, Time now) {
+  // The smoothed rate would only decay, and give ever longer times.
+  constexpr Duration kMaxCopyPause = 5s;
+  const uint64_t remaining_bytes = server.report->backfill_remaining_bytes();
+  if (remaining_bytes == 0) {
+    return 0;
+  }
+  if (lacks_rebuild_space(*server.report) ||
+      server.backfill_rate.get_last_increase_time() < now - kMaxCopyPause) {
+    return std::nullopt;
+  }
+  return remaining_bytes / server.backfill_rate.get_rate();
+}
+
 }  // namespace
 
 PoolMonitor::PoolMonitor(EventLoop& loop, MetadataStore& metadata, Leadership& leadership,
@@ -163,6 +178,8 @@ RebuildProgress PoolMonitor::measure_rebuild(std::optional<ServerId> server) con
   std::vector<uint32_t> copied_counts(servers_.size());
   std::vector<uint32_t> selected_counts(servers_.size());
   RebuildProgress progress;
+  bool is_blocked = false;
+  double seconds_left = 0;
   for (const pb::Group& group : map_.groups()) {
     const bool is_drained = is_draining && find_member(group, *server) != nullptr;
     bool is_selected = is_drained;
@@ -176,6 +193,7 @@ RebuildProgress PoolMonitor::measure_rebuild(std::optional<ServerId> server) con
       }
     }
     progress.remaining_group_count += is_selected ? 1 : 0;
+    is_blocked |= is_selected && count_live_copies(map_, group) == 0;
   }
   for (size_t target = 0; target < servers_.size(); ++target) {
     if (selected_counts[target] > 0 && servers_[target].report) {
@@ -183,7 +201,13 @@ RebuildProgress PoolMonitor::measure_rebuild(std::optional<ServerId> server) con
       progress.remaining_bytes +=
           static_cast<uint64_t>(fraction * servers_[target].report->backfill_remaining_bytes());
       progress.bytes_per_second += fraction * servers_[target].backfill_rate.get_rate();
+      const std::optional<double> seconds = estimate_copy_seconds(servers_[target], loop_.now());
+      is_blocked |= !seconds;
+      seconds_left = std::max(seconds_left, seconds.value_or(0));
     }
+  }
+  if (!is_blocked && seconds_left > 0) {
+    progress.seconds_left = seconds_left;
   }
   return progress;
 }

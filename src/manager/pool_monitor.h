@@ -31,14 +31,15 @@ struct RebuildProgress {
   double bytes_per_second = 0;
   /// From 0 to 1, of the work that this leader has seen.
   double fraction = 0;
-
-  /// Returns nothing until the servers have reported both the work and a rate.
-  std::optional<double> estimate_seconds_left() const {
-    return remaining_bytes > 0 && bytes_per_second >= 1
-               ? std::optional(remaining_bytes / bytes_per_second)
-               : std::nullopt;
-  }
+  /// That of the slowest target. No value while the work or a rate is unknown, or while some copy
+  /// lacks a source, space or progress.
+  std::optional<double> seconds_left;
 };
+
+/// Returns true if the server has data left to copy, and that will not fit.
+inline bool lacks_rebuild_space(const pb::ServerReport& report) {
+  return report.backfill_remaining_bytes() > 0 && report.needed_bytes() > report.capacity_bytes();
+}
 
 class PoolMonitor {
  public:

@@ -33,6 +33,7 @@ void add_clients(const LeaderState& state, PoolStatus& status) {
     ++status.host_count;
     status.connected_host_count += host.is_connected ? 1 : 0;
     status.redirected_host_count += host.forwarder_names.empty() ? 0 : 1;
+    status.routeless_host_count += host.has_routes ? 0 : 1;
     status.iops += host.iops;
     if (const std::string* problem = find_value(state.feed.get_state_problems(), name);
         problem != nullptr && host.is_connected) {
@@ -82,6 +83,7 @@ void add_counted_problems(PoolStatus& status) {
       {status.flow_counts[std::to_underlying(FlowState::kUnknown)], "flows in an unknown state"},
       {status.stalled_flow_count, "disks with a request that has waited over 10 s"},
       {status.host_count - status.connected_host_count, "disconnected hosts"},
+      {status.routeless_host_count, "hosts without a route to a live server"},
       {status.orphan_count, "orphans, which 'flowdisk orphan list' shows"},
       {status.redirected_host_count, "redirected hosts"},
       {status.coordinator_count - status.connected_coordinator_count, "disconnected coordinators"},
@@ -122,6 +124,7 @@ NameMap<HostStatus> collect_hosts(const LeaderState& state) {
     host.capacity_units = activity.capacity_units;
     if (state.flows.is_current(activity)) {
       host.iops = activity.iops;
+      host.has_routes = !activity.lacks_route;
       host.forwarder_names = activity.forwarder_names;
     }
   }
@@ -160,12 +163,13 @@ std::string find_server_problem(const LeaderState& state, ServerId server) {
 }
 
 PoolStatus collect_pool_status(const LeaderState& state) {
-  PoolStatus status{.load = measure_pool(state.pool, state.capacity),
+  PoolStatus status{.load = measure_pool(state.catalog, state.pool, state.capacity),
                     .groups = summarize_groups(state.pool.get_map()),
                     .colocated_group_count = count_colocated_groups(state.pool.get_map()),
                     .reserved_iops = state.catalog.get_total_reservation()};
   status.capacity_iops = compute_capacity_iops(state);
-  status.reserved_device_iops = status.reserved_iops * state.capacity.get_unit_cost();
+  status.survives_machine_loss =
+      status.groups.degraded_count == 0 && check_machine_loss(state).has_value();
   const bool are_servers_healthy = add_servers(state, status);
   status.space = collect_space_status(state, status.problems);
   add_clients(state, status);

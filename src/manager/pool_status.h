@@ -8,6 +8,8 @@ namespace flowdisk {
 
 struct HostStatus {
   bool is_connected = false;
+  /// False if the host reports a live server that it cannot reach.
+  bool has_routes = true;
   size_t disk_count = 0;
   double iops = 0;
   double capacity_units = 0;
@@ -28,7 +30,8 @@ struct PoolStatus {
   uint32_t colocated_group_count = 0;
   double capacity_iops = 0;
   uint64_t reserved_iops = 0;
-  double reserved_device_iops = 0;
+  /// Every group has two complete copies, and the reservations fit without any one machine.
+  bool survives_machine_loss = false;
   /// The part of their reservations that the flows get which the servers leave unmet.
   double reservation_scale = 1;
   double iops = 0;
@@ -38,6 +41,7 @@ struct PoolStatus {
   size_t host_count = 0;
   size_t connected_host_count = 0;
   size_t redirected_host_count = 0;
+  size_t routeless_host_count = 0;
   size_t coordinator_count = 0;
   size_t connected_coordinator_count = 0;
   /// Indexed by `FlowState`.

@@ -32,6 +32,7 @@ class RateMeter {
       const double weight = get_sample_weight(now - time_, time_constant_);
       rate_ = std::lerp(rate_, increase / to_seconds(now - time_), weight);
     }
+    increase_time_ = increase > 0 ? now : increase_time_;
     has_sample_ = true;
     time_ = now;
     count_ = count;
@@ -39,11 +40,13 @@ class RateMeter {
   }
 
   double get_rate() const { return rate_; }
+  Time get_last_increase_time() const { return increase_time_; }
 
  private:
   Duration time_constant_;
   bool has_sample_ = false;
   Time time_;
+  Time increase_time_ = Time::min();
   uint64_t count_ = 0;
   double rate_ = 0;
 };

@@ -42,6 +42,10 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
         status.free_bytes += free_bytes;
         active_capacity_bytes += report->capacity_bytes();
       }
+      if (lacks_rebuild_space(*report)) {
+        problems.push_back(fmt::format("{}: the rebuild cannot finish: it needs {} bytes of {}",
+                                       name, report->needed_bytes(), report->capacity_bytes()));
+      }
       if (used_bytes > kNearlyFullFraction * (used_bytes + free_bytes)) {
         problems.push_back(fmt::format(
             "{}: {} bytes are used, and it {}", name, used_bytes,

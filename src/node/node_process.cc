@@ -170,6 +170,10 @@ class NodeProcess {
       members.push_back({member->name, member->endpoints.front().to_url()});
     }
     EtcdMonitor etcd_monitor(*loop_, credentials_.get_etcd_files(), std::move(members));
+    std::vector<NodeAddress> managers;
+    for (const NodeEntry* node : cluster_.list_nodes(NodeRole::kManager)) {
+      managers.push_back({node->name, node->get_api_endpoint().to_url()});
+    }
     const auto manager = get_or_throw(start_manager(
         *loop_, *network_, *metadata,
         {.name = self_.name,
@@ -183,12 +187,14 @@ class NodeProcess {
          .revocations = revocations_->get_list(),
          .is_test_cluster = cluster_.is_test_cluster,
          .list_failed_etcd_members = [&] { return etcd_monitor.list_failed_members(); },
+         .managers = managers,
          .report_delay = cluster_.report_delay,
          .is_granting = cluster_.is_granting}));
     const auto api_server = get_or_throw(
         start_api_server({.listen_address = self_.get_api_endpoint().get_listen_address(),
                           .tls = credentials_.get_cluster_files(),
-                          .revocations = revocations_->get_list()},
+                          .revocations = revocations_->get_list(),
+                          .managers = managers},
                          *manager, [this](Task task) { loop_->post(std::move(task)); }));
     run_loop();
   }

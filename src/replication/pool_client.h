@@ -15,6 +15,7 @@
 #include "placement/striping.h"
 #include "protocol/client.pb.h"
 #include "protocol/frame.h"
+#include "protocol/latency_histograms.h"
 #include "replication/allocation_map.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
@@ -184,6 +185,8 @@ struct ServerState {
   uint32_t outstanding_units = 0;
   /// Cumulative device units that the server has completed for this host.
   uint64_t completed_units = 0;
+  /// Cumulative, of the successful replies.
+  LatencyHistograms latency;
 };
 
 struct PoolClientConfig {

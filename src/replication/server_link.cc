@@ -303,6 +303,9 @@ Result<> ServerLink::handle_io_reply(const Route& route, const IoReply& reply, B
   }
   recent_write_units_.add(now,
                           io->request.operation == Operation::kWrite ? entry->second.units : 0);
+  if (reply.status == IoStatus::kOk) {
+    state_.latency.record_reply(io->request.operation, state_.transit_time, residence);
+  }
   Call call = remove_call(entry);
   state_.completed_units += reply.status == IoStatus::kOk ? call.units : 0;
   std::get<IoCall>(call.body).on_reply(reply.status, std::move(data));

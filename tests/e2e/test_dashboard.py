@@ -4,12 +4,15 @@ Screenshots go to build/release/screenshots.
 """
 
 import os
+import re
 import subprocess
 from unittest import mock
 
+import nbd
 import pytest
-from local_cluster import BUILD_DIRECTORY, connect_nbd, wait_until
+from local_cluster import BUILD_DIRECTORY, REPOSITORY, connect_nbd, wait_until
 from selenium import webdriver
+from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
@@ -21,7 +24,7 @@ SCREENSHOT_DIRECTORY = BUILD_DIRECTORY / "screenshots"
 
 @pytest.fixture
 def large_cluster(start_cluster):
-    cluster = start_cluster(hosts=1, managers=2, etcd=1)
+    cluster = start_cluster(hosts=1, managers=3, etcd=1)
     disks = make_disks(11_999, total_reservation=0.1 * cluster.get_status()["capacity_iops"])
     disks.append({"name": "unmet-ledger", "size_bytes": 1 << 30, "reservation": 200, "limit": 300})
     with run_synthetic_hosts(cluster, HOST_COUNT, redirected_count=2):
@@ -29,24 +32,18 @@ def large_cluster(start_cluster):
         yield cluster
 
 
-def import_credentials(credentials, home):
-    """Follows docs/monitoring.md."""
-    database = home / ".pki/nssdb"
-    database.mkdir(parents=True)
-    p12 = home / "viewer.p12"
-    commands = [
-        f"openssl pkcs12 -export -in identity.crt -inkey identity.key -out {p12} -passout pass:a",
-        f"certutil -d sql:{database} -N --empty-password",
-        f"pk12util -d sql:{database} -i {p12} -W a",
-        f"certutil -d sql:{database} -A -n flowdisk -t C,, -i ca.crt",
-    ]
-    for command in commands:
-        subprocess.run(command.split(), cwd=credentials, check=True)
+def import_credentials(pool_directory, home):
+    """Runs the commands of the section "Dashboard" of docs/monitoring.md as they are written."""
+    section = (REPOSITORY / "docs/monitoring.md").read_text().partition("\n## Dashboard\n")[2]
+    commands = re.search(r"```sh\n(.*?)```", section, re.DOTALL)[1]
+    environment = {**os.environ, "HOME": str(home)}
+    command = ["bash", "-e", "-c", commands]
+    subprocess.run(command, cwd=pool_directory, env=environment, input=b"", check=True, timeout=60)
 
 
 @pytest.fixture
 def page(large_cluster, tmp_path):
-    import_credentials(large_cluster.get_credentials_directory("viewer"), tmp_path)
+    import_credentials(large_cluster.directory, tmp_path)
     options = webdriver.ChromeOptions()
     # Chromium's sandbox refuses to run as root. The resolver rule keeps the browser on loopback.
     for argument in (
@@ -76,6 +73,11 @@ def wait_for_text(page, selector, text):
     wait_until(lambda: text in "\n".join(list_texts(page, selector)), f"{selector} shows {text}")
 
 
+def click_element(page, selector):
+    """Leaves the pointer where it is."""
+    page.execute_script("document.querySelector(arguments[0]).click()", selector)
+
+
 def save_screenshot(page, name):
     SCREENSHOT_DIRECTORY.mkdir(exist_ok=True)
     height = page.execute_script("return document.body.scrollHeight + outerHeight - innerHeight")
@@ -98,38 +100,110 @@ def check_overview(page):
 
 
 def check_search_and_chart(page, large_cluster):
-    page.find_element(By.ID, "search").send_keys("payments-11972")
+    page.find_element(By.ID, "search").send_keys("PayMents-11972")
     wait_until(lambda: list_texts(page, "#flows button") == ["payments-11972"])
     page.find_element(By.CSS_SELECTOR, "#flows button").click()
     wait_for_text(page, "#flow-name", "payments-11972")
     disk = large_cluster.run_json("disk", "show", "payments-11972")
     expected_legend = [f"reservation {disk['reservation']}", f"limit {disk['limit']}"]
-    assert list_texts(page, "#flow-chart .legend span")[:2] == expected_legend
-    script = "return document.querySelector('#flow-chart polyline.accent').points.length"
-    point_count = page.execute_script(script)
-    wait_until(lambda: page.execute_script(script) > point_count, "the chart advances")
+    wait_until(lambda: list_texts(page, "#flow-chart .legend span")[:2] == expected_legend)
+    script = "return document.querySelector('#flow-chart path.accent').getAttribute('d').length"
+    path_length = page.execute_script(script)
+    wait_until(lambda: page.execute_script(script) > path_length, "the chart advances")
     assert page.switch_to.active_element.text == "payments-11972"
+    large_cluster.run("disk", "detach", "payments-11972")
+    page.refresh()
+    wait_for_text(page, "#flows", "payments-11972\tdetached")
+    wait_for_text(page, "#diagnosis", "The disk is not attached.")
     Select(page.find_element(By.ID, "status-filter")).select_by_visible_text("unmet")
     wait_for_text(page, "#flows", "None")
+    assert list_texts(page, "#flow-name") == ["payments-11972"]
     page.find_element(By.ID, "search").clear()
-    large_cluster.run("disk", "detach", "payments-11972")
+    click_element(page, "#clear-selection")
     wait_for_text(page, "#flow-name", "unmet-ledger")
+    wait_for_text(page, "#diagnosis", "reserved IOPS in the last 5 s: slow_server")
 
 
-def check_narrow_window(page):
+def check_rows_stay_under_the_pointer(page, large_cluster):
+    """Detaching the first row's disk would move every row, and so would the problem list."""
+    page.get(large_cluster.get_leader_url())
+    wait_for_text(page, "#flows tr:nth-child(2)", "unmet-ledger")
+    row = page.find_element(By.CSS_SELECTOR, "#flows tr:nth-child(4)")
+    ActionChains(page).move_to_element(row).perform()
+    script = "return arguments[0].getBoundingClientRect().top"
+    expected = (
+        list_texts(page, "#flows button"),
+        pytest.approx(page.execute_script(script, row), abs=1),
+    )
+    large_cluster.run("disk", "detach", "unmet-ledger")
+    wait_for_text(page, "#flows td.stale", "unmet-ledger")
+    assert (list_texts(page, "#flows button"), page.execute_script(script, row)) == expected
+    ActionChains(page).move_to_element(page.find_element(By.ID, "search")).perform()
+    wait_until(lambda: "unmet-ledger" not in list_texts(page, "#flows button"))
+
+
+def check_latency_and_past_misses(page, large_cluster):
+    uri = large_cluster.create_attached_disk("Ledger-2", reservation=10**6, allow_overcommit=True)
+    page.get(large_cluster.get_leader_url() + "/#disk=Ledger-2")
+    servers = large_cluster.list_node_names("server")
+    large_cluster.control("slow", *servers, speed=0.1)
+    with connect_nbd(uri) as handle:
+
+        def read_and_find_miss():
+            while handle.aio_in_flight() < 32:
+                handle.aio_pread(nbd.Buffer(1 << 20), 0)
+            while handle.poll(0):
+                pass
+            return list_texts(page, "#flow-chart rect.band") and list_texts(
+                page, "#latency-chart rect"
+            )
+
+        wait_until(read_and_find_miss)
+    large_cluster.control("slow", *servers, speed=1)
+    assert re.match(r"read(\t([\d.]+ m?s|–)){6}", list_texts(page, "#latency tr")[1])
+    wait_until(lambda: re.search(r"\d s\t[\d,]+ of 1,000,000", list_texts(page, "#misses")[0]))
+    save_screenshot(page, "disk")
+    large_cluster.run("disk", "set-policy", "Ledger-2", reservation=0)
+    wait_for_text(page, "#flow-chart .legend", "reservation none")
+
+    # Each forced attachment is an event, so the miss leaves the first page.
+    for index in range(14):
+        large_cluster.attach_disk("payments-11972", f"synthetic-{10 + index}", force=True)
+    wait_until(lambda: "Ledger-2" not in list_texts(page, "#events")[0])
+    click_element(page, "#older-events")
+    wait_for_text(page, "#events", "Ledger-2")
+    click_element(page, "#all-misses")
+    wait_until(lambda: set(list_texts(page, "#events button")) == {"Ledger-2"})
+    assert re.search(r"reservation_unmet\tLedger-2\t[\d.]+ s", list_texts(page, "#events")[0])
+
+
+def check_narrow_window(page, large_cluster):
     page.set_window_size(500, 900)
-    page.refresh()
-    wait_for_text(page, "#flows", "unmet-ledger")
+    page.get(large_cluster.get_leader_url())
+    wait_for_text(page, "#flows", "payments")
     assert page.execute_script("return document.documentElement.scrollWidth <= innerWidth")
     save_screenshot(page, "narrow")
 
 
-def check_link_to_leader(page, large_cluster):
-    (url,) = set(large_cluster.list_manager_urls()) - {large_cluster.get_leader_url()}
-    page.get(url)
-    wait_for_text(page, "#connection-error", "does not lead. Open the leader")
-    page.execute_script("document.querySelector('#connection-error a').click()")
+def check_follower_leads_to_the_leader(page, large_cluster):
+    leader_url = large_cluster.get_leader_url()
+    page.get(min(set(large_cluster.list_manager_urls()) - {leader_url}))
     wait_for_text(page, "#flows", "unmet-ledger")
+    assert page.current_url.startswith(leader_url)
+    assert large_cluster.get_status()["dashboard_url"] == leader_url
+
+
+def check_loss_of_the_leader(page, large_cluster):
+    page.get(large_cluster.get_leader_url() + "/#disk=data")
+    wait_for_text(page, "#flow-name", "data")
+    large_cluster.control("kill", large_cluster.get_status()["leader"])
+    wait_for_text(page, "#summary", f"leader {large_cluster.get_status()['leader']}")
+    wait_for_text(page, "#flow-name", "data")
+    large_cluster.control("kill", *large_cluster.list_node_names("manager"))
+    wait_for_text(page, "#health", "unknown")
+    wait_for_text(page, "#connection-error", "this manager does not answer. Open manager-")
+    wait_until(lambda: re.match(r"data is ([4-9]|\d\d) s old", list_texts(page, "#age")[0]))
+    save_screenshot(page, "stale")
 
 
 def check_rebuild_progress(page, large_cluster):
@@ -156,15 +230,12 @@ def check_markup_stays_text(page, large_cluster):
 def test_dashboard_with_12000_disks(page, large_cluster):
     """One test, because the cluster and the browser take longer to start than the checks run."""
     page.set_window_size(1400, 1000)
-    check_link_to_leader(page, large_cluster)
-    leader = large_cluster.get_status()["leader"]
-    large_cluster.control("kill", *set(large_cluster.list_node_names("manager")) - {leader})
+    check_follower_leads_to_the_leader(page, large_cluster)
     check_overview(page)
     check_search_and_chart(page, large_cluster)
-    page.refresh()
+    check_rows_stay_under_the_pointer(page, large_cluster)
+    check_latency_and_past_misses(page, large_cluster)
     check_rebuild_progress(page, large_cluster)
     check_markup_stays_text(page, large_cluster)
-    check_narrow_window(page)
-    large_cluster.control("kill", leader)
-    wait_for_text(page, "#health", "unknown")
-    wait_for_text(page, "#connection-error", "No current data")
+    check_narrow_window(page, large_cluster)
+    check_loss_of_the_leader(page, large_cluster)

@@ -36,6 +36,7 @@ FAULTS = {
     "FlowdiskNoRebuildSpace": ("flowdisk_has_rebuild_space", "1+0", "0+0"),
     "FlowdiskCorruptData": ("flowdisk_server_corrupt_extents_total", "2+0", "2+1"),
     "FlowdiskHostRedirected": ("flowdisk_host_redirected", "0+0", "1+0"),
+    "FlowdiskHostWithoutRoute": ("flowdisk_host_has_routes", "1+0", "0+0"),
     "FlowdiskHostStateFileUnusable": ("flowdisk_host_state_file_usable", "1+0", "0+0"),
     "FlowdiskCoordinatorDown": ("flowdisk_coordinator_connected", "1+0", "0+0"),
 }
@@ -128,6 +129,11 @@ def test_prometheus_alerts_on_an_unmet_reservation_across_a_change_of_leader(
             ' disk="payments", cause="overcommitted"}'
         )
         read_until('rate(flowdisk_flow_units_total{disk="payments"}[5s]) > 0')
+        for series in (
+            'flow_latency_seconds_bucket{disk="payments"}',
+            "server_latency_seconds_bucket",
+        ):
+            read_until(f"histogram_quantile(0.99, rate(flowdisk_{series}[10s])) > 0")
 
         exposition = wait_until(
             lambda: "flow_unmet" in (text := cluster.send_request("GET", "/metrics")[1]) and text
@@ -136,9 +142,9 @@ def test_prometheus_alerts_on_an_unmet_reservation_across_a_change_of_leader(
         exported = set(re.findall(r"^flowdisk_\w+", exposition, re.MULTILINE))
         assert set(re.findall(r"flowdisk_\w+", RULE_FILE.read_text())) <= exported
         documentation = (REPOSITORY / "docs/monitoring.md").read_text()
-        assert {name.removeprefix("flowdisk_") for name in exported} <= set(
-            re.findall(r"`(\w+)`", documentation)
-        )
+        assert {
+            re.sub("^flowdisk_|(?<=seconds)_(bucket|sum|count)$", "", name) for name in exported
+        } <= set(re.findall(r"`(\w+)`", documentation))
 
         status = cluster.get_status()
         cluster.control("kill", status["leader"], "server-0")

@@ -1,5 +1,6 @@
-"""Health, `wait` and the latency figures of a real pool."""
+"""Health and the latency figures of a real pool."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -16,10 +17,36 @@ def test_deleted_sockets_return_or_degrade_the_health(start_cluster):
             path.unlink()
         wait_until(lambda: all(path.is_socket() for path in sockets))
         shutil.rmtree(nbd_socket.parent)
-        wait_until(lambda: cluster.run_json("flow", "list")[0]["reason"] == "not_serving")
+        wait_until(
+            lambda: cluster.run_json("disk", "diagnose", "vm")["bottleneck"] == "not_serving"
+        )
         assert cluster.get_status()["health"] == "degraded"
         handle.pwrite(b"a" * 512, 0)
     nbd_socket.parent.mkdir()
     wait_until(lambda: cluster.get_status()["health"] == "ok")
     with connect_nbd(uri) as handle:
         assert handle.pread(512, 0) == b"a" * 512
+
+
+def test_commands_show_latency_and_name_the_limit(shared_cluster):
+    with connect_nbd(shared_cluster.create_attached_disk("slow-vm", limit=20)) as handle:
+
+        def transfer_and_diagnose():
+            for _ in range(40):
+                handle.pwrite(bytes(8192), 0)
+                handle.pread(8192, 0)
+            text = shared_cluster.run("disk", "diagnose", "slow-vm").stdout
+            return "p99" in text and "limit of 20 IOPS" in text and text
+
+        text = wait_until(transfer_and_diagnose)
+    assert re.search(
+        r"^write +p50 .* = host [\d.]+ \+ network [\d.]+ \+ device [\d.]+$", text, re.M
+    )
+    assert "remedy   Raise it with 'flowdisk disk set-policy slow-vm --limit N'." in text
+    top = shared_cluster.run("top", count=1).stdout
+    assert re.search(r"^slow-vm .*ms +[\d.]+ms +\d+/\d+/\d+%", top, re.M)
+    assert re.search(r"ms +0/\d+/\d+%", shared_cluster.run("server", "list").stdout)
+    assert f"dashboard {shared_cluster.get_leader_url()}\n" in top
+    assert shared_cluster.get_leader_url() in shared_cluster.control("up").stdout
+    result = shared_cluster.run("disk", "diagnose", "missing", check=False)
+    assert result.returncode != 0 and "missing" in result.stderr

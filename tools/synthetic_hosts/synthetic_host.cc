@@ -126,6 +126,33 @@ void SyntheticHost::advance_flow(Flow& flow, double seconds, pb::DemandReport& r
   entry.set_unmet_rate(demand.unmet_cause != pb::CAUSE_NONE ? demand.iops : 0);
 }
 
+void SyntheticHost::attach_latencies(pb::DemandReport& report) {
+  const Time now = loop_.now();
+  if (report.flows().empty() || now - latency_report_time_ < kLatencyReportInterval) {
+    return;
+  }
+  // Each part is spread over five octaves, as those of a disk in a storm are.
+  static const pb::LatencyEntry kEntry = [] {
+    LatencyHistograms histograms;
+    for (Duration part = 50us; part < 1600us; part += part / 16) {
+      for (const Operation operation : kLatencyOperations) {
+        histograms.record_request(operation, 4 * part, part, 2 * part);
+      }
+    }
+    pb::LatencyEntry entry;
+    histograms.encode_increase({}, entry);
+    return entry;
+  }();
+  pb::LatencyReport& latencies = *report.mutable_latencies();
+  latencies.set_duration_us((now - std::exchange(latency_report_time_, now)) / 1us);
+  for (const pb::FlowReport& flow : report.flows()) {
+    (*latencies.add_disks() = kEntry).set_id(flow.disk());
+  }
+  for (uint32_t server = 0; server < server_count_; ++server) {
+    (*latencies.add_servers() = kEntry).set_id(server);
+  }
+}
+
 void SyntheticHost::send_report() {
   report_timer_.start_after(kReportInterval);
   const Time now = loop_.now();
@@ -147,6 +174,7 @@ void SyntheticHost::send_report() {
     report.add_forwarder_names(forwarder_name);
   }
   if (filter_.admit_report(report)) {
+    attach_latencies(report);
     link_->send(message);
   }
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "protocol/latency_histograms.h"
 #include "protocol/manager_link.h"
 #include "protocol/report_filter.h"
 
@@ -51,6 +52,8 @@ class SyntheticHost {
   void apply_update(const pb::AttachmentUpdate& update);
   void advance_flow(Flow& flow, double seconds, pb::DemandReport& report);
   void send_report();
+  /// Adds latencies of the size that a real host reports for the flows of `report`.
+  void attach_latencies(pb::DemandReport& report);
 
   EventLoop& loop_;
   const uint32_t server_count_;
@@ -62,6 +65,7 @@ class SyntheticHost {
   bool are_updates_held_ = false;
   std::vector<pb::AttachmentUpdate> held_updates_;
   Time report_time_;
+  Time latency_report_time_ = loop_.now() - loop_.generate_jitter(kLatencyReportInterval);
   Timer report_timer_{loop_, [this] { send_report(); }};
   ReportFilter filter_;
   std::unique_ptr<ManagerLink> link_;

@@ -1,0 +1,132 @@
+// Status and history must not show a pool as safer, or a disk as slower, than it is.
+#include <gmock/gmock.h>
+
+#include "sim/cluster/cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using Json = nlohmann::json;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Json get_status(SimCluster& cluster) { return cluster.call_api("GET", "/v1/status").body; }
+
+std::vector<std::string> list_problems(SimCluster& cluster) {
+  return get_status(cluster)["problems"];
+}
+
+void block_routes(SimCluster& cluster, size_t host) {
+  cluster.cut_direct_paths(host);
+  const std::string name = cluster.get_host(host).get_name();
+  for (const CoordinatorNode* coordinator : cluster.get_coordinators()) {
+    cluster.get_network().block_both_ways({name, coordinator->get_name()});
+  }
+  // Servers forward too.
+  for (const ServerNode* server : cluster.get_servers()) {
+    cluster.get_network().block_both_ways({name, server->get_name()});
+  }
+}
+
+TEST(PoolStatusTest, IdleHostWithoutARouteIsAProblemAfterItsRestartToo) {
+  SimCluster cluster;
+  block_routes(cluster, 1);
+  cluster.run_for(8s);
+  EXPECT_THAT(list_problems(cluster), ElementsAre("hosts without a route to a live server: 1"));
+  cluster.get_host(1).crash();
+  cluster.get_host(1).start();
+  cluster.run_for(8s);
+  EXPECT_THAT(list_problems(cluster), ElementsAre("hosts without a route to a live server: 1"));
+  EXPECT_EQ(cluster.call_api("GET", "/v1/hosts").body["items"][1]["has_routes"], false);
+  cluster.get_network().heal_all();
+  EXPECT_TRUE(cluster.wait_until([&] { return get_status(cluster)["health"] == "ok"; }));
+}
+
+TEST(PoolStatusTest, DeadHostWithoutDisksIsAProblem) {
+  SimCluster cluster;
+  cluster.get_host(1).crash();
+  cluster.run_for(3s);
+  EXPECT_THAT(list_problems(cluster), ElementsAre("disconnected hosts: 1"));
+}
+
+TEST(PoolStatusTest, RebuildCountsAsLoadAndRisk) {
+  SimCluster cluster({.server_count = 5});
+  ASSERT_TRUE(cluster.add_disk({.size_bytes = 256 * kMiB}).write_range({0, 256 * kMiB}));
+  cluster.run_for(10s);
+  EXPECT_EQ(get_status(cluster)["survives_server_loss"], true);
+  cluster.get_server(0).crash(CrashKind::kPowerLoss);
+  double highest_utilization = 0;
+  ASSERT_TRUE(cluster.wait_until([&] { return get_status(cluster)["degraded_groups"] > 0; }));
+  ASSERT_TRUE(cluster.wait_until([&] {
+    const Json status = get_status(cluster);
+    EXPECT_EQ(status["survives_server_loss"], status["degraded_groups"] == 0);
+    EXPECT_THAT(list_problems(cluster), testing::Not(Contains(HasSubstr("route"))));
+    highest_utilization = std::max<double>(highest_utilization, status["utilization"]);
+    return status["degraded_groups"] == 0;
+  }));
+  EXPECT_GT(highest_utilization, 0.3);
+}
+
+TEST(PoolStatusTest, RebuildWithoutSpaceHasNoTimeLeft) {
+  ClusterOptions options{.server_count = 3};
+  options.server.has_rebuild_reserve = false;
+  SimCluster cluster(options);
+  const uint64_t size_bytes =
+      get_status(cluster)["free_bytes"].get<uint64_t>() * 42 / 100 / kMiB * kMiB;
+  ASSERT_TRUE(cluster.add_disk({.size_bytes = size_bytes}).write_range({0, size_bytes}));
+  cluster.get_server(0).crash();
+  cluster.run_for(4s);
+  for (int second = 0; second < 30; ++second) {
+    const Json rebuild = get_status(cluster)["rebuild"];
+    ASSERT_NE(rebuild, nullptr);
+    EXPECT_EQ(rebuild["seconds_left"], nullptr) << second;
+    cluster.run_for(1s);
+  }
+  EXPECT_THAT(list_problems(cluster), Contains(HasSubstr("the rebuild cannot finish")));
+}
+
+TEST(PoolStatusTest, RebuildWithoutASourceHasNoTimeLeft) {
+  SimCluster cluster({.server_count = 5});
+  ASSERT_TRUE(cluster.add_disk({.size_bytes = 256 * kMiB}).write_range({0, 256 * kMiB}));
+  cluster.get_server(0).crash();
+  ASSERT_TRUE(cluster.wait_until([&] {
+    const Json rebuild = get_status(cluster)["rebuild"];
+    return !rebuild.is_null() && !rebuild["seconds_left"].is_null();
+  }));
+  cluster.get_server(1).crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return get_status(cluster)["unavailable_groups"] > 0; }));
+  for (int second = 0; second < 20; ++second) {
+    const Json rebuild = get_status(cluster)["rebuild"];
+    EXPECT_TRUE(rebuild.is_null() || rebuild["seconds_left"].is_null()) << rebuild;
+    cluster.run_for(1s);
+  }
+}
+
+TEST(PoolStatusTest, HistoryKeepsThePolicyOfEachSample) {
+  SimCluster cluster;
+  cluster.run_for(5s);
+  cluster.add_disk({.name = "vm", .reservation = 100, .limit = 200}).start_workload({});
+  cluster.run_for(10s);
+  ASSERT_EQ(
+      cluster.call_api("PUT", "/v1/disks/vm/policy", {{"reservation", 500}, {"limit", 0}}).status,
+      200);
+  cluster.run_for(10s);
+  const auto list_distinct_samples = [&](const char* target, const char* key) {
+    std::vector<Json> samples = cluster.call_api("GET", target).body[key];
+    samples.erase(std::ranges::unique(samples).begin(), samples.end());
+    return samples;
+  };
+  EXPECT_THAT(list_distinct_samples("/v1/flows/vm/history", "reservation"),
+              ElementsAre(0, 100, 500));
+  EXPECT_THAT(list_distinct_samples("/v1/flows/vm/history", "limit"), ElementsAre(0, 200, 0));
+  EXPECT_THAT(list_distinct_samples("/v1/flows/vm/history", "unmet"), ElementsAre(false));
+  EXPECT_EQ(list_distinct_samples("/v1/status/history", "reserved_device_iops").front(), 0);
+
+  cluster.get_disks()[0]->stop_workloads();
+  cluster.run_for(310s);
+  EXPECT_THAT(list_distinct_samples("/v1/flows/vm/history", "reservation"), ElementsAre(500));
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

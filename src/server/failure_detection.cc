@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "placement/machines.h"
+
 namespace flowdisk {
 namespace {
 
@@ -19,6 +21,42 @@ bool is_replaceable(const pb::ClusterMap& map, ServerId server) {
   const Eviction eviction{server};
   return summarize_groups(evict_servers(map, {&eviction, 1})).unavailable_count == 0;
 }
+
+/// Each machine has one vote, which its servers that are up share.
+class VoteCounter {
+ public:
+  VoteCounter(const pb::ClusterMap& map, const PoolObservation& observation)
+      : observation_(observation), weights_(map.servers_size()) {
+    for (const std::vector<ServerId>& machine : list_machines(map)) {
+      const auto up_count = std::ranges::count_if(
+          machine, [&](ServerId server) { return map.servers(server).is_up(); });
+      for (const ServerId server : machine) {
+        weights_[server] = kMachineWeight / std::max<int64_t>(1, up_count);
+      }
+    }
+  }
+
+  template <typename Predicate>
+  int64_t weigh_peers(Predicate is_counted) const {
+    int64_t weight = 0;
+    for (const PeerObservation& peer : observation_.peers) {
+      weight += std::invoke(is_counted, peer) ? weights_[peer.server] : 0;
+    }
+    return weight;
+  }
+
+  template <typename Predicate>
+  int64_t weigh_observer_and_peers(Predicate is_counted) const {
+    return weights_[observation_.observer] + weigh_peers(is_counted);
+  }
+
+ private:
+  /// The least common multiple of 1 to 36, so that a tie between such machines is exact.
+  static constexpr int64_t kMachineWeight = 144'403'552'893'600;
+
+  const PoolObservation& observation_;
+  std::vector<int64_t> weights_;
+};
 
 }  // namespace
 
@@ -51,12 +89,18 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
   const auto has_device_problem = [](const PeerObservation& peer) {
     return !peer.device.problem.empty();
   };
-  const auto up_count = std::ssize(peers) + 1;
-  const auto voter_count = 1 + std::ranges::count_if(peers, &PeerObservation::is_responsive);
-  const bool has_quorum = 2 * voter_count >= up_count;
+  if (std::ranges::none_of(peers, [&](const PeerObservation& peer) {
+        return peer.suspicion_age || has_device_problem(peer);
+      })) {
+    return {};
+  }
+  const VoteCounter votes(map, observation);
+  const int64_t up_weight = votes.weigh_observer_and_peers([](const auto&) { return true; });
+  const int64_t voter_weight = votes.weigh_observer_and_peers(&PeerObservation::is_responsive);
+  const bool has_quorum = 2 * voter_weight >= up_weight;
   // A stall that most devices share is not cured by evicting some of them.
   const bool can_judge_devices = observation.oldest_job_age < kHealthyJobAge &&
-                                 2 * std::ranges::count_if(peers, has_device_problem) < up_count;
+                                 2 * votes.weigh_peers(has_device_problem) < up_weight;
   std::vector<Eviction> evictions;
   for (const PeerObservation& peer : peers) {
     if (!peer.suspicion_age) {
@@ -66,11 +110,10 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
       }
       continue;
     }
-    const auto vote_count =
-        1 + std::ranges::count_if(peers, [&](const PeerObservation& voter) {
-          return voter.is_responsive && std::ranges::count(voter.suspects, peer.server) > 0;
-        });
-    if ((has_quorum && 2 * vote_count > voter_count) ||
+    const int64_t vote_weight = votes.weigh_observer_and_peers([&](const PeerObservation& voter) {
+      return voter.is_responsive && std::ranges::count(voter.suspects, peer.server) > 0;
+    });
+    if ((has_quorum && 2 * vote_weight > voter_weight) ||
         *peer.suspicion_age > kUnsharedSuspicionTimeout) {
       // The peers still reach the observer, so they will never evict it, although it is the one at
       // fault.

@@ -102,6 +102,27 @@ TEST_F(EvictionChoice, ADeviceProblemCountsUnlessTheObserverOrMostServersHaveOne
   EXPECT_THAT(list_evicted_servers(), IsEmpty());
 }
 
+TEST_F(EvictionChoice, TheServersOfAMachineShareOneVote) {
+  for (const ServerId server : {1, 2}) {
+    map.mutable_servers(server)->set_addresses(0, fmt::format("host-0:{}", 7400 + server));
+    get_peer(server).suspects = {3, 4};
+  }
+  suspect_peer(3, 0s);
+  suspect_peer(4, 0s);
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+  suspect_peer(3, 2100ms);
+  get_peer(3).reaches_observer = true;
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(0));
+}
+
+TEST_F(EvictionChoice, TheStuckDevicesOfOneLargeMachineAreAMinority) {
+  for (const ServerId server : {1, 2, 3}) {
+    map.mutable_servers(server)->set_addresses(0, fmt::format("host-1:{}", 7400 + server));
+    get_peer(server).device = {"timeout", true};
+  }
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(1, 2, 3));
+}
+
 TEST_F(EvictionChoice, OnlyAStuckServerIsEvictedWithALastCopy) {
   const Eviction eviction{4};
   map = evict_servers(map, {&eviction, 1});

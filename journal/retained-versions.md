@@ -105,7 +105,8 @@ a simulated device. Encoding the commit adds about 80 at depth 16 and 300 at dep
 | replay of that log, millions | 11.5 | 23.1 | 9.7 |
 
 `flowdisk-store-benchmark` on tmpfs, 1 GiB, depth 16, three alternating runs on a loaded machine: 5.10 to 5.82 us of CPU for each overwrite before,
-and 5.43 to 6.15 after. Write amplification stayed at 1.05. With 4 GiB and 4 KiB blocks it was 5.56 to 6.49 against 6.62 to 9.62, under a load that varied more.
+and 5.43 to 6.15 after. Write amplification stayed at 1.05. With 4 GiB and 4 KiB blocks, eight runs each took 4.89 to 6.49 before and 4.86 to 9.62 after.
+That store's restart took 0.13 to 0.24 s of CPU before, 0.17 to 0.37 with retention, and 0.14 to 0.29 with the early watermarks.
 About 750 of the added instructions are a second descent of the index, which a callback from `splice` would save.
 
 ## What the tests can find
@@ -125,3 +126,6 @@ Each part was removed in turn. The seeds are 1,000 "dense" ones, with the weight
 
 Three of the directed tests first passed without their rule: in one the next owner's repair rewrote the sector, in one the substitute copied the
 write before it was damaged, and in one the wrong copy was replaced before anything read it.
+
+At b6e5c4f, 20,000 ordinary seeds passed with no excuse for a failed read. Shortly before it, 10,000 dense ones passed, and 799 of 800 with a
+full pool. In that one, an evicted server's write probe never ended beside the scrub (532d829).

@@ -31,6 +31,9 @@ struct Evidence {
   double get_mean_seconds(LatencyPart part) const {
     return latency.histograms.get_sum_seconds(part) / latency.histograms.count_requests();
   }
+  double measure_utilization() const {
+    return measure_pool(state.catalog, state.pool, state.capacity).compute_utilization();
+  }
 };
 
 std::string format_milliseconds(double seconds) { return fmt::format("{:.2f} ms", seconds * 1e3); }
@@ -55,24 +58,32 @@ DiskDiagnosis diagnose_unknown_flow(const Evidence& evidence) {
           fmt::format("Read the agent's log on {}, and attach the disk again.", host), host};
 }
 
-DiskDiagnosis diagnose_stall(const Evidence& evidence) {
+std::optional<DiskDiagnosis> diagnose_stall(const Evidence& evidence) {
   const std::string wait =
       fmt::format("A request has waited for {:.1f} s", evidence.status.wait_seconds);
   if (const uint32_t count = summarize_groups(evidence.state.pool.get_map()).unavailable_count) {
-    return {"unavailable", fmt::format("{}, and {} groups are unavailable.", wait, count),
-            "Restart the servers that 'flowdisk server list' shows as down."};
+    return DiskDiagnosis{"unavailable",
+                         fmt::format("{}, and {} groups are unavailable.", wait, count),
+                         "Restart the servers that 'flowdisk server list' shows as down."};
   }
   if (evidence.flow.host->lacks_route) {
     const std::string& host = evidence.disk.host();
-    return {"no_route", fmt::format("{}, and {} has no route to a live server.", wait, host),
-            fmt::format("Repair the storage network of {}, or start a coordinator that it can "
-                        "reach.",
-                        host),
-            host};
+    return DiskDiagnosis{
+        "no_route", fmt::format("{}, and {} has no route to a live server.", wait, host),
+        fmt::format("Repair the storage network of {}, or start a coordinator that it can "
+                    "reach.",
+                    host),
+        host};
   }
-  return {"stalled", wait + ".",
-          "Look for a failover in 'flowdisk event list', and for a slow server in 'flowdisk server "
-          "list'."};
+  // A deep queue of large requests takes seconds to drain at its share of a busy pool.
+  if (evidence.status.wait_seconds < kStallSeconds &&
+      evidence.measure_utilization() >= kBusyFraction) {
+    return std::nullopt;
+  }
+  return DiskDiagnosis{
+      "stalled", wait + ".",
+      "Look for a failover in 'flowdisk event list', and for a slow server in 'flowdisk server "
+      "list'."};
 }
 
 DiskDiagnosis diagnose_unmet_flow(const Evidence& evidence) {
@@ -203,9 +214,7 @@ DiskDiagnosis diagnose_latency(const Evidence& evidence) {
   if (part == LatencyPart::kNetwork) {
     return diagnose_network(evidence);
   }
-  const LeaderState& state = evidence.state;
-  const double utilization =
-      measure_pool(state.catalog, state.pool, state.capacity).compute_utilization();
+  const double utilization = evidence.measure_utilization();
   if (utilization >= kBusyFraction ||
       evidence.flow.throttle == pb::FlowReport::THROTTLE_FAIR_SHARE) {
     return diagnose_fair_share(evidence, utilization);
@@ -247,7 +256,9 @@ DiskDiagnosis diagnose_disk(const LeaderState& state, const pb::DiskRecord& disk
     return diagnose_unknown_flow(evidence);
   }
   if (evidence.status.wait_seconds >= kMinStallSeconds) {
-    return diagnose_stall(evidence);
+    if (std::optional<DiskDiagnosis> stall = diagnose_stall(evidence)) {
+      return *stall;
+    }
   }
   if (evidence.status.state == FlowState::kUnmet) {
     return diagnose_unmet_flow(evidence);

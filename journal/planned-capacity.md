@@ -61,3 +61,10 @@ It now solves a mixed sample for the cost, and gives up after 50 samples.
 
 The first limit is now stored after two minutes like any other decrease, and decays before that. The mix had two faults. A reset forgot it, and
 admitted a refused reservation. One disk that reserved 1 IOPS set it for ten minutes after its deletion.
+
+### Servers that share a core
+
+On processes, `scenarios/cpu/servers.toml` runs four servers on one core. Each loop was awake for only a part of the time, and waited for the core
+in the rest, so status showed 2.5 to 4 times the delivered rate. The busy time now includes the thread's time in the run queue while that
+exceeds half of its work. Status then showed 1.0 to 1.2 times the delivered rate in the storm's second half (two runs each, at a load average of 70 to 95 on 32 cores).
+Always including it was not tried: on a busy machine with free cores it would count the latency of wake-ups, and lower the estimate toward the throttled rate.

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 #include <ctime>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <random>
@@ -41,6 +42,14 @@ void record_signal(int signal_number) {
 uint64_t generate_seed() {
   std::random_device device;
   return uint64_t{device()} << 32 | device();
+}
+
+/// Returns the time that this thread has waited for a core, or 0 if the kernel does not count it.
+Duration read_run_queue_time() {
+  int64_t run_ns = 0;
+  int64_t wait_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> run_ns >> wait_ns;
+  return Duration(wait_ns);
 }
 
 class UringLoop final : public LinuxLoop {
@@ -119,7 +128,15 @@ class UringLoop final : public LinuxLoop {
   void add_receive_task(Task task) override { receive_tasks_.push_back(std::move(task)); }
   void add_flush_task(Task task) override { flush_tasks_.push_back(std::move(task)); }
   double get_utilization() const override { return utilization_; }
-  Duration get_busy_time() const override { return busy_time_; }
+  Duration get_busy_time() override {
+    const Duration total_wait_time = read_run_queue_time();
+    const Duration wait_time = total_wait_time - std::exchange(run_queue_time_, total_wait_time);
+    // A shorter wait is the latency of wake-ups, which a higher load makes rarer.
+    if (2 * wait_time > busy_time_ - measured_busy_time_) {
+      busy_time_ += wait_time;
+    }
+    return measured_busy_time_ = busy_time_;
+  }
 
  private:
   /// Returns a time before which every I/O event has been collected.
@@ -222,6 +239,9 @@ class UringLoop final : public LinuxLoop {
   bool should_poll_ = false;
   double utilization_ = 0;
   Duration busy_time_{};
+  /// At the latest `get_busy_time`.
+  Duration measured_busy_time_{};
+  Duration run_queue_time_ = read_run_queue_time();
   Time utilization_time_ = now();
 
   alignas(64) std::mutex posted_mutex_;

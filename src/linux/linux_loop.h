@@ -41,8 +41,9 @@ class LinuxLoop : public EventLoop {
   virtual void add_flush_task(Task task) = 0;
   /// Returns the fraction of the last few milliseconds in which the loop did not wait for events.
   virtual double get_utilization() const = 0;
-  /// Returns the cumulative time in which the loop did not wait for events.
-  virtual Duration get_busy_time() const = 0;
+  /// Returns the cumulative time in which the loop did not wait for events. That includes its wait
+  /// for a core between two calls in which it had to share one. Call it on the loop's thread.
+  virtual Duration get_busy_time() = 0;
 };
 
 /// Also ignores SIGPIPE and raises the soft limit of open files to the hard limit.

@@ -192,6 +192,7 @@ void AttachedDisk::apply_policy() {
   reservation_share_ = std::min(reservation_share_, static_cast<double>(shared_reservation));
   pipeline_.set_limits({policy.limit(), policy.bandwidth_bytes(),
                         std::max(policy.reservation(), shared_reservation)});
+  vhost_export_.set_limits(policy.limit(), policy.bandwidth_bytes());
   const bool has_reservation = policy.reservation() > 0 || shared_reservation > 0;
   const auto traffic_class = has_reservation ? TrafficClass::kDefault : TrafficClass::kSurplus;
   nbd_export_.set_traffic_class(traffic_class);

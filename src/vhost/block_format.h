@@ -23,6 +23,8 @@ struct BlockRequest {
   bool is_serial_number_query = false;
   uint8_t status = VIRTIO_BLK_S_OK;
   GuestBuffer status_byte;
+
+  uint64_t count_data_bytes() const { return operation && has_data(*operation) ? range.length : 0; }
 };
 
 /// Leaves only the request's data in `chain`. Fails if the chain has no header or no status byte.

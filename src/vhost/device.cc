@@ -11,6 +11,11 @@ constexpr int64_t kTurnBytes = 256 * kKiB;
 constexpr int64_t kRequestCostBytes = 2 * kKiB;
 constexpr int64_t kDescriptorCostBytes = 64;
 
+/// A discard or write-zeroes may cost more, by the data that it finds.
+uint64_t count_limit_units(const BlockRequest& request) {
+  return request.operation ? count_device_units(*request.operation, request.range.length) : 0;
+}
+
 }  // namespace
 
 Device::Device(IpcConnection& connection, ExportContext& context)
@@ -162,12 +167,18 @@ Result<bool> Device::take_available_request() {
   return *is_admitted;
 }
 
+bool Device::has_room_for_request() const {
+  return entries_.size() - free_tags_.size() < frontend::kMaxConnectionRequestCount &&
+         (context_.limit_units == 0 || taken_units_ < context_.limit_units) &&
+         (context_.limit_bytes == 0 || taken_bytes_ < context_.limit_bytes);
+}
+
 Result<bool> Device::admit_request(Virtqueue& queue, uint16_t head) {
+  if (!has_room_for_request()) {
+    context_.has_waiting_request = true;
+    return false;
+  }
   if (free_tags_.empty()) {
-    if (entries_.size() == frontend::kMaxConnectionRequestCount) {
-      context_.has_memory_waiter = true;
-      return false;
-    }
     free_tags_.push_back(entries_.size());
     entries_.push_back(std::make_unique<Entry>());
   }
@@ -180,15 +191,16 @@ Result<bool> Device::admit_request(Virtqueue& queue, uint16_t head) {
   Result<BlockRequest> request = parse_block_request(chain, context_.disk_bytes);
   FLOWDISK_RETURN_IF_ERROR(request);
   FLOWDISK_RETURN_IF_ERROR(check_memory_fault());
-  const bool is_transfer = request->operation && has_data(*request->operation);
   const uint64_t memory_bytes =
-      std::max(is_transfer ? request->range.length : 0,
+      std::max(request->count_data_bytes(),
                chain.readable.count_heap_bytes() + chain.writable.count_heap_bytes());
   if (!memory_.can_add(memory_bytes)) {
-    context_.has_memory_waiter = true;
+    context_.has_waiting_request = true;
     return false;
   }
   memory_.set_usage(memory_.get_usage() + memory_bytes);
+  taken_units_ += count_limit_units(*request);
+  taken_bytes_ += request->count_data_bytes();
   entry.queue = &queue;
   entry.head = head;
   entry.chain = std::move(chain);
@@ -342,9 +354,11 @@ void Device::release_entry(uint64_t tag) {
   Entry& entry = *entries_[tag];
   const bool is_write = entry.is_write();
   memory_.set_usage(memory_.get_usage() - entry.memory_bytes);
+  taken_units_ -= count_limit_units(entry.request);
+  taken_bytes_ -= entry.request.count_data_bytes();
   entry = {};
   free_tags_.push_back(tag);
-  if (context_.has_memory_waiter) {
+  if (context_.has_waiting_request) {
     context_.service_timer.start_soon();
   }
   if (is_write) {

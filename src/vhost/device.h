@@ -75,7 +75,8 @@ class Device final : public frontend::Client {
   /// These return false if no request can be taken now.
   Result<bool> take_interrupted_request();
   Result<bool> take_available_request();
-  /// Returns false if the request must wait for memory. Fails if it is malformed.
+  bool has_room_for_request() const;
+  /// Returns false if the request must wait for room or memory. Fails if it is malformed.
   Result<bool> admit_request(Virtqueue& queue, uint16_t head);
   /// Copies a part of the incoming request's data, and starts the request after the last one.
   Result<> continue_incoming_request();
@@ -106,6 +107,9 @@ class Device final : public frontend::Client {
   std::vector<std::unique_ptr<Entry>> entries_;
   std::vector<uint64_t> free_tags_;
   frontend::MemoryBudget memory_;
+  /// Of all entries.
+  uint64_t taken_units_ = 0;
+  uint64_t taken_bytes_ = 0;
   /// The request whose data is being copied from the guest.
   std::optional<uint64_t> incoming_tag_;
   WriteOrder write_order_;

@@ -36,6 +36,14 @@ void Export::set_size(uint64_t size_bytes) {
   }
 }
 
+void Export::set_limits(uint64_t units, uint64_t bytes) {
+  context_->limit_units = units;
+  context_->limit_bytes = bytes;
+  if (context_->has_waiting_request) {
+    service_timer_.start_soon();
+  }
+}
+
 void Export::set_traffic_class(TrafficClass traffic_class) {
   traffic_class_ = traffic_class;
   for (const auto& client : clients_) {
@@ -68,7 +76,7 @@ void Export::add_connection(std::unique_ptr<IpcConnection> connection) {
 
 void Export::service_clients() {
   std::erase_if(clients_, [](const auto& client) { return client->is_finished(); });
-  if (std::exchange(context_->has_memory_waiter, false)) {
+  if (std::exchange(context_->has_waiting_request, false)) {
     for (const auto& client : clients_) {
       client->resume();
     }

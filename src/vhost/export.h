@@ -30,6 +30,9 @@ class Export {
   bool is_listening() const { return listener_ != nullptr; }
   /// Running guests get an interrupt.
   void set_size(uint64_t size_bytes);
+  /// Per second; 0 means none. A connection then takes only one second of requests from its rings,
+  /// because QEMU is frozen while it waits for those to pause or migrate the VM.
+  void set_limits(uint64_t units, uint64_t bytes);
   /// Applies to the open connections and to later ones.
   void set_traffic_class(TrafficClass traffic_class);
   size_t get_connection_count() const { return clients_.size(); }

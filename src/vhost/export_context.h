@@ -18,11 +18,14 @@ struct ExportContext {
   frontend::ClientRegistry& registry;
   const std::string disk_name;
   uint64_t disk_bytes = 0;
+  /// 0 means none.
+  uint64_t limit_units = 0;
+  uint64_t limit_bytes = 0;
   frontend::MemoryBudget memory;
   /// Calls `Client::resume` on each client and destroys the finished ones.
   Timer& service_timer;
-  /// A connection may be waiting for `memory`.
-  bool has_memory_waiter = false;
+  /// A connection may be waiting for the release of a request.
+  bool has_waiting_request = false;
   MappingBudget mappings;
   Time next_warning_time;
 };

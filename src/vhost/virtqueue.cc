@@ -95,6 +95,8 @@ std::optional<uint16_t> Virtqueue::finish_stop() {
   if (is_taken_.any()) {
     return std::nullopt;
   }
+  // A paused guest reads them when it continues.
+  unread_count_at_stop_ = count_unread_completions();
   is_stopping_ = has_failed_ = false;
   kick_.reset();
   rings_ = {};
@@ -215,7 +217,10 @@ void Virtqueue::notify_driver() {
 }
 
 size_t Virtqueue::count_unread_completions() const {
-  if (!is_started() || !has_event_index()) {
+  if (!is_started()) {
+    return unread_count_at_stop_;
+  }
+  if (!has_event_index()) {
     return 0;
   }
   // A driver that uses interrupts keeps this field at the next completion that it will read.

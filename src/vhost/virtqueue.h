@@ -102,6 +102,7 @@ class Virtqueue {
   uint16_t used_index_ = 0;
   /// `used_index_` at the last `notify_driver`.
   uint16_t notified_index_ = 0;
+  size_t unread_count_at_stop_ = 0;
   /// By head.
   std::bitset<kMaxQueueSize> is_taken_;
   std::vector<InflightRequest> interrupted_requests_;

@@ -58,6 +58,24 @@ TEST(VhostUser, LimitHoldsForAGuestThatPauses) {
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
 }
 
+TEST(VhostUser, SuspendingALimitedGuestTakesASecondAndKeepsTheLimit) {
+  SimCluster cluster;
+  SimDisk& disk = add_vhost_disk(cluster, {.limit = 200});
+  disk.start_workload({.queue_depth = 256, .sizes = {{64 * kKiB}}});
+  EXPECT_GT(disk.measure_period(cluster.run_period(20s)).units_per_second, 0.97 * 200);
+  DiskClient& client = disk.get_client();
+  client.get_guest().set_paused(true);
+  client.get_front_end().stop_queues();
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return client.get_front_end().are_queues_stopped(); }, 1200ms));
+  cluster.run_for(6s);
+  client.get_front_end().start_queues();
+  cluster.run_for(1ms);
+  client.get_guest().set_paused(false);
+  cluster.run_for(7s);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
 TEST(VhostUser, FencedGuestDoesNotReachALaterAttachment) {
   SimCluster cluster;
   SimDisk& disk = add_vhost_disk(cluster, {});

@@ -131,6 +131,25 @@ TEST_F(Requests, WaitInTheRingBeyondTheCountLimit) {
   EXPECT_THAT(deep_guest.statuses, SizeIs(2048));
 }
 
+TEST_F(Requests, WaitInTheRingBeyondOneSecondOfTheLimit) {
+  agent->server.set_limits(100, 0);
+  for (uint64_t tag = 0; tag < 20; ++tag) {
+    guest.submit_read(tag, {0, 32 * kUnitBytes});
+  }
+  run_turns();
+  EXPECT_THAT(get_backend().requests, SizeIs(4));
+  get_backend().complete_request();
+  run_turns();
+  EXPECT_THAT(get_backend().requests, SizeIs(4));
+  agent->server.set_limits(0, 2 * kMiB);
+  run_turns();
+  EXPECT_THAT(get_backend().requests, SizeIs(8));
+  // A request above the limit runs alone.
+  agent->server.set_limits(1, 1);
+  complete_requests();
+  EXPECT_THAT(guest.statuses, SizeIs(20));
+}
+
 TEST_F(Requests, OfAFullQueueAlternateWithThoseOfAnother) {
   for (uint64_t tag = 0; tag < 256; ++tag) {
     guest.submit_read(tag, {0, 512});
@@ -188,6 +207,10 @@ TEST_F(Requests, AreUnreadUntilTheDriverTakesTheirCompletions) {
   EXPECT_FALSE(agent->server.has_unread_replies());
   complete_requests();
   EXPECT_TRUE(agent->server.has_unread_replies());
+  guest.front_end.stop_queues();
+  run_turns();
+  EXPECT_TRUE(agent->server.has_unread_replies());
+  guest.front_end.start_queues();
   guest.driver.set_paused(false);
   run_turns();
   EXPECT_FALSE(agent->server.has_unread_replies());

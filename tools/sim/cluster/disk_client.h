@@ -51,8 +51,9 @@ class DiskClient final : private NbdConnection::Observer {
   void close();
 
   bool is_connected() const { return front_end_ || (connection_ && connection_->is_negotiated()); }
-  /// Requires a vhost-user socket.
+  /// These two require a vhost-user socket.
   GuestDriver& get_guest() { return *guest_; }
+  VhostFrontEnd& get_front_end() { return *front_end_; }
   bool is_idle() const { return queued_.empty() && in_flight_.empty(); }
   const std::string& get_socket_path() const { return socket_path_; }
 

@@ -16,7 +16,6 @@ TEST(VhostUser, OverlappingRequestsStayLinearizableAcrossAgentCrashes) {
   for (const uint64_t seed : {1, 2, 3}) {
     SimCluster cluster({.seed = seed});
     SimDisk& disk = add_vhost_disk(cluster, {});
-    // A long write is incomplete while reads and short writes to its first stripe complete.
     disk.start_workload(
         {.queue_depth = 2, .write_share = 1, .sizes = {{512 * kKiB}}, .range = {0, kMiB}});
     disk.start_workload({.queue_depth = 30, .write_share = 0.3, .range = {0, 128 * kKiB}});
@@ -28,6 +27,30 @@ TEST(VhostUser, OverlappingRequestsStayLinearizableAcrossAgentCrashes) {
     EXPECT_LT(cluster.get_longest_stall(), 1);
     EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
   }
+}
+
+TEST(VhostUser, RepeatedWriteDoesNotReplaceALaterOneThatHasCompleted) {
+  SimCluster cluster;
+  SimDisk& disk = add_vhost_disk(cluster, {.reservation = 2000});
+  DiskClient& client = disk.get_client();
+  const uint64_t stripe_bytes = cluster.get_map().stripe_bytes();
+  for (uint64_t boundary = stripe_bytes; boundary <= 12 * stripe_bytes; boundary += stripe_bytes) {
+    const ByteRange first_sector{boundary - kSectorBytes, kSectorBytes};
+    ASSERT_TRUE(disk.write_range(first_sector));
+    // At some boundaries, the write takes effect in the first stripe and stays incomplete.
+    cluster.get_server(0).set_paused(true);
+    client.submit_request(check::RequestType::kWrite, {first_sector.offset, 2 * kSectorBytes});
+    for (const auto type : {check::RequestType::kRead, check::RequestType::kWrite}) {
+      cluster.run_for(20ms);
+      client.submit_request(type, first_sector);
+    }
+    cluster.run_for(20ms);
+    cluster.get_host(0).restart();
+    cluster.get_server(0).set_paused(false);
+    ASSERT_TRUE(cluster.wait_until([&] { return client.is_idle(); }));
+    ASSERT_TRUE(disk.read_range(first_sector));
+  }
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST(VhostUser, ReservationAndLimitHoldInAStorm) {

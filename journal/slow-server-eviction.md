@@ -28,8 +28,8 @@ The first three were rejected on paper.
 | The process's CPU time | Needs a new call in the runtime, and misses a slower clock. The share of the time in which a timer is overdue shows the same, together with a low throughput. |
 | **A delay together with a low throughput** | Chosen. A tenant can make a server late only by making it work. A late server is saturated, so its throughput is its capacity. |
 
-What is left to a tenant is to make a unit expensive. Three rates are therefore compared: units, requests and written units.
-Smaller requests raise the second, and writes the third. A server with twice its peers' rate in any of them is never judged.
+What is left to a tenant is to make a unit expensive. Four rates are therefore compared: units, requests, written data and all data.
+Smaller requests raise the second, writes the third, and reads of written sectors the fourth. A server with twice its peers' rate in any of them is never judged.
 
 Idle peers have proved no throughput. In a queue with random arrivals, one job per latency is the unused capacity, so a peer's
 proof is its throughput plus one probe per probe latency. Propagation delays only lower that figure.
@@ -38,7 +38,7 @@ proof is its throughput plus one probe per probe latency. Propagation delays onl
 | --- | --- |
 | late: 100 ms, and 4 times the peers | what a reserved disk can make up |
 | starved: 70% of the time | The worst healthy machine loses 38%. A CPU quota of 20% gives 75 to 80%. |
-| a third of the proved units, 40% of the requests | Healthy machines differ by 0.95 / 0.62 = 1.5, and the workload may have changed. |
+| a third of the proved units, 40% of the requests and data | Healthy machines differ by 0.95 / 0.62 = 1.5, and the workload may have changed. |
 | two thirds of the proved writes | Writes cannot avoid the server: at 20% of its speed and 30% writes, they fall to about half (computed). |
 | half of the present throughput, 200 ms | At equal writes, a machine 1.5 times slower has 1 / 1.95 of the units if a write costs 1.8 reads (computed). The margin is thin, so the delay is twice as long. |
 | device: a sixth | A device at 10% stalls large writes, and one at 25% does not. |
@@ -51,7 +51,10 @@ proof is its throughput plus one probe per probe latency. Propagation delays onl
 | With every device at 5% in an overload, one server was evicted. | Its queue was 13 s and its peers' 2.5 s, and their proof was from before the slowdown. | The peers must be punctual, and their present device capacity bounds their proof. |
 | A very slow link returned 6 s after a failed trial. | The trial ended by a heartbeat timeout, which made it an ordinary eviction. | The map remembers the voluntary eviction as long as the eviction count. |
 | Dropping large packets on the listening ports stalled a disk for 45.8 s on processes, and passed in the simulator. | A server's own probes use outgoing connections. The simulator's fault covered both kinds. | Each server also probes its successor. |
-| CPU and network at 40%: 42.6 and 53.3% of the windows. | They had 38% of the proved units and 50 to 74% of the proved writes, just above the thresholds. | The comparison with the peers' present throughput. |
+| CPU and network at 40%: 42.6 and 53.3% of the windows. | They had 38% of the proved units and 50 to 74% of the proved writes, just above the thresholds. | The comparison with the peers' present throughput: 80.4 and 63.4%. |
+| The same: evicted only after about 10 s, and the link returned at once. | One round above a threshold restarted the confirmation. A link at 40% has under twice the round trip. | The evidence accumulates, and a recovery needs a round trip within a third of the shortest: 100%. |
+| A tenant had a healthy server evicted, with one hot stripe that filled its link. | Other disks read unwritten sectors, which are units and requests without data. They raised the peers' proof and hid the hot server. | The fourth rate |
+| The second slow server of a machine could not follow the first. | It had become the first one's substitute, and held the only second copy of recent writes. | Substitutes avoid a machine from which a server is out for slowness. |
 
 Large probes on the heartbeat connections would need no new code: the connection blocks, and the server is evicted as silent. It would
 return after each reconnection, and status would name the wrong cause.

@@ -42,6 +42,7 @@ void ConnectionTable::add_connection(std::unique_ptr<Connection> accepted) {
   };
   callbacks.on_closed = [this, id](const Error& error) { handle_error(id, error); };
   connection->resume_timer.emplace(context_.loop, [this, id] { resume_frames(id); });
+  connection->on_send = [this](size_t data_bytes) { speed_.record_reply(data_bytes); };
   callbacks.on_drained = [connection] { connection->update_backpressure(); };
   connection->channel = std::make_unique<Channel>(std::move(accepted), std::move(callbacks));
   connection->activity_number = ++activity_count_;

@@ -20,6 +20,8 @@ class InboundConnection {
   std::unique_ptr<Channel> channel;
   /// Its task calls `resume_frames`.
   std::optional<Timer> resume_timer;
+  /// Receives the data size of each frame that is sent.
+  Callback<void(size_t)> on_send;
   /// The authenticated host at the other end, or behind the forwarder there. Otherwise empty.
   std::string host_name;
   bool has_received_since_sweep = true;
@@ -35,6 +37,7 @@ class InboundConnection {
   void send(MessageType type, const Body& body, const Payload& payload = {}) {
     if (channel) {
       channel->send(type, body, payload);
+      on_send(payload.data.size());
       update_backpressure();
     }
   }

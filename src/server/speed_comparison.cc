@@ -20,9 +20,10 @@ constexpr double kLatencyFactor = 4;
 constexpr double kHotLoadFactor = 2;
 /// A late server has failed if its peers have proved this many times its units.
 constexpr double kUnitFactor = 3;
-/// The same for requests and for written units, one of which a change of the workload would raise.
+/// The same for the other rates, one of which a change of the workload would raise.
 /// Writes cannot avoid a slow server, so they fall less than its units do.
 constexpr double kRequestFactor = 2.5;
+constexpr double kTransferFactor = 2.5;
 constexpr double kWrittenUnitFactor = 1.5;
 /// Above the imbalance of the placement.
 constexpr double kEqualWriteFactor = 1.25;
@@ -56,7 +57,8 @@ double compute_expected_capacity(const pb::SpeedReport& peers, double peak_capac
 bool is_hot(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
   constexpr double kNegligibleShare = 0.01;
   return std::ranges::any_of(
-      std::array{&pb::Throughput::units, &pb::Throughput::requests, &pb::Throughput::written_units},
+      std::array{&pb::Throughput::units, &pb::Throughput::requests, &pb::Throughput::written_units,
+                 &pb::Throughput::transferred_units},
       [&](auto get_rate) {
         return (own.current().*get_rate)() > kHotLoadFactor * (peers.current().*get_rate)() +
                                                  kNegligibleShare * (peers.proved().*get_rate)();
@@ -71,6 +73,7 @@ double compute_expected_units(const pb::SpeedReport& peers) {
 bool has_low_throughput(const pb::Throughput& current, const pb::SpeedReport& peers) {
   return kUnitFactor * current.units() < compute_expected_units(peers) &&
          kRequestFactor * current.requests() < peers.proved().requests() &&
+         kTransferFactor * current.transferred_units() < peers.proved().transferred_units() &&
          kWrittenUnitFactor * current.written_units() < peers.proved().written_units();
 }
 
@@ -79,6 +82,7 @@ bool has_under_half_the_throughput(const pb::SpeedReport& own, const pb::SpeedRe
   return get_latency(own) > 2 * to_seconds(kLateProbeLatency) &&
          2 * own.current().units() < peers.current().units() &&
          2 * own.current().requests() < peers.current().requests() &&
+         2 * own.current().transferred_units() < peers.current().transferred_units() &&
          own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
 }
 
@@ -104,6 +108,7 @@ std::string_view name_slow_resource(const pb::SpeedReport& own, const pb::SpeedR
 template <typename Getter>
 double compute_median(std::span<const pb::SpeedReport* const> reports, Getter get_value) {
   std::vector<double> values;
+  values.reserve(reports.size());
   for (const pb::SpeedReport* report : reports) {
     values.push_back(std::invoke(get_value, *report));
   }
@@ -123,6 +128,7 @@ pb::Throughput compute_median_throughput(std::span<const pb::SpeedReport* const>
   median.set_units(compute_rate(&pb::Throughput::units));
   median.set_requests(compute_rate(&pb::Throughput::requests));
   median.set_written_units(compute_rate(&pb::Throughput::written_units));
+  median.set_transferred_units(compute_rate(&pb::Throughput::transferred_units));
   return median;
 }
 

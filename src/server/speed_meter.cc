@@ -20,7 +20,8 @@ SpeedMeter::SpeedMeter(const ServerContext& context, Network& network)
       history_{{.time = context.loop.now()}},
       proved_units_(kProofPeriod),
       proved_requests_(kProofPeriod),
-      proved_written_units_(kProofPeriod) {}
+      proved_written_units_(kProofPeriod),
+      proved_transferred_units_(kProofPeriod) {}
 
 pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay) {
   if (!delay_timer_.is_pending()) {
@@ -49,6 +50,8 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay) {
   current.set_units((totals_.units - start.units) / seconds);
   current.set_requests((totals_.request_count - start.request_count) / seconds);
   current.set_written_units((totals_.written_bytes - start.written_bytes) / seconds / kUnitBytes);
+  current.set_transferred_units(current.written_units() +
+                                (totals_.sent_bytes - start.sent_bytes) / seconds / kUnitBytes);
   *report.mutable_proved() = record_proved_throughput(current);
 
   if (timer_delay <= kDelayTimerInterval && report.late_time_share() < kMinSampledTimeShare) {
@@ -68,10 +71,12 @@ pb::Throughput SpeedMeter::record_proved_throughput(const pb::Throughput& curren
   proved_units_.record_value(now, current.units() + probe_rate);
   proved_requests_.record_value(now, current.requests() + probe_rate);
   proved_written_units_.record_value(now, current.written_units() + probe_rate);
+  proved_transferred_units_.record_value(now, current.transferred_units() + probe_rate);
   pb::Throughput proved;
   proved.set_units(proved_units_.get_value(now));
   proved.set_requests(proved_requests_.get_value(now));
   proved.set_written_units(proved_written_units_.get_value(now));
+  proved.set_transferred_units(proved_transferred_units_.get_value(now));
   return proved;
 }
 

@@ -18,6 +18,7 @@ class SpeedMeter {
     ++totals_.request_count;
     totals_.written_bytes += data_bytes;
   }
+  void record_reply(size_t data_bytes) { totals_.sent_bytes += data_bytes; }
   /// Ends a round. `timer_delay` is how late the caller's timer ran.
   pb::SpeedReport measure_speed(Duration timer_delay);
   /// `peers` are the servers that can answer a probe.
@@ -34,6 +35,7 @@ class SpeedMeter {
     uint64_t units = 0;
     uint64_t request_count = 0;
     uint64_t written_bytes = 0;
+    uint64_t sent_bytes = 0;
     uint64_t timer_count = 0;
     Duration timer_delay{};
   };
@@ -52,6 +54,7 @@ class SpeedMeter {
   RecentMaximum<double> proved_units_;
   RecentMaximum<double> proved_requests_;
   RecentMaximum<double> proved_written_units_;
+  RecentMaximum<double> proved_transferred_units_;
   Time delay_timer_deadline_;
   /// Runs only after a late round. Its delays add up to the time for which the loop was
   /// unavailable.

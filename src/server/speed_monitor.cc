@@ -95,6 +95,7 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     return false;
   }
   std::vector<const pb::SpeedReport*> reports;
+  reports.reserve(peers.size());
   for (const ServerId peer : peers) {
     reports.push_back(&monitor_.get_peer(peer).reply.speed());
   }

@@ -14,6 +14,7 @@ class SpeedMonitor {
   SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor);
 
   void record_request(size_t data_bytes) { meter_.record_request(data_bytes); }
+  void record_reply(size_t data_bytes) { meter_.record_reply(data_bytes); }
 
   /// Returns when this server was last much slower than its peers. Without load, only a slow device
   /// or a long delay shows.

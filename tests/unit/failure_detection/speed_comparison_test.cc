@@ -10,6 +10,7 @@ pb::Throughput make_throughput(double units, double requests, double written_uni
   throughput.set_units(units);
   throughput.set_requests(requests);
   throughput.set_written_units(written_units);
+  throughput.set_transferred_units(units);
   return throughput;
 }
 
@@ -73,6 +74,15 @@ TEST_F(SpeedComparison, AMoreExpensiveWorkloadIsNoSlowdown) {
   set_current_rates(4000, 4000, 4000);
   own.set_network_seconds(1);
   EXPECT_EQ(get_reason(), "") << "more writes";
+}
+
+TEST_F(SpeedComparison, ReadsOfUnwrittenSectorsProveNothingAboutALink) {
+  set_current_rates(20'000, 20'000, 2000);
+  *own.mutable_current() = make_throughput(4000, 4000, 2000);
+  own.set_network_seconds(1);
+  peers.mutable_current()->set_transferred_units(4000);
+  peers.mutable_proved()->set_transferred_units(5000);
+  EXPECT_EQ(get_reason(), "");
 }
 
 TEST_F(SpeedComparison, TheSlowestOfSaturatedMachinesIsTooSlowOnlyBelowHalfOfTheThroughput) {

@@ -54,8 +54,8 @@ enum class SafetyRule : uint8_t {
   kDetectStaleStore,
   /// The map never drops a group's last full copy.
   kKeepLastCopy,
-  /// A former member is not promoted while it holds an in-doubt write of a superseded session.
-  kRefuseUnsafeMerge,
+  /// A merge lets its arbiters decide an in-doubt write that a later session may have read past.
+  kDisputeHiddenWrites,
   /// A lost write that is in doubt replaces no version that may be the acknowledged one.
   kKeepIntactVersion,
   /// A write in a damaged last commit is undone only after its witnesses have answered.

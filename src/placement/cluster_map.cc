@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "placement/home_assignment.h"
+#include "placement/merge.h"
 
 namespace flowdisk {
 namespace {
@@ -30,6 +31,17 @@ Result<> validate_layout(uint64_t group_count, uint64_t stripe_bytes) {
   return {};
 }
 
+bool is_valid_merge(const pb::Merge& merge, uint32_t server_count) {
+  const auto is_valid_list = [&](const auto& servers) {
+    return std::ranges::all_of(servers, [&](ServerId server) {
+      return server < server_count && std::ranges::count(servers, server) == 1;
+    });
+  };
+  return !merge.servers().empty() && is_valid_list(merge.servers()) &&
+         is_valid_list(merge.arbiters()) &&
+         std::ranges::count(merge.arbiters(), merge.servers(0)) == 0;
+}
+
 bool is_valid_group(const pb::Group& group, uint32_t server_count) {
   const auto is_valid_server = [&](ServerId server) { return server < server_count; };
   const auto is_valid_member = [&](const pb::Member& member) {
@@ -38,7 +50,9 @@ bool is_valid_group(const pb::Group& group, uint32_t server_count) {
   };
   return !group.members().empty() && std::ranges::all_of(group.members(), is_valid_member) &&
          std::ranges::all_of(group.home_servers(), is_valid_server) &&
-         is_valid_server(group.former_member().server());
+         is_valid_server(group.former_member().server()) &&
+         std::ranges::all_of(group.holdings(), is_valid_server, &pb::Holding::server) &&
+         (!group.has_merge() || is_valid_merge(group.merge(), server_count));
 }
 
 }  // namespace
@@ -242,7 +256,7 @@ GroupSummary summarize_groups(const pb::ClusterMap& map) {
   for (const pb::Group& group : map.groups()) {
     const int copy_count = count_live_copies(map, group);
     summary.degraded_count += copy_count < 2 ? 1 : 0;
-    summary.unavailable_count += copy_count == 0 || group.members_size() < 2 ? 1 : 0;
+    summary.unavailable_count += !has_live_data(map, group) || group.members_size() < 2 ? 1 : 0;
     summary.moving_count += copy_count >= 2 && group.members_size() > 2 ? 1 : 0;
   }
   return summary;

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
-#include "placement/cluster_map.h"
 #include "placement/home_assignment.h"
+#include "placement/merge.h"
 
 namespace flowdisk {
 namespace {
@@ -25,39 +25,12 @@ void remove_members(pb::Group& group, absl::FunctionRef<bool(const pb::Member&)>
   }
 }
 
-/// Does nothing if `server` is down or a member. `map` has the next epoch.
-void add_backfilling_member(const pb::ClusterMap& map, pb::Group& group, ServerId server) {
-  if (map.servers(server).is_up() && find_member(group, server) == nullptr) {
-    pb::Member& member = *group.add_members();
-    member.set_server(server);
-    member.set_state(pb::Member::BACKFILLING);
-    member.set_join_epoch(map.epoch());
-  }
-}
-
-/// A member with a full copy becomes the group's former member.
-void remove_member(const pb::ClusterMap& map, pb::Group& group, ServerId server) {
-  if (is_full_copy(*find_member(group, server))) {
-    group.mutable_former_member()->set_server(server);
-    group.mutable_former_member()->set_until_epoch(map.epoch());
-  }
-  remove_members(group, [&](const pb::Member& member) { return member.server() == server; });
-}
-
 PlacementLoad count_members(const pb::ClusterMap& map) {
   PlacementLoad load(map);
   for (const pb::Group& group : map.groups()) {
     load.add_group(list_members(group));
   }
   return load;
-}
-
-void remove_down_members(const pb::ClusterMap& map, pb::Group& group) {
-  for (const ServerId server : list_members(group)) {
-    if (!map.servers(server).is_up()) {
-      remove_member(map, group, server);
-    }
-  }
 }
 
 /// Removes the members that are not home servers and that two complete copies do not need.
@@ -81,20 +54,37 @@ void remove_surplus_members(const pb::ClusterMap& map, pb::Group& group) {
 
 /// A server that is short of space has no room for the writes of a group that it is leaving.
 void remove_leaving_partial_copies(const pb::ClusterMap& map, pb::Group& group) {
-  remove_members(group, [&](const pb::Member& member) {
-    return map.servers(member.server()).is_short_of_space() && !is_full_copy(member) &&
-           !is_staying_member(map, group, member.server()) && &member != find_successor(group);
-  });
+  for (const ServerId server : list_members(group)) {
+    const pb::Member* member = find_member(group, server);
+    if (map.servers(server).is_short_of_space() && !is_full_copy(*member) &&
+        !is_staying_member(map, group, server) && member != find_successor(group)) {
+      remove_member(map, group, server);
+    }
+  }
+}
+
+/// The members of a group without live data stay, whether they are up or not.
+void update_members_without_full_copy(const pb::ClusterMap& map, pb::Group& group) {
+  if (has_live_data(map, group)) {
+    remove_down_members(map, group);
+    add_backfilling_members(map, group, group.merge().arbiters());
+    add_backfilling_members(map, group, group.home_servers());
+  } else if (const std::optional<std::vector<ServerId>> servers = plan_merge(map, group)) {
+    add_backfilling_members(map, group, *servers);
+  } else if (find_successor(group) != nullptr &&
+             !supports_merges(map.servers(group.former_member().server()))) {
+    // A former member of an older release copies from its successor while the group waits.
+    add_backfilling_members(map, group, {group.former_member().server()});
+  }
 }
 
 void update_members(const pb::ClusterMap& map, pb::Group& group) {
+  if (find_merge(group) == nullptr) {
+    group.clear_merge();
+  }
   if (!has_live_full_copy(map, group)) {
     if (is_enforced(SafetyRule::kKeepLastCopy)) {
-      // The group waits for a full copy, or for the former member and its successor to merge.
-      if (find_successor(group) != nullptr) {
-        add_backfilling_member(map, group, group.former_member().server());
-      }
-      return;
+      return update_members_without_full_copy(map, group);
     }
     for (pb::Member& member : *group.mutable_members()) {
       member.set_state(pb::Member::COMPLETE);
@@ -110,9 +100,7 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   }
   remove_surplus_members(map, group);
   remove_leaving_partial_copies(map, group);
-  for (const ServerId home : group.home_servers()) {
-    add_backfilling_member(map, group, home);
-  }
+  add_backfilling_members(map, group, group.home_servers());
 }
 
 void add_substitutes(pb::ClusterMap& map) {
@@ -131,7 +119,7 @@ void add_substitutes(pb::ClusterMap& map) {
           survivor, [&](ServerId server) { return map.servers(server).is_up(); });
     }
     if (substitute) {
-      add_backfilling_member(map, group, *substitute);
+      add_backfilling_members(map, group, {*substitute});
       load.add_group({survivor}, -1);
       load.add_group({survivor, *substitute});
     }
@@ -142,19 +130,27 @@ void add_substitutes(pb::ClusterMap& map) {
 
 void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
   for (pb::Group& group : *next.mutable_groups()) {
+    drop_unreliable_holdings(next, group);
     update_members(next, group);
   }
   add_substitutes(next);
   for (int index = 0; index < next.groups_size(); ++index) {
     pb::Group& group = *next.mutable_groups(index);
     const pb::Group& previous_group = previous.groups(index);
-    if (std::ranges::count_if(group.members(), is_full_copy) >= 2) {
-      group.clear_former_member();
-    }
+    drop_unreliable_holdings(next, group);
+    drop_redundant_holdings(group);
     if (list_members(group) != list_members(previous_group)) {
       group.set_epoch(next.epoch());
     }
     if (group.SerializeAsString() != previous_group.SerializeAsString()) {
+      group.set_revision(next.epoch());
+      group.set_holdings_revision(group.holdings().empty() ? 0 : next.epoch());
+    }
+  }
+  // Holdings have no bound, and only add ways to serve a group.
+  if (next.ByteSizeLong() > kMaxMapBytes) {
+    for (pb::Group& group : *next.mutable_groups()) {
+      group.clear_holdings();
       group.set_revision(next.epoch());
     }
   }

@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "placement/group_reconciler.h"
 #include "placement/home_assignment.h"
+#include "placement/merge.h"
 
 namespace flowdisk {
 namespace {
@@ -22,24 +23,30 @@ Result<ServerId> resolve_server(const pb::ClusterMap& map, std::string_view name
 
 /// Accounts for a new process of `server`. The new group epoch makes hosts resend the writes that
 /// only the old process answered.
-Result<> restart_member(pb::Group& group, ServerId server, bool is_store_stale, Epoch epoch) {
-  if (is_store_stale && is_former_member(group, server)) {
-    group.clear_former_member();
+Result<> restart_member(const pb::ClusterMap& map, pb::Group& group, ServerId server,
+                        bool is_store_stale) {
+  // An older release may have replaced an arbiter's store, and then has cleared `former_member`.
+  const bool is_unknown_arbiter = is_arbiter(group, server) &&
+                                  !supports_merges(map.servers(server)) &&
+                                  !is_former_member(group, server);
+  if (is_unknown_arbiter || (is_store_stale && is_irreplaceable(group, server))) {
+    return make_error(ErrorCode::kConflict,
+                      "the store is empty or older than the one that holds the last full copy "
+                      "of a group; restore that store, start the group's previous member, or "
+                      "abandon this server");
+  }
+  drop_unreliable_holdings(map, group);
+  if (is_store_stale) {
+    forget_holdings(group, server);
   }
   pb::Member* member = find_mutable_member(group, server);
   if (member == nullptr) {
     return {};
   }
-  group.set_epoch(epoch);
+  group.set_epoch(map.epoch());
   if (is_store_stale) {
     member->set_state(pb::Member::BACKFILLING);
-    member->set_join_epoch(epoch);
-    if (std::ranges::none_of(group.members(), is_full_copy)) {
-      return make_error(ErrorCode::kConflict,
-                        "the store is empty or older than the one that holds the last full copy "
-                        "of a group; restore that store, start the group's previous member, or "
-                        "abandon this server");
-    }
+    member->set_join_epoch(map.epoch());
   } else if (member->state() == pb::Member::COMPLETE &&
              is_enforced(SafetyRule::kVerifyAfterRestart)) {
     member->set_state(pb::Member::UNVERIFIED);
@@ -47,30 +54,51 @@ Result<> restart_member(pb::Group& group, ServerId server, bool is_store_stale, 
   return {};
 }
 
-/// Makes the former member and the longest-standing other member the group's full copies.
-void replace_last_copy(const pb::ClusterMap& map, pb::Group& group) {
+/// Returns the servers whose union is the best that is left of a group, the base first.
+std::vector<ServerId> list_remaining_copies(const pb::Group& group) {
+  std::vector<Holding> holdings = list_holdings(group);
+  std::ranges::sort(holdings, {}, &Holding::from_epoch);
   std::vector<ServerId> servers;
-  if (group.has_former_member()) {
-    servers.push_back(group.former_member().server());
-  }
-  const pb::Member* oldest = nullptr;
-  for (const pb::Member& member : group.members()) {
-    if (!is_former_member(group, member.server()) &&
-        (oldest == nullptr || member.join_epoch() < oldest->join_epoch())) {
-      oldest = &member;
+  for (const Holding& holding : holdings) {
+    if (std::ranges::count(servers, holding.server) == 0) {
+      servers.push_back(holding.server);
     }
   }
-  if (oldest != nullptr || servers.empty()) {
-    servers.push_back(oldest != nullptr ? oldest->server() : group.home_servers(0));
+  return servers;
+}
+
+/// Continues a group without the abandoned server `name`, which its reads needed.
+Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::string_view name,
+                           bool accepts_data_loss) {
+  const std::optional<std::vector<ServerId>> cover = find_cover(map, list_holdings(group));
+  const std::vector<ServerId> servers = cover.value_or(list_remaining_copies(group));
+  if (!cover && !servers.empty() && !supports_merges(map.servers(servers.front()))) {
+    return make_error(ErrorCode::kConflict,
+                      "server '{}' must be upgraded before it can take over data of server '{}'",
+                      map.servers(servers.front()).name(), name);
   }
-  group.clear_members();
-  group.clear_former_member();
-  for (const ServerId server : servers) {
-    pb::Member& member = *group.add_members();
-    member.set_server(server);
-    member.set_state(pb::Member::UNVERIFIED);
-    member.set_join_epoch(map.epoch());
+  if (!cover && !accepts_data_loss) {
+    return make_error(ErrorCode::kConflict,
+                      "server '{}' may hold the only copy of acknowledged writes; abandoning it "
+                      "requires accept_data_loss",
+                      name);
   }
+  // Without any copy, the group starts empty.
+  const std::vector<ServerId> members =
+      servers.empty() ? std::vector{group.home_servers(0)} : servers;
+  for (const ServerId server : members) {
+    if (!map.servers(server).is_up()) {
+      return make_error(ErrorCode::kConflict,
+                        "server '{}' is down and may hold data of server '{}'; start it or "
+                        "abandon it first",
+                        map.servers(server).name(), name);
+    }
+  }
+  start_merge(map, group, members, {});
+  if (servers.empty()) {
+    group.mutable_members(0)->set_state(pb::Member::COMPLETE);
+  }
+  return {};
 }
 
 void mark_removed(pb::ServerEntry& entry) {
@@ -148,7 +176,7 @@ Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view
   }
   const ServerId server = *find_server(map, name);
   const auto needed_count = std::ranges::count_if(map.groups(), [&](const pb::Group& group) {
-    return find_member(group, server) != nullptr || is_former_member(group, server);
+    return is_holder(group, server) || is_arbiter(group, server);
   });
   if (needed_count > 0) {
     return make_error(
@@ -172,31 +200,17 @@ Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_vie
     return make_error(ErrorCode::kConflict, "server '{}' is up; drain it instead", name);
   }
   for (pb::Group& group : *next->mutable_groups()) {
-    auto& members = *group.mutable_members();
-    if (const auto member = std::ranges::find(members, server, &pb::Member::server);
-        member != members.end()) {
-      members.erase(member);
+    if (is_arbiter(group, server)) {
+      group.mutable_merge()->clear_arbiters();
     }
-    if (is_former_member(group, server)) {
-      group.clear_former_member();
+    const bool is_in_merge =
+        find_merge(group) != nullptr && std::ranges::count(group.merge().servers(), server) > 0;
+    if (find_member(group, server) != nullptr) {
+      remove_member(*next, group, server);
     }
-    if (std::ranges::any_of(members, is_full_copy)) {
-      continue;
-    }
-    if (!accepts_data_loss && find_successor(group) == nullptr) {
-      return make_error(ErrorCode::kConflict,
-                        "server '{}' may hold the only copy of acknowledged writes; abandoning it "
-                        "requires accept_data_loss",
-                        name);
-    }
-    replace_last_copy(*next, group);
-    for (const pb::Member& member : members) {
-      if (const pb::ServerEntry& entry = map.servers(member.server()); !entry.is_up()) {
-        return make_error(ErrorCode::kConflict,
-                          "server '{}' is down and may hold data of server '{}'; start it or "
-                          "abandon it first",
-                          entry.name(), name);
-      }
+    forget_holdings(group, server);
+    if (is_in_merge || list_merged_servers(group).empty()) {
+      FLOWDISK_RETURN_IF_ERROR(replace_last_copy(*next, group, name, accepts_data_loss));
     }
   }
   mark_removed(*next->mutable_servers(server));
@@ -219,8 +233,7 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
     // A server that never joined has acknowledged nothing, so its empty copies are current.
     if (entry.store_id() != 0) {
       for (pb::Group& group : *next.mutable_groups()) {
-        const Result<> restarted =
-            restart_member(group, request.server, is_store_stale, next.epoch());
+        const Result<> restarted = restart_member(next, group, request.server, is_store_stale);
         if (!restarted) {
           return std::unexpected(restarted.error());
         }
@@ -228,6 +241,7 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
     }
     entry.set_store_id(request.store_id);
     entry.set_incarnation(request.incarnation);
+    entry.set_merging_incarnation(request.incarnation);
     entry.set_durable_position(request.recovered_position);
   }
   entry.set_is_up(true);
@@ -245,6 +259,28 @@ pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction
     entry.set_is_evicted_voluntarily(
         eviction.is_voluntary || (entry.is_evicted_voluntarily() && entry.eviction_count() > 0));
     entry.set_eviction_count(entry.eviction_count() + 1);
+  }
+  reconcile_groups(map, next);
+  return next;
+}
+
+pb::ClusterMap start_merges(const pb::ClusterMap& map, std::span<const MergeStart> starts) {
+  pb::ClusterMap next = advance_epoch(map);
+  for (const MergeStart& start : starts) {
+    pb::Group& group = *next.mutable_groups(static_cast<int>(start.group));
+    if (group.epoch() == start.group_epoch && plan_merge(map, group) == start.servers) {
+      start_merge(next, group, start.servers,
+                  start.has_disputes ? list_merged_servers(group) : std::vector<ServerId>{});
+    }
+  }
+  reconcile_groups(map, next);
+  return next;
+}
+
+pb::ClusterMap settle_merges(const pb::ClusterMap& map, std::span<const GroupId> groups) {
+  pb::ClusterMap next = advance_epoch(map);
+  for (const GroupId group : groups) {
+    next.mutable_groups(static_cast<int>(group))->mutable_merge()->clear_arbiters();
   }
   reconcile_groups(map, next);
   return next;

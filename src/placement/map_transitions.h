@@ -18,10 +18,9 @@ Result<pb::ClusterMap> undrain_server(const pb::ClusterMap& map, std::string_vie
 Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view name);
 /// Fails while the server is a member of a group, or a degraded group may still need its data.
 Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view name);
-/// Removes a down server whose data is gone for good. Each group for which it was the last full
-/// copy continues with the union of the best two other copies, which must be up. Unless they are
-/// the former member and its successor, they may lack acknowledged writes, which requires
-/// `accepts_data_loss`.
+/// Removes a down server whose data is gone for good. A disputed sector that it would decide gets
+/// its newest version. Each group whose reads needed it continues with a merge of the other copies,
+/// which must be up. If they may lack acknowledged writes, that requires `accepts_data_loss`.
 Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_view name,
                                       bool accepts_data_loss);
 
@@ -36,8 +35,8 @@ struct JoinRequest {
 };
 
 /// Marks a started or recovered server up. The map, not the server, decides which of its copies
-/// still count. Fails if the store was replaced or rolled back while the map has no other full copy
-/// of one of its groups, so that the right store can still return.
+/// still count. Fails if the store was replaced or rolled back while a group has no other copy of
+/// some of its data, so that the right store can still return.
 Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request);
 
 struct Eviction {
@@ -49,6 +48,19 @@ struct Eviction {
 
 /// Marks servers down and replaces them in each group that has another full copy.
 pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction> evictions);
+
+/// A `plan_merge` whose base has listed the disputed sectors, valid for one group epoch.
+struct MergeStart {
+  GroupId group = 0;
+  Epoch group_epoch = 0;
+  std::vector<ServerId> servers;
+  bool has_disputes = false;
+};
+
+/// Starts each merge whose plan and group epoch still match.
+pb::ClusterMap start_merges(const pb::ClusterMap& map, std::span<const MergeStart> starts);
+/// Records that the merges of `groups` have no disputed sector, and so need no arbiter.
+pb::ClusterMap settle_merges(const pb::ClusterMap& map, std::span<const GroupId> groups);
 
 /// A finished synchronization of one group, valid for one group epoch.
 struct Promotion {

@@ -4,6 +4,7 @@
 
 #include "base/byte_ranges.h"
 #include "base/safety_rule.h"
+#include "placement/merge.h"
 
 namespace flowdisk {
 namespace {
@@ -19,7 +20,7 @@ void InDoubtRepair::repair_group(GroupId group, const std::vector<ByteRange>& ra
   }
   std::vector<ServerId> servers;
   for (const pb::Member& member : pool_.map->groups(group).members()) {
-    if (member.state() == pb::Member::COMPLETE) {
+    if (can_serve_reads(*pool_.map, pool_.map->groups(group), member)) {
       servers.push_back(member.server());
     }
   }
@@ -77,7 +78,8 @@ void InDoubtRepair::finish_step(Step step, IoResult result, Buffer data) {
   }
   const auto [group, range] = step.location;
   if (result == IoResult::kDataLost) {
-    // A sector that no member can read stays unreadable, so it needs no repair.
+    // A sector that no member can read stays unreadable, and a disputed one gets its arbiters'
+    // contents, so neither needs a repair.
     if (range.length > kSectorBytes) {
       add_reads(group, range, kSectorBytes);
     }

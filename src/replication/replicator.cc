@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "placement/merge.h"
 #include "protocol/session_codec.h"
 
 namespace flowdisk {
@@ -27,7 +28,7 @@ uint32_t count_fragment_units(const Fragment& fragment) {
 
 bool can_accept_writes(const pb::ClusterMap& map, const pb::Group& group) {
   return (group.members_size() >= 2 || !is_enforced(SafetyRule::kTwoMembers)) &&
-         has_live_full_copy(map, group);
+         has_live_data(map, group);
 }
 
 bool has_down_server(const pb::ClusterMap& map) {
@@ -53,8 +54,9 @@ Replicator::~Replicator() { abandon_fragments(); }
 void Replicator::submit(Fragment fragment, bool is_repair) {
   if (!changes_data(fragment.operation)) {
     const uint64_t generation = is_query(fragment) ? start_query(fragment.location.group) : 0;
-    start_transfer(
-        reads_.insert(reads_.end(), {.fragment = std::move(fragment), .generation = generation}));
+    start_transfer(reads_.insert(reads_.end(), {.fragment = std::move(fragment),
+                                                .flags = is_repair ? kIoFlagRepairRead : uint8_t{0},
+                                                .generation = generation}));
     return;
   }
   const bool is_sparse =
@@ -88,6 +90,14 @@ std::vector<Fragment> Replicator::abandon_fragments() {
 
 void Replicator::handle_map() {
   servers_.resize(pool_.links.size());
+  // A substitute passes the watermark on to the server that has missed it, even after this session.
+  if (has_down_server(*pool_.map)) {
+    for (ServerId server = 0; server < servers_.size(); ++server) {
+      if (pool_.map->servers(static_cast<int>(server)).is_up()) {
+        owe_watermark(server);
+      }
+    }
+  }
   for (TransferList* transfers : {&writes_, &reads_}) {
     for (auto transfer = transfers->begin(); transfer != transfers->end(); ++transfer) {
       if (transfer->attempts.empty() || transfer->group_epoch != get_group(*transfer).epoch()) {
@@ -199,7 +209,7 @@ std::optional<ServerId> Replicator::choose_read_server(const Transfer& transfer)
   int best_score = -1;
   for (const pb::Member& member : get_group(transfer).members()) {
     const ServerId server = member.server();
-    if (member.state() != pb::Member::COMPLETE || !pool_.map->servers(server).is_up()) {
+    if (!can_serve_reads(*pool_.map, get_group(transfer), member)) {
       continue;
     }
     const bool is_reachable = pool_.links[server]->get_state().route != RouteKind::kNone;
@@ -245,7 +255,8 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
       status == IoStatus::kCorrupt && is_other_server && !has_down_server(*pool_.map)
           ? transfer->corruption_count + 1
           : 0;
-  if (transfer->corruption_count == kMaxCorruptionCount &&
+  if ((transfer->corruption_count == kMaxCorruptionCount ||
+       (status == IoStatus::kDisputed && (transfer->flags & kIoFlagRepairRead) != 0)) &&
       !changes_data(transfer->fragment.operation)) {
     auto on_done = std::move(transfer->fragment.on_done);
     reads_.erase(transfer);

@@ -25,7 +25,8 @@ class Replicator {
              Callbacks callbacks);
   ~Replicator();
 
-  /// With `is_repair`, a zero leaves a tombstone over its whole range on every member.
+  /// With `is_repair`, a zero leaves a tombstone over its whole range on every member, and a read
+  /// of a disputed sector fails with `IoResult::kDataLost` instead of waiting.
   void submit(Fragment fragment, bool is_repair = false);
   /// Stops and returns the incomplete fragments. The replicator is unusable afterwards.
   std::vector<Fragment> abandon_fragments();

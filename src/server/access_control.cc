@@ -46,7 +46,7 @@ Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::
                         fence.counter);
     }
   }
-  store_.raise_fence(disk, session);
+  history_.raise_fence(disk, session);
   owners_[disk] = {session.attach_epoch, host_name};
   return {};
 }
@@ -127,6 +127,7 @@ void AccessControl::apply_revocation(const pb::Revocation& revocation) {
   // A disk has no extent without a fence.
   if (revocation.is_deleted() && store_.get_fence(disk) != Session{}) {
     store_.drop_disk(disk);
+    history_.drop_disk(disk);
   }
 }
 

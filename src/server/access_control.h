@@ -10,7 +10,7 @@
 #include "protocol/frame.h"
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"
-#include "store/block_store.h"
+#include "server/session_history.h"
 
 namespace flowdisk {
 
@@ -32,6 +32,7 @@ class AccessControl {
   uint32_t get_minimum_attach_epoch(DiskId disk) const;
   /// Returns an empty string unless a host has opened the disk on this process, and still may.
   std::string get_owner_name(DiskId disk) const;
+  SessionHistory& get_history() { return history_; }
 
  private:
   struct Owner {
@@ -45,6 +46,7 @@ class AccessControl {
 
   MetadataStore& metadata_;
   BlockStore& store_;
+  SessionHistory history_{store_};
   std::string secret_;
   std::string next_revocation_key_;
   bool is_loaded_ = false;

@@ -78,6 +78,15 @@ bool is_newer_extent(const Extent& incoming, const Extent& local) {
              : incoming.version > local.version;
 }
 
+bool has_extents(const BlockStore& store, GroupId group) {
+  bool has_extent = false;
+  store.visit_extents(group, {}, kLastExtentKey, [&](const Extent&) {
+    has_extent = true;
+    return false;
+  });
+  return has_extent;
+}
+
 RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range,
                         ExtentPredicate predicate) {
   RangeList ranges;

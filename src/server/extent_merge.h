@@ -22,6 +22,7 @@ bool is_valid_range(ByteRange range);
 /// Returns true if `incoming` is newer than `local`, or restores its lost data.
 bool is_newer_extent(const Extent& incoming, const Extent& local);
 
+bool has_extents(const BlockStore& store, GroupId group);
 /// Returns the maximal parts of `range` whose stored extents satisfy `predicate`.
 RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range,
                         ExtentPredicate predicate);

@@ -1,6 +1,6 @@
 #include "server/group_collector.h"
 
-#include "server/extent_merge.h"
+#include "server/dispute_ledger.h"
 
 namespace flowdisk {
 namespace {
@@ -24,6 +24,10 @@ void GroupCollector::drop_unneeded_groups() {
   const Time now = context_.loop.now();
   down_time_ = context_.maps.is_up() ? down_time_ : now;
   for (GroupId group = 0; group < needed_times_.size(); ++group) {
+    const pb::ClusterMap& map = context_.maps.get_map();
+    if (context_.maps.is_up() && has_live_full_copy(map, map.groups(static_cast<int>(group)))) {
+      DisputeLedger(context_.store, group).drop_disputes();
+    }
     if (!is_unneeded(group)) {
       needed_times_[group] = now;
     } else if (now - needed_times_[group] >= kRetentionTime ||
@@ -43,12 +47,7 @@ bool GroupCollector::is_unneeded(GroupId group) const {
       is_home_server(entry, maps.get_own_id()) || count_live_copies(maps.get_map(), entry) < 2) {
     return false;
   }
-  bool has_extents = false;
-  context_.store.visit_extents(group, {}, kLastExtentKey, [&](const Extent&) {
-    has_extents = true;
-    return false;
-  });
-  return has_extents;
+  return has_extents(context_.store, group);
 }
 
 }  // namespace flowdisk

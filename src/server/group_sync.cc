@@ -71,18 +71,20 @@ bool GroupSync::compare_page(const pb::SyncReply& reply) {
   ExtentKey position = page_start_;
   for (const pb::Extent& message : reply.extents()) {
     const Extent extent = decode_extent(message);
-    if (!is_valid_extent(message) || !compare_gap(position, {extent.disk, extent.range.offset}) ||
-        !compare_extent(extent)) {
+    if (!is_valid_extent(message)) {
       return false;
     }
+    compare_gap(position, {extent.disk, extent.range.offset});
+    compare_extent(extent);
     position = {extent.disk, extent.range.end()};
   }
-  return compare_gap(position, page_end_);
+  compare_gap(position, page_end_);
+  return true;
 }
 
-bool GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
+void GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
   if (start >= end) {
-    return true;
+    return;
   }
   std::vector<Extent> extents;
   context_.store.visit_extents(plan_.source.group, start, end, [&](const Extent& local) {
@@ -90,18 +92,14 @@ bool GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
     return true;
   });
   for (const Extent& local : extents) {
-    if (is_unsafe_to_keep(local)) {
-      return false;
-    }
     has_page_failed_ |= !copier_.store_extent(
         {.disk = local.disk, .range = local.range, .kind = ExtentKind::kZero}, {});
   }
-  return true;
 }
 
-bool GroupSync::compare_extent(Extent incoming) {
+void GroupSync::compare_extent(Extent incoming) {
   if (context_.access.is_deleted(incoming.disk)) {
-    return true;
+    return;
   }
   // A failing device may lose each repaired block again, so that no scan lists it as lost.
   const auto is_inside = [&](const DiskRange& corrupt) {
@@ -112,20 +110,15 @@ bool GroupSync::compare_extent(Extent incoming) {
       std::ranges::any_of(corrupt_ranges_, is_inside)) {
     incoming.kind = ExtentKind::kLost;
   }
-  bool is_safe = true;
   const RangeList ranges =
-      list_missing_ranges(context_.store, plan_.source.group, incoming, [&](const Extent& local) {
-        is_safe =
-            is_safe && (local.version == incoming.version ||
-                        !is_unsafe_to_keep(local.version > incoming.version ? local : incoming));
-        return should_replace(incoming, local);
-      });
+      list_missing_ranges(context_.store, plan_.source.group, incoming,
+                          [&](const Extent& local) { return should_replace(incoming, local); });
   has_page_failed_ |= !release_replaced_versions(
       context_.store, plan_.source.group, incoming,
       [&](const Extent& local) { return should_replace(incoming, local); });
   if (incoming.kind == ExtentKind::kLost && incoming.is_in_doubt && !ranges.empty() &&
       is_enforced(SafetyRule::kKeepIntactVersion) && defer_lost_write(incoming, ranges)) {
-    return is_safe;
+    return;
   }
   // A fetch of a lost extent makes the source read again after a media error.
   if (incoming.kind == ExtentKind::kZero ||
@@ -133,7 +126,7 @@ bool GroupSync::compare_extent(Extent incoming) {
     if (!ranges.empty() && !copier_.store_extent(incoming, {})) {
       has_page_failed_ = true;
     }
-    return is_safe;
+    return;
   }
   uint64_t equal_bytes = incoming.range.length;
   for (const ByteRange range : ranges) {
@@ -149,7 +142,6 @@ bool GroupSync::compare_extent(Extent incoming) {
     }
   }
   callbacks_.on_progress(0, equal_bytes);
-  return is_safe;
 }
 
 bool GroupSync::defer_lost_write(const Extent& incoming, const RangeList& ranges) {
@@ -244,11 +236,6 @@ void GroupSync::finish(bool is_complete) {
   std::exchange(callbacks_.on_done, nullptr)(is_complete);
 }
 
-bool GroupSync::is_superseded(const Extent& local) const {
-  const auto fence = fences_->find(local.disk);
-  return fence != fences_->end() && local.version.session < fence->second;
-}
-
 bool GroupSync::should_replace(const Extent& incoming, const Extent& local) const {
   // A newer extent of the current session stays: its host retries it until every member has it, or
   // the next owner finds it in doubt here.
@@ -256,22 +243,7 @@ bool GroupSync::should_replace(const Extent& incoming, const Extent& local) cons
          // A complete source has every acknowledged write, and the host resends any other.
          (plan_.mode == SyncMode::kAuthoritative && local.is_torn) ||
          (plan_.mode == SyncMode::kAuthoritative && local.version > incoming.version &&
-          is_superseded(local) && is_enforced(SafetyRule::kReplaceSuperseded));
-}
-
-bool GroupSync::is_unsafe_to_keep(const Extent& extent) const {
-  // A later owner may have read the older contents from the member that is now down. The successor
-  // can hold such a write too, from an earlier membership, and may lack that owner's fence.
-  const bool is_unsafe = plan_.mode == SyncMode::kSuccessorMerge && extent.is_in_doubt &&
-                         extent.version.session < context_.store.get_fence(extent.disk) &&
-                         is_enforced(SafetyRule::kRefuseUnsafeMerge);
-  if (is_unsafe) {
-    spdlog::warn(
-        "group {} waits for its complete member: disk {:x} has an in-doubt write of an earlier "
-        "owner",
-        plan_.source.group, extent.disk);
-  }
-  return is_unsafe;
+          is_superseded(*fences_, local) && is_enforced(SafetyRule::kReplaceSuperseded));
 }
 
 }  // namespace flowdisk

@@ -17,10 +17,8 @@ namespace flowdisk {
 enum class SyncMode : uint8_t {
   /// The source is complete. Its state, absence included, replaces that of superseded sessions.
   kAuthoritative,
-  /// Both copies restarted, and either may have been rolled back. The newer version wins.
+  /// No member is complete, and each may have writes that the others lack. The newer version wins.
   kMerge,
-  /// This server is the former member and the source its successor. The newer version wins.
-  kSuccessorMerge,
 };
 
 struct SyncPlan {
@@ -29,9 +27,6 @@ struct SyncPlan {
 
   bool operator==(const SyncPlan&) const = default;
 };
-
-/// The source's fences at a time after this server joined the group. A lower session is superseded.
-using FenceSnapshot = absl::flat_hash_map<DiskId, Session>;
 
 class GroupSync {
  public:
@@ -55,12 +50,11 @@ class GroupSync {
   };
 
   void scan_page();
-  /// Returns false if the merge is unsafe or the reply is malformed.
+  /// Returns false if the reply is malformed.
   bool compare_page(const pb::SyncReply& reply);
-  /// Handles [`start`, `end`), where the source has no extent. Returns false if the merge is
-  /// unsafe.
-  bool compare_gap(ExtentKey start, ExtentKey end);
-  bool compare_extent(Extent incoming);
+  /// Handles [`start`, `end`), where the source has no extent.
+  void compare_gap(ExtentKey start, ExtentKey end);
+  void compare_extent(Extent incoming);
   /// Handles an in-doubt `kLost` extent that would replace `ranges`. Returns false if no other
   /// server can hold a better version.
   bool defer_lost_write(const Extent& incoming, const RangeList& ranges);
@@ -71,9 +65,7 @@ class GroupSync {
   void finish_page();
   void finish(bool is_complete);
 
-  bool is_superseded(const Extent& local) const;
   bool should_replace(const Extent& incoming, const Extent& local) const;
-  bool is_unsafe_to_keep(const Extent& extent) const;
 
   const ServerContext context_;
   PeerLinks& links_;

@@ -1,8 +1,10 @@
 #include "server/io_service.h"
 
 #include "base/safety_rule.h"
+#include "placement/merge.h"
 #include "protocol/session_codec.h"
 #include "server/extent_merge.h"
+#include "server/merged_read.h"
 #include "server/tombstone_merge.h"
 
 namespace flowdisk {
@@ -86,6 +88,22 @@ class IoService::Job final : public DeviceJob {
 
   JobTag create_tag() const { return create_job_tag(request_, !data_.empty(), arrival_time_); }
 
+  /// Requires that `check_request` succeeds.
+  bool needs_other_servers() const {
+    const MapKeeper& maps = service_.context_.maps;
+    return !changes_data(request_.operation) &&
+           maps.find_own_member(request_.group)->state() != pb::Member::COMPLETE &&
+           list_merged_servers(maps.get_map().groups(request_.group)).size() > 1;
+  }
+
+  /// Replaces `start`. It waits for other servers, which no job in the device queue may do.
+  void start_merged_read(Task on_done) {
+    on_done_ = std::move(on_done);
+    merged_read_ = std::make_unique<MergedRead>(service_.context_, service_.monitor_.get_links(),
+                                                request_, arrival_time_,
+                                                std::bind_front(&Job::complete_merged_read, this));
+  }
+
   bool is_cancelled() const override {
     // A fence or a map may have passed while the job was queued.
     return !permit_.get_connection().channel ||
@@ -156,15 +174,44 @@ class IoService::Job final : public DeviceJob {
   }
 
   void read_block_status() {
-    const bool allows_partial = (request_.flags & kIoFlagPartialStatus) != 0;
-    const size_t max_extent_count =
-        allows_partial ? kMaxPartialStatusExtents : kMaxFragmentBytes / sizeof(ByteRange) - 1;
-    const uint64_t end = find_scan_end(store_, request_, max_extent_count);
-    RangeList ranges = list_allocated_ranges({request_.offset, end - request_.offset});
+    const uint64_t end = find_scan_end(store_, request_, get_max_status_count());
+    complete_block_status(list_allocated_ranges({request_.offset, end - request_.offset}), end);
+  }
+
+  void complete_merged_read(MergedRead::Outcome outcome) {
+    // The data may be a later session's, or this server may have resolved a dispute meanwhile.
+    if (check_request() != IoStatus::kOk || !needs_other_servers()) {
+      return complete();
+    }
+    const bool is_repair = (request_.flags & kIoFlagRepairRead) != 0;
+    status_ = outcome.status == IoStatus::kDisputed && !is_repair ? IoStatus::kRetryLater
+                                                                  : outcome.status;
+    is_due = create_tag().deadline.value_or(Time::max()) <= service_.context_.loop.now();
+    if (status_ != IoStatus::kOk || request_.operation == Operation::kRead) {
+      result_ = Payload::create(status_ == IoStatus::kOk ? std::move(outcome.data) : Buffer());
+      return complete();
+    }
+    RangeList ranges(outcome.allocated_ranges.begin(), outcome.allocated_ranges.end());
+    if (ranges.size() > get_max_status_count()) {
+      outcome.scan_end = ranges[get_max_status_count()].offset;
+      ranges.resize(get_max_status_count());
+    }
+    complete_block_status(std::move(ranges), outcome.scan_end);
+  }
+
+  bool allows_partial_status() const { return (request_.flags & kIoFlagPartialStatus) != 0; }
+
+  size_t get_max_status_count() const {
+    return allows_partial_status() ? kMaxPartialStatusExtents
+                                   : kMaxFragmentBytes / sizeof(ByteRange) - 1;
+  }
+
+  /// `ranges` are the allocated ones before `end`.
+  void complete_block_status(RangeList ranges, uint64_t end) {
     if (end < get_range().end()) {
       // Without `kPartial`, the host takes the remainder as a range that may hold data.
       ranges.push_back({end, get_range().end() - end});
-      status_ = allows_partial ? IoStatus::kPartial : IoStatus::kOk;
+      status_ = allows_partial_status() ? IoStatus::kPartial : IoStatus::kOk;
     }
     result_ = Payload::create(Buffer::copy_from(std::as_bytes(std::span(ranges))));
     complete();
@@ -184,7 +231,8 @@ class IoService::Job final : public DeviceJob {
                                     : ByteRange{ranges.front().offset,
                                                 ranges.back().end() - ranges.front().offset};
     }
-    store_.advance_watermark(request_.disk, {request_.session, request_.watermark});
+    service_.context_.access.get_history().advance_watermark(
+        request_.disk, {request_.session, request_.watermark});
     bool has_stored = false;
     const auto should_replace = [&](const Extent& local) {
       const bool is_replaced =
@@ -231,6 +279,7 @@ class IoService::Job final : public DeviceJob {
   std::optional<IoStatus> status_;
   Payload result_;
   Task on_done_;
+  std::unique_ptr<MergedRead> merged_read_;
 };
 
 IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
@@ -273,6 +322,12 @@ void IoService::admit_job(std::unique_ptr<Job> job) {
     job->finish();
   } else if (!job->check_lease()) {
     reads_without_lease_.push_back(std::move(job));
+  } else if (job->needs_other_servers()) {
+    const auto position = merged_reads_.insert(merged_reads_.end(), std::move(job));
+    (*position)->start_merged_read([this, position] {
+      (*position)->finish();
+      merged_reads_.erase(position);
+    });
   } else {
     const JobTag tag = job->create_tag();
     context_.device.submit(tag, std::move(job));
@@ -291,9 +346,11 @@ IoStatus IoService::check_request(const IoRequest& request, const std::string& h
        is_enforced(SafetyRule::kCheckGroupEpoch))) {
     return IoStatus::kWrongEpoch;
   }
-  const bool is_ready =
-      member->state() == pb::Member::COMPLETE ||
-      (changes_data(request.operation) && planner_.has_copied_fences(request.group));
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const bool is_ready = member->state() == pb::Member::COMPLETE ||
+                        (planner_.has_copied_fences(request.group) &&
+                         (changes_data(request.operation) ||
+                          can_serve_reads(map, map.groups(request.group), *member)));
   return is_ready ? IoStatus::kOk : IoStatus::kRetryLater;
 }
 

@@ -1,6 +1,7 @@
 // Executes the hosts' reads, writes, zeroes and block status requests.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -37,6 +38,7 @@ class IoService {
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
+  std::list<std::unique_ptr<Job>> merged_reads_;
 };
 
 inline bool is_full(const BlockStore& store) {

@@ -18,8 +18,14 @@ class Chooser {
     if (!choice && has_complete_witnesses_) {
       choice = find_newest_witnessed();
     }
-    if (!choice && holder_.is_full_copy) {
+    if (!choice && (holder_.is_full_copy || holder_.is_arbiter)) {
       choice = undo_lost_writes();
+      for (const VersionStack& stack : stacks_) {
+        if (choice && stack.is_arbiter && &stack != &holder_ && !stack.extents.empty() &&
+            stack.extents.front().version > choice->extent.version) {
+          choice = find_intact_copy(stack.extents.front().version);
+        }
+      }
     }
     choice = choice.value_or(LostWriteChoice{lost_});
     choice->discards_unreadable_copy = std::ranges::any_of(stacks_, [&](const VersionStack& stack) {

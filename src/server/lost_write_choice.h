@@ -15,6 +15,8 @@ struct VersionStack {
   std::vector<Extent> extents;
   bool is_full_copy = false;
   bool is_witness = false;
+  /// The holder is an arbiter of a merge, and so is this server. Together they are a full copy.
+  bool is_arbiter = false;
 };
 
 struct LostWriteChoice {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "placement/merge.h"
 #include "server/extent_merge.h"
 
 namespace flowdisk {
@@ -39,14 +40,18 @@ std::vector<ServerId> list_witnesses(const pb::ClusterMap& map, const CopySource
       return {member.server()};
     }
   }
-  if (!group.has_former_member()) {
-    return {};
+  std::vector<Holding> holdings = list_holdings(group);
+  std::erase_if(holdings, [&](const Holding& holding) { return holding.server == source.server; });
+  if (std::optional<std::vector<ServerId>> servers = find_cover(map, holdings)) {
+    return std::move(*servers);
   }
   if (const pb::Member* successor = find_successor(group)) {
     return {group.former_member().server(), successor->server()};
   }
   // Every later write has reached a substitute, and no server drops its copy of a degraded group.
-  return list_other_stores(map, source.server);
+  // The holdings omit the epochs with one member, and the substitutes of an older release.
+  return group.has_former_member() ? list_other_stores(map, source.server)
+                                   : std::vector<ServerId>{};
 }
 
 std::vector<ServerId> list_queried_servers(const pb::ClusterMap& map, const CopySource& source) {
@@ -77,14 +82,21 @@ void LostWriteResolver::query_servers() {
   }
   map_epoch_ = map.epoch();
   stacks_.clear();
+  const pb::Group& group = map.groups(holder_.group);
+  std::vector<ServerId> arbiters;
+  if (is_arbiter(group, holder_.server)) {
+    arbiters.assign(group.merge().arbiters().begin(), group.merge().arbiters().end());
+  }
   // The holder reads its block again, in case its error was transient.
-  for (const auto& servers : {std::vector{context_.maps.get_own_id(), holder_.server}, witnesses}) {
+  for (const auto& servers :
+       {std::vector{context_.maps.get_own_id(), holder_.server}, witnesses, arbiters}) {
     for (const ServerId server : servers) {
-      const pb::Member* member = find_member(map.groups(holder_.group), server);
+      const pb::Member* member = find_member(group, server);
       if (std::ranges::count(stacks_, server, &VersionStack::server) == 0) {
         stacks_.push_back({.server = server,
                            .is_full_copy = member != nullptr && is_full_copy(*member),
-                           .is_witness = std::ranges::count(witnesses, server) > 0});
+                           .is_witness = std::ranges::count(witnesses, server) > 0,
+                           .is_arbiter = std::ranges::count(arbiters, server) > 0});
       }
     }
   }

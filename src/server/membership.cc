@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "placement/merge.h"
 #include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
@@ -175,12 +176,8 @@ std::vector<ServerSpace> Membership::list_spaces() const {
 bool Membership::is_needed_by_a_group() const {
   const pb::ClusterMap& map = context_.maps.get_map();
   const ServerId own_id = context_.maps.get_own_id();
-  return std::ranges::any_of(map.groups(), [&](const pb::Group& group) {
-    return has_live_full_copy(map, group)
-               ? group.members_size() < 2
-               : find_member(group, own_id) != nullptr ||
-                     (is_former_member(group, own_id) && find_successor(group) != nullptr);
-  });
+  return std::ranges::any_of(
+      map.groups(), [&](const pb::Group& group) { return is_needed_by_group(map, group, own_id); });
 }
 
 std::vector<Eviction> Membership::list_evictions() const {

@@ -10,6 +10,13 @@ namespace {
 constexpr Duration kSilenceTimeout = 2s;
 /// Paths whose latest frames are closer together than this are equally good.
 constexpr Duration kActivityTolerance = 400ms;
+/// A peer stops reading a connection at twice this many requests, which would stop its heartbeats.
+constexpr int kMaxPriorityCallCount = 128;
+
+bool is_awaited_by_host(const pb::SyncRequest& request) {
+  return request.scan().purpose() != pb::ScanRequest::SYNCHRONIZATION ||
+         !request.fetch().client_request().empty();
+}
 
 }  // namespace
 
@@ -88,7 +95,8 @@ void PeerLinks::broadcast_map() {
 void PeerLinks::send_sync_request(ServerId server, pb::SyncRequest request, SyncCallback on_reply) {
   Link* link = choose_link(server);
   // Writes wait for the fences.
-  if (link != nullptr && !request.has_fences()) {
+  if (link != nullptr && !request.has_fences() &&
+      !(is_awaited_by_host(request) && link->call_count < kMaxPriorityCallCount)) {
     link = &choose_sync_link(server, *link);
   }
   request.set_id(next_call_id_++);
@@ -97,6 +105,7 @@ void PeerLinks::send_sync_request(ServerId server, pb::SyncRequest request, Sync
     failure_timer_.start_soon();
     return;
   }
+  ++link->call_count;
   pb::PeerMessage message;
   message.set_pool_id(context_.maps.get_map().pool_id());
   *message.mutable_sync_request() = std::move(request);
@@ -169,6 +178,7 @@ Result<> PeerLinks::handle_frame(ServerId server, Link& link, bool is_sync_link,
     }
     callbacks_.on_heartbeat_reply(server, reply);
   } else if (auto call = calls_.extract(message.sync_reply().id())) {
+    link.call_count -= call.mapped().link == &link ? 1 : 0;
     call.mapped().on_reply(std::move(*message.mutable_sync_reply()), std::move(frame.payload.data));
   }
   return {};

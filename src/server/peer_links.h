@@ -37,6 +37,7 @@ class PeerLinks {
   struct Link {
     std::unique_ptr<Channel> channel;
     bool has_answered = false;
+    int call_count = 0;
     /// The time of the latest frame, or of the connection attempt.
     Time activity_time;
   };

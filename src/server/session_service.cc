@@ -75,7 +75,8 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
     if (watermark.sequence() <= kMaxSequence &&
         context.access.check_session(watermark.disk(), session, connection.host_name) ==
             IoStatus::kOk) {
-      context.store.advance_watermark(watermark.disk(), {session, watermark.sequence()});
+      context.access.get_history().advance_watermark(watermark.disk(),
+                                                     {session, watermark.sequence()});
     }
   }
   connection.send(MessageType::kClient, create_notice(context));

@@ -1,5 +1,5 @@
-// Makes this server's store follow the map: copies fences, schedules the synchronization of each
-// incomplete membership, and commits the promotions.
+// Makes this server's store follow the map: copies fences, prepares merges, schedules the
+// synchronization of each incomplete membership, and commits their results.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -8,8 +8,10 @@
 #include <memory>
 #include <optional>
 
-#include "server/group_sync.h"
+#include "server/dispute_finder.h"
 #include "server/peer_monitor.h"
+#include "server/range_replacer.h"
+#include "server/sync_plan.h"
 
 namespace flowdisk {
 
@@ -17,7 +19,7 @@ class SyncPlanner {
  public:
   SyncPlanner(const ServerContext& context, PeerMonitor& monitor);
 
-  /// Returns true if this incomplete member may accept the group's writes.
+  /// Returns true if this incomplete member may accept the group's requests.
   bool has_copied_fences(GroupId group) const;
   uint64_t get_copied_bytes() const { return copied_bytes_; }
   uint64_t estimate_remaining_bytes() const;
@@ -26,17 +28,32 @@ class SyncPlanner {
   void handle_map();
 
  private:
+  struct SourceState {
+    std::shared_ptr<const FenceSnapshot> fences;
+    uint64_t group_bytes = 0;
+  };
+  /// The execution of one `MemberPlan`.
+  struct Progress {
+    std::unique_ptr<DisputeFinder> finder;
+    std::unique_ptr<GroupSync> sync;
+    std::unique_ptr<RangeReplacer> resolver;
+    /// Runs beside the other steps.
+    std::unique_ptr<RangeReplacer> cleaner;
+    bool is_clean = false;
+    /// Of the source to copy from next.
+    size_t source_index = 0;
+    /// Only the commit to the map is left.
+    bool is_done = false;
+    Time retry_time;
+  };
   /// One incomplete membership.
   struct Entry {
     Epoch join_epoch = 0;
     bool has_copied_fences = false;
-    /// No value while the group has no usable source.
-    std::optional<SyncPlan> plan;
-    /// Of `plan`'s source.
-    std::shared_ptr<const FenceSnapshot> fences;
-    std::unique_ptr<GroupSync> sync;
-    bool is_synchronized = false;
-    Time retry_time;
+    MemberPlan plan;
+    /// The sources of `plan` that have sent their fences.
+    std::map<ServerId, SourceState> sources;
+    Progress progress;
     uint64_t source_bytes = 0;
     uint64_t remaining_bytes = 0;
   };
@@ -45,18 +62,30 @@ class SyncPlanner {
   void schedule_work();
   void request_fences();
   void handle_fences(ServerId source, const pb::SyncReply& reply);
-  void start_syncs();
-  void start_sync(GroupId group, Entry& entry);
-  void propose_promotions();
+  void add_source(GroupId group, Entry& entry, ServerId source, SourceState state);
+  /// Replaces the in-doubt writes of superseded sessions first, so that a failure during a long
+  /// catch-up finds no dispute.
+  void start_cleaners();
+  void start_steps();
+  /// Returns true if `entry` has a step to start now.
+  bool check_next_step(const Entry& entry);
+  void start_finder(GroupId group, Entry& entry);
+  void start_sync(Entry& entry);
+  /// Gives the disputed sectors of a merge the arbiters' state. A later synchronization would
+  /// bring the disputed writes back.
+  void start_last_step(GroupId group, Entry& entry);
+  void finish_plan(GroupId group, Entry& entry);
+  void propose_changes();
+  std::optional<pb::ClusterMap> compute_next_map();
 
   const ServerContext context_;
   PeerMonitor& monitor_;
   std::map<GroupId, Entry> entries_;
   absl::btree_set<ServerId> sources_with_fence_request_;
-  bool is_promoting_ = false;
+  bool is_proposing_ = false;
   uint64_t copied_bytes_ = 0;
   Timer work_timer_{context_.loop, [this] { schedule_work(); }};
-  Timer promotion_timer_{context_.loop, [this] { propose_promotions(); }};
+  Timer proposal_timer_{context_.loop, [this] { propose_changes(); }};
 };
 
 }  // namespace flowdisk

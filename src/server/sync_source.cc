@@ -4,6 +4,7 @@
 #include "protocol/session_codec.h"
 #include "server/callback_job.h"
 #include "server/extent_merge.h"
+#include "server/merged_scan.h"
 
 namespace flowdisk {
 namespace {
@@ -46,11 +47,7 @@ pb::SyncReply list_fences(const ServerContext& context, const pb::FenceRequest& 
     }
   }
   if (!reply.groups().empty()) {
-    context.store.visit_fences([&](DiskId disk, Session session) {
-      pb::Fence& fence = *reply.add_fences();
-      fence.set_disk(disk);
-      encode_session(session, fence.mutable_session());
-    });
+    context.access.get_history().encode_fences(reply);
   }
   return reply;
 }
@@ -65,23 +62,31 @@ pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& 
   uint64_t digest = 0;
   const ExtentKey requested_end = decode_key(request.end());
   ExtentKey end = requested_end;
-  context.store.visit_extents(request.group().group(), decode_key(request.start()), requested_end,
-                              [&](const Extent& extent) {
-                                if (extents.size() == kMaxScanExtents) {
-                                  end = {extent.disk, extent.range.offset};
-                                  return false;
-                                }
-                                extents.push_back(extent);
-                                digest += compute_extent_digest(extent);
-                                return true;
-                              });
+  const GroupId group = request.group().group();
+  const auto add_extent = [&](const Extent& extent) {
+    if (extents.size() == kMaxScanExtents) {
+      end = {extent.disk, extent.range.offset};
+      return false;
+    }
+    extents.push_back(extent);
+    digest += compute_extent_digest(extent);
+    return true;
+  };
+  if (request.purpose() == pb::ScanRequest::HIDDEN_EXTENTS) {
+    visit_hidden_extents(context, group, decode_key(request.start()), add_extent);
+  } else {
+    context.store.visit_extents(group, decode_key(request.start()), requested_end, add_extent);
+  }
   encode_key(end, reply.mutable_end());
   if (end == requested_end && digest == request.digest()) {
     reply.set_status(pb::SyncReply::EQUAL);
     return reply;
   }
   for (const Extent& extent : extents) {
-    encode_extent(extent, reply.add_extents());
+    pb::Extent* message = reply.add_extents();
+    encode_extent(extent, message);
+    message->set_is_never_hidden(request.purpose() == pb::ScanRequest::MERGED_READ &&
+                                 extent.is_in_doubt && !may_be_hidden(context, group, extent));
   }
   return reply;
 }
@@ -148,6 +153,20 @@ void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
   }
 }
 
+JobTag create_fetch_tag(const ServerContext& context, const pb::FetchRequest& fetch) {
+  IoRequest read{};
+  if (fetch.client_request().size() != sizeof(read) || !can_serve(context, fetch.group())) {
+    return {.job_class = fetch.is_urgent() ? JobClass::kRebuild : JobClass::kRebalance,
+            .units = count_device_units(Operation::kRead, fetch.length())};
+  }
+  std::memcpy(&read, fetch.client_request().data(), sizeof(read));
+  read.operation = Operation::kRead;
+  read.group = fetch.group().group();
+  read.length = fetch.length();
+  read.weight = std::max<uint16_t>(read.weight, 1);
+  return create_job_tag(read, false, context.loop.now());
+}
+
 }  // namespace
 
 Result<> answer_sync_request(const ServerContext& context,
@@ -168,8 +187,7 @@ Result<> answer_sync_request(const ServerContext& context,
     return make_error(ErrorCode::kInvalidArgument, "sync request {} has an invalid range",
                       request.id());
   }
-  context.device.submit({.job_class = fetch.is_urgent() ? JobClass::kRebuild : JobClass::kRebalance,
-                         .units = count_device_units(Operation::kRead, fetch.length())},
+  context.device.submit(create_fetch_tag(context, fetch),
                         std::make_unique<CallbackJob<FetchOutcome>>(
                             connection, std::bind_front(fetch_range, context, fetch),
                             [permit = RequestPermit(connection, fetch.length()),

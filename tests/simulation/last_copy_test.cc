@@ -14,7 +14,7 @@ int abandon_server(SimCluster& cluster, ServerId server, bool accepts_data_loss 
       .status;
 }
 
-TEST(LastCopy, AbandoningTheSourceOfARebuildLosesNoAcknowledgedWrite) {
+TEST(LastCopy, AbandoningTheSourceOfARebuildEndsItsDisputesAndLosesNoAcknowledgedWrite) {
   SingleGroupCluster cluster;
   SimDisk& other_disk = cluster.add_disk({.host = 1, .size_bytes = kMiB});
   ASSERT_TRUE(other_disk.write_range({0, kMiB}));
@@ -22,13 +22,15 @@ TEST(LastCopy, AbandoningTheSourceOfARebuildLosesNoAcknowledgedWrite) {
   cluster.leave_write_in_doubt(1);
   cluster.crash_and_evict(1);
   cluster.move_disk();
+  ASSERT_TRUE(cluster.disk.read_range({kUnitBytes, kUnitBytes}));
   ASSERT_TRUE(other_disk.write_range({0, kMiB / 2}));
   EXPECT_EQ(abandon_server(cluster, 0), 409);
   cluster.crash_and_evict(0);
   EXPECT_EQ(abandon_server(cluster, 0), 409);
   cluster.get_server(1).start();
   cluster.get_server(2).frame_filter = nullptr;
-  ASSERT_FALSE(other_disk.read_range({0, kMiB}));
+  ASSERT_TRUE(other_disk.read_range({0, kMiB}));
+  ASSERT_FALSE(cluster.read_block());
 
   ASSERT_EQ(abandon_server(cluster, 0), 200);
   EXPECT_TRUE(other_disk.read_range({0, kMiB}));

@@ -21,6 +21,8 @@ class SectorStamper {
   void observe_sectors(std::span<const uint8_t> data, uint64_t offset, uint32_t request_index,
                        std::deque<Observation>& observations) const;
 
+  uint64_t get_disk_key() const { return disk_key_; }
+
  private:
   SectorValue decode_sector(const uint8_t* data, uint64_t sector) const;
 

@@ -7,6 +7,7 @@
 
 #include "placement/map_delta.h"
 #include "placement/map_transitions.h"
+#include "placement/merge.h"
 #include "sim/runtime/random.h"
 
 namespace flowdisk {
@@ -73,7 +74,7 @@ class PoolModel {
   }
 
   void expect_convergence() {
-    for (int round = 0; round < 4; ++round) {
+    for (int round = 0; round < 5; ++round) {
       for (ServerId server = 0; server < stores_.size(); ++server) {
         join(server);
         synchronize(server, 1);
@@ -127,31 +128,36 @@ class PoolModel {
     adopt_map(next);
   }
 
-  const pb::Member* find_source(const pb::Group& group, ServerId server) const {
-    for (const pb::Member& member : group.members()) {
-      if (member.server() != server && is_full_copy(member) && is_up(member)) {
-        return &member;
+  /// Returns the servers from which the member `server` would copy before its promotion.
+  std::vector<ServerId> list_sources(const pb::Group& group, const pb::Member& member) const {
+    for (const pb::Member& source : group.members()) {
+      if (source.state() == pb::Member::COMPLETE && is_up(source)) {
+        return {source.server()};
       }
     }
-    const pb::Member* successor = find_successor(group);
-    const bool can_merge =
-        successor != nullptr && is_up(*successor) && group.former_member().server() == server;
-    return can_merge ? successor : nullptr;
+    return can_serve_reads(map_, group, member) ? list_merged_servers(group)
+                                                : std::vector<ServerId>{};
   }
 
   void synchronize(ServerId server, double probability) {
     std::vector<Promotion> promotions;
+    std::vector<MergeStart> starts;
     for (GroupId index = 0; index < kGroupCount; ++index) {
       const pb::Group& group = map_.groups(index);
       const pb::Member* member = find_member(group, server);
-      const pb::Member* source = find_source(group, server);
-      if (member != nullptr && is_up(*member) && source != nullptr &&
-          random_.generate_bool(probability)) {
-        stores_[server].writes[index] |= stores_[source->server()].writes[index];
+      if (member == nullptr || !is_up(*member) || !random_.generate_bool(probability)) {
+        continue;
+      }
+      if (const auto servers = plan_merge(map_, group); servers && servers->front() == server) {
+        starts.push_back({index, group.epoch(), *servers, random_.generate_bool(0.3)});
+      }
+      for (const ServerId source : list_sources(group, *member)) {
+        stores_[server].writes[index] |= stores_[source].writes[index];
         promotions.push_back({index, group.epoch()});
       }
     }
     adopt_map(promote_members(map_, server, promotions));
+    adopt_map(start_merges(map_, starts));
   }
 
   void adopt_map(const Result<pb::ClusterMap>& next) {
@@ -169,7 +175,13 @@ class PoolModel {
   }
 
   void check_group(GroupId index, const pb::Group& previous, const pb::Group& group) const {
-    EXPECT_TRUE(std::ranges::any_of(group.members(), is_full_copy));
+    WriteSet merged_writes;
+    for (const ServerId server : list_merged_servers(group)) {
+      EXPECT_NE(find_member(group, server), nullptr) << group.DebugString();
+      merged_writes |= stores_[server].writes[index];
+    }
+    EXPECT_FALSE(list_merged_servers(group).empty());
+    EXPECT_EQ(merged_writes, acknowledged_[index]) << group.DebugString();
     EXPECT_GE(group.epoch(), previous.epoch());
     EXPECT_NE(group.home_servers(0), group.home_servers(1));
     for (ServerId server = 0; server < stores_.size(); ++server) {

@@ -1,6 +1,7 @@
 // The nodes of a `SimCluster`.
 #include "sim/cluster/cluster.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -36,6 +37,13 @@ std::string describe_group(const pb::ClusterMap& map, const pb::Group& group) {
   }
   if (group.has_former_member()) {
     text += fmt::format(" former {}", group.former_member().server());
+  }
+  for (const pb::Holding& holding : group.holdings()) {
+    text += fmt::format(" {}:{}-{}", holding.server(), holding.from_epoch(), holding.until_epoch());
+  }
+  if (group.has_merge()) {
+    text += fmt::format(" merge {} arbiters {}", fmt::join(group.merge().servers(), "+"),
+                        fmt::join(group.merge().arbiters(), "+"));
   }
   return text;
 }
@@ -79,6 +87,7 @@ void SimCluster::adopt_map(std::string_view serialized) {
     }
     spdlog::info("map {} is committed:{}", map_.epoch(), changes);
   }
+  holder_monitor_.check_map(map_);
   if (on_map_change) {
     on_map_change(previous);
   }
@@ -141,7 +150,10 @@ ServerNode& SimCluster::create_server(const ServerDescription& description) {
   config.managers = list_addresses("manager", options_.manager_count);
   plan_.capacity += config.device_model ? config.device_model->units_per_second : 0;
   ServerNode& server = create_node(servers_, config, options_.device_bytes, options_.device);
-  durability_monitor_.watch_device(server.device);
+  server.device.set_durable_page_observer([this, id = servers_.size() - 1](ByteSpan page) {
+    durability_monitor_.record_durable_page(servers_[id]->device, page);
+    holder_monitor_.record_durable_page(id, page);
+  });
   return server;
 }
 

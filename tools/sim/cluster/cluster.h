@@ -18,6 +18,7 @@
 
 #include "sim/cluster/disk.h"
 #include "sim/cluster/durability_monitor.h"
+#include "sim/cluster/holder_monitor.h"
 #include "sim/cluster/log_capture.h"
 #include "sim/cluster/node.h"
 
@@ -139,6 +140,7 @@ class SimCluster {
   double get_longest_stall();
   /// Returns the device units of completed requests over the modelled capacity of running servers.
   double measure_utilization(check::Period period);
+  HolderMonitor& get_holder_monitor() { return holder_monitor_; }
   /// Describes the violations of P1 and P2 so far.
   std::vector<std::string> list_safety_violations();
   /// Calls `stop_workloads`, then describes the violations of P1 to P5.
@@ -161,6 +163,7 @@ class SimCluster {
   SimMetadata metadata_;
   pb::ClusterMap map_;
   DurabilityMonitor durability_monitor_;
+  HolderMonitor holder_monitor_{servers_};
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<ServerNode*> servers_;
   std::vector<HostNode*> hosts_;

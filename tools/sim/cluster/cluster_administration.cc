@@ -80,7 +80,10 @@ SimDisk& SimCluster::add_disk(DiskOptions options) {
   const DiskId id = std::stoull(created.body.at("id").get<std::string>(), nullptr, 16);
   SimDisk& disk = *disks_.emplace_back(
       std::make_unique<SimDisk>(get_client_environment(), info, id, options.size_bytes));
-  durability_monitor_.watch_disk(disk.get_history());
+  disk.get_history().on_write_acknowledged = [this, &disk](uint32_t index) {
+    durability_monitor_.check_write(disk.get_history(), index);
+    holder_monitor_.record_write(disk, index);
+  };
   if (options.host && !(attach_disk(disk, *options.host) &&
                         simulation_.run_until([&] { return disk.get_client().is_connected(); }))) {
     throw std::runtime_error(

@@ -88,6 +88,7 @@ double SimCluster::measure_utilization(check::Period period) {
 
 std::vector<std::string> SimCluster::list_safety_violations() {
   std::vector<std::string> violations = durability_monitor_.get_violations();
+  std::ranges::copy(holder_monitor_.list_violations(), std::back_inserter(violations));
   for (const auto& disk : disks_) {
     const check::ConsistencyResult result = check::check_consistency(disk->get_record());
     for (const std::string& example : result.examples) {

@@ -52,6 +52,7 @@ class DiskHistory {
   /// `data` is the result of a successful read.
   void complete_request(uint32_t index, check::Outcome outcome, ByteSpan data = {});
   Measurement measure_period(check::Period period) const;
+  uint64_t get_disk_key() const { return stamper_.get_disk_key(); }
 
   check::DiskRecord record;
   uint32_t connection_count = 0;

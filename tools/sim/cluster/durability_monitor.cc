@@ -25,19 +25,13 @@ bool has_concurrent_mutation(const check::DiskRecord& record, const check::Reque
 
 }  // namespace
 
-void DurabilityMonitor::watch_device(SimDevice& device) {
-  device.set_durable_page_observer([this, &device](ByteSpan page) {
-    for (size_t offset = 0; offset < page.size(); offset += kSectorBytes) {
-      if (const uint64_t hash = hash_stamp(&page[offset]); hash != 0) {
-        Copies& copies = copies_.try_emplace(hash, Copies{&device}).first->second;
-        copies.has_second_device |= copies.first_device != &device;
-      }
+void DurabilityMonitor::record_durable_page(const SimDevice& device, ByteSpan page) {
+  for (size_t offset = 0; offset < page.size(); offset += kSectorBytes) {
+    if (const uint64_t hash = hash_stamp(&page[offset]); hash != 0) {
+      Copies& copies = copies_.try_emplace(hash, Copies{&device}).first->second;
+      copies.has_second_device |= copies.first_device != &device;
     }
-  });
-}
-
-void DurabilityMonitor::watch_disk(DiskHistory& history) {
-  history.on_write_acknowledged = [this, &history](uint32_t index) { check_write(history, index); };
+  }
 }
 
 void DurabilityMonitor::check_write(const DiskHistory& history, uint32_t index) {

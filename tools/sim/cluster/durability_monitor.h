@@ -13,9 +13,9 @@ namespace flowdisk::sim {
 
 class DurabilityMonitor {
  public:
-  /// Both references must not be used after the monitor's destruction.
-  void watch_device(SimDevice& device);
-  void watch_disk(DiskHistory& history);
+  void record_durable_page(const SimDevice& device, ByteSpan page);
+  /// Checks the write `index`, which has just been acknowledged.
+  void check_write(const DiskHistory& history, uint32_t index);
 
   /// Describes the writes that were acknowledged before two devices had made them durable.
   const std::vector<std::string>& get_violations() const { return violations_; }
@@ -25,8 +25,6 @@ class DurabilityMonitor {
     const SimDevice* first_device = nullptr;
     bool has_second_device = false;
   };
-
-  void check_write(const DiskHistory& history, uint32_t index);
 
   /// By the hash of the sector's contents, for the sectors of unacknowledged writes.
   absl::flat_hash_map<uint64_t, Copies> copies_;

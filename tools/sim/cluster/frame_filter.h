@@ -19,6 +19,9 @@ inline Duration drop_io_request(const Identity& /*peer*/, const Frame& frame) {
   return frame.type == MessageType::kIoRequest ? kDropFrame : kDeliverFrame;
 }
 
+/// Returns true for a scan that no host's request waits for.
+bool is_synchronization_scan(const Frame& frame);
+
 /// Applies `filter`, while it is set, to what the TCP connections of `network` receive. `filter`
 /// outlives the result.
 std::unique_ptr<Network> create_filtered_network(SimProcess& process,

@@ -189,6 +189,7 @@ bool SimDevice::should_fail_read(uint64_t offset, uint64_t byte_count) {
 }
 
 void SimDevice::restore_image(DeviceImage image) {
+  ++counters_.restore_count;
   unreadable_pages_.clear();
   durable_pages_ = std::move(image);
   cached_pages_.clear();

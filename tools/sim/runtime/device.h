@@ -31,6 +31,7 @@ struct DeviceCounters {
   uint64_t write_count = 0;
   uint64_t sync_count = 0;
   uint64_t failed_read_count = 0;
+  uint64_t restore_count = 0;
 };
 
 class SimDevice {

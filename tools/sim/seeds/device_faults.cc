@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "placement/merge.h"
 #include "sim/seeds/fault_injector.h"
 
 namespace flowdisk::sim {
@@ -152,9 +153,7 @@ void FaultInjector::return_last_copies() {
   const pb::ClusterMap& map = cluster_.get_map();
   std::erase_if(removed_devices_, [&](const RemovedDevice& device) {
     const auto has_only_this_copy = [&](const pb::Group& group) {
-      return std::ranges::all_of(group.members(), [&](const pb::Member& member) {
-        return member.server() == device.server || !is_full_copy(member);
-      });
+      return is_irreplaceable(group, device.server);
     };
     if (map.servers(device.server).incarnation() != device.incarnation ||
         std::ranges::none_of(map.groups(), has_only_this_copy)) {

@@ -28,6 +28,7 @@ bool has_mutation_between(const check::DiskRecord& record, uint64_t offset, Dura
 
 void FaultExcuses::add_rollback(GroupId group, Duration image_time, Duration restore_time) {
   rollbacks_.push_back({group, image_time, restore_time});
+  cluster_.get_holder_monitor().excuse_group(group);
 }
 
 bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t offset) const {

@@ -28,6 +28,8 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kPartialTrim, &FaultInjector::crash_during_large_trim, 2, true},
       {kIsolatedOwner, &FaultInjector::isolate_owner, 1.5, true},
       {kSlowBackfill, &FaultInjector::delay_backfill, 3},
+      {kStalledSynchronization, &FaultInjector::stall_synchronizations, 3},
+      {kNeededServerCrash, &FaultInjector::crash_needed_server, 6},
       {kOtherCrash, &FaultInjector::crash_coordinator_or_manager, 1},
       {kOtherPause, &FaultInjector::pause_any_node, 2, true},
       {kClientReconnect, &FaultInjector::reconnect_client, 1},

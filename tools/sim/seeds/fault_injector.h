@@ -23,6 +23,10 @@ class FaultInjector {
 
   /// May bring the next fault forward, into the recovery that the map change starts.
   void handle_map_change(const pb::ClusterMap& previous);
+  /// Replaces the single fault, and runs the simulation up to the last of two or three failures. No
+  /// two servers are down together, but hardly a synchronization ends. The last failure lasts.
+  /// Alternatively every server restarts at once.
+  void fail_servers_in_turn();
   /// Ends every fault, starts every node and injects no more.
   void heal_faults();
   const FaultExcuses& get_excuses() const { return excuses_; }
@@ -90,6 +94,13 @@ class FaultInjector {
   bool crash_coordinator_or_manager();
   bool reconnect_client();
   bool fail_state_file();
+
+  bool stall_synchronizations();
+  /// Returns a server that a group with fewer than two complete members needs, or null.
+  ServerNode* choose_needed_server();
+  bool crash_needed_server();
+  /// Crashes `servers` with requests in flight. A host that crashes with them restarts by itself.
+  void crash_machines(const std::vector<ServerNode*>& servers, bool has_host);
 
   bool partition_link();
   bool partition_cluster();

@@ -9,6 +9,7 @@
 #include "check/space.h"
 #include "check/stalls.h"
 #include "frontend/request.h"
+#include "placement/merge.h"
 #include "placement/voluntary_eviction.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
@@ -64,12 +65,17 @@ class SeedRun {
       fill_pool();
     }
     const bool is_single_fault = filler_ == nullptr && random_.generate_bool(0.15);
-    injector_.emplace(cluster_, guests_, result_.counters, is_single_fault);
+    const bool is_catch_up = filler_ == nullptr && !is_single_fault && random_.generate_bool(0.15);
+    injector_.emplace(cluster_, guests_, result_.counters, is_single_fault || is_catch_up);
     cluster_.on_map_change = [&](const pb::ClusterMap& previous) {
       count_map_change(previous);
       injector_->handle_map_change(previous);
     };
-    administer_cluster();
+    if (is_catch_up) {
+      check_availability_during_catch_up();
+    } else {
+      administer_cluster();
+    }
     if (is_single_fault) {
       check_availability();
     }
@@ -152,13 +158,13 @@ class SeedRun {
       }
     }
     for (int index = 0; index < map.groups_size(); ++index) {
-      const auto is_promoted = [&](const pb::Member& member) {
-        const pb::Member* before = find_member(previous.groups(index), member.server());
-        return is_full_copy(member) && before != nullptr && !is_full_copy(*before);
-      };
-      if (!has_live_full_copy(previous, previous.groups(index)) &&
-          std::ranges::any_of(map.groups(index).members(), is_promoted)) {
+      const pb::Group& group = map.groups(index);
+      const pb::Group& before = previous.groups(index);
+      if (find_merge(group) != nullptr &&
+          list_merged_servers(group) != list_merged_servers(before)) {
         ++result_.counters[Counter::kMerges];
+        result_.counters[Counter::kDisputedMerges] += has_arbiters(group) ? 1 : 0;
+        result_.counters[Counter::kNestedMerges] += find_merge(before) != nullptr ? 1 : 0;
       }
     }
   }
@@ -168,6 +174,21 @@ class SeedRun {
     const double stall_seconds = cluster_.get_longest_stall();
     expect(stall_seconds <= check::kMaxStallSeconds,
            fmt::format("one fault stalled a disk for {:.1f} s", stall_seconds));
+  }
+
+  void check_availability_during_catch_up() {
+    ++result_.counters[Counter::kCatchUpRuns];
+    injector_->fail_servers_in_turn();
+    cluster_.run_for(kProgressTimeout + 1s);
+    for (const Guest& guest : guests_) {
+      // A disk whose other requests complete would hide one sector that waits.
+      SimDisk& disk = guest.get_disk();
+      disk.stop_workloads();
+      expect(disk.read_range({0, disk.get_size()}), "a read waits after one failure");
+    }
+    const double stall_seconds = cluster_.get_longest_stall();
+    expect(stall_seconds <= check::kMaxStallSeconds,
+           fmt::format("a failure during a catch-up stalled a disk for {:.1f} s", stall_seconds));
   }
 
   bool are_all_servers_up() const {

@@ -1,0 +1,51 @@
+// Which servers hold the writes of which group epochs. While a group has fewer than two full
+// copies, the map remembers the members that have left, so that it can find two copies of every
+// write.
+#pragma once
+
+#include <absl/types/span.h>
+
+#include <limits>
+#include <vector>
+
+#include "placement/cluster_map.h"
+
+namespace flowdisk {
+
+inline constexpr Epoch kEndlessEpoch = std::numeric_limits<Epoch>::max();
+
+/// `server` holds every write that was acknowledged in a group epoch in [`from_epoch`,
+/// `until_epoch`). `from_epoch` is 0 for a full copy, and `until_epoch` endless for a member.
+struct Holding {
+  ServerId server = 0;
+  Epoch from_epoch = 0;
+  Epoch until_epoch = kEndlessEpoch;
+};
+
+/// Returns false if the server's latest process is of release d64d0fd or older. It cannot be the
+/// base of a merge, and it would not remove its holdings from the map if its store were replaced.
+inline bool supports_merges(const pb::ServerEntry& entry) {
+  return entry.merging_incarnation() == entry.incarnation();
+}
+
+/// Includes the members.
+std::vector<Holding> list_holdings(const pb::Group& group);
+/// Returns the members and the former members. Each acknowledged write is on two of them, unless a
+/// store was destroyed.
+std::vector<ServerId> list_holders(const pb::Group& group);
+bool is_holder(const pb::Group& group, ServerId server);
+
+/// Skips the servers that are down or members. `map` has the next epoch, here and below.
+void add_backfilling_members(const pb::ClusterMap& map, pb::Group& group,
+                             absl::Span<const ServerId> servers);
+/// Removes a member, and remembers what it holds.
+void remove_member(const pb::ClusterMap& map, pb::Group& group, ServerId server);
+void remove_down_members(const pb::ClusterMap& map, pb::Group& group);
+/// Forgets what `server` held in its earlier memberships.
+void forget_holdings(pb::Group& group, ServerId server);
+/// Forgets the holdings that an older release may have invalidated. Precedes their use.
+void drop_unreliable_holdings(const pb::ClusterMap& map, pb::Group& group);
+/// Forgets the holdings whose writes are all on two other servers.
+void drop_redundant_holdings(pb::Group& group);
+
+}  // namespace flowdisk

@@ -1,0 +1,142 @@
+#include "placement/merge.h"
+
+#include <algorithm>
+
+namespace flowdisk {
+namespace {
+
+bool is_live_member(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
+  return map.servers(server).is_up() && find_member(group, server) != nullptr;
+}
+
+}  // namespace
+
+const pb::Merge* find_merge(const pb::Group& group) {
+  return group.has_merge() && std::ranges::none_of(group.members(), is_full_copy) ? &group.merge()
+                                                                                  : nullptr;
+}
+
+bool is_merge_base(const pb::Group& group, ServerId server) {
+  return find_merge(group) != nullptr && group.merge().servers(0) == server;
+}
+
+bool has_arbiters(const pb::Group& group) {
+  return find_merge(group) != nullptr && !group.merge().arbiters().empty();
+}
+
+bool is_arbiter(const pb::Group& group, ServerId server) {
+  return has_arbiters(group) && std::ranges::count(group.merge().arbiters(), server) > 0;
+}
+
+std::vector<ServerId> list_live_arbiters(const pb::ClusterMap& map, const pb::Group& group) {
+  const auto& arbiters = group.merge().arbiters();
+  // An older release joins with a replaced store, and then only clears `former_member`.
+  const auto is_usable = [&](ServerId server) {
+    return is_live_member(map, group, server) &&
+           (supports_merges(map.servers(server)) || is_former_member(group, server));
+  };
+  if (!has_arbiters(group) || !std::ranges::all_of(arbiters, is_usable)) {
+    return {};
+  }
+  return {arbiters.begin(), arbiters.end()};
+}
+
+std::vector<ServerId> list_merged_servers(const pb::Group& group) {
+  if (const pb::Merge* merge = find_merge(group)) {
+    return {merge->servers().begin(), merge->servers().end()};
+  }
+  std::vector<ServerId> servers;
+  for (const pb::Member& member : group.members()) {
+    if (is_full_copy(member)) {
+      servers.push_back(member.server());
+    }
+  }
+  return servers;
+}
+
+bool is_irreplaceable(const pb::Group& group, ServerId server) {
+  const std::vector<ServerId> servers = list_merged_servers(group);
+  return is_arbiter(group, server) || (std::ranges::count(servers, server) > 0 &&
+                                       (servers.size() == 1 || find_merge(group) != nullptr));
+}
+
+bool has_live_data(const pb::ClusterMap& map, const pb::Group& group) {
+  const pb::Merge* merge = find_merge(group);
+  if (merge == nullptr) {
+    return has_live_full_copy(map, group);
+  }
+  return std::ranges::all_of(merge->servers(),
+                             [&](ServerId server) { return is_live_member(map, group, server); });
+}
+
+bool can_serve_reads(const pb::ClusterMap& map, const pb::Group& group, const pb::Member& member) {
+  if (!map.servers(member.server()).is_up()) {
+    return false;
+  }
+  switch (member.state()) {
+    case pb::Member::COMPLETE:
+      return true;
+    case pb::Member::UNVERIFIED:
+      return count_live_copies(map, group) == 0;
+    default:
+      return is_merge_base(group, member.server()) && has_live_data(map, group);
+  }
+}
+
+bool is_needed_by_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
+  return has_live_data(map, group) ? group.members_size() < 2 || is_arbiter(group, server)
+                                   : is_holder(group, server);
+}
+
+std::optional<std::vector<ServerId>> find_cover(const pb::ClusterMap& map,
+                                                const std::vector<Holding>& holdings) {
+  std::vector<ServerId> servers;
+  for (Epoch epoch = 0; epoch != kEndlessEpoch;) {
+    const Holding* best = nullptr;
+    for (const Holding& holding : holdings) {
+      if (holding.from_epoch <= epoch && holding.until_epoch > (best ? best->until_epoch : epoch) &&
+          (epoch > 0 || supports_merges(map.servers(holding.server)))) {
+        best = &holding;
+      }
+    }
+    if (best == nullptr) {
+      return std::nullopt;
+    }
+    if (std::ranges::count(servers, best->server) == 0) {
+      servers.push_back(best->server);
+    }
+    epoch = best->until_epoch;
+  }
+  return servers;
+}
+
+std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const pb::Group& group) {
+  // The newest version on a merge's servers cannot decide a sector that is disputed among them.
+  if (has_live_data(map, group) || has_arbiters(group)) {
+    return std::nullopt;
+  }
+  std::vector<Holding> holdings = list_holdings(group);
+  std::erase_if(holdings,
+                [&](const Holding& holding) { return !map.servers(holding.server).is_up(); });
+  std::optional<std::vector<ServerId>> servers = find_cover(map, holdings);
+  // A base copies disputed writes over its own state, so it cannot be an arbiter.
+  const auto can_arbitrate = [&](ServerId server) {
+    return server != servers->front() && supports_merges(map.servers(server));
+  };
+  if (servers && find_merge(group) != nullptr &&
+      !std::ranges::all_of(group.merge().servers(), can_arbitrate)) {
+    return std::nullopt;
+  }
+  return servers;
+}
+
+void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,
+                 const std::vector<ServerId>& arbiters) {
+  remove_down_members(map, group);
+  add_backfilling_members(map, group, servers);
+  group.mutable_merge()->mutable_servers()->Assign(servers.begin(), servers.end());
+  group.mutable_merge()->mutable_arbiters()->Assign(arbiters.begin(), arbiters.end());
+  group.set_epoch(map.epoch());
+}
+
+}  // namespace flowdisk

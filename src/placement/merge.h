@@ -1,0 +1,45 @@
+// Which members serve a group, also while it has no complete one. A *merge* replaces a group's last
+// full copy, which is down, by servers that together hold every acknowledged write.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "placement/holdings.h"
+
+namespace flowdisk {
+
+/// Returns null if the group has a full copy. An older release does not clear `Group::merge`.
+const pb::Merge* find_merge(const pb::Group& group);
+bool is_merge_base(const pb::Group& group, ServerId server);
+/// Returns true while the group's merge may have disputed sectors.
+bool has_arbiters(const pb::Group& group);
+bool is_arbiter(const pb::Group& group, ServerId server);
+/// Returns nothing unless every arbiter is a member that is up, with the store that it had.
+std::vector<ServerId> list_live_arbiters(const pb::ClusterMap& map, const pb::Group& group);
+/// Returns the servers that together hold a group without a complete member: those of its merge, or
+/// else its full copies.
+std::vector<ServerId> list_merged_servers(const pb::Group& group);
+
+/// Returns true if no other server can stand in for the store of `server`.
+bool is_irreplaceable(const pb::Group& group, ServerId server);
+
+/// Returns true if a full copy, or every server of the group's merge, is a member and up.
+bool has_live_data(const pb::ClusterMap& map, const pb::Group& group);
+bool can_serve_reads(const pb::ClusterMap& map, const pb::Group& group, const pb::Member& member);
+/// Returns true if the return of the down `server` may end a wait in `group`.
+bool is_needed_by_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server);
+
+/// Returns servers of `holdings` that together hold every epoch, the base first. The base is the
+/// latest full copy of those that support merges.
+std::optional<std::vector<ServerId>> find_cover(const pb::ClusterMap& map,
+                                                const std::vector<Holding>& holdings);
+/// Returns the up servers that can take over a group without live data. They first become members,
+/// and their base starts the merge once it knows the disputed sectors. Until then, the return of
+/// the down server undoes the plan.
+std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const pb::Group& group);
+/// Makes the up `servers` the group's merge, and removes the members that are down.
+void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,
+                 const std::vector<ServerId>& arbiters);
+
+}  // namespace flowdisk

@@ -1,0 +1,276 @@
+// A group serves I/O when its last complete member fails during a rebuild or a catch-up.
+#include "placement/merge.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/metadata_keys.h"
+#include "sim/cluster/stored_data.h"
+#include "simulation/single_group_cluster.h"
+#include "simulation/status_client.h"
+#include "simulation/storm_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using check::RequestType;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr ByteRange kSecondBlock{kUnitBytes, kUnitBytes};
+constexpr ByteRange kThirdBlock{2 * kUnitBytes, kUnitBytes};
+constexpr ByteRange kWholeDisk{0, 64 * kKiB};
+
+Duration drop_synchronization_scan(const Identity& /*peer*/, const Frame& frame) {
+  return is_synchronization_scan(frame) ? kDropFrame : kDeliverFrame;
+}
+
+void block_synchronizations(SimCluster& cluster) {
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = drop_synchronization_scan;
+  }
+}
+
+/// No synchronization ends before `heal_and_list_violations`.
+class Merge : public testing::Test {
+ protected:
+  Merge() { block_synchronizations(cluster); }
+
+  void TearDown() override { EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty()); }
+
+  const pb::Group& get_group() const { return cluster.get_map().groups(0); }
+
+  void restart_server(ServerId server) {
+    cluster.get_server(server).start();
+    cluster.wait_until_up(server);
+    cluster.run_for(500ms);
+  }
+
+  /// Server 1 misses a write, which its substitute 2 gets.
+  void miss_write() {
+    cluster.crash_and_evict(1);
+    ASSERT_TRUE(disk.write_range({kUnitBytes / 2, kUnitBytes}));
+  }
+
+  /// A write reaches only `server`, which crashes with its host. The next owner reads past it.
+  void hide_write(ServerId server) {
+    cluster.block_backfill(2);
+    cluster.leave_write_in_doubt(server);
+    cluster.crash_and_evict(server);
+    block_synchronizations(cluster);
+    cluster.move_disk();
+    ASSERT_TRUE(cluster.read_block());
+  }
+
+  void expect_service() {
+    EXPECT_TRUE(disk.read_range(kWholeDisk, 5s));
+    EXPECT_TRUE(disk.write_range(kThirdBlock, 5s));
+    EXPECT_TRUE(disk.read_range(kWholeDisk, 5s));
+    EXPECT_EQ(count_live_copies(cluster.get_map(), get_group()), 0);
+    EXPECT_EQ(summarize_groups(cluster.get_map()).unavailable_count, 0);
+  }
+
+  SingleGroupCluster cluster;
+  SimDisk& disk = cluster.disk;
+};
+
+TEST_F(Merge, AnEvictedServerReturnsWhenItsPartnerFails) {
+  miss_write();
+  cluster.get_server(1).start();
+  cluster.get_server(0).crash();
+  expect_service();
+  EXPECT_THAT(get_group().merge().servers(), ElementsAre(1, 2));
+}
+
+TEST_F(Merge, AChainOfSubstitutesHoldsEveryWrite) {
+  miss_write();
+  cluster.crash_and_evict(2);
+  ASSERT_TRUE(disk.write_range(kSecondBlock));
+  restart_server(2);
+  restart_server(1);
+  cluster.get_server(0).crash();
+  expect_service();
+  EXPECT_THAT(get_group().merge().servers(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(Merge, TheReturnedPartnerTakesOverWhenAServerOfTheMergeFails) {
+  miss_write();
+  restart_server(1);
+  cluster.crash_and_evict(0);
+  ASSERT_TRUE(disk.write_range(kSecondBlock));
+  restart_server(0);
+  cluster.get_server(1).crash();
+  expect_service();
+  EXPECT_THAT(get_group().merge().servers(), ElementsAre(0, 2));
+}
+
+TEST_F(Merge, TheReturnOfThePartnerUndoesAMergeWhoseBaseHasFailed) {
+  miss_write();
+  restart_server(1);
+  cluster.get_server(1).set_paused(true);
+  cluster.crash_and_evict(0);
+  cluster.get_server(1).crash();
+  restart_server(0);
+  EXPECT_TRUE(disk.read_range(kWholeDisk, 5s));
+}
+
+TEST_F(Merge, RestartedMembersServeBeforeTheyAreVerified) {
+  const DeviceImage image = cluster.get_server(0).device.get_durable_image();
+  ASSERT_TRUE(disk.write_range(kSecondBlock));
+  cluster.crash_all_servers();
+  cluster.get_server(0).device.restore_image(image);
+  std::ranges::for_each(cluster.get_servers(), &Node::start);
+  cluster.run_for(2s);
+  for (int count = 0; count < 10; ++count) {
+    expect_service();
+  }
+}
+
+TEST_F(Merge, TrimsAndBlockStatusSeeBothServers) {
+  ASSERT_TRUE(disk.write_range({32 * kKiB, 32 * kKiB}));
+  miss_write();
+  ASSERT_TRUE(disk.get_client().execute_request(RequestType::kTrim, {32 * kKiB, kUnitBytes}));
+  restart_server(1);
+  cluster.crash_and_evict(0);
+  ASSERT_TRUE(disk.get_client().execute_request(RequestType::kTrim, {56 * kKiB, kUnitBytes}));
+  // A new owner has no cached ranges.
+  cluster.move_disk();
+  EXPECT_THAT(StatusClient(cluster, disk).list_allocated_ranges(kWholeDisk),
+              ElementsAre(ByteRange{0, 12 * kKiB}, ByteRange{40 * kKiB, 16 * kKiB}));
+  expect_service();
+}
+
+TEST_F(Merge, AHostThatCrashesWithThePartnerLeavesNoDispute) {
+  miss_write();
+  SingleGroupCluster::delay_messages(cluster.get_server(0), &Message::is_write);
+  cluster.start_write();
+  cluster.crash_owner();
+  cluster.get_server(0).crash();
+  cluster.move_disk();
+  cluster.run_for(500ms);
+  restart_server(1);
+  expect_service();
+}
+
+TEST_F(Merge, AnOwnerThatHasReadNothingEndsItsDisputes) {
+  cluster.block_backfill(2);
+  cluster.leave_write_in_doubt(1);
+  cluster.crash_and_evict(1);
+  block_synchronizations(cluster);
+  cluster.get_server(0).crash();
+  cluster.move_disk();
+  restart_server(1);
+  ASSERT_TRUE(has_arbiters(get_group()));
+  expect_service();
+  EXPECT_TRUE(cluster.wait_until([&] { return !has_arbiters(get_group()); }, 2s));
+}
+
+TEST_F(Merge, AWriteThatWasAcknowledgedBeforeItsServerLeftIsNotDisputed) {
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_and_evict(1);
+  cluster.run_for(2s);
+  cluster.move_disk();
+  ASSERT_TRUE(cluster.read_block());
+  cluster.crash_and_evict(0);
+  restart_server(1);
+  expect_service();
+}
+
+TEST_F(Merge, AReturnedServerFirstReplacesItsHiddenWrites) {
+  hide_write(1);
+  restart_server(1);
+  cluster.get_server(0).crash();
+  expect_service();
+}
+
+TEST_F(Merge, ADisputeHoldsUpOnlyItsOwnSectorsUntilTheArbiterReturns) {
+  hide_write(1);
+  cluster.crash_and_evict(0);
+  restart_server(1);
+  // The dispute survives a restart of the base and another change of the owner.
+  cluster.get_server(1).restart(CrashKind::kPowerLoss);
+  cluster.get_network().heal_all();
+  cluster.get_host(0).start();
+  ASSERT_TRUE(cluster.attach_disk(disk, 0));
+  disk.get_client().set_queue_depth(4);
+  EXPECT_FALSE(disk.read_range({0, kSectorBytes}, 15s));
+  EXPECT_TRUE(disk.write_range(kThirdBlock));
+  EXPECT_TRUE(disk.read_range({kUnitBytes, 56 * kKiB}));
+  EXPECT_TRUE(disk.write_range({kSectorBytes, kSectorBytes}));
+  EXPECT_TRUE(disk.read_range({kSectorBytes, kSectorBytes}));
+
+  restart_server(0);
+  EXPECT_TRUE(disk.get_client().is_idle());
+  expect_service();
+}
+
+TEST_F(Merge, AnArbiterCannotRejoinWithAnEmptyDevice) {
+  hide_write(1);
+  cluster.crash_and_evict(0);
+  restart_server(1);
+  SimDevice& device = cluster.get_server(0).device;
+  const DeviceImage image = device.get_durable_image();
+  device.wipe();
+  cluster.get_server(0).start();
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.get_map().servers(0).is_up());
+  cluster.get_server(0).crash();
+  device.restore_image(image);
+}
+
+TEST_F(Merge, AnEvictionByAnOlderReleaseIsCompleted) {
+  miss_write();
+  restart_server(1);
+  cluster.crash_and_evict(0);
+  ASSERT_TRUE(disk.write_range(kSecondBlock));
+  restart_server(0);
+  // An older release changes no member of a group without a full copy.
+  cluster.get_server(0).crash();
+  pb::ClusterMap map = cluster.get_map();
+  map.set_epoch(map.epoch() + 1);
+  map.mutable_servers(0)->set_is_up(false);
+  ASSERT_TRUE(cluster.get_metadata().commit_now(
+      {.mutations = {{std::string(kMapKey), map.SerializeAsString()}}}));
+  expect_service();
+}
+
+TEST(SlowMerge, ALongMergeInAStormStallsNoDisk) {
+  SimCluster cluster({.server_count = 3,
+                      .layout = {.group_count = 6},
+                      .device_bytes = kGiB,
+                      .server = {.device_model = DeviceModelConfig{.units_per_second = 1000}}});
+  SimDisk& reserved = cluster.add_disk({.size_bytes = 256 * kMiB, .reservation = 300});
+  SimDisk& greedy = cluster.add_disk({.host = 1});
+  ASSERT_TRUE(reserved.write_range({0, 32 * kMiB}));
+  block_synchronizations(cluster);
+  cluster.get_server(1).crash();
+  ASSERT_TRUE(reserved.write_range({16 * kMiB, 240 * kMiB}));
+  cluster.get_server(1).start();
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_map().servers(1).is_up(); }));
+  reserved.start_workload({.rate = 300});
+  greedy.start_workload({.write_share = 1, .sizes = {{64 * kKiB}}});
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = nullptr;
+  }
+  cluster.get_server(0).crash();
+  cluster.record_failover("server-0 crashes");
+  const double crash_seconds = cluster.get_seconds();
+
+  const auto has_merge = [&] {
+    return std::ranges::any_of(cluster.get_map().groups(), find_merge);
+  };
+  ASSERT_TRUE(cluster.wait_until(has_merge, 2s));
+  const double start_seconds = cluster.get_seconds();
+  ASSERT_TRUE(cluster.wait_until([&] { return !has_merge(); }, 600s));
+  EXPECT_GT(cluster.get_seconds() - start_seconds, 30);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  const Duration max_latency =
+      reserved.measure_period({crash_seconds, cluster.get_seconds()}).max_latency;
+  EXPECT_LT(max_latency, 1s);
+  RecordProperty("reserved_max_latency_seconds", fmt::format("{:.3f}", to_seconds(max_latency)));
+  RecordProperty("merge_seconds", fmt::format("{:.1f}", cluster.get_seconds() - start_seconds));
+  RecordProperty("stall_seconds", fmt::format("{:.3f}", cluster.get_longest_stall()));
+  expect_intact_copies(cluster);
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -1,0 +1,68 @@
+// Checks that the map can find two copies of each acknowledged write, less the devices that were
+// destroyed. A write that the map has lost track of survives until one more device fails, so no
+// read shows the fault.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <string>
+#include <vector>
+
+#include "placement/striping.h"
+#include "protocol/cluster_map.pb.h"
+#include "sim/cluster/disk.h"
+#include "sim/cluster/node.h"
+
+namespace flowdisk::sim {
+
+class HolderMonitor {
+ public:
+  /// `servers` is indexed by `ServerId`, and may grow.
+  explicit HolderMonitor(const std::vector<ServerNode*>& servers) : servers_(servers) {}
+
+  void record_durable_page(ServerId server, ByteSpan page);
+  /// Records the acknowledgement of the write `index` of `disk`.
+  void record_write(SimDisk& disk, uint32_t index);
+  /// Checks the groups that `map` has changed.
+  void check_map(const pb::ClusterMap& map);
+  /// For a fault after which the map takes an old image for a complete copy of `group`.
+  void excuse_group(GroupId group) { excused_groups_.insert(group); }
+  /// Describes the first violation of each group.
+  std::vector<std::string> list_violations() const;
+
+ private:
+  struct Copy {
+    check::SectorValue value;
+    ServerId server;
+    /// The copy is destroyed once its device's `restore_count` differs.
+    uint64_t restore_count;
+
+    bool operator==(const Copy&) const = default;
+  };
+  struct Sector {
+    /// Null until a write is acknowledged.
+    SimDisk* disk = nullptr;
+    /// Of the latest acknowledged write.
+    check::SectorValue value = check::kZeroValue;
+    Duration issue_time{};
+    absl::InlinedVector<Copy, 2> copies;
+  };
+
+  void add_copy(Sector& sector, check::SectorValue value, ServerId server) const;
+  /// A lost marker has no stamp, and counts as a copy: the damage is not the map's fault.
+  void add_lost_markers(Sector& sector, const Striping::Location& location) const;
+  /// Returns the holders that store the acknowledged write of `sector` or a later one, and the
+  /// servers that did and were destroyed or abandoned.
+  std::vector<ServerId> list_copies(const Sector& sector, const pb::ClusterMap& map,
+                                    const Striping::Location& location) const;
+
+  const std::vector<ServerNode*>& servers_;
+  /// By `StampHeader::disk_key` and `StampHeader::sector`.
+  absl::btree_map<std::pair<uint64_t, uint64_t>, Sector> sectors_;
+  absl::btree_map<GroupId, std::string> violations_;
+  absl::btree_set<GroupId> excused_groups_;
+};
+
+}  // namespace flowdisk::sim

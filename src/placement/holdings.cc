@@ -86,6 +86,26 @@ bool is_holder(const pb::Group& group, ServerId server) {
   return std::ranges::count(list_holdings(group), server, &Holding::server) > 0;
 }
 
+std::optional<std::vector<ServerId>> find_cover(const std::vector<Holding>& holdings) {
+  std::vector<ServerId> servers;
+  for (Epoch epoch = 0; epoch != kEndlessEpoch;) {
+    const Holding* best = nullptr;
+    for (const Holding& holding : holdings) {
+      if (holding.from_epoch <= epoch && holding.until_epoch > (best ? best->until_epoch : epoch)) {
+        best = &holding;
+      }
+    }
+    if (best == nullptr) {
+      return std::nullopt;
+    }
+    if (std::ranges::count(servers, best->server) == 0) {
+      servers.push_back(best->server);
+    }
+    epoch = best->until_epoch;
+  }
+  return servers;
+}
+
 void add_backfilling_members(const pb::ClusterMap& map, pb::Group& group,
                              absl::Span<const ServerId> servers) {
   for (const ServerId server : servers) {

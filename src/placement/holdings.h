@@ -6,6 +6,7 @@
 #include <absl/types/span.h>
 
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "placement/cluster_map.h"
@@ -34,6 +35,8 @@ std::vector<Holding> list_holdings(const pb::Group& group);
 /// store was destroyed.
 std::vector<ServerId> list_holders(const pb::Group& group);
 bool is_holder(const pb::Group& group, ServerId server);
+/// Returns few servers of `holdings` that together hold every epoch, the latest full copy first.
+std::optional<std::vector<ServerId>> find_cover(const std::vector<Holding>& holdings);
 
 /// Skips the servers that are down or members. `map` has the next epoch, here and below.
 void add_backfilling_members(const pb::ClusterMap& map, pb::Group& group,

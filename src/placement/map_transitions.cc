@@ -70,7 +70,7 @@ std::vector<ServerId> list_remaining_copies(const pb::Group& group) {
 /// Continues a group without the abandoned server `name`, which its reads needed.
 Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::string_view name,
                            bool accepts_data_loss) {
-  const std::optional<std::vector<ServerId>> cover = find_cover(map, list_holdings(group));
+  const std::optional<std::vector<ServerId>> cover = find_merge_servers(map, list_holdings(group));
   const std::vector<ServerId> servers = cover.value_or(list_remaining_copies(group));
   if (!cover && !servers.empty() && !supports_merges(map.servers(servers.front()))) {
     return make_error(ErrorCode::kConflict,

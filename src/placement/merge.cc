@@ -88,26 +88,15 @@ bool is_needed_by_group(const pb::ClusterMap& map, const pb::Group& group, Serve
                                    : is_holder(group, server);
 }
 
-std::optional<std::vector<ServerId>> find_cover(const pb::ClusterMap& map,
-                                                const std::vector<Holding>& holdings) {
-  std::vector<ServerId> servers;
-  for (Epoch epoch = 0; epoch != kEndlessEpoch;) {
-    const Holding* best = nullptr;
-    for (const Holding& holding : holdings) {
-      if (holding.from_epoch <= epoch && holding.until_epoch > (best ? best->until_epoch : epoch) &&
-          (epoch > 0 || supports_merges(map.servers(holding.server)))) {
-        best = &holding;
-      }
+std::optional<std::vector<ServerId>> find_merge_servers(const pb::ClusterMap& map,
+                                                        std::vector<Holding> holdings) {
+  // A former full copy of an older release cannot be the base.
+  for (Holding& holding : holdings) {
+    if (!supports_merges(map.servers(holding.server))) {
+      holding.from_epoch = std::max<Epoch>(holding.from_epoch, 1);
     }
-    if (best == nullptr) {
-      return std::nullopt;
-    }
-    if (std::ranges::count(servers, best->server) == 0) {
-      servers.push_back(best->server);
-    }
-    epoch = best->until_epoch;
   }
-  return servers;
+  return find_cover(holdings);
 }
 
 std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const pb::Group& group) {
@@ -118,7 +107,7 @@ std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const
   std::vector<Holding> holdings = list_holdings(group);
   std::erase_if(holdings,
                 [&](const Holding& holding) { return !map.servers(holding.server).is_up(); });
-  std::optional<std::vector<ServerId>> servers = find_cover(map, holdings);
+  std::optional<std::vector<ServerId>> servers = find_merge_servers(map, std::move(holdings));
   // A base copies disputed writes over its own state, so it cannot be an arbiter.
   const auto can_arbitrate = [&](ServerId server) {
     return server != servers->front() && supports_merges(map.servers(server));

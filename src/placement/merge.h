@@ -30,10 +30,9 @@ bool can_serve_reads(const pb::ClusterMap& map, const pb::Group& group, const pb
 /// Returns true if the return of the down `server` may end a wait in `group`.
 bool is_needed_by_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server);
 
-/// Returns servers of `holdings` that together hold every epoch, the base first. The base is the
-/// latest full copy of those that support merges.
-std::optional<std::vector<ServerId>> find_cover(const pb::ClusterMap& map,
-                                                const std::vector<Holding>& holdings);
+/// Like `find_cover`, with a first server that can be the base of a merge.
+std::optional<std::vector<ServerId>> find_merge_servers(const pb::ClusterMap& map,
+                                                        std::vector<Holding> holdings);
 /// Returns the up servers that can take over a group without live data. They first become members,
 /// and their base starts the merge once it knows the disputed sectors. Until then, the return of
 /// the down server undoes the plan.

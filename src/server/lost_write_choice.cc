@@ -1,31 +1,31 @@
 #include "server/lost_write_choice.h"
 
 #include <algorithm>
+#include <set>
 
 namespace flowdisk {
 namespace {
 
 class Chooser {
  public:
-  Chooser(const std::vector<VersionStack>& stacks, size_t holder_index, bool has_complete_witnesses)
+  Chooser(const std::vector<VersionStack>& stacks, size_t holder_index, bool has_complete_witnesses,
+          const std::vector<Holding>& holdings)
       : stacks_(stacks),
         holder_(stacks[holder_index]),
         lost_(holder_.extents.front()),
-        has_complete_witnesses_(has_complete_witnesses) {}
+        has_complete_witnesses_(has_complete_witnesses),
+        holdings_(holdings) {}
 
   LostWriteChoice choose() {
     std::optional<LostWriteChoice> choice = find_intact_copy(lost_.version);
     if (!choice && has_complete_witnesses_) {
       choice = find_newest_witnessed();
     }
-    if (!choice && (holder_.is_full_copy || holder_.is_arbiter)) {
+    if (!choice && holder_.is_full_copy) {
       choice = undo_lost_writes();
-      for (const VersionStack& stack : stacks_) {
-        if (choice && stack.is_arbiter && &stack != &holder_ && !stack.extents.empty() &&
-            stack.extents.front().version > choice->extent.version) {
-          choice = find_intact_copy(stack.extents.front().version);
-        }
-      }
+    }
+    if (!choice) {
+      choice = skip_unacknowledged_versions();
     }
     choice = choice.value_or(LostWriteChoice{lost_});
     choice->discards_unreadable_copy = std::ranges::any_of(stacks_, [&](const VersionStack& stack) {
@@ -90,6 +90,49 @@ class Chooser {
     return find_intact_copy({});
   }
 
+  /// For a group in a merge, which has no full copy to go by. Servers that cover every epoch
+  /// include one that has each acknowledged write, and one that each session has fenced.
+  std::optional<LostWriteChoice> skip_unacknowledged_versions() const {
+    std::set<Version, std::greater<>> versions;
+    for (const VersionStack& stack : stacks_) {
+      std::ranges::transform(stack.extents, std::inserter(versions, versions.end()),
+                             &Extent::version);
+    }
+    for (const Version version : versions) {
+      const auto has_version = [&](const VersionStack& stack) {
+        return std::ranges::count(stack.extents, version, &Extent::version) > 0;
+      };
+      const auto has_confirmed_version = [&](const VersionStack& stack) {
+        return std::ranges::any_of(stack.extents, [&](const Extent& extent) {
+          return extent.version == version && !extent.is_in_doubt;
+        });
+      };
+      const auto never_had_version = [&](const VersionStack& stack) {
+        return std::ranges::all_of(stack.extents, [&](const Extent& extent) {
+          return extent.version < version ||
+                 (extent.version > version && extent.is_in_doubt && extent.has_history);
+        });
+      };
+      if (std::ranges::any_of(stacks_, has_confirmed_version) || cover_all_epochs(has_version)) {
+        return find_intact_copy(version);
+      }
+      if (!cover_all_epochs(never_had_version)) {
+        return std::nullopt;
+      }
+    }
+    return find_intact_copy({});
+  }
+
+  /// Returns true if the servers whose stack satisfies `predicate` together hold every epoch.
+  bool cover_all_epochs(absl::FunctionRef<bool(const VersionStack&)> predicate) const {
+    std::vector<Holding> holdings = holdings_;
+    std::erase_if(holdings, [&](const Holding& holding) {
+      const auto stack = std::ranges::find(stacks_, holding.server, &VersionStack::server);
+      return stack == stacks_.end() || !predicate(*stack);
+    });
+    return find_cover(holdings).has_value();
+  }
+
   /// `lost` has no intact copy. If one of its copies is torn, an acknowledgment would mean that two
   /// copies are damaged.
   bool may_be_acknowledged(const Extent& lost) const {
@@ -110,13 +153,15 @@ class Chooser {
   const VersionStack& holder_;
   const Extent& lost_;
   const bool has_complete_witnesses_;
+  const std::vector<Holding>& holdings_;
 };
 
 }  // namespace
 
 LostWriteChoice choose_replacement(const std::vector<VersionStack>& stacks, size_t holder_index,
-                                   bool has_complete_witnesses) {
-  return Chooser(stacks, holder_index, has_complete_witnesses).choose();
+                                   bool has_complete_witnesses,
+                                   const std::vector<Holding>& holdings) {
+  return Chooser(stacks, holder_index, has_complete_witnesses, holdings).choose();
 }
 
 }  // namespace flowdisk

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "placement/holdings.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
@@ -15,8 +16,6 @@ struct VersionStack {
   std::vector<Extent> extents;
   bool is_full_copy = false;
   bool is_witness = false;
-  /// The holder is an arbiter of a merge, and so is this server. Together they are a full copy.
-  bool is_arbiter = false;
 };
 
 struct LostWriteChoice {
@@ -36,8 +35,12 @@ struct LostWriteChoice {
 /// 1. an intact copy of the lost write;
 /// 2. the witnesses' newest version, unless a client may have read an older one since;
 /// 3. what the holder would have without its lost versions, if none of them was acknowledged;
-/// 4. a lost marker.
+/// 4. the newest version that `holdings` show to be visible, if they also show that no newer one
+/// was
+///    acknowledged;
+/// 5. a lost marker.
 LostWriteChoice choose_replacement(const std::vector<VersionStack>& stacks, size_t holder_index,
-                                   bool has_complete_witnesses);
+                                   bool has_complete_witnesses,
+                                   const std::vector<Holding>& holdings);
 
 }  // namespace flowdisk

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
-#include "placement/merge.h"
 #include "server/extent_merge.h"
 
 namespace flowdisk {
@@ -42,7 +41,7 @@ std::vector<ServerId> list_witnesses(const pb::ClusterMap& map, const CopySource
   }
   std::vector<Holding> holdings = list_holdings(group);
   std::erase_if(holdings, [&](const Holding& holding) { return holding.server == source.server; });
-  if (std::optional<std::vector<ServerId>> servers = find_cover(map, holdings)) {
+  if (std::optional<std::vector<ServerId>> servers = find_cover(holdings)) {
     return std::move(*servers);
   }
   if (const pb::Member* successor = find_successor(group)) {
@@ -83,20 +82,15 @@ void LostWriteResolver::query_servers() {
   map_epoch_ = map.epoch();
   stacks_.clear();
   const pb::Group& group = map.groups(holder_.group);
-  std::vector<ServerId> arbiters;
-  if (is_arbiter(group, holder_.server)) {
-    arbiters.assign(group.merge().arbiters().begin(), group.merge().arbiters().end());
-  }
+  holdings_ = list_holdings(group);
   // The holder reads its block again, in case its error was transient.
-  for (const auto& servers :
-       {std::vector{context_.maps.get_own_id(), holder_.server}, witnesses, arbiters}) {
+  for (const auto& servers : {std::vector{context_.maps.get_own_id(), holder_.server}, witnesses}) {
     for (const ServerId server : servers) {
       const pb::Member* member = find_member(group, server);
       if (std::ranges::count(stacks_, server, &VersionStack::server) == 0) {
         stacks_.push_back({.server = server,
                            .is_full_copy = member != nullptr && is_full_copy(*member),
-                           .is_witness = std::ranges::count(witnesses, server) > 0,
-                           .is_arbiter = std::ranges::count(arbiters, server) > 0});
+                           .is_witness = std::ranges::count(witnesses, server) > 0});
       }
     }
   }
@@ -167,7 +161,7 @@ void LostWriteResolver::choose_and_store() {
     return finish_part(false);
   }
   LostWriteChoice choice =
-      choose_replacement(stacks_, holder - stacks_.begin(), has_complete_witnesses_);
+      choose_replacement(stacks_, holder - stacks_.begin(), has_complete_witnesses_, holdings_);
   if (choice.discards_unreadable_copy && schedule_retry()) {
     return;
   }

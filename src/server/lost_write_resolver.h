@@ -54,6 +54,7 @@ class LostWriteResolver {
   int retry_count_ = 0;
   /// This server's is the first.
   std::vector<VersionStack> stacks_;
+  std::vector<Holding> holdings_;
   ByteRange part_;
   std::unique_ptr<RangeCopier> copier_;
   Timer query_timer_{context_.loop, [this] { query_servers(); }};

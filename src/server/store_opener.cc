@@ -14,9 +14,6 @@ namespace {
 constexpr Duration kRetryDelay = 1s;
 /// How long a read error at the end of the log may be transient.
 constexpr Duration kTruncationDelay = 10s;
-/// A durable position that no store reaches, so that the next join takes the store for an old
-/// image.
-constexpr uint64_t kUnreachablePosition = uint64_t{1} << 62;
 
 }  // namespace
 

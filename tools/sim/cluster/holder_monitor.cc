@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "placement/holdings.h"
+#include "server/store_opener.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -52,8 +53,13 @@ void HolderMonitor::record_durable_page(ServerId server, ByteSpan page) {
   }
 }
 
+uint64_t HolderMonitor::count_destructions(ServerId server) const {
+  return servers_[server]->device.get_counters().restore_count +
+         std::ranges::count(outdated_servers_, server);
+}
+
 void HolderMonitor::add_copy(Sector& sector, check::SectorValue value, ServerId server) const {
-  const Copy copy{value, server, servers_[server]->device.get_counters().restore_count};
+  const Copy copy{value, server, count_destructions(server)};
   if (std::ranges::count(sector.copies, copy) == 0) {
     sector.copies.push_back(copy);
   }
@@ -88,6 +94,11 @@ void HolderMonitor::record_write(SimDisk& disk, uint32_t index) {
 }
 
 void HolderMonitor::check_map(const pb::ClusterMap& map) {
+  for (int server = 0; server < map.servers_size(); ++server) {
+    if (map.servers(server).durable_position() == kUnreachablePosition) {
+      outdated_servers_.push_back(server);
+    }
+  }
   if (std::ranges::count(map.groups(), map.epoch(), &pb::Group::revision) == 0) {
     return;
   }
@@ -137,7 +148,7 @@ std::vector<ServerId> HolderMonitor::list_copies(const Sector& sector, const pb:
     for (const Copy& copy : sector.copies) {
       if (copy.server == server && may_be_newer(requests[copy.value - 1], sector.issue_time)) {
         const bool is_destroyed =
-            copy.restore_count != node.device.get_counters().restore_count ||
+            copy.destruction_count != count_destructions(server) ||
             map.servers(static_cast<int>(server)).mode() == pb::ServerEntry::REMOVED;
         has_copy |= !is_destroyed;
         has_destroyed_copy |= is_destroyed;

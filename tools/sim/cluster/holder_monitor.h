@@ -36,8 +36,8 @@ class HolderMonitor {
   struct Copy {
     check::SectorValue value;
     ServerId server;
-    /// The copy is destroyed once its device's `restore_count` differs.
-    uint64_t restore_count;
+    /// The copy is destroyed once `count_destructions` differs.
+    uint64_t destruction_count;
 
     bool operator==(const Copy&) const = default;
   };
@@ -50,6 +50,7 @@ class HolderMonitor {
     absl::InlinedVector<Copy, 2> copies;
   };
 
+  uint64_t count_destructions(ServerId server) const;
   void add_copy(Sector& sector, check::SectorValue value, ServerId server) const;
   /// A lost marker has no stamp, and counts as a copy: the damage is not the map's fault.
   void add_lost_markers(Sector& sector, const Striping::Location& location) const;
@@ -62,6 +63,9 @@ class HolderMonitor {
   /// By `StampHeader::disk_key` and `StampHeader::sector`.
   absl::btree_map<std::pair<uint64_t, uint64_t>, Sector> sectors_;
   absl::btree_map<GroupId, std::string> violations_;
+  /// A server whose log is unreadable declares its store outdated. One element per map that says
+  /// so.
+  std::vector<ServerId> outdated_servers_;
   absl::btree_set<GroupId> excused_groups_;
 };
 

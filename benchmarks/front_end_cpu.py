@@ -23,7 +23,7 @@ prefill = false
 read_back = false
 """
 # The settings of the group. Both front ends get the same queue depth.
-JOBS = {
+JOBS: dict[str, dict[str, float]] = {
     "read, depth 1": {"queue_depth": 1, "write_share": 0},
     "read, depth 16": {"queue_depth": 16, "write_share": 0},
     "write, depth 16": {"queue_depth": 16, "write_share": 1},

@@ -91,7 +91,7 @@ def run_guest(
             guest.process.terminate()
             guest.process.wait()
     rates = list_window_rates([(int(t), int(n)) for t, n in re.findall(r"(\d+):(\d+)", output)])
-    met_count = sum(rate >= options.reservation for rate in rates)
+    met_count: int = sum(rate >= options.reservation for rate in rates)
     print(
         f"| {protocol} | {met_count} of {len(rates)} | {min(rates):,.0f} | "
         f"{sum(rates) / len(rates):,.0f} | {storm_units:,.0f} |",

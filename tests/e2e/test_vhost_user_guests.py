@@ -58,7 +58,9 @@ def finish_migration(source, destination):
 
 def test_guest_boots_and_uses_every_request_type(cluster, start_guest, initramfs, tmp_path):
     uri = cluster.attach_disk("vm")
-    run_program("qemu-img", "convert", "-n", "-O", "raw", build_boot_image(tmp_path, initramfs), uri)
+    run_program(
+        "qemu-img", "convert", "-n", "-O", "raw", build_boot_image(tmp_path, initramfs), uri
+    )
     # The firmware's driver reads the kernel, which then resets the device.
     with start_guest("vm", initramfs=None) as guest, connect_nbd(uri) as reader:
         assert guest.run_command("cd /sys/block/vda; echo mq/*; cat serial") == "mq/0 mq/1\nvm"

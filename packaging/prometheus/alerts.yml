@@ -117,3 +117,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Coordinator {{ $labels.coordinator }} is not connected."
+      - alert: FlowdiskCertificateExpiring
+        expr: min without (instance) (flowdisk_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.role }} {{ $labels.name }} expires in {{ $value | humanizeDuration }}."
+      - alert: FlowdiskVersionsDiffer
+        expr: count by (job) (count by (job, version) (flowdisk_node_info)) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes run {{ $value }} versions. 'flowdisk node list' shows them."
+      - alert: FlowdiskOrphans
+        expr: max without (instance) (flowdisk_orphans) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} disks have data but no metadata. 'flowdisk orphan list' shows them."

@@ -50,6 +50,7 @@ struct HttpSession {
   beast::ssl_stream<beast::tcp_stream> stream;
   Identity client;
   KeyIdentity client_key;
+  int64_t certificate_expiry = 0;
   beast::flat_buffer buffer{4 * kMaxHeaderBytes};
   std::optional<http::request_parser<http::string_body>> parser;
   http::response<http::string_body> response;
@@ -95,6 +96,9 @@ class HttpsApiServer final : public ApiServer {
 
   Result<> start(const ApiServerConfig& config) {
     FLOWDISK_RETURN_IF_ERROR(configure_mutual_tls(*tls_.native_handle(), config.tls));
+    if (config.certificate != nullptr) {
+      config.certificate->install(*tls_.native_handle());
+    }
     revocations_ = config.revocations;
     for (const NodeAddress& manager : config.managers) {
       content_security_policy_ += " " + manager.address;
@@ -167,6 +171,7 @@ class HttpsApiServer final : public ApiServer {
     // A certificate without a valid identity gets the role that may call nothing.
     session->client = read_identity(*certificate).value_or(Identity{});
     session->client_key = read_key_identity(*certificate).value_or(KeyIdentity{});
+    session->certificate_expiry = read_expiry(*certificate);
     handshakes_.erase(session->id);
     if (clients_.size() >= kMaxClientCount) {
       return close_session(session);
@@ -242,6 +247,7 @@ class HttpsApiServer final : public ApiServer {
     request->body = std::move(message.body());
     request->role = session->client.role;
     request->client_name = session->client.name;
+    request->certificate_expiry = session->certificate_expiry;
     post_([&manager = manager_, request = std::move(*request),
            on_done = make_reply_callback(session->id)]() mutable {
       manager.handle_request(std::move(request), std::move(on_done));

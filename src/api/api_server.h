@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "linux/credentials.h"
+#include "linux/renewable_certificate.h"
 #include "manager/manager.h"
 
 namespace flowdisk {
@@ -15,6 +16,8 @@ struct ApiServerConfig {
   /// "host:port".
   std::string listen_address;
   TlsFiles tls;
+  /// See `NetworkConfig`.
+  RenewableCertificate* certificate = nullptr;
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
   /// With their API URLs. The dashboard may probe them, to find the next leader.
   std::vector<NodeAddress> managers;

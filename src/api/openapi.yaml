@@ -402,6 +402,25 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes:
+    get:
+      summary: List the nodes of every role by name, with their versions and the expiry of their certificates.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/NodePage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/upgrade/finalize:
+    post:
+      summary: Enable this version's formats and features. Refused while a node runs another version. It cannot be undone.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {force: {type: boolean, description: Proceed although some nodes have not reported their version.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/hosts:
     get:
       summary: List hosts by name.
@@ -442,7 +461,11 @@ paths:
               properties:
                 revocations: {type: array, maxItems: 15000, items: {$ref: "#/components/schemas/Revocation"}}
       responses:
-        "200": {$ref: "#/components/responses/Empty"}
+        "200":
+          description: The pool has the revocations.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [outdated_nodes], properties: {outdated_nodes: {type: array, items: {type: string}, description: These accept revoked keys until they are upgraded.}}}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
@@ -478,8 +501,10 @@ components:
     Manager:
       type: object
       additionalProperties: false
-      required: [name, is_leader, leader, leader_url]
+      required: [name, version, certificate_expiry_seconds, is_leader, leader, leader_url]
       properties:
+        version: {type: string}
+        certificate_expiry_seconds: {type: integer, description: The Unix time at which the first of its certificates expires.}
         name: {type: string}
         is_leader: {type: boolean}
         leader: {type: string, nullable: true}
@@ -487,11 +512,13 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [health, problems, ready, leader, dashboard_url, managers, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, background_device_iops, utilization, iops, latency, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, free_bytes, has_rebuild_space, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
+      required: [health, problems, ready, versions, upgrade_finalized, leader, dashboard_url, managers, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, background_device_iops, utilization, iops, latency, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, free_bytes, has_rebuild_space, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
       properties:
         health: {type: string, enum: [ok, degraded, unavailable]}
         problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
         ready: {type: boolean, description: "Every server is up and measured, no group is degraded, and every configured host and coordinator is connected."}
+        versions: {type: object, additionalProperties: {type: integer}, description: The number of nodes that report each version.}
+        upgrade_finalized: {type: boolean, description: False while the nodes can return to the previous release.}
         leader: {type: string}
         dashboard_url: {type: string}
         managers:
@@ -750,7 +777,7 @@ components:
       properties:
         sequence: {type: integer}
         time: {type: string, format: date-time}
-        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, leader_elected, disk_force_attached]}
+        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized]}
         disk: {type: string, nullable: true}
         node: {type: string}
         message: {type: string}
@@ -871,6 +898,23 @@ components:
       required: [items, next]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Revocation"}}
+        next: {type: string, nullable: true}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [name, role, connected, version, certificate_expiry]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [etcd, manager, server, coordinator, host]}
+        connected: {type: boolean}
+        version: {type: string, nullable: true, description: "Null while unknown, and for an etcd member."}
+        certificate_expiry: {type: string, format: date-time, nullable: true, description: Of the first of its certificates to expire.}
+    NodePage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Node"}}
         next: {type: string, nullable: true}
     HostPage:
       type: object

@@ -21,6 +21,7 @@ Command create_policy_command();
 Command create_revocation_command();
 Command create_status_command();
 Command create_top_command();
+Command create_upgrade_command();
 Command create_wait_command();
 
 /// The command runs a node of `role` unless one of `subcommands` is given.

@@ -116,8 +116,16 @@ Result<> send_revocations(const ClusterDirectory& output, KeyRegistry& registry)
                          {"minimum_generation", record.minimum_generation}});
     }
   }
-  FLOWDISK_RETURN_IF_ERROR(connect_pool(output).try_request(
-      "POST", kRevocationsPath, Document{{"revocations", entries}}.dump()));
+  const Result<std::string> reply = connect_pool(output).try_request(
+      "POST", kRevocationsPath, Document{{"revocations", entries}}.dump());
+  FLOWDISK_RETURN_IF_ERROR(reply);
+  if (const auto names =
+          Document::parse(*reply).value("outdated_nodes", std::vector<std::string>());
+      !names.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "first upgrade these nodes, which enforce no revocation: {}",
+                      fmt::join(names, ", "));
+  }
   registry.has_unsent_revocations = false;
   save_key_registry(output.get_key_registry_file(), registry);
   return {};

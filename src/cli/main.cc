@@ -23,6 +23,7 @@ Command create_root_command() {
           create_cluster_command(),
           create_config_command(),
           create_revocation_command(),
+          create_upgrade_command(),
           create_metadata_command(),
           create_orphan_command(),
           create_libvirt_hook_command(),

@@ -74,11 +74,30 @@ Command create_config_command() {
 
 Command create_node_command() {
   return {"node",
-          "Run the node that --config selects, whatever its role",
+          "Run the node that --config selects, whatever its role, or a subcommand",
           {},
           [](const Arguments& arguments) {
             run_node(load_node_config(arguments.get_string("--config")));
-          }};
+          },
+          {create_list_command("/v1/nodes", {{"NAME", "name"},
+                                             {"ROLE", "role"},
+                                             {"CONNECTED", "connected"},
+                                             {"VERSION", "version"},
+                                             {"CERTIFICATE EXPIRY", "certificate_expiry"}})}};
+}
+
+Command create_upgrade_command() {
+  const auto finalize_upgrade = [](const Arguments& arguments) {
+    ApiClient(arguments).send_request("POST", "/v1/upgrade/finalize",
+                                      {{"force", arguments.contains("--force")}});
+  };
+  return {.name = "upgrade",
+          .description = "End an upgrade",
+          .subcommands = {
+              {"finalize",
+               "Enable this version's formats and features; no node can be rolled back then",
+               {{"--force", "Proceed although some nodes are down", Parameter::Kind::kFlag}},
+               finalize_upgrade}}};
 }
 
 Command create_role_command(NodeRole role, std::vector<Command> subcommands) {

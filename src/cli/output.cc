@@ -115,6 +115,17 @@ std::string format_status(const Document& status) {
                       get("servers_up"), get("server_count"), get("coordinators_connected"),
                       get("coordinator_count"), get("hosts_connected"), get("host_count"),
                       get("hosts_redirected"));
+  // A manager of version 0.1.0 does not report these.
+  if (status.contains("versions")) {
+    std::vector<std::string> counts;
+    for (const auto& [version, count] : status.at("versions").items()) {
+      counts.push_back(fmt::format("{} on {} nodes", version, format_value(count)));
+    }
+    text += fmt::format("version   {}{}\n", fmt::join(counts, ", "),
+                        status.at("upgrade_finalized") == true
+                            ? ""
+                            : "; not finalized, so nodes can be rolled back");
+  }
   // A manager of an earlier release reports neither this nor the dashboard's URL.
   const double background = status.value("background_device_iops", 0.0);
   text += fmt::format("load      {:.0f} of {} device units/s, {:.0f} of them in the background\n",

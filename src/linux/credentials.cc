@@ -4,16 +4,11 @@
 #include <openssl/ssl.h>
 #include <openssl/x509.h>
 
-#include <array>
 #include <charconv>
 #include <system_error>
 
 namespace flowdisk {
 namespace {
-
-/// Indexed by `Role`.
-constexpr std::array<std::string_view, 8> kRoleNames = {"local",   "host",  "server", "coordinator",
-                                                        "manager", "admin", "viewer", "hook"};
 
 std::optional<std::string> read_unique_field(const X509_NAME* subject, int field_id) {
   const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
@@ -31,17 +26,6 @@ std::unexpected<Error> make_file_error(std::string_view parameter, const std::st
 }
 
 }  // namespace
-
-std::string_view get_role_name(Role role) { return kRoleNames.at(std::to_underlying(role)); }
-
-std::optional<Role> parse_certificate_role(std::string_view name) {
-  for (size_t index = std::to_underlying(Role::kHost); index < kRoleNames.size(); ++index) {
-    if (kRoleNames[index] == name) {
-      return static_cast<Role>(index);
-    }
-  }
-  return std::nullopt;
-}
 
 Result<KeyIdentity> read_key_identity(const X509& certificate) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
@@ -67,6 +51,11 @@ Result<Identity> read_identity(const X509& certificate) {
                       key->owner.role);
   }
   return Identity{*role, key->owner.name};
+}
+
+int64_t read_expiry(const X509& certificate) {
+  tm expiry{};
+  return ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &expiry) == 1 ? timegm(&expiry) : 0;
 }
 
 Result<> configure_mutual_tls(SSL_CTX& context, const TlsFiles& files) {

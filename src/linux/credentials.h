@@ -21,15 +21,13 @@ struct TlsFiles {
   std::string key_file;
 };
 
-/// Returns "local", "host", "server", "coordinator", "manager", "admin", "viewer" or "hook".
-std::string_view get_role_name(Role role);
-/// The inverse of `get_role_name`. No certificate has the role "local".
-std::optional<Role> parse_certificate_role(std::string_view name);
-
 /// Fails unless the subject has exactly one OU and one CN.
 Result<KeyIdentity> read_key_identity(const X509& certificate);
 /// Also fails unless the OU is a role name.
 Result<Identity> read_identity(const X509& certificate);
+
+/// Returns the Unix time in seconds at which `certificate` expires.
+int64_t read_expiry(const X509& certificate);
 
 /// Makes `context` use TLS 1.3 only, present the certificate in `files`, and require a peer
 /// certificate that the CA in `files` signed.

@@ -166,6 +166,9 @@ class FaultyNetwork final : public PathFaultNetwork {
   }
 
   Ipc* get_ipc() override { return state_.network.get_ipc(); }
+  int64_t get_certificate_expiry() const override {
+    return state_.network.get_certificate_expiry();
+  }
 
   std::unique_ptr<Connection> connect(const std::string& address,
                                       const ConnectOptions& options) override {

@@ -48,6 +48,9 @@ class SocketNetwork final : public Network {
   }
 
   Ipc* get_ipc() override { return ipc_.get(); }
+  int64_t get_certificate_expiry() const override {
+    return config_.certificate != nullptr ? config_.certificate->get_expiry() : 0;
+  }
 
   std::unique_ptr<Connection> connect(const std::string& address,
                                       const ConnectOptions& options) override {
@@ -83,6 +86,9 @@ Result<std::unique_ptr<Network>> create_socket_network(LinuxLoop& loop,
   FLOWDISK_CHECK(tls != nullptr);
   if (const Result<> configured = configure_mutual_tls(*tls, config.tls); !configured) {
     return std::unexpected(configured.error());
+  }
+  if (config.certificate != nullptr) {
+    config.certificate->install(*tls);
   }
   SSL_CTX_set_ciphersuites(tls.get(), "TLS_AES_128_GCM_SHA256");
   // An idle connection then holds no record buffers, which take 34 KiB.

@@ -7,6 +7,7 @@
 
 #include "linux/credentials.h"
 #include "linux/linux_loop.h"
+#include "linux/renewable_certificate.h"
 #include "runtime/network.h"
 
 namespace flowdisk {
@@ -25,6 +26,8 @@ struct OffloadThreshold {
 
 struct NetworkConfig {
   TlsFiles tls;
+  /// Optional: follows the renewals of the certificate in `tls`. It outlives the network.
+  RenewableCertificate* certificate = nullptr;
   /// A peer with a revoked key cannot connect, and loses its open connections.
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
   /// False makes data links continue unencrypted after the TLS handshake, which still

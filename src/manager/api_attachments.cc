@@ -70,6 +70,12 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       return make_error(ErrorCode::kConflict, "host {} is not connected to the manager",
                         quote_text(request.host));
     }
+    if (request.needs_vhost_user && !state_.upgrade.is_finalized()) {
+      return make_error(
+          ErrorCode::kConflict,
+          "protocol \"vhost-user\" needs 'flowdisk upgrade finalize', because its VMs "
+          "would not survive a rollback");
+    }
     pb::DiskRecord disk = **stored;
     if (request.is_from_hook && request.is_migration) {
       FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));

@@ -12,8 +12,9 @@ constexpr std::string_view kFlowOrders[] = {"name", "attention"};
 constexpr std::string_view kEventOrders[] = {"oldest", "newest"};
 /// Indexed by `pb::EventRecord::Type`.
 constexpr std::array<std::string_view, pb::EventRecord::Type_ARRAYSIZE> kEventTypes = {
-    "reservation_unmet", "server_down",         "server_up",
-    "leader_elected",    "disk_force_attached", "reservation_unknown"};
+    "reservation_unmet",    "server_down",         "server_up",
+    "leader_elected",       "disk_force_attached", "reservation_unknown",
+    "certificate_expiring", "upgrade_finalized"};
 
 struct FlowRow {
   FlowRow(const LeaderState& state, DiskId id, const FlowActivity& activity)

@@ -53,6 +53,10 @@ void change_server(const ApiCall& call, ReplyCallback reply);
 void declare_server_lost(const ApiCall& call, ReplyCallback reply);
 void delete_server(const ApiCall& call, ReplyCallback reply);
 
+// api_nodes.cc
+Result<Json> list_nodes(const ApiCall& call);
+void finalize_upgrade(const ApiCall& call, ReplyCallback reply);
+
 // api_revocations.cc
 Result<Json> list_revocations(const ApiCall& call);
 void revoke_keys(const ApiCall& call, ReplyCallback reply);

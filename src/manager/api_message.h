@@ -19,9 +19,12 @@ struct ApiRequest {
   std::string body;
   std::map<std::string, std::string> query;
   /// `Role::kAdmin` may call everything, `Role::kViewer` only "GET", `Role::kHook` only the
-  /// attachment to and detachment from the host `client_name`, and other roles nothing.
+  /// attachment to and detachment from the host `client_name`, `Role::kManager` only "/v1/manager",
+  /// and other roles nothing.
   Role role = Role::kAdmin;
   std::string client_name = "admin";
+  /// Unix time in seconds at which the client's certificate expires, or 0.
+  int64_t certificate_expiry = 0;
 };
 
 struct ApiResponse {

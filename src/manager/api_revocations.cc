@@ -1,5 +1,7 @@
 // Listing and revoking the keys of nodes and clients.
+#include "base/version.h"
 #include "manager/api_handlers.h"
+#include "manager/node_status.h"
 
 namespace flowdisk {
 namespace {
@@ -34,6 +36,18 @@ Result<MinimumGenerations> read_minimums(const ApiCall& call) {
   return minimums;
 }
 
+/// The first release enforces no revocation, and reports no other version than the second.
+Result<Json> describe_enforcement(const ApiCall& call) {
+  Json names = Json::array();
+  for (const NodeStatus& node : collect_nodes(call.state)) {
+    if (node.version == kLegacyVersion && node.role != "host" &&
+        call.state.upgrade.get_pool_version() != kSecondPoolVersion) {
+      names.push_back(node.name);
+    }
+  }
+  return Json{{"outdated_nodes", std::move(names)}};
+}
+
 }  // namespace
 
 Result<Json> list_revocations(const ApiCall& call) {
@@ -52,7 +66,7 @@ void revoke_keys(const ApiCall& call, ReplyCallback reply) {
   }
   call.state.config.revocations->merge_minimums(*minimums);
   call.state.revocation_store.synchronize_list(
-      describe_after_success(call, describe_nothing, std::move(reply)));
+      describe_after_success(call, describe_enforcement, std::move(reply)));
 }
 
 }  // namespace flowdisk

@@ -1,5 +1,6 @@
 #include "manager/api_router.h"
 
+#include "base/version.h"
 #include "manager/api_handlers.h"
 #include "manager/metrics.h"
 
@@ -57,7 +58,8 @@ Result<> authorize_request(const ApiRequest& request) {
   const bool is_hook_operation = match_path("/v1/disks/{name}/attach", request.path) ||
                                  match_path("/v1/disks/{name}/detach", request.path);
   if (request.role == Role::kAdmin || (request.role == Role::kViewer && request.method == "GET") ||
-      (request.role == Role::kHook && is_hook_operation)) {
+      (request.role == Role::kHook && is_hook_operation) ||
+      (request.role == Role::kManager && request.path == "/v1/manager")) {
     return {};
   }
   return make_error(ErrorCode::kPermissionDenied, "{} {} needs {} certificate", request.method,
@@ -101,6 +103,7 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"GET", "/v1/servers", list_servers},
     {"GET", "/v1/servers/{name}", show_server},
     {"GET", "/v1/servers/{name}/latency", show_server_latency},
+    {"GET", "/v1/nodes", list_nodes},
     {"GET", "/v1/hosts", list_hosts},
     {"GET", "/v1/coordinators", list_coordinators},
     {"GET", "/v1/revocations", list_revocations},
@@ -118,6 +121,7 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"POST", "/v1/policies", nullptr, create_policy, 201},
     {"PUT", "/v1/policies/{name}", nullptr, update_policy},
     {"DELETE", "/v1/policies/{name}", nullptr, delete_policy},
+    {"POST", "/v1/upgrade/finalize", nullptr, finalize_upgrade},
     {"POST", "/v1/capacity/reset", nullptr, reset_capacity},
     {"POST", "/v1/servers", nullptr, create_server, 201},
     {"PUT", "/v1/servers/{name}", nullptr, change_server},
@@ -146,6 +150,8 @@ ApiResponse ApiRouter::describe_manager(bool is_leader) const {
   return make_json_response(
       200,
       {{"name", config_.name},
+       {"version", get_version()},
+       {"certificate_expiry_seconds", config_.get_certificate_expiry()},
        {"is_leader", is_leader},
        {"leader", make_nullable(is_leader ? config_.name : leadership_.get_live_leader_name())},
        {"leader_url", make_nullable(is_leader ? config_.api_url : get_leader_url())}});
@@ -154,6 +160,9 @@ ApiResponse ApiRouter::describe_manager(bool is_leader) const {
 void ApiRouter::handle_request(LeaderState* state, const ApiRequest& request, ApiCallback on_done) {
   if (const Result<> authorized = authorize_request(request); !authorized) {
     return on_done(convert_error(authorized.error()));
+  }
+  if (state != nullptr) {
+    state->certificates.record_client(request);
   }
   if (request.method == "GET" && request.path == "/v1/manager") {
     return on_done(describe_manager(state != nullptr));

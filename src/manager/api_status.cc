@@ -1,6 +1,7 @@
 // The pool's status, and the listings of hosts and coordinators.
 #include "manager/admission.h"
 #include "manager/api_handlers.h"
+#include "manager/node_status.h"
 #include "manager/pool_status.h"
 
 namespace flowdisk {
@@ -25,10 +26,16 @@ Result<Json> show_status(const ApiCall& call) {
   for (size_t index = 0; index < kFlowStateNames.size(); ++index) {
     flow_counts[kFlowStateNames[index]] = status.flow_counts[index];
   }
+  Json versions = Json::object();
+  for (const auto& [version, names] : group_by_version(status.nodes)) {
+    versions[version] = names.size();
+  }
   const char* available_health = status.problems.empty() ? "ok" : "degraded";
   return Json{{"health", status.groups.unavailable_count > 0 ? "unavailable" : available_health},
               {"problems", status.problems},
               {"ready", status.is_ready},
+              {"versions", std::move(versions)},
+              {"upgrade_finalized", state.upgrade.is_finalized()},
               {"leader", state.config.name},
               {"dashboard_url", state.config.api_url},
               {"managers", describe_managers(state)},

@@ -23,8 +23,8 @@ bool is_exported_by(const pb::DiskRecord& disk, const std::string& host) {
 }  // namespace
 
 AttachmentFeed::AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers,
-                               std::string secret)
-    : loop_(loop), catalog_(catalog), peers_(peers), secret_(std::move(secret)) {
+                               const UpgradeControl& upgrade, std::string secret)
+    : loop_(loop), catalog_(catalog), peers_(peers), upgrade_(upgrade), secret_(std::move(secret)) {
   catalog.add_observer([this](auto* before, auto* after) { handle_disk_changed(before, after); });
 }
 
@@ -106,7 +106,10 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   attachment.set_size_bytes(disk.size_bytes());
   attachment.set_attach_epoch(disk.attach_epoch());
   attachment.set_revision(catalog_.get_attachment_revision(disk));
-  attachment.set_export_generation(get_export_generation(disk, host));
+  // An agent that returns to the first release serves NAME.sock, whatever the generation.
+  if (upgrade_.get_pool_version() >= kSecondPoolVersion) {
+    attachment.set_export_generation(get_export_generation(disk, host));
+  }
   attachment.set_is_migrating(!disk.standby_host().empty());
   *attachment.mutable_policy() = catalog_.get_enforced_rates(disk);
   attachment.set_event_token(compute_event_token(secret_, disk.id(), disk.name(), host));

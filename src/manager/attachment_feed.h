@@ -6,12 +6,14 @@
 
 #include "manager/catalog.h"
 #include "manager/peer_table.h"
+#include "manager/upgrade_control.h"
 
 namespace flowdisk {
 
 class AttachmentFeed {
  public:
-  AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers, std::string secret);
+  AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers, const UpgradeControl& upgrade,
+                 std::string secret);
 
   void handle_host_connected(const std::string& host);
   /// Ignores statuses of disks that are not, and were not last, attached to `host`.
@@ -66,6 +68,7 @@ class AttachmentFeed {
   EventLoop& loop_;
   const Catalog& catalog_;
   PeerTable& peers_;
+  const UpgradeControl& upgrade_;
   const std::string secret_;
   absl::flat_hash_map<DiskId, DiskState> states_;
   /// The attached disks that their owner does not serve.

@@ -4,6 +4,7 @@
 #include "manager/attachment_feed.h"
 #include "manager/capacity_planner.h"
 #include "manager/catalog_writer.h"
+#include "manager/certificate_monitor.h"
 #include "manager/client_table.h"
 #include "manager/copy_separator.h"
 #include "manager/event_log.h"
@@ -18,6 +19,7 @@
 #include "manager/revocation_feed.h"
 #include "manager/share_balancer.h"
 #include "manager/state_loader.h"
+#include "manager/upgrade_control.h"
 #include "protocol/revocation_store.h"
 
 namespace flowdisk {
@@ -36,6 +38,7 @@ struct LeaderState {
   PeerTable peers;
   EventLog events;
   PoolMonitor pool;
+  UpgradeControl upgrade;
   CopySeparator separator{loop, pool};
   FlowTable flows;
   CapacityPlanner capacity;
@@ -51,6 +54,7 @@ struct LeaderState {
   LatencyTable latencies{loop, catalog, flows, pool};
   RevocationStore revocation_store;
   RevocationFeed revocation_feed{loop, *config.revocations, peers};
+  CertificateMonitor certificates{*this};
 
  private:
   void handle_connected(const Identity& peer);

@@ -15,6 +15,17 @@
 
 namespace flowdisk {
 
+struct NodeStatus {
+  /// As in the cluster file: "etcd", "manager", "server", "coordinator" or "host".
+  std::string_view role;
+  std::string name;
+  bool is_connected = false;
+  /// Empty while unknown, and for an etcd member.
+  std::string version;
+  /// Unix time in seconds at which the first of its certificates expires; 0 while unknown.
+  int64_t certificate_expiry = 0;
+};
+
 struct ManagerConfig {
   std::string name;
   /// Where hosts, servers and coordinators connect.
@@ -33,8 +44,14 @@ struct ManagerConfig {
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
   /// A test cluster runs on one machine, so copies that share it are no problem of its health.
   bool is_test_cluster = false;
-  /// Optional. Returns the names of the etcd members that serve no read.
-  std::function<std::vector<std::string>()> list_failed_etcd_members;
+  /// See `ServerConfig`.
+  bool has_rebuild_reserve = true;
+  /// Returns the etcd members and the other managers.
+  std::function<std::vector<NodeStatus>()> list_probed_nodes = [] {
+    return std::vector<NodeStatus>();
+  };
+  /// See `Network::get_certificate_expiry`.
+  std::function<int64_t()> get_certificate_expiry = [] { return 0; };
   /// The name and the `api_url` of every manager, this one included.
   std::vector<NodeAddress> managers;
   /// For experiments: demand reports reach the allocator this much later. Gains nothing in

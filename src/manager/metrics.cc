@@ -42,8 +42,31 @@ class MetricSet {
   std::map<std::string_view, size_t> family_indexes_;
 };
 
+void add_node_metrics(MetricSet& metrics, const LeaderState& state,
+                      const std::vector<NodeStatus>& nodes) {
+  metrics.add_sample("upgrade_finalized", "0 while the nodes can return to the previous release.",
+                     state.upgrade.is_finalized());
+  for (const NodeStatus& node : nodes) {
+    if (!node.version.empty()) {
+      metrics.add_sample(
+          "node_info", "Present while the node reports its version.", 1,
+          {{"node", node.name}, {"role", std::string(node.role)}, {"version", node.version}});
+    }
+  }
+  for (const auto& [owner, expiry] : state.certificates.list_expiries(nodes)) {
+    metrics.add_sample("certificate_expiry_timestamp_seconds",
+                       "When the first certificate of a node or client expires.", expiry,
+                       {{"name", owner.name}, {"role", owner.role}});
+  }
+}
+
 void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
   const PoolStatus status = collect_pool_status(state);
+  add_node_metrics(metrics, state, status.nodes);
+  metrics.add_sample("health_problems", "Number of problems in the status; 0 at health ok.",
+                     status.problems.size());
+  metrics.add_sample("orphans", "Disks whose data the servers hold and the metadata lacks.",
+                     status.orphan_count);
   metrics.add_sample("leader_epoch", "Grows with each change of leader.", state.epoch);
   metrics.add_sample("map_epoch", "Version of the cluster map.", state.pool.get_map().epoch());
   metrics.add_sample("capacity_device_iops",

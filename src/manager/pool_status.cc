@@ -1,6 +1,7 @@
 #include "manager/pool_status.h"
 
 #include "manager/admission.h"
+#include "manager/node_status.h"
 #include "placement/machines.h"
 
 namespace flowdisk {
@@ -176,10 +177,10 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   add_flows(state, status);
   status.orphan_count = state.orphans.collect_orphans().size();
   add_counted_problems(status);
-  if (state.config.list_failed_etcd_members) {
-    for (const std::string& name : state.config.list_failed_etcd_members()) {
-      status.problems.push_back(fmt::format("{}: is down or outside the etcd quorum", name));
-    }
+  status.nodes = collect_nodes(state);
+  add_node_problems(state, status.nodes, status.problems);
+  if (std::string problem = state.certificates.find_problem(status.nodes); !problem.empty()) {
+    status.problems.push_back(std::move(problem));
   }
   if (status.colocated_group_count > 0 && !state.config.is_test_cluster) {
     status.problems.push_back(

@@ -36,6 +36,7 @@ struct PoolStatus {
   double reservation_scale = 1;
   double iops = 0;
   SpaceStatus space;
+  std::vector<NodeStatus> nodes;
   size_t server_count = 0;
   size_t up_server_count = 0;
   size_t host_count = 0;

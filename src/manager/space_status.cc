@@ -56,6 +56,7 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
   const RebuildSpace space = compute_rebuild_space(survivors, std::move(capacity_bytes));
   const double max_used_bytes = space.max_used_share * active_capacity_bytes;
   status.has_rebuild_space = !space.lacks_servers && needed_bytes <= max_used_bytes;
+  status.is_above_data_limit = needed_bytes >= space.data_limit_share * active_capacity_bytes;
   if (needed_bytes > max_used_bytes && space.max_used_share < 1) {
     problems.push_back(fmt::format(
         "no room to rebuild after the loss of a machine: {} bytes are needed, and {:.0f} would fit",

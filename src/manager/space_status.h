@@ -13,6 +13,8 @@ struct SpaceStatus {
   uint64_t free_bytes = 0;
   /// The data would fit twice after the loss of any one more machine or failure domain.
   bool has_rebuild_space = false;
+  /// With `rebuild_reserve`, the servers would refuse new data.
+  bool is_above_data_limit = false;
 };
 
 uint64_t get_free_bytes(const pb::ServerReport& report);

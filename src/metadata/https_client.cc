@@ -1,5 +1,6 @@
 #include "metadata/https_client.h"
 
+#include <openssl/ssl.h>
 #include <pthread.h>
 
 #include <array>
@@ -17,17 +18,28 @@ size_t append_body(char* data, size_t, size_t size, void* response) {
   return size;
 }
 
-/// libcurl resends a request when a reused connection closes without a response, although the
-/// server may have executed it. This aborts the second attempt.
-int allow_single_send(void* response, char*, char*, int, int) {
-  return std::exchange(static_cast<HttpsResponse*>(response)->was_sent, true)
-             ? CURL_PREREQFUNC_ABORT
-             : CURL_PREREQFUNC_OK;
+/// `handle` has completed its TLS handshake.
+int64_t read_server_expiry(CURL* handle) {
+  const curl_tlssessioninfo* session = nullptr;
+  curl_easy_getinfo(handle, CURLINFO_TLS_SSL_PTR, &session);
+  return read_expiry(*SSL_get0_peer_certificate(static_cast<SSL*>(session->internals)));
 }
 
 }  // namespace
 
 struct HttpsClient::Transfer {
+  /// libcurl resends a request when a reused connection closes without a response, although the
+  /// server may have executed it. This aborts the second attempt.
+  static int handle_connected(void* self, char*, char*, int, int) {
+    Transfer& transfer = *static_cast<Transfer*>(self);
+    if (transfer.request.is_probe) {
+      transfer.response.certificate_expiry = read_server_expiry(transfer.handle);
+    }
+    return std::exchange(transfer.response.was_sent, true) ? CURL_PREREQFUNC_ABORT
+                                                           : CURL_PREREQFUNC_OK;
+  }
+
+  CURL* handle = nullptr;
   HttpsRequest request;
   HttpsResponse response;
   std::array<char, CURL_ERROR_SIZE> error{};
@@ -107,6 +119,7 @@ void HttpsClient::start_transfer(HttpsRequest request) {
   CURL* handle = curl_easy_init();
   FLOWDISK_CHECK(handle != nullptr);
   Transfer& transfer = *(transfers_[handle] = std::make_unique<Transfer>());
+  transfer.handle = handle;
   transfer.request = std::move(request);
   curl_easy_setopt(handle, CURLOPT_URL, transfer.request.url.c_str());
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
@@ -126,8 +139,13 @@ void HttpsClient::start_transfer(HttpsRequest request) {
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error.data());
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer.response);
-  curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, allow_single_send);
-  curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transfer.response);
+  curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, Transfer::handle_connected);
+  curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transfer);
+  if (transfer.request.is_probe) {
+    curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, 1L);
+    curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, 1L);
+    curl_easy_setopt(handle, CURLOPT_SSL_SESSIONID_CACHE, 0L);
+  }
   curl_multi_add_handle(multi_, handle);
 }
 

@@ -23,6 +23,9 @@ struct HttpsResponse {
   /// False if the server certainly did not receive the request.
   bool was_sent = false;
   bool has_timed_out = false;
+  /// With `HttpsRequest::is_probe`: the Unix time in seconds at which the server's certificate
+  /// expires.
+  int64_t certificate_expiry = 0;
 };
 
 struct HttpsRequest {
@@ -34,6 +37,8 @@ struct HttpsRequest {
   std::string method = "POST";
   /// Bounds the TCP and TLS handshakes. With 0, only `timeout` does.
   Duration connect_timeout{};
+  /// Uses a connection of its own, which shows the server's present certificate.
+  bool is_probe = false;
 };
 
 /// Sends each request at most once.

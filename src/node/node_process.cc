@@ -21,11 +21,11 @@
 #include "linux/socket_network.h"
 #include "linux/state_file.h"
 #include "manager/manager.h"
-#include "metadata/etcd_monitor.h"
 #include "metadata/etcd_store.h"
 #include "node/background_log.h"
 #include "node/etcd_member.h"
 #include "node/injected_faults.h"
+#include "node/node_prober.h"
 #include "node/revocation_keeper.h"
 #include "server/storage_server.h"
 
@@ -69,7 +69,13 @@ class NodeProcess {
     revocations_.emplace(*loop_, config,
                          self_.role == NodeRole::kHost ? nullptr : connect_metadata(),
                          [this](const Error& error) { stop_with_error(error); });
+    std::vector<std::string> etcd_certificates;
+    if (self_.role != NodeRole::kHost) {
+      etcd_certificates = {credentials_.etcd_certificate, credentials_.etcd_authority};
+    }
+    certificate_.emplace(*loop_, credentials_.get_cluster_files(), std::move(etcd_certificates));
     NetworkConfig network_config{.tls = credentials_.get_cluster_files(),
+                                 .certificate = &*certificate_,
                                  .revocations = revocations_->get_list(),
                                  .is_data_encrypted = !cluster_.is_data_plaintext,
                                  .priority_dscp = cluster_.priority_dscp,
@@ -140,7 +146,7 @@ class NodeProcess {
                           .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
                           .revocations = revocations_->get_list()},
                          [this](const Error& error) { stop_with_error(error); });
-    const ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
+    ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
     run_loop([&](const InjectedFaults& faults) {
       if (faults.cut_paths.empty()) {
         fault_network->restore_paths();
@@ -165,34 +171,33 @@ class NodeProcess {
 
   void run_manager() {
     const auto metadata = connect_metadata();
-    std::vector<NodeAddress> members;
-    for (const NodeEntry* member : cluster_.list_nodes(NodeRole::kEtcd)) {
-      members.push_back({member->name, member->endpoints.front().to_url()});
-    }
-    EtcdMonitor etcd_monitor(*loop_, credentials_.get_etcd_files(), std::move(members));
     std::vector<NodeAddress> managers;
     for (const NodeEntry* node : cluster_.list_nodes(NodeRole::kManager)) {
       managers.push_back({node->name, node->get_api_endpoint().to_url()});
     }
-    const auto manager = get_or_throw(start_manager(
-        *loop_, *network_, *metadata,
-        {.name = self_.name,
-         .listen_address = self_.endpoints.front().get_listen_address(),
-         .api_url = self_.get_api_endpoint().to_url(),
-         .servers = cluster_.list_servers(),
-         .layout = cluster_.layout,
-         .initial_secret = generate_secret(),
-         .host_names = list_names(cluster_, NodeRole::kHost),
-         .coordinator_names = list_names(cluster_, NodeRole::kCoordinator),
-         .revocations = revocations_->get_list(),
-         .is_test_cluster = cluster_.is_test_cluster,
-         .list_failed_etcd_members = [&] { return etcd_monitor.list_failed_members(); },
-         .managers = managers,
-         .report_delay = cluster_.report_delay,
-         .is_granting = cluster_.is_granting}));
+    NodeProber prober(*loop_, config_);
+    const auto manager = get_or_throw(
+        start_manager(*loop_, *network_, *metadata,
+                      {.name = self_.name,
+                       .listen_address = self_.endpoints.front().get_listen_address(),
+                       .api_url = self_.get_api_endpoint().to_url(),
+                       .servers = cluster_.list_servers(),
+                       .layout = cluster_.layout,
+                       .initial_secret = generate_secret(),
+                       .host_names = list_names(cluster_, NodeRole::kHost),
+                       .coordinator_names = list_names(cluster_, NodeRole::kCoordinator),
+                       .revocations = revocations_->get_list(),
+                       .is_test_cluster = cluster_.is_test_cluster,
+                       .has_rebuild_reserve = cluster_.has_rebuild_reserve,
+                       .list_probed_nodes = [&] { return prober.list_nodes(); },
+                       .get_certificate_expiry = [this] { return certificate_->get_expiry(); },
+                       .managers = managers,
+                       .report_delay = cluster_.report_delay,
+                       .is_granting = cluster_.is_granting}));
     const auto api_server = get_or_throw(
         start_api_server({.listen_address = self_.get_api_endpoint().get_listen_address(),
                           .tls = credentials_.get_cluster_files(),
+                          .certificate = &*certificate_,
                           .revocations = revocations_->get_list(),
                           .managers = managers},
                          *manager, [this](Task task) { loop_->post(std::move(task)); }));
@@ -248,6 +253,7 @@ class NodeProcess {
   const CredentialPaths credentials_;
   std::unique_ptr<LinuxLoop> loop_;
   std::optional<RevocationKeeper> revocations_;
+  std::optional<RenewableCertificate> certificate_;
   std::unique_ptr<Network> network_;
   std::optional<Error> fatal_error_;
 };

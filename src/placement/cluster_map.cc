@@ -5,6 +5,7 @@
 
 #include "placement/home_assignment.h"
 #include "placement/merge.h"
+#include "placement/pool_version.h"
 
 namespace flowdisk {
 namespace {
@@ -104,6 +105,7 @@ Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
   }
   pb::ClusterMap map;
   map.set_format_version(kMapFormatVersion);
+  map.set_pool_version(kCurrentPoolVersion);
   map.set_pool_id(pool_id);
   map.set_epoch(1);
   map.set_stripe_bytes(layout.stripe_bytes);

@@ -17,6 +17,7 @@ pb::MapReply encode_map_reply(const pb::ClusterMap& map, Epoch known_epoch) {
   reply.set_base_epoch(known_epoch);
   sent.set_pool_id(map.pool_id());
   sent.set_epoch(map.epoch());
+  sent.set_pool_version(map.pool_version());
   *sent.mutable_servers() = map.servers();
   for (int index = 0; index < map.groups_size(); ++index) {
     if (map.groups(index).revision() > known_epoch) {
@@ -41,6 +42,7 @@ Result<pb::ClusterMap> decode_map_reply(const pb::MapReply& reply, const pb::Clu
   pb::ClusterMap map = reply.base_epoch() == 0 ? received : *known;
   if (reply.base_epoch() != 0) {
     map.set_epoch(received.epoch());
+    map.set_pool_version(std::max(map.pool_version(), received.pool_version()));
     *map.mutable_servers() = received.servers();
     for (int position = 0; position < received.groups_size(); ++position) {
       const GroupId group = reply.group_indexes(position);

@@ -137,6 +137,8 @@ class ReconnectingManagerLink final : public ManagerLink {
   void send_node_report() {
     pb::ControlMessage message;
     message.mutable_node_report()->set_version(std::string(get_version()));
+    reported_expiry_ = network_.get_certificate_expiry();
+    message.mutable_node_report()->set_certificate_expiry(reported_expiry_);
     send(message);
   }
 
@@ -160,6 +162,9 @@ class ReconnectingManagerLink final : public ManagerLink {
       disconnect(*leader_);
       return;
     }
+    if (network_.get_certificate_expiry() != reported_expiry_) {
+      send_node_report();
+    }
     if (loop_.now() >= send_time_ + kHeartbeatIdleTime) {
       pb::ControlMessage message;
       message.mutable_heartbeat();
@@ -176,6 +181,7 @@ class ReconnectingManagerLink final : public ManagerLink {
   uint64_t highest_leader_epoch_ = 0;
   uint64_t leader_pool_id_ = 0;
   uint64_t refused_pool_id_ = 0;
+  int64_t reported_expiry_ = 0;
   Time send_time_ = Time::min();
   int silent_tick_count_ = 0;
   Timer tick_timer_{loop_, [this] { handle_tick(); }};

@@ -10,21 +10,9 @@
 #include "base/buffer.h"
 #include "base/error.h"
 #include "base/types.h"
+#include "runtime/role.h"
 
 namespace flowdisk {
-
-enum class Role : uint8_t {
-  /// A client of a Unix socket.
-  kLocal,
-  kHost,
-  kServer,
-  kCoordinator,
-  kManager,
-  kAdmin,
-  kViewer,
-  /// The hypervisor hook of the host with the same name.
-  kHook,
-};
 
 struct Identity {
   Role role = Role::kLocal;
@@ -146,6 +134,8 @@ class Network {
                                               const ConnectOptions& options) = 0;
   /// Returns the sockets that can share memory with local processes, or null if there are none.
   virtual Ipc* get_ipc() { return nullptr; }
+  /// Returns the Unix time in seconds at which the first of this node's certificates expires, or 0.
+  virtual int64_t get_certificate_expiry() const { return 0; }
 };
 
 }  // namespace flowdisk

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "placement/pool_version.h"
+
 namespace flowdisk {
 namespace {
 
@@ -9,6 +11,12 @@ namespace {
 constexpr Duration kResultLifetime = 2ms;
 
 }  // namespace
+
+void DataLimit::set_share(double share) {
+  // A pool of the first release may hold more, and must not refuse data in the middle of an
+  // upgrade.
+  share_ = is_enabled_ && maps_.get_map().pool_version() >= kSecondPoolVersion ? share : 1;
+}
 
 uint64_t DataLimit::compute_free_bytes() const {
   const pb::ClusterMap& map = maps_.get_map();

@@ -16,7 +16,7 @@ class DataLimit {
       : loop_(loop), store_(store), maps_(maps), is_enabled_(is_enabled) {}
 
   /// Sets the limit as a share of the store's capacity.
-  void set_share(double share) { share_ = is_enabled_ ? share : 1; }
+  void set_share(double share);
   /// Sets the space that the groups will take once they are copied. New data must not use it up.
   void set_needed_bytes(double needed_bytes) { needed_bytes_ = needed_bytes; }
   double get_share() const { return share_; }

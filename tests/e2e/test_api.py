@@ -112,6 +112,7 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     assert call("post", "/v1/servers/{name}/undrain", "server-4")["mode"] == "active"
     call("post", "/v1/servers/{name}/abandon", "server-4")
     call("post", "/v1/capacity/reset")
+    call("post", "/v1/upgrade/finalize")
     assert client.successful_operations == OPERATIONS
 
 

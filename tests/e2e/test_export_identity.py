@@ -60,5 +60,9 @@ def test_export_from_the_middle_of_an_upgrade_keeps_its_socket(
         (cluster.get_state_directory("host-0") / "host.state").unlink()
         cluster.control("start", "host-0")
     assert cluster.attach_disk("vm") == uri
+    for name in ("server-0", "server-1", "server-2", "coordinator-0"):
+        restart_node(cluster, name)
+    cluster.run("upgrade", "finalize")
+    assert cluster.attach_disk("vm") == uri
     cluster.run("disk", "detach", "vm")
     assert cluster.attach_disk("vm") != uri

@@ -38,6 +38,13 @@ FAULTS = {
     "FlowdiskHostRedirected": ("flowdisk_host_redirected", "0+0", "1+0"),
     "FlowdiskHostWithoutRoute": ("flowdisk_host_has_routes", "1+0", "0+0"),
     "FlowdiskHostStateFileUnusable": ("flowdisk_host_state_file_usable", "1+0", "0+0"),
+    "FlowdiskCertificateExpiring": (
+        "flowdisk_certificate_expiry_timestamp_seconds",
+        f"{31 * 86400}+0",
+        f"{29 * 86400}+0",
+    ),
+    "FlowdiskVersionsDiffer": ("flowdisk_node_info", "_", "1+0"),
+    "FlowdiskOrphans": ("flowdisk_orphans", "0+0", "1+0"),
     "FlowdiskCoordinatorDown": ("flowdisk_coordinator_connected", "1+0", "0+0"),
 }
 
@@ -53,7 +60,8 @@ def make_rule_test(alert):
         "input_series": [
             {"series": metric + labels, "values": f"{values}x20"}
             for metric, values in samples.items()
-        ],
+        ]
+        + [{"series": 'flowdisk_node_info{job="flowdisk", version="1"}', "values": "1+0x20"}],
         "promql_expr_test": [
             {
                 "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',

@@ -90,6 +90,9 @@ def test_released_pool_is_upgraded_without_a_failed_request(start_cluster, order
         for node in cluster.list_nodes():
             assert node["role"] == "etcd" or FLOWDISK.samefile(f"/proc/{node['pid']}/exe")
         wait_until(lambda: cluster.get_status()["colocated_groups"] == 0, "copies are separated")
+        cluster.run("upgrade", "finalize")
+        for workload in workloads:
+            workload.wait_for_progress()
     assert read_catalog(cluster) == catalog
 
     # Each machine now has a whole copy, which survives a restart of the pool.
@@ -102,3 +105,111 @@ def test_released_pool_is_upgraded_without_a_failed_request(start_cluster, order
     for uri, workload in zip(uris.values(), workloads):
         verify_contents(uri, workload.expected)
     verify_contents(cluster.attach_disk("detached", host="host-1"), detached_contents)
+
+
+def get_refusal(cluster, *arguments, **options):
+    result = cluster.run(*arguments, check=False, **options)
+    assert result.returncode == 1, result
+    return result.stderr
+
+
+def test_every_node_returns_to_the_released_program_until_the_upgrade_is_finalized(start_cluster):
+    cluster = start_cluster(
+        program=RELEASED_PROGRAM, servers=3, hosts=1, managers=2, coordinators=1, etcd=1
+    )
+    names = [
+        "manager-0",
+        "manager-1",
+        "coordinator-0",
+        "server-0",
+        "server-1",
+        "server-2",
+        "host-0",
+    ]
+
+    def switch_nodes(program, node_names):
+        cluster.program = program
+        for name in node_names:
+            restart_node(cluster, name)
+            for workload in workloads.values():
+                workload.wait_for_progress()
+
+    with contextlib.ExitStack() as stack:
+        workloads = {}
+
+        def start_workload(name):
+            uri = cluster.create_attached_disk(name)
+            workload = QemuWorkload(uri, cluster.directory / f"{name}.sock")
+            workloads[uri] = stack.enter_context(workload)
+
+        start_workload("before")
+        switch_nodes(FLOWDISK, names[:1])
+        cluster.control("stop", "manager-1")
+        wait_until(lambda: "versions" in cluster.get_status(), "the upgraded manager leads")
+        cluster.program = RELEASED_PROGRAM
+        cluster.control("start", "manager-1")
+        cluster.program = FLOWDISK
+        wait_until(lambda: cluster.get_status()["versions"].get("0.1.0") == 6, "the versions")
+        assert "manager-1, server-0" in " ".join(cluster.get_status()["problems"])
+        assert "host-0" in get_refusal(cluster, "upgrade", "finalize", force=True)
+        cluster_file = cluster.directory / "cluster.toml"
+        options = {"output": cluster.directory, "reissue": "viewer"}
+        assert "server-2" in get_refusal(cluster, "config", "generate", cluster_file, **options)
+
+        switch_nodes(FLOWDISK, names[1:])
+        start_workload("during")
+        options = {"host": "host-0", "protocol": "vhost-user"}
+        assert "upgrade finalize" in get_refusal(cluster, "disk", "attach", "during", **options)
+        assert "not finalized" in cluster.run("status").stdout
+        switch_nodes(RELEASED_PROGRAM, reversed(names))
+        cluster.run("event", "list")
+
+        switch_nodes(FLOWDISK, names)
+        cluster.control("stop", "coordinator-0")
+        assert "coordinator-0" in get_refusal(cluster, "upgrade", "finalize")
+        cluster.control("start", "coordinator-0")
+        cluster.run("upgrade", "finalize")
+        status = cluster.get_status()
+        assert status["upgrade_finalized"] and list(status["versions"].values()) == [len(names)]
+        start_workload("after")
+        switch_nodes(FLOWDISK, ["host-0"])
+    cluster.control("kill", "server-0")
+    for uri, workload in workloads.items():
+        verify_contents(uri, workload.expected)
+    assert [uri.endswith(("/before.sock", "/during.sock")) for uri in workloads] == [1, 1, 0]
+
+
+def test_pool_above_the_new_data_limit_accepts_writes_throughout_its_upgrade(start_cluster):
+    cluster = start_cluster(
+        program=RELEASED_PROGRAM,
+        servers=3,
+        hosts=1,
+        managers=1,
+        coordinators=0,
+        etcd=1,
+        server_size="128M",
+    )
+    uri = cluster.create_attached_disk("data")
+    offsets = iter(range(0, 1 << 30, 1 << 20))
+
+    def write_new_data(chunk_count=1):
+        with connect_nbd(uri) as handle:
+            for _ in range(chunk_count):
+                handle.pwrite(b"x" * (1 << 20), next(offsets))
+
+    # With three servers the limit is 63%.
+    write_new_data(int(0.72 * cluster.get_status()["capacity_bytes"] / 2) >> 20)
+    cluster.program = FLOWDISK
+    servers = cluster.list_node_names("server")
+    for name in ["manager-0", *servers, "host-0"]:
+        restart_node(cluster, name)
+        write_new_data()
+    assert "rebuild_reserve = false" in get_refusal(cluster, "upgrade", "finalize")
+
+    cluster_file = cluster.directory / "cluster.toml"
+    cluster_file.write_text(cluster_file.read_text() + "[pool]\nrebuild_reserve = false\n")
+    cluster.run("config", "generate", cluster_file, output=cluster.directory)
+    for name in ["manager-0", *servers]:
+        restart_node(cluster, name)
+    cluster.run("upgrade", "finalize")
+    write_new_data(4)

@@ -1,0 +1,24 @@
+// Until the operator finalizes an upgrade, the nodes use nothing that the previous release cannot
+// continue with, so that any of them can return to it. See journal/finalizing-upgrades.md.
+#pragma once
+
+#include "protocol/cluster_map.pb.h"
+
+namespace flowdisk {
+
+/// The values of `pb::ClusterMap::pool_version`. The first two releases leave it 0, and the first
+/// leader of a later release finds out which of them ran the pool.
+enum PoolVersion : uint8_t {
+  /// Commit 6332a21.
+  kFirstPoolVersion = 1,
+  /// Commit d64d0fd: socket names have generations, and servers keep room for a rebuild.
+  kSecondPoolVersion = 2,
+  /// Release 0.2.0: vhost-user sockets and recoverable deletion.
+  kCurrentPoolVersion = 3,
+};
+
+inline bool is_upgrade_finalized(const pb::ClusterMap& map) {
+  return map.pool_version() >= kCurrentPoolVersion;
+}
+
+}  // namespace flowdisk

@@ -24,6 +24,9 @@ One flag was not enough. A pool of d64d0fd already has generations and the rebui
 finalization would let a fenced VM back in, which that release had fixed. Neither release reports anything that tells them apart, but only
 d64d0fd stores a capacity record. The first new leader looks for it, and stores version 1 or 2.
 
+Gating the reserve's share was not enough either. d64d0fd also refuses new data while a rebuild *would* fill the servers, which in a
+full pool is during every server restart. That rule waits for the finalization too.
+
 A link from the new socket name to `NAME.sock` would have needed no gate. But d64d0fd cannot bind over a link, and 6332a21 never removes it.
 
 The store needs no gate: its new records are ones that the old releases ignore, which `test_store_format.py` checks in both directions.

@@ -53,7 +53,11 @@ paths:
         "200": {$ref: "#/components/responses/Disk"}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      summary: Delete a detached disk and its data.
+      summary: Delete a detached disk. It can be recovered until it is purged.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {purge: {type: boolean, description: Drop the data at once.}}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -108,6 +112,33 @@ paths:
             schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}}}
       responses:
         "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/deleted-disks:
+    get:
+      summary: List the disks that can be recovered, by identifier.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/DeletedDiskPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/deleted-disks/{name}:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    delete:
+      summary: Drop a deleted disk's data. The path has its `id`, or its name if no other deleted disk has that.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/deleted-disks/{name}/recover:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Bring a deleted disk back, detached, with its data and its policy. The path is as above.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {name: {type: string, description: A new name.}, allow_overcommit: {type: boolean}}}
+      responses:
+        "201": {description: The disk., content: {application/json: {schema: {$ref: "#/components/schemas/Disk"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/bulk/create:
     post:
@@ -302,7 +333,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
-      summary: List the latest 10,000 events in the order in which they were stored.
+      summary: List the latest 30,000 changes of disks and policies, and the latest 10,000 other events, in the order in which they were stored.
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/After"
@@ -777,10 +808,12 @@ components:
       properties:
         sequence: {type: integer}
         time: {type: string, format: date-time}
-        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized]}
+        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed]}
         disk: {type: string, nullable: true}
         node: {type: string}
         message: {type: string}
+        client: {type: string, description: "For a change: the name in the client's certificate, or that of the manager."}
+        disk_id: {type: string}
         cause: {type: string}
         cause_node: {type: string, nullable: true}
         delivered_iops: {type: number}
@@ -842,6 +875,24 @@ components:
         id: {type: string, description: The `id` that the disk had.}
         stored_bytes: {type: integer, description: All copies are counted.}
         min_size_bytes: {type: integer, description: The end of the last range that was written or trimmed.}
+    DeletedDiskPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [id, name, size_bytes, deletion_time, purge_time]
+            properties:
+              id: {type: string}
+              name: {type: string}
+              size_bytes: {type: integer}
+              deletion_time: {type: string, format: date-time}
+              purge_time: {type: string, format: date-time, description: Earlier if the pool needs the space.}
+        next: {type: string, nullable: true}
     OrphanPage:
       type: object
       additionalProperties: false

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/latency_output.h"
 #include "cli/output.h"
+#include "config/failure.h"
 
 namespace flowdisk {
 namespace {
@@ -12,16 +13,17 @@ using enum Parameter::Kind;
 
 const Parameter kSizeOption{"--size", "Size, such as 100G", kRequired};
 const Parameter kPolicyOption{"--policy", "A named policy instead of the rate options"};
+const Parameter kOvercommitFlag{"--allow-overcommit",
+                                "Accept reservations past 90% of the measured capacity", kFlag};
 
 std::vector<Parameter> append_rate_options(std::vector<Parameter> parameters) {
-  parameters.insert(
-      parameters.end(),
-      {{"--reservation", "Guaranteed IOPS, in units of 8 KiB"},
-       {"--limit", "Maximum IOPS, in units of 8 KiB; 0 means none"},
-       {"--bandwidth", "Maximum bytes per second, such as 200M; 0 means none"},
-       {"--weight", "Share of the surplus, from 1 to 10000; 100 by default"},
-       {"--allow-overcommit", "Accept reservations past 90% of the measured capacity", kFlag},
-       kJsonFlag});
+  parameters.insert(parameters.end(),
+                    {{"--reservation", "Guaranteed IOPS, in units of 8 KiB"},
+                     {"--limit", "Maximum IOPS, in units of 8 KiB; 0 means none"},
+                     {"--bandwidth", "Maximum bytes per second, such as 200M; 0 means none"},
+                     {"--weight", "Share of the surplus, from 1 to 10000; 100 by default"},
+                     kOvercommitFlag,
+                     kJsonFlag});
   return parameters;
 }
 
@@ -110,6 +112,32 @@ void resize_disk(const Arguments& arguments) {
                    {{"size_bytes", arguments.get_size("--size", kSectorBytes, kMaxDiskBytes)}});
 }
 
+void delete_disk(const Arguments& arguments) {
+  const std::string body = arguments.contains("--purge") ? Document{{"purge", true}}.dump() : "";
+  get_or_throw(
+      ApiClient(arguments).try_request("DELETE", "/v1/disks/" + arguments.get_name(), body));
+}
+
+void recover_disk(const Arguments& arguments) {
+  Document body{{"allow_overcommit", arguments.contains("--allow-overcommit")}};
+  if (arguments.contains("--as")) {
+    body["name"] = arguments.get_name("--as");
+  }
+  ApiClient(arguments).send_request("POST",
+                                    "/v1/deleted-disks/" + arguments.get_name() + "/recover", body);
+}
+
+Command create_deleted_list_command() {
+  Command command = create_list_command("/v1/deleted-disks", {{"NAME", "name"},
+                                                              {"ID", "id"},
+                                                              {"SIZE", "size_bytes", format_bytes},
+                                                              {"DELETED", "deletion_time"},
+                                                              {"PURGED BY", "purge_time"}});
+  command.name = "list-deleted";
+  command.description = "List the deleted disks that can be recovered";
+  return command;
+}
+
 void create_policy(const Arguments& arguments) {
   Document body{{"name", arguments.get_name()}};
   if (arguments.contains("--type")) {
@@ -166,7 +194,17 @@ Command create_disk_command() {
                 {"--force", "Proceed although a client is connected; its I/O then waits", kFlag}},
                detach_disk},
               {"resize", "Grow a disk", {kNameParameter, kSizeOption}, resize_disk},
-              create_delete_command("delete", "Delete a detached disk and its data", "/v1/disks"),
+              {"delete",
+               "Delete a detached disk; it can be recovered for a day by default",
+               {kNameParameter, {"--purge", "Free its space at once, for good", kFlag}},
+               delete_disk},
+              {"recover",
+               "Bring a deleted disk back, by its name or id",
+               {kNameParameter, {"--as", "A new name"}, kOvercommitFlag},
+               recover_disk},
+              create_delete_command("purge", "Free the space of a deleted disk, by its name or id",
+                                    "/v1/deleted-disks"),
+              create_deleted_list_command(),
               create_show_command("/v1/disks", details),
               create_list_command("/v1/disks", columns),
               create_diagnose_command(),

@@ -207,6 +207,9 @@ void parse_pool(TableReader& table, ClusterConfig& config) {
       1ms * table.get_integer("read_lease_ms", kReadLease / 1ms, 0, kReadLease / 1ms);
   config.scrub_period = from_seconds(
       3600 * table.get_number("scrub_period_hours", config.scrub_period / 1h, 0.0001, 24 * 365));
+  config.deletion_retention =
+      from_seconds(3600 * table.get_number("deletion_retention_hours",
+                                           config.deletion_retention / 1h, 0, 24 * 365));
   config.has_rebuild_reserve = table.get_boolean("rebuild_reserve", config.has_rebuild_reserve);
   table.reject_unknown_keys();
 }

@@ -69,6 +69,7 @@ struct ClusterConfig {
   /// See `ServerConfig`.
   bool has_rebuild_reserve = true;
   /// See `ManagerConfig`.
+  Duration deletion_retention = 24h;
   Duration report_delay{};
   bool is_granting = true;
   /// Ordered by role, then as in the file.

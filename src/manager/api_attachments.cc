@@ -16,9 +16,6 @@ struct AttachRequest {
   bool is_forced = false;
   bool is_migration = false;
   bool needs_vhost_user = false;
-  bool is_from_hook = false;
-  /// Set by the plan: the owner that a forced attachment fences.
-  std::string fenced_host;
 };
 
 bool has_failed(const pb::AttachmentStatus* status, const pb::DiskRecord& disk) {
@@ -31,8 +28,11 @@ bool has_failed(const pb::AttachmentStatus* status, const pb::DiskRecord& disk) 
 class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
  public:
   /// `reply` receives an array of exports.
-  AttachOperation(LeaderState& state, std::vector<AttachRequest> requests, ReplyCallback reply)
-      : state_(state), requests_(std::move(requests)), reply_(std::move(reply)) {}
+  AttachOperation(const ApiCall& call, std::vector<AttachRequest> requests, ReplyCallback reply)
+      : state_(call.state),
+        client_(call.client),
+        requests_(std::move(requests)),
+        reply_(std::move(reply)) {}
 
   void start() {
     const auto is_settled = [this](const AttachRequest& request) {
@@ -52,7 +52,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   void commit_attachments() {
     state_.writer.submit(
         [this](CatalogChange& change) -> Result<> {
-          for (AttachRequest& request : requests_) {
+          for (const AttachRequest& request : requests_) {
             FLOWDISK_RETURN_IF_ERROR(plan_attachment(request, change));
           }
           return {};
@@ -60,7 +60,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
         [self = shared_from_this()](const Result<>& result) { self->handle_committed(result); });
   }
 
-  Result<> plan_attachment(AttachRequest& request, CatalogChange& change) const {
+  Result<> plan_attachment(const AttachRequest& request, CatalogChange& change) const {
     const auto stored = resolve_disk(state_.catalog, request.disk_name);
     FLOWDISK_RETURN_IF_ERROR(stored);
     if (!is_known_host(request.host)) {
@@ -77,22 +77,25 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
           "would not survive a rollback");
     }
     pb::DiskRecord disk = **stored;
-    if (request.is_from_hook && request.is_migration) {
+    if (client_.role == Role::kHook && request.is_migration) {
       FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));
     }
     if (disk.host().empty()) {
       assign_owner(disk, request.host, change.get_revision());
-      change.put_disk(std::move(disk));
+      put_attachment(disk, request, change);
     } else if (disk.host() == request.host) {
       if (has_failed(state_.feed.find_status(disk, request.host), disk)) {
         assign_owner(disk, request.host, change.get_revision());
-        change.put_disk(std::move(disk));
+        put_attachment(disk, request, change);
       }
     } else if (request.is_forced) {
-      request.fenced_host = disk.host();
       assign_owner(disk, request.host, change.get_revision());
       record_fenced_hosts(**stored, disk);
       change.put_disk_and_revoke(disk, disk.attach_epoch());
+      change.add_event(pb::EventRecord::DISK_FORCE_ATTACHED, client_.name, disk,
+                       fmt::format("forced disk {} from host {} to host {}", disk.name(),
+                                   (*stored)->host(), request.host),
+                       request.host);
     } else if (!request.is_migration) {
       return make_error(ErrorCode::kConflict,
                         "disk {} is attached to host {}; detach it, or use force (--force) or "
@@ -101,13 +104,22 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     } else if (disk.standby_host().empty()) {
       disk.set_standby_host(request.host);
       set_export_generation(disk, request.host, change.get_revision());
-      change.put_disk(std::move(disk));
+      put_attachment(disk, request, change);
     } else if (disk.standby_host() != request.host) {
       return make_error(ErrorCode::kConflict, "disk {} is migrating between hosts {} and {}",
                         quote_text(disk.name()), quote_text(disk.host()),
                         quote_text(disk.standby_host()));
     }
     return {};
+  }
+
+  void put_attachment(const pb::DiskRecord& disk, const AttachRequest& request,
+                      CatalogChange& change) const {
+    change.put_disk(disk);
+    change.add_event(pb::EventRecord::DISK_ATTACHED, client_.name, disk,
+                     fmt::format("attached disk {} to host {}{}", disk.name(), request.host,
+                                 disk.standby_host().empty() ? "" : " for a migration"),
+                     request.host);
   }
 
   /// A hook does not learn from which host a VM arrives, so no fenced VM may exist anywhere.
@@ -137,14 +149,6 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     if (!result) {
       reply_(std::unexpected(result.error()));
       return;
-    }
-    for (const AttachRequest& request : requests_) {
-      if (!request.fenced_host.empty()) {
-        state_.events.add_event(pb::EventRecord::DISK_FORCE_ATTACHED, request.host,
-                                fmt::format("disk {} was forced from host {} to host {}",
-                                            request.disk_name, request.fenced_host, request.host),
-                                request.disk_name);
-      }
     }
     state_.feed.wait_until([this] { return collect_exports(); }, kExportTimeout,
                            [self = shared_from_this()](bool) { self->send_reply(); });
@@ -203,6 +207,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   }
 
   LeaderState& state_;
+  const Identity& client_;
   std::vector<AttachRequest> requests_;
   ReplyCallback reply_;
   Json::array_t exports_;
@@ -215,12 +220,8 @@ bool read_needs_vhost_user(FieldReader& fields) {
 Result<AttachRequest> parse_request(const ApiCall& call) {
   FieldReader fields(call.input);
   fields.require_fields({"host"});
-  AttachRequest request{call.name,
-                        fields.read_name("host"),
-                        fields.read_flag("force"),
-                        fields.read_flag("migrate"),
-                        read_needs_vhost_user(fields),
-                        call.client.role == Role::kHook};
+  AttachRequest request{call.name, fields.read_name("host"), fields.read_flag("force"),
+                        fields.read_flag("migrate"), read_needs_vhost_user(fields)};
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   if (request.is_forced && request.is_migration) {
     return make_error(ErrorCode::kInvalidArgument, "force and migrate exclude each other");
@@ -270,7 +271,7 @@ void attach_disk(const ApiCall& call, ReplyCallback reply) {
   auto on_done = [reply = std::move(reply)](const Result<Json>& exports) mutable {
     reply(exports ? Result<Json>(exports->front()) : exports);
   };
-  std::make_shared<AttachOperation>(call.state, std::vector{*request}, std::move(on_done))->start();
+  std::make_shared<AttachOperation>(call, std::vector{*request}, std::move(on_done))->start();
 }
 
 void attach_disks(const ApiCall& call, ReplyCallback reply) {
@@ -281,7 +282,7 @@ void attach_disks(const ApiCall& call, ReplyCallback reply) {
   auto on_done = [reply = std::move(reply)](Result<Json> exports) mutable {
     reply(exports ? Result<Json>(Json{{"items", std::move(*exports)}}) : exports);
   };
-  std::make_shared<AttachOperation>(call.state, std::move(*requests), std::move(on_done))->start();
+  std::make_shared<AttachOperation>(call, std::move(*requests), std::move(on_done))->start();
 }
 
 }  // namespace flowdisk

@@ -5,6 +5,7 @@
 
 #include "manager/admission.h"
 #include "manager/api_input.h"
+#include "manager/catalog_keys.h"
 #include "manager/leader_state.h"
 
 namespace flowdisk {

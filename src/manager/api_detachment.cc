@@ -1,4 +1,6 @@
 // Detaching disks.
+#include <fmt/format.h>
+
 #include "manager/api_handlers.h"
 
 namespace flowdisk {
@@ -61,7 +63,11 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   pb::DiskRecord disk = **stored;
   const bool ends_export = !list_detached_hosts(&disk, request).empty();
   if (remove_fenced_host(disk, host) && !ends_export) {
-    change.put_disk(std::move(disk));
+    change.put_disk(disk);
+    change.add_event(
+        pb::EventRecord::DISK_DETACHED, call.client.name, disk,
+        fmt::format("confirmed that host {} runs no fenced VM of disk {}", host, disk.name()),
+        host);
     return {};
   }
   if (disk.host().empty()) {
@@ -83,6 +89,11 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
     record_fenced_hosts(**stored, disk);
   }
   change.put_disk_and_revoke(disk, disk.attach_epoch() + (disk.host().empty() ? 1 : 0));
+  change.add_event(pb::EventRecord::DISK_DETACHED, call.client.name, disk,
+                   fmt::format("detached disk {} from host {}{}", disk.name(),
+                               fmt::join(list_detached_hosts(*stored, request), " and host "),
+                               request.is_forced ? " by force" : ""),
+                   host.empty() ? (*stored)->host() : host);
   return {};
 }
 

@@ -1,4 +1,4 @@
-// Creation, policy, size and deletion of disks.
+// Creation, policy and size of disks.
 #include "manager/admission.h"
 #include "manager/api_handlers.h"
 #include "manager/policy_input.h"
@@ -35,7 +35,7 @@ Json describe_disk(const LeaderState& state, const pb::DiskRecord& disk) {
   Json item =
       describe_rates(state.catalog.get_configured_rates(disk), state.feed.is_policy_enforced(disk));
   item["name"] = disk.name();
-  item["id"] = fmt::format("{:016x}", disk.id());
+  item["id"] = format_disk_id(disk.id());
   item["size_bytes"] = disk.size_bytes();
   item["policy"] = make_nullable(disk.policy_name());
   item["host"] = make_nullable(disk.host());
@@ -58,13 +58,21 @@ uint64_t read_size(FieldReader& fields) {
   return size;
 }
 
+std::string format_policy(const pb::DiskRecord& disk) {
+  return disk.policy_name().empty() ? format_rates(disk.rates()) : "policy " + disk.policy_name();
+}
+
 /// Adds disks to one change, and checks the rules that depend on all of them together.
 class DiskPlanner {
  public:
-  DiskPlanner(LeaderState& state, CatalogChange& change, bool allows_overcommit = false)
-      : state_(state), change_(change), allows_overcommit_(allows_overcommit) {}
+  DiskPlanner(const ApiCall& call, CatalogChange& change, bool allows_overcommit = false)
+      : state_(call.state),
+        client_name_(call.client.name),
+        change_(change),
+        allows_overcommit_(allows_overcommit) {}
 
   Result<> plan_creation(const Json& input, pb::DiskRecord disk = {}) {
+    const bool is_recovery = disk.id() != 0;
     FieldReader fields(input);
     fields.require_fields({"name"});
     disk.set_name(fields.read_name("name"));
@@ -81,11 +89,17 @@ class DiskPlanner {
       fields.add_result(
           make_error(ErrorCode::kConflict, "the pool has its maximum of {} disks", kMaxDiskCount));
     }
-    return plan_policy(std::move(disk), fields);
+    FLOWDISK_RETURN_IF_ERROR(plan_policy(disk, fields));
+    change_.add_event(
+        is_recovery ? pb::EventRecord::DISK_RECOVERED : pb::EventRecord::DISK_CREATED, client_name_,
+        disk,
+        fmt::format("{} disk {} with {} bytes and {}", is_recovery ? "recovered" : "created",
+                    disk.name(), disk.size_bytes(), format_policy(disk)));
+    return {};
   }
 
-  /// Reads the remaining `fields`.
-  Result<> plan_policy(pb::DiskRecord disk, FieldReader& fields) {
+  /// Reads the remaining `fields`, and adds `disk` with its new policy to the change.
+  Result<> plan_policy(pb::DiskRecord& disk, FieldReader& fields) {
     const RateChange rate_change(fields);
     const std::string policy_name = fields.read_name("policy");
     const bool allows_overcommit = fields.read_flag("allow_overcommit") || allows_overcommit_;
@@ -106,7 +120,7 @@ class DiskPlanner {
     if (new_reservation > old_reservation && !allows_overcommit) {
       FLOWDISK_RETURN_IF_ERROR(admit_reservation(state_, added_reservation_));
     }
-    change_.put_disk(std::move(disk));
+    change_.put_disk(disk);
     return {};
   }
 
@@ -141,6 +155,7 @@ class DiskPlanner {
   }
 
   LeaderState& state_;
+  const std::string& client_name_;
   CatalogChange& change_;
   const bool allows_overcommit_;
   std::set<std::string> new_names_;
@@ -149,14 +164,14 @@ class DiskPlanner {
 };
 
 Result<> plan_creation(const ApiCall& call, CatalogChange& change) {
-  return DiskPlanner(call.state, change).plan_creation(call.input);
+  return DiskPlanner(call, change).plan_creation(call.input);
 }
 
 Result<> plan_bulk_creation(const ApiCall& call, CatalogChange& change) {
   FieldReader fields(call.input);
   fields.require_fields({"disks"});
   const std::span<const Json> entries = fields.read_array("disks", kMaxBulkEntryCount);
-  DiskPlanner planner(call.state, change, fields.read_flag("allow_overcommit"));
+  DiskPlanner planner(call, change, fields.read_flag("allow_overcommit"));
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   for (size_t index = 0; index < entries.size(); ++index) {
     if (const Result<> planned = planner.plan_creation(entries[index]); !planned) {
@@ -171,10 +186,14 @@ Result<Json> describe_bulk_creation(const ApiCall& call) {
 }
 
 Result<> plan_policy_change(const ApiCall& call, CatalogChange& change) {
-  const auto disk = resolve_disk(call.state.catalog, call.name);
-  FLOWDISK_RETURN_IF_ERROR(disk);
+  const auto stored = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(stored);
   FieldReader fields(call.input);
-  return DiskPlanner(call.state, change).plan_policy(**disk, fields);
+  pb::DiskRecord disk = **stored;
+  FLOWDISK_RETURN_IF_ERROR(DiskPlanner(call, change).plan_policy(disk, fields));
+  change.add_event(pb::EventRecord::DISK_CHANGED, call.client.name, disk,
+                   fmt::format("gave disk {} {}", disk.name(), format_policy(disk)));
+  return {};
 }
 
 Result<> plan_resize(const ApiCall& call, CatalogChange& change) {
@@ -190,18 +209,10 @@ Result<> plan_resize(const ApiCall& call, CatalogChange& change) {
                       disk.size_bytes());
   }
   disk.set_size_bytes(size);
-  change.put_disk(std::move(disk));
-  return {};
-}
-
-Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
-  const auto disk = resolve_disk(call.state.catalog, call.name);
-  FLOWDISK_RETURN_IF_ERROR(disk);
-  if (!(*disk)->host().empty()) {
-    return make_error(ErrorCode::kConflict, "disk {} is attached to host {}; detach it first",
-                      quote_text(call.name), quote_text((*disk)->host()));
-  }
-  change.delete_disk(**disk);
+  change.put_disk(disk);
+  change.add_event(pb::EventRecord::DISK_CHANGED, call.client.name, disk,
+                   fmt::format("resized disk {} from {} to {} bytes", disk.name(),
+                               (*stored)->size_bytes(), size));
   return {};
 }
 
@@ -214,9 +225,9 @@ Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_v
   return make_error(ErrorCode::kNotFound, "disk {} does not exist", quote_text(name));
 }
 
-Result<> plan_disk_creation(LeaderState& state, const Json& input, pb::DiskRecord disk,
+Result<> plan_disk_creation(const ApiCall& call, const Json& input, pb::DiskRecord disk,
                             CatalogChange& change) {
-  return DiskPlanner(state, change).plan_creation(input, std::move(disk));
+  return DiskPlanner(call, change).plan_creation(input, std::move(disk));
 }
 
 Result<Json> list_disks(const ApiCall& call) {
@@ -263,10 +274,6 @@ void resize_disk(const ApiCall& call, ReplyCallback reply) {
   };
   commit_and_reply(call, plan_resize, show_disk,
                    delay_reply(call, is_applied, kResizeTimeout, std::move(reply)));
-}
-
-void delete_disk(const ApiCall& call, ReplyCallback reply) {
-  commit_and_reply(call, plan_deletion, describe_nothing, std::move(reply));
 }
 
 }  // namespace flowdisk

@@ -14,7 +14,10 @@ constexpr std::string_view kEventOrders[] = {"oldest", "newest"};
 constexpr std::array<std::string_view, pb::EventRecord::Type_ARRAYSIZE> kEventTypes = {
     "reservation_unmet",    "server_down",         "server_up",
     "leader_elected",       "disk_force_attached", "reservation_unknown",
-    "certificate_expiring", "upgrade_finalized"};
+    "certificate_expiring", "upgrade_finalized",   "disk_created",
+    "disk_changed",         "disk_attached",       "disk_detached",
+    "disk_deleted",         "disk_recovered",      "disk_purged",
+    "policy_changed"};
 
 struct FlowRow {
   FlowRow(const LeaderState& state, DiskId id, const FlowActivity& activity)
@@ -68,6 +71,12 @@ Json describe_event(uint64_t sequence, const pb::EventRecord& event) {
       {"disk", make_nullable(event.disk_name())},
       {"node", event.node_name()},
       {"message", event.message()}};
+  if (!event.client_name().empty()) {
+    item["client"] = event.client_name();
+  }
+  if (event.disk_id() != 0) {
+    item["disk_id"] = format_disk_id(event.disk_id());
+  }
   if (event.has_unmet()) {
     const pb::UnmetEvent& unmet = event.unmet();
     item["cause"] = get_cause_name(unmet.cause());

@@ -9,7 +9,7 @@ namespace flowdisk {
 Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name);
 /// Adds the disk that `input` describes. Keeps the other fields of `disk`, and an unused
 /// identifier.
-Result<> plan_disk_creation(LeaderState& state, const Json& input, pb::DiskRecord disk,
+Result<> plan_disk_creation(const ApiCall& call, const Json& input, pb::DiskRecord disk,
                             CatalogChange& change);
 Result<Json> list_disks(const ApiCall& call);
 Result<Json> show_disk(const ApiCall& call);
@@ -17,7 +17,12 @@ void create_disk(const ApiCall& call, ReplyCallback reply);
 void create_disks(const ApiCall& call, ReplyCallback reply);
 void set_disk_policy(const ApiCall& call, ReplyCallback reply);
 void resize_disk(const ApiCall& call, ReplyCallback reply);
+
+// api_deletion.cc
 void delete_disk(const ApiCall& call, ReplyCallback reply);
+Result<Json> list_deleted_disks(const ApiCall& call);
+void recover_disk(const ApiCall& call, ReplyCallback reply);
+void purge_disk(const ApiCall& call, ReplyCallback reply);
 
 // api_attachments.cc
 /// Restricts a hook to unforced operations on its own host.
@@ -34,6 +39,8 @@ void recover_orphan(const ApiCall& call, ReplyCallback reply);
 void delete_orphan(const ApiCall& call, ReplyCallback reply);
 
 // api_policies.cc
+/// For the message of an event.
+std::string format_rates(const pb::FlowPolicy& rates);
 Json describe_rates(const pb::FlowPolicy& rates, bool is_enforced);
 Result<Json> list_policies(const ApiCall& call);
 Result<Json> show_policy(const ApiCall& call);

@@ -8,7 +8,7 @@ namespace {
 NameMap<pb::Orphan> index_orphans(const LeaderState& state) {
   NameMap<pb::Orphan> orphans;
   for (auto& [disk, orphan] : state.orphans.collect_orphans()) {
-    orphans[fmt::format("{:016x}", disk)] = std::move(orphan);
+    orphans[format_disk_id(disk)] = std::move(orphan);
   }
   return orphans;
 }
@@ -57,8 +57,7 @@ Result<> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_id(orphan->disk());
   disk.set_attach_epoch_floor(
       std::max(call.state.reconciler.get_restore_epoch(), orphan->attach_epoch()));
-  return plan_disk_creation(call.state, {{"name", name}, {"size_bytes", size}}, std::move(disk),
-                            change);
+  return plan_disk_creation(call, {{"name", name}, {"size_bytes", size}}, std::move(disk), change);
 }
 
 Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
@@ -74,6 +73,10 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
                       quote_text(call.name));
   }
   change.delete_orphan(orphan->disk());
+  pb::DiskRecord disk;
+  disk.set_id(orphan->disk());
+  change.add_event(pb::EventRecord::DISK_PURGED, call.client.name, disk,
+                   "deleted orphan " + call.name);
   return {};
 }
 

@@ -22,8 +22,9 @@ Json describe_policy(const LeaderState& state, const pb::PolicyRecord& policy) {
 }
 
 /// Reads the remaining `fields`.
-Result<> plan_rates(const LeaderState& state, pb::PolicyRecord policy, FieldReader& fields,
+Result<> plan_rates(const ApiCall& call, pb::PolicyRecord policy, FieldReader& fields,
                     CatalogChange& change) {
+  const LeaderState& state = call.state;
   const RateChange rate_change(fields);
   const bool allows_overcommit = fields.read_flag("allow_overcommit");
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
@@ -37,7 +38,9 @@ Result<> plan_rates(const LeaderState& state, pb::PolicyRecord policy, FieldRead
   }
   *policy.mutable_rates() = *rates;
   FLOWDISK_RETURN_IF_ERROR(check_share_sizes(policy, disk_count));
-  change.put_policy(std::move(policy));
+  change.put_policy(policy);
+  change.add_event(pb::EventRecord::POLICY_CHANGED, call.client.name, {},
+                   fmt::format("gave policy {} {}", policy.name(), format_rates(policy.rates())));
   return {};
 }
 
@@ -54,14 +57,14 @@ Result<> plan_creation(const ApiCall& call, CatalogChange& change) {
     return make_error(ErrorCode::kConflict, "the pool has its maximum of {} policies",
                       kMaxPolicyCount);
   }
-  return plan_rates(call.state, std::move(policy), fields, change);
+  return plan_rates(call, std::move(policy), fields, change);
 }
 
 Result<> plan_update(const ApiCall& call, CatalogChange& change) {
   const auto policy = resolve_policy(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(policy);
   FieldReader fields(call.input);
-  return plan_rates(call.state, **policy, fields, change);
+  return plan_rates(call, **policy, fields, change);
 }
 
 Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
@@ -75,6 +78,11 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
 }
 
 }  // namespace
+
+std::string format_rates(const pb::FlowPolicy& rates) {
+  return fmt::format("reservation {}, limit {}, bandwidth {} and weight {}", rates.reservation(),
+                     rates.limit(), rates.bandwidth_bytes(), rates.weight());
+}
 
 Json describe_rates(const pb::FlowPolicy& rates, bool is_enforced) {
   Json item;

@@ -42,13 +42,16 @@ Result<> Catalog::apply_mutation(const Mutation& mutation) {
   if (key.starts_with(kDiskPrefix)) {
     return apply_disk(key.substr(kDiskPrefix.size()), mutation.value);
   }
+  if (key.starts_with(kDeletedDiskPrefix)) {
+    return apply_deleted_disk(key.substr(kDeletedDiskPrefix.size()), mutation.value);
+  }
   if (key.starts_with(kPolicyPrefix)) {
     return apply_policy(key.substr(kPolicyPrefix.size()), mutation.value);
   }
   if (pb::Revocation revocation; key.starts_with(kRevocationPrefix) && mutation.value &&
                                  revocation.ParseFromString(*mutation.value) &&
                                  revocation.is_deleted()) {
-    deleted_ids_.insert(revocation.disk());
+    purged_ids_.insert(revocation.disk());
   }
   return {};
 }
@@ -71,6 +74,23 @@ Result<> Catalog::apply_disk(std::string_view name, const std::optional<std::str
   }
   notify_observers(before ? &*before : nullptr, after);
   return {};
+}
+
+Result<> Catalog::apply_deleted_disk(std::string_view id, const std::optional<std::string>& value) {
+  if (!value) {
+    deleted_disks_.erase(std::string(id));
+    return {};
+  }
+  pb::DiskRecord record;
+  if (!record.ParseFromString(*value) || format_disk_id(record.id()) != id) {
+    return make_error(ErrorCode::kCorrupt, "the record of deleted disk {} is corrupt", id);
+  }
+  deleted_disks_[std::string(id)] = std::move(record);
+  return {};
+}
+
+bool Catalog::is_deleted(DiskId id) const {
+  return purged_ids_.contains(id) || deleted_disks_.contains(format_disk_id(id));
 }
 
 Result<> Catalog::apply_policy(std::string_view name, const std::optional<std::string>& value) {

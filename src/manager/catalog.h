@@ -31,13 +31,15 @@ class Catalog {
 
   const NameMap<pb::DiskRecord>& get_disks() const { return disks_; }
   const NameMap<pb::PolicyRecord>& get_policies() const { return policies_; }
+  /// The disks that can be recovered, by `format_disk_id`.
+  const NameMap<pb::DiskRecord>& get_deleted_disks() const { return deleted_disks_; }
   /// These return null if there is no such record.
   const pb::DiskRecord* find_disk(std::string_view name) const;
   const pb::DiskRecord* find_disk(DiskId id) const;
   const pb::PolicyRecord* find_policy(std::string_view name) const;
-  /// Returns true if the servers were told to drop the disk's data. Covers the deletions of earlier
-  /// leaders only in a pool whose metadata was restored.
-  bool is_deleted(DiskId id) const { return deleted_ids_.contains(id); }
+  /// Returns true if the disk is deleted, or purged. Covers the purges of earlier leaders only in a
+  /// pool whose metadata was restored.
+  bool is_deleted(DiskId id) const;
 
   /// The disks that each host owns or stands by for. Has no empty sets.
   const NameMap<DiskIdSet>& get_disks_by_host() const { return disks_by_host_; }
@@ -62,14 +64,16 @@ class Catalog {
  private:
   uint64_t get_policy_reservation(std::string_view name) const;
   Result<> apply_disk(std::string_view name, const std::optional<std::string>& value);
+  Result<> apply_deleted_disk(std::string_view id, const std::optional<std::string>& value);
   Result<> apply_policy(std::string_view name, const std::optional<std::string>& value);
   void update_indexes(const pb::DiskRecord& disk, bool is_added);
   void notify_observers(const pb::DiskRecord* before, const pb::DiskRecord* after);
 
   NameMap<pb::DiskRecord> disks_;
+  NameMap<pb::DiskRecord> deleted_disks_;
   NameMap<pb::PolicyRecord> policies_;
   absl::flat_hash_map<DiskId, const pb::DiskRecord*> disks_by_id_;
-  absl::flat_hash_set<DiskId> deleted_ids_;
+  absl::flat_hash_set<DiskId> purged_ids_;
   NameMap<DiskIdSet> disks_by_host_;
   NameMap<DiskIdSet> disks_by_policy_;
   uint64_t total_reservation_ = 0;

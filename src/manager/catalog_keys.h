@@ -16,8 +16,12 @@ inline constexpr std::string_view kCapacityKey = "/flowdisk/capacity";
 /// Followed by the name.
 inline constexpr std::string_view kDiskPrefix = "/flowdisk/disks/";
 inline constexpr std::string_view kPolicyPrefix = "/flowdisk/policies/";
+/// Followed by `format_disk_id`: a deleted disk that still has its data.
+inline constexpr std::string_view kDeletedDiskPrefix = "/flowdisk/deleted-disks/";
 /// Followed by a sequence number.
 inline constexpr std::string_view kEventPrefix = "/flowdisk/events/";
+
+inline std::string format_disk_id(uint64_t id) { return fmt::format("{:016x}", id); }
 
 inline std::string make_key(std::string_view prefix, std::string_view name) {
   return fmt::format("{}{}", prefix, name);

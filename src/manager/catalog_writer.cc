@@ -10,10 +10,12 @@ std::vector<Mutation>& CatalogChange::get_open_transaction() {
   // The record, its new revocation and the deletion of its previous one.
   constexpr size_t kMaxDiskMutations = 3;
   if (transactions_.empty() ||
-      transactions_.back().size() + kMaxDiskMutations > kMaxLeaderMutations) {
+      transactions_.back().mutations.size() + kMaxDiskMutations +
+              kEventMutationCount * (transactions_.back().events.size() + 1) >
+          kMaxLeaderMutations) {
     transactions_.emplace_back();
   }
-  return transactions_.back();
+  return transactions_.back().mutations;
 }
 
 uint64_t CatalogChange::add_revocation(std::vector<Mutation>& mutations, const pb::DiskRecord& disk,
@@ -44,11 +46,27 @@ void CatalogChange::put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_at
 
 void CatalogChange::delete_disk(const pb::DiskRecord& disk) {
   std::vector<Mutation>& mutations = get_open_transaction();
+  mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
+  mutations.push_back(
+      {make_key(kDeletedDiskPrefix, format_disk_id(disk.id())), disk.SerializeAsString()});
+}
+
+void CatalogChange::finish_recovery(DiskId id) {
+  transactions_.back().mutations.push_back(
+      {make_key(kDeletedDiskPrefix, format_disk_id(id)), std::nullopt});
+}
+
+void CatalogChange::purge_disk(const pb::DiskRecord& disk) {
+  std::vector<Mutation>& mutations = get_open_transaction();
   // A disk that was never attached has neither data nor tokens. A restored record cannot show that.
   if (disk.attach_epoch() != 0 || disk.attach_epoch_floor() != 0) {
     add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
   }
-  mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
+  // Another disk may have the name of a deleted one.
+  mutations.push_back({disk.deletion_time_ms() != 0
+                           ? make_key(kDeletedDiskPrefix, format_disk_id(disk.id()))
+                           : make_key(kDiskPrefix, disk.name()),
+                       std::nullopt});
 }
 
 void CatalogChange::delete_orphan(DiskId id) {
@@ -64,6 +82,18 @@ void CatalogChange::put_policy(pb::PolicyRecord policy) {
 
 void CatalogChange::delete_policy(const std::string& name) {
   get_open_transaction().push_back({make_key(kPolicyPrefix, name), std::nullopt});
+}
+
+void CatalogChange::add_event(pb::EventRecord::Type type, const std::string& client_name,
+                              const pb::DiskRecord& disk, std::string_view action,
+                              const std::string& host) {
+  pb::EventRecord& event = transactions_.back().events.emplace_back();
+  event.set_type(type);
+  event.set_client_name(client_name);
+  event.set_disk_name(disk.name());
+  event.set_disk_id(disk.id());
+  event.set_node_name(host);
+  event.set_message(fmt::format("{} {}", client_name, action));
 }
 
 void CatalogWriter::submit(Planner plan, Callback<void(Result<>)> on_done) {
@@ -88,9 +118,9 @@ void CatalogWriter::commit_next_transaction() {
     finish_operation({});
     return;
   }
-  leadership_.commit({.mutations = transactions_.front()}, [this](const Result<int64_t>& revision) {
-    FLOWDISK_CHECK(revision.has_value());
-    for (const Mutation& mutation : transactions_.front()) {
+  CatalogChange::Transaction& next = transactions_.front();
+  events_.commit_with_events(next.mutations, std::move(next.events), [this] {
+    for (const Mutation& mutation : transactions_.front().mutations) {
       FLOWDISK_CHECK(catalog_.apply_mutation(mutation).has_value());
     }
     transactions_.pop_front();

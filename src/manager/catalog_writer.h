@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "manager/catalog.h"
+#include "manager/event_log.h"
 #include "manager/leadership.h"
 
 namespace flowdisk {
@@ -21,17 +22,30 @@ class CatalogChange {
   void put_disk(pb::DiskRecord disk);
   /// Also makes the servers refuse every attach epoch below `minimum_attach_epoch`.
   void put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch);
-  /// Also makes the servers drop the data.
+  /// Moves the record to the deleted disks, which keep their data.
   void delete_disk(const pb::DiskRecord& disk);
+  /// Follows the `put_disk` of a disk that was deleted, in its transaction.
+  void finish_recovery(DiskId id);
+  /// Removes a disk, deleted or not, and makes the servers drop its data.
+  void purge_disk(const pb::DiskRecord& disk);
   /// Makes the servers drop the data of a disk that has no record.
   void delete_orphan(DiskId id);
   void put_policy(pb::PolicyRecord policy);
   void delete_policy(const std::string& name);
+  /// Follows a change, in its transaction, at most once. `action` is a predicate, such as "created
+  /// disk a". `disk` is empty for a policy.
+  void add_event(pb::EventRecord::Type type, const std::string& client_name,
+                 const pb::DiskRecord& disk, std::string_view action, const std::string& host = {});
 
  private:
   friend class CatalogWriter;
 
-  /// Returns a transaction with room for one disk's mutations.
+  struct Transaction {
+    std::vector<Mutation> mutations;
+    std::vector<pb::EventRecord> events;
+  };
+
+  /// Returns a transaction with room for one disk's mutations and its event.
   std::vector<Mutation>& get_open_transaction();
   /// Returns the sequence of the new revocation, which replaces the disk's previous one.
   uint64_t add_revocation(std::vector<Mutation>& mutations, const pb::DiskRecord& disk,
@@ -39,7 +53,7 @@ class CatalogChange {
 
   Leadership& leadership_;
   uint64_t revision_;
-  std::deque<std::vector<Mutation>> transactions_;
+  std::deque<Transaction> transactions_;
 };
 
 class CatalogWriter {
@@ -47,8 +61,11 @@ class CatalogWriter {
   /// Fills the change, or fails and changes nothing.
   using Planner = Callback<Result<>(CatalogChange&)>;
 
-  CatalogWriter(EventLoop& loop, Leadership& leadership, Catalog& catalog)
-      : leadership_(leadership), catalog_(catalog), start_timer_(loop, [this] { start_next(); }) {}
+  CatalogWriter(EventLoop& loop, Leadership& leadership, Catalog& catalog, EventLog& events)
+      : leadership_(leadership),
+        catalog_(catalog),
+        events_(events),
+        start_timer_(loop, [this] { start_next(); }) {}
 
   /// Calls `on_done` after the catalog has changed, never inside this call. The caller bounds the
   /// number of operations in progress.
@@ -66,9 +83,10 @@ class CatalogWriter {
 
   Leadership& leadership_;
   Catalog& catalog_;
+  EventLog& events_;
   std::deque<PendingOperation> operations_;
   /// What remains of the first operation.
-  std::deque<std::vector<Mutation>> transactions_;
+  std::deque<CatalogChange::Transaction> transactions_;
   Timer start_timer_;
 };
 

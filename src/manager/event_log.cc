@@ -7,8 +7,7 @@ namespace flowdisk {
 namespace {
 
 constexpr size_t kMaxQueuedEventCount = 4096;
-/// Each new event may displace an old one.
-constexpr size_t kMaxBatchEventCount = kMaxLeaderMutations / 2;
+constexpr size_t kMaxBatchEventCount = kMaxLeaderMutations / kEventMutationCount;
 
 }  // namespace
 
@@ -21,6 +20,7 @@ EventLog::EventLog(EventLoop& loop, Leadership& leadership, PeerTable& peers, st
       events_(std::move(events)),
       next_sequence_(events_.empty() ? 1 : events_.rbegin()->first + 1) {
   for (const auto& [sequence, event] : events_) {
+    (event.client_name().empty() ? other_sequences_ : change_sequences_).push_back(sequence);
     if (event.has_unmet()) {
       unmet_ids_[event.unmet().id()] = true;
     }
@@ -108,36 +108,55 @@ void EventLog::commit_batch() {
   if (is_committing_ || queue_.empty()) {
     return;
   }
-  const size_t added_count = std::min(queue_.size(), kMaxBatchEventCount);
-  const size_t removed_count = std::min(
-      added_count, std::max(events_.size() + added_count, kMaxEventCount) - kMaxEventCount);
-  MetadataTransaction transaction;
-  for (size_t index = 0; index < added_count; ++index) {
-    transaction.mutations.push_back(
-        {make_key(kEventPrefix, next_sequence_ + index), queue_[index].SerializeAsString()});
-  }
-  auto oldest = events_.begin();
-  for (size_t index = 0; index < removed_count; ++index, ++oldest) {
-    transaction.mutations.push_back({make_key(kEventPrefix, oldest->first), std::nullopt});
-  }
+  const auto batch_end = queue_.begin() + std::min(queue_.size(), kMaxBatchEventCount);
+  std::vector<pb::EventRecord> batch(std::move_iterator(queue_.begin()),
+                                     std::move_iterator(batch_end));
+  queue_.erase(queue_.begin(), batch_end);
   is_committing_ = true;
-  leadership_.commit(std::move(transaction), [=, this](const Result<int64_t>& revision) {
-    FLOWDISK_CHECK(revision.has_value());
-    handle_committed(added_count, removed_count);
+  commit_with_events({}, std::move(batch), [this] {
+    is_committing_ = false;
+    commit_batch();
   });
 }
 
-void EventLog::handle_committed(size_t added_count, size_t removed_count) {
-  for (size_t index = 0; index < removed_count; ++index) {
-    if (const pb::EventRecord& oldest = events_.begin()->second; oldest.has_unmet()) {
-      unmet_ids_.erase(oldest.unmet().id());
+void EventLog::commit_with_events(std::vector<Mutation> mutations,
+                                  std::vector<pb::EventRecord> events, Task on_done) {
+  // Transactions commit in order, so a reader never sees a sequence number before a lower one.
+  std::map<uint64_t, pb::EventRecord> added;
+  std::vector<uint64_t> removed;
+  for (pb::EventRecord& event : events) {
+    const bool is_change = !event.client_name().empty();
+    if (is_change) {
+      event.set_time_ms(loop_.get_wall_time().time_since_epoch() / 1ms);
     }
-    events_.erase(events_.begin());
+    std::deque<uint64_t>& sequences = is_change ? change_sequences_ : other_sequences_;
+    sequences.push_back(next_sequence_++);
+    mutations.push_back({make_key(kEventPrefix, sequences.back()), event.SerializeAsString()});
+    added[sequences.back()] = std::move(event);
+    if (sequences.size() > (is_change ? kMaxChangeEventCount : kMaxEventCount)) {
+      removed.push_back(sequences.front());
+      mutations.push_back({make_key(kEventPrefix, sequences.front()), std::nullopt});
+      sequences.pop_front();
+    }
+  }
+  leadership_.commit({.mutations = std::move(mutations)},
+                     [this, added = std::move(added), removed = std::move(removed),
+                      on_done = std::move(on_done)](const Result<int64_t>& revision) mutable {
+                       FLOWDISK_CHECK(revision.has_value());
+                       handle_committed(std::move(added), removed);
+                       on_done();
+                     });
+}
+
+void EventLog::handle_committed(std::map<uint64_t, pb::EventRecord> added,
+                                const std::vector<uint64_t>& removed) {
+  for (const uint64_t sequence : removed) {
+    if (const auto oldest = events_.extract(sequence); oldest.mapped().has_unmet()) {
+      unmet_ids_.erase(oldest.mapped().unmet().id());
+    }
   }
   NameMap<pb::ControlMessage> replies;
-  for (size_t index = 0; index < added_count; ++index) {
-    const pb::EventRecord& event = events_[next_sequence_++] = std::move(queue_.front());
-    queue_.pop_front();
+  for (const auto& [sequence, event] : added) {
     if (event.has_unmet()) {
       ++unmet_count_;
       unmet_ids_[event.unmet().id()] = true;
@@ -147,8 +166,7 @@ void EventLog::handle_committed(size_t added_count, size_t removed_count) {
   for (const auto& [host, reply] : replies) {
     peers_.send_to_host(host, reply);
   }
-  is_committing_ = false;
-  commit_batch();
+  events_.merge(added);
 }
 
 }  // namespace flowdisk

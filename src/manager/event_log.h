@@ -10,7 +10,11 @@
 
 namespace flowdisk {
 
+/// The changes of the catalog count separately, so that neither kind displaces the other.
 inline constexpr size_t kMaxEventCount = 10'000;
+inline constexpr size_t kMaxChangeEventCount = 30'000;
+/// An event takes one mutation, and one to displace an old event.
+inline constexpr size_t kEventMutationCount = 2;
 
 class EventLog {
  public:
@@ -20,6 +24,9 @@ class EventLog {
   /// Adds an event that the manager itself has observed.
   void add_event(pb::EventRecord::Type type, const std::string& node_name, std::string message,
                  const std::string& disk_name = {});
+  /// Commits `mutations` and `events` in one transaction, and then calls `on_done`.
+  void commit_with_events(std::vector<Mutation> mutations, std::vector<pb::EventRecord> events,
+                          Task on_done);
   /// Acknowledges each event once it is durable. Events beyond the queue's bound stay with the
   /// host.
   void handle_report(const std::string& host, const pb::EventReport& report);
@@ -39,15 +46,20 @@ class EventLog {
   /// Drops `event` while `kMaxEventCount` events wait for their commit.
   void queue_event(pb::EventRecord event);
   void commit_batch();
-  void handle_committed(size_t added_count, size_t removed_count);
+  void handle_committed(std::map<uint64_t, pb::EventRecord> added,
+                        const std::vector<uint64_t>& removed);
 
   EventLoop& loop_;
   Leadership& leadership_;
   PeerTable& peers_;
   const std::string secret_;
   std::map<uint64_t, pb::EventRecord> events_;
+  /// The sequence numbers of each kind, as they are once the commits in progress have ended.
+  std::deque<uint64_t> change_sequences_;
+  std::deque<uint64_t> other_sequences_;
   std::deque<pb::EventRecord> queue_;
-  /// The identifiers of the unmet events in `events_` and `queue_`, and whether each is durable.
+  /// The identifiers of the unmet events that are stored or on their way, and whether each is
+  /// durable.
   absl::flat_hash_map<uint64_t, bool> unmet_ids_;
   uint64_t next_sequence_;
   uint64_t unmet_count_ = 0;

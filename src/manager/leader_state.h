@@ -7,6 +7,7 @@
 #include "manager/certificate_monitor.h"
 #include "manager/client_table.h"
 #include "manager/copy_separator.h"
+#include "manager/disk_purger.h"
 #include "manager/event_log.h"
 #include "manager/export_generation.h"
 #include "manager/flow_table.h"
@@ -34,9 +35,9 @@ struct LeaderState {
   const Time start_time;
 
   Catalog catalog;
-  CatalogWriter writer;
   PeerTable peers;
   EventLog events;
+  CatalogWriter writer;
   PoolMonitor pool;
   UpgradeControl upgrade;
   CopySeparator separator{loop, pool};
@@ -54,6 +55,7 @@ struct LeaderState {
   LatencyTable latencies{loop, catalog, flows, pool};
   RevocationStore revocation_store;
   RevocationFeed revocation_feed{loop, *config.revocations, peers};
+  DiskPurger purger{*this};
   CertificateMonitor certificates{*this};
 
  private:

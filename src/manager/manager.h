@@ -46,6 +46,8 @@ struct ManagerConfig {
   bool is_test_cluster = false;
   /// See `ServerConfig`.
   bool has_rebuild_reserve = true;
+  /// How long a deleted disk can be recovered.
+  Duration deletion_retention = 24h;
   /// Returns the etcd members and the other managers.
   std::function<std::vector<NodeStatus>()> list_probed_nodes = [] {
     return std::vector<NodeStatus>();

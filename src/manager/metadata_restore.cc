@@ -47,7 +47,10 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
                                                    WallTime now) {
   std::map<std::string, std::string, std::less<>> values;
   for (MetadataEntry& entry : backup) {
-    values[std::move(entry.key)] = std::move(entry.value);
+    // A deleted disk may have been recovered since, so it must not expire. It becomes an orphan.
+    if (!entry.key.starts_with(kDeletedDiskPrefix)) {
+      values[std::move(entry.key)] = std::move(entry.value);
+    }
   }
   for (const std::string_view key : {kMapKey, kSecretKey, kLeaderKey}) {
     if (!values.contains(key)) {

@@ -33,7 +33,7 @@ void repeat_revocation(const pb::DiskRecord& disk, const pb::Revocation& revocat
                        CatalogChange& change) {
   if (revocation.is_deleted()) {
     spdlog::info("disk {} was deleted after the backup", disk.name());
-    change.delete_disk(disk);
+    change.purge_disk(disk);
   } else if (revocation.minimum_attach_epoch() > disk.attach_epoch()) {
     end_attachment(disk, revocation.minimum_attach_epoch(), change);
   }

@@ -17,6 +17,10 @@ uint64_t get_free_bytes(const pb::ServerReport& report) {
              : report.capacity_bytes() - std::min(report.capacity_bytes(), report.used_bytes());
 }
 
+bool is_nearly_full(const pb::ServerReport& report) {
+  return report.used_bytes() > kNearlyFullFraction * (report.used_bytes() + get_free_bytes(report));
+}
+
 SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::string>& problems) {
   SpaceStatus status;
   const pb::ClusterMap& map = state.pool.get_map();
@@ -46,7 +50,7 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
         problems.push_back(fmt::format("{}: the rebuild cannot finish: it needs {} bytes of {}",
                                        name, report->needed_bytes(), report->capacity_bytes()));
       }
-      if (used_bytes > kNearlyFullFraction * (used_bytes + free_bytes)) {
+      if (is_nearly_full(*report)) {
         problems.push_back(fmt::format(
             "{}: {} bytes are used, and it {}", name, used_bytes,
             free_bytes == 0 ? "refuses new data" : fmt::format("accepts {} more", free_bytes)));

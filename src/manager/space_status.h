@@ -18,6 +18,7 @@ struct SpaceStatus {
 };
 
 uint64_t get_free_bytes(const pb::ServerReport& report);
+bool is_nearly_full(const pb::ServerReport& report);
 /// Appends to `problems`.
 SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::string>& problems);
 

@@ -22,9 +22,10 @@ MetadataRange make_prefix_range(std::string_view prefix) {
 
 std::vector<MetadataRange> list_ranges(const pb::LeaderRecord& leader) {
   std::vector<MetadataRange> ranges{
-      make_prefix_range(kEventPrefix),        make_prefix_range(kDiskPrefix),
-      make_prefix_range(kPolicyPrefix),       {.start_key = std::string(kCapacityKey)},
-      {.start_key = std::string(kSecretKey)}, {.start_key = std::string(kMapKey)}};
+      make_prefix_range(kEventPrefix),          make_prefix_range(kDiskPrefix),
+      make_prefix_range(kDeletedDiskPrefix),    make_prefix_range(kPolicyPrefix),
+      {.start_key = std::string(kCapacityKey)}, {.start_key = std::string(kSecretKey)},
+      {.start_key = std::string(kMapKey)}};
   if (leader.restore_epoch() != 0) {
     ranges.insert(ranges.begin(), make_prefix_range(kRevocationPrefix));
   }

@@ -189,6 +189,7 @@ class NodeProcess {
                        .revocations = revocations_->get_list(),
                        .is_test_cluster = cluster_.is_test_cluster,
                        .has_rebuild_reserve = cluster_.has_rebuild_reserve,
+                       .deletion_retention = cluster_.deletion_retention,
                        .list_probed_nodes = [&] { return prober.list_nodes(); },
                        .get_certificate_expiry = [this] { return certificate_->get_expiry(); },
                        .managers = managers,

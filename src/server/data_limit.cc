@@ -12,10 +12,8 @@ constexpr Duration kResultLifetime = 2ms;
 
 }  // namespace
 
-void DataLimit::set_share(double share) {
-  // A pool of the first release may hold more, and must not refuse data in the middle of an
-  // upgrade.
-  share_ = is_enabled_ && maps_.get_map().pool_version() >= kSecondPoolVersion ? share : 1;
+bool DataLimit::is_first_pool_version() const {
+  return maps_.get_map().pool_version() < kSecondPoolVersion;
 }
 
 uint64_t DataLimit::compute_free_bytes() const {

@@ -16,9 +16,11 @@ class DataLimit {
       : loop_(loop), store_(store), maps_(maps), is_enabled_(is_enabled) {}
 
   /// Sets the limit as a share of the store's capacity.
-  void set_share(double share);
+  void set_share(double share) { share_ = is_enabled_ && !is_first_pool_version() ? share : 1; }
   /// Sets the space that the groups will take once they are copied. New data must not use it up.
-  void set_needed_bytes(double needed_bytes) { needed_bytes_ = needed_bytes; }
+  void set_needed_bytes(double needed_bytes) {
+    needed_bytes_ = is_first_pool_version() ? 0 : needed_bytes;
+  }
   double get_share() const { return share_; }
   /// Returns the new data that the server still accepts.
   uint64_t compute_free_bytes() const;
@@ -26,6 +28,10 @@ class DataLimit {
   bool is_reached();
 
  private:
+  /// The first release had no limit, and its pools must not refuse data in the middle of an
+  /// upgrade.
+  bool is_first_pool_version() const;
+
   EventLoop& loop_;
   const BlockStore& store_;
   const MapKeeper& maps_;

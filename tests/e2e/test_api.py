@@ -87,6 +87,8 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/revocations", body={"revocations": [revocation]})
     with connect_nbd(export["nbd_uri"]) as handle:
         assert handle.get_size() == 2 << 20
+    call("post", "/v1/disks", body={"name": "deleted", "size_bytes": 1 << 20})
+    call("delete", "/v1/disks/{name}", "deleted")
 
     names = {"disks": "a", "flows": "a", "policies": "gold", "servers": "server-0"}
     for path in sorted(path for method, path in OPERATIONS if method == "get"):
@@ -101,6 +103,8 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("delete", "/v1/disks/{name}", "b", expected_status=409)
     call("post", "/v1/disks/{name}/detach", "b")
     call("delete", "/v1/disks/{name}", "b")
+    call("post", "/v1/deleted-disks/{name}/recover", "deleted", {"name": "recovered"})
+    call("delete", "/v1/deleted-disks/{name}", "b")
     call("delete", "/v1/policies/{name}", "gold")
     server = call("post", "/v1/servers/{name}/drain", "server-3")
     assert server["rebuild"]["remaining_groups"] > 0

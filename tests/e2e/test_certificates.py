@@ -18,9 +18,11 @@ def set_lifetime(cluster, pattern, days):
     assert paths
     for path in paths:
         authority = cluster.directory / "authority" / AUTHORITY_NAMES[path.name]
-        command = ["openssl", "x509", "-in", path, "-days", days]
+        command = ["openssl", "x509", "-in", path, "-x509toreq", "-copy_extensions", "copy"]
+        request = run_program(*command, "-key", path.with_name("identity.key")).stdout
+        command = ["openssl", "x509", "-req", "-copy_extensions", "copy", "-days", days]
         command += ["-CA", f"{authority}.crt", "-CAkey", f"{authority}.key"]
-        path.with_suffix(".new").write_text(run_program(*command).stdout)
+        path.with_suffix(".new").write_text(run_program(*command, input=request).stdout)
         path.with_suffix(".new").replace(path)
 
 

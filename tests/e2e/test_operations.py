@@ -169,3 +169,21 @@ def test_restore_of_an_old_backup_keeps_newer_writes(start_cluster, tmp_path):
     wait_until_balanced(cluster)
     kill_servers(cluster, "server-1")
     verify_contents(cluster.attach_disk("data", "host-1", force=True), contents)
+
+
+def test_deleted_disk_is_recovered_until_it_is_purged(shared_cluster):
+    cluster = shared_cluster
+    contents = write_random_contents(cluster.create_attached_disk("mistake"))
+    cluster.run("disk", "detach", "mistake")
+    cluster.run("disk", "delete", "mistake")
+    assert "mistake" in cluster.run("disk", "list-deleted").stdout
+    cluster.run("disk", "recover", "mistake", "--as=saved")
+    verify_contents(cluster.attach_disk("saved", "host-1"), contents)
+    cluster.run("disk", "detach", "saved")
+    cluster.run("disk", "delete", "saved")
+    cluster.run("disk", "purge", "saved")
+    cluster.run("disk", "create", "scratch", size="1M")
+    cluster.run("disk", "delete", "scratch", purge=True)
+    assert cluster.run_json("disk", "list-deleted") == []
+    assert "admin purged disk saved" in cluster.run("event", "list", disk="saved").stdout
+    wait_until(lambda: cluster.get_status()["used_bytes"] < len(contents), "the space is free")

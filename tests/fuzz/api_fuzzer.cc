@@ -25,6 +25,8 @@ const std::initializer_list<RequestTemplate> kTemplates = {
     {"PUT", "/v1/disks/*/policy",
      R"({"reservation":10,"limit":100,"bandwidth":1048576,"weight":1})"},
     {"DELETE", "/v1/disks/*"},
+    {"POST", "/v1/deleted-disks/*/recover"},
+    {"DELETE", "/v1/deleted-disks/*"},
     {"POST", "/v1/policies", R"({"name":"a","type":"aggregated","reservation":10,"limit":100})"},
     {"PUT", "/v1/policies/*", R"({"reservation":20,"limit":0,"bandwidth":1048576})"},
     {"DELETE", "/v1/policies/*"},

@@ -160,10 +160,31 @@ TEST_F(RestoredPool, FreesADiskThatWasFirstWrittenAfterTheBackup) {
   detach_disk(disk);
   restore_backup();
   EXPECT_EQ(get_stored_bytes(), 2 * kMiB);
-  call_api("DELETE", "/v1/disks/spare");
+  call_api("DELETE", "/v1/disks/spare", {{"purge", true}});
   EXPECT_EQ(call_api("GET", "/v1/orphans")["items"], Json::array());
   cluster.run_for(2s);
   EXPECT_EQ(get_stored_bytes(), 0);
+}
+
+TEST_F(RestoredPool, NeverPurgesADiskThatWasRecoveredAfterTheBackup) {
+  detach_disk(add_written_disk("vm", {0, kMiB}));
+  call_api("DELETE", "/v1/disks/vm");
+  backup = read_metadata(cluster);
+  call_api("POST", "/v1/deleted-disks/vm/recover");
+  restore_backup();
+  EXPECT_EQ(call_api("GET", "/v1/deleted-disks")["items"], Json::array());
+  EXPECT_EQ(call_api("GET", "/v1/orphans")["items"].size(), 1U);
+}
+
+TEST_F(RestoredPool, DoesNotTakeADeletedDiskForAnOrphan) {
+  detach_disk(add_written_disk("vm", {0, kMiB}));
+  backup = read_metadata(cluster);
+  restore_backup();
+  call_api("DELETE", "/v1/disks/vm");
+  cluster.get_manager(0).restart();
+  cluster.run_for(8s);
+  EXPECT_EQ(call_api("GET", "/v1/orphans")["items"], Json::array());
+  EXPECT_EQ(get_stored_bytes(), 2 * kMiB);
 }
 
 TEST_F(RestoredPool, RepeatsADeletionThatFollowedTheBackup) {
@@ -171,7 +192,7 @@ TEST_F(RestoredPool, RepeatsADeletionThatFollowedTheBackup) {
   backup = read_metadata(cluster);
   cluster.get_server(0).crash();
   detach_disk(disk);
-  call_api("DELETE", "/v1/disks/vm");
+  call_api("DELETE", "/v1/disks/vm", {{"purge", true}});
   cluster.run_for(2s);
   restore_backup();
   cluster.get_server(0).start();

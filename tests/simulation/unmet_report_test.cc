@@ -450,7 +450,8 @@ void expect_agreement(SimCluster& cluster) {
         check::check_reservation(cluster.get_plan(), disk->get_record().info,
                                  check::score_windows(cluster.get_plan(), disk->get_record()));
     const bool is_reported =
-        !call_api_checked(cluster, "GET", "/v1/events?disk=" + disk->get_name())
+        !call_api_checked(cluster, "GET",
+                          "/v1/events?type=reservation_unmet&disk=" + disk->get_name())
              .at("items")
              .empty();
     EXPECT_TRUE(is_reported || result.missed_count == 0)

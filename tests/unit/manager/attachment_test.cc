@@ -53,7 +53,7 @@ TEST_F(Attachments, IgnoresARepeatedRequestAndRefusesConflicts) {
                  {{"attachments", {valid, {{"disk", "f"}, {"host", "a"}}}}}, 404, "disk \"f\"");
 }
 
-TEST_F(Attachments, RevokesTheTokenOnDetachAndDropsTheDataOnDelete) {
+TEST_F(Attachments, RevokesTheTokenOnDetachAndDropsTheDataOnPurge) {
   send_request("POST", "/v1/disks/d/detach");
   EXPECT_EQ(find_export("a"), nullptr);
   EXPECT_EQ(get_only_revocation().minimum_attach_epoch(), 2U);
@@ -62,6 +62,8 @@ TEST_F(Attachments, RevokesTheTokenOnDetachAndDropsTheDataOnDelete) {
   EXPECT_TRUE(find_export("b")->is_predecessor_released());
   send_request("POST", "/v1/disks/d/detach");
   send_request("DELETE", "/v1/disks/d");
+  EXPECT_FALSE(get_only_revocation().is_deleted());
+  send_request("DELETE", "/v1/deleted-disks/d");
   EXPECT_TRUE(get_only_revocation().is_deleted());
 }
 

@@ -84,7 +84,7 @@ TEST_F(Reporting, StoresAnEventOnceAcrossLeadersAndOnlyFromTheDisksHost) {
   replace_leader();
   send_events("a", 7, 1);
   EXPECT_THAT(get_host("a").get_acknowledged_event_ids(), testing::ElementsAre(7, 7));
-  const Json events = get_json("/v1/events?disk=d")["items"];
+  const Json events = get_json("/v1/events?disk=d&type=reservation_unmet")["items"];
   ASSERT_EQ(events.size(), 1U);
   EXPECT_EQ(events[0]["type"], "reservation_unmet");
   EXPECT_EQ(events[0]["time"], "1970-01-02T00:00:00.250Z");
@@ -107,8 +107,11 @@ TEST_F(Reporting, KeepsOnlyTheLatestEvents) {
     send_events("a", 1 + batch * 1000, 1000);
   }
   const std::string prefix(kEventPrefix);
-  EXPECT_EQ(cluster.get_metadata().read_now({prefix, prefix + "~"}).size(), kMaxEventCount);
-  EXPECT_EQ(get_json("/v1/events?limit=1")["items"][0]["delivered_iops"], 1001);
+  // The creation and the attachment of the disk are not displaced.
+  EXPECT_EQ(cluster.get_metadata().read_now({prefix, prefix + "~"}).size(), kMaxEventCount + 2);
+  const Json oldest = get_json("/v1/events?limit=3")["items"];
+  EXPECT_EQ(oldest[0]["type"], "disk_created");
+  EXPECT_EQ(oldest[2]["delivered_iops"], 1001);
   const std::string next = get_json("/v1/events?order=newest&limit=2")["next"];
   EXPECT_EQ(get_json("/v1/events?order=newest&limit=1&after=" + next)["items"][0]["delivered_iops"],
             10'998);

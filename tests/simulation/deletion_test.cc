@@ -1,0 +1,146 @@
+// Deleted disks keep their data until they are purged, and every change of a disk leaves an event.
+#include "manager/event_log.h"
+#include "simulation/host_support.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Deletion : public testing::Test {
+ protected:
+  Json call_api(const std::string& method, const std::string& target, const Json& body = {}) {
+    return call_api_checked(cluster, method, target, body);
+  }
+
+  std::vector<std::string> list_values(const std::string& target, const char* key) {
+    const Json page = call_api("GET", target);
+    std::vector<std::string> values;
+    for (const Json& item : page.at("items")) {
+      values.push_back(item.value(key, ""));
+    }
+    return values;
+  }
+
+  /// Returns the disk after writing `byte_count` bytes to it and deleting it.
+  SimDisk& add_deleted_disk(DiskOptions options, uint64_t byte_count = kMiB) {
+    SimDisk& disk = cluster.add_disk(options);
+    EXPECT_TRUE(disk.write_range({0, byte_count}));
+    disk.get_client().close();
+    call_api("POST", "/v1/disks/" + options.name + "/detach");
+    call_api("DELETE", "/v1/disks/" + options.name);
+    return disk;
+  }
+
+  uint64_t get_used_bytes() {
+    cluster.run_for(3s);
+    return call_api("GET", "/v1/status").at("used_bytes");
+  }
+
+  SimCluster cluster{{.manager_count = 2,
+                      .device_bytes = 32 * kMiB,
+                      .server = {},
+                      .manager = {.deletion_retention = 2min}}};
+};
+
+TEST_F(Deletion, RecoveryRestoresTheDataAndPolicyUnderAnotherLeader) {
+  SimDisk& disk = add_deleted_disk({.name = "vm", .reservation = 100, .limit = 900});
+  EXPECT_EQ(call_api("GET", "/v1/status")["reserved_iops"], 0);
+  cluster.find_leader()->crash();
+  cluster.run_for(100s);
+  const Json recovered = call_api("POST", "/v1/deleted-disks/vm/recover");
+  EXPECT_EQ(recovered["limit"], 900);
+  EXPECT_EQ(call_api("GET", "/v1/status")["reserved_iops"], 100);
+  cluster.run_for(60s);
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  EXPECT_TRUE(disk.get_client().execute_request(check::RequestType::kRead, {0, kMiB}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_F(Deletion, DiskIsPurgedAtTheEndOfItsRetention) {
+  add_deleted_disk({.name = "vm"});
+  cluster.run_for(110s);
+  EXPECT_GE(get_used_bytes(), 2 * kMiB);
+  cluster.run_for(10s);
+  EXPECT_LT(get_used_bytes(), kMiB / 8);
+  EXPECT_EQ(cluster.call_api("POST", "/v1/deleted-disks/vm/recover").status, 404);
+  EXPECT_THAT(list_values("/v1/events?type=disk_purged", "message"),
+              ElementsAre(HasSubstr("purged disk vm, because its retention has ended")));
+}
+
+TEST_F(Deletion, NearlyFullPoolPurgesOnlyTheOldestDisks) {
+  cluster.run_for(2s);
+  const uint64_t free_bytes = call_api("GET", "/v1/status").at("free_bytes");
+  const uint64_t third_bytes = free_bytes / 2 / 3 / (64 * kKiB) * (64 * kKiB);
+  for (const std::string name : {"first", "second"}) {
+    add_deleted_disk({.name = name, .size_bytes = kGiB}, third_bytes);
+  }
+  cluster.run_for(10s);
+  EXPECT_EQ(list_values("/v1/deleted-disks", "name").size(), 2U);
+  SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = kGiB, .limit = 100});
+  EXPECT_TRUE(disk.write_range({0, third_bytes + third_bytes / 4 / (64 * kKiB) * (64 * kKiB)}));
+  cluster.run_for(20s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("second"));
+}
+
+TEST_F(Deletion, ReusedNameNeedsAnIdentifierAndANewName) {
+  add_deleted_disk({.name = "vm"});
+  add_deleted_disk({.name = "vm"});
+  cluster.add_disk({.name = "vm"});
+  const std::vector<std::string> ids = list_values("/v1/deleted-disks", "id");
+  ASSERT_EQ(ids.size(), 2U);
+  EXPECT_THAT(cluster.call_api("DELETE", "/v1/deleted-disks/vm").body.dump(), HasSubstr(ids[1]));
+  const std::string target = "/v1/deleted-disks/" + ids[0] + "/recover";
+  EXPECT_THAT(cluster.call_api("POST", target).body.dump(), HasSubstr("already exists"));
+  EXPECT_EQ(call_api("POST", target, {{"name", "old"}})["id"], ids[0]);
+  call_api("DELETE", "/v1/deleted-disks/vm");
+  EXPECT_THAT(list_values("/v1/disks", "name"), ElementsAre("old", "vm"));
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), IsEmpty());
+}
+
+TEST_F(Deletion, DiskOfADeletedPolicyKeepsItsRates) {
+  for (const std::string name : {"kept", "removed"}) {
+    call_api("POST", "/v1/policies", {{"name", name}, {"limit", 700}});
+    add_deleted_disk({.name = name, .limit = 700, .policy = name});
+  }
+  call_api("DELETE", "/v1/policies/removed");
+  EXPECT_EQ(call_api("POST", "/v1/deleted-disks/kept/recover")["policy"], "kept");
+  const Json recovered = call_api("POST", "/v1/deleted-disks/removed/recover");
+  EXPECT_TRUE(recovered["policy"].is_null());
+  EXPECT_EQ(recovered["limit"], 700);
+}
+
+TEST_F(Deletion, EventsNameTheClientAndTheDiskOfEveryChange) {
+  add_deleted_disk({.name = "vm"});
+  const std::string id = call_api("POST", "/v1/deleted-disks/vm/recover").at("id");
+  call_api("PUT", "/v1/disks/vm/policy", {{"limit", 5}});
+  call_api("POST", "/v1/disks/vm/resize", {{"size_bytes", kGiB}});
+  EXPECT_EQ(cluster.call_api("POST", "/v1/disks/vm/resize", {{"size_bytes", kMiB}}).status, 400);
+  call_api("DELETE", "/v1/disks/vm", {{"purge", true}});
+  cluster.find_leader()->crash();
+  EXPECT_THAT(list_values("/v1/events?disk=vm", "type"),
+              ElementsAre("disk_created", "disk_attached", "disk_detached", "disk_deleted",
+                          "disk_recovered", "disk_changed", "disk_changed", "disk_deleted"));
+  EXPECT_THAT(list_values("/v1/events?disk=vm", "client"), testing::Each("admin"));
+  EXPECT_THAT(list_values("/v1/events?disk=vm", "disk_id"), testing::Each(id));
+}
+
+TEST_F(Deletion, ChangesDisplaceOnlyOlderChanges) {
+  constexpr size_t kBatchDiskCount = kMaxChangeEventCount / 2 + 1;
+  for (const std::string prefix : {"a", "b"}) {
+    Json disks = Json::array();
+    for (size_t index = 0; index < kBatchDiskCount; ++index) {
+      disks.push_back({{"name", prefix + std::to_string(index)}, {"size_bytes", kMiB}});
+    }
+    call_api("POST", "/v1/bulk/create", {{"disks", disks}});
+  }
+  cluster.find_leader()->crash();
+  EXPECT_EQ(list_values("/v1/events?type=leader_elected", "node").size(), 2U);
+  EXPECT_THAT(list_values("/v1/events?type=disk_created&limit=1", "disk"), ElementsAre("a2"));
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

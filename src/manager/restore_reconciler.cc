@@ -5,6 +5,7 @@
 #include "manager/api_input.h"
 #include "manager/catalog_keys.h"
 #include "manager/metadata_restore.h"
+#include "manager/ownership.h"
 #include "protocol/attachment_token.h"
 
 namespace flowdisk {
@@ -22,8 +23,11 @@ bool is_newer(const pb::Attachment& attachment, const std::string& host,
 void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogChange& change) {
   spdlog::info("attach epoch {} of disk {} ended after the backup", disk.attach_epoch(),
                disk.name());
+  const pb::DiskRecord before = disk;
   disk.clear_host();
   disk.clear_standby_host();
+  // The attachment may have ended by force.
+  record_fenced_hosts(before, disk);
   // A host that holds a later attachment still recovers it.
   disk.set_attach_epoch(minimum_attach_epoch - 1);
   change.put_disk_and_revoke(disk, minimum_attach_epoch);
@@ -139,6 +143,10 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
     if (disk && is_newer(attachment, host, *disk) && written_names.insert(disk->name()).second) {
       disk->set_host(host);
       disk->clear_standby_host();
+      if (stored != nullptr) {
+        // The move may have been forced.
+        record_fenced_hosts(*stored, *disk);
+      }
       disk->set_attach_epoch(attachment.attach_epoch());
       disk->set_size_bytes(std::clamp(attachment.size_bytes(), disk->size_bytes(), kMaxDiskBytes));
       change.put_disk_and_revoke(*disk, disk->attach_epoch());

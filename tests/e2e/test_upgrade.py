@@ -7,7 +7,6 @@ import contextlib
 import pytest
 from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, wait_until
 from qemu_workload import QemuWorkload
-from test_operations import wait_until_balanced
 from verified_workload import verify_contents, write_random_contents
 
 NODE_ORDERS = {
@@ -202,18 +201,17 @@ def test_pool_above_the_new_data_limit_accepts_writes_throughout_its_upgrade(sta
     write_new_data(int(0.72 * cluster.get_status()["capacity_bytes"] / 2) >> 20)
     cluster.program = FLOWDISK
     servers = cluster.list_node_names("server")
+    # As in a large pool, a rebuild copies little during a restart.
+    cluster.control("slow", *servers, speed=0.02)
     for name in ["manager-0", *servers, "host-0"]:
         restart_node(cluster, name)
-        wait_until_balanced(cluster)
         write_new_data()
-    # While a server is down, a rebuild would take all the space. It is slow, as in a large pool.
-    cluster.control("slow", *servers, speed=0.02)
+    # While a server is down, a rebuild would take all the space.
     cluster.control("stop", servers[0])
     wait_until(lambda: (cluster.get_status()["rebuild"] or {}).get("remaining_bytes"), "a rebuild")
     write_new_data()
     cluster.control("start", servers[0])
-    cluster.control("slow", *servers, speed=1)
-    wait_until_balanced(cluster)
+    cluster.wait_until_ready()
     assert "rebuild_reserve = false" in get_refusal(cluster, "upgrade", "finalize")
 
     cluster_file = cluster.directory / "cluster.toml"
@@ -221,6 +219,5 @@ def test_pool_above_the_new_data_limit_accepts_writes_throughout_its_upgrade(sta
     cluster.run("config", "generate", cluster_file, output=cluster.directory)
     for name in ["manager-0", *servers]:
         restart_node(cluster, name)
-    wait_until_balanced(cluster)
     cluster.run("upgrade", "finalize")
     write_new_data(4)

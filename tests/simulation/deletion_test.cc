@@ -40,21 +40,28 @@ class Deletion : public testing::Test {
     return call_api("GET", "/v1/status").at("used_bytes");
   }
 
-  SimCluster cluster{{.manager_count = 2,
-                      .device_bytes = 32 * kMiB,
-                      .server = {},
-                      .manager = {.deletion_retention = 2min}}};
+  explicit Deletion(Duration retention = 40s)
+      : cluster({.manager_count = 2,
+                 .device_bytes = 32 * kMiB,
+                 .manager = {.deletion_retention = retention}}) {}
+
+  SimCluster cluster;
+};
+
+class LongRetention : public Deletion {
+ protected:
+  LongRetention() : Deletion(24h) {}
 };
 
 TEST_F(Deletion, RecoveryRestoresTheDataAndPolicyUnderAnotherLeader) {
   SimDisk& disk = add_deleted_disk({.name = "vm", .reservation = 100, .limit = 900});
   EXPECT_EQ(call_api("GET", "/v1/status")["reserved_iops"], 0);
   cluster.find_leader()->crash();
-  cluster.run_for(100s);
+  cluster.run_for(25s);
   const Json recovered = call_api("POST", "/v1/deleted-disks/vm/recover");
   EXPECT_EQ(recovered["limit"], 900);
   EXPECT_EQ(call_api("GET", "/v1/status")["reserved_iops"], 100);
-  cluster.run_for(60s);
+  cluster.run_for(20s);
   ASSERT_TRUE(cluster.attach_disk(disk, 1));
   EXPECT_TRUE(disk.get_client().execute_request(check::RequestType::kRead, {0, kMiB}));
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
@@ -62,7 +69,7 @@ TEST_F(Deletion, RecoveryRestoresTheDataAndPolicyUnderAnotherLeader) {
 
 TEST_F(Deletion, DiskIsPurgedAtTheEndOfItsRetention) {
   add_deleted_disk({.name = "vm"});
-  cluster.run_for(110s);
+  cluster.run_for(30s);
   EXPECT_GE(get_used_bytes(), 2 * kMiB);
   cluster.run_for(10s);
   EXPECT_LT(get_used_bytes(), kMiB / 8);
@@ -71,7 +78,7 @@ TEST_F(Deletion, DiskIsPurgedAtTheEndOfItsRetention) {
               ElementsAre(HasSubstr("purged disk vm, because its retention has ended")));
 }
 
-TEST_F(Deletion, NearlyFullPoolPurgesOnlyTheOldestDisks) {
+TEST_F(LongRetention, NearlyFullPoolPurgesOnlyTheOldestDisks) {
   cluster.run_for(2s);
   const uint64_t free_bytes = call_api("GET", "/v1/status").at("free_bytes");
   const uint64_t third_bytes = free_bytes / 2 / 3 / (64 * kKiB) * (64 * kKiB);
@@ -138,6 +145,7 @@ TEST_F(Deletion, ChangesDisplaceOnlyOlderChanges) {
     call_api("POST", "/v1/bulk/create", {{"disks", disks}});
   }
   cluster.find_leader()->crash();
+  cluster.run_for(5s);
   EXPECT_EQ(list_values("/v1/events?type=leader_elected", "node").size(), 2U);
   EXPECT_THAT(list_values("/v1/events?type=disk_created&limit=1", "disk"), ElementsAre("a2"));
 }

@@ -58,6 +58,15 @@ uint64_t Arguments::get_size(const std::string& name, uint64_t minimum, uint64_t
   return *size;
 }
 
+uint64_t Arguments::get_parsed(const std::string& name,
+                               Result<uint64_t> (*parse)(std::string_view)) const {
+  const Result<uint64_t> value = parse(get_string(name));
+  if (!value) {
+    fail(name, value.error().message);
+  }
+  return *value;
+}
+
 const std::string& Arguments::get_name(const std::string& name) const {
   if (const auto valid = validate_name(get_string(name)); !valid) {
     fail(name, valid.error().message);

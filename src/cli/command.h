@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
+
 namespace flowdisk {
 
 inline constexpr uint64_t kMaxIntegerArgument = INT64_MAX;
@@ -34,6 +36,8 @@ class Arguments {
   double get_number(const std::string& name, double minimum, double maximum) const;
   uint64_t get_size(const std::string& name, uint64_t minimum = 0,
                     uint64_t maximum = kMaxIntegerArgument) const;
+  /// `parse` is `parse_rate` or `parse_bandwidth`.
+  uint64_t get_parsed(const std::string& name, Result<uint64_t> (*parse)(std::string_view)) const;
   /// Returns the name of a disk, policy or node, which is safe as a segment of a URL's path.
   const std::string& get_name(const std::string& name = "NAME") const;
   const std::string& get_choice(const std::string& name,

@@ -5,6 +5,7 @@
 #include "cli/latency_output.h"
 #include "cli/output.h"
 #include "config/failure.h"
+#include "config/values.h"
 
 namespace flowdisk {
 namespace {
@@ -32,11 +33,11 @@ void send_rates(const Arguments& arguments, const std::string& method, const std
                 Document body = Document::object()) {
   for (const std::string key : {"reservation", "limit", "weight"}) {
     if (arguments.contains("--" + key)) {
-      body[key] = arguments.get_integer("--" + key);
+      body[key] = arguments.get_parsed("--" + key, parse_rate);
     }
   }
   if (arguments.contains("--bandwidth")) {
-    body["bandwidth"] = arguments.get_size("--bandwidth");
+    body["bandwidth"] = arguments.get_parsed("--bandwidth", parse_bandwidth);
   }
   if (arguments.contains("--policy")) {
     body["policy"] = arguments.get_name("--policy");

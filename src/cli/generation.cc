@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/api_client.h"
+#include "config/cluster_edits.h"
 #include "config/failure.h"
 
 namespace flowdisk {
@@ -131,28 +132,18 @@ Result<> send_revocations(const ClusterDirectory& output, KeyRegistry& registry)
   return {};
 }
 
-/// Prints the edits that a restart of the nodes does not apply, because the cluster map holds them.
-void print_pending_changes(const ClusterConfig& previous, const ClusterConfig& current) {
-  for (const ServerDescription& server : current.list_servers()) {
-    const NodeEntry* earlier = previous.find_node(server.name);
-    if (earlier == nullptr || earlier->failure_domain != server.failure_domain ||
-        earlier->describe_server().addresses != server.addresses) {
-      fmt::print("An existing pool also needs: flowdisk server {} {}\n",
-                 earlier == nullptr ? "add" : "update", server.name);
-    }
-  }
-  if (previous.layout.group_count != current.layout.group_count ||
-      previous.layout.stripe_bytes != current.layout.stripe_bytes) {
-    fmt::print("An existing pool keeps its group_count and stripe_size\n");
-  }
-}
-
 }  // namespace
 
 ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirectory& output,
                                   const GenerationOptions& options) {
   const std::string text = read_file(cluster_file);
   const ClusterConfig cluster = parse_cluster_config(text, cluster_file);
+  const std::optional<ClusterConfig> previous = load_generated_cluster(output);
+  if (const Result<> valid = previous ? check_edits(*previous, cluster) : Result<>();
+      !valid && !options.is_forced) {
+    throw Failure("'{}': {}; use --force if the pool does not exist yet", cluster_file.string(),
+                  valid.error().message);
+  }
   KeyRegistry registry = collect_issued_keys(output);
   const size_t revoked_etcd_count = registry.list_revoked_etcd_certificates().size();
   std::vector<KeyOwner> revoked = find_reissued_owners(cluster, registry, options.reissued_names);
@@ -175,11 +166,12 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
     }
   }
 
-  const std::optional<ClusterConfig> previous = load_generated_cluster(output);
   generate_cluster(text, cluster_file, output, registry);
   // Before any failure below, because a repetition finds no change.
   if (previous) {
-    print_pending_changes(*previous, cluster);
+    for (const std::string& step : list_edit_steps(*previous, cluster)) {
+      fmt::print("{}\n", step);
+    }
   }
   if (registry.list_revoked_etcd_certificates().size() > revoked_etcd_count) {
     fmt::print("Install the new etcd.crl of each etcd member; that needs no restart\n");

@@ -3,6 +3,7 @@
 #include "cli/generation.h"
 #include "cli/output.h"
 #include "node/etcd_member.h"
+#include "node/etcd_removal.h"
 #include "node/node_process.h"
 
 namespace flowdisk {
@@ -58,7 +59,9 @@ Command create_config_command() {
                          Parameter::Kind::kRequired};
   const Parameter reissue{"--reissue", "A node or client that gets a new key; revokes its old ones",
                           Parameter::Kind::kList};
-  const Parameter force{"--force", "Revoke a removed node's key although the node is in use",
+  const Parameter force{"--force",
+                        "Revoke the key of a removed node that is in use, or accept an edit that "
+                        "no running pool can apply",
                         Parameter::Kind::kFlag};
   return {
       .name = "config",
@@ -113,7 +116,14 @@ std::vector<Command> create_etcd_subcommands() {
   const auto allow_bootstrap = [](const Arguments& arguments) {
     allow_etcd_bootstrap(load_config_of_role(arguments, NodeRole::kEtcd));
   };
-  return {{"bootstrap",
+  const auto remove_member = [](const Arguments& arguments) {
+    remove_etcd_member(load_client_config(get_client_config_path(arguments)), arguments.get_name());
+  };
+  return {{"remove",
+           "Remove a stopped member that the cluster file no longer has",
+           {kNameParameter},
+           remove_member},
+          {"bootstrap",
            "Let this member's next start create a new, empty etcd cluster",
            {},
            allow_bootstrap}};

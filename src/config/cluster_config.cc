@@ -1,5 +1,6 @@
 #include "config/cluster_config.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
@@ -282,6 +283,29 @@ ClusterConfig parse_root(TableReader& root) {
   return config;
 }
 
+/// Nodes share a machine if their addresses have a host in common. A relative path is in the node's
+/// own directory.
+void check_shared_paths(const TableReader& root, const ClusterConfig& config) {
+  std::map<std::pair<std::string, Path>, std::string> owners;
+  for (const NodeEntry& node : config.nodes) {
+    const bool is_server = node.role == NodeRole::kServer;
+    const Path path = ((is_server ? node.device : node.state_directory) / "").lexically_normal();
+    if (!path.is_absolute() || (!is_server && node.role != NodeRole::kEtcd)) {
+      continue;
+    }
+    for (const Endpoint& endpoint : node.endpoints) {
+      const std::string host = absl::AsciiStrToLower(endpoint.host);
+      const std::string& owner = owners.emplace(std::pair(host, path), node.name).first->second;
+      if (owner != node.name) {
+        root.fail(get_section_name(node.role),
+                  fmt::format("'{}' and '{}' both use the {} '{}' on {}", owner, node.name,
+                              is_server ? "device" : "state_directory", path.parent_path().string(),
+                              host));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::string_view get_role_name(NodeRole role) {
@@ -340,6 +364,7 @@ ClusterConfig parse_cluster_config(std::string_view text, const Path& source_pat
   const toml::table table = parse_toml(text, source_path);
   TableReader root(table);
   ClusterConfig config = parse_root(root);
+  check_shared_paths(root, config);
   if (const auto map = create_cluster_map(1, config.layout, config.list_servers()); !map) {
     root.fail("servers", map.error().message);
   }

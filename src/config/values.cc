@@ -78,6 +78,27 @@ Result<uint64_t> parse_size(std::string_view text, uint64_t minimum, uint64_t ma
   return static_cast<uint64_t>(std::ceil(byte_count / granularity)) * granularity;
 }
 
+Result<uint64_t> parse_bandwidth(std::string_view text) {
+  text.remove_suffix(text.ends_with("/s") ? 2 : 0);
+  if (text.ends_with('b') || text.ends_with("bps") || text.ends_with("bit")) {
+    return make_invalid(
+        "expected bytes per second, such as 200M or 200MB/s, but a small 'b' means bits");
+  }
+  return parse_size(text);
+}
+
+Result<uint64_t> parse_rate(std::string_view text) {
+  static const std::regex rate(R"((\d{1,12})(?:(?:\.(\d{1,6}))? ?([kKM]))?)");
+  std::match_results<std::string_view::const_iterator> match;
+  const bool is_match =
+      text.size() <= 40 && std::regex_match(text.begin(), text.end(), match, rate);
+  const size_t exponent = !match[3].matched ? 0 : match[3] == "M" ? 6 : 3;
+  if (!is_match || match.str(2).size() > exponent) {
+    return make_invalid("expected a whole number, such as 2500 or 2.5k");
+  }
+  return std::stoull(fmt::format("{}{:0<{}}", match.str(1), match.str(2), exponent));
+}
+
 std::string format_size(uint64_t byte_count) {
   double value = static_cast<double>(byte_count);
   std::string suffix;

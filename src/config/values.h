@@ -16,6 +16,10 @@ inline constexpr size_t kMaxPatternValueCount = 10'000;
 /// Accepts "4096", "8G", "1.5TiB" or "200 MB". Every suffix is a power of 1,024.
 Result<uint64_t> parse_size(std::string_view text, uint64_t minimum = 0,
                             uint64_t maximum = INT64_MAX);
+/// Like `parse_size`, with an optional "/s". Refuses a unit that may mean bits, such as "Mb".
+Result<uint64_t> parse_bandwidth(std::string_view text);
+/// Accepts a whole number, also in thousands or millions: "2500", "2.5k", "1M".
+Result<uint64_t> parse_rate(std::string_view text);
 /// Returns at most four significant digits, such as "1.5G".
 std::string format_size(uint64_t byte_count);
 

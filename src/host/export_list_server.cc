@@ -29,8 +29,8 @@ ExportListServer::ExportListServer(EventLoop& loop, Network& network,
       path_(get_export_list_path(socket_directory)),
       agent_(agent),
       listen_timer_(loop, [this] { start_listening(); }) {
-  // After the agent has restored its exports.
-  listen_timer_.start_soon();
+  // Follows the `Timer::start_soon` in which the agent restores its exports.
+  listen_timer_.start_after(0s);
 }
 
 ExportListServer::~ExportListServer() = default;

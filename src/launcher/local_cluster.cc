@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "config/cluster_edits.h"
 #include "config/failure.h"
 #include "node/etcd_member.h"
 #include "node/token_ballot.h"
@@ -105,7 +106,11 @@ std::vector<LocalNode> LocalCluster::select_nodes(const std::vector<std::string>
 
 void LocalCluster::regenerate() const {
   const Path cluster_file = directory_.get_cluster_file();
-  generate_cluster(read_file(cluster_file), cluster_file, directory_);
+  const std::string text = read_file(cluster_file);
+  if (const std::optional<ClusterConfig> previous = load_generated_cluster(directory_)) {
+    get_or_throw(check_edits(*previous, parse_cluster_config(text, cluster_file)));
+  }
+  generate_cluster(text, cluster_file, directory_);
 }
 
 void LocalCluster::start_nodes(std::span<const LocalNode> nodes) const {

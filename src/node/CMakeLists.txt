@@ -1,2 +1,3 @@
+pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 flowdisk_add_library(node flowdisk_api flowdisk_config flowdisk_coordinator flowdisk_host
-                     flowdisk_manager flowdisk_metadata flowdisk_server)
+                     flowdisk_manager flowdisk_metadata flowdisk_server PkgConfig::systemd)

@@ -1,8 +1,13 @@
 #include "node/etcd_member.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 #include <unistd.h>
+
+#include <cstdio>
 
 #include "config/certificate_authority.h"
 #include "config/failure.h"
@@ -58,6 +63,22 @@ EtcdAdmission obtain_admission(const NodeConfig& config) {
   return join_running_cluster(config);
 }
 
+/// Returns true if the program "etcd" has the version 3.6 or later. Version 3.6 dropped the prefix
+/// "experimental-" from its options, and 3.7 refuses it.
+bool has_stable_options() {
+  // NOLINTNEXTLINE(cert-env33-c): the command is a constant.
+  const std::unique_ptr<FILE, decltype(&pclose)> output(popen("etcd --version 2>/dev/null", "re"),
+                                                        pclose);
+  std::array<char, 64> line{};
+  std::pair<int, int> version;
+  if (output != nullptr && std::fgets(line.data(), line.size(), output.get()) != nullptr) {
+    const std::vector<std::string> parts = absl::StrSplit(line.data(), absl::ByAnyChar(":."));
+    return parts.size() > 2 && absl::SimpleAtoi(parts[1], &version.first) &&
+           absl::SimpleAtoi(parts[2], &version.second) && version >= std::pair(3, 6);
+  }
+  return false;
+}
+
 std::vector<std::string> list_options(const NodeConfig& config) {
   const CredentialPaths credentials(config.directory);
   const Endpoint& client = config.self.endpoints.front();
@@ -78,7 +99,8 @@ std::vector<std::string> list_options(const NodeConfig& config) {
       "--log-level=error",
       // The common name identifies a peer. Its source address may be any of its machine's.
       "--peer-cert-allowed-cn=" + std::string(kEtcdMemberCommonName),
-      "--experimental-peer-skip-client-san-verification",
+      fmt::format("--{}peer-skip-client-san-verification",
+                  has_stable_options() ? "" : "experimental-"),
       // etcd 3.4 has no option for the minimum TLS version. This list applies to TLS 1.2 only, and
       // its one suite cannot be used with a P-256 certificate, which leaves TLS 1.3.
       "--cipher-suites=TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
@@ -110,6 +132,8 @@ void allow_etcd_bootstrap(const NodeConfig& config, std::string_view token) {
 
 void execute_etcd_member(const NodeConfig& config) {
   create_directory_tree(config.self.state_directory);
+  // A member that waited for a quorum would block the start of the others, and of libvirt.
+  sd_notify(/*unset_environment=*/1, "READY=1");
   const auto [members, token] = obtain_admission(config);
   const bool had_marker = std::filesystem::remove(get_bootstrap_marker(config));
   std::vector<std::string> options = list_options(config);

@@ -4,6 +4,7 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
 
 #include <csignal>
 #include <set>
@@ -239,6 +240,9 @@ class NodeProcess {
       heap_trimmer.emplace(*loop_);
     }
     spdlog::info("started as {}", get_role_name(self_.role));
+    // Follows the `Timer::start_soon` in which an agent restores its exports.
+    Timer readiness_timer(*loop_, [] { sd_notify(/*unset_environment=*/0, "READY=1"); });
+    readiness_timer.start_after(0s);
     loop_->run();
     if (fatal_error_) {
       throw Failure("{}: {}", self_.name, fatal_error_->message);

@@ -70,6 +70,8 @@ def test_listing_returns_every_page(start_cluster, tmp_path):
         ("disk create bad --size 1G --limit -5", ["--limit", "-5"]),
         ("disk create bad --size 1G --limit 2,000", ["--limit", "2,000"]),
         ("disk create bad --size 1G --limit 1 --limit 2", ["--limit"]),
+        ("disk create bad --size 1G --bandwidth 200Mb", ["--bandwidth", "200Mb", "bits"]),
+        ("disk create bad --size 1G --reservation 2k --limit 1.5k", ["2000", "1500"]),
         ("disk create bad --size 1G --weight 0", ["weight", "0"]),
         ("disk create bad --size 1G --reservation 200 --limit 100", ["reservation", "200", "100"]),
         ("disk create bad --size 1G --reservation 9000000", ["9000000", "overcommit"]),

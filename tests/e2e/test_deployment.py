@@ -4,6 +4,7 @@ import configparser
 import random
 import re
 import shutil
+import socket
 import subprocess
 import tempfile
 from pathlib import Path
@@ -182,3 +183,42 @@ def test_packaged_units_give_nodes_cpu_priority_over_vms(package_root, tmp_path)
     default_weight = 100
     assert 0.1 <= default_weight / (default_weight + int(settings["CPUWeight"])) <= 0.25
     assert "CPUQuota" not in settings and "CPUSchedulingPolicy" not in service
+
+
+def test_nodes_report_readiness_and_an_agent_only_with_its_sockets(deployment):
+    deployment.run("etcd", "bootstrap", config=deployment.get_node_config("etcd"))
+    deployment.start_nodes()
+    socket_path = Path(deployment.create_attached_disk("payments").partition("socket=")[2])
+    deployment.stop_nodes()
+    assert not socket_path.exists()
+    # Each starts alone, so readiness must not depend on another node.
+    for name in ("host-0", "server-1", "manager", "etcd"):
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as receiver:
+            receiver.bind(str(deployment.root / f"{name}.notify"))
+            receiver.settimeout(60)
+            command = ["env", f"NOTIFY_SOCKET={receiver.getsockname()}", deployment.program, "node"]
+            command += ["--config", deployment.get_node_config(name)]
+            deployment.processes.append(subprocess.Popen(command))
+            assert receiver.recv(100) == b"READY=1"
+            assert name != "host-0" or socket_path.with_suffix(".vblk").exists()
+            deployment.stop_nodes()
+
+
+@pytest.mark.parametrize(
+    "version, prefix", [("3.4.23", "experimental-"), ("3.5.21", "experimental-"), ("3.7.0", "")]
+)
+def test_etcd_gets_the_options_of_its_version(deployment, version, prefix):
+    program = deployment.root / "etcd"
+    program.write_text(f'#!/bin/sh\necho "etcd Version: {version}"\necho "$@"\n')
+    program.chmod(0o755)
+    deployment.environment["PATH"] = str(deployment.root)
+    config = deployment.get_node_config("etcd")
+    deployment.run("etcd", "bootstrap", config=config)
+    options = deployment.run("etcd", config=config).stdout.split()
+    assert [option for option in options if "experimental" in option or "-san-" in option] == [
+        f"--{prefix}peer-skip-client-san-verification"
+    ]
+
+
+def test_package_installs_the_libvirt_hook(package_root):
+    assert (package_root / "etc/libvirt/hooks/qemu.d/flowdisk").stat().st_mode & 0o777 == 0o755

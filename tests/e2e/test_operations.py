@@ -1,6 +1,8 @@
 """The procedures of docs/operations.md, under verified load."""
 
 import json
+import re
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import wait_until
@@ -187,3 +189,43 @@ def test_deleted_disk_is_recovered_until_it_is_purged(shared_cluster):
     assert cluster.run_json("disk", "list-deleted") == []
     assert "admin purged disk saved" in cluster.run("event", "list", disk="saved").stdout
     wait_until(lambda: cluster.get_status()["used_bytes"] < len(contents), "the space is free")
+
+
+def test_several_edits_of_the_cluster_file_take_effect_by_the_printed_steps(start_cluster):
+    cluster = start_cluster(servers=3, hosts=1, managers=1, coordinators=1, etcd=3)
+    cluster_file = cluster.directory / "cluster.toml"
+    text = cluster_file.read_text()
+
+    def generate(edited_text):
+        cluster_file.write_text(edited_text)
+        return cluster.run(
+            "config", "generate", cluster_file, output=cluster.directory, check=False
+        )
+
+    assert "group_count = 96" in generate(text + "[pool]\ngroup_count = 96\n").stderr
+    assert "still has" in cluster.run("etcd", "remove", "etcd-2", check=False).stderr
+    # Two servers get other addresses, etcd-2 goes, and a key of the managers changes.
+    for server in tomllib.loads(text)["servers"][:2]:
+        for address in server["address"]:
+            host, port = address.split(":")
+            network, _, number = host.rpartition(".")
+            text = text.replace(f'"{address}"', f'"{network}.{int(number) % 254 + 1}:{port}"')
+    text = re.sub(r'\[\[etcd\]\]\nname = "etcd-2"\n.*\n.*\n', "", text)
+    uri = cluster.create_attached_disk("vm")
+    contents = write_random_contents(uri)
+    cluster.control("stop", "etcd-2")
+    steps = generate(text + "[pool]\ndeletion_retention_hours = 0\n").stdout
+    names = ", ".join(re.findall("restart, one at a time: (.*)", steps)).split(", ")
+    assert names == ["manager-0", "server-0", "server-1", "server-2", "coordinator-0"]
+    cluster.control("stop", *names)
+    cluster.control("start", *names)
+    commands = re.findall("flowdisk (.*)", steps)
+    assert commands == ["server update server-0", "server update server-1", "etcd remove etcd-2"]
+    for command in commands:
+        cluster.run(*command.split())
+    wait_until(lambda: cluster.get_status()["health"] == "ok", "the pool is healthy")
+    verify_contents(uri, contents)
+    assert "no such member" in cluster.run("etcd", "remove", "etcd-2", check=False).stderr
+    cluster.run("disk", "detach", "vm")
+    cluster.run("disk", "delete", "vm")
+    assert cluster.run_json("disk", "list-deleted") == []

@@ -27,6 +27,25 @@ TEST(ParseSize, RejectsAmbiguousAndOutOfRangeValues) {
   EXPECT_FALSE(parse_size("1K", 2 * kKiB));
 }
 
+TEST(ParseBandwidth, AcceptsBytesPerSecondAndRejectsBits) {
+  for (const char* text : {"200M", "200m", "200MB", "200MB/s", "200 MiB/s", "200M/s"}) {
+    EXPECT_EQ(parse_bandwidth(text).value_or(0), 200 * kMiB) << text;
+  }
+  for (const char* text : {"200Mb", "200mb", "200Mb/s", "200Mbit", "200Mbit/s", "200Mbps", "/s"}) {
+    EXPECT_FALSE(parse_bandwidth(text)) << text;
+  }
+}
+
+TEST(ParseRate, CountsInPowersOf1000) {
+  for (const char* text : {"2000", "2k", "2K", "2.0k", "2 k", "0.002M"}) {
+    EXPECT_EQ(parse_rate(text).value_or(0), 2000U) << text;
+  }
+  for (const char* text :
+       {"", "k", "-2", "2,000", "2.000", "2.0005k", "2m", "2Ki", "1e3", "99999999999999999999"}) {
+    EXPECT_FALSE(parse_rate(text)) << text;
+  }
+}
+
 TEST(ExpandPattern, ExpandsRangesAndLists) {
   EXPECT_THAT(*expand_pattern("s{9..10}"), ElementsAre("s9", "s10"));
   EXPECT_THAT(*expand_pattern("s{09..10}"), ElementsAre("s09", "s10"));

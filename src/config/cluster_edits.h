@@ -1,0 +1,15 @@
+// What an edit of the cluster file means for a pool that runs. docs/operations.md has the
+// procedures.
+#pragma once
+
+#include "config/cluster_config.h"
+
+namespace flowdisk {
+
+/// Fails if no procedure applies the edits to an existing pool.
+Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current);
+/// Returns what the operator must do once the files are generated, in order, one sentence each.
+std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
+                                         const ClusterConfig& current);
+
+}  // namespace flowdisk

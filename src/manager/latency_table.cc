@@ -33,22 +33,17 @@ void accumulate_entry(CumulativeHistograms& histograms, const pb::LatencyEntry& 
 
 int64_t get_period_index(Time time) { return time.time_since_epoch() / (kLatencyWindow / 2); }
 
-/// Returns the position for the entry of `id` in `entries`, which are sorted.
-auto locate_entry(const google::protobuf::RepeatedPtrField<pb::LatencyEntry>& entries,
-                  uint64_t id) {
-  return std::partition_point(entries.begin(), entries.end(),
-                              [&](const pb::LatencyEntry& entry) { return entry.id() < id; });
+/// Returns false for a repeated or oversized entry, which no host sends.
+bool store_entry(absl::flat_hash_map<uint64_t, std::string>& entries,
+                 const pb::LatencyEntry& entry) {
+  std::string bytes = entry.SerializeAsString();
+  return bytes.size() <= kMaxEntryBytes && entries.emplace(entry.id(), std::move(bytes)).second;
 }
 
-/// Returns false for an entry out of order, which no host sends.
-bool append_entry(google::protobuf::RepeatedPtrField<pb::LatencyEntry>& entries,
-                  const pb::LatencyEntry& entry) {
-  if ((!entries.empty() && entries.rbegin()->id() >= entry.id()) ||
-      entry.ByteSizeLong() > kMaxEntryBytes) {
-    return false;
-  }
-  *entries.Add() = entry;
-  return true;
+pb::LatencyEntry parse_entry(const std::string& bytes) {
+  pb::LatencyEntry entry;
+  FLOWDISK_CHECK(entry.ParseFromString(bytes));
+  return entry;
 }
 
 }  // namespace
@@ -89,13 +84,11 @@ void LatencyTable::handle_report(const std::string& host, const pb::LatencyRepor
                               reports.front().arrival_time + kLatencyWindow < now)) {
     reports.pop_front();
   }
-  pb::LatencyReport& stored = reports.emplace_back(now).report;
-  stored.set_duration_us(report.duration_us());
+  StoredReport& stored = reports.emplace_back(now, report.duration_us() / 1e6);
   const HostActivity* activity = find_value(flows_.get_hosts(), host);
   for (const pb::LatencyEntry& entry : report.disks()) {
     const FlowActivity* flow = flows_.find_flow(entry.id());
-    if (flow == nullptr || flow->host != activity ||
-        !append_entry(*stored.mutable_disks(), entry)) {
+    if (flow == nullptr || flow->host != activity || !store_entry(stored.disks, entry)) {
       continue;
     }
     pool_totals_.add_entry(entry, now);
@@ -109,7 +102,7 @@ void LatencyTable::handle_report(const std::string& host, const pb::LatencyRepor
   }
   server_totals_.resize(std::max<size_t>(server_totals_.size(), pool_.get_map().servers_size()));
   for (const pb::LatencyEntry& entry : report.servers()) {
-    if (entry.id() < server_totals_.size() && append_entry(*stored.mutable_servers(), entry)) {
+    if (entry.id() < server_totals_.size() && store_entry(stored.servers, entry)) {
       server_totals_[entry.id()].add_entry(entry, now);
     }
   }
@@ -120,7 +113,7 @@ void LatencyTable::visit_recent_reports(const std::string& host, Visit visit) co
   if (const auto* reports = find_value(reports_by_host_, host)) {
     for (const StoredReport& stored : *reports) {
       if (stored.arrival_time + kLatencyWindow >= loop_.now()) {
-        visit(stored.report);
+        visit(stored);
       }
     }
   }
@@ -128,12 +121,12 @@ void LatencyTable::visit_recent_reports(const std::string& host, Visit visit) co
 
 DiskLatency LatencyTable::get_disk_latency(const pb::DiskRecord& disk) const {
   DiskLatency latency;
-  visit_recent_reports(disk.host(), [&](const pb::LatencyReport& report) {
-    const auto entry = locate_entry(report.disks(), disk.id());
-    if (entry != report.disks().end() && entry->id() == disk.id()) {
-      latency.histograms.add_entry(*entry);
-      latency.limit_wait_seconds += entry->limit_wait_us() / 1e6;
-      latency.duration_seconds += report.duration_us() / 1e6;
+  visit_recent_reports(disk.host(), [&](const StoredReport& report) {
+    if (const std::string* bytes = find_value(report.disks, disk.id())) {
+      const pb::LatencyEntry entry = parse_entry(*bytes);
+      latency.histograms.add_entry(entry);
+      latency.limit_wait_seconds += entry.limit_wait_us() / 1e6;
+      latency.duration_seconds += report.duration_seconds;
     }
   });
   return latency;
@@ -146,9 +139,9 @@ LatencyHistograms LatencyTable::get_server_latency(ServerId server) const {
 
 std::vector<LatencyHistograms> LatencyTable::list_server_latencies(const std::string& host) const {
   std::vector<LatencyHistograms> latencies(server_totals_.size());
-  visit_recent_reports(host, [&](const pb::LatencyReport& report) {
-    for (const pb::LatencyEntry& entry : report.servers()) {
-      latencies[entry.id()].add_entry(entry);
+  visit_recent_reports(host, [&](const StoredReport& report) {
+    for (const auto& [server, bytes] : report.servers) {
+      latencies[server].add_entry(parse_entry(bytes));
     }
   });
   return latencies;

@@ -72,8 +72,11 @@ class LatencyTable {
  private:
   struct StoredReport {
     Time arrival_time;
-    /// Sparse, so an idle disk takes no memory and a busy one about 1 KiB.
-    pb::LatencyReport report;
+    double duration_seconds = 0;
+    /// Each value is a serialized `pb::LatencyEntry`, which takes a quarter of a parsed one's
+    /// memory.
+    absl::flat_hash_map<uint64_t, std::string> disks;
+    absl::flat_hash_map<uint64_t, std::string> servers;
   };
 
   template <typename Visit>

@@ -25,3 +25,14 @@ The audit keeps submitting while the agent is down, and spreads its requests ove
 ## Found on the way
 `qemu-storage-daemon` 7.2 aborts (`vhost_user_server_ref: Assertion '!server->wait_idle'`) when a client closes its socket
 with requests in flight, so the test against it does not use `reconnect_seconds`.
+
+## What it found in flowdisk
+| Run | Result |
+| --- | --- |
+| audit, vhost-user only: 381 s with 61 faults; 426 s with 550 kills, wipes, stops and pauses of agents | P1 to P5 held, and no request completed twice. |
+| audit, both front ends at random, 432 s with 77 faults of every kind | P1 to P5 held. |
+| nine fault scenarios with `protocol=vhost-user` | P1 to P4 held in every run. At a load average near 100, P5 broke in some runs, as it did over NBD at the same time. |
+
+The reports of misses failed in two of the audits, both times for a host whose state file was erased. The length of an
+outage comes from that file, so the outage has only a `reservation_unknown` event. The NBD client does not show this, because its
+demand ends with its connection.

@@ -49,6 +49,8 @@ class TenantEviction : public testing::TestWithParam<uint64_t> {
             .congestion_window_bytes = kMiB};
       }
     }
+    // The servers forget what they have proved without the limits.
+    cluster.run_for(61s);
   }
 
   WorkloadOptions choose_workload() {

@@ -115,7 +115,7 @@ overlapping faults, and limited the interval to 1.2 s. Those runs are "dense" be
 | dense 18888 | `EIO`; an intact copy was discarded | One transient read error on the only holder of the acknowledged version made a substitute take the marker. | Up to 20 more queries, 50 ms apart |
 | full 2774 | A trim of the whole disk waited 36 s. | Its first query went to a group whose in-doubt repair waited for space, which the trim would have freed in other groups. | Queries that rely on no cached answer start without the first one's reply. |
 | dense 13673 | `EIO` | The open loss below. Its state lasted for milliseconds, between two inspections of the stores. | The excuse also uses the other copy's version from the previous inspection. |
-| full 3380 | Requests waited over 20 s. | A substitute was 110% full. The home server of its groups stayed out, apparently for the 60 s for which a dropped request counts. | None |
+| full 3380 | Requests waited over 20 s. | A substitute was 110% full. The home server of its groups stayed out, apparently for the 60 s for which a dropped request counts. | Later: [the home server returns early](slow-server-eviction.md#a-full-substitute) |
 
 For seed 3380, letting a home server rejoin at once while a member of its group is full changed the run from before the fault, so its
 passing showed nothing. It also skips the device's probation, and was dropped. With the five product fixes, 13673 was the only failure

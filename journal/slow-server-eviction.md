@@ -17,6 +17,9 @@ and the upgraded server's own join is such a change. Old servers would then shed
 members most readily, which is the step that loses writes. They shed only if their writes take a larger share of their capacity than
 the sum of their peers' do, so an upgraded server reports an infinite write rate. That also makes them restore their groups.
 
+In one run on processes, a device of d64d0fd at 20% had shed 144 of its 240 groups. After the upgrade of another server it had all 240
+again, shed none in the next 35 s, and the data survived the loss of a third server.
+
 ## Options for the evidence
 
 The first three were rejected on paper.
@@ -55,12 +58,52 @@ proof is its throughput plus one probe per probe latency. Propagation delays onl
 | The same: evicted only after about 10 s, and the link returned at once. | One round above a threshold restarted the confirmation. A link at 40% has under twice the round trip. | The evidence accumulates, and a recovery needs a round trip within a third of the shortest: 100%. |
 | A tenant had a healthy server evicted, with one hot stripe that filled its link. | Other disks read unwritten sectors, which are units and requests without data. They raised the peers' proof and hid the hot server. | The fourth rate |
 | The second slow server of a machine could not follow the first. | It had become the first one's substitute, and held the only second copy of recent writes. | Substitutes avoid a machine from which a server is out for slowness. |
+| Random tenants had a server evicted in 3 of 100 runs. | The test limited every link just before the workloads, so the peers' proof was from faster links. | The test waits until the proof has expired. The case itself stays open. |
 
 Large probes on the heartbeat connections would need no new code: the connection blocks, and the server is evicted as silent. It would
 return after each reconnection, and status would name the wrong cause.
+
+## Results
+
+On processes, three runs each with the eviction of 475b2a5, on a machine with a load of 60 to 100 on 32 cores:
+
+| Fault | d64d0fd | Now |
+| --- | --- | --- |
+| a device at 1%, a disk limited to 3,000 IOPS, no reservation | not handled | evicted; the lowest window has 2,133 to 2,214 IOPS |
+| a process that runs for 5 ms in 90, 1,500 IOPS reserved | not handled | evicted; 1,482 to 1,507 IOPS after 30 s |
+| packets over 1,500 B dropped on both paths | stalls until the fault ends | evicted; the longest stall is 3.1 to 5.1 s |
+
+In the simulator, with 16 servers, 89% of the remaining capacity reserved and no manager, the windows met from 10 s after the slowdown:
+
+| Slowdown | Without shedding or eviction | With the eviction |
+| --- | --- | --- |
+| CPU at 20% | 53.3%, and a stall of 16.5 s | 100, 100 and **53.3%** in three seeds |
+| CPU at 40% | 48.0% | 100% |
+| network at 20% | | 100% in three seeds |
+| network at 40% | | 100% |
+| device at 20% | | **88.3 to 90.5%** |
+
+The failed CPU run had evicted the server, and then gave the backups 5,179 units/s where the others gave them about 700. The device
+was evicted after 4 s, and the misses fell into its rebuild. Both were measured before the surplus budget had a floor.
+
+## A full substitute
+
+Overwrites wait for a partial copy that has no room, and the home server stayed out for its rejoin delay or for the minute for which a
+dropped request counts. That was the one full-pool seed in 4,000 that stalled for over 20 s. An earlier attempt was dropped because no
+test showed its effect. `FullSubstitute` now does: without the rule, no request completes in 10 s. The server still must be free of a
+present problem, and waits 2 s, so one that fails again cannot return in a tight loop.
+
+With every run on a full pool, 3,999 of 4,000 seeds then passed. In seed 378 every server was up, and one that had had a slow device
+granted 3 credits a second for 15 s.
 
 ## Open
 
 - A slow server stays while another's groups are rebuilt, and slows that rebuild: 500 s for 64 MiB with a device at 3% of 2,000 units/s.
 - If all networks or CPUs slow down threefold together and one server has the whole queue, that one is evicted until its next trial.
+- A tenant with a hot sector can keep a slow server in the pool. With a CPU at 1% and two disks that wrote one sector at depth 256, it
+  stayed for the 22 s of the run, and other disks missed 490 windows. The likely cause is the exemption of hot servers, without which a
+  tenant could evict a healthy one.
+- A device between a sixth and half of its speed stays while its reserved writes fit. At 30%, 150 unreserved writers of 128 KiB then
+  stalled for 18.4 s. A threshold of half for a saturated device would evict it, and was not built: on a real device, small durable
+  writes lower the estimate of a saturated server more than that of its peers, which a tenant could use.
 - An idle server cannot prove the speed of its link under load. A round trip near its shortest counts as recovery.

@@ -18,19 +18,13 @@ double sanitize_capacity(double units) {
 
 bool is_backfilling(const pb::Member& member) { return member.state() == pb::Member::BACKFILLING; }
 
-/// Returns the time that a server needs for all the copying to it, or nothing if it cannot finish.
-std::optional<double> estimate_copy_seconds(const ServerActivity& server, Time now) {
+/// Returns true if the server has data left to copy, and lacks the space or makes no progress.
+bool is_copy_blocked(const ServerActivity& server, Time now) {
   // The smoothed rate would only decay, and give ever longer times.
   constexpr Duration kMaxCopyPause = 5s;
-  const uint64_t remaining_bytes = server.report->backfill_remaining_bytes();
-  if (remaining_bytes == 0) {
-    return 0;
-  }
-  if (lacks_rebuild_space(*server.report) ||
-      server.backfill_rate.get_last_increase_time() < now - kMaxCopyPause) {
-    return std::nullopt;
-  }
-  return remaining_bytes / server.backfill_rate.get_rate();
+  return lacks_rebuild_space(*server.report) ||
+         (server.report->backfill_remaining_bytes() > 0 &&
+          server.backfill_rate.get_last_increase_time() < now - kMaxCopyPause);
 }
 
 }  // namespace
@@ -179,7 +173,6 @@ RebuildProgress PoolMonitor::measure_rebuild(std::optional<ServerId> server) con
   std::vector<uint32_t> selected_counts(servers_.size());
   RebuildProgress progress;
   bool is_blocked = false;
-  double seconds_left = 0;
   for (const pb::Group& group : map_.groups()) {
     const bool is_drained = is_draining && find_member(group, *server) != nullptr;
     bool is_selected = is_drained;
@@ -201,13 +194,12 @@ RebuildProgress PoolMonitor::measure_rebuild(std::optional<ServerId> server) con
       progress.remaining_bytes +=
           static_cast<uint64_t>(fraction * servers_[target].report->backfill_remaining_bytes());
       progress.bytes_per_second += fraction * servers_[target].backfill_rate.get_rate();
-      const std::optional<double> seconds = estimate_copy_seconds(servers_[target], loop_.now());
-      is_blocked |= !seconds;
-      seconds_left = std::max(seconds_left, seconds.value_or(0));
+      is_blocked |= is_copy_blocked(servers_[target], loop_.now());
     }
   }
-  if (!is_blocked && seconds_left > 0) {
-    progress.seconds_left = seconds_left;
+  // The targets share their sources, so the slowest one speeds up as the others finish.
+  if (!is_blocked && progress.remaining_bytes > 0 && progress.bytes_per_second >= 1) {
+    progress.seconds_left = progress.remaining_bytes / progress.bytes_per_second;
   }
   return progress;
 }

@@ -31,7 +31,7 @@ struct RebuildProgress {
   double bytes_per_second = 0;
   /// From 0 to 1, of the work that this leader has seen.
   double fraction = 0;
-  /// That of the slowest target. No value while the work or a rate is unknown, or while some copy
+  /// At the current rate. No value while the work or a rate is unknown, or while some copy
   /// lacks a source, space or progress.
   std::optional<double> seconds_left;
 };

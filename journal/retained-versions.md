@@ -129,3 +129,4 @@ write before it was damaged, and in one the wrong copy was replaced before anyth
 
 At b6e5c4f, 20,000 ordinary seeds passed with no excuse for a failed read. Shortly before it, 10,000 dense ones passed, and 799 of 800 with a
 full pool. In that one, an evicted server's write probe never ended beside the scrub (532d829).
+With merges that serve I/O, 6,000 dense seeds and 1,200 dense ones with a full pool passed just before 571c837.

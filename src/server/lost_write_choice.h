@@ -36,8 +36,7 @@ struct LostWriteChoice {
 /// 2. the witnesses' newest version, unless a client may have read an older one since;
 /// 3. what the holder would have without its lost versions, if none of them was acknowledged;
 /// 4. the newest version that `holdings` show to be visible, if they also show that no newer one
-/// was
-///    acknowledged;
+///    was acknowledged;
 /// 5. a lost marker.
 LostWriteChoice choose_replacement(const std::vector<VersionStack>& stacks, size_t holder_index,
                                    bool has_complete_witnesses,

@@ -4,6 +4,8 @@ B fails, A fails while it is copying to C, and B returns. B has every write from
 since, so together they hold all acknowledged data. The starting design guessed that merging them is safe except for
 ranges that B holds in doubt from a superseded session, and asked for a check in the simulator.
 
+The first two sections describe the merge up to d64d0fd, during which the group waited. The rest describes the one that serves I/O.
+
 ## Verdict: unsafe as stated, safe with one more condition
 
 The stated exception is needed. `RefuseUnsafeMergeOnFormerMember` leaves a write on B alone, lets a new owner read the
@@ -39,3 +41,72 @@ wrong mount than a lost disk.
 
 The map used to forget the former member when its successor failed. It now keeps it until the group has two full
 copies, so that `abandon --accept-data-loss` starts from the best remaining copy.
+
+## Serving during the merge
+
+At d64d0fd, one slow device and one crash stalled reads for 50 to 94 s, because B had to copy all that it had missed first. With a host
+crash in the same moment, groups waited for A for good. The options below were settled by counterexample before any code ran, except
+where a seed is named.
+
+### How the map shows a merge
+
+| Option | Verdict |
+| --- | --- |
+| Mark B complete, with a list of servers that it reads through | Old hosts would get the benefit unchanged. But an old server or manager that commits a map would remove a failed C, and a session could then fence the group without hearing of C's in-doubt writes. |
+| Keep A as a full member that is down | An old release would take A for authoritative on its return, and drop the writes of the merge. |
+| No full copy at all, and a `merge` field | Chosen. Old releases leave such a group alone, apart from their own blocking merge of A with a successor, which is still right. Old hosts wait, as they did. |
+
+The first draft started the merge in the eviction's own commit. If B then failed before it had listed the disputes, the group waited for B
+although A was back. So the base commits the start itself, after its list is durable. That costs one commit: 23 ms from the eviction to
+the start in the simulator. It also removed a marker record, which had said whether the list was complete.
+
+Former substitutes are valid only while `holdings_revision` equals the group's revision. An old release keeps unknown fields but does not
+update them, and a stale entry would name a server that has dropped its data.
+
+### How a read gets the newest version
+
+Copying the range to B and then reading locally would have reused the read path. It costs a durable write per read, fails on a full B, and
+races with the background copy on a disputed sector. The base instead compares versions and assembles the reply in memory. Its fetches
+first had the rebuild's class on paper, which would have queued each read behind 256 units of background copy in a few percent of the
+device. They carry the host's request instead, and are scheduled as that. The wait for another server is outside the device queue, where the
+watchdog would have blamed B's device for it.
+
+### Which in-doubt writes are disputed
+
+The design proposed a map epoch in each stored fence, to show that the later owner came after A's failure. It does not cover the case that
+matters most. When a machine with A and a host crashes, the agent is back and has opened its session on B and C *before* A's eviction, so
+the fence has an epoch in which A is up, although the session has read nothing. It also keeps only the last session's epoch. Three other
+facts replaced it, without a change of the store's format:
+
+- **Watermarks travel with the fences.** Without them, the last writes before any crash of B are in doubt there, and every VM that restarts
+  during B's outage has disputes. A test then showed that C never gets the watermark of a disk that is idle after B's crash, so hosts now
+  send it to every server while one is down.
+- **A server that has been a member since before the next session** has listed its in-doubt writes to every later owner.
+- **The owner itself knows** that it has read nothing: its repair reads carry a flag.
+
+A member also replaces its superseded in-doubt writes as soon as it has the fences. Otherwise the risk of a dispute would last as long as the
+catch-up, and not milliseconds.
+
+The disputes must be durable. Computed again after a restart of B, they would include writes that the merge has acknowledged, and A, which
+lacks those, would erase them. A list in the map could reach 200,000 ranges after a crash of all hosts. It is stored as tombstones of a pseudo
+group, which needs no new record and which old releases ignore.
+
+A vote among all holders, which drops a write that only one of them has, was rejected for disputes: it shows that the write was never
+acknowledged, but not which older version a client has seen.
+
+### What the seeds found
+
+| Seeds, at that time | Cause | Fix |
+| --- | --- | --- |
+| 242, 692, 800 | Witnesses were taken only from the holdings, which omit the epochs in which a group had one member. A lost write became `EIO`. | The earlier fallback to all servers stays. |
+| 1330 | The base copied an arbiter's lost in-doubt write as a marker. | It goes through the lost-write resolver. |
+| 76, 2011 | In a second merge no server is a full copy, so nothing could undo a lost write whose predecessor was in doubt too. | The resolver skips the versions that a cover of all epochs never had. A special case for arbiters fixed 76 only, and was removed. |
+
+@@RESULTS@@
+### Not done
+
+- A group that once had a single member, because no other server was up, has a gap in its holdings and cannot merge. No write was acknowledged
+  in the gap, but a session may have fenced the group on A alone, and B would have to prove that it has copied that fence.
+- A merge with a true dispute is not promoted, so its group keeps one copy of the older data until A returns or is abandoned, and it cannot be
+  replaced by another merge.
+- A second merge with the same base would copy disputed writes over the state that it needs as an arbiter. It takes four failures within one merge.

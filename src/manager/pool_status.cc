@@ -1,8 +1,11 @@
 #include "manager/pool_status.h"
 
+#include <algorithm>
+
 #include "manager/admission.h"
 #include "manager/node_status.h"
 #include "placement/machines.h"
+#include "placement/merge.h"
 
 namespace flowdisk {
 namespace {
@@ -76,9 +79,11 @@ void add_flows(const LeaderState& state, PoolStatus& status) {
   }
 }
 
-void add_counted_problems(PoolStatus& status) {
+void add_counted_problems(const pb::ClusterMap& map, PoolStatus& status) {
   const std::pair<size_t, std::string_view> counted_problems[] = {
       {status.groups.unavailable_count, "unavailable groups"},
+      {std::ranges::count_if(map.groups(), has_arbiters),
+       "groups with disputed sectors, whose reads wait for a failed server"},
       {status.groups.degraded_count, "groups with fewer than two complete copies"},
       {status.flow_counts[std::to_underlying(FlowState::kUnmet)], "unmet reservations"},
       {status.flow_counts[std::to_underlying(FlowState::kUnknown)], "flows in an unknown state"},
@@ -176,7 +181,7 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   add_clients(state, status);
   add_flows(state, status);
   status.orphan_count = state.orphans.collect_orphans().size();
-  add_counted_problems(status);
+  add_counted_problems(state.pool.get_map(), status);
   status.nodes = collect_nodes(state);
   add_node_problems(state, status.nodes, status.problems);
   if (std::string problem = state.certificates.find_problem(status.nodes); !problem.empty()) {

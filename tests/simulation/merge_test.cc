@@ -193,6 +193,8 @@ TEST_F(Merge, ADisputeHoldsUpOnlyItsOwnSectorsUntilTheArbiterReturns) {
   ASSERT_TRUE(cluster.attach_disk(disk, 0));
   disk.get_client().set_queue_depth(4);
   EXPECT_FALSE(disk.read_range({0, kSectorBytes}, 15s));
+  EXPECT_THAT(cluster.call_api("GET", "/v1/status").body["problems"].dump(),
+              testing::HasSubstr("groups with disputed sectors"));
   EXPECT_TRUE(disk.write_range(kThirdBlock));
   EXPECT_TRUE(disk.read_range({kUnitBytes, 56 * kKiB}));
   EXPECT_TRUE(disk.write_range({kSectorBytes, kSectorBytes}));

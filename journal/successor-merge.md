@@ -66,8 +66,8 @@ update them, and a stale entry would name a server that has dropped its data.
 ### How a read gets the newest version
 
 Copying the range to B and then reading locally would have reused the read path. It costs a durable write per read, fails on a full B, and
-races with the background copy on a disputed sector. The base instead compares versions and assembles the reply in memory. Its fetches
-first had the rebuild's class on paper, which would have queued each read behind 256 units of background copy in a few percent of the
+races with the background copy on a disputed sector. The base instead compares versions and assembles the reply in memory. In the
+rebuild's class, its fetches would have queued each read behind 256 units of background copy in a few percent of the
 device. They carry the host's request instead, and are scheduled as that. The wait for another server is outside the device queue, where the
 watchdog would have blamed B's device for it.
 
@@ -88,7 +88,7 @@ A member also replaces its superseded in-doubt writes as soon as it has the fenc
 catch-up, and not milliseconds.
 
 The disputes must be durable. Computed again after a restart of B, they would include writes that the merge has acknowledged, and A, which
-lacks those, would erase them. A list in the map could reach 200,000 ranges after a crash of all hosts. It is stored as tombstones of a pseudo
+lacks those, would erase them. A list in the map could reach 16 ranges for each of 12,000 disks after a crash of all hosts. It is stored as tombstones of a pseudo
 group, which needs no new record and which old releases ignore.
 
 A vote among all holders, which drops a write that only one of them has, was rejected for disputes: it shows that the write was never
@@ -102,7 +102,33 @@ acknowledged, but not which older version a client has seen.
 | 1330 | The base copied an arbiter's lost in-doubt write as a marker. | It goes through the lost-write resolver. |
 | 76, 2011 | In a second merge no server is a full copy, so nothing could undo a lost write whose predecessor was in doubt too. | The resolver skips the versions that a cover of all epochs never had. A special case for arbiters fixed 76 only, and was removed. |
 
-@@RESULTS@@
+Seeds 7758 and 8637 stalled for 10.3 and 11.1 s in the run with failures in turn, and the scenario was at fault. A limited disk waits 5 s after
+a crash of its host, and the same host crashed again before that wait had ended. The scenario now lets every disk complete a request before the next
+failure. The bound is unchanged.
+
+### Measurements
+
+| Run | Result |
+| --- | --- |
+| `SlowMerge`: 3 servers of 1,000 units/s, 240 MiB written while B is out, then a reserved and a greedy disk | The merge takes 82 s. No window is missed, the reserved disk's highest latency is 19 ms, and the longest stall of the run is 1.0 s. |
+| 300 seeds with merged reads refused, as before this change | 24 fail. 38 of the 300 have failures in turn. |
+| 600 seeds without the dispute rule | All pass. Only the scripted counterexamples show that rule's need. |
+| real processes, 3 servers of 14,000 units/s on tmpfs: 5 GiB of old data, 15 GiB written while B is out, of which B misses 10 GiB; A is killed 4 s after B's restart | No group is unavailable 1 s later. Highest latencies at depth 16: 0.07 s for 8 KiB reads and writes, 0.10 s for 64 KiB reads, 0.43 s for 1 MiB reads. All 20 GiB verify while the copies go on; 55 groups are still degraded after 5 minutes. |
+
+The real runs shared 32 cores at a load average of 90, so their times are upper bounds. A first attempt had stores that were too small: its writer got
+`ENOSPC`, correctly, and the run was repeated.
+
+Mixed pools ran once each on real processes, with 64 MiB written while B was out. All data verified, also after A's return and B's loss.
+
+| Nodes of an older release | 50 more writes after A's crash |
+| --- | --- |
+| none | 0.7 s |
+| A and the manager, d64d0fd | 0.6 s; that manager counts merging groups as unavailable |
+| C, d64d0fd | 1.0 s |
+| A and C, 0.1.0 | 0.5 s |
+| B, 0.1.0 | 16.5 s, the blocking merge |
+| the host, d64d0fd | 15.3 s, the end of the merge |
+
 ### Not done
 
 - A group that once had a single member, because no other server was up, has a gap in its holdings and cannot merge. No write was acknowledged

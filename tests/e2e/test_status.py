@@ -50,3 +50,20 @@ def test_commands_show_latency_and_name_the_limit(shared_cluster):
     assert shared_cluster.get_leader_url() in shared_cluster.control("up").stdout
     result = shared_cluster.run("disk", "diagnose", "missing", check=False)
     assert result.returncode != 0 and "missing" in result.stderr
+
+
+def test_dead_followers_degrade_the_health(start_cluster):
+    cluster = start_cluster(servers=3, managers=3, etcd=1)
+    killed, paused = sorted(
+        set(cluster.list_node_names("manager")) - {cluster.get_status()["leader"]}
+    )
+    cluster.control("kill", killed)
+    cluster.control("pause", paused)
+
+    def list_problem_subjects():
+        return {problem.partition(":")[0] for problem in cluster.get_status()["problems"]}
+
+    wait_until(lambda: {killed, paused} <= list_problem_subjects())
+    cluster.control("start", killed)
+    cluster.control("resume", paused)
+    wait_until(lambda: cluster.get_status()["health"] == "ok")

@@ -19,7 +19,7 @@ json call_etcd(const ClientConfig& admin, const std::string& operation, const js
   HttpsResponse response{.body = "the client configuration lists no etcd member; use an admin's"};
   for (const std::string& url : admin.etcd_urls) {
     response = client.send_and_wait(
-        {url + "/v3/cluster/member/" + operation, body.dump(), kRequestTimeout});
+        {fmt::format("{}/v3/cluster/member/{}", url, operation), body.dump(), kRequestTimeout});
     if (response.status == 200) {
       return json::parse(response.body);
     }

@@ -38,8 +38,8 @@ def build_initramfs(directory):
 def build_guest_image(directory):
     """Returns a raw image with a SYSLINUX boot partition and an empty data partition.
 
-    Over vhost-user, boot the files DIRECTORY/linux and DIRECTORY/initrd instead: TCG does not notice
-    that another process has replaced translated code, so no boot sector can load the next one."""
+    Over vhost-user, boot the files DIRECTORY/linux and DIRECTORY/initrd instead: TCG does not
+    notice that another process has replaced translated code, so the MBR's successor hangs."""
     assert KERNEL_DIRECTORY.exists(), f"run tests/e2e/guest/download-kernel.sh {KERNEL_DIRECTORY}"
     partitions = [(0x80, 0x0E, BOOT_OFFSET, DATA_OFFSET), (0, 0x83, DATA_OFFSET, IMAGE_SIZE)]
     boot_record = Path("/usr/lib/SYSLINUX/mbr.bin").read_bytes().ljust(446, b"\0")

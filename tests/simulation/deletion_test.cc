@@ -26,7 +26,7 @@ class Deletion : public testing::Test {
   }
 
   /// Returns the disk after writing `byte_count` bytes to it and deleting it.
-  SimDisk& add_deleted_disk(DiskOptions options, uint64_t byte_count = kMiB) {
+  SimDisk& add_deleted_disk(const DiskOptions& options, uint64_t byte_count = kMiB) {
     SimDisk& disk = cluster.add_disk(options);
     EXPECT_TRUE(disk.write_range({0, byte_count}));
     disk.get_client().close();

@@ -189,19 +189,19 @@ A window counted as a closed loop only if its queue was full for 90% of the time
 cases had grown around that threshold: a client's pause time, a memory of a high rate, and a restart of the window after 50 ms
 of idle time. `DetectorAgreement` runs seven kinds of client against a model pool and `tools/check`, without a cluster, and showed what they left.
 Each period with a full queue now adds its own demand to the window, and the three cases are gone. Seeds 1,001 to 1,400 were first run after
-the design was chosen; three later fixes of the rule for closed loops that start from idle saw them.
+the design was chosen; five later fixes saw them.
 
 | Client | Misses | Silent before (worst window) | Silent after | False before | False after |
 | --- | --- | --- | --- | --- | --- |
-| closed loop | 201 | 1 (99.3%) | 1 (99.3%) | 0 | 0 |
-| with pauses of its own | 218 | 13 (91.0%) | 13 (91.0%) | 0 | 0 |
-| with idle periods | 230 | 17 (92.8%) | 0 | 45 | 65 |
-| waits for its whole batch | 322 | 314 (19.7%) | 0 | 0 | 20 |
+| closed loop | 201 | 1 (99.3%) | 0 | 0 | 0 |
+| with pauses of its own | 218 | 13 (91.0%) | 7 (91.0%) | 0 | 0 |
+| with idle periods | 230 | 17 (92.8%) | 0 | 45 | 50 |
+| waits for its whole batch | 322 | 314 (19.7%) | 0 | 0 | 21 |
 | paced evenly | 122 | 0 | 0 | 4 | 5 |
 | Poisson | 119 | 0 | 0 | 4 | 12 |
 | paced bursts | 273 | 83 (89.4%) | 3 (95.9%) | 20 | 66 |
 
-Silent misses fell from 428 to 17, and false events rose from 73 to 168. P5 ranks silence as the worse error. A closed loop with idle periods
+Silent misses fell from 428 to 10, and false events rose from 73 to 154. P5 ranks silence as the worse error. A closed loop with idle periods
 and a client with paced bursts send the same requests, and the checker excuses 100 ms only for the first.
 
 | Step, on seeds 1 to 400 | Result |
@@ -216,6 +216,10 @@ Wrong guesses: the rule for bursts first counted a burst's first request as miss
 Judging a closed loop only from its start gave 34 false events for pausing clients, so the whole window must fall short too.
 Taking every empty queue for the start of a burst reported 9 paced disks of depth 4 in ten runs of the simulator. A burst now follows 10 ms of idle time,
 and none is reported. The pausing client's checker counts that client's own pauses, which the agent cannot see.
+
+On a loaded machine, `faults/server-pause.toml` had closed loops that missed without an event in six runs of six, and in none of one more. They ran at 1.7 times
+their reservation, so the windows that ended in the stall were met, and only later ones were not. A delay now counts in every window that contains it while the
+client stays busy. A unit test with a pausing client reproduces that kind; that it was the cause of those six runs is a guess.
 
 Write-zeroes of 1 MiB got 411 of 2,000 per second without an event. Fifteen of the 16 requests waited in `RangeRunner`, and the detector saw a
 depth of 1. The runner now reports how many wait.

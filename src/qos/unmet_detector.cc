@@ -77,6 +77,9 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
     intervals_.clear();
     start_interval(arrival_time);
   }
+  if (was_idle && queue_.get_completion_time() < arrival_time - kOverdueTolerance) {
+    resume_time_ = arrival_time;
+  }
   arrived_ = arrived_ + cost;
   // A new slot proves that the queue had room, unless the client is still filling it.
   if (queue_.record_arrival(now) && full_period_ && hidden_depth_ == 0 &&
@@ -84,7 +87,7 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
     end_full_period(now);
   }
   if (!full_period_ && queue_.get_full_end_time(refill_delay_) > now) {
-    full_period_ = FullPeriod{totals_, arrived_.units, was_idle ? 0 : mean_rate_, was_idle};
+    full_period_ = FullPeriod{totals_, arrived_.units, was_idle ? 0 : mean_rate_};
     onset_time_ = was_idle ? now : onset_time_;
   }
   Interval& interval = intervals_.back();
@@ -143,27 +146,32 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
     detect_client_wait(*full_period_, full_period_->earlier_rate, now);
     // `history_` must reach the period's start.
     if (now - full_period_->start.time > kPolicyWindow - kMaxEstimationDelay) {
-      full_period_ = FullPeriod{totals_, arrived_.units, mean_rate_, full_period_->is_from_idle};
+      full_period_ = FullPeriod{totals_, arrived_.units, mean_rate_};
     }
   }
   const Interval owed = merge_intervals();
   std::optional<double> shortfall = find_shortfall(demands_, owed, onset_time_, now);
-  if (!shortfall && (overdue_time_ || miss_time_ > now - kPolicyWindow)) {
-    // A miss stays visible for as long as the window contains it.
-    const Time end_time = miss_time_ > now - kPolicyWindow ? now : std::min(now, *overdue_time_);
+  // Its earlier surplus can hide a busy client's delay until that surplus has left the window.
+  const Time busy_time = queue_.get_depth() > 0 ? now : queue_.get_completion_time();
+  const bool is_busy_since_delay = busy_time > now - kOverdueTolerance &&
+                                   delay_time_ > std::max(resume_time_, now - kPolicyWindow);
+  delay_time_ = overdue_time_.value_or(delay_time_);
+  // A miss stays visible for as long as the window contains it.
+  const bool is_miss_in_window = miss_time_ > now - kPolicyWindow;
+  if (!shortfall && (overdue_time_ || is_busy_since_delay || is_miss_in_window)) {
+    const Time delay_end_time = is_busy_since_delay ? busy_time : overdue_time_.value_or(now);
+    const Time end_time = is_miss_in_window ? now : std::min(now, delay_end_time);
     const auto find_shortfall_since = [&](Time start_time) {
       Interval bounds = owed;
       bounds.start.time = start_time;
       return find_shortfall({{start_time, now, reservation_}}, bounds, start_time, end_time);
     };
-    // A closed loop is not owed the idle time before it started.
-    const bool is_closed_loop = full_period_ && full_period_->is_from_idle &&
-                                miss_time_ <= now - kPolicyWindow &&
-                                now - onset_time_ > kMaxEstimationDelay;
-    if (!is_closed_loop || find_shortfall_since(onset_time_)) {
+    // A client that has run for a while is not owed the idle time before that.
+    const bool has_resumed = !is_miss_in_window && now - resume_time_ > kMaxEstimationDelay;
+    if (!has_resumed || find_shortfall_since(resume_time_)) {
       shortfall = find_shortfall_since(activity_start_time_);
     }
-    miss_time_ = shortfall && overdue_time_ ? now : miss_time_;
+    miss_time_ = shortfall ? delay_time_ : miss_time_;
   }
   overdue_time_.reset();
   evaluation_time_ = now;
@@ -213,18 +221,19 @@ Duration UnmetDetector::compute_service_time(RequestCost cost) const {
       std::max(cost.units / reservation_, bandwidth_ > 0 ? cost.bytes / bandwidth_ : 0));
 }
 
-double UnmetDetector::compute_demand(double rate, const Totals& start, Time end_time) const {
-  const double seconds = to_seconds(end_time - start.time);
-  const double full_fraction =
-      std::max(0.0, 1 - to_seconds(totals_.vacant_time - start.vacant_time) / seconds);
-  const double demand = rate * std::min(1.0, std::pow(full_fraction / kAlwaysFullFraction, 2));
+double UnmetDetector::compute_demand_fraction(const Totals& start, Time end_time) const {
+  const double vacant_fraction =
+      to_seconds(totals_.vacant_time - start.vacant_time) / to_seconds(end_time - start.time);
+  return std::pow(std::clamp((1 - vacant_fraction) / kAlwaysFullFraction, 0.0, 1.0), 2);
+}
+
+double UnmetDetector::compute_reachable_rate(const Totals& start, Time end_time) const {
   const uint64_t units = (totals_.completed - start.completed).units;
   if (units == 0) {
-    return demand;
+    return std::numeric_limits<double>::infinity();
   }
-  // What the requests in flight would have reached on an idle pool.
-  return std::min(demand, units / seconds * to_seconds(totals_.latency - start.latency) /
-                              to_seconds(totals_.latency_allowance - start.latency_allowance));
+  return units / to_seconds(end_time - start.time) * to_seconds(totals_.latency - start.latency) /
+         to_seconds(totals_.latency_allowance - start.latency_allowance);
 }
 
 void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, Time end_time) {
@@ -233,11 +242,13 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
   if (length < kOverdueTolerance || completed.units == 0 || reservation_ == 0) {
     return;
   }
-  const double owed_rate = compute_demand(
-      completed.units / to_seconds(compute_service_time(completed)), period.start, end_time);
+  const double owed_rate = completed.units / to_seconds(compute_service_time(completed));
   const bool has_demand_risen =
       completed.units > kRisenDemandFactor * period.earlier_rate * to_seconds(length);
-  const double rate = has_demand_risen ? owed_rate : std::min(owed_rate, demand);
+  const double rate =
+      std::min(has_demand_risen ? owed_rate * compute_demand_fraction(period.start, end_time)
+                                : std::min(owed_rate, demand),
+               compute_reachable_rate(period.start, end_time));
   const double request_units = static_cast<double>(completed.units) /
                                (totals_.completed_count - period.start.completed_count);
   double max_surplus = 0;
@@ -270,7 +281,9 @@ void UnmetDetector::record_demand(FullPeriod& period, Time end_time) {
   }
   const Totals start = std::exchange(period.demand_end, totals_);
   period.demand_end.time = end_time;
-  demands_.push_back({start.time, end_time, compute_demand(reservation_, start, end_time)});
+  demands_.push_back({start.time, end_time,
+                      std::min(reservation_ * compute_demand_fraction(start, end_time),
+                               compute_reachable_rate(start, end_time))});
 }
 
 void UnmetDetector::end_full_period(Time end_time) {

@@ -91,8 +91,6 @@ class UnmetDetector {
     uint64_t arrived_units = 0;
     /// `mean_rate_` at the start, or 0 if the client was idle before.
     double earlier_rate = 0;
-    /// The queue has been full since `onset_time_`.
-    bool is_from_idle = false;
     /// `demands_` covers the period up to here.
     Totals demand_end = start;
   };
@@ -115,9 +113,11 @@ class UnmetDetector {
   void start_interval(Time now);
   /// Returns the time that the dedicated device needs for `cost`.
   Duration compute_service_time(RequestCost cost) const;
-  /// Returns the units per second, up to `rate`, that a `FullPeriod` asked for between the two
-  /// times.
-  double compute_demand(double rate, const Totals& start, Time end_time) const;
+  /// These two describe a `FullPeriod` between two times: the part of its reservation that the
+  /// client asked for, and the units per second that its requests could have reached on an idle
+  /// pool.
+  double compute_demand_fraction(const Totals& start, Time end_time) const;
+  double compute_reachable_rate(const Totals& start, Time end_time) const;
   /// Detects a wait in a client that has asked for `demand` units per second, evenly spread.
   void detect_client_wait(const FullPeriod& period, double demand, Time end_time);
   /// Extends `demands_` to `end_time`, if `period` is too long to be a coincidence of arrivals.
@@ -156,9 +156,13 @@ class UnmetDetector {
   Time activity_start_time_;
   /// The latest arrival that started a `FullPeriod` after idle time.
   Time onset_time_;
+  /// The latest arrival after `kOverdueTolerance` without requests.
+  Time resume_time_;
   Time evaluation_time_;
   /// The end of the latest window since `evaluation_time_` in which a request was overdue.
   std::optional<Time> overdue_time_;
+  /// The latest `overdue_time_`, and the latest one that caused a miss.
+  Time delay_time_ = Time::min();
   Time miss_time_ = Time::min();
 };
 

@@ -127,6 +127,17 @@ TEST_F(UnmetDetectorTest, StallIsMetIfTheWindowStillDeliversTheReservation) {
   EXPECT_EQ(count_missed_windows(10s), 0);
 }
 
+TEST_F(UnmetDetectorTest, StallOfASlowClientIsUnmetOnceItsEarlierSurplusHasLeftTheWindow) {
+  client_pause = 30ms;
+  service_time = 150us;
+  start_closed_loop(16);
+  count_missed_windows(6s);
+  service_time = 320us;
+  pool_free_time = simulation.now() + 800ms;
+  EXPECT_EQ(count_missed_windows(3s), 0);
+  EXPECT_GT(count_missed_windows(3s), 0);
+}
+
 TEST_F(UnmetDetectorTest, FlowThatStopsAfterADelayIsMet) {
   service_time = 480us;
   for (int index = 0; index < 16'700; ++index) {

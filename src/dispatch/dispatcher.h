@@ -79,6 +79,8 @@ class Flow {
   virtual void set_share(FlowShare share) = 0;
   virtual void set_grant(FlowGrant grant) = 0;
   virtual FlowStatistics get_statistics() const = 0;
+  /// See `kIoFlagLight`.
+  virtual bool is_light() const = 0;
 };
 
 class Dispatcher {

@@ -10,8 +10,10 @@
 
 #include "dispatch/dispatcher.h"
 #include "dispatch/grant_meter.h"
+#include "dispatch/light_allowance.h"
 #include "dispatch/loop_delay_meter.h"
 #include "dispatch/overdue_detector.h"
+#include "dispatch/skew_meter.h"
 #include "dispatch/split_request.h"
 #include "qos/headroom_meter.h"
 #include "qos/priority_allowance.h"
@@ -47,6 +49,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   void set_share(FlowShare share) override;
   void set_grant(FlowGrant grant) override;
   FlowStatistics get_statistics() const override;
+  bool is_light() const override { return light_allowance_.is_light(); }
 
   /// Sends every fragment that may leave now, and arranges to be called again for the next one.
   void send_fragments();
@@ -79,6 +82,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
     Duration deadline_delay{};
     ReplyTiming timing;
     bool has_priority = false;
+    bool is_light = false;
     /// 0 for a fragment that was due when it left.
     Duration clock_charge{};
     /// The policy units of all copies, so that a flow's share does not depend on its alignment.
@@ -93,6 +97,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   WaitReason try_send_fragment(RequestQueue& queue, bool is_overdue, Time now);
   WaitReason acquire_surplus(SentFragment& sent, bool is_overdue, Time now);
   double get_grant_factor(Time now) const;
+  uint8_t get_skew_level(const ServerList& servers, Time now) const;
   bool has_window_room(const SentFragment& sent, Time now) const;
   bool pass_gate(const SentFragment& sent, bool is_overdue);
   void leave_gate();
@@ -126,6 +131,8 @@ class ScheduledFlow final : public Flow, public QueuedJob {
 
   ReservationClock clock_;
   PriorityAllowance priority_allowance_;
+  LightAllowance light_allowance_;
+  SkewMeter skew_;
   GrantMeter grant_;
   HeadroomMeter headroom_;
   bool is_at_gate_ = false;

@@ -16,6 +16,9 @@ inline constexpr Duration kHeadroomTime = kMaxLateness / 2;
 inline constexpr Duration kTrendTime = 1s;
 /// Hosts, servers and coordinators report to the manager at this interval.
 inline constexpr Duration kReportInterval = kTrendTime / 4;
+/// The shortest queueing delay that a budget aims at. P5 allows 0.5 ms above the idle latency, and
+/// a write waits for the slower of two servers.
+inline constexpr Duration kMinDelayTarget = 400us;
 /// A node whose requests meet a longer queueing delay is congested, and the grants apply there. A
 /// shorter one can be jitter, which less surplus does not remove.
 inline constexpr Duration kCongestionDelay = kAveragingTime / 2;

@@ -5,10 +5,30 @@
 
 namespace flowdisk {
 
-void DelayMeter::record_transit_delay(Duration delay) {
+void RecentMedian::add_sample(Duration sample) {
   // Memory stays bounded while no interval ends.
   if (samples_.size() < UINT8_MAX) {
-    samples_.push_back(delay);
+    samples_.push_back(sample);
+  }
+}
+
+void RecentMedian::update_value(Time now) {
+  // A median of fewer samples could be that of one slow peer.
+  if (samples_.size() > 2 || (now - time_ > lifetime_ / 5 && !samples_.empty())) {
+    const auto median = samples_.begin() + static_cast<ptrdiff_t>((samples_.size() - 1) / 2);
+    std::ranges::nth_element(samples_, median);
+    value_ = std::max(0.0, to_seconds(*median));
+    time_ = now;
+    samples_.clear();
+  } else if (now - time_ > lifetime_) {
+    value_.reset();
+  }
+}
+
+void DelayMeter::record_transit_delay(Duration delay, bool is_surplus) {
+  transit_delay_.add_sample(delay);
+  if (!is_surplus) {
+    priority_delay_.add_sample(delay);
   }
 }
 
@@ -19,22 +39,15 @@ void DelayMeter::record_service_time(Time now, Duration time) {
 }
 
 void DelayMeter::update_delays(Time now, Duration elapsed) {
-  if (elapsed > kMaxLateness) {
-    // These samples measure a pause of this process, and no queue.
-    samples_.clear();
+  for (RecentMedian* median : {&transit_delay_, &priority_delay_}) {
+    if (elapsed > kMaxLateness) {
+      // These samples measure a pause of this process, and no queue.
+      median->drop_samples();
+    }
+    median->update_value(now);
   }
-  // A median of fewer samples could be that of one slow peer.
-  if (samples_.size() > 2 || (now - median_time_ > kAveragingTime && !samples_.empty())) {
-    const auto median = samples_.begin() + static_cast<ptrdiff_t>((samples_.size() - 1) / 2);
-    std::ranges::nth_element(samples_, median);
-    transit_delay_ = std::max(0.0, to_seconds(*median));
-    median_time_ = now;
-    samples_.clear();
-  } else if (now - median_time_ > kMaxLateness) {
-    transit_delay_ = 0;
-  }
-  delay_ =
-      transit_delay_ + service_seconds_.get_sum(now) / std::max(1.0, service_count_.get_sum(now));
+  delay_ = get_transit_delay() +
+           service_seconds_.get_sum(now) / std::max(1.0, service_count_.get_sum(now));
   mean_delay_ =
       std::lerp(delay_, mean_delay_, std::exp(-to_seconds(elapsed) / to_seconds(kHeadroomTime)));
 }

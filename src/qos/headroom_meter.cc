@@ -11,8 +11,6 @@ constexpr double kFullDepthFraction = 0.75;
 /// The lateness at which the budgets settle. It absorbs jitter, and leaves most of the margin of
 /// 150 ms for a pause.
 constexpr double kTargetLatenessSeconds = 0.04;
-/// A flow that stays below this fraction of its rate without surplus is out of the budgets' reach.
-constexpr double kChronicFraction = 0.95;
 
 }  // namespace
 
@@ -28,9 +26,13 @@ void HeadroomMeter::remove_request(Time now, double units) {
   completed_units_.add(now, units);
 }
 
-void HeadroomMeter::record_fragment(Time now, double units, Duration latency) {
+void HeadroomMeter::record_fragment(Time now, double units, bool is_write, Duration latency,
+                                    Duration host_delay) {
+  host_unit_seconds_.add(now, units * to_seconds(host_delay));
   new_units_ += units;
-  trend_units_.add(now, units);
+  Duration& shortest_latency = shortest_latencies_[is_write];
+  shortest_latency = std::min(shortest_latency, latency);
+  shortest_unit_seconds_.add(now, units * to_seconds(shortest_latency));
   fragment_units_.add(now, units);
   latency_unit_seconds_.add(now, units * to_seconds(latency));
 }
@@ -44,7 +46,6 @@ Headroom HeadroomMeter::compute_headroom(Time now, double rate, Duration loop_de
       std::clamp(lateness_seconds_ + (is_exhausted ? lost_seconds : -std::abs(lost_seconds)), 0.0,
                  to_seconds(kMaxLateness));
   const double lateness_ratio = lateness_seconds_ / kTargetLatenessSeconds;
-  punctual_time_ = lateness_ratio < 1 ? now : punctual_time_;
   if (!is_exhausted) {
     return {};
   }
@@ -53,9 +54,16 @@ Headroom HeadroomMeter::compute_headroom(Time now, double rate, Duration loop_de
   const double seconds = latency_unit_seconds_.get_sum(now) / fragment_units_.get_sum(now);
   return {.latency = ShortDuration(from_seconds(seconds)),
           .max_latency = ShortDuration(from_seconds(max_seconds)),
-          .target_latency = ShortDuration(from_seconds(max_seconds * (2 - lateness_ratio))),
-          .is_chronic = now - punctual_time_ > kTrendTime &&
-                        trend_units_.get_rate(now) < kChronicFraction * rate};
+          .target_latency = ShortDuration(from_seconds(max_seconds * (2 - lateness_ratio)))};
+}
+
+bool HeadroomMeter::is_beyond_reach(Time now, Headroom headroom, bool includes_host_delay) const {
+  const double unit_seconds = shortest_unit_seconds_.get_sum(now) +
+                              (includes_host_delay ? host_unit_seconds_.get_sum(now) : 0);
+  return headroom.max_latency.has_value() &&
+         (to_seconds(headroom.max_latency.get_value()) - to_seconds(kMinDelayTarget)) *
+                 fragment_units_.get_sum(now) <
+             unit_seconds;
 }
 
 double HeadroomMeter::get_depth(Time now) const {

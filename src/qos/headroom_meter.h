@@ -1,6 +1,8 @@
 // Derives, by Little's law, the latency that a reserved flow can absorb.
 #pragma once
 
+#include <array>
+
 #include "protocol/frame.h"
 #include "qos/control_periods.h"
 #include "qos/decaying_sum.h"
@@ -18,11 +20,14 @@ class HeadroomMeter {
   void remove_request(Time now, double units);
   /// The flow's own limit holds requests back, so more of them are ready than the flow has.
   void record_limit_wait(Time now) { limit_wait_time_ = now; }
-  void record_fragment(Time now, double units, Duration latency);
+  void record_fragment(Time now, double units, bool is_write, Duration latency,
+                       Duration host_delay);
 
   /// `rate` is the policy units per second that the flow is due. `loop_delay` is the time that
   /// requests and replies wait unseen for a busy agent.
   Headroom compute_headroom(Time now, double rate, Duration loop_delay);
+  /// See `RequestHints::is_beyond_reach`.
+  bool is_beyond_reach(Time now, Headroom headroom, bool includes_host_delay) const;
 
  private:
   void integrate_depth(Time now);
@@ -41,11 +46,12 @@ class HeadroomMeter {
   /// Of completed fragments: their units, and those times their latency.
   DecayingSum fragment_units_{kHeadroomTime};
   DecayingSum latency_unit_seconds_{kHeadroomTime};
+  /// The same with `shortest_latencies_`, which is indexed by `is_write`.
+  DecayingSum shortest_unit_seconds_{kHeadroomTime};
+  DecayingSum host_unit_seconds_{kHeadroomTime};
+  std::array<Duration, 2> shortest_latencies_{Duration::max(), Duration::max()};
   /// The reservation that the flow has lost since its depth became exhausted.
   double lateness_seconds_ = 0;
-  /// The latest time at which the lateness was below its target.
-  Time punctual_time_{};
-  DecayingSum trend_units_{kTrendTime / 2};
   /// The previous `compute_headroom`, and the units completed since.
   Time lateness_time_{};
   double new_units_ = 0;

@@ -12,7 +12,9 @@ JobTag create_job_tag(const IoRequest& request, bool has_payload, Time arrival_t
              .is_write = changes_data(request.operation),
              .is_overdue = (request.flags & kIoFlagOverdue) != 0,
              .is_ahead = (request.flags & kIoFlagAhead) != 0,
-             .headroom = request.headroom};
+             .is_light = (request.flags & kIoFlagLight) != 0,
+             .headroom = request.headroom,
+             .hints = request.hints};
   if (request.operation == Operation::kWrite && (request.flags & kIoFlagCredit) != 0) {
     tag.credit_step = has_payload ? CreditStep::kPaid : CreditStep::kRequest;
   }

@@ -12,7 +12,7 @@ enum class JobClass : uint8_t {
   kClient,
   /// See `kIoFlagCatchUp`.
   kCatchUp,
-  /// Backfill of a group with one complete copy, and repair: up to half of the surplus.
+  /// Backfill of a group with one complete copy, and repair: half of the surplus.
   kRebuild,
   /// Planned moves.
   kRebalance,
@@ -40,9 +40,12 @@ struct JobTag {
   bool is_overdue = false;
   /// See `kIoFlagAhead`.
   bool is_ahead = false;
+  /// See `kIoFlagLight`.
+  bool is_light = false;
   /// The queueing delay that the sender recently saw between itself and this server.
   std::optional<Duration> transit_delay;
   Headroom headroom;
+  RequestHints hints;
 
   bool uses_network() const { return job_class < JobClass::kScrub; }
 };

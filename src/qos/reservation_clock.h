@@ -13,8 +13,14 @@ namespace flowdisk {
 /// window cannot cause a miss.
 inline constexpr double kReservationMargin = 1.03;
 
+/// The part of each node that the surplus keeps, whatever the reserved flows do. P5 promises
+/// reservations of 90%, which take 92.7% with their margin.
+inline constexpr double kFloorFraction = 0.07;
 /// In overload, reservations together get at most this fraction of the capacity.
-inline constexpr double kMaxReservedFraction = 0.95;
+inline constexpr double kMaxReservedFraction = 1 - kFloorFraction;
+
+/// Of a reservation. Above the margin and the variation of a flow that gets no surplus.
+inline constexpr double kAheadFactor = 1.25;
 
 /// Deadlines that have passed by less than the lag plus this are equal. A server measures its lag
 /// in such steps, so that the hosts learn of it before their clocks' credit ends.
@@ -80,9 +86,6 @@ class ReservationClock {
   bool is_ahead(Time now) const { return service_seconds_.get_rate(now) > kAheadFactor; }
 
  private:
-  /// Of the reservation. Above the margin and the variation of a flow that gets no surplus.
-  static constexpr double kAheadFactor = 1.25;
-
   Time next_deadline_{};
   Duration deficit_{};
   DecayingSum service_seconds_{kBurstTime};

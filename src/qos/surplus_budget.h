@@ -8,11 +8,13 @@
 #include "protocol/frame.h"
 #include "qos/delay_meter.h"
 #include "qos/recent_maximum.h"
+#include "qos/reservation_clock.h"
+#include "qos/token_bucket.h"
 
 namespace flowdisk {
 
 /// A token bucket whose rate holds the node's own queueing delay at the longest that the reserved
-/// flows can absorb. docs/qos.md gives the model.
+/// flows can absorb, and is never below the floor. docs/qos.md gives the model.
 class SurplusBudget {
  public:
   /// A guess at the node's capacity. On an idle node, the surplus starts from a fraction of it.
@@ -20,9 +22,11 @@ class SurplusBudget {
   double get_nominal_rate() const { return nominal_rate_; }
 
   /// A queueing delay that one request met at this node, as far as its observer can tell.
-  void record_delay(Duration delay) { meter_.record_transit_delay(delay); }
+  void record_delay(Duration delay, bool is_surplus) {
+    meter_.record_transit_delay(delay, is_surplus);
+  }
   void record_service_time(Time now, Duration time) { meter_.record_service_time(now, time); }
-  void record_headroom(Time now, Headroom headroom);
+  void record_headroom(Time now, Headroom headroom, bool is_beyond_reach);
 
   /// Returns the earliest time at which surplus may pass. The caller has some.
   Time get_ready_time(Time now);
@@ -34,6 +38,13 @@ class SurplusBudget {
   /// Returns the units per second of due jobs, and of all jobs.
   double get_due_rate(Time now) const { return due_trend_.get_rate(now); }
   double get_throughput(Time now) const { return throughput_trend_.get_rate(now); }
+  /// Returns the units per second that the surplus always gets. Throttling cannot lower it.
+  double get_floor_rate() const { return std::max(1.0, kFloorFraction * peak_throughput_); }
+  /// Returns the units per second of light jobs that pass without waiting. They outrank
+  /// reservations, so they need not wait until the node has shown its capacity.
+  double get_light_rate() const {
+    return kFloorFraction * std::max(peak_throughput_, nominal_rate_);
+  }
   /// Returns true if this node's delay has held surplus back within about the last second.
   bool is_limiting(Time now) const { return limit_time_ > now - kTrendTime; }
   /// Returns true while this node delays a late flow beyond its bound even without surplus.
@@ -53,6 +64,7 @@ class SurplusBudget {
 
   void update_rate(Time now);
   void update_use(Time now, Duration elapsed);
+  void record_shortfall(Time now, bool is_beyond_reach);
   void update_idle_delay(Time now, double step_seconds);
   /// These two return bounds on the rate.
   double follow_target(Time now, const DelayTarget& target, double step_seconds);
@@ -77,14 +89,14 @@ class SurplusBudget {
   std::optional<double> balanced_rate_;
   /// The fraction of the throughput by which the surplus may exceed its recent use.
   double growth_ = 0;
-  double floor_rate_ = 0;
+  /// The highest value of `throughput_trend_`.
+  double peak_throughput_ = 0;
   double rate_ = 0;
   bool is_rate_from_delay_ = false;
-  double tokens_ = 0;
-  Time refill_time_{};
+  TokenBucket bucket_;
 
   /// The latest times at which: surplus waited; it waited because of the delay; the delay exceeded
-  /// its target; it did so by a lasting cause; and a queue of due jobs was that cause.
+  /// its target; and the delay without surplus exceeded a flow's bound.
   Time wait_time_ = Time::min();
   Time limit_time_ = Time::min();
   Time excess_time_ = Time::min();

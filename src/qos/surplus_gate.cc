@@ -15,11 +15,18 @@ SurplusGate::SurplusGate(EventLoop& loop, Callbacks callbacks)
 
 bool SurplusGate::try_pass(const JobTag& tag) {
   const Time now = loop_.now();
-  budget_.record_headroom(now, tag.headroom);
+  budget_.record_headroom(now, tag.headroom, tag.hints.is_beyond_reach);
   if (tag.transit_delay) {
-    budget_.record_delay(*tag.transit_delay);
+    budget_.record_delay(*tag.transit_delay, tag.hints.is_surplus_delay);
   }
   if (tag.credit_step == CreditStep::kPaid) {
+    return true;
+  }
+  scheduler_.set_guaranteed_rates({.light = budget_.get_light_rate(),
+                                   .rebuild = budget_.get_floor_rate() / 2,
+                                   .overdue = budget_.get_floor_rate() / 2});
+  if (scheduler_.try_admit_light_job(tag, now)) {
+    budget_.charge(now, tag.units, /*is_due=*/false);
     return true;
   }
   const bool is_due = tag.deadline && *tag.deadline <= now;
@@ -40,14 +47,12 @@ void SurplusGate::release_jobs() {
     return;
   }
   const Time now = loop_.now();
-  release_overdue_jobs(now);
   while (has_backlog()) {
     const Time surplus_time = get_surplus_time(now);
     const auto [job, reason] = scheduler_.pop(now, surplus_time <= now);
     if (job == nullptr) {
       const Time next_time =
-          std::min({surplus_time, scheduler_.get_next_deadline().value_or(Time::max()),
-                    scheduler_.has_overdue_jobs() ? floor_time_ : Time::max()});
+          std::min(surplus_time, scheduler_.get_next_deadline().value_or(Time::max()));
       timer_.start_no_later_than(std::max(next_time, now + kMinWait));
       return;
     }
@@ -59,17 +64,6 @@ void SurplusGate::release_jobs() {
 Time SurplusGate::get_surplus_time(Time now) {
   return !callbacks_.has_room || callbacks_.has_room() ? budget_.get_ready_time(now)
                                                        : now + kAveragingTime;
-}
-
-void SurplusGate::release_overdue_jobs(Time now) {
-  const double rate =
-      floor_fraction_ * std::max({1.0, budget_.get_nominal_rate(), budget_.get_throughput(now)});
-  while (scheduler_.has_overdue_jobs() && floor_time_ <= now) {
-    QueuedJob& job = scheduler_.pop_overdue_job();
-    floor_time_ = std::max(floor_time_, now - kAveragingTime) + from_seconds(job.tag.units / rate);
-    budget_.charge(now, job.tag.units, /*is_due=*/false);
-    callbacks_.on_release(job);
-  }
 }
 
 }  // namespace flowdisk

@@ -25,25 +25,20 @@ class SurplusGate {
   void push(QueuedJob& job);
   void erase(QueuedJob& job) { scheduler_.erase(job); }
   void release_jobs();
-  /// Overdue jobs may take this fraction of the throughput, whatever the budget.
-  void set_floor_fraction(double fraction) { floor_fraction_ = fraction; }
 
   bool has_backlog() const { return scheduler_.get_queued_units() > 0; }
   DeviceScheduler& get_scheduler() { return scheduler_; }
+  const DeviceScheduler& get_scheduler() const { return scheduler_; }
   SurplusBudget& get_budget() { return budget_; }
   const SurplusBudget& get_budget() const { return budget_; }
 
  private:
   Time get_surplus_time(Time now);
-  void release_overdue_jobs(Time now);
 
   EventLoop& loop_;
   Callbacks callbacks_;
   DeviceScheduler scheduler_;
   SurplusBudget budget_;
-  double floor_fraction_ = scheduler_.get_max_floor_fraction();
-  /// The earliest time at which an overdue job may pass outside the budget.
-  Time floor_time_{};
   Timer timer_{loop_, [this] { release_jobs(); }};
 };
 

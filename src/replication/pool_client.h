@@ -46,6 +46,7 @@ struct ReplyTiming {
 struct FragmentSchedule {
   std::optional<Time> deadline;
   Headroom headroom;
+  RequestHints hints;
   /// Uses a priority connection even before `deadline`.
   bool has_priority = false;
   /// Optional, and valid until the fragment is done. Each reply to the fragment overwrites it.

@@ -98,7 +98,8 @@ bool ServerLink::has_priority(const Call& call) const {
 }
 
 void ServerLink::transmit_call(Call& call) {
-  call.route = routes_.assign_request(has_priority(call));
+  call.has_priority = has_priority(call);
+  call.route = routes_.assign_request(call.has_priority);
   call.transmission_index = transmission_count_++;
   if (!audit_timer_.is_pending()) {
     audit_timer_.start_after(kAuditInterval);
@@ -120,14 +121,19 @@ bool ServerLink::needs_credit(const Call& call, Time now) const {
 
 void ServerLink::transmit_io(Call& call, IoCall& io) {
   const Time now = call.send_time = loop_.now();
-  const std::optional<Duration> delay = transit_meter_.take_report(now);
+  const std::optional<TransitMeter::Report> report = transit_meter_.take_report(now);
   IoRequest request = io.request;
-  request.transit_delay_us = delay ? static_cast<uint32_t>(*delay / 1us) : kNoTransitDelay;
+  request.transit_delay_us = report ? static_cast<uint32_t>(report->delay / 1us) : kNoTransitDelay;
   request.deadline_delay_us = encode_deadline(io.schedule.deadline, loop_);
   request.headroom = io.schedule.headroom;
+  request.hints = io.schedule.hints;
+  request.hints.is_surplus_delay = report && report->is_surplus;
   call.awaits_credit = false;
+  // Only the server can bound the light disks together, so their larger writes need credit too.
+  const bool is_exempt =
+      call.has_priority && ((request.flags & kIoFlagLight) == 0 || call.units <= kFreeWriteUnits);
   if (request.operation == Operation::kWrite && (request.flags & kIoFlagCredit) == 0 &&
-      !call.is_uncredited && !has_priority(call)) {
+      !call.is_uncredited && !is_exempt) {
     call.awaits_credit = needs_credit(call, now);
     call.is_uncredited = !call.awaits_credit;
     uncredited_units_ += call.is_uncredited ? call.units : 0;
@@ -274,7 +280,8 @@ Result<> ServerLink::handle_io_reply(const Route& route, const IoReply& reply, B
   const Duration round_trip = now - entry->second.send_time;
   const Duration residence(std::min<uint64_t>(reply.residence_ns, round_trip.count()));
   state_.transit_time = round_trip - residence;
-  state_.transit_delay = transit_meter_.record_reply(now, state_.transit_time);
+  state_.transit_delay =
+      transit_meter_.record_reply(now, state_.transit_time, !entry->second.has_priority);
   state_.common_delay = reply.common_delay.get_value();
   if (is_credit) {
     if (entry->second.awaits_credit) {

@@ -73,6 +73,8 @@ class ServerLink {
     /// `transmission_count_` before the latest transmission.
     uint64_t transmission_index = 0;
     Time send_time;
+    /// Of the latest transmission.
+    bool has_priority = false;
     /// The latest transmission asked for credit, and carried no data.
     bool awaits_credit = false;
     /// Part of `uncredited_units_`.

@@ -73,14 +73,11 @@ TEST(SlowQosDevice, FastDevicesMeetBothGoalsAndADiskOfDepthOneCostsLittle) {
 TEST(SlowQosDevice, ADiskThatIsLateForItsOwnReasonCostsTheOthersLittleUtilization) {
   const std::map<std::string, QosCase> cases = list_cases();
   const double utilization = run_and_expect_windows(cases.at("late-disk/none")).utilization;
-  for (const char* name : {"late-disk/depth-1", "late-disk/slow-host"}) {
+  for (const char* name : {"late-disk/depth-1", "late-disk/slow-host", "late-disk/distant-host"}) {
     SCOPED_TRACE(name);
     EXPECT_GE(run_and_expect_windows(cases.at(name)).utilization,
               std::max(kUtilizationGoal, 0.95 * utilization));
   }
-  // That host's transit delays slow the growth of the surplus, into the measured period.
-  EXPECT_GE(run_and_expect_windows(cases.at("late-disk/distant-host")).utilization,
-            0.95 * utilization);
 }
 
 }  // namespace

@@ -17,7 +17,8 @@ class TrafficClasses : public testing::Test {
  protected:
   TrafficClasses() {
     reserved.start_workload({.rate = 200, .alignment = kSectorBytes});
-    unreserved.start_workload({.rate = 200, .alignment = kSectorBytes});
+    // Above the rate of a light disk, which would use the priority connections.
+    unreserved.start_workload({.rate = 400, .alignment = kSectorBytes});
     cluster.run_for(1s);
   }
 

@@ -67,7 +67,7 @@ TEST_F(DeviceSchedulerTest, SharesSurplusByWeightWhateverTheSizeOrDepth) {
 TEST_F(DeviceSchedulerTest, KeepsAFloorAndReportsTheLagInOverload) {
   push_jobs({.flow = 1, .deadline = now}, 4);
   push_jobs({.flow = 2, .units = 8});
-  EXPECT_NEAR(serve_jobs(1s)[2], 500, 16);
+  EXPECT_NEAR(serve_jobs(1s)[2], 700, 16);
   EXPECT_GT(scheduler.get_deadline_lag(), 850ms);
 }
 
@@ -102,7 +102,7 @@ TEST_F(DeviceSchedulerTest, OverdueJobsLeaveAShareToOtherFlowsAndToRebuild) {
 TEST_F(DeviceSchedulerTest, TheFloorOfOverdueJobsGrowsToHalfWithTheLag) {
   push_jobs({.flow = 1, .units = 8, .is_overdue = true}, 100);
   push_jobs({.flow = 2, .deadline = now}, 4);
-  EXPECT_NEAR(serve_jobs(1s)[1], 730, 16);
+  EXPECT_NEAR(serve_jobs(1s)[1], 700, 16);
   serve_jobs(1s);
   EXPECT_NEAR(serve_jobs(1s)[1], 5000, 16);
 }
@@ -146,6 +146,51 @@ TEST_F(DeviceSchedulerTest, RebuildGetsHalfOfTheSurplusWhateverTheFlowCount) {
     push_jobs({.flow = flow, .weight = 100});
   }
   EXPECT_NEAR(serve_jobs(1s)[0], 5000, 100);
+}
+
+TEST_F(DeviceSchedulerTest, RebuildGetsHalfOfTheFloorBesideEveryOtherKindOfJob) {
+  scheduler.set_guaranteed_rates({.light = 700, .rebuild = 350, .overdue = 350});
+  push_jobs({.job_class = JobClass::kRebuild, .units = 8});
+  push_jobs({.flow = 1, .deadline = now}, 4);
+  push_jobs({.flow = 2, .is_light = true}, 4);
+  push_jobs({.flow = 3, .units = 8, .is_overdue = true}, 4);
+  push_jobs({.job_class = JobClass::kCatchUp, .flow = 4}, 4);
+  push_jobs({.job_class = JobClass::kRebalance, .flow = 5}, 4);
+  auto units = serve_jobs(1s);
+  EXPECT_NEAR(units[0], 350, 32);
+  EXPECT_NEAR(units[2], 700, 128);
+  EXPECT_NEAR(units[3], 350, 32);
+}
+
+TEST_F(DeviceSchedulerTest, LightJobsPassDueJobsAndUseUpTheFloor) {
+  scheduler.set_guaranteed_rates({.light = 700, .rebuild = 350, .overdue = 350});
+  push_jobs({.flow = 1, .deadline = now - 1s}, 4);
+  push_jobs({.flow = 2, .units = 8});
+  const QueuedJob* light = push_jobs({.flow = 3, .is_light = true});
+  EXPECT_EQ(scheduler.pop(now, false).job, light);
+  for (DiskId flow = 3; flow < 1000; ++flow) {
+    push_jobs({.flow = flow, .is_light = true});
+  }
+  serve_jobs(1s);
+  EXPECT_GE(serve_jobs(5s)[1], 5 * 9270);
+}
+
+TEST_F(DeviceSchedulerTest, DueJobsWithSkewYieldToLateOnesForABoundedTimeAndCauseNoLag) {
+  const QueuedJob* surplus = push_jobs({.flow = 1});
+  const QueuedJob* doubled =
+      push_jobs({.flow = 2, .deadline = now - 600ms, .hints = {.skew_level = 2}});
+  const QueuedJob* skewed =
+      push_jobs({.flow = 3, .deadline = now - 500ms, .hints = {.skew_level = 1}});
+  const QueuedJob* even = push_jobs({.flow = 4, .deadline = now - 50ms});
+  const QueuedJob* punctual = push_jobs({.flow = 6, .deadline = now});
+  const QueuedJob* old =
+      push_jobs({.flow = 5, .deadline = now - 1051ms, .hints = {.skew_level = 1}});
+  for (const QueuedJob* expected : {old, even, skewed, doubled, punctual, surplus}) {
+    EXPECT_EQ(scheduler.pop(now, true).job, expected);
+  }
+  push_jobs({.flow = 3, .deadline = now, .hints = {.skew_level = 1}});
+  serve_jobs(900ms);
+  EXPECT_EQ(scheduler.get_deadline_lag(), 0s);
 }
 
 TEST_F(DeviceSchedulerTest, NewFlowsDelayAnOldFlowByTheirCreditAtMost) {

@@ -21,7 +21,7 @@ class HeadroomMeterTest : public testing::Test {
     std::bernoulli_distribution has_arrival(arrival_rate * to_seconds(kStep));
     for (const Time end = now + duration; now < end; now += kStep) {
       for (; !send_times.empty() && send_times.front() + latency <= now; send_times.pop_front()) {
-        meter.record_fragment(now, 1, now - send_times.front());
+        meter.record_fragment(now, 1, /*is_write=*/false, now - send_times.front(), host_delay);
         meter.remove_request(now, 1);
       }
       if (arrival_rate > 0 ? has_arrival(random) : send_times.size() < 16) {
@@ -41,6 +41,7 @@ class HeadroomMeterTest : public testing::Test {
 
   HeadroomMeter meter;
   Headroom headroom;
+  Duration host_delay{};
   Time now{1h};
   std::deque<Time> send_times;
   std::mt19937_64 random{std::hash<std::string>()("arrivals")};
@@ -56,12 +57,20 @@ TEST_F(HeadroomMeterTest, BoundsTheLatencyByTheDepthOverTheRate) {
 TEST_F(HeadroomMeterTest, LowersTheTargetWhileLateAndRaisesItAfterCatchingUp) {
   run_flow(16ms, 400ms);
   EXPECT_LT(get_milliseconds(headroom.target_latency), 1);
-  EXPECT_FALSE(headroom.is_chronic);
-  run_flow(16ms, 1s);
-  EXPECT_TRUE(headroom.is_chronic);
   run_flow(4ms, 200ms);
   EXPECT_GT(get_milliseconds(headroom.target_latency), 8);
-  EXPECT_FALSE(headroom.is_chronic);
+}
+
+TEST_F(HeadroomMeterTest, IsBeyondReachOnlyIfTheShortestLatencyIsTooLong) {
+  run_flow(16ms, 400ms);
+  EXPECT_TRUE(meter.is_beyond_reach(now, headroom, false));
+  run_flow(4ms, 100ms);
+  run_flow(16ms, 3s);
+  EXPECT_FALSE(meter.is_beyond_reach(now, headroom, true));
+  host_delay = 6ms;
+  run_flow(16ms, 400ms);
+  EXPECT_TRUE(meter.is_beyond_reach(now, headroom, true));
+  EXPECT_FALSE(meter.is_beyond_reach(now, headroom, false));
 }
 
 TEST_F(HeadroomMeterTest, SendsNoSignalWhileThePacedClientHasDepthLeft) {

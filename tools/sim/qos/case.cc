@@ -15,7 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineModel, cpu_speed, system_call_us, send
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskGroup, count, first_host, host_count, shares_reservation,
                                    reservation, limit, weight, depth, demand, write_share, sizes,
                                    alignment, is_sequential, working_set_mib, hot_range_kib, start,
-                                   idle_latency_ms, light_rate, on_seconds, off_seconds)
+                                   idle_latency_ms, light_rate, on_seconds, off_seconds,
+                                   zipf_exponent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Slowdown, resource, speed, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QosCase, server_count, host_count, coordinator_count,
                                    group_count, device_units, server, coordinator, host,

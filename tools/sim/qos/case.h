@@ -53,6 +53,8 @@ struct DiskGroup {
   uint64_t working_set_mib = 6;
   /// The workload uses only this much of the working set. 0 selects all of it.
   uint64_t hot_range_kib = 0;
+  /// 0 is uniform.
+  double zipf_exponent = 0;
   double start = 0;
   /// 0 selects the disk's mean latency with one request in flight before the workload starts.
   double idle_latency_ms = 0;

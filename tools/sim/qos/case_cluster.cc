@@ -75,6 +75,7 @@ WorkloadOptions make_workload(const DiskGroup& group, uint64_t reservation) {
                            .sizes = {},
                            .range = {0, group.hot_range_kib * kKiB},
                            .alignment = group.alignment,
+                           .zipf_exponent = group.zipf_exponent,
                            .is_sequential = group.is_sequential,
                            .on_time = from_seconds(group.on_seconds),
                            .off_time = from_seconds(group.off_seconds)};

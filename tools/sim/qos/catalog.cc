@@ -162,7 +162,7 @@ void add_fleet_cases(Cases& cases) {
   qos_case.duration = 12;
   qos_case.groups["light"] = make_light_disks(240, qos_case.host_count, 900);
   cases["noisy-fleet/reachable"] = qos_case;
-  qos_case.groups["settlement"].reservation = 3600;
+  qos_case.groups["settlement"].reservation = 4200;
   cases["noisy-fleet/marginal"] = qos_case;
   qos_case.groups.erase("settlement");
   qos_case.groups.erase("payment");
@@ -346,6 +346,48 @@ void add_many_host_cases(Cases& cases) {
   cases["400-hosts/server-cpu-bytes"] = qos_case;
 }
 
+/// Reservations that load the servers unevenly.
+void add_skew_cases(Cases& cases) {
+  QosCase qos_case{.server_count = 16, .group_count = 480, .device_units = 2450};
+  const DiskGroup reserved{.count = 16,
+                           .host_count = 8,
+                           .reservation = 1000,
+                           .depth = 64,
+                           .demand = 0.9,
+                           .write_share = 0.35,
+                           .alignment = 8 * kKiB,
+                           .working_set_mib = 4};
+  (qos_case.groups["paced"] = reserved).zipf_exponent = 0.9;
+  DiskGroup& closed = qos_case.groups["closed"] = reserved;
+  closed.count = 8;
+  closed.demand = 0;
+  qos_case.groups["light"] = make_light_disks(400, 8, 1500);
+  cases["skew/zipf"] = qos_case;
+
+  // The hot disk alone overloads two servers.
+  qos_case = {.server_count = 6, .group_count = 480, .device_units = 1500, .duration = 15};
+  DiskGroup writers{.count = 4,
+                    .host_count = 4,
+                    .reservation = 400,
+                    .demand = 0.98,
+                    .write_share = 1,
+                    .sizes = {{8 * kKiB, 1}},
+                    .alignment = 8 * kKiB,
+                    .working_set_mib = 16};
+  qos_case.groups["paced"] = writers;
+  writers.count = 2;
+  writers.demand = 0;
+  qos_case.groups["closed"] = writers;
+  writers.count = 1;
+  writers.reservation = 1200;
+  writers.depth = 128;
+  writers.hot_range_kib = 64;
+  writers.start = 2;
+  qos_case.groups["hot"] = writers;
+  qos_case.groups["backup"] = make_backups(4, 0, 4);
+  cases["skew/hot-stripe"] = qos_case;
+}
+
 void add_overload_cases(Cases& cases) {
   for (const std::string bottleneck : {"device", "server-cpu", "server-network"}) {
     QosCase overload = make_storm(bottleneck, 64, 1.5);
@@ -378,6 +420,7 @@ std::map<std::string, QosCase> list_cases() {
   add_fairness_cases(cases);
   add_uneven_fairness_cases(cases);
   add_many_host_cases(cases);
+  add_skew_cases(cases);
   add_overload_cases(cases);
   return cases;
 }

@@ -1,0 +1,39 @@
+// Tells a nearly idle disk from a greedy one.
+#pragma once
+
+#include "qos/token_bucket.h"
+
+namespace flowdisk {
+
+/// A disk earns its allowance only while it has no request. A greedy disk therefore does not become
+/// light by being served slowly.
+class LightAllowance {
+ public:
+  /// `was_limited` is true if the request has waited for the disk's limit, which is no idle time.
+  void add_request(Time now, uint64_t units, bool was_limited) {
+    bucket_.refill(now, queued_units_ == 0 && !was_limited ? kUnitsPerSecond : 0, kBurstUnits);
+    bucket_.charge(static_cast<double>(units), kBurstUnits);
+    queued_units_ += std::max(units, kMinRequestUnits);
+  }
+  void remove_request(Time now, uint64_t units) {
+    bucket_.refill(now, 0, kBurstUnits);
+    queued_units_ -= std::max(units, kMinRequestUnits);
+  }
+
+  bool is_light() const { return bucket_.get_tokens() >= 0 && queued_units_ <= kMaxQueuedUnits; }
+
+ private:
+  /// Each node bounds the sum over the light disks, so this rate only has to exclude greedy ones.
+  static constexpr double kUnitsPerSecond = 100;
+  /// A large request leaves the disk light for the following ones.
+  static constexpr double kBurstUnits = 2 * count_units(kMiB);
+  /// Every disk of a storm starts with its whole burst. A queue of eight fragments or requests
+  /// excludes it at once.
+  static constexpr uint64_t kMinRequestUnits = count_units(kMaxFragmentBytes);
+  static constexpr uint64_t kMaxQueuedUnits = 8 * kMinRequestUnits;
+
+  TokenBucket bucket_;
+  uint64_t queued_units_ = 0;
+};
+
+}  // namespace flowdisk

@@ -64,7 +64,6 @@ class SurplusBudget {
 
   void update_rate(Time now);
   void update_use(Time now, Duration elapsed);
-  void record_shortfall(Time now, bool is_beyond_reach);
   void update_idle_delay(Time now, double step_seconds);
   /// These two return bounds on the rate.
   double follow_target(Time now, const DelayTarget& target, double step_seconds);

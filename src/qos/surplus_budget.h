@@ -13,13 +13,18 @@
 
 namespace flowdisk {
 
+/// Light disks need up to `kFloorFraction`, and would queue in a rate of just that. This is all
+/// that P5 leaves unreserved.
+inline constexpr double kLightFraction = 0.1;
+
 /// A token bucket whose rate holds the node's own queueing delay at the longest that the reserved
 /// flows can absorb, and is never below the floor. docs/qos.md gives the model.
 class SurplusBudget {
  public:
   /// A guess at the node's capacity. On an idle node, the surplus starts from a fraction of it.
   void set_nominal_rate(double units_per_second) { nominal_rate_ = units_per_second; }
-  double get_nominal_rate() const { return nominal_rate_; }
+  /// What the node can deliver by another measure, although it may never have done so.
+  void set_estimated_capacity(double units_per_second) { estimated_capacity_ = units_per_second; }
 
   /// A queueing delay that one request met at this node, as far as its observer can tell.
   void record_delay(Duration delay, bool is_surplus) {
@@ -39,12 +44,10 @@ class SurplusBudget {
   double get_due_rate(Time now) const { return due_trend_.get_rate(now); }
   double get_throughput(Time now) const { return throughput_trend_.get_rate(now); }
   /// Returns the units per second that the surplus always gets. Throttling cannot lower it.
-  double get_floor_rate() const { return std::max(1.0, kFloorFraction * peak_throughput_); }
+  double get_floor_rate() const { return std::max(1.0, kFloorFraction * get_capacity()); }
   /// Returns the units per second of light jobs that pass without waiting. They outrank
   /// reservations, so they need not wait until the node has shown its capacity.
-  double get_light_rate() const {
-    return kFloorFraction * std::max(peak_throughput_, nominal_rate_);
-  }
+  double get_light_rate() const { return kLightFraction * std::max(get_capacity(), nominal_rate_); }
   /// Returns true if this node's delay has held surplus back within about the last second.
   bool is_limiting(Time now) const { return limit_time_ > now - kTrendTime; }
   /// Returns true while this node delays a late flow beyond its bound even without surplus.
@@ -62,6 +65,7 @@ class SurplusBudget {
     bool operator<(const DelayTarget& other) const { return seconds > other.seconds; }
   };
 
+  double get_capacity() const { return std::max({1.0, peak_throughput_, estimated_capacity_}); }
   void update_rate(Time now);
   void update_use(Time now, Duration elapsed);
   void update_idle_delay(Time now, double step_seconds);
@@ -70,6 +74,7 @@ class SurplusBudget {
   double follow_use(Time now, const DelayTarget& target, double step_seconds);
 
   double nominal_rate_ = 0;
+  double estimated_capacity_ = 0;
   DelayMeter meter_;
   RecentMaximum<DelayTarget> target_{kHeadroomTime};
   /// The seconds of delay that remain without surplus. 0 until the floor has shown them.

@@ -40,8 +40,6 @@ struct DeviceStatistics {
   double peak_capacity_units = 0;
   /// The part of `capacity_units` that has passed the network in about the last minute.
   double proved_capacity_units = 0;
-  /// The throughput, while `SurplusBudget::is_overloaded`.
-  std::optional<double> overloaded_network_units;
   /// See `ServerReport.budget_units`.
   std::optional<double> budget_units;
   /// Cumulative.
@@ -66,6 +64,8 @@ class DeviceQueue {
   virtual void purge_cancelled_jobs() = 0;
   /// Measures the capacity with probe reads and then durable probe writes (about 300 ms).
   virtual void measure_capacity(Task on_done) = 0;
+  /// The units per second that the CPU or the network allows. The floor of the surplus follows it.
+  virtual void set_server_limit(double units) = 0;
   /// Called for every reply, so it is cheap.
   virtual ServerLoad get_load() const = 0;
   /// See `IoReply::common_delay`.

@@ -11,8 +11,7 @@ constexpr double kSaturatedDueFraction = 0.7;
 
 }  // namespace
 
-void LoadMeter::take_sample(Time now, const DeviceQueue& device,
-                            const QueueDelayMeter& queue_delay) {
+void LoadMeter::take_sample(Time now, DeviceQueue& device, const QueueDelayMeter& queue_delay) {
   const DeviceStatistics statistics = device.get_statistics();
   const uint64_t unit_count = statistics.client_units + statistics.background_units;
   const Duration busy_time = get_busy_time_();
@@ -38,6 +37,9 @@ void LoadMeter::take_sample(Time now, const DeviceQueue& device,
       .queue_resource = queue_delay.get_resource(),
       .is_throttled = true};
   const std::optional<ServerLimit> limit = measure_limit(sample_);
+  if (limit) {
+    device.set_server_limit(limit->units);
+  }
   const ServerLoad load = device.get_load();
   const double due_rate = load.reserved_permille / 1000.0 * load.capacity_units;
   is_saturated_ = limit && due_rate >= kSaturatedDueFraction * limit->units;

@@ -17,8 +17,8 @@ class LoadMeter {
   explicit LoadMeter(std::function<Duration()> get_busy_time)
       : get_busy_time_(std::move(get_busy_time)), busy_time_(get_busy_time_()) {}
 
-  /// Call once per `kReportInterval`.
-  void take_sample(Time now, const DeviceQueue& device, const QueueDelayMeter& queue_delay);
+  /// Call once per `kReportInterval`. Tells `device` the limit that the sample shows.
+  void take_sample(Time now, DeviceQueue& device, const QueueDelayMeter& queue_delay);
 
   const LoadSample& get_sample() const { return sample_; }
   /// See `ServerNotice.is_saturated`.

@@ -24,7 +24,7 @@ TEST(SlowOverlappingFaults, ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringA
   cluster.expect_latency_below(4s, start);
 }
 
-TEST(SlowOverlappingFaults, DISABLED_ASlowDeviceThatHoldsLastCopiesStallsNoDisk) {
+TEST(SlowOverlappingFaults, ASlowDeviceThatHoldsLastCopiesStallsNoDisk) {
   AuditCluster cluster;
   cluster.get_server(0).get_role().set_model_speed(0.25);
   const double start = cluster.run_period(1400ms).start;

@@ -43,7 +43,7 @@ INSTANTIATE_TEST_SUITE_P(, SlowServerCase,
                                           testing::Values(20, 40)),
                          name_case);
 // Misses windows by a few percent during the rebuild that follows the eviction.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Device, SlowServerCase, testing::Values(std::tuple("device", 20)),
+INSTANTIATE_TEST_SUITE_P(Device, SlowServerCase, testing::Values(std::tuple("device", 20)),
                          name_case);
 
 }  // namespace

@@ -30,7 +30,7 @@ Single runs with seed 1 in the simulator, or on the 61 machines where it says so
 ## Designs that lost
 
 **A floor from the highest sustained throughput alone.** A new pool that is throttled from its first second never shows its capacity. Its
-peak was 76,000 of about 330,000 units/s, so the floor was 5,300, and the light disks alone asked for 5,200. Light jobs therefore use the
+peak was 76,000 of about 330,000 units/s, so the floor was 5,300, and the light disks alone asked for 5,200. With half of that floor, overdue requests stalled for 12.3 s. Light and overdue jobs therefore use the
 nominal rate too, and a server's floor also follows the limit that its busy time shows.
 
 **A tolerance above the learned delay for every disk** (commit TOLERANCE). The idea was rule 5: a node whose delay does not fall at
@@ -55,6 +55,9 @@ Small reserved disks were light too, and took the floor from greedy disks: their
 
 **Light disks within the floor** (rule 2 as written). On devices of 4,900 units/s they ask for 6.6 to 7.1% of the pool, so a rate of 7% was a queue near
 saturation, with a p99 of 1,119 ms. Their rate is now the 10% that P5 leaves unreserved.
+
+**The whole floor at a node that due work fills.** After an eviction at 89% reserved, the busiest CPUs and links carry over 93%. All four such cases
+missed 68 to 336 windows for the sake of greedy disks. The budget now yields up to half of its floor there, and they miss none.
 
 **Strict skew levels.** They protected the other disks from a hot stripe, but on machines Zipf disks then missed 7% of all windows before any storm
 (`skew/zipf`: 34% met). Even disks that were above their reservation went ahead of uneven ones below theirs. Giving disks that are ahead the highest level

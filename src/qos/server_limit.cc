@@ -4,7 +4,7 @@ namespace flowdisk {
 namespace {
 
 /// Below this, heartbeats and wake-ups account for too much of a loop's busy time.
-constexpr double kMinBusyFraction = 0.5;
+constexpr double kMinBusyFraction = 0.35;
 /// A queue with random arrivals is this long from a utilization of about 80%.
 constexpr double kShortQueueUnits = 2;
 /// Eight fragments. Jitter does not look like a queue of this length.

@@ -43,11 +43,12 @@ class SurplusBudget {
   /// Returns the units per second of due jobs, and of all jobs.
   double get_due_rate(Time now) const { return due_trend_.get_rate(now); }
   double get_throughput(Time now) const { return throughput_trend_.get_rate(now); }
-  /// Returns the units per second that the surplus always gets. Throttling cannot lower it.
+  /// Returns the units per second that the surplus gets while due jobs leave that much. It always
+  /// gets half. Throttling cannot lower it.
   double get_floor_rate() const { return std::max(1.0, kFloorFraction * get_capacity()); }
-  /// Returns the units per second of light jobs that pass without waiting. They outrank
-  /// reservations, so they need not wait until the node has shown its capacity.
-  double get_light_rate() const { return kLightFraction * std::max(get_capacity(), nominal_rate_); }
+  /// Light and overdue jobs outrank reservations and ask for little, so their rates are fractions
+  /// of this, and do not wait until the node has shown its capacity.
+  double get_assumed_capacity() const { return std::max(get_capacity(), nominal_rate_); }
   /// Returns true if this node's delay has held surplus back within about the last second.
   bool is_limiting(Time now) const { return limit_time_ > now - kTrendTime; }
   /// Returns true while this node delays a late flow beyond its bound even without surplus.
@@ -95,6 +96,7 @@ class SurplusBudget {
   double growth_ = 0;
   /// The highest value of `throughput_trend_`.
   double peak_throughput_ = 0;
+  double min_rate_ = 1;
   double rate_ = 0;
   bool is_rate_from_delay_ = false;
   TokenBucket bucket_;

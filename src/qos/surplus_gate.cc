@@ -22,9 +22,10 @@ bool SurplusGate::try_pass(const JobTag& tag) {
   if (tag.credit_step == CreditStep::kPaid) {
     return true;
   }
-  scheduler_.set_guaranteed_rates({.light = budget_.get_light_rate(),
+  const double capacity = budget_.get_assumed_capacity();
+  scheduler_.set_guaranteed_rates({.light = kLightFraction * capacity,
                                    .rebuild = budget_.get_floor_rate() / 2,
-                                   .overdue = budget_.get_floor_rate() / 2});
+                                   .overdue = kFloorFraction / 2 * capacity});
   if (scheduler_.try_admit_light_job(tag, now)) {
     budget_.charge(now, tag.units, /*is_due=*/false);
     return true;

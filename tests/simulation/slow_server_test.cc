@@ -42,7 +42,6 @@ INSTANTIATE_TEST_SUITE_P(, SlowServerCase,
                          testing::Combine(testing::Values("cpu", "network"),
                                           testing::Values(20, 40)),
                          name_case);
-// Misses windows by a few percent during the rebuild that follows the eviction.
 INSTANTIATE_TEST_SUITE_P(Device, SlowServerCase, testing::Values(std::tuple("device", 20)),
                          name_case);
 

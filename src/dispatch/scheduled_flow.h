@@ -97,6 +97,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   WaitReason try_send_fragment(RequestQueue& queue, bool is_overdue, Time now);
   WaitReason acquire_surplus(SentFragment& sent, bool is_overdue, Time now);
   double get_grant_factor(Time now) const;
+  void record_due_load(const SentFragment& sent, Time now);
   uint8_t get_skew_level(const ServerList& servers, Time now) const;
   bool has_window_room(const SentFragment& sent, Time now) const;
   bool pass_gate(const SentFragment& sent, bool is_overdue);

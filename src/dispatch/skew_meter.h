@@ -12,15 +12,15 @@ namespace flowdisk {
 
 class SkewMeter {
  public:
-  /// `server` has served `units` of the reservation. Each copy of a write counts as an equal part.
-  void record_service(Time now, ServerId server, double units) {
-    served_units_.try_emplace(server, kBurstTime).first->second.add(now, units);
+  /// `server` carries `units` of the reservation. Each copy of a write counts as an equal part.
+  void record_load(Time now, ServerId server, double units) {
+    units_.try_emplace(server, kBurstTime).first->second.add(now, units);
   }
 
   /// See `RequestHints::skew_level`. `even_rate` is the reservation divided by the server count.
   uint8_t get_level(Time now, ServerId server, double even_rate) const {
-    const auto entry = served_units_.find(server);
-    double units = entry != served_units_.end() ? entry->second.get_sum(now) : 0;
+    const auto entry = units_.find(server);
+    double units = entry != units_.end() ? entry->second.get_sum(now) : 0;
     uint8_t level = 0;
     for (; level < kMaxSkewLevel &&
            units > kAheadFactor * even_rate * to_seconds(kBurstTime) + kVariationUnits;
@@ -34,7 +34,7 @@ class SkewMeter {
   /// The random variation of a small reservation's load on one server.
   static constexpr double kVariationUnits = 2 * count_units(kMaxFragmentBytes);
 
-  absl::flat_hash_map<ServerId, DecayingSum> served_units_;
+  absl::flat_hash_map<ServerId, DecayingSum> units_;
 };
 
 }  // namespace flowdisk

@@ -92,3 +92,15 @@ old route: in the tests, no request takes 30 ms during the return.
 - TLS handshakes already run on other threads, and scrub, sync and maintenance in bounded steps. None of them was changed or measured.
   Up to 8 maintenance steps can start in one iteration, and the start of a compaction round visits every segment.
 - The handshake's packets are not marked.
+
+## The client connections of light disks
+
+Every unreserved disk's client connections were in the surplus class, so a light disk's request waited for the backups' slices in a
+saturated agent. They now are in that class only while the flow is not light. Flushes and invalid requests never reach the flow, so the
+pipeline counts them separately; otherwise a flood of them would run beside the reserved disks.
+
+| `flowdisk-sim-qos`, one seed | Before | After |
+| --- | --- | --- |
+| `light/host-cpu`: light disks' p50; p99, ms | 71.5; 136.9 | 6.3; 15.7 |
+| the same: the worst reserved disk's p99, ms; backups, units/s | 13.2; 4,380 | 18.3; 4,377 |
+| windows met in it, `onset/host-cpu` and `host-cpu/d4/r89/dead` | all | all |

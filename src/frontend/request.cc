@@ -8,6 +8,7 @@ Client::Client(ClientRegistry& registry) : registry_(registry), id_(++registry.l
 
 void Client::submit_to_backend(Request request) {
   if (changes_data(request.operation) && !acquire_write_permission()) {
+    record_local_reply();
     send_error(request, {ErrorCode::kPermissionDenied,
                          "a newer connection has written to this disk; reconnect to write"});
     return;

@@ -36,6 +36,8 @@ class Backend {
   /// Fails the writes of `client_id`, and its other requests too unless `only_writes`, as far as
   /// they are not ordered yet. None of its writes may take effect after a later `submit`.
   virtual void discard_requests(uint64_t client_id, bool only_writes) = 0;
+  /// A front end has answered a request by itself, such as a flush or an invalid one.
+  virtual void record_local_reply() {}
   /// A connection has been opened or closed. The count covers all front ends.
   virtual void set_connection_count(size_t /*connection_count*/) {}
 };
@@ -86,6 +88,7 @@ class Client {
 
   /// Passes `request` to the backend, or to `send_error` if it is a write that must be refused.
   void submit_to_backend(Request request);
+  void record_local_reply() { registry_.backend_.record_local_reply(); }
   /// Counts the connection as closed. Call it at most once. The destructor does not, so that the
   /// state file of an agent that shuts down says that it had clients.
   void record_close();

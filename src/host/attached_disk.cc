@@ -46,12 +46,15 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
       may_be_resumed_(may_be_resumed),
       address_(make_export_address(context.socket_directory, stored_.export_name(),
                                    get_attachment().disk(), stored_.export_generation())),
-      pipeline_(
-          context, get_attachment().disk(), [this] { request_ownership(); },
-          [this] { handle_connection_count_changed(); },
-          [this] {
-            return nbd_export_.has_unread_replies() || vhost_export_.has_unread_replies();
-          }),
+      pipeline_(context, get_attachment().disk(),
+                {.on_request_held = [this] { request_ownership(); },
+                 .on_connection_count_changed = [this] { handle_connection_count_changed(); },
+                 .on_lightness_changed = [this] { apply_traffic_class(); },
+                 .has_unread_replies =
+                     [this] {
+                       return nbd_export_.has_unread_replies() ||
+                              vhost_export_.has_unread_replies();
+                     }}),
       nbd_export_(context.loop, clients_, {stored_.export_name(), get_attachment().size_bytes()},
                   context.client_memory),
       vhost_export_(context.loop, clients_, stored_.export_name(), get_attachment().size_bytes(),
@@ -193,12 +196,18 @@ void AttachedDisk::apply_policy() {
   pipeline_.set_limits({policy.limit(), policy.bandwidth_bytes(),
                         std::max(policy.reservation(), shared_reservation)});
   vhost_export_.set_limits(policy.limit(), policy.bandwidth_bytes());
-  const bool has_reservation = policy.reservation() > 0 || shared_reservation > 0;
-  const auto traffic_class = has_reservation ? TrafficClass::kDefault : TrafficClass::kSurplus;
-  nbd_export_.set_traffic_class(traffic_class);
-  vhost_export_.set_traffic_class(traffic_class);
+  apply_traffic_class();
   apply_reservation();
   apply_grant();
+}
+
+void AttachedDisk::apply_traffic_class() {
+  const bool has_reservation = get_attachment().policy().reservation() > 0 ||
+                               get_attachment().shared_reservation().reservation() > 0;
+  const auto traffic_class =
+      has_reservation || pipeline_.is_light() ? TrafficClass::kDefault : TrafficClass::kSurplus;
+  nbd_export_.set_traffic_class(traffic_class);
+  vhost_export_.set_traffic_class(traffic_class);
 }
 
 void AttachedDisk::apply_reservation() {

@@ -60,6 +60,7 @@ class AttachedDisk {
   /// Recreates the sockets whose files were deleted, and runs again after an interval.
   void restore_sockets();
   void apply_policy();
+  void apply_traffic_class();
   void apply_reservation();
   void acquire_ownership();
   void handle_counter_saved(bool is_durable, bool may_have_forgotten);

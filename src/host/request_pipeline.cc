@@ -5,6 +5,8 @@ namespace {
 
 /// Keeps a client that retries each failure at once from occupying the agent.
 constexpr Duration kRejectionDelay = 50ms;
+/// Per second, and as a burst. A light disk may send a flush after each write.
+constexpr double kLightLocalReplyRate = 256;
 constexpr RequestCost kStepCost{.units = 1};
 
 /// `result` is a `DiskReply::result` other than success.
@@ -24,15 +26,14 @@ Error describe_failure(std::optional<IoResult> result) {
 
 }  // namespace
 
-RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Task on_request_held,
-                                 Task on_connection_count_changed,
-                                 Callback<bool()> has_unread_replies)
+RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks callbacks)
     : context_(context),
       disk_(disk),
-      on_request_held_(std::move(on_request_held)),
-      on_connection_count_changed_(std::move(on_connection_count_changed)),
+      on_request_held_(std::move(callbacks.on_request_held)),
+      on_connection_count_changed_(std::move(callbacks.on_connection_count_changed)),
+      lightness_timer_(context.loop, std::move(callbacks.on_lightness_changed)),
       advance_timer_(context.loop, [this] { advance_queues(); }),
-      gate_(context.loop, context.store, advance_timer_, std::move(has_unread_replies)),
+      gate_(context.loop, context.store, advance_timer_, std::move(callbacks.has_unread_replies)),
       lease_(context.loop, context.pool, disk,
              [this](IoResult result) { handle_probe_result(result); }),
       meter_(context.meters, context.loop.now()),
@@ -91,6 +92,23 @@ void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
     flow_->discard_requests(client_id, only_writes);
   }
   advance_timer_.start_soon();
+}
+
+void RequestPipeline::record_local_reply() {
+  local_reply_allowance_.refill(context_.loop.now(), kLightLocalReplyRate, kLightLocalReplyRate);
+  local_reply_allowance_.charge(1, /*max_debt=*/kLightLocalReplyRate);
+  update_lightness();
+}
+
+void RequestPipeline::update_lightness() {
+  if (local_reply_allowance_.get_tokens() < 0) {
+    local_reply_allowance_.refill(context_.loop.now(), kLightLocalReplyRate, kLightLocalReplyRate);
+  }
+  const bool is_light =
+      local_reply_allowance_.get_tokens() >= 0 && (flow_ == nullptr || flow_->is_light());
+  if (std::exchange(is_light_, is_light) != is_light) {
+    lightness_timer_.start_soon();
+  }
 }
 
 void RequestPipeline::set_connection_count(size_t connection_count) {
@@ -199,11 +217,13 @@ void RequestPipeline::dispatch_requests() {
       request.flags = step.flags;
     }
     flow_->submit(std::move(request));
+    update_lightness();
   }
   was_dispatch_limited_ = !waiting_.empty();
 }
 
 void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) {
+  update_lightness();
   if (reply.result == IoResult::kOk) {
     const Time now = context_.loop.now();
     const Operation operation = entry->get_operation();

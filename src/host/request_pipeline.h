@@ -13,23 +13,35 @@
 #include "host/limit_gate.h"
 #include "host/ownership_lease.h"
 #include "host/range_runner.h"
+#include "qos/token_bucket.h"
 
 namespace flowdisk::host {
 
 /// Holds every request until `start`.
 class RequestPipeline final : public frontend::Backend {
  public:
-  /// `on_request_held` runs when `has_held_requests` becomes true.
-  RequestPipeline(HostContext& context, DiskId disk, Task on_request_held,
-                  Task on_connection_count_changed, Callback<bool()> has_unread_replies);
+  struct Callbacks {
+    /// Runs when `has_held_requests` becomes true.
+    Task on_request_held;
+    Task on_connection_count_changed;
+    /// Runs soon after `is_light` has changed.
+    Task on_lightness_changed;
+    Callback<bool()> has_unread_replies;
+  };
+
+  RequestPipeline(HostContext& context, DiskId disk, Callbacks callbacks);
 
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
+  void record_local_reply() override;
   void set_connection_count(size_t connection_count) override;
 
   size_t get_connection_count() const { return connection_count_; }
   /// Declares that the previous process had clients, which may be waiting to resend requests.
   void expect_reconnection() { is_reconnection_expected_ = true; }
+
+  /// Returns true unless the flow is greedy, or a client floods its front end.
+  bool is_light() const { return is_light_; }
 
   void set_limits(const Limits& limits);
   FlowMeter& get_meter() { return meter_; }
@@ -86,6 +98,7 @@ class RequestPipeline final : public frontend::Backend {
   void fail_fenced_requests();
   void fail_undispatched_requests(absl::FunctionRef<bool(const frontend::Request&)> predicate,
                                   const Error& error);
+  void update_lightness();
   void detect_recovery(bool is_session_exclusive, Time now);
   /// See `pb::FlowReport::wait_ms`.
   Duration measure_wait(Time now) const;
@@ -107,6 +120,9 @@ class RequestPipeline final : public frontend::Backend {
   bool is_reconnection_expected_ = false;
   /// A request that arrives before this time was sent to the previous process first.
   Time resend_end_time_ = Time::min();
+  TokenBucket local_reply_allowance_;
+  bool is_light_ = true;
+  Timer lightness_timer_;
   Timer advance_timer_;
   LimitGate gate_;
   OwnershipLease lease_;

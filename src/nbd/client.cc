@@ -240,6 +240,9 @@ void Client::submit_request() {
   state_ = State::kHeader;
   received_bytes_ = 0;
   const RequestHeader& header = incoming_header_;
+  if (incoming_error_ || header.command == Command::kFlush) {
+    record_local_reply();
+  }
   if (incoming_error_) {
     connection_->send(encode_error_reply(header.cookie, *incoming_error_, features_).get_bytes());
     return;

@@ -236,6 +236,7 @@ Result<> Device::continue_incoming_request() {
         0, std::min(serial_number.size(), entry.chain.writable.get_remaining_bytes())));
   }
   if (!entry.request.operation) {
+    record_local_reply();
     queue_completion(tag);
   } else if (!entry.is_write() || write_order_.add_write(tag, entry.request.range)) {
     submit_request(tag);

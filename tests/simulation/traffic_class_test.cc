@@ -190,6 +190,17 @@ TEST(TrafficClass, ABusyHostServesReservedDisksFirst) {
   EXPECT_GT(backup_share, 0.5);
 }
 
+TEST(TrafficClass, ABusyHostServesLightDisksLikeReservedOnes) {
+  SimCluster cluster(
+      {.host_count = 1, .server = {.device_model = DeviceModelConfig{.units_per_second = 20'000}}});
+  cluster.get_simulation().set_cpu_options("host-0", {.speed = 0.2});
+  SimDisk& light = cluster.add_disk();
+  light.start_workload({.rate = 50, .is_poisson = true});
+  const Duration reserved_latency = measure_storm(cluster).first;
+  const double end = cluster.get_seconds();
+  EXPECT_LT(light.measure_period({end - 2, end}).p50_latency, reserved_latency);
+}
+
 TEST(TrafficClass, AGreedyReservedDiskDoesNotTakeTheNetworksPriorityQueue) {
   SimCluster cluster(
       {.host_count = 1, .server = {.device_model = DeviceModelConfig{.units_per_second = 20'000}}});

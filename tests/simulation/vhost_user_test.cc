@@ -99,6 +99,24 @@ TEST(VhostUser, SuspendingALimitedGuestTakesASecondAndKeepsTheLimit) {
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
 }
 
+TEST(VhostUser, UnreservedGuestIsInTheSurplusClassOnlyWhileItIsGreedy) {
+  SimCluster cluster;
+  SimDisk& disk = add_vhost_disk(cluster, {});
+  const auto get_class_during = [&](const WorkloadOptions& workload) {
+    disk.start_workload(workload);
+    cluster.run_for(5s);
+    disk.stop_workloads();
+    return disk.get_client().get_front_end().get_channel()->traffic_class;
+  };
+  const WorkloadOptions light{.rate = 20, .flush_share = 0.3};
+  EXPECT_EQ(get_class_during(light), TrafficClass::kDefault);
+  EXPECT_EQ(get_class_during({.rate = 1000}), TrafficClass::kSurplus);
+  EXPECT_EQ(get_class_during(light), TrafficClass::kDefault);
+  EXPECT_EQ(get_class_during({.rate = 2000, .write_share = 0, .flush_share = 1}),
+            TrafficClass::kSurplus);
+  EXPECT_EQ(get_class_during(light), TrafficClass::kDefault);
+}
+
 TEST(VhostUser, FencedGuestDoesNotReachALaterAttachment) {
   SimCluster cluster;
   SimDisk& disk = add_vhost_disk(cluster, {});

@@ -60,7 +60,7 @@ sockets of a crashed agent, and the state file can be unwritable. The agent answ
 ## Counting clients for `disk detach`
 
 A count that is only pushed is late: a client that connected a moment ago would lose its disk. The manager asks for a new
-report, and waits up to 3 s for a count of 0. A host that does not answer may have started a VM without a manager, so that
+report, and waits up to 3 s for it and 1 s for a count of 0. A host that does not answer may have started a VM without a manager, so that
 needs `--force` too. The first version ignored counts for disks that the catalog did not have on that host. After a
 metadata restore the report precedes the catalog, and `disk show` gave 0 clients for running VMs; a simulator test found it.
 

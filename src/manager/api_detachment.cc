@@ -6,8 +6,10 @@
 namespace flowdisk {
 namespace {
 
-/// Covers a host's search for a new leader, and the close of a client that has just exited.
+/// Covers a host's search for a new leader.
 constexpr Duration kClientReportTimeout = 3s;
+/// Covers the close of a client that has just exited.
+constexpr Duration kClientCloseTimeout = 1s;
 /// `AttachmentFeed` ends a release sooner than this.
 constexpr Duration kDetachTimeout = 5s;
 
@@ -54,6 +56,14 @@ Result<> check_no_clients(const ApiCall& call, const DetachRequest& request) {
     }
   }
   return {};
+}
+
+bool has_all_reports(const ApiCall& call, const DetachRequest& request) {
+  const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+  return std::ranges::all_of(list_detached_hosts(disk, request), [&](const std::string& host) {
+    return call.state.clients.find_client_count(host, disk->id(), request.report_request_id)
+        .has_value();
+  });
 }
 
 Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, CatalogChange& change) {
@@ -119,12 +129,15 @@ void detach_disk(const ApiCall& call, ReplyCallback reply) {
   }
   request.report_request_id = call.state.clients.request_reports(
       list_detached_hosts(call.state.catalog.find_disk(call.name), request));
-  call.state.feed.wait_until(
-      [&call, request] { return check_no_clients(call, request).has_value(); },
-      kClientReportTimeout,
-      [&call, request, reply = std::move(reply)](bool) mutable {
-        commit_detachment(call, request, std::move(reply));
-      });
+  const Time close_deadline = call.state.loop.now() + kClientCloseTimeout;
+  const auto is_decided = [&call, request, close_deadline] {
+    return check_no_clients(call, request).has_value() ||
+           (call.state.loop.now() >= close_deadline && has_all_reports(call, request));
+  };
+  call.state.feed.wait_until(is_decided, kClientReportTimeout,
+                             [&call, request, reply = std::move(reply)](bool) mutable {
+                               commit_detachment(call, request, std::move(reply));
+                             });
 }
 
 }  // namespace flowdisk

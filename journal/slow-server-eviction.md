@@ -22,13 +22,13 @@ again, shed none in the next 35 s, and the data survived the loss of a third ser
 
 ## Options for the evidence
 
-The first three were rejected on paper.
+The first three were rejected on paper as the only evidence.
 
 | Evidence | Verdict |
 | --- | --- |
 | The latency of a probe ahead of all other work, against the peers' | A closed loop puts its whole queue at the slowest server, however small its deficit, and a probe cannot pass a link's queue or a loop's iteration. The throttled process adds 45 ms on average, less than the p99 of 59 to 143 ms of healthy machines with 400 hosts. No threshold separates them. |
 | The capacity estimate alone, as in 6332a21 | It falls when a busy loop starts few jobs, and knows nothing of the network. Kept for devices, if a probe and the timers agree. |
-| The process's CPU time | Needs a new call in the runtime, and misses a slower clock. The share of the time in which a timer is overdue shows the same, together with a low throughput. |
+| The process's CPU time | Misses a slower clock and a slow link. At first left out, and added after a starved process kept up with a light load (below). |
 | **A delay together with a low throughput** | Chosen. A tenant can make a server late only by making it work. A late server is saturated, so its throughput is its capacity. |
 
 What is left to a tenant is to make a unit expensive. Four rates are therefore compared: units, requests, written data and all data.
@@ -58,6 +58,7 @@ proof is its throughput plus one probe per probe latency. Propagation delays onl
 | The same: evicted only after about 10 s, and the link returned at once. | One round above a threshold restarted the confirmation. A link at 40% has under twice the round trip. | The evidence accumulates, and a recovery needs a round trip within a third of the shortest: 100%. |
 | A tenant had a healthy server evicted, with one hot stripe that filled its link. | Other disks read unwritten sectors, which are units and requests without data. They raised the peers' proof and hid the hot server. | The fourth rate |
 | The second slow server of a machine could not follow the first. | It had become the first one's substitute, and held the only second copy of recent writes. | Substitutes avoid a machine from which a server is out for slowness. |
+| With 400 hosts, a process stopped for 85 ms in every 90 asked for its eviction only after 20 s, and was never evicted. | It completed 2,427 units/s in its short turns, and its lightly loaded peers had proved 7,913: at the threshold. | Late timers with under a quarter of a core need no comparison of throughput. On 6 local servers it is evicted within 5 s, or after another server's rebuild. |
 | Random tenants had a server evicted in 3 of 100 runs. | The test limited every link just before the workloads, so the peers' proof was from faster links. | The test waits until the proof has expired. The case itself stays open. |
 
 Large probes on the heartbeat connections would need no new code: the connection blocks, and the server is evicted as silent. It would

@@ -7,6 +7,7 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <ctime>
 #include <set>
 
 #include "api/api_server.h"
@@ -32,6 +33,12 @@
 
 namespace flowdisk {
 namespace {
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
 
 constexpr int kSecretBytes = 32;
 /// A host's cores belong to its VMs, so its agent uses I/O threads only when it is saturated, and
@@ -122,6 +129,7 @@ class NodeProcess {
                               .device_warning = device_warning,
                               .has_rebuild_reserve = cluster_.has_rebuild_reserve,
                               .get_busy_time = [this] { return loop_->get_busy_time(); },
+                              .get_cpu_time = read_thread_cpu_time,
                               .revocations = revocations_->get_list()},
                              [this](const Error& error) { stop_with_error(error); });
     run_loop([&](const InjectedFaults& faults) {

@@ -14,6 +14,8 @@ constexpr Duration kCollapseConfirmationTime = 750ms;
 
 /// Shared machines lose up to 40% of their time to the hypervisor.
 constexpr double kStarvedTimeShare = 0.7;
+/// A loop that its own work makes late runs for 60% of the time or more.
+constexpr double kStarvedCpuShare = 0.25;
 /// A late server's probes take this many times as long as its peers'.
 constexpr double kLatencyFactor = 4;
 /// A server with this many times its peers' load may be late because of that load.
@@ -145,6 +147,16 @@ pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> rep
   *median.mutable_current() = compute_median_throughput(reports, &Report::current);
   *median.mutable_proved() = compute_median_throughput(reports, &Report::proved);
   return median;
+}
+
+std::optional<Slowness> diagnose_starvation(const pb::SpeedReport& own,
+                                            const pb::SpeedReport& peers, double cpu_share) {
+  if (!is_starved(own, peers) || cpu_share >= kStarvedCpuShare) {
+    return std::nullopt;
+  }
+  return Slowness{
+      fmt::format("its CPU is too slow: the process runs for {:.0f}% of the time", 100 * cpu_share),
+      kConfirmationTime};
 }
 
 std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::SpeedReport& peers,

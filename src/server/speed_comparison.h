@@ -25,6 +25,11 @@ struct Slowness {
 /// Returns the median of each field. Requires a report.
 pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports);
 
+/// Finds a process that has work and gets no core, whatever it completes in its short turns.
+/// `cpu_share` is the share of the time for which it ran.
+std::optional<Slowness> diagnose_starvation(const pb::SpeedReport& own,
+                                            const pb::SpeedReport& peers, double cpu_share);
+
 /// In these two, `peers` is the median of the other servers, and `peak_capacity` is the highest
 /// `own.device_capacity()` of this process.
 std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::SpeedReport& peers,

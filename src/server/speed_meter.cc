@@ -14,10 +14,12 @@ constexpr double kMinSampledTimeShare = 0.25;
 
 }  // namespace
 
-SpeedMeter::SpeedMeter(const ServerContext& context, Network& network)
+SpeedMeter::SpeedMeter(const ServerContext& context, Network& network,
+                       std::function<Duration()> get_cpu_time)
     : context_(context),
+      get_cpu_time_(std::move(get_cpu_time)),
       network_probe_(context, network),
-      history_{{.time = context.loop.now()}},
+      history_{{.time = context.loop.now(), .cpu_time = get_cpu_time_()}},
       proved_units_(kProofPeriod),
       proved_requests_(kProofPeriod),
       proved_written_units_(kProofPeriod),
@@ -30,6 +32,7 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay) {
   const DeviceStatistics device = context_.device.get_statistics();
   totals_.time = context_.loop.now();
   totals_.units = device.client_units + device.background_units;
+  totals_.cpu_time = get_cpu_time_();
   while (history_.size() > 1 && totals_.time - history_[1].time >= kWindow) {
     history_.pop_front();
   }
@@ -37,6 +40,7 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay) {
   history_.push_back(totals_);
   const double seconds = to_seconds(totals_.time - start.time);
   const double delay_seconds = to_seconds(totals_.timer_delay - start.timer_delay);
+  cpu_share_ = to_seconds(totals_.cpu_time - start.cpu_time) / seconds;
 
   pb::SpeedReport report;
   report.set_network_seconds(to_seconds(network_probe_.get_latency()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "protocol/peer.pb.h"
 #include "qos/recent_maximum.h"
@@ -12,7 +13,8 @@ namespace flowdisk {
 
 class SpeedMeter {
  public:
-  SpeedMeter(const ServerContext& context, Network& network);
+  SpeedMeter(const ServerContext& context, Network& network,
+             std::function<Duration()> get_cpu_time);
 
   void record_request(size_t data_bytes) {
     ++totals_.request_count;
@@ -24,6 +26,8 @@ class SpeedMeter {
   /// `peers` are the servers that can answer a probe.
   void send_probes(std::span<const ServerId> peers);
 
+  /// Returns the share of the last second for which the event loop ran on a core.
+  double get_cpu_share() const { return cpu_share_; }
   const NetworkProbe& get_network_probe() const { return network_probe_; }
   /// Returns the time that a reserved write would take.
   Duration get_probe_latency() const;
@@ -38,6 +42,7 @@ class SpeedMeter {
     uint64_t sent_bytes = 0;
     uint64_t timer_count = 0;
     Duration timer_delay{};
+    Duration cpu_time{};
   };
 
   void record_timer_delay(Duration delay);
@@ -46,6 +51,8 @@ class SpeedMeter {
   pb::Throughput record_proved_throughput(const pb::Throughput& current);
 
   const ServerContext context_;
+  std::function<Duration()> get_cpu_time_;
+  double cpu_share_ = 1;
   NetworkProbe network_probe_;
   DeviceLatencyProbe device_probe_{context_};
   Totals totals_;

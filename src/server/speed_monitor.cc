@@ -18,11 +18,12 @@ constexpr int kMaxUnansweredProbeCount = 12;
 
 }  // namespace
 
-SpeedMonitor::SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor)
+SpeedMonitor::SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor,
+                           std::function<Duration()> get_cpu_time)
     : context_(context),
       network_(network),
       monitor_(monitor),
-      meter_(context, network),
+      meter_(context, network, std::move(get_cpu_time)),
       round_deadline_(context.loop.now() + kPeerHeartbeatInterval) {
   round_timer_.start_at(round_deadline_);
 }
@@ -103,8 +104,11 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   if (!context_.maps.is_up()) {
     return is_still_slow(report.speed(), median, peak_capacity_);
   }
-  const std::optional<Slowness> slowness =
-      diagnose_slowness(report.speed(), median, peak_capacity_);
+  std::optional<Slowness> slowness =
+      diagnose_starvation(report.speed(), median, meter_.get_cpu_share());
+  if (!slowness) {
+    slowness = diagnose_slowness(report.speed(), median, peak_capacity_);
+  }
   if (!slowness) {
     return false;
   }

@@ -11,7 +11,8 @@ namespace flowdisk {
 
 class SpeedMonitor {
  public:
-  SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor);
+  SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor,
+               std::function<Duration()> get_cpu_time);
 
   void record_request(size_t data_bytes) { meter_.record_request(data_bytes); }
   void record_reply(size_t data_bytes) { meter_.record_reply(data_bytes); }

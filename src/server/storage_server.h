@@ -34,6 +34,8 @@ struct ServerConfig {
   bool has_rebuild_reserve = true;
   /// Returns the cumulative time in which the event loop did not wait for events.
   std::function<Duration()> get_busy_time = [] { return Duration{}; };
+  /// Returns the cumulative time for which the event loop's thread ran on a core.
+  std::function<Duration()> get_cpu_time = [] { return Duration{}; };
   /// The process's list, which its network enforces. The manager adds to it.
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
 };

@@ -190,6 +190,27 @@ TEST_P(StarvedProcess, IsEvictedUntilItRunsAgain) {
   expect_promises();
 }
 
+class FastDevices : public EvictionTest {
+ protected:
+  FastDevices()
+      : EvictionTest({.server_count = 5,
+                      .server = {.device_model = DeviceModelConfig{.units_per_second = 75'000}},
+                      .network = {.latency = {400us, 600us}}}) {}
+};
+
+// Deep queues let the process complete its whole load in its short turns.
+TEST_F(FastDevices, AStarvedProcessThatKeepsUpIsEvictedAfterAnotherServersRebuild) {
+  SimDisk& disk = cluster.add_disk({.size_bytes = 3 * kMiB, .reservation = 2000});
+  disk.start_workload(
+      {.rate = 2000, .queue_depth = 256, .write_share = 1, .sizes = {{kSectorBytes}}});
+  cluster.run_for(2s);
+  throttle_process(1s, 85ms, 5ms);
+  cluster.get_server(0).crash();
+  throttle_process(8s, 85ms, 5ms);
+  EXPECT_THAT(evicted_servers, ElementsAre(0, kSlowServer));
+  EXPECT_EQ(degraded_count, 0);
+}
+
 TEST_F(EvictionTest, ASlowNetworkIsTriedLessAndLessOftenAndReturnsWhenItRecovers) {
   for (int index = 0; index < 4; ++index) {
     start_writer(300);

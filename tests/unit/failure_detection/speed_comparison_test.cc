@@ -104,6 +104,16 @@ TEST_F(SpeedComparison, AProcessIsStarvedIfItRunsForUnderThirtyPercentOfTheTime)
   EXPECT_EQ(get_reason(), "");
 }
 
+TEST_F(SpeedComparison, ALateProcessWithoutCpuTimeIsStarvedAtAnyThroughput) {
+  *own.mutable_current() = make_throughput(19'000, 19'000, 9000);
+  EXPECT_FALSE(diagnose_starvation(own, peers, 0.1)) << "idle";
+  own.set_late_time_share(0.88);
+  EXPECT_TRUE(diagnose_starvation(own, peers, 0.1));
+  EXPECT_FALSE(diagnose_starvation(own, peers, 0.62)) << "saturated";
+  peers.set_late_time_share(0.6);
+  EXPECT_FALSE(diagnose_starvation(own, peers, 0.1)) << "all are starved";
+}
+
 TEST_F(SpeedComparison, ADeviceIsJudgedByItsCapacityOnlyIfItsProbesAgree) {
   own.set_device_capacity(7500);
   EXPECT_EQ(get_reason(), "");

@@ -66,7 +66,7 @@ void ServerNode::crash(CrashKind kind) {
 
 void ServerNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
   storage_ = (foreign_device != nullptr ? *foreign_device : device).open(process);
-  config.get_busy_time = bind_busy_time(process);
+  config.get_cpu_time = config.get_busy_time = bind_busy_time(process);
   service = start_storage_server(process, network, *storage_, metadata, config,
                                  make_fatal_error_handler());
 }

@@ -189,19 +189,19 @@ A window counted as a closed loop only if its queue was full for 90% of the time
 cases had grown around that threshold: a client's pause time, a memory of a high rate, and a restart of the window after 50 ms
 of idle time. `DetectorAgreement` runs seven kinds of client against a model pool and `tools/check`, without a cluster, and showed what they left.
 Each period with a full queue now adds its own demand to the window, and the three cases are gone. Seeds 1,001 to 1,400 were first run after
-the design was chosen; five later fixes saw them.
+the design was chosen; the later fixes saw them.
 
 | Client | Misses | Silent before (worst window) | Silent after | False before | False after |
 | --- | --- | --- | --- | --- | --- |
 | closed loop | 201 | 1 (99.3%) | 0 | 0 | 0 |
-| with pauses of its own | 218 | 13 (91.0%) | 7 (91.0%) | 0 | 0 |
+| with pauses of its own | 218 | 13 (91.0%) | 2 (97.9%) | 0 | 0 |
 | with idle periods | 230 | 17 (92.8%) | 0 | 45 | 50 |
 | waits for its whole batch | 322 | 314 (19.7%) | 0 | 0 | 21 |
 | paced evenly | 122 | 0 | 0 | 4 | 5 |
-| Poisson | 119 | 0 | 0 | 4 | 12 |
-| paced bursts | 273 | 83 (89.4%) | 3 (95.9%) | 20 | 66 |
+| Poisson | 119 | 0 | 0 | 4 | 14 |
+| paced bursts | 273 | 83 (89.4%) | 2 (99.9%) | 20 | 66 |
 
-Silent misses fell from 428 to 10, and false events rose from 73 to 154. P5 ranks silence as the worse error. A closed loop with idle periods
+Silent misses fell from 428 to 4, and false events rose from 73 to 156. P5 ranks silence as the worse error. A closed loop with idle periods
 and a client with paced bursts send the same requests, and the checker excuses 100 ms only for the first.
 
 | Step, on seeds 1 to 400 | Result |
@@ -220,6 +220,11 @@ and none is reported. The pausing client's checker counts that client's own paus
 On a loaded machine, `faults/server-pause.toml` had closed loops that missed without an event in six runs of six, and in none of one more. They ran at 1.7 times
 their reservation, so the windows that ended in the stall were met, and only later ones were not. A delay now counts in every window that contains it while the
 client stays busy. A unit test with a pausing client reproduces that kind; that it was the cause of those six runs is a guess.
+
+With 400 hosts, paced disks of depth 64 still missed by 1 to 3% without an event, in 2 to 4 runs of misses per run. A paced client that is often descheduled reproduces
+that in the model: 24 of 121 misses were silent, down to 93%. Each pause ended the full period, and each piece took its own low rate for the demand.
+Continuing a period across a pause with an empty queue left 23. Continuing it whenever a queue that was full for 20 ms is full again within 50 ms left 1, and raised the
+false events from 3 to 7. With 5 and 90 ms none was silent, but Poisson clients had 54 false events instead of 15. This has not run on the machines.
 
 Write-zeroes of 1 MiB got 411 of 2,000 per second without an event. Fifteen of the 16 requests waited in `RangeRunner`, and the detector saw a
 depth of 1. The runner now reports how many wait.

@@ -19,6 +19,10 @@ constexpr double kAlwaysFullFraction = 0.98;
 constexpr Duration kBacklogTolerance = 10ms;
 /// A shallow queue is empty for less than this between the replies and requests of a steady client.
 constexpr Duration kMinIdleTime = 10ms;
+/// A queue that was full for the first of these times, and is so again within the second, has had
+/// requests waiting throughout.
+constexpr Duration kMinSustainedTime = 20ms;
+constexpr Duration kMaxClientPause = 50ms;
 /// A client with a full queue that gets this multiple of its earlier rate has raised its demand.
 constexpr double kRisenDemandFactor = 1.5;
 /// A client replaces a completed request within this time, and within this part of the latency.
@@ -83,12 +87,24 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
   arrived_ = arrived_ + cost;
   // A new slot proves that the queue had room, unless the client is still filling it.
   if (queue_.record_arrival(now) && full_period_ && hidden_depth_ == 0 &&
-      full_period_->start.completed_count < totals_.completed_count) {
+      full_period_->resumption.completed_count < totals_.completed_count) {
     end_full_period(now);
   }
   if (!full_period_ && queue_.get_full_end_time(refill_delay_) > now) {
     full_period_ = FullPeriod{totals_, arrived_.units, was_idle ? 0 : mean_rate_};
     onset_time_ = was_idle ? now : onset_time_;
+  }
+  // A client that is descheduled leaves slots free, although its requests still wait.
+  if (previous_period_ && full_period_ && queue_.get_depth() == queue_.get_slot_count()) {
+    const FullPeriod previous = *std::exchange(previous_period_, std::nullopt);
+    if (now - previous_end_time_ < kMaxClientPause &&
+        now - previous.start.time < kPolicyWindow - kMaxEstimationDelay) {
+      full_period_->start = previous.start;
+      full_period_->arrived_units = previous.arrived_units;
+      full_period_->earlier_rate =
+          std::max(mean_rate_, (totals_.completed - previous.start.completed).units /
+                                   to_seconds(now - previous.start.time));
+    }
   }
   Interval& interval = intervals_.back();
   interval.max_depth = std::max(interval.max_depth, queue_.get_depth());
@@ -203,7 +219,7 @@ void UnmetDetector::advance_time(Time now) {
   if (end_time >= now) {
     totals_.vacant_time += queue_.measure_vacant_time(previous_time, now, refill_delay_);
   } else {
-    end_full_period(std::max(end_time - refill_delay_, full_period_->start.time));
+    end_full_period(std::max(end_time - refill_delay_, full_period_->resumption.time));
   }
 }
 
@@ -273,8 +289,8 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
 }
 
 void UnmetDetector::record_demand(FullPeriod& period, Time end_time) {
-  const bool is_long = end_time - period.start.time >= kOverdueTolerance ||
-                       totals_.completed_count - period.start.completed_count >=
+  const bool is_long = end_time - period.resumption.time >= kOverdueTolerance ||
+                       totals_.completed_count - period.resumption.completed_count >=
                            kMinTurnoverCount * queue_.get_slot_count();
   if (!is_long || end_time <= period.demand_end.time || reservation_ == 0) {
     return;
@@ -291,6 +307,10 @@ void UnmetDetector::end_full_period(Time end_time) {
   const double seconds = to_seconds(end_time - period->start.time + 1ns);
   detect_client_wait(*period, (arrived_.units - period->arrived_units) / seconds, end_time);
   record_demand(*period, end_time);
+  if (end_time - period->start.time >= kMinSustainedTime) {
+    previous_period_ = period;
+    previous_end_time_ = end_time;
+  }
 }
 
 UnmetDetector::Interval UnmetDetector::merge_intervals() const {

@@ -93,6 +93,8 @@ class UnmetDetector {
     double earlier_rate = 0;
     /// `demands_` covers the period up to here.
     Totals demand_end = start;
+    /// Of the latest part, if the period has continued after a pause of the client.
+    Totals resumption = start;
   };
   /// A part of a `FullPeriod`, and the units per second that it is owed.
   struct Demand {
@@ -147,6 +149,9 @@ class UnmetDetector {
   Duration client_delay_{};
   Duration refill_delay_{};
   std::optional<FullPeriod> full_period_;
+  /// The latest one that lasted for a while, and its end.
+  std::optional<FullPeriod> previous_period_;
+  Time previous_end_time_;
   std::deque<Demand> demands_;
   uint64_t hidden_depth_ = 0;
   /// Units per second since the start of `intervals_`, at the latest evaluation.

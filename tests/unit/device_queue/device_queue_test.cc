@@ -134,7 +134,7 @@ TEST_F(DeviceQueueTest, AProcessPauseLeavesTheCapacityUnchanged) {
 TEST_F(DeviceQueueTest, ALateLoopWithNewDueJobsLosesNoCapacity) {
   open_queue(10'000);
   start_closed_loop({.flow = 1}, 256);
-  simulation.run_for(2s);  // The surplus budget grows to the capacity first.
+  simulation.run_for(150ms);  // The surplus budget grows to the capacity first.
   const uint64_t start_units = queue->get_statistics().client_units;
   for (int index = 0; index < 500; ++index) {
     process.set_paused(true);

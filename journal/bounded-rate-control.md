@@ -33,7 +33,7 @@ Single runs with seed 1 in the simulator, or on the 61 machines where it says so
 peak was 76,000 of about 330,000 units/s, so the floor was 5,300, and the light disks alone asked for 5,200. With half of that floor, overdue requests stalled for 12.3 s. Light and overdue jobs therefore use the
 nominal rate too, and a server's floor also follows the limit that its busy time shows.
 
-**A tolerance above the learned delay for every disk** (commit TOLERANCE). The idea was rule 5: a node whose delay does not fall at
+**A tolerance above the learned delay for every disk** (commit dbedb2f). The idea was rule 5: a node whose delay does not fall at
 the floor should stop throttling. It raised the backups of the simulated marginal case from 900 to 12,000 units/s, but only to 7,800 on
 machines. It is also a ratchet: the learned delay includes the queue of the floor and of due work, the target is above it, and the delay
 never falls again. At a saturated link, disks of depth 4 then met 31 to 41% of their windows in four seeds. Three guards failed: learning only after

@@ -1,6 +1,11 @@
 // Tells a nearly idle disk from a greedy one.
 #pragma once
 
+#include <bit>
+
+#include "protocol/frame.h"
+#include "qos/decaying_sum.h"
+#include "qos/rate_budget.h"
 #include "qos/token_bucket.h"
 
 namespace flowdisk {
@@ -13,6 +18,7 @@ class LightAllowance {
   void add_request(Time now, uint64_t units, bool was_limited) {
     bucket_.refill(now, queued_units_ == 0 && !was_limited ? kUnitsPerSecond : 0, kBurstUnits);
     bucket_.charge(static_cast<double>(units), kBurstUnits);
+    usage_.add(now, static_cast<double>(units));
     queued_units_ += std::max(units, kMinRequestUnits);
   }
   void remove_request(Time now, uint64_t units) {
@@ -21,6 +27,11 @@ class LightAllowance {
   }
 
   bool is_light() const { return bucket_.get_tokens() >= 0 && queued_units_ <= kMaxQueuedUnits; }
+  /// See `RequestHints::usage_level`.
+  uint8_t get_usage_level(Time now) const {
+    return std::min<int>(kMaxUsageLevel,
+                         std::bit_width(static_cast<uint64_t>(usage_.get_rate(now))));
+  }
 
  private:
   /// Each node bounds the sum over the light disks, so this rate only has to exclude greedy ones.
@@ -33,6 +44,7 @@ class LightAllowance {
   static constexpr uint64_t kMaxQueuedUnits = 8 * kMinRequestUnits;
 
   TokenBucket bucket_;
+  DecayingSum usage_{kPolicyWindow};
   uint64_t queued_units_ = 0;
 };
 

@@ -175,6 +175,15 @@ TEST_F(DeviceSchedulerTest, LightJobsPassDueJobsAndUseUpTheFloor) {
   EXPECT_GE(serve_jobs(5s)[1], 5 * 9270);
 }
 
+TEST_F(DeviceSchedulerTest, TheLightJobOfTheIdlestDiskGoesFirst) {
+  scheduler.set_guaranteed_rates({.light = 700});
+  push_jobs({.flow = 1, .units = 8, .is_light = true, .hints = {.usage_level = 5}}, 100);
+  EXPECT_FALSE(scheduler.try_admit_light_job({.is_light = true, .hints = {.usage_level = 5}}, now));
+  EXPECT_TRUE(scheduler.try_admit_light_job({.is_light = true, .hints = {.usage_level = 2}}, now));
+  const QueuedJob* idle = push_jobs({.flow = 2, .is_light = true, .hints = {.usage_level = 2}});
+  EXPECT_EQ(scheduler.pop(now, false).job, idle);
+}
+
 TEST_F(DeviceSchedulerTest, DueJobsWithSkewYieldToLateOnesForABoundedTimeAndCauseNoLag) {
   const QueuedJob* surplus = push_jobs({.flow = 1});
   const QueuedJob* doubled =

@@ -23,6 +23,8 @@ Single runs with seed 1 in the simulator, or on the 61 machines where it says so
 | a longer queue for surplus that priority requests pass | `noisy-fleet/unreserved`, with light disks on | 73,000 units/s | 85,000 |
 | "beyond reach" instead of "chronic" | `late-disk/pausing`: utilization | 46.6% | 97.6% |
 | the host's own delay, and 0.4 ms, count toward it | `late-disk/distant-host`; `depth-1` | 89.6; 89.2% | 96.9; 97.4% |
+| the idlest light disks first, not in arrival order | 150 disks of 24 units/s beside them: p99, and after a crash | 231; 802 ms | 9; 10 ms |
+| skew counted at departure, not at completion | `skew/hot-stripe`: windows that other disks miss at its onset | 1 to 6 | 0 in three seeds |
 | skew levels | `skew/hot-stripe`: the other disks' windows | 15 and 42% | 100% |
 | overdue jobs get the floor that a slow device has lost | a device at 25% that holds last copies: longest latency | 11.2 s | 7.5 s |
 | the gate passes one overdue job to a full device queue | 400 waiting flows in an overload: stall | 29.5 s | 8.1 s |

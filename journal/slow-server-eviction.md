@@ -59,7 +59,7 @@ proof is its throughput plus one probe per probe latency. Propagation delays onl
 | A tenant had a healthy server evicted, with one hot stripe that filled its link. | Other disks read unwritten sectors, which are units and requests without data. They raised the peers' proof and hid the hot server. | The fourth rate |
 | The second slow server of a machine could not follow the first. | It had become the first one's substitute, and held the only second copy of recent writes. | Substitutes avoid a machine from which a server is out for slowness. |
 | With 400 hosts, a process stopped for 85 ms in every 90 asked for its eviction only after 20 s, and was never evicted. | It completed 2,427 units/s in its short turns, and its lightly loaded peers had proved 7,913: at the threshold. | Late timers with under a quarter of a core need no comparison of throughput. On 6 local servers it is evicted within 5 s, or after another server's rebuild. |
-| Random tenants had a server evicted in 3 of 100 runs. | The test limited every link just before the workloads, so the peers' proof was from faster links. | The test waits until the proof has expired. The case itself stays open. |
+| Random tenants had a server evicted in 3 of 100 runs. | The test limited every link just before the workloads, so the peers' proof was from faster links. | The test waits until the proof has expired: no eviction in 120 runs. The case itself stays open. |
 
 Large probes on the heartbeat connections would need no new code: the connection blocks, and the server is evicted as silent. It would
 return after each reconnection, and status would name the wrong cause.
@@ -85,7 +85,8 @@ In the simulator, with 16 servers, 89% of the remaining capacity reserved and no
 | device at 20% | | **88.3 to 90.5%** |
 
 The failed CPU run had evicted the server, and then gave the backups 5,179 units/s where the others gave them about 700. The device
-was evicted after 4 s, and the misses fell into its rebuild. Both were measured before the surplus budget had a floor.
+was evicted after 4 s, and the misses fell into its rebuild. Both were measured before the surplus budget had a floor. With
+the floor, at 091b5df, all five cases meet every window in seed 1.
 
 ## A full substitute
 

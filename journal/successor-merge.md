@@ -111,6 +111,7 @@ failure. The bound is unchanged.
 | Run | Result |
 | --- | --- |
 | `SlowMerge`: 3 servers of 1,000 units/s, 240 MiB written while B is out, then a reserved and a greedy disk | The merge takes 82 s. No window is missed, the reserved disk's highest latency is 19 ms, and the longest stall of the run is 1.0 s. |
+| seeds 1 to 20,000, with 2,411 runs of failures in turn and 20,967 merges, of which 2,109 had disputes and 2,961 replaced another | 19,999 pass. In 16879 the holder check missed a lost marker that a write had replaced 1 ms before; it passes since the check looks at retained versions too. |
 | 300 seeds with merged reads refused, as before this change | 24 fail. 38 of the 300 have failures in turn. |
 | 600 seeds without the dispute rule | All pass. Only the scripted counterexamples show that rule's need. |
 | real processes, 3 servers of 14,000 units/s on tmpfs: 5 GiB of old data, 15 GiB written while B is out, of which B misses 10 GiB; A is killed 4 s after B's restart | No group is unavailable 1 s later. Highest latencies at depth 16: 0.07 s for 8 KiB reads and writes, 0.10 s for 64 KiB reads, 0.43 s for 1 MiB reads. All 20 GiB verify while the copies go on; 55 groups are still degraded after 5 minutes. |

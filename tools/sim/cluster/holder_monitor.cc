@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "placement/holdings.h"
+#include "server/extent_merge.h"
 #include "server/store_opener.h"
 
 namespace flowdisk::sim {
@@ -67,8 +68,11 @@ void HolderMonitor::add_copy(Sector& sector, check::SectorValue value, ServerId 
 
 void HolderMonitor::add_lost_markers(Sector& sector, const Striping::Location& location) const {
   for (ServerId server = 0; server < servers_.size(); ++server) {
+    // A write that is not durable yet may have replaced the marker, which is then retained.
     if (servers_[server]->is_serving() &&
-        get_stored_kind(*servers_[server], sector.disk->get_id(), location) == ExtentKind::kLost) {
+        std::ranges::count(list_versions(*servers_[server]->get_role().get_store(), location.group,
+                                         sector.disk->get_id(), location.range),
+                           ExtentKind::kLost, &Extent::kind) > 0) {
       add_copy(sector, sector.value, server);
     }
   }

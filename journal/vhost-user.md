@@ -76,8 +76,16 @@ A kick is never read, since its watch is edge-triggered.
 The first version (d7efa4a) took a completion for each eventfd write, which ended the loop's next wait at once. A read at depth 1 then made 6 system
 calls, as over NBD. With `IOSQE_CQE_SKIP_SUCCESS` it makes 4. One write in 16 is still observed, to bound those that can block.
 
-At depth 1 the benchmark still showed more CPU time than over NBD, in both sets of runs at a load average near 100. Four profiles of 2 s
-did not confirm that, and had a quarter of their samples in `schedule`. The cause is unknown; wake-ups on a busy virtual machine are the guess.
+The CPU time per request varies more between sets of runs than between the front ends. Medians in microseconds, NBD first:
+
+| Version; load average | 30% writes, depth 64 | Read, depth 16 | Write, depth 16 | 5,000 per second | Read, depth 1 |
+| --- | --- | --- | --- | --- | --- |
+| cfae8c6; 90 (two runs) | 29; 23 | 24; 25 | 54; 41 | 112; 96 | 109; 138 |
+| 6ded662; 105 | 33; 21 | 31; 24 | 49; 34 | 94; 92 | 86; 119 |
+| with light disks outside the surplus class; 26 to 38 | 27; 25 | 30; 30 | 43; 38 | 112; 100 | 120; 129 |
+
+At depth 1, vhost-user cost more in every set. Four profiles of 2 s did not confirm that, and had a quarter of their samples in `schedule`.
+The cause is unknown; wake-ups on a busy virtual machine are the guess. At a load average of 105, the guest that reserves 20,000 met 10 of 299 windows.
 
 ## Test guests
 

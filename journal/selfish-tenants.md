@@ -24,36 +24,30 @@ unreserved disks get half of the floor. The light disks' p99 is printed. Each co
 | `HighestWeight` | three unreserved disks of weight 10,000 |
 | `ManyShallowReservations` | 24 reserved disks of depth 1 that pause for 70 ms in every 200 |
 
-## Rate control
+The failures are none, a crash with and without a manager, a device at 70, 45, 30 or 15%, a slow link, a CPU at 1%, and two redirected hosts.
 
-These ran on the new controllers shortly before their final form. All tenants ran with no failure, a crash and a device at 45%. Three also ran with a device at 30%, a slow
-link, redirection, and a crash without a manager. In all 42 runs the eight disks met every window, and no healthy server left.
+## Results
 
-| Measure | Before the new controllers, after a crash | After |
+At commit 3b69e5d, 94 of the 100 combinations passed, those without a tenant included. None lost data or a healthy server. Apart from `ManyLightDisks` and the failed
+ones, the longest stall was 7.2 s, the longest rebuild 8 s, and the light disks' p99 at most 8 ms, against 1.5 ms on the idle pool. After a crash, the earlier controllers
+gave the light disks 17 to 148 ms.
+
+| Open finding | Combinations | Evidence |
 | --- | --- | --- |
-| light disks' p99, 1.5 ms on the idle pool | 17 to 148 ms | 3.0 to 3.7 ms; up to 7.4 ms beside a slow device |
-| the same beside `ManyLightDisks` | 318 ms | **129 to 727 ms** |
-| others' worst window, `OneSector` and a device at 45% | 88% | 100%; the tenant misses alone |
+| A reserved tenant keeps a much too slow server in the pool (P5). | a CPU at 1% with `HugeWrites`, `OneSector`, `Straddler` or `WritesAndTrims` | The eight disks get **37 to 54%**, with events, and the light disks' p99 is 200 to 300 ms. Beside any other tenant the server is evicted. Rerun at 4c2a8b3, and the first at 972932a. |
+| A device whose reserved writes just fit stalls many unreserved writers (P3). | a device at 30% with `ManyLightDisks` | A stall of **15 s** at 972932a, and an eviction only after 19 s. |
+| The checker owes a disk its reservation in reads and writes alone. | a device at 45% with `WritesAndTrims` | The tenant has windows at 94% without an event. Presumably its trims make up the rest, which the agent counts as units. |
 
-| Finding | Evidence |
-| --- | --- |
-| Disks that are not light use up the light rate. | A disk counts as light up to 100 units/s, whatever the number of disks. `ManyLightDisks` asks for five times an equal share of the floor. |
-| A device whose reserved writes just fit stalls many unreserved writers. | `ManyLightDisks` with a device at 30%: a stall of **18.4 s**, and an eviction only after 22 s. The other devices were mostly idle. |
-| The surplus fell below its floor in `noisy-fleet/marginal`. | The backups got 713 units/s of a pool that delivers 136,000. |
-| The checker owes a disk its reservation in reads and writes alone. | `WritesAndTrims` with a device at 45% had windows at 97% without an event. The agent counts trims as units, so this test fails there. |
-
-## Eviction
-
-| Finding | Evidence |
-| --- | --- |
-| A tenant had a healthy server evicted. | Reads of unwritten sectors raised the peers' proved rates, while one hot stripe filled two links. Fixed in 2d80fd3, which counts the data that a server sends. |
-| A tenant kept a much too slow server in the pool. | With `OneSector`, a server with 1% of a core stayed, and the other disks got 34%. Alone, it was evicted. This ran before 2d80fd3 and the new controllers. |
-
-Sixteen other combinations of no tenant, `OneSector` or `HotStripes` with a slow device, link or CPU passed on those earlier controllers.
+| Fixed finding | Before | After |
+| --- | --- | --- |
+| Reads of unwritten sectors raised the peers' proved rates, while one hot stripe filled two links. | a healthy server was evicted | 2d80fd3 counts the data that a server sends |
+| `ManyLightDisks` asks for five times an equal share of the floor, and used up the light rate. | light p99 of 204 to 7,474 ms | 6.5 to 12 ms with 6bdb5be, which is still above twice the idle pool's plus 1 ms |
+| With `OneSector` and a device at 45%, the earlier controllers let every disk miss. | the others' worst window had 88% | the tenant misses alone |
 
 ## On processes
 
 `flowdisk-load run` had the same groups on six servers of 2,000 units/s, at a load average of 85 to 115 on 32 cores, so its latencies are upper bounds.
+These six ran shortly before the controllers' final form, and the first three again at 4c2a8b3, with the same verdicts. All precede 6bdb5be.
 In each run P1 to P3 held, every window outside the exemption was met, and every run of missed windows had an event.
 
 | Tenant; failure | Longest stall, s | Light p99 in the storm; idle, ms | Degraded, s |

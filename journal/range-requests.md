@@ -33,7 +33,7 @@ over the next owner's data.
 
 d35a040 could skip a zero over acknowledged data. When the cache starts to track a group, it marks the writes in flight. A zero
 in flight became a hole at its completion, although a later write had overtaken it and completed before the tracking began. My
-reasoning had covered only the writes in flight. Another helper's fault mix found it in seed 2217 within ten minutes; one of my own 1,500
+reasoning had covered only the writes in flight. Another fault mix found it in seed 2217 within ten minutes; one of my own 1,500
 seeds had failed before the landing, and I had landed without reading why. Now such a zero drops the group from the cache (718d73b).
 
 ## Tombstones

@@ -20,7 +20,7 @@ Each mechanism was switched off by itself with a temporary switch in a build of 
 | read steering | 1 | 53% of windows (`slow-server/device/s40`) | -19/+100% in `hot-ranges/device` |
 | shedding | 1 | 75% of windows (the same case) | |
 
-A fixed delay target is no better than no budget, which confirms the diagnosis in `DESIGN.md`.
+A fixed delay target is no better than no budget, which confirms the starting design's diagnosis.
 
 The traffic classes gain nothing here, because at 89% reserved nearly all traffic has priority. Their gain is at 20%, where
 they lower a paced disk's p99 from between 48 and 149 ms to between 3 and 9 ms ([priority-connections.md](priority-connections.md)).

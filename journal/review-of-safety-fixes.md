@@ -1,6 +1,6 @@
 # Review of the fixes for data loss and outages
 
-A model-labelled check by a helper that wrote none of the code. It covers 6332a21 to cd1f1e4, and the test changes and
+A model-labelled check, independent of the changes. It covers 6332a21 to cd1f1e4, and the test changes and
 space moves up to e09a29f. The machine was busy, so the times show the order of magnitude only.
 
 ## Losses that the fixes had introduced

@@ -7,13 +7,13 @@ Nobody had timed the data path with them.
 
 ## Method
 
-Three sessions, each on a fresh virtual machine with 32 AMD EPYC cores that ran nothing else. Its hypervisor had other guests;
+Three series, each on a fresh virtual machine with 32 AMD EPYC cores that ran nothing else. Its hypervisor had other guests;
 "steal" is the time for which all its threads together waited during a run. The commits alternate. The fio jobs are those of
 `benchmarks/fio_jobs.py`, with TLS, on tmpfs and 16 cores, for 3 s unless stated. The storm is
 `TMPDIR=/dev/shm flowdisk-load run scenarios/storm.toml --set seed=N`, with each commit's own file. The later file is harder:
 a quarter of its requests are unaligned, and its payment disks have depth 16 instead of 32. Cells list the runs in order.
 
-## Session 1: 6332a21 against dfdc1e0
+## Series 1: 6332a21 against dfdc1e0
 
 Each run has the storm first, then fio. The idle 1 MiB figures are medians of seven requests, 300 ms apart.
 
@@ -33,7 +33,7 @@ Each run has the storm first, then fio. The idle 1 MiB figures are medians of se
 
 The CPU time per 1 MiB request was lower at dfdc1e0, so something throttled those jobs.
 
-## Session 2: removal, at 2344ed4
+## Series 2: removal, at 2344ed4
 
 One cluster, with temporary switches that a shared page set at run time, in random order. Steal was under 0.4 s.
 
@@ -47,13 +47,13 @@ One cluster, with temporary switches that a shared page set at run time, in rand
 | delay limit, slices | 93,840; 90,411; 97,400 | 2,536; 2,293; 2,467 | 61-63 | 1,346; 1,388; 1,264 | 106-114 |
 | all of these | 92,980; 95,814; 96,744 | 2,819; 2,527; 2,511 | 39-42 | 1,484; 1,467; 1,584 | 63-68 |
 
-- The large gaps of session 1 were absent even with nothing removed. Their cause is **not known**. The commit, the steal
-  and the preceding storm all differ between the sessions.
+- The large gaps of series 1 were absent even with nothing removed. Their cause is **not known**. The commit, the steal
+  and the preceding storm all differ between the series.
 - The ramp causes the higher p99 at 1 MiB. In 3 s, the first 64 requests are over 1% of all.
 - The flow window costs 1 MiB writes about 6%. The release has a window too.
 - Wrong guesses: the credits, the slices and the delay limit each cost nothing beyond the noise here.
 
-## Session 3: 6332a21 against b0c0d33
+## Series 3: 6332a21 against b0c0d33
 
 fio first. Only b0c0d33 then ran the storm, which its steal includes.
 

@@ -10,7 +10,7 @@ On 33 machines with 13% reserved, release 0.1.0 met 57.6% of the windows of `net
 reservation, from 0.8 ms to seconds, so no constant fits. In the simulator with CPU cost
 ([simulator-physics.md](simulator-physics.md)), it passed 54 of 117 cases.
 
-The prototype of `DESIGN.md` cut every server's surplus on any lateness. It met every window, and left the backups 16,000 to
+The starting design's prototype cut every server's surplus on any lateness. It met every window, and left the backups 16,000 to
 58,000 units/s, where a fixed limit allowed 61,000.
 
 ## Design

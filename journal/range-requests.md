@@ -60,3 +60,8 @@ Repair read an in-doubt range from any complete member. If that one had missed t
 Taking any member's in-doubt tombstone as the truth would be wrong, because a backfilling member can hold a stale one. Repair now
 asks each complete member for the block status and zeroes what any of them lacks. That needs no new message. At most 32 steps are in
 flight, which also bounds what is in doubt. With one server paused during the trim, the first reads took 0.3 and 0.4 s.
+
+Since 2dfc1a3 a group serves its other sectors during the repair. The test of this case read outside the trim and then compared the
+stores, so it saw the copies before their repair and reported a conflict that no client can read. It now also reads inside the trim,
+within the same time bound. A second test delays each step of the repair by 500 ms and expects such reads to wait. It fails without
+`must_wait_for_repair` when the block status is delayed; once the zeros are sent, the replicator holds the reads anyway.

@@ -248,23 +248,31 @@ TEST(RangeRequests, ATrimFreesTheOtherGroupsWhileItsFirstGroupWaitsForAnInDoubtR
   EXPECT_LT(get_used_bytes(cluster), used_bytes / 4);
 }
 
-/// Returns the time from a restart of the agent until the disk has answered a read in each group.
-double measure_restart_seconds(bool has_partial_trim) {
-  SimCluster cluster({.layout = {.group_count = 8}});
+constexpr ByteRange kTrimmedRange{0, 64 * kMiB};
+/// One stripe in each of 8 groups.
+constexpr uint64_t kStripeRowBytes = 8 * 64 * kKiB;
+
+/// Delays the requests with `operation` to servers 0 and 2 by `delay`.
+void delay_requests(SimCluster& cluster, Operation operation, Duration delay) {
+  for (const int server : {0, 2}) {
+    cluster.get_server(server).frame_filter = [=](const Identity&, const Frame& frame) {
+      const auto request = frame.decode<IoRequest>();
+      return frame.type == MessageType::kIoRequest && request->operation == operation
+                 ? delay
+                 : kDeliverFrame;
+    };
+  }
+}
+
+/// Adds a disk, writes `kTrimmedRange` and restarts the agent. With `has_partial_trim`, a trim of
+/// that range has reached only server 1 before the restart.
+SimDisk& add_disk_and_restart_agent(SimCluster& cluster, bool has_partial_trim) {
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
-  constexpr ByteRange kData{0, 64 * kMiB};
-  EXPECT_TRUE(disk.write_range(kData));
+  EXPECT_TRUE(disk.write_range(kTrimmedRange));
   cluster.run_for(2s);
   if (has_partial_trim) {
-    for (const int server : {0, 2}) {
-      cluster.get_server(server).frame_filter = [](const Identity&, const Frame& frame) {
-        const auto request = frame.decode<IoRequest>();
-        return frame.type == MessageType::kIoRequest && request->operation == Operation::kZero
-                   ? kDropFrame
-                   : kDeliverFrame;
-      };
-    }
-    disk.get_client().submit_request(RequestType::kTrim, kData);
+    delay_requests(cluster, Operation::kZero, kDropFrame);
+    disk.get_client().submit_request(RequestType::kTrim, kTrimmedRange);
     cluster.run_for(50ms);
   }
   const std::string socket_path = disk.get_client().get_socket_path();
@@ -275,8 +283,18 @@ double measure_restart_seconds(bool has_partial_trim) {
     server->frame_filter = nullptr;
   }
   disk.connect_client("host-0", socket_path);
+  return disk;
+}
+
+/// Returns the time from a restart of the agent until the disk has answered a read in each group,
+/// both inside and outside `kTrimmedRange`.
+double measure_restart_seconds(bool has_partial_trim) {
+  SimCluster cluster({.layout = {.group_count = 8}});
+  SimDisk& disk = add_disk_and_restart_agent(cluster, has_partial_trim);
   const double start_seconds = cluster.get_seconds();
-  EXPECT_TRUE(disk.read_range({kData.end(), 8 * 64 * kKiB}));
+  EXPECT_TRUE(disk.read_range({kTrimmedRange.end(), kStripeRowBytes}));
+  // Only this read waits for the in-doubt repair. The copies must agree as soon as it completes.
+  EXPECT_TRUE(disk.read_range({kTrimmedRange.offset, kStripeRowBytes}));
   const double seconds = cluster.get_seconds() - start_seconds;
   expect_intact_copies(cluster);
   return seconds;
@@ -284,6 +302,19 @@ double measure_restart_seconds(bool has_partial_trim) {
 
 TEST(RangeRequests, ATrimThatReachedOneMemberDoesNotDelayARestart) {
   EXPECT_LT(measure_restart_seconds(true), measure_restart_seconds(false) + 0.1);
+}
+
+TEST(RangeRequests, ReadsOfATrimInDoubtWaitForItsRepair) {
+  for (const Operation repair_step : {Operation::kBlockStatus, Operation::kZero}) {
+    SCOPED_TRACE(static_cast<int>(repair_step));
+    SimCluster cluster({.layout = {.group_count = 8}});
+    SimDisk& disk = add_disk_and_restart_agent(cluster, /*has_partial_trim=*/true);
+    delay_requests(cluster, repair_step, 500ms);
+    EXPECT_TRUE(disk.read_range({kTrimmedRange.end(), kStripeRowBytes}));
+    EXPECT_FALSE(disk.read_range({kTrimmedRange.offset, kStripeRowBytes}, 100ms));
+    EXPECT_TRUE(disk.read_range(kTrimmedRange));
+    expect_intact_copies(cluster);
+  }
 }
 
 TEST(RangeRequests, DuplicateTrimsOfEmptySectorsTakeNoSpace) {

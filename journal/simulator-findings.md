@@ -57,6 +57,9 @@ evict every idle server. A forwarder therefore writes its own request count into
   the 40-host tests fell to 8. Both figures are printed.
 - The redirection test ran at 500 units/s per server, where 1 of 8 cluster seeds stalled 1.1 s. One turn in two instead
   of three did not cure that and broke a fairness test. It now runs at the 1,000 units/s of the other failover tests.
+- The counterexample of `kCheckAtAppend` stopped failing without its rule. After 100 ms of another disk's writes, the stuck store's
+  window still had room for a priority job. The old owner's write started before the fence, so it was listed as in doubt and repaired.
+  After 250 ms the window is full, and a trace shows that the write stays queued until the fence has passed.
 
 ## What random seeds can and cannot find
 

@@ -41,8 +41,10 @@ void queue_write_while_fence_passes(SingleGroupCluster& cluster) {
   SimDisk& other_disk = cluster.add_disk({.host = 1, .reservation = 5000});
   cluster.run_for(100ms);
   cluster.get_server(1).device.set_stuck(true);
-  other_disk.get_client().submit_request(kWrite, {0, 2 * kMiB});
-  cluster.run_for(100ms);
+  // These writes must fill the store's window, including its room for priority jobs. Otherwise the
+  // partial write starts before the fence.
+  other_disk.get_client().submit_request(kWrite, {0, 4 * kMiB});
+  cluster.run_for(250ms);
   cluster.start_partial_write(1);
   cluster.move_disk();
   cluster.run_for(100ms);

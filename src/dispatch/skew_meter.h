@@ -32,7 +32,7 @@ class SkewMeter {
 
  private:
   /// The random variation of a small reservation's load on one server.
-  static constexpr double kVariationUnits = 2 * count_units(kMaxFragmentBytes);
+  static constexpr double kVariationUnits = count_units(kMaxFragmentBytes);
 
   absl::flat_hash_map<ServerId, DecayingSum> units_;
 };

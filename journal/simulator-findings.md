@@ -147,3 +147,12 @@ Recording the replaced version in A's in-doubt entry was examined on paper, and 
 Keeping the chain in memory only needs no format, but a restart of A loses it, so the excuse would remain. In 25,000 dense seeds it
 excused 127 reads, and 834 were true double faults. This excuse would also have hidden seed 831944, whose state it matches: only the
 directed tests guard the checksum comparison.
+
+## 100,800 seeds with retained versions, merges and the floor
+
+At 5649390, two of the seeds from 100001 failed. Both are open.
+
+- **118932:** the check after map 14 found one sector on one server. The new member had copied a lost marker, which counts as a copy, and its repair
+  had replaced that marker in the index 1.5 ms earlier, but was not yet durable. The check sees neither. The final reads of both copies were right.
+- **110585:** requests were pending 10.2 s after healing. A group was in a merge until a server's rejoin delay of 8 s had ended, 3.7 s after healing, and
+  its disks had just been moved and their host restarted. The rest of the wait was not traced.

@@ -59,7 +59,7 @@ Small reserved disks were light too, and took the floor from greedy disks: their
 saturation, with a p99 of 1,119 ms. Their rate is now the 10% that P5 leaves unreserved.
 
 **The whole floor at a node that due work fills.** After an eviction at 89% reserved, the busiest CPUs and links carry over 93%. All four such cases
-missed 68 to 336 windows for the sake of greedy disks. The budget now yields up to half of its floor there, and they miss none.
+missed 68 to 336 windows for the sake of greedy disks. Yielding half of the floor there left one marginal, so the budget yields up to three quarters.
 
 **Strict skew levels.** They protected the other disks from a hot stripe, but on machines Zipf disks then missed 7% of all windows before any storm
 (`skew/zipf`: 34% met). Even disks that were above their reservation went ahead of uneven ones below theirs. Giving disks that are ahead the highest level

@@ -18,7 +18,7 @@ namespace flowdisk {
 inline constexpr double kLightFraction = 0.1;
 
 /// A token bucket whose rate holds the node's own queueing delay at the longest that the reserved
-/// flows can absorb, and is never below the floor. docs/qos.md gives the model.
+/// flows can absorb, and keeps a floor. docs/qos.md gives the model.
 class SurplusBudget {
  public:
   /// A guess at the node's capacity. On an idle node, the surplus starts from a fraction of it.
@@ -44,7 +44,7 @@ class SurplusBudget {
   double get_due_rate(Time now) const { return due_trend_.get_rate(now); }
   double get_throughput(Time now) const { return throughput_trend_.get_rate(now); }
   /// Returns the units per second that the surplus gets while due jobs leave that much. It always
-  /// gets half. Throttling cannot lower it.
+  /// gets a quarter. Throttling cannot lower it.
   double get_floor_rate() const { return std::max(1.0, kFloorFraction * get_capacity()); }
   /// Light and overdue jobs outrank reservations and ask for little, so their rates are fractions
   /// of this, and do not wait until the node has shown its capacity.

@@ -82,7 +82,7 @@ Their spread is therefore the honest figure.
 | a greedy disk's gap after the loss of a server, a coordinator and the leader | 2.5 s | 2.1 to 3.1 s | 1.7 to 2.1 s, and 3.6 s once |
 | a shallow queue's latency beside a device at 50% in a rebuild | 4 s | 2.8 to 4.8 s | 3.5 to 4.0 s |
 | utilization in a rebuild at 89% | 93% | 92.9 to 93.6% (variants, not seeds) | 93.2% |
-| windows after a device at 20% is evicted at 90% reserved | no miss | one of three seeds misses by 1% | 4 of 16 near-equal variants miss; a rounding of the floor decides |
+| windows after a device at 20% is evicted at 90% reserved | no miss | one of three seeds misses by 1% | 4 of 14 near-equal variants miss; a rounding of the floor decides |
 | closed loops beside a hot stripe | no miss | up to 5% of windows, by up to 1.3% | none at the test's seed, with alternation and a slack of 8 units |
 
 Tried without a gain: steering unreserved reads by the unreserved capacity, and half the weight for a rebuild while requests are overdue. Counting a job as late

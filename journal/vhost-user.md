@@ -92,3 +92,22 @@ The cause is unknown; wake-ups on a busy virtual machine are the guess. At a loa
 `/dev/kvm` existed on the test machine, but no guest booted with it in 30 s. Under TCG, Linux chose the HPET as its clock, and a request cost QEMU 132 us;
 with `tsc=reliable` it cost 56 us. A partitioned image does not boot over vhost-user under TCG, with `qemu-storage-daemon` either. An unpartitioned one
 does, which fits a stale translation of the first boot sector.
+
+## On a loaded machine
+
+These figures are from a 32-core
+virtual machine at a load average of 26 to 45 (about 100 for the reservation of 10,000, at commit 6ded662), which raises every cost and starves the emulated guest.
+
+`benchmarks/guest_storm.py` runs a Linux guest with 4 TCG CPUs and 256 requests of 8 KiB in flight, 30% of them writes, beside 16 backups
+on 4 servers. The guest verifies its data and counts its own completions, for 20 s per run.
+
+| Reservation; units/s per server | Front end | Runs | 5 s windows met | Lowest window, IOPS | Mean IOPS of a run |
+| --- | --- | --- | --- | --- | --- |
+| 10,000; 7,500 | vhost-user-blk | 3 | 447 of 447 | 10,362 | 10,900 to 11,200 |
+| | NBD | 3 | 0 of 450 | 4,281 | 5,100 to 6,100 |
+| 20,000; 15,000 (the default) | vhost-user-blk | 6 | **475 of 899**; all in one run | 14,032 | 18,100 to 21,500 |
+| | NBD | 3 | 0 of 448 | 4,962 | 5,900 to 11,800 |
+
+The three runs at 20,000 whose events were read had no `reservation_unmet`, which suggests that the guest lacked the CPU time to ask for more.
+
+The CPU time per request was then 0 to 11% below NBD's, and 8% above it at depth 1.

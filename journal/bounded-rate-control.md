@@ -85,6 +85,9 @@ Their spread is therefore the honest figure.
 | windows after a device at 20% is evicted at 90% reserved | no miss | one of three seeds misses by 1% | 4 of 14 near-equal variants miss; a rounding of the floor decides |
 | closed loops beside a hot stripe | no miss | up to 5% of windows, by up to 1.3% | none at the test's seed, with alternation and a slack of 8 units |
 
+Commit 71e0882 is titled a simplification, but its purpose was the slow device's test. It returns 0.07 where `1 - 0.93` was computed, and that rounding changes the
+random stream so that the test passes. The system is no better for it: the case still misses windows in some runs.
+
 Tried without a gain: steering unreserved reads by the unreserved capacity, and half the weight for a rebuild while requests are overdue. Counting a job as late
 from 20 ms instead of 50 cured the hot stripe in six seeds, and cost `skew/zipf` a third of its windows.
 

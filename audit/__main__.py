@@ -15,6 +15,7 @@ from audit.moves import DiskMover
 from audit.pool import CommandError, Pool, create_disks, observe_pool, save_events
 from audit.recorder import run_clients
 from audit.report import check_record, format_report
+from audit.snapshots import take_snapshots
 from audit.vhost_user_transport import LIBRARY_NAME, load_library
 
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
@@ -55,7 +56,7 @@ def run_locally(options: argparse.Namespace) -> None:
 
 
 def observe_deployment(options: argparse.Namespace) -> None:
-    """Create the disks in a deployed pool, then move disks and sample status until SIGTERM."""
+    """Create the disks in a deployed pool, then move and snapshot them until SIGTERM."""
     stop = threading.Event()
     for number in STOP_SIGNALS:
         signal.signal(number, lambda *_: stop.set())
@@ -64,7 +65,10 @@ def observe_deployment(options: argparse.Namespace) -> None:
     pool = Pool(options.program, options.config)
     create_disks(pool)
     mover = DiskMover(pool, options.directory, options.seed)
-    with observe_pool(pool, options.directory, options.etcd_count, options.server_iops):
+    with (
+        observe_pool(pool, options.directory, options.etcd_count, options.server_iops),
+        take_snapshots(pool, options.directory, options.seed),
+    ):
         while not stop.wait(options.move_period):
             mover.move_disk(mover.choose_disk())
     save_events(pool, options.directory)

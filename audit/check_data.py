@@ -12,6 +12,8 @@ import numpy as np
 from audit.history import CONNECTION_SHIFT, History, Operation, Outcome, Table, Violation
 from audit.payload import CORRUPT_VALUE, ZERO_VALUE
 
+# The rank of an access that no owner of the disk has made.
+UNRANKED = -1
 ACCESS_TYPE = np.dtype(
     [(name, "i8") for name in ("id", "value")]
     + [(name, "i4") for name in ("first_sector", "end_sector", "rank")]
@@ -65,7 +67,7 @@ def build_accesses(history: History, ranks: Table) -> Table:
     reads["first_sector"] = run_starts
     continued = np.flatnonzero(read_indices[1:] == read_indices[:-1])
     reads["end_sector"][continued] = run_starts[continued + 1]
-    initial = (0, ZERO_VALUE, 0, history.disk.sector_count, -1, Outcome.OK, False, -2.0, -1.0)
+    initial = (0, ZERO_VALUE, 0, history.disk.sector_count, UNRANKED, Outcome.OK, False, -2, -1)
     return np.append(np.array([initial], dtype=ACCESS_TYPE), accesses[accesses["start"].argsort()])
 
 
@@ -205,17 +207,25 @@ def check_single_writer(history: History, ranks: Table) -> Iterator[Violation]:
         yield Violation("P2", history.disk.name, write["start"], message)
 
 
-def check_data(history: History, read_back_time: float) -> Iterator[Violation]:
+def check_data(
+    history: History, snapshot_reads: Table, read_back_time: float
+) -> Iterator[Violation]:
     """Also requires that every sector was read after `read_back_time`."""
     name = history.disk.name
     ranks = rank_connections(history.requests)
     yield from check_single_writer(history, ranks)
     unread_sectors = []
-    for sector, accesses in split_by_sector(build_accesses(history, ranks)):
+    for sector, accesses in split_by_sector(
+        np.append(build_accesses(history, ranks), snapshot_reads)
+    ):
         if violation := check_register(accesses):
             promise, time, message = violation
             yield Violation(promise, name, time, f"sector {sector}: {message}")
-        if not (accesses["is_read"] & (accesses["end"] >= read_back_time)).any():
+        if not (
+            accesses["is_read"]
+            & (accesses["end"] >= read_back_time)
+            & (accesses["rank"] != UNRANKED)
+        ).any():
             unread_sectors.append(sector)
     if unread_sectors:
         message = f"{len(unread_sectors)} ranges from sector {unread_sectors[0]} were not read back"

@@ -165,7 +165,7 @@ def read_whole_disk(connection: Connection) -> None:
 def open_transport(disk: Disk, socket_directory: Path, options: ClientOptions) -> Transport:
     is_nbd = random.choice(options.protocols) == "nbd"
     suffix = NBD_SUFFIX if is_nbd else VHOST_USER_SUFFIX
-    path = find_socket(disk, socket_directory, suffix)
+    path = find_socket(disk.name, socket_directory, suffix)
     if path is None:
         raise ConnectionRefusedError(f"disk {disk.name}: no socket in '{socket_directory}'")
     if is_nbd:
@@ -177,7 +177,7 @@ def open_transport(disk: Disk, socket_directory: Path, options: ClientOptions) -
         max(disk.max_length, READ_BACK_LENGTH) * SECTOR_BYTES,
         # The socket of a disk that has moved never returns.
         should_reconnect=lambda: not disk.movable
-        or find_socket(disk, socket_directory, suffix) == path,
+        or find_socket(disk.name, socket_directory, suffix) == path,
     )
 
 

@@ -54,3 +54,20 @@ DISKS = (
     Disk("tenant-moved", 2048, 16, limit=200, aggregated_policy="tenant", movable=True),
     Disk("tenant-periodic", 2048, 16, limit=200, aggregated_policy="tenant", idle_period=3.5),
 )
+# The snapshots of these disks are read every few seconds.
+SNAPSHOT_DISKS = tuple(disk for disk in DISKS if disk.sector_count <= 4 * SECTORS_PER_MIB)
+SNAPSHOT_SEPARATOR = "@"
+CLONE_SEPARATOR = "--"
+
+
+def find_origin(export_name: str) -> Disk | None:
+    """Returns the disk of a snapshot or clone, and None for any other name."""
+    for disk in SNAPSHOT_DISKS:
+        if export_name.startswith((disk.name + SNAPSHOT_SEPARATOR, disk.name + CLONE_SEPARATOR)):
+            return disk
+    return None
+
+
+def get_frozen_sector_count(export_name: str, origin: Disk) -> int:
+    """A clone's client writes to its second half."""
+    return origin.sector_count // (2 if CLONE_SEPARATOR in export_name else 1)

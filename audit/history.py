@@ -55,10 +55,15 @@ class History:
     # Rows of request index, first sector and value, in sector order for each read.
     read_runs: Table
     client_lags: list[Interval]
-    # The largest error of a time, where requests come from more than one clock.
-    uncertainty: float
+    # The largest error of a time against the reference clock.
+    clock_error: float
     # Of the virtio specification, which the client finds itself.
     protocol_violations: list[Violation] = field(default_factory=list)
+
+    @property
+    def uncertainty(self) -> float:
+        """The largest error of a time against the other requests."""
+        return self.clock_error if len(self.hosts) > 1 else 0.0
 
 
 def compute_transfer_sectors(requests: Table) -> Table:
@@ -142,6 +147,6 @@ def load_history(record_directory: Path, disk: Disk) -> History:
         np.concatenate(request_tables),
         np.concatenate(run_tables),
         client_lags,
-        max(uncertainties) if len(hosts) > 1 else 0.0,
+        max(uncertainties, default=0.0),
         protocol_violations,
     )

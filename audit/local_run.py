@@ -10,13 +10,14 @@ from audit.clock import write_exact_sample
 from audit.faults import FaultDriver
 from audit.pool import Pool, create_disks, observe_pool, save_events
 from audit.recorder import run_clients
+from audit.snapshots import take_snapshots
 
 SERVER_IOPS = 2000
 ETCD_COUNT = 3
 CLUSTER_OPTIONS = (
     "--servers=5",
     "--hosts=3",
-    "--server-size=2G",
+    "--server-size=1G",
     f"--etcd={ETCD_COUNT}",
     f"--server-iops={SERVER_IOPS}",
 )
@@ -49,8 +50,9 @@ def record_local_run(
                 )
             driver = FaultDriver(pool, record_directory, seed, time_scale)
             with observe_pool(pool, record_directory, ETCD_COUNT, SERVER_IOPS):
-                time.sleep(WARM_UP_SECONDS * time_scale)
-                driver.run_rounds(fault_names, duration)
+                with take_snapshots(pool, record_directory, seed, time_scale):
+                    time.sleep(WARM_UP_SECONDS * time_scale)
+                    driver.run_rounds(fault_names, duration)
                 driver.inject_fault(driver.choose_injection("pool"), delay=0, duration=1)
                 pool.run_command("wait", "--timeout=240")
         save_events(pool, record_directory)

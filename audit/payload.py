@@ -26,6 +26,13 @@ def encode_sectors(disk_name: str, offset: int, length: int, value: int) -> byte
     return generate_words(disk_name, offset, np.full(length, value)).tobytes()
 
 
+def find_payload_sectors(words: NDArray[np.int64]) -> list[int]:
+    """Returns the indices of the rows that hold a written sector of any disk and address."""
+    is_payload = words[:, 1] * MULTIPLIERS[2] == words[:, 2] * MULTIPLIERS[1]
+    indices: list[int] = np.flatnonzero(is_payload & (words[:, 1] != 0)).tolist()
+    return indices
+
+
 def decode_sectors(disk_name: str, offset: int, data: bytes | bytearray) -> list[tuple[int, int]]:
     """Returns (first sector, value) for each run of sectors that hold the same value."""
     words = np.frombuffer(data, dtype=np.int64).reshape(-1, WORD_COUNT)

@@ -1,4 +1,4 @@
-"""Runs the clients of one host, one process for each disk."""
+"""Runs the clients of one host, one process for each disk and one for the snapshots."""
 
 import multiprocessing
 import time
@@ -9,6 +9,7 @@ from pathlib import Path
 
 from audit.client import ClientOptions, run_client
 from audit.disks import DISKS
+from audit.snapshot_client import run_snapshot_client
 
 READ_BACK_TIMEOUT = 120
 
@@ -32,6 +33,10 @@ def run_clients(
         )
         for disk in DISKS
     ]
+    arguments = (socket_directory, host_directory, stop)
+    processes.append(
+        multiprocessing.Process(target=run_snapshot_client, args=arguments, daemon=True)
+    )
     for process in processes:
         process.start()
     try:

@@ -10,6 +10,7 @@ import numpy as np
 
 from audit.check_data import check_data
 from audit.check_rates import check_limits, check_reservation
+from audit.check_snapshots import check_snapshots
 from audit.check_stalls import check_stalls
 from audit.disks import DISKS, Disk
 from audit.history import Operation, Outcome, Violation, load_history
@@ -35,7 +36,11 @@ def check_disk(
     if not is_ok.any():
         return [Violation("P3", disk.name, timeline.start, "no request succeeded")], {}
     is_write = history.requests["operation"] != Operation.READ
-    violations = [*history.protocol_violations, *check_data(history, timeline.end)]
+    snapshots = check_snapshots(record_directory, timeline, history)
+    violations = [
+        *history.protocol_violations,
+        *check_data(history, snapshots.accesses, timeline.end),
+    ]
     statistics: dict[str, float] = {
         "reads": int((is_ok & ~is_write).sum()),
         "writes": int((is_ok & is_write).sum()),
@@ -43,6 +48,7 @@ def check_disk(
     }
     for new_violations, new_statistics in (
         check_stalls(history, timeline),
+        (snapshots.violations, snapshots.statistics),
         check_limits(history),
         check_reservation(history, timeline, reserved_device_iops),
     ):

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -15,11 +16,14 @@ FAILOVER_SECONDS = 10.0
 STATUS_DELAY = 2.0
 # Faults during which a node serves nothing.
 OUTAGE_KINDS = ("kill", "stop", "pause", "wipe", "power_loss", "partition")
+# A server below this share of its speed has failed, and only its eviction ends the stall.
+FAILED_SPEED = 0.2
 
 
 @dataclass(frozen=True)
 class Fault:
-    """`kind` is an outage kind, `cut_path`, `cut_all_paths`, `slow` or `move`.
+    """`kind` is an outage kind, `cut_path`, `cut_all_paths`, `slow`, `damage`, `move`
+    or `detach`.
 
     Any other kind, such as packet loss, exempts nothing.
     """
@@ -35,8 +39,19 @@ class Fault:
     detail: str = ""
 
     def get_failed_nodes(self, role: str) -> set[str]:
-        nodes = self.nodes if self.kind in OUTAGE_KINDS else []
+        nodes = self.nodes if self.kind in OUTAGE_KINDS or self.speed < FAILED_SPEED else []
         return {node for node in nodes if node.startswith(role)}
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """`name` is that of the snapshot or its clone. The times are those of `snapshot create`."""
+
+    name: str
+    disk: str
+    start: float
+    end: float
+    is_attached: bool
 
 
 def merge_intervals(intervals: Iterable[Interval]) -> list[Interval]:
@@ -69,6 +84,7 @@ class Timeline:
     etcd_count: int
     server_iops: int
     faults: list[Fault]
+    snapshots: list[Snapshot]
     # Objects with `time`, `status` and `flows`.
     samples: list[dict[str, Any]]
     events: list[dict[str, Any]]
@@ -83,24 +99,28 @@ class Timeline:
         )
 
     def find_last_copy_faults(self) -> list[Interval]:
-        """Returns the server faults that began before the previous one was repaired."""
+        """Returns the server faults that began before another server's lost copies were rebuilt."""
         redundant_times = [
             sample["time"]
             for sample in self.samples
             if sample["status"]["degraded_groups"] == sample["status"]["unavailable_groups"] == 0
         ]
-        faults = [fault for fault in self.faults if fault.get_failed_nodes("server")]
-        faults.sort(key=lambda fault: fault.start)
-        return [
-            (fault.start, fault.end)
-            for previous, fault in zip(faults, faults[1:])
-            if not any(
-                min(previous.end + STATUS_DELAY, previous.start + FAILOVER_SECONDS)
-                < time
-                < fault.start
-                for time in redundant_times
-            )
-        ]
+        intervals = []
+        for loss in self.faults:
+            if loss.kind == "wipe" and loss.get_failed_nodes("server"):
+                detection_time = min(loss.end + STATUS_DELAY, loss.start + FAILOVER_SECONDS)
+                end = min((time for time in redundant_times if time > detection_time), default=inf)
+            elif loss.kind == "damage":
+                end = loss.end
+            else:
+                continue
+            intervals += [
+                (fault.start, fault.end)
+                for fault in self.faults
+                if fault.get_failed_nodes("server") - set(loss.nodes)
+                and loss.start <= fault.start <= end
+            ]
+        return intervals
 
     def find_outages(self, host: str, disk: str) -> list[Interval]:
         """Returns the intervals in which P3's condition may be false for `disk` on `host`."""
@@ -125,7 +145,7 @@ class Timeline:
             )
             for fault in self.faults
             if fault.get_failed_nodes("server") and start <= fault.end <= end
-            if fault.kind not in ("pause", "partition")
+            if fault.kind not in ("pause", "partition", "slow")
         ]
         return merge_intervals(
             self.find_intervals(is_outage) + self.find_last_copy_faults() + delayed_starts
@@ -179,6 +199,9 @@ def load_timeline(record_directory: Path) -> Timeline:
     return Timeline(
         **json.loads((record_directory / "run.json").read_text()),
         faults=[Fault(**fault) for fault in read_json_lines(record_directory, "faults*.jsonl")],
+        snapshots=[
+            Snapshot(**fields) for fields in read_json_lines(record_directory, "snapshots.jsonl")
+        ],
         samples=read_json_lines(record_directory, "samples.jsonl"),
         events=read_json_lines(record_directory, "events.jsonl"),
     )

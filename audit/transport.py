@@ -4,7 +4,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
-from audit.disks import Disk
 from audit.history import Operation, Outcome
 
 CONNECT_PERIOD = 0.05
@@ -40,7 +39,7 @@ class Transport(Protocol):
         """Leaves the requests in flight without a reply."""
 
 
-def find_socket(disk: Disk, socket_directory: Path, suffix: str) -> Path | None:
+def find_socket(disk_name: str, socket_directory: Path, suffix: str) -> Path | None:
     """Returns the socket of the disk's latest export. A lost state file can leave older ones."""
-    paths = list(socket_directory.glob(f"{disk.name}.*-*{suffix}"))
+    paths = list(socket_directory.glob(f"{disk_name}.*-*{suffix}"))
     return max(paths, key=lambda path: int(path.stem.rpartition("-")[2], 16)) if paths else None

@@ -9,9 +9,12 @@ import statistics
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
+from types import ModuleType
 
+import fio_jobs
+import vhost_jobs
 from ceph_system import start_ceph
-from fio_jobs import JOBS, Measurement, prefill_disks, run_job, verify_overwrites
+from fio_jobs import JOBS, Measurement
 from flowdisk_system import start_flowdisk
 from nbdkit_system import start_nbdkit
 from storage_system import StorageSystem
@@ -22,8 +25,14 @@ LAUNCHERS: dict[str, Launcher] = {
     "ceph": start_ceph,
     "nbdkit": start_nbdkit,
 }
-DEFAULT_SYSTEMS = ["plain=flowdisk --plaintext", "tls=flowdisk", "ceph=ceph", "nbdkit=nbdkit"]
-HEADER = """| Job | System | IOPS | p50 us | p99 us | CPU us/request | by role | fio CPU us |
+DEFAULT_SYSTEMS = [
+    "plain=flowdisk --plaintext",
+    "tls=flowdisk",
+    "vhost=flowdisk --vhost-user",
+    "ceph=ceph",
+    "nbdkit=nbdkit",
+]
+HEADER = """| Job | System | IOPS | p50 us | p99 us | CPU us/request | by role | generator CPU us |
 | --- | --- | --- | --- | --- | --- | --- | --- |"""
 
 
@@ -79,6 +88,10 @@ def format_runs(runs: list[Measurement]) -> str:
     return " | ".join(cells)
 
 
+def get_generator(system: StorageSystem) -> ModuleType:
+    return vhost_jobs if system.vhost_sockets else fio_jobs
+
+
 def main() -> None:
     arguments = parse_arguments()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.cores])
@@ -87,16 +100,22 @@ def main() -> None:
         for label, (kind, *options) in arguments.systems:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.dir)))
             systems[label] = stack.enter_context(LAUNCHERS[kind](directory.resolve(), options))
-            prefill_disks(systems[label])
+            get_generator(systems[label]).prefill_disks(systems[label])
         print(HEADER)
         for name in arguments.jobs:
-            runs: dict[str, list[Measurement]] = {label: [] for label in systems}
-            for label in list(systems) * arguments.runs:
-                runs[label].append(run_job(systems[label], JOBS[name], arguments.seconds))
-            for label in systems:
+            job = JOBS[name]
+            runs: dict[str, list[Measurement]] = {
+                label: []
+                for label, system in systems.items()
+                if not system.vhost_sockets or vhost_jobs.is_supported(job)
+            }
+            for label in list(runs) * arguments.runs:
+                system = systems[label]
+                runs[label].append(get_generator(system).run_job(system, job, arguments.seconds))
+            for label in runs:
                 print(f"| {name} | {label} | {format_runs(runs[label])} |", flush=True)
         for system in systems.values():
-            verify_overwrites(system)
+            get_generator(system).verify_overwrites(system)
 
 
 if __name__ == "__main__":

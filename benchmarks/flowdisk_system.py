@@ -36,9 +36,10 @@ class FlowdiskSystem(StorageSystem):
     def get_status(self) -> Any:
         return json.loads(self.run_client("status", "--json"))
 
-    def attach_disk(self, name: str, host_index: int = 0) -> str:
-        """Returns the NBD URI."""
-        return self.run_client("disk", "attach", name, f"--host=host-{host_index}").strip()
+    def attach_disk(self, name: str, host_index: int = 0, *options: str) -> str:
+        """Returns the NBD URI, unless `options` select another protocol."""
+        host = f"--host=host-{host_index}"
+        return self.run_client("disk", "attach", name, host, *options).strip()
 
 
 def parse_options(options: list[str]) -> tuple[argparse.Namespace, list[str]]:
@@ -47,11 +48,13 @@ def parse_options(options: list[str]) -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--program", default=DEFAULT_PROGRAM)
     parser.add_argument("--env", action="append", default=[], help="NAME=VALUE for every node")
     parser.add_argument("--servers", type=int, default=SERVER_COUNT)
+    parser.add_argument("--server-size", default=SERVER_BYTES)
     parser.add_argument("--hosts", type=int, default=2)
     parser.add_argument("--server-iops", default=0)
     parser.add_argument("--reservation", default=0)
     parser.add_argument("--limit", default=0)
     parser.add_argument("--redirect", action="store_true", help="cuts every direct path")
+    parser.add_argument("--vhost-user", action="store_true", help="instead of NBD")
     return parser.parse_known_args(options)
 
 
@@ -63,16 +66,21 @@ def start_flowdisk(directory: Path, options: list[str]) -> Iterator[FlowdiskSyst
     )
     up_options += [f"--servers={settings.servers}", f"--hosts={settings.hosts}"]
     up_options += [f"--server-iops={settings.server_iops}"]
-    system.control_cluster("up", f"--server-size={SERVER_BYTES}", *up_options)
+    system.control_cluster("up", f"--server-size={settings.server_size}", *up_options)
     try:
         system.control_cluster("down")
         allocate_files(directory.glob("state/*/device"))
         system.control_cluster("up")
         policy = [f"--reservation={settings.reservation}", f"--limit={settings.limit}"]
         for index in range(DISK_COUNT):
-            system.run_client("disk", "create", f"disk-{index}", f"--size={DISK_BYTES}", *policy)
-            uri = system.attach_disk(f"disk-{index}", index % settings.hosts)
-            system.disk_options.append({"ioengine": "nbd", "uri": uri})
+            name, host_index = f"disk-{index}", index % settings.hosts
+            system.run_client("disk", "create", name, f"--size={DISK_BYTES}", *policy)
+            if settings.vhost_user:
+                socket = system.attach_disk(name, host_index, "--protocol=vhost-user")
+                system.vhost_sockets.append(socket)
+            else:
+                uri = system.attach_disk(name, host_index)
+                system.disk_options.append({"ioengine": "nbd", "uri": uri})
         for node in json.loads(system.control_cluster("ps", "--json")):
             system.process_ids.setdefault(node["role"], []).append(node["pid"])
             if settings.redirect and node["role"] == "host":

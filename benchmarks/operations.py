@@ -12,9 +12,8 @@ from pathlib import Path
 
 import nbd
 import psutil
-from fio_jobs import JOBS, prefill_disks, run_job
 from flowdisk_system import FlowdiskSystem, start_flowdisk
-from storage_system import DISK_BYTES, DISK_COUNT, run_command, wait_until
+from storage_system import run_command
 
 GIB = 1 << 30
 FLEET_DISK_COUNT = 12_000
@@ -44,17 +43,6 @@ def measure_idle_nodes(system: FlowdiskSystem) -> None:
         share = (total - start_cpu[role]) / IDLE_SECONDS / len(ids)
         resident_bytes = max(psutil.Process(pid).memory_info().rss for pid in ids)
         print(f"idle {role}: {share:.2%} of a core, {resident_bytes >> 20} MiB")
-
-
-def measure_rebuild(system: FlowdiskSystem) -> None:
-    prefill_disks(system)
-    lost_bytes = 2 * DISK_COUNT * DISK_BYTES // len(system.process_ids["server"])
-    system.control_cluster("kill", "server-0")
-    with print_duration(f"rebuild the {lost_bytes >> 20} MiB of a killed server"):
-        wait_until(lambda: system.get_status()["degraded_groups"] > 0, "degraded groups")
-        wait_until(lambda: system.get_status()["degraded_groups"] == 0, "no degraded group")
-    del system.process_ids["server"][0]
-    run_job(system, JOBS["read-1m"], seconds=2)
 
 
 def measure_image_operations(system: FlowdiskSystem) -> None:
@@ -89,7 +77,6 @@ def measure_listings(system: FlowdiskSystem) -> None:
 
 MEASUREMENTS = {
     "idle": measure_idle_nodes,
-    "rebuild": measure_rebuild,
     "image": measure_image_operations,
     "listings": measure_listings,
 }

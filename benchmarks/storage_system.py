@@ -5,7 +5,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import psutil
@@ -24,6 +24,8 @@ class StorageSystem:
     process_ids: dict[str, list[int]]
     # True if the system's client library runs inside fio.
     has_client_library: bool = False
+    # If there are any, one for each disk, the jobs run over vhost-user-blk.
+    vhost_sockets: list[str] = field(default_factory=list)
 
     def read_cpu_seconds(self) -> dict[str, float]:
         """Returns the CPU time of each role."""

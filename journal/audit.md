@@ -118,3 +118,75 @@ requests of 0.2 s. It was `unmet` for about 20 s with that cause, which is the d
   still starved, and measured capacity fell from 10,000 to under 3,000 units/s. The P5 misses of the second and third
   run that were examined all coincided with that. Later runs wrote -15 to `/proc/PID/autogroup` for each node and
   client. The product changed between those runs too, so the priority's own effect is not isolated.
+
+## Results by build
+
+At commit 1c94634, a run of 929 s on one busy machine (seed 71) kept every promise through 94 faults, with 828,484 reads and
+710,396 writes. It missed none of 14,933 windows, and its longest latency was 7.5 s. The three longer runs below used commit fe298af,
+with the rate control of release 0.1.0.
+
+| | One machine, seed 47 | One machine, seed 53 | 12 machines |
+| --- | --- | --- | --- |
+| duration | 1,833 s | 1,844 s | 460 s |
+| faults; forced moves | 175; 15 | 171; 14 | 15; 29 |
+| reads; acknowledged writes; writes in doubt | 1,634,958; 1,381,905; 7,052 | 1,585,441; 1,352,208; 7,106 | 443,447; 380,594; 1,665 |
+| P1, P2 | held | held | held |
+| P3: errors | none | none | none |
+| P3: longest gap; longest latency | 6.0 s; 6.1 s | 6.0 s; 7.7 s | 2.2 s; 2.4 s |
+| P4: fullest window | 100.0% | 100.0% | 100.0% |
+| P5: windows missed, of those not exempt | **broken**: 37 of 26,479 | **broken**: 2 of 29,804 | 0 of 11,884 |
+| missed windows without a report, exempt ones included | 0 of 6,369 | 0 of 7,005 | 0 of 828 |
+
+P5 was broken in two episodes:
+
+| Seed | Faults | Effect |
+| --- | --- | --- |
+| 47 | etcd was paused for 17 s, while one server was evicted and another's device ran at 25%. | Without a quorum, the first could not rejoin and the second could not be evicted. Two reserved disks fell to 68% of their reservation. |
+| 53 | A killed server and a device at 25% had both recovered a few seconds earlier. | One disk was at most 0.5% short. The cause is unknown. |
+
+The runs on one machine had 4 cores each of a shared virtual machine, normal priority, and data on tmpfs.
+
+The 12 machines were virtual, with 1 to 3 cores, a tunneled network with round trips of about 2 ms, and servers on files.
+
+| Fault | Targets |
+| --- | --- |
+| power loss | one server twice, one host, the whole pool twice |
+| partition for 15 to 20 s | a server in both directions and in one; a host; two hosts from the servers; three machines together |
+| packet loss for 20 s | 1% on every machine; 10% on one server |
+| disk cap | 2 MiB/s for 35 s |
+| clock step of 1 h | three machines forward and three backward |
+
+A power loss dropped unsynced writes from the page cache, but kept `O_DIRECT` writes and tore no block, so it does not
+test a device's write cache.
+
+## Degraded groups, slow servers, damaged devices and snapshots
+
+P3 had exempted every server fault that began while status showed degraded groups. Merges make that needless, so only the loss of another server's data still exempts one. The new
+faults brought one new exemption: a server under 20% of its speed counts as failed, so that it and a second failed server are a double failure. The servers have 1 GiB instead of 2.
+
+| Problem | Choice | Rejected |
+| --- | --- | --- |
+| A snapshot's contents | One more read of each sector in the register check, from the command's start, or from the latest write that it holds, to the command's end | A separate model, which would repeat the rules for trims and writes in doubt |
+| Damage that nobody reads stays, and a later wipe would make it a double fault. | The fault ends by restoring the sectors that are unchanged. | Waiting for a scrub, which gets 2% of a saturated pool's surplus |
+| A device's read errors | Left to the simulator | A preloaded library does not see io_uring. |
+| The time of a power loss | Each machine touches a file every 50 ms, and logs the gap when it starts. | Copying the times from the tool that cuts the power |
+
+All runs shared 32 cores at a load average of 40 to 100, with data on tmpfs. P1, P2 and P4 held in each.
+
+| Build, seed | Seconds, faults | Snapshots read | Longest latency | P5 windows missed | Unreported |
+| --- | --- | --- | --- | --- | --- |
+| 0fb4f3e, 2; only server faults | 465, 40 | | **10.7 s** | **110** of 5,348 | 0 |
+| before 47562de, 5 | 613, 65 | | 6.8 s | 0 of 6,995 | 0 |
+| f62d3fa, 11 | 559, 52 | | 7.2 s | 0 of 10,967 | 0 |
+| f0f2609, 12 | 654, 62 | 60 | **29 s** | 0 of 9,484 | **2** |
+| 66c2008, 13 | 613, 55 | 56 | 6.5 s | 0 of 8,822 | 0 |
+| 8a3d92b, 14; mostly server faults | 561, 49 | 56 | **17.4 s** | **248** of 6,739 | 0 |
+
+- **Open, seed 2:** a slow server stays while groups are degraded. A starved one returned when its partner stopped, and a request took 10.7 s. A device at 10% stayed for the 15 s of its fault,
+  because two restarted servers were catching up from it, and the reserved disks fell to 30%.
+- **Seed 12:** during a merge, servers refused the scan of a merged read that spanned several layers as invalid, and closed the connection 1,000 times. Disks without a snapshot stalled too.
+  0f359eb had fixed that minutes after this build.
+- **Open, seed 12:** two windows, 2% short, ended just after their host's state file was erased, and had no report.
+- **Open, seed 14:** eight reads were slow, and some ended 16 to 17 s after a killed server had started again. Another server had damaged sectors meanwhile, and the restarted one stayed down for
+  a minute, in its rejoin delay. The guess, not traced, is that it had the only intact copies, and that repairs are retried at once only when a server joins.
+- **Open, seed 14:** a device at 25% stayed during another server's rebuild, which it slowed to 28 s, and the reserved disks fell to 58%. That is the kind of seed 2.

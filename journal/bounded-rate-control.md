@@ -91,6 +91,38 @@ random stream so that the test passes. The system is no better for it: the case 
 Tried without a gain: steering unreserved reads by the unreserved capacity, and half the weight for a rebuild while requests are overdue. Counting a job as late
 from 20 ms instead of 50 cured the hot stripe in six seeds, and cost `skew/zipf` a third of its windows.
 
+## Two causes of those spreads
+
+Six seeds each, at 0fb4f3e. The first column is a greedy disk's longest gap after the triple loss (bound 2.5 s), and the second a shallow queue's latency beside
+a slow device (bound 4 s).
+
+| Change | Gap, s | Latency, s |
+| --- | --- | --- |
+| none | 1.7 to 3.6 | 3.0 to 4.8 |
+| a small queue becomes overdue sooner | 1.9 to 2.8 | 2.1 to 2.9 |
+| a lead over the grant no longer lowers the weight | 1.3 to 2.7 | |
+| both (kept) | 1.2 to 1.5 | |
+| a fast ramp for the oldest request only | 1.9 to 2.8 | |
+
+A request of 8 KiB had up to 7 s until it was overdue, like one of 1 MiB, although it costs a hundredth as much to rescue. And the overdue turn of a disk counted as a lead
+over its grant, which cut its weight to a 256th of its neighbors'. The lowest rank, fairness, thereby caused stalls. Without that cut, the 18 cases of `fairness/` are as
+even as before at devices and links (within 6%), and up to 8 points less even at a saturated CPU.
+
+The fast ramp for the oldest request of a *deep* queue lost: 60 backups then filled the queue of overdue jobs, and nearly idle disks stalled for 11.3 s.
+That case (`ManyBackupsInASmallSurplusThroughARebuild`) has due, rebuild, light and overdue work for all of its capacity, and stays marginal. With the kept ramp, its longest stall in four
+seeds was 9.0 to 10.1 s while overdue jobs had half of the clients' surplus, and 8.2 to 9.4 s with four fifths. One seed then missed a window by 0.25%, and the gap above rose to 1.6 to 2.5 s.
+They now get two thirds. A quarter of the device's floor for greedy disks gained nothing there.
+
+## The floor at 4%
+
+In the marginal runs with 400 hosts, five of 16 servers showed a capacity near their throttled throughput. Their loops were less than 35% busy, and the tunnel's jitter looked
+like a queue of 2 units, so each took its throughput for a link's limit. The budget then found no unreserved capacity and yielded three quarters of its floor. Every backup
+uses every server, so those five set the pace. A link's estimate no longer enters the budget, because it is never above the peak throughput. The floor now yields on
+evidence instead of on a subtraction: the node's own delay at the floor exceeds a late disk's bound, and due work exceeds four times the floor.
+
+- The highest estimate of the last minute, instead of the latest, lost. A CPU's estimate is too high at a low load, and three cases at 89% reserved missed 73 to 230 windows.
+- Yielding on the delay alone lost: a node with a long delay of another origin then gives up its floor for a disk that uses 1% of it.
+
 ## Left as it is
 
 Rate control has not become smaller. Shedding, chronic flows, the 5% floor and the gate's own overdue rate are gone. Light disks, two guaranteed rates, skew
@@ -101,3 +133,5 @@ would take two minutes. P3 ranks above fairness, and such disks together get at 
 
 With light disks and no reservation, 400 greedy hosts got 216,000 units/s against 290,000 in release 0.1.0. The light disks' p99 rose by a factor of 1.7
 against 5.6. A target of 33 ms instead of 10 ms gave 251,000 and a factor of 2.4, which is above the goal, so 10 ms stays.
+
+The table of 306 simulated storms in `docs/qos.md` was first measured at commit 5649390.

@@ -28,4 +28,7 @@ An etcd member reports readiness before it has a quorum. etcd's own notification
 member would block until the second had started. An agent reports once it has restored its exports, without a manager, for the same reason.
 
 etcd 3.7 removes the options with the prefix `experimental-`, and 3.4 has only that spelling of the one that is needed, so the member asks
-`etcd --version`. No release above 3.4 was available to run; a script that stands for `etcd` checks the option's spelling.
+`etcd --version`. A script that stands for `etcd` checks the option's spelling, and every option that a member passes is defined in the
+sources of 3.6 and 3.7. No binary of those was available. With Debian's 3.5.30, the 119 end-to-end tests of bootstrap, metadata loss, failover, security, revocation, operations,
+certificates, status, the API and the command line showed one difference: it refuses a foreign certificate with the alert `unknown ca` instead of `bad certificate`. Three members also went from 3.4.23 to 3.5.16 in turn, under verified load. The suite
+does not run both, because Debian 12 has only 3.4.

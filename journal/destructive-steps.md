@@ -34,7 +34,7 @@ is model-labelled.
 | a write is acknowledged | `kOk` from every member | none: a credit has its own status, which the link consumes, and a write without data stores nothing |
 | a full server gives up a partial copy | it is no full copy and not the successor | none |
 | copies on one machine move apart | every group has two complete members; the old one leaves after the new one is complete | none |
-| `drop_group` above 80% usage | two complete copies, and 10 s since the join | it does not ask whether the members have repaired their markers; the retention time is the only protection |
+| `drop_group` above 80% usage | two complete copies, and 8 s since the join, at which the members retry their repairs | it does not ask whether the members have repaired their markers; the retention time is the only protection |
 | a restored record is deleted | a server remembers the disk's deletion | none: the data is already gone |
 
 ## Hosts

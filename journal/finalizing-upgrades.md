@@ -47,3 +47,11 @@ reload would be one more step on 400 machines, so nodes compare the files every 
 etcd read their files for each connection already. A new certificate is checked first, so a wrong or half-copied file cannot cut a node off.
 
 One event names all expiring certificates. A pool's certificates are issued on one day, so an event for each would displace the others.
+
+## A reused flag returned zeros
+
+The query for changed blocks took bit 2 of a block status, which looked free. Release 0.1.0 sets that bit on every request of a flow that is
+behind its reservation. A new server then listed no range, and QEMU, which asks for the block status before a read, returned zeros for data.
+The upgrade test failed in about one run of eight, right after a server's restart. The first guesses were the catch-up and the merge of
+tombstones, but the logs of all four stores had the right entries. Every failure was on the reserved disk. The query now needs a second bit that
+this release never sets, and a test keeps a released host behind its reservation. A retired bit is not free while its release is supported.

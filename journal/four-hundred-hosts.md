@@ -37,3 +37,20 @@ the load before the pool was provisioned. In the marginal run of round 3, ten ho
 - Status gave 137,000 to 455,000 units/s in storms, and mostly 290,000 to 390,000. The pool delivered 257,000 to 348,000 of 8 KiB requests without rate control.
 - Without reservations the new build reaches 0.89 and 0.90 of 6332a21.
 - Creating and attaching 12,000 disks took 13 to 22 s from round 2 on, against 5 s before and 7 s in d64d0fd. The durable events of each change arrived in between; the cause was not isolated.
+
+## One round at f62d3fa
+
+This build fills holes ahead of the log, polls, and keeps its floor under a low estimate. It precedes store format 2 and snapshots. No release ran beside it, and
+these hosts lost at most 18% of their time, so the gain over the rounds above is not a controlled comparison.
+
+| Variant | Windows met, % | Backups, thousand units/s | Idle disks' p99 in the storm; before it, ms |
+| --- | --- | --- | --- |
+| marginal | 97.9 | 7.8 | 70; 66 |
+| reachable | 99.92 | 133 | 85; 64 |
+| deep | 99.97 | 194 | 91; 61 |
+| deep, devices of 4,900, a server killed | 100 | 2.2 | 76; 63 |
+
+A write spent 2.5 to 2.9 ms in the server, against 6.5 before. One miss of 0.8% had no event, although the detector now allows for the agent's recent lag. In the marginal run, the
+server that held backups longest showed no estimate of its own. A loop under 35% busy gives none, so its floor probably followed its throttled peak.
+
+An audit with real power loss ran on 12 machines at f0f2609. Its records were lost before they were checked, so it shows nothing.

@@ -133,3 +133,23 @@ window can be lost at both of its ends, and the checker allows for one.
 A disk with a limit of 50 completed nothing for 1 to 2 s on some seeds of `SlowRedirection`. The limiter was a wrong guess. A trace of seed 9
 showed up to 21 completed requests and no throttle: they waited for the ownership lease. Its probe is a block status, which was
 held until the disk's overlapping writes had left the surplus queue. A probe's result is unused, so it is no longer held.
+
+## A crash during the wait
+
+A successor stored the lead that it had inherited as its own bound, and kept it for 10 s. Each further crash therefore repeated the whole wait, and an agent
+that restarted every 4 s after a lost state file never replied. The seeds found two such waits joined to 12 to 16 s, and their scenario was changed to
+avoid that. The stored bound now falls with the wait, in steps of up to 500 ms, and the scenario is as it was.
+
+Two losses of the state file within one wait still give two waits: seed 35910 at 691344d lost it at 9.1 and 13.1 s, and stalled for just over 10 s. Only the servers could tell the third process that the second never replied. The time
+since a disk's last request is not enough, because a probe reaches one member, which may have failed since. A session that announces its wait to all groups,
+and opens again before its first reply, would be; it was not built.
+## Windows missed by a reservation at the limit
+
+| Pause (simulator, limits of 500 and 2,000, depth 32) | Windows missed |
+| --- | --- |
+| 35 ms | none |
+| 80 ms | at most 5 |
+
+On processes, seven runs of `scenarios/qos/reservation-equals-limit.toml` met 20,360 of 20,384 windows and exceeded no
+limit. They had 12 cores of a virtual machine whose other 20 were overloaded. Set the limit 10% above the reservation if
+every window must hold.

@@ -48,3 +48,15 @@ the host held until later overlapping writes had drained at the slow server.
 
 Groups hold little data in these runs. A full group takes minutes or more to copy, so the
 exchange cures lasting skew only.
+
+## The exchange returns
+
+Shedding had replaced the exchange, and its deletion left `ExtremeWriteSkew` failing: one disk missed all of its 91 windows. The exchange is back as a planned
+move within one group set, and one exchange gives 0 of 2,912 missed windows, with and without a manager (one seed). It now waits until the overload has
+lasted as long as the copy will, so a burst cannot start hours of copying.
+
+| Version | `SlowSkew.AHotStripeCostsOnlyItsOwnDisk`, where no server can carry the stripe |
+| --- | --- |
+| receivers judged by their latest 250 ms (d442531) | The group went back and forth, and the other disks missed 601 windows. |
+| the same, but no group moves that takes over 40% of the device | No change: the scheduler held that disk to 40%. |
+| **receivers judged by their highest load of 2 s** (fd23ce0) | No move, and no other disk misses. |

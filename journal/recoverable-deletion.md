@@ -28,8 +28,17 @@ there would have no recovery at all. Purging only on `ENOSPC` would show guests 
 ## Events
 
 An event that is written after its change is lost if the leader dies in between, which is when it matters. It is in the change's
-own transaction, and gets its sequence number at the commit, so a reader that pages with `after` misses none. A
-transaction therefore holds about 42 new disks instead of 125.
+own transaction, and gets its sequence number at the commit, so a reader that pages with `after` misses none.
+
+At first each event had its own key and room for one deletion, so a transaction held 42 new disks instead of 125. etcd's time follows the number of
+operations and transactions, so the changes of one transaction now share one entry. Its key has the last sequence number, which keeps a leader of an
+earlier release from reusing any. Three alternating runs created and attached 12,000 disks on 100 synthetic hosts, at a load average of 55 on 32 cores:
+
+| Build | Time, s | etcd's CPU time, s | Managers' CPU time, s |
+| --- | --- | --- | --- |
+| d64d0fd, without events | 4.4 to 4.6 | 5.3 to 5.6 | 1.5 to 1.6 |
+| a key for each event (0fb4f3e) | 10.3 to 11.2 | 14.7 to 15.0 | 3.5 to 3.9 |
+| an entry for each transaction | 5.1 to 6.0 | 6.3 to 7.2 | 2.2 to 2.5 |
 
 With one limit for all events, a bulk creation of 12,000 disks would erase every missed reservation, and a bad hour of misses would erase
 who deleted a disk. Each kind has its own limit in one sequence. Both old releases skip the types that they do not know.

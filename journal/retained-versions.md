@@ -130,3 +130,10 @@ write before it was damaged, and in one the wrong copy was replaced before anyth
 At b6e5c4f, 20,000 ordinary seeds passed with no excuse for a failed read. Shortly before it, 10,000 dense ones passed, and 799 of 800 with a
 full pool. In that one, an evicted server's write probe never ended beside the scrub (532d829).
 With merges that serve I/O, 6,000 dense seeds and 1,200 dense ones with a full pool passed just before 571c837.
+
+## A write that is torn on every server of a merge
+
+One of about 5,000 seeds on a full pool (992 at a1d5275) ended with `EIO`. A power loss tore an in-doubt repair on one server of a merge, and the injector damaged the same
+last commit on the other. The holder was no full copy, so the choice went by the holdings, and there the two torn copies covered every epoch and passed for an acknowledged
+write. The rule that a torn copy is not durable had been applied only to a full copy's own history. It now applies to the holdings too, and the seed passes with the
+version that the arbiter had retained.

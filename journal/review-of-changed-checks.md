@@ -19,7 +19,7 @@ those changes. It is from reading alone: no test was run, so it does not show wh
 | `FailureDetection.KeepsAServerThatIsShortOfCpuTime` | removed | `StarvedProcess` requires the opposite for the same pauses. The busiest machine that `slow_eviction_test.cc` keeps loses 38% of its time. |
 | `load_shedding_test.cc`, now `slow_eviction_test.cc` | The reaction may take 6 s instead of 3, and the return 15 s instead of 8. The overload of a device at a quarter comes from eight writers instead of one. No count of unavailable groups must stay 0. | Eviction replaced shedding. After the partner's crash, P1 to P3 are checked, and P4 and P5 no longer are. |
 | Failures in turn in the seeds, new | Since 9d25a3e, the next server fails only after every disk has had a reply. | The change followed a seed with a stall of 12.4 s. A limited disk waits 5 s after its host's crash, and two such waits could join. **The scenario changed and the product did not,** so that stall can still occur. These runs also replace 12% of the 520 fixed seeds' runs with mixed faults. |
-| Shed groups in the seeds and in `test_upgrade.py` | removed with shedding | Only the model in `random_transitions_test.cc` produces the maps of a d64d0fd server that sheds. The upgrade tests start from 6332a21 by default. |
+| Shed groups in the seeds and in `test_upgrade.py` | removed with shedding | Only the model in `random_transitions_test.cc` produces the maps of a d64d0fd server that sheds. The upgrade tests start from 6332a21 by default. Since restored: `test_upgrade.py` upgrades a d64d0fd pool with shed groups under load. |
 | `random_transitions_test.cc` | Convergence may take 5 rounds instead of 4. A group needs no full copy. | A merge has one more step, and no full copy. The new invariant, that the merged servers hold exactly the acknowledged writes, is as strong for the data. |
 | `Repair.KeepsARewrittenBlockOfWhichASubstituteHasCopiedOneSector` | removed in 85669aa | Retained versions replaced the checksum comparison that it covered. It asserted only the clients' results, so it could have stayed. `retained_version_test.cc` has related cases, but no partly copied block. |
 | `CrashModelTest` | An unacknowledged write may recover as lost, besides present or absent. | This is the new rule for a torn commit. Acknowledged writes are checked as before. The model drops a disk's retained versions whenever the store has dropped them all, so it accepts a needless drop. |
@@ -28,8 +28,19 @@ those changes. It is from reading alone: no test was run, so it does not show wh
 | `UnmetReport.MissSurvivesAPowerLossOfItsHostWhileTheManagerIsDown` | One server pauses under writes, instead of all under a mixed load. | Not explained. The event's durability is still checked, but not after a pause of the whole pool. |
 | `DispatcherTest.SteersReadsAwayFromAServerThatReservationsFill` | The input is an urgent backlog instead of the reserved share. | Steering no longer uses that share. The new bound is tighter, for another input. |
 | `SurplusBudgetTest.ReportsAnOverloadOnlyForAQueueOfDueJobs` | The surplus has 4 s to fall instead of 1. | The floor yields with the trend of the due rate. |
-| `test_libvirt_guest_survives_an_agent_restart` | replaced by `test_libvirt.py` | That file uses vhost-user-blk. No test runs a libvirt domain with an NBD socket, which the changelog says still works. |
+| `test_libvirt_guest_survives_an_agent_restart` | replaced by `test_libvirt.py` | That file uses vhost-user-blk. No test runs a libvirt domain with an NBD socket, which the changelog says still works. Since restored in `test_libvirt.py`. |
 | `test_audit_run.py` | Each connection chooses NBD or vhost-user-blk. | The run still takes 8 s, so NBD gets about half of its former requests. |
+
+## Restored since
+
+| Check | Now |
+| --- | --- |
+| `slow_eviction_test.cc` | A slow device leaves within 3 s and returns within 8 s, with one writer and with eight. No group may become unavailable, and P4 and P5 are checked after the partner's crash. The 6 s of a slow link and the 15 s after dropped packets stay: shedding had no such tests. |
+| Failures in turn in the seeds | As before 9d25a3e. [Two losses of a state file](limiter.md#a-crash-during-the-wait) within one wait can still fail it. |
+| `Repair.KeepsARewrittenBlockOfWhichASubstituteHasCopiedOneSector` | Back. The block is written in two requests, because a substitute now copies each earlier version whole. |
+| `test_audit_run.py` | The run takes 16 s, so NBD has its former share of time. |
+
+The two removed `FailureDetection.Keeps...` tests stay removed: the design now requires the opposite of both.
 
 ## As strict or stricter
 
@@ -37,3 +48,8 @@ those changes. It is from reading alone: no test was run, so it does not show wh
 rest of `tests/unit/scheduling`, `slow_server_test.cc`, `LastCopy`, `device_queue_test.cc`, the store's `device_fault_test.cc` and
 `out_of_line_test.cc`, `media_error_test.cc`, `safety_rules_test.cc`, `qos_network_test.cc`, `qos_case_test.cc`, the seeds' excuses (none is
 left for a failed read), and the tests that only follow a changed API, or were removed with the function that they tested.
+
+## Restored since
+
+- `UnmetReport.SlowForwarders`, `MissSurvivesAPowerLossOfItsHostWhileTheManagerIsDown` and `ReportsAnOverloadOnlyForAQueueOfDueJobs` have their former inputs and bounds.
+- `KeepsANetworkLimitUntilItIsReset` has its links of 4,000 units/s again. It still needs 5 s of idle time first: a server that is saturated from its start takes the queue for jitter.

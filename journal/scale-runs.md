@@ -1,7 +1,7 @@
 # Runs on separate machines
 
-Every run, in order. Each was made once, on virtual machines with tunnelled networking. The current
-figures are in `docs/scale.md`. The simulator and 30 local hosts had shown none of these faults.
+Every run, in order. Each was made once, on virtual machines with tunnelled networking. The last section
+has the results in full. The simulator and 30 local hosts had shown none of these faults.
 
 ## 4 servers, 50 hosts
 
@@ -96,3 +96,112 @@ Five runs then used 20 machines, at 874f626:
 | a server loses power and returns | Every promise held. No group finished its rebuild in the first 28 s. |
 | 87% of the 118,000 reserved | 98.1% of the windows. Servers and hosts were both about 78% busy. The likely cause, not confirmed, is that neither saw a standing queue of 10 ms by itself. |
 | the first again | Every promise held. |
+
+## Results before the floor
+
+The Dunvale profile keeps every promise in the simulator at full size, and scaled down on 20 machines.
+**It has not kept P3 and P5 on hundreds of machines, and its 1.2 million units/s have not been shown on
+real ones.** The runs on 425 and 992 machines predate the fixes for what they found, and have not been repeated.
+No run lost or misread a sector, returned an error or exceeded a limit. Each figure is from one run, and
+with the rate control of release 0.1.0 unless its commit is e2a4ad3. None has the [floor](../docs/qos.md#the-floor-and-guaranteed-rates)
+or today's [eviction of slow servers](../docs/protocol.md#slow-servers), and their utilization leaves out the cost of stripe splits.
+
+### In the simulator
+
+`flowdisk-sim-dunvale` runs 16 servers, 400 hosts and 12,000 disks, with 89% reserved and 400 greedy backups. The
+leader is killed as the storm starts, then all managers. 40 hosts are redirected, the busiest coordinator is killed,
+and the paths return. One in 16 reserved disks stops, and a server loses power, is rebuilt and returns.
+The simulated network and CPUs have no rate limit, so this tests scheduling and failover, not speed.
+
+| | 75,000 units/s per server, commit 5f2baec | 8,000, commit e2a4ad3 |
+| --- | --- | --- |
+| P1 to P5 | held | held |
+| reservation windows missed | 0 of 114,054 | 0 of 15,497 |
+| utilization in the storm; in the 3 s after the power loss; after the return | 97.8 to 99.0%; 92.7%; 96.2% | 95.3 to 99.0%; 87.6%; 94.1% |
+| worst payment disk's p99 in the storm; after the server's return | 0.8 ms; 445 ms | 3.7 ms; 2.2 ms |
+| reserved disks' stall: paths; coordinator; power loss | 0.38 s; 0.07 s; 1.17 s | 0.38 s; 0.06 s; 1.12 s |
+| longest stall of any disk | 3.7 s | 8.6 s |
+| busiest coordinator over the mean | 1.01 | 1.08 |
+| two copies again after (disks of 1 to 4 MiB) | 8.4 s | 16.5 s |
+| time and memory of the simulation | 85 minutes, over 30 GiB | about 12 minutes, under 32 GiB |
+
+### On 20 machines
+
+`dunvale-small.toml` has 6 servers of 3 cores, 10 hosts of 2 cores and 800 disks, with as many backups per unit of
+capacity as the run on 425 machines. The machines are virtual, with tunnelled networking. The commit is 874f626.
+
+| | Managers, paths and a coordinator fail | A server loses power and returns | The machines are the bottleneck |
+| --- | --- | --- | --- |
+| capacity in units/s | 30,000 | 30,000 | 118,000, measured with `throughput.toml` |
+| reserved | 89% | 71%; 85% without the server | 87% |
+| P1, P2, P4 | held | held | held |
+| P3: longest stall | 5.1 s | 6.3 s | 3.2 s |
+| P5: windows met | 11,036 of 11,036 | 13,512 of 13,512 | **29,939 of 30,513** |
+| runs of missed windows with an event | 5 of 5 | 16 of 16 | 8 of 8 |
+| clients' utilization in the storm | 98.6% | 92.4%, beside the rebuild | 101.5% |
+| worst payment disk's p99 in the storm | 36 ms | 37 ms | 146 ms |
+| reserved disks' stall | paths 0.48 s; coordinator 0.23 s | power loss 1.06 s; return 0.09 s | |
+
+In the second run, every group had two copies again after 75 s. In the third, status showed a capacity of about
+300,000 units/s, so **measured capacity did not find the bottleneck**. Disks with 32 requests in flight fell to 80% of
+their reservation after the storm's onset.
+
+### The limit of 425 machines
+
+Servers have 8 cores; managers and coordinators 4; hosts 1, or 2 if they have a reserved disk. All
+traffic passes through user-space tunnels on those cores. An idle round trip takes 1 to 2 ms, and the
+hypervisor took up to 52% of a server's CPU time.
+
+`flowdisk-tcp-probe` sends the data path's mix of 8 KiB messages over plain TCP, without encryption
+or storage, with one outstanding per host and server.
+
+| 400 hosts, 16 servers | Units/s |
+| --- | --- |
+| plain TCP | 247,000 (9,600 to 18,500 per server) |
+| flowdisk's client requests in a storm, with TLS and devices of 20,000 units/s | 206,000 |
+| the capacity that flowdisk reported in that storm, with all servers up | 209,000 to 229,000 |
+
+That run reserved more than the network carried. Every reserved disk showed as unmet, and unreserved
+disks stalled for up to 141 s. Reservations of 89% of a network limit were not run at this size. The runs below use
+devices slow enough to be the bottleneck.
+
+### On 425 and 992 machines
+
+Both runs use default settings, TLS and real data, with 3 managers and 6 coordinators. The verdicts
+come from the clients' merged records.
+
+| | `dunvale-slow.toml` | `thousand.toml` |
+| --- | --- | --- |
+| commit | `16264d5` | `a529f31` |
+| servers x units/s | 16 x 8,000 | 40 x 5,000; the 40 fastest of 44 machines |
+| hosts, disks | 400, 12,000 | 943, 12,259 |
+| reserved, before and after the server's loss | 81%, 87% | 82%, 84% |
+| storm of 300,000 units/s | 400 disks | 66 disks |
+| faults | leader killed; a server's power lost; all managers killed; 40 hosts cut off; a coordinator killed; paths restored | a server's power lost |
+| P1, P2 | **held**: 176 million sectors read | **held**: 93 million sectors read |
+| P3 | **broken**: no error, but 4,998 unreserved disks waited over 10 s, up to 99 s | **broken**: no error, but 14 unreserved disks waited over 10 s, up to 15.9 s |
+| P4 | **held**: 92,166 windows | **held**: 37,113 windows |
+| P5, outside the exemptions | **broken**: 97.6% of 56,594 windows met | **broken**: 99.4% of 23,691 windows met; 61 of 63 disks met all |
+| runs of missed windows with an event | 74 of 74 | 63 of 63 |
+| clients' utilization in the storm, the rebuild's period included | 93.7% | 95.4% |
+| payment disks' median latency; worst disk's p99, faults included | 12 ms; 1.17 s | 7 ms; 1.07 s |
+| reserved disks' longest stall | power loss 2.04 s, paths 0.73 s, coordinator 0.43 s, leader 0.29 s, all managers 0.11 s | power loss 1.50 s |
+| every group has two copies again after | 60 to 64 s | 15 to 18 s |
+| from the start of a new pool's processes until it is ready | 2 s | 7 s |
+| creating and attaching all disks | 9 s | 7 s |
+| leading manager's CPU in the storm | 14% of a core | 25% of a core |
+
+The start and attach times of the first column are from an earlier run on the same machines. The
+failed server returned only in earlier runs, where its return stalled reserved disks for 0.8 and 2.7 s.
+
+- **P3.** The slow devices leave little surplus. In the first run, 500 greedy disks shared a ninth of
+  the full profile's, about 16 units/s each, and a 1 MiB write costs 256. In the second, the five longest
+  waits began during the rebuild, which takes half of the surplus. Neither run had
+  [overdue requests](../docs/qos.md#overdue-requests).
+- **P5.** In the first run, most misses were on disks with 32 requests in flight, while one server's
+  machine had a round trip of 32 ms. In the second, 133 of the 138 misses were on one disk; their cause
+  is unknown.
+
+![Rates and latency on 425 machines](images/dunvale.png)
+
+![Rates and latency on 992 machines](images/thousand.png)

@@ -107,3 +107,44 @@ need 400 TLS handshakes in the coordinators, so coordinators must not be short o
 The demo stores its data under `$TMPDIR`, usually on a real disk. At 5d1acf0, beside three test
 clusters on the same disk, the payment disk's p99 rose to 115 ms and it missed 1 of 151 windows,
 which the pool reported. Three runs alone met every window, with a p99 of 5.0 to 5.1 ms.
+
+## The fault scenarios before the floor
+
+| Scenario | Result |
+| --- | --- |
+| `storm-unreserved.toml`: the same without reservations, in release 0.1.0 | The payment disks get 45% of their rate, and 22% of the windows are met. |
+| `limits.toml`: floods after idle time, with every manager dead, in release 0.1.0 | 0 of 355,778 windows exceeded. The slowest saturating flow gets 99.13% of its limit. |
+
+![Rates and latencies in storm.toml, in release 0.1.0](images/storm.png)
+
+The scenarios in `scenarios/faults/` ran once each at commit e2a4ad3, on virtual machines of 8 cores. None had an error, a lost or
+stale sector, or an exceeded limit. The longest stalls are mostly those of backups, whose 256 KiB requests also wait for their
+fair share.
+
+| Scenario | Fault | Stall in s: any disk / reserved disks | Windows met outside exemptions |
+| --- | --- | --- | --- |
+| `server-crash` | a server is killed | 0.69 / 0.05 | 100% |
+| `server-pause` | a server freezes | 1.30 / 1.11 | 100% |
+| `server-pause-no-manager` | the same, with every manager dead | 1.29 / 1.19 | 100% |
+| `stuck-device` | a device slows 100-fold | **3.03** / 1.15 | 100% |
+| | a device stops, with every manager dead | 1.67 / 1.42 | |
+| `path-loss` | one path resets | 0.14 / 0.02 | 100% |
+| | one path goes silent | 0.49 / 0.39 | |
+| `redirect` | 4 of 40 hosts lose both paths | 0.69 / 0.48 | **99.92%**, by 0.2% and without an event |
+| | the busiest coordinator is killed | 0.46 / 0.12 | |
+| `triple-role` | 40 hosts lose both paths | **2.27** / 0.58 | 100% |
+| | a server, a coordinator, an etcd member and the leading manager are killed | **2.69** / **1.25** | |
+| `manager-failover` | the leader, an etcd member, then all managers are killed | 0.13 / 0.00 | 100%, with no exemption |
+| `agent-restart` | an agent is killed and restarted | 0.29 / 0.16 from the restart | 100% |
+| `forced-attach` | a frozen host's disks are attached elsewhere | 6.65 / 2.84 | 100% |
+| `wipe-each-server` | five servers are wiped in turn | 0.91 / 0.25 | 100% |
+| `stale-replica` | a server misses writes and returns; another is killed | 0.83 / 0.04 | 100% |
+| `double-failure` | two servers are killed and return | 1.20 / 0.64 from the return | 100% |
+| `failure-during-rebuild` | a second server is killed; the first returns | **1.23** / 0.04; 2.15 / 2.15 from the return | 100% |
+| `flapping-server` | a server fails five times in 22 s | **1.10** / 1.03 | 100% |
+| `pool-crash` | every process is killed and restarted | 1.72 / 1.58 from the restart | 100% |
+
+In release 0.1.0, `saturation.toml` evicted no server in ten minutes and met all 47,608 windows.
+
+
+The three results that `docs/scenarios.md` gives are from commit 5649390.

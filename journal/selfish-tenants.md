@@ -44,6 +44,20 @@ gave the light disks 17 to 148 ms.
 | `ManyLightDisks` asks for five times an equal share of the floor, and used up the light rate. | light p99 of 204 to 7,474 ms | 6.5 to 12 ms with 6bdb5be, which is still above twice the idle pool's plus 1 ms |
 | With `OneSector` and a device at 45%, the earlier controllers let every disk miss. | the others' worst window had 88% | the tenant misses alone |
 
+### After the eviction's new rules
+
+The first two open findings were [thresholds of the eviction](slow-server-eviction.md#between-a-third-and-half-of-the-speed), and are fixed. The matrix gained a device and a
+link at 37% and a CPU at 1.4%, which makes 130 combinations. 33 ran with the rate control of cd12cf3 and the old store, the others at f0f2609, and the failed ones again after
+each fix. 127 pass. In all 130, P1 to P3 hold, no healthy server leaves, and the eight disks meet every window. The longest stall is 7.2 s.
+
+| Open finding | Combinations | Evidence |
+| --- | --- | --- |
+| The tenant's own miss during the failover has no event. | `WritesAndTrims` with a device at 30% or a CPU at 1% | Runs of windows of 5.2 to 6.4 s. The agent counts trims towards the reservation, and the checker does not; that this explains it was not verified. |
+| The same | `SynchronizedBursts` with a link at 37% | One window of one disk |
+
+With a device at 45%, `ManyShallowReservations` ended while eight hot groups were moving, each with two complete copies. The check of two members per group predates
+those moves. It now requires two complete copies at that time, and two members once the workloads have stopped.
+
 ## On processes
 
 `flowdisk-load run` had the same groups on six servers of 2,000 units/s, at a load average of 85 to 115 on 32 cores, so its latencies are upper bounds.

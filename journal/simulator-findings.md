@@ -150,9 +150,37 @@ directed tests guard the checksum comparison.
 
 ## 100,800 seeds with retained versions, merges and the floor
 
-At 5649390, two of the seeds from 100001 failed. Both are open.
+At 5649390, two of the seeds from 100001 failed.
 
 - **118932:** the check after map 14 found one sector on one server. The new member had copied a lost marker, which counts as a copy, and its repair
   had replaced that marker in the index 1.5 ms earlier, but was not yet durable. The check sees neither. The final reads of both copies were right.
-- **110585:** requests were pending 10.2 s after healing. A group was in a merge until a server's rejoin delay of 8 s had ended, 3.7 s after healing, and
-  its disks had just been moved and their host restarted. The rest of the wait was not traced.
+  Counting data that is only in memory would have hidden a promotion before its commit. Before it reports a violation, the check now recovers a copy of each
+  server's durable pages instead, and counts the markers there. With the same trace hash, the seed then passes, which proves that the marker was durable.
+- **110585:** requests were pending 10.2 s after healing. The first guess, a rejoin delay of 8 s, was wrong: a group needed the server, which waited only for its own device.
+  That device had fallen to 30 units/s during the process's first capacity probe, which had no estimate to bound it and queued 128 reads. They took 4.4 s, of which 3.7 s came
+  after healing. A limited disk's forced attach added its 6.4 s. The probe now deepens only until its jobs queue for 10 ms. With that change in this one process, so that the
+  earlier trace stays, the server rejoins 2.8 s sooner and the seed passes. Letting a needed server join with such a queue was rejected: its requests would have waited behind it.
+
+## Results by build
+
+At commit 5649390, `flowdisk-sim --seed 100001 --count 100800` passed 100,798 seeds, and no read was stale or failed. In seed 110585, requests
+waited for 10.2 s after a chain of failures had ended. In seed 118932, the check of the copies met a repair that was not yet durable.
+Servers that fail in turn wait until the disks have resumed, so the runs do not cover two stalls that join: those have reached 16 s.
+With every run forced to start on a full pool, 1 of 4,000 seeds failed at commit a327f67: requests waited 15 s for write credit after a slow device had recovered.
+
+The table gives the longest stall under a storm, in seconds, at commit f79ee89, with and without a manager, on 4 servers
+of 1,000 units/s that are 55% reserved. The coordinator row has 8 servers of 500 units/s and 40 hosts.
+`simulation_test --gtest_filter='*SlowFailover*:*SlowRedirection*'` prints the figures.
+
+| Fault | Goal | Stall | Oldest request |
+| --- | --- | --- | --- |
+| server crash, restart or failed sync | 1 | 0.08 | 0.52 |
+| one or both paths, reset or silent | 1 | 0.51 | 0.53 |
+| redirection, then a crash of the busiest coordinator | 1 | 0.91 | 2.89 |
+| server pause, power loss, partition or stuck device | 2.5 | 1.81 | 2.76 |
+| device 100 times slower | 10 | 2.18 | 3.56 |
+| server drops requests | 10 | 1.14 | 1.94 |
+
+For a reserved disk, the stall is the time for which one request stays its oldest. For other disks it is the time
+without a completion. The last column applies the first measure to all disks, so it includes the time that a greedy
+disk's 64 requests take to drain while the reservations catch up.

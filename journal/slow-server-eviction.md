@@ -45,7 +45,7 @@ proof is its throughput plus one probe per probe latency. Propagation delays onl
 | two thirds of the proved writes | Writes cannot avoid the server: at 20% of its speed and 30% writes, they fall to about half (computed). |
 | half of the present throughput, 200 ms | At equal writes, a machine 1.5 times slower has 1 / 1.95 of the units if a write costs 1.8 reads (computed). The margin is thin, so the delay is twice as long. |
 | device: a sixth | A device at 10% stalls large writes, and one at 25% does not. |
-| 2.5 s; 0.75 s at a thirtieth | leaves half of the 10 s of a failover for the hosts to catch up; `stuck-device.toml` allows 2.5 s |
+| 2.5 s; 0.4 s at a thirtieth | leaves half of the 10 s of a failover for the hosts to catch up; `stuck-device.toml` allows 2.5 s |
 
 ## What failed
 
@@ -98,14 +98,72 @@ present problem, and waits 2 s, so one that fails again cannot return in a tight
 With every run on a full pool, 3,999 of 4,000 seeds then passed. In seed 378 every server was up, and one that had had a slow device
 granted 3 credits a second for 15 s.
 
+## Between a third and half of the speed
+
+Two [selfish-tenant](selfish-tenants.md) runs broke P3 and P5 with a server that stayed. Traces of its reports showed that both guesses about the
+cause had been wrong or incomplete.
+
+| Run | Guess | Trace |
+| --- | --- | --- |
+| a CPU at 1% beside `HugeWrites` or `OneSector` | The tenant makes the server hot, which exempts it. | It was not hot. It served 1,430 to 1,550 units/s, and the threshold is a third of 4,000. Its peers waited for its writes, so they never reached twice its rate. |
+| a device at 30% beside `ManyLightDisks` | The threshold of a sixth is too low. | All four rates were low enough. But the probe is a due job, and waited 16 to 210 ms while the overdue jobs waited for seconds. |
+
+The kind is a server between a third and half of its speed, in any resource, whose writes no longer fit. Three new failures in the matrix confirmed
+it: a link at 37% stalled the writers for 13.3 s, and beside `HugeWrites` it left the reserved disks 32%.
+
+| Option | Verdict |
+| --- | --- |
+| Lower the factor of 3 to 2 for all | Rejected on paper. A mixed workload can cost as much as two pure ones, which leaves no margin for a machine that is 1.5 times slower. |
+| Add one probe per latency to the peers' present rates | Rejected on paper. At 19,000 units/s and round trips of 2 ms it adds 3%. |
+| Count the backlog as lateness everywhere | Rejected on paper. One reserved disk can hold a server's budget at its floor, which gives a backlog and a low throughput. |
+| **A factor of 2, with evidence from the resource itself** | Chosen: the capacity estimate for a device, the CPU time for the same load, and for a link a standing queue after the reads have left. |
+
+| Longest stall; worst reserved window | Before | After |
+| --- | --- | --- |
+| `ManyLightDisks`, device at 30% | 15.1 s; 100% | 7.2 s; 100% |
+| `ManyLightDisks`, link at 37% | 13.3 s; 100% | 8.5 s; 100% |
+| `HugeWrites`, CPU at 1% | 5.0 s; 54% | 2.0 s; 100% |
+| `OneSector`, CPU at 1% | 6.4 s; 37% | 3.5 s; 100% |
+| `HugeWrites`, link at 37% | 2.9 s; 32% | 2.2 s; 100% |
+
+The CPU's rule at first required under half of the expected units too. A CPU at 1.4% served just about half, stayed beside `OneSector`, and left the other disks 24%.
+Four times the CPU time in a saturated loop now suffices.
+
+The link's rule at first required a backlog or a probe of 100 ms. Beside two other reserved tenants the queue stayed at 63 to 120 ms, and the other disks got 68 and 85%.
+More than the 50 ms that the budget allows now counts, because only due work can cause it.
+
+The link's stall was 9.5 s while the backlog was measured in the device's time, and not at the rate of the budget.
+
+Shedding had reacted in 3 s and ended in 8 s, and the eviction's tests had allowed 6 and 15 s. The old bounds hold again. The device's rule needs 1.5 s
+instead of 2.5 s, because its estimate is already the median of a second. An evicted server measured its device only every 5 s, and now does so every second.
+
+## A device at 1% on processes
+
+`stuck-device.toml` missed its 2.5 s in two of three runs. In a traced run the server asked for its eviction only after 2.9 s, and the stall was 4.1 s. The estimate had
+fallen long before, but it counted only if the probe's write was slow too. That probe waited behind the due jobs for 2.3 s, so its last service time was from before the
+fault. The oldest job in progress now counts as well. It stays out of the lateness, where one long compaction step would do harm. The estimate needs five slow samples,
+which one pause cannot give, so the confirmation fell from four rounds to two.
+
+The reserved disks now stall for 1.2 to 1.4 s instead of 3.2 s, and the simulator's bound for this fault is 2.5 s instead of 10 s (1.4 s measured). The backups' stall was 2.0,
+**2.8** and 1.9 s in three runs, and 2.5, 2.4 and **2.9 s** for the scenario's stuck device, at a load average of 80 on 32 cores. The rest of it comes after the eviction, when they share the surplus with the rebuild and the reserved disks' arrears.
+
+## Shallow queues
+
+A change of the random stream left the probes of a device with throttled writes at 59 to 119 ms, and the server stayed while a disk got a quarter of its reservation. At
+250 units/s, the 16 requests of a VM can never make a probe take 100 ms, and they do not fill the device's window, so the capacity estimate stays too. A queue inside the
+device now counts like lateness: 25 ms, 16 times the peers' service time, and four requests by Little's law. At depth 16 the probe alone showed only 8 to 22 ms, because it does not wait for the log's
+commit, so the mean service time of the clients' jobs counts too.
+
+## A slow link that delays the heartbeats
+
+With another random stream, the queue of a link at 20% passed the failure timeout before the comparison had confirmed anything. That was an ordinary eviction, so the server
+returned after 2 s and again after 4 s, and 336 windows were missed. The server now remembers that requests still arrived in two rounds while its probe waited in the network,
+which a partition or a pause cannot cause, and then returns as after an eviction for slowness. The probe's latency alone would also have delayed every return from a partition.
+
 ## Open
 
 - A slow server stays while another's groups are rebuilt, and slows that rebuild: 500 s for 64 MiB with a device at 3% of 2,000 units/s.
 - If all networks or CPUs slow down threefold together and one server has the whole queue, that one is evicted until its next trial.
-- A tenant with a hot sector can keep a slow server in the pool. With a CPU at 1% and two disks that wrote one sector at depth 256, it
-  stayed for the 22 s of the run, and other disks missed 490 windows. The likely cause is the exemption of hot servers, without which a
-  tenant could evict a healthy one.
-- A device between a sixth and half of its speed stays while its reserved writes fit. At 30%, 150 unreserved writers of 128 KiB then
-  stalled for 18.4 s. A threshold of half for a saturated device would evict it, and was not built: on a real device, small durable
-  writes lower the estimate of a saturated server more than that of its peers, which a tenant could use.
+- A slow server that returns because a group needs it also takes its other groups back. In the audit, a process at 3% of a core
+  returned 0.7 s after its eviction, when a partner stopped, and a request took 10.7 s (one run on an overloaded machine).
 - An idle server cannot prove the speed of its link under load. A round trip near its shortest counts as recovery.

@@ -238,3 +238,19 @@ than the median server, or the host's delay is steady (a deviation below half of
 A starved server was blamed on the host's network because only the delay that the server itself reported counted as the server's. Its
 heartbeat's round trip can fit between two of its pauses: it reported 16 us while requests waited 20 ms. It now reports its loop's lag if
 that is longer, and the host gives it any delay beyond the median server's.
+
+## Agreement by kind of client
+
+A host cannot see requests that wait inside the client, so a marginal case can go either way. The table has 400 random runs of
+each client, most of them near their reservation (`DetectorAgreement`, seeds 1,001 to 1,400). The checker owes a closed loop less than
+paced bursts that send the same requests, and the agent reports both.
+
+| Client | Runs with a miss | Of those without an event; the worst window | Events without a miss |
+| --- | --- | --- | --- |
+| closed loop | 201 | 0 | 0 |
+| the same with pauses of its own | 218 | 2; 97.9% | 0 |
+| the same with idle periods | 230 | 0 | 50 |
+| fills its queue, and waits for all replies | 322 | 0 | 21 |
+| paced evenly; Poisson | 122; 119 | 0 | 5; 14 |
+| paced in bursts of up to 400 | 273 | 2; 99.9% | 66 |
+| Poisson at depth 64, descheduled for a quarter of the time | 121 | 1; 99.9% | 7 |

@@ -111,3 +111,5 @@ on 4 servers. The guest verifies its data and counts its own completions, for 20
 The three runs at 20,000 whose events were read had no `reservation_unmet`, which suggests that the guest lacked the CPU time to ask for more.
 
 The CPU time per request was then 0 to 11% below NBD's, and 8% above it at depth 1.
+
+The measurements in `docs/vhost-user.md` were taken at commit 363ece6.

@@ -3,7 +3,7 @@
 import {fetchItems, fetchOptional} from './api.js';
 import {renderChart, renderHistogram} from './chart.js';
 import {createBadge, createElement, renderTable} from './elements.js';
-import {formatCount, formatLatency, formatReason, formatSeconds, formatTime} from './format.js';
+import {formatBytes, formatCount, formatLatency, formatReason, formatSeconds, formatTime} from './format.js';
 
 const MISS_ROW_COUNT = 5;
 const OPERATIONS = ['read', 'write'];
@@ -74,16 +74,22 @@ function renderMisses(misses) {
   renderTable('misses', columns, misses);
 }
 
+function describeSpace({size_bytes: sizeBytes, used_bytes: usedBytes, reserve_space: isReserved}) {
+  const usage = usedBytes === null ? '' : `${formatBytes(usedBytes)} used of `;
+  return `${usage}${formatBytes(sizeBytes)}, ${isReserved ? 'space reserved' : 'thin'}`;
+}
+
 /** `disk` is null if there is none to show. */
 export function renderDisk(disk, isSelected) {
   document.getElementById('disk').hidden = !disk;
   if (!disk) {
     return;
   }
-  const {flow, finding, remedy} = disk.diagnosis;
+  const {flow, space, finding, remedy} = disk.diagnosis;
   document.getElementById('flow-name').textContent = disk.name;
   document.getElementById('disk-state')
       .replaceChildren(createBadge(flow ? flow.status : 'detached'));
+  document.getElementById('disk-space').textContent = describeSpace(space);
   document.getElementById('clear-selection').hidden = !isSelected;
   const diagnosis = document.getElementById('diagnosis');
   // An unchanged text keeps the operator's selection of a command in it.

@@ -71,8 +71,8 @@ export function renderStatus(status) {
 
   const {background_device_iops: background, capacity_device_iops: capacity} = status;
   const load = status.device_iops + background;
-  const usedBytes = status.used_bytes;
-  const capacityBytes = usedBytes + status.free_bytes;
+  const committedBytes = status.used_bytes + status.reserved_bytes;
+  const capacityBytes = committedBytes + status.free_bytes;
   document.getElementById('tiles').replaceChildren(
       createFlowTile(status.flows), createReservationTile(status),
       createUsageTile(
@@ -80,8 +80,9 @@ export function renderStatus(status) {
           `${formatCount(load)} of ${formatCount(capacity)} device units/s`,
           `${formatCount(background)} in the background`),
       createUsageTile(
-          'Space', usedBytes, capacityBytes,
-          `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`),
+          'Space', committedBytes, capacityBytes,
+          `${formatBytes(committedBytes)} of ${formatBytes(capacityBytes)}`,
+          `${formatBytes(status.reserved_bytes)} reserved, not yet written`),
       createRebuildTile(status));
 }
 
@@ -96,7 +97,7 @@ export function renderPoolChart(history) {
 
 /** `history` is null if there is no flow to show. */
 export function renderFlowChart(history) {
-  document.getElementById('flow-name').textContent = history ? history.flow.disk : 'No flow';
+  document.getElementById('flow-name').textContent = history ? history.flow.name : 'No flow';
   if (!history) {
     document.getElementById('flow-chart').replaceChildren();
     return;

@@ -78,11 +78,16 @@ groups:
         annotations:
           summary: "Server {{ $labels.server }} is down."
       - alert: FlowdiskServerNearlyFull
-        expr: max without (instance) (flowdisk_server_used_bytes / (flowdisk_server_used_bytes + flowdisk_server_free_bytes)) > 0.8
+        expr: max without (instance) (1 - flowdisk_server_free_bytes / (flowdisk_server_used_bytes + flowdisk_server_reserved_bytes + flowdisk_server_free_bytes)) > 0.8
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.server }} is {{ $value | humanizePercentage }} full."
+      - alert: FlowdiskDisksRefusedSpace
+        expr: max without (instance) (flowdisk_flows_refused_space) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The writes of {{ $value }} disks fail with ENOSPC."
       - alert: FlowdiskNoRebuildSpace
         expr: max without (instance) (flowdisk_has_rebuild_space) == 0
         for: 15m

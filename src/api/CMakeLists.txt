@@ -1,4 +1,3 @@
-find_package(Boost 1.81 REQUIRED)
 flowdisk_add_library(api flowdisk_manager flowdisk_linux Boost::headers Threads::Threads)
 
 # Turns the dashboard's files into the initializers that web_assets.cc includes.

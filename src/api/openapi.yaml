@@ -69,6 +69,18 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Disk"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/space:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    put:
+      summary: Reserve the space of the whole disk, or release it. Refused with 409 if the pool has no room, or the disk's host is not connected.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [reserve_space], properties: {reserve_space: {type: boolean}}}
+      responses:
+        "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/disks/{name}/resize:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
@@ -136,7 +148,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {name: {type: string, description: A new name.}, allow_overcommit: {type: boolean}}}
+            schema: {type: object, additionalProperties: false, properties: {name: {type: string, description: A new name.}, release_space: {type: boolean, description: Do not reserve its space again.}, allow_overcommit: {type: boolean}}}
       responses:
         "201": {description: The disk., content: {application/json: {schema: {$ref: "#/components/schemas/Disk"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -190,6 +202,103 @@ paths:
                 additionalProperties: false
                 required: [items]
                 properties: {items: {type: array, items: {$ref: "#/components/schemas/Export"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots:
+    get:
+      summary: List snapshots by disk, the oldest first.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+        - {name: disk, in: query, schema: {type: string}}
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Take a snapshot of each of up to 20,000 disks, or of none. The attached disks of one host share an instant.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [snapshots], properties: {snapshots: {type: array, items: {type: string, description: DISK@NAME}}}}
+      responses:
+        "201":
+          description: All were taken. There is a `warning` if the disks are on several hosts.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [created_count], properties: {created_count: {type: integer}, warning: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    get:
+      summary: Show a snapshot.
+      responses:
+        "200": {description: The snapshot., content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a snapshot that no attachment uses. Its clones keep their data.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}/space:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    get:
+      summary: Count the data that only this snapshot and its clones hold.
+      description: The servers read the index beneath what has changed since the snapshot. Fails if that takes over 25 s.
+      responses:
+        "200":
+          description: The bytes of one copy. Without clones, a deletion frees them.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [snapshot, exclusive_bytes]
+                properties:
+                  snapshot: {type: string}
+                  exclusive_bytes: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}/rollback:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    post:
+      summary: Give the detached disk the snapshot's contents and size. It gets a new `id`, and keeps all its snapshots.
+      responses:
+        "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}/attach:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    post:
+      summary: Export a snapshot read-only on a host, as a flow of its own. Repeating the request changes only the policy.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotAttachment"}}}}
+      responses:
+        "200": {description: The export., content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}/detach:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    post:
+      summary: End a snapshot's export on a host.
+      description: Answers 409 while the export has a client, or its host does not answer.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bulk/attach-snapshots:
+    post:
+      summary: Attach up to 20,000 snapshots. One invalid entry refuses them all.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [attachments], properties: {attachments: {type: array, items: {$ref: "#/components/schemas/BulkSnapshotAttachment"}}}}
+      responses:
+        "200":
+          description: The exports, in the order of the request.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [items], properties: {items: {type: array, items: {$ref: "#/components/schemas/Export"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/orphans:
     get:
@@ -416,6 +525,28 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/servers/{name}/plan-restart:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Take a server out of service without a rebuild, until it restarts or the timeout ends.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {machine: {type: boolean, description: All servers of its machine.}, timeout_seconds: {type: integer, description: From 1 to 604800. The default is 3600.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Server"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/servers/{name}/cancel-restart:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: End a planned restart. A server that runs rejoins, and one that does not is rebuilt.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {machine: {type: boolean, description: All servers of its machine.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Server"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/servers/{name}/abandon:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
@@ -507,6 +638,7 @@ paths:
 components:
   parameters:
     Name: {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}}
+    SnapshotName: {name: name, in: path, required: true, description: DISK@NAME, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}@[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 1000}}
     After: {name: after, in: query, description: "`next` of the previous page.", schema: {type: string}}
   responses:
@@ -543,7 +675,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [health, problems, ready, versions, upgrade_finalized, leader, dashboard_url, managers, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, background_device_iops, utilization, iops, latency, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, free_bytes, has_rebuild_space, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
+      required: [health, problems, ready, versions, upgrade_finalized, leader, dashboard_url, managers, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, background_device_iops, utilization, iops, latency, reservation_scale, survives_server_loss, used_bytes, reserved_bytes, capacity_bytes, free_bytes, has_rebuild_space, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
       properties:
         health: {type: string, enum: [ok, degraded, unavailable]}
         problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
@@ -573,6 +705,7 @@ components:
         reservation_scale: {type: number, description: The fraction of their reservations that the flows get which the servers leave unmet; 1 without such a flow.}
         survives_server_loss: {type: boolean, description: The reservations stay within 90% of the capacity without the machine that has the most capacity.}
         used_bytes: {type: integer}
+        reserved_bytes: {type: integer, description: Kept for the unwritten sectors of the disks with reserved space.}
         capacity_bytes: {type: integer}
         free_bytes: {type: integer, description: "The new data that the pool still accepts, both copies counted."}
         has_rebuild_space: {type: boolean, description: Two copies of all data would fit after the loss of any one more machine or failure domain.}
@@ -677,10 +810,15 @@ components:
     Diagnosis:
       type: object
       additionalProperties: false
-      required: [disk, bottleneck, node, finding, remedy, mean_queue_depth, flow]
+      required: [disk, bottleneck, node, finding, remedy, mean_queue_depth, space, flow]
       properties:
+        space:
+          type: object
+          additionalProperties: false
+          required: [size_bytes, used_bytes, reserve_space]
+          properties: {size_bytes: {type: integer}, used_bytes: {$ref: "#/components/schemas/UsedBytes"}, reserve_space: {type: boolean}}
         disk: {type: string}
-        bottleneck: {type: string, description: "The `reason` of an unmet or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, stalled, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
+        bottleneck: {type: string, description: "The `reason` of an unmet or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, no_space, stalled, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
         node: {type: string, nullable: true, description: The responsible node.}
         finding: {type: string}
         remedy: {type: string}
@@ -698,13 +836,19 @@ components:
         bytes_per_second: {type: number}
         progress: {type: number, description: From 0 to 1.}
         seconds_left: {type: number, nullable: true, description: "Null while unknown, or while some copy lacks a source, space or progress."}
+    UsedBytes:
+      type: integer
+      nullable: true
+      description: The disk's data, without the second copy. Null until the leader has counted it. Getting one disk counts it anew.
     DiskCreation:
       type: object
       additionalProperties: false
-      required: [name, size_bytes]
+      required: [name]
       properties:
         name: {type: string}
-        size_bytes: {type: integer, description: A multiple of 512 up to 256 TiB.}
+        from: {type: string, description: "DISK@NAME: the disk is a clone of this snapshot."}
+        size_bytes: {type: integer, description: "A multiple of 512 up to 256 TiB. Optional for a clone, and at least the snapshot's size."}
+        reserve_space: {type: boolean, description: "Keep room for the whole disk, so that no write gets ENOSPC."}
         reservation: {type: integer}
         limit: {type: integer}
         bandwidth: {type: integer, description: Bytes per second.}
@@ -724,17 +868,22 @@ components:
     Disk:
       type: object
       additionalProperties: false
-      required: [name, id, size_bytes, reservation, limit, bandwidth, weight, policy, policy_state, host, standby_host, attach_epoch, nbd_uri, vhost_user_socket, exports, fenced_hosts]
+      required: [name, id, size_bytes, used_bytes, reserve_space, reservation, limit, bandwidth, weight, policy, policy_state, host, standby_host, attach_epoch, nbd_uri, vhost_user_socket, exports, fenced_hosts]
       properties:
         name: {type: string}
         id: {type: string}
         size_bytes: {type: integer}
+        used_bytes: {$ref: "#/components/schemas/UsedBytes"}
+        reserve_space: {type: boolean}
+        group_set: {type: integer, description: The index of the group set that holds the disk.}
         reservation: {type: integer}
         limit: {type: integer}
         bandwidth: {type: integer}
         weight: {type: integer}
         policy: {type: string, nullable: true}
         policy_state: {type: string, enum: [enforced, pending]}
+        origin: {type: string, nullable: true, description: "The snapshot of which it is a clone, or to which it was rolled back: DISK@NAME, or its `id` once it is deleted."}
+        snapshot_count: {type: integer}
         warning: {type: string, description: Only in the reply to a change that raises the total reservation beyond what the loss of a machine leaves.}
         host: {type: string, nullable: true}
         standby_host: {type: string, nullable: true}
@@ -754,6 +903,65 @@ components:
               client_count: {type: integer, nullable: true, description: Open connections on both sockets.}
               nbd_uri: {type: string, nullable: true}
               vhost_user_socket: {type: string, nullable: true}
+    Snapshot:
+      type: object
+      additionalProperties: false
+      required: [snapshot, disk, name, id, size_bytes, written_bytes, time, hosts, exports]
+      properties:
+        snapshot: {type: string, description: DISK@NAME}
+        disk: {type: string}
+        name: {type: string}
+        id: {type: string}
+        size_bytes: {type: integer}
+        written_bytes: {type: integer, nullable: true, description: "The stored data that was written between the previous snapshot and this one, without its second copy. Null until it is measured."}
+        time: {type: string, format: date-time, nullable: true, description: Null if a metadata restore has recovered it.}
+        hosts: {type: array, items: {type: string}}
+        exports:
+          type: array
+          description: One for each of `hosts`. A value is null while the host has not reported it.
+          items:
+            type: object
+            additionalProperties: false
+            required: [host, since, client_count, nbd_uri]
+            properties:
+              host: {type: string}
+              since: {type: string, nullable: true}
+              client_count: {type: integer, nullable: true}
+              nbd_uri: {type: string, nullable: true}
+    SnapshotPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
+        next: {type: string, nullable: true}
+    SnapshotAttachment:
+      type: object
+      additionalProperties: false
+      required: [host]
+      properties:
+        host: {type: string}
+        since: {type: string, description: "The NAME of another snapshot of the disk. The export gets the NBD metadata context `qemu:dirty-bitmap:NAME`."}
+        reservation: {type: integer}
+        limit: {type: integer}
+        bandwidth: {type: integer}
+        weight: {type: integer}
+        policy: {type: string, description: A named policy instead of the four rates.}
+        allow_overcommit: {type: boolean}
+    BulkSnapshotAttachment:
+      type: object
+      additionalProperties: false
+      required: [snapshot, host]
+      properties:
+        snapshot: {type: string, description: DISK@NAME}
+        host: {type: string}
+        since: {type: string}
+        reservation: {type: integer}
+        limit: {type: integer}
+        bandwidth: {type: integer}
+        weight: {type: integer}
+        policy: {type: string}
+        allow_overcommit: {type: boolean}
     Protocol: {type: string, enum: [nbd, vhost-user], default: nbd, description: Every export has both sockets. `vhost-user` makes it an error if the host's agent is too old for that.}
     Export:
       type: object
@@ -781,13 +989,14 @@ components:
       additionalProperties: false
       required: [disk, host, status, reason, cause_node, path, iops, device_iops, bytes_per_second, wait_seconds, latency, reservation, limit, bandwidth, weight, policy, policy_state]
       properties:
-        disk: {type: string}
+        name: {type: string, description: "Unique: the disk's name, or DISK@NAME@HOST for a snapshot. It selects the flow's history, latency and diagnosis."}
+        disk: {type: string, description: The disk's name or DISK@NAME.}
         host: {type: string}
         status: {type: string, enum: [ok, idle, unmet, unknown]}
         reason:
           type: string
           description: Why the flow is unmet, throttled or unknown.
-          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving]
+          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, no_space, host_silent, not_serving]
         cause_node: {type: string, nullable: true, description: The node that is responsible for an unmet reservation.}
         path: {type: string, enum: [direct, redirected]}
         iops: {type: number}
@@ -808,7 +1017,7 @@ components:
       properties:
         sequence: {type: integer}
         time: {type: string, format: date-time}
-        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed]}
+        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, snapshot_created, snapshot_deleted, snapshot_attached, snapshot_detached, disk_rolled_back, policy_changed, space_refused]}
         disk: {type: string, nullable: true}
         node: {type: string}
         message: {type: string}
@@ -822,7 +1031,7 @@ components:
     Server:
       type: object
       additionalProperties: false
-      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, latency, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
+      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, latency, used_bytes, reserved_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
       properties:
         name: {type: string}
         addresses: {type: array, items: {type: string}}
@@ -839,6 +1048,7 @@ components:
         background_device_iops: {type: number}
         latency: {$ref: "#/components/schemas/LatencySummary"}
         used_bytes: {type: integer}
+        reserved_bytes: {type: integer, description: Kept for the unwritten sectors of the disks with reserved space.}
         capacity_bytes: {type: integer}
         corrupt_extents: {type: integer}
         repaired_extents: {type: integer}

@@ -60,9 +60,15 @@ enum class SafetyRule : uint8_t {
   kKeepIntactVersion,
   /// A write in a damaged last commit is undone only after its witnesses have answered.
   kAskAboutTornWrite,
+  /// Each segment of a change journal starts with the ranges that are in doubt.
+  kJournalInDoubt,
+  /// A member stores a cursor into its partner's journal only while it is complete.
+  kStoreCursorWhileComplete,
+  /// A catch-up from a cursor also compares the member's own writes in doubt.
+  kCompareOwnDoubts,
 };
 
-inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kAskAboutTornWrite) + 1;
+inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kCompareOwnDoubts) + 1;
 
 /// Bit `n` removes the rule with value `n`.
 inline thread_local uint64_t removed_safety_rules = 0;

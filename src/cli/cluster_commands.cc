@@ -48,7 +48,7 @@ void kill_selected(const Arguments& arguments) {
   signal_nodes(select_nodes(arguments), SIGKILL, ProcessState::kStopped);
 }
 
-void stop_selected(const Arguments& arguments) { stop_nodes(select_nodes(arguments)); }
+void stop_selected(const Arguments& arguments) { stop_nodes(select_nodes(arguments), SIGTERM); }
 
 void pause_selected(const Arguments& arguments) {
   signal_nodes(select_nodes(arguments), SIGSTOP, ProcessState::kPaused);

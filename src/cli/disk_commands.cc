@@ -3,7 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/latency_output.h"
-#include "cli/output.h"
+#include "cli/rate_options.h"
 #include "config/failure.h"
 #include "config/values.h"
 
@@ -13,44 +13,10 @@ namespace {
 using enum Parameter::Kind;
 
 const Parameter kSizeOption{"--size", "Size, such as 100G", kRequired};
-const Parameter kPolicyOption{"--policy", "A named policy instead of the rate options"};
-const Parameter kOvercommitFlag{"--allow-overcommit",
-                                "Accept reservations past 90% of the measured capacity", kFlag};
 
-std::vector<Parameter> append_rate_options(std::vector<Parameter> parameters) {
-  parameters.insert(parameters.end(),
-                    {{"--reservation", "Guaranteed IOPS, in units of 8 KiB"},
-                     {"--limit", "Maximum IOPS, in units of 8 KiB; 0 means none"},
-                     {"--bandwidth", "Maximum bytes per second, such as 200M; 0 means none"},
-                     {"--weight", "Share of the surplus, from 1 to 10000; 100 by default"},
-                     kOvercommitFlag,
-                     kJsonFlag});
-  return parameters;
-}
-
-/// Adds the given policy options to `body` and sends it.
 void send_rates(const Arguments& arguments, const std::string& method, const std::string& path,
                 Document body = Document::object()) {
-  for (const std::string key : {"reservation", "limit", "weight"}) {
-    if (arguments.contains("--" + key)) {
-      body[key] = arguments.get_parsed("--" + key, parse_rate);
-    }
-  }
-  if (arguments.contains("--bandwidth")) {
-    body["bandwidth"] = arguments.get_parsed("--bandwidth", parse_bandwidth);
-  }
-  if (arguments.contains("--policy")) {
-    body["policy"] = arguments.get_name("--policy");
-  }
-  if (body.empty()) {
-    arguments.fail("NAME", "expected an option to change, such as --reservation or --limit");
-  }
-  body["allow_overcommit"] = arguments.contains("--allow-overcommit");
-  const Document result = ApiClient(arguments).send_request(method, path, body);
-  if (result.contains("warning")) {
-    fmt::print(stderr, "flowdisk: warning: {}\n", format_value(result.at("warning")));
-  }
-  print_result(arguments, result, "");
+  print_result(arguments, send_with_rates(arguments, method, path, std::move(body)), "");
 }
 
 Document send_disk_action(const Arguments& arguments, const std::string& action,
@@ -60,9 +26,22 @@ Document send_disk_action(const Arguments& arguments, const std::string& action,
 }
 
 void create_disk(const Arguments& arguments) {
-  send_rates(arguments, "POST", "/v1/disks",
-             {{"name", arguments.get_name()},
-              {"size_bytes", arguments.get_size("--size", kSectorBytes, kMaxDiskBytes)}});
+  Document body{{"name", arguments.get_name()}};
+  if (arguments.contains("--from")) {
+    body["from"] = arguments.get_snapshot_name("--from");
+  }
+  if (arguments.contains("--size") || !arguments.contains("--from")) {
+    body["size_bytes"] = arguments.get_size("--size", kSectorBytes, kMaxDiskBytes);
+  }
+  if (arguments.contains("--reserve-space")) {
+    body["reserve_space"] = true;
+  }
+  send_rates(arguments, "POST", "/v1/disks", body);
+}
+
+void set_disk_space(bool is_reserved, const Arguments& arguments) {
+  ApiClient(arguments).send_request("PUT", "/v1/disks/" + arguments.get_name() + "/space",
+                                    {{"reserve_space", is_reserved}});
 }
 
 void set_disk_policy(const Arguments& arguments) {
@@ -121,6 +100,9 @@ void delete_disk(const Arguments& arguments) {
 
 void recover_disk(const Arguments& arguments) {
   Document body{{"allow_overcommit", arguments.contains("--allow-overcommit")}};
+  if (arguments.contains("--release-space")) {
+    body["release_space"] = true;
+  }
   if (arguments.contains("--as")) {
     body["name"] = arguments.get_name("--as");
   }
@@ -151,6 +133,10 @@ void change_policy(const Arguments& arguments) {
   send_rates(arguments, "PUT", "/v1/policies/" + arguments.get_name());
 }
 
+std::string format_space_mode(const Document& is_reserved) {
+  return is_reserved == true ? "reserved" : "thin";
+}
+
 Columns append_rate_columns(Columns columns) {
   columns.insert(columns.end(), {{"RESERVATION", "reservation", format_optional_rate},
                                  {"LIMIT", "limit", format_optional_rate},
@@ -163,12 +149,16 @@ Columns append_rate_columns(Columns columns) {
 }  // namespace
 
 Command create_disk_command() {
-  const Columns columns = append_rate_columns({{"NAME", "name"},
-                                               {"SIZE", "size_bytes", format_bytes},
-                                               {"HOST", "host"},
-                                               {"POLICY", "policy"}});
+  Columns columns = append_rate_columns({{"NAME", "name"},
+                                         {"SIZE", "size_bytes", format_bytes},
+                                         {"HOST", "host"},
+                                         {"POLICY", "policy"}});
+  columns.insert(columns.end(), {{"USED", "used_bytes", format_bytes},
+                                 {"SPACE", "reserve_space", format_space_mode}});
   Columns details = columns;
-  details.insert(details.end(), {{"STANDBY HOST", "standby_host"},
+  details.insert(details.end(), {{"ORIGIN", "origin"},
+                                 {"SNAPSHOTS", "snapshot_count"},
+                                 {"STANDBY HOST", "standby_host"},
                                  {"FENCED HOSTS", "fenced_hosts"},
                                  {"NBD URI", "nbd_uri"},
                                  {"EXPORTS", "exports", format_exports}});
@@ -176,7 +166,15 @@ Command create_disk_command() {
           .description = "Manage disks",
           .subcommands = {
               {"create", "Create a thin disk",
-               append_rate_options({kNameParameter, kSizeOption, kPolicyOption}), create_disk},
+               append_rate_options(
+                   {kNameParameter,
+                    {"--size", "Size, such as 100G; for a clone, the snapshot's by default"},
+                    {"--from", "DISK@NAME: make a clone of this snapshot"},
+                    {"--reserve-space",
+                     "Keep room for the whole disk, so that no write gets ENOSPC", kFlag},
+                    kPolicyOption}),
+               create_disk},
+              create_import_command(),
               {"set-policy", "Change the rates; omitted ones keep their values",
                append_rate_options({kNameParameter, kPolicyOption}), set_disk_policy},
               {"attach",
@@ -195,13 +193,24 @@ Command create_disk_command() {
                 {"--force", "Proceed although a client is connected; its I/O then waits", kFlag}},
                detach_disk},
               {"resize", "Grow a disk", {kNameParameter, kSizeOption}, resize_disk},
+              {"reserve-space",
+               "Keep room for the whole disk, so that no write gets ENOSPC",
+               {kNameParameter},
+               std::bind_front(set_disk_space, true)},
+              {"release-space",
+               "Give the room of the disk's unwritten sectors to other disks",
+               {kNameParameter},
+               std::bind_front(set_disk_space, false)},
               {"delete",
                "Delete a detached disk; it can be recovered for a day by default",
                {kNameParameter, {"--purge", "Free its space at once, for good", kFlag}},
                delete_disk},
               {"recover",
                "Bring a deleted disk back, by its name or id",
-               {kNameParameter, {"--as", "A new name"}, kOvercommitFlag},
+               {kNameParameter,
+                {"--as", "A new name"},
+                {"--release-space", "Do not reserve its space again", kFlag},
+                kOvercommitFlag},
                recover_disk},
               create_delete_command("purge", "Free the space of a deleted disk, by its name or id",
                                     "/v1/deleted-disks"),

@@ -55,7 +55,9 @@ std::string format_value(const Document& value) {
   return value.is_string() ? replace_control_characters(value) : value.dump();
 }
 
-std::string format_bytes(const Document& value) { return format_size(value); }
+std::string format_bytes(const Document& value) {
+  return value.is_null() ? "-" : format_size(value);
+}
 
 std::string format_optional_rate(const Document& value) {
   return value == 0 ? "-" : format_value(value);
@@ -137,6 +139,9 @@ std::string format_status(const Document& status) {
   text +=
       fmt::format("space     {} of {}, both copies counted", format_bytes(status.at("used_bytes")),
                   format_bytes(status.at("capacity_bytes")));
+  if (status.value("reserved_bytes", uint64_t{0}) > 0) {
+    text += fmt::format("; {} reserved", format_bytes(status.at("reserved_bytes")));
+  }
   // A manager of version 1 does not report these.
   if (status.contains("free_bytes")) {
     text += fmt::format("; {} free; rebuilds after the loss of a machine: {}",

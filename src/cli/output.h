@@ -12,6 +12,8 @@ inline const Parameter kJsonFlag{"--json", "Print JSON", Parameter::Kind::kFlag}
 inline const Parameter kNameParameter{"NAME", "Letters, digits, '.', '_' and '-'",
                                       Parameter::Kind::kRequired};
 
+inline const Parameter kSnapshotParameter{"DISK@NAME", "A snapshot", Parameter::Kind::kRequired};
+
 /// Rounds a number. Null gives "-".
 std::string format_value(const Document& value);
 std::string format_bytes(const Document& value);

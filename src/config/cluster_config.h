@@ -20,7 +20,7 @@ enum class NodeRole : uint8_t { kEtcd, kManager, kServer, kCoordinator, kHost };
 inline constexpr NodeRole kNodeRoles[] = {NodeRole::kEtcd, NodeRole::kManager, NodeRole::kServer,
                                           NodeRole::kCoordinator, NodeRole::kHost};
 inline constexpr uint64_t kMinDeviceBytes = 16 * kMiB;
-inline constexpr uint64_t kMaxDeviceBytes = 1024 * kTiB;
+inline constexpr uint64_t kMaxDeviceBytes = 256 * kTiB;
 
 std::string_view get_role_name(NodeRole role);
 
@@ -42,10 +42,14 @@ struct NodeEntry {
 
   /// The remaining fields describe a server.
   std::string failure_domain;
+  /// Set if the server is one of the `drives` of its section's `name`.
+  std::string machine_name;
   Path device;
   /// Set if `device` is a file that the server creates.
   std::optional<uint64_t> device_size;
   std::optional<DeviceModelConfig> device_model;
+  /// See `IndexOptions::cache_bytes`.
+  uint64_t index_cache_bytes = 0;
 
   const Endpoint& get_api_endpoint() const { return endpoints.at(1); }
   const Endpoint& get_peer_endpoint() const { return endpoints.at(1); }
@@ -68,6 +72,7 @@ struct ClusterConfig {
   Duration scrub_period = 7 * 24h;
   /// See `ServerConfig`.
   bool has_rebuild_reserve = true;
+  Duration restart_timeout = 15min;
   /// See `ManagerConfig`.
   Duration deletion_retention = 24h;
   Duration report_delay{};

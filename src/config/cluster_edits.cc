@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "placement/group_sets.h"
+
 namespace flowdisk {
 namespace {
 
@@ -53,11 +55,12 @@ std::string format_shared_settings(const ClusterConfig& cluster, NodeRole role) 
                   format_addresses(
                       cluster, role == NodeRole::kHost ? NodeRole::kCoordinator : NodeRole::kEtcd));
   if (role == NodeRole::kServer) {
-    text += fmt::format("{};{};{}", cluster.read_lease / 1ms, cluster.scrub_period / 1ms,
-                        cluster.has_rebuild_reserve);
+    text += fmt::format("{};{};{};{}", cluster.read_lease / 1ms, cluster.scrub_period / 1ms,
+                        cluster.has_rebuild_reserve, cluster.restart_timeout / 1ms);
   } else if (role == NodeRole::kManager) {
-    text += fmt::format("{};{};{};{}", cluster.deletion_retention / 1ms, cluster.report_delay / 1ms,
-                        cluster.is_granting, cluster.has_rebuild_reserve);
+    text +=
+        fmt::format("{};{};{};{};{}", cluster.layout.group_count, cluster.deletion_retention / 1ms,
+                    cluster.report_delay / 1ms, cluster.is_granting, cluster.has_rebuild_reserve);
   }
   return text;
 }
@@ -91,11 +94,34 @@ Result<> check_server_addresses(const ClusterConfig& previous, const ClusterConf
   return {};
 }
 
+/// A larger `group_count` adds a group set of that size.
+Result<> check_group_count(const ClusterConfig& previous, uint32_t group_count) {
+  const uint32_t previous_count = previous.layout.group_count > 0
+                                      ? previous.layout.group_count
+                                      : choose_group_count(previous.list_servers().size());
+  if (group_count > 0 && group_count < previous_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "group_count = {}: a pool cannot have fewer groups than its {}", group_count,
+                      previous_count);
+  }
+  if (group_count > previous_count && previous_count + group_count > kMaxGroupCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "group_count = {}: a pool keeps its {} groups too, and has at most {}",
+                      group_count, previous_count, kMaxGroupCount);
+  }
+  return {};
+}
+
 /// Returns the step that a restart of the node does not cover, or an empty string.
 std::string find_special_step(const NodeEntry& before, const NodeEntry& after) {
   if (after.role == NodeRole::kEtcd && needs_new_identity(before, after)) {
     return fmt::format("Stop {}, install its files, and start it with an empty state_directory",
                        after.name);
+  }
+  if (before.device == after.device && before.device_size &&
+      before.device_size < after.device_size) {
+    return fmt::format("Enlarge the file of {} to {} bytes with 'truncate -s', and restart it",
+                       after.name, *after.device_size);
   }
   if (after.role == NodeRole::kServer &&
       (before.device != after.device || before.device_size != after.device_size)) {
@@ -114,16 +140,12 @@ std::string find_special_step(const NodeEntry& before, const NodeEntry& after) {
 }  // namespace
 
 Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current) {
-  for (const auto& [key, before, after] :
-       {std::tuple<std::string_view, uint64_t, uint64_t>{"group_count", previous.layout.group_count,
-                                                         current.layout.group_count},
-        {"stripe_size", previous.layout.stripe_bytes, current.layout.stripe_bytes}}) {
-    if (before != after) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} = {}: a pool keeps the value {} that it was created with", key, after,
-                        before);
-    }
+  if (previous.layout.stripe_bytes != current.layout.stripe_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "stripe_size = {}: a pool keeps the value {} that it was created with",
+                      current.layout.stripe_bytes, previous.layout.stripe_bytes);
   }
+  FLOWDISK_RETURN_IF_ERROR(check_group_count(previous, current.layout.group_count));
   const std::vector<const NodeEntry*> members = previous.list_nodes(NodeRole::kEtcd);
   const size_t kept_count = std::ranges::count_if(members, [&](const NodeEntry* member) {
     const NodeEntry* after = find_counterpart(current, *member);
@@ -153,8 +175,10 @@ std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
       if (role == NodeRole::kServer &&
           (before == nullptr || before->failure_domain != node->failure_domain ||
            before->describe_server().addresses != node->describe_server().addresses)) {
+        const bool is_new_drive = before == nullptr && !node->machine_name.empty();
         commands.push_back(fmt::format("An existing pool also needs: flowdisk server {} {}",
-                                       before == nullptr ? "add" : "update", node->name));
+                                       before == nullptr ? "add" : "update",
+                                       is_new_drive ? node->machine_name : node->name));
       }
       if (before == nullptr) {
         new_names.push_back(node->name);
@@ -174,6 +198,7 @@ std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
       steps.push_back("Install the new files and restart, one at a time: " +
                       format_names(restarted_names));
     }
+    commands.erase(std::ranges::unique(commands).begin(), commands.end());
     std::ranges::move(commands, std::back_inserter(steps));
   }
   for (const NodeEntry* member : previous.list_nodes(NodeRole::kEtcd)) {

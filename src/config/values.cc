@@ -15,7 +15,6 @@ namespace flowdisk {
 namespace {
 
 constexpr size_t kMaxPatternBytes = 8192;
-constexpr std::string_view kSizeSuffixes = "KMGTP";
 
 template <typename... Arguments>
 auto make_invalid(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -24,8 +23,8 @@ auto make_invalid(fmt::format_string<Arguments...> format, Arguments&&... argume
 
 /// Returns the alternatives of the text between one pair of braces.
 Result<std::vector<std::string>> expand_braces(const std::string& body) {
-  if (body == "name") {
-    return std::vector<std::string>{"{name}"};
+  if (body == "name" || body == "drive") {
+    return std::vector{"{" + body + "}"};
   }
   std::vector<std::string> values;
   if (body.contains(',')) {
@@ -97,16 +96,6 @@ Result<uint64_t> parse_rate(std::string_view text) {
     return make_invalid("expected a whole number, such as 2500 or 2.5k");
   }
   return std::stoull(fmt::format("{}{:0<{}}", match.str(1), match.str(2), exponent));
-}
-
-std::string format_size(uint64_t byte_count) {
-  double value = static_cast<double>(byte_count);
-  std::string suffix;
-  for (size_t index = 0; value >= 1024 && index < kSizeSuffixes.size(); ++index) {
-    value /= 1024;
-    suffix = kSizeSuffixes[index];
-  }
-  return fmt::format("{:.4g}{}", value, suffix);
 }
 
 Result<std::vector<std::string>> expand_pattern(std::string_view pattern) {

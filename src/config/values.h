@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/size_format.h"
 
 namespace flowdisk {
 
@@ -20,8 +21,6 @@ Result<uint64_t> parse_size(std::string_view text, uint64_t minimum = 0,
 Result<uint64_t> parse_bandwidth(std::string_view text);
 /// Accepts a whole number, also in thousands or millions: "2500", "2.5k", "1M".
 Result<uint64_t> parse_rate(std::string_view text);
-/// Returns at most four significant digits, such as "1.5G".
-std::string format_size(uint64_t byte_count);
 
 /// Expands "{1..3}", "{01..12}" and "{a,b}" as a shell does, and keeps "{name}".
 Result<std::vector<std::string>> expand_pattern(std::string_view pattern);

@@ -1,1 +1,1 @@
-flowdisk_add_library(dispatch flowdisk_placement flowdisk_qos flowdisk_runtime)
+flowdisk_add_library(dispatch flowdisk_placement flowdisk_qos flowdisk_replication flowdisk_runtime)

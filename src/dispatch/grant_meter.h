@@ -1,5 +1,5 @@
-// Holds a flow to its grant by scaling its weight at the servers and its window. A cap on the rate
-// would leave a bottleneck idle whenever the grant is too low.
+// Holds a flow to its grant by raising its weight at the servers or shrinking its window. A cap on
+// the rate would leave a bottleneck idle whenever the grant is too low.
 #pragma once
 
 #include "dispatch/dispatcher.h"

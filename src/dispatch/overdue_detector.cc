@@ -36,8 +36,7 @@ std::optional<Time> OverdueDetector::get_check_time() const {
 
 void OverdueDetector::update_requests(Time now) {
   for (SplitRequest& request : requests_) {
-    const double progress =
-        to_seconds(now - get_start_time(request)) / to_seconds(kMaxWait - kTrendTime);
+    const double progress = to_seconds(now - get_start_time(request)) / get_ramp_seconds();
     const auto length = static_cast<double>(request.get_length());
     const double bytes =
         progress >= 1 ? length
@@ -50,6 +49,12 @@ void OverdueDetector::update_requests(Time now) {
 }
 
 bool OverdueDetector::is_shallow() const { return total_units_ <= kMaxShallowQueueUnits; }
+
+// Every shallow queue then asks for about the same rate.
+double OverdueDetector::get_ramp_seconds() const {
+  return to_seconds(kMaxWait - kTrendTime) *
+         std::clamp<double>(total_units_, 1, kMaxShallowQueueUnits) / kMaxShallowQueueUnits;
+}
 
 Time OverdueDetector::get_start_time(const SplitRequest& request) const {
   return (is_shallow() ? request.get_arrival_time() : oldest_since_) + kTrendTime;

@@ -26,6 +26,8 @@ class OverdueDetector {
 
  private:
   bool is_shallow() const;
+  /// Returns the time in which the bytes of a request become overdue.
+  double get_ramp_seconds() const;
   Time get_start_time(const SplitRequest& request) const;
 
   /// A fragment becomes overdue at this fraction of its part of the wait: in the middle half.

@@ -25,6 +25,8 @@ struct Request {
   ByteRange range;
   /// For a write.
   Buffer data;
+  /// A block status that asks for the ranges changed since a snapshot, not the allocated ones.
+  bool lists_changes = false;
 };
 
 class Backend {

@@ -48,6 +48,8 @@ class AttachedDisk {
   const ExportAddress& get_address() const { return address_; }
   /// Counts the open connections, or 1 while a client of the previous process may reconnect.
   size_t get_client_count() const;
+  /// Returns null unless the disk has a session under `attach_epoch` that it keeps.
+  DiskSession* find_session(uint32_t attach_epoch) const;
   const pb::StoredDisk& get_stored_state();
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;

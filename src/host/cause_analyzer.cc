@@ -101,7 +101,12 @@ void CauseAnalyzer::detect_congested_server(Time now) {
   for (ServerId server = 0; server < totals_.size(); ++server) {
     const ServerState& state = pool_.get_server_state(server);
     if (int& count = long_delay_counts_[server]; state.reply_time > sample_time_) {
-      count = state.transit_delay > kLongTransitDelay ? count + 1 : 0;
+      if (state.transit_delay > kLongTransitDelay) {
+        ++count;
+      } else if (!state.is_unresponsive) {
+        // The first replies on a route that replaces a silent one would show no queue either.
+        count = 0;
+      }
     }
     if (state.transit_delay > kLongTransitDelay / 2) {
       delayed_servers.push_back(server);

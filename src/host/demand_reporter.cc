@@ -63,6 +63,9 @@ void DemandReporter::send_report() {
       continue;
     }
     sample->report.set_disk(id);
+    if (sample->is_first_space_refusal) {
+      events_.record_space_refusal(disk->get_attachment());
+    }
     if (sample->unmet_rate) {
       const Diagnosis diagnosis = causes_.find_cause(*sample, now);
       sample->report.set_unmet_cause(diagnosis.cause);

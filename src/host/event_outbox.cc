@@ -21,10 +21,31 @@ void merge_earlier_event(pb::UnmetEvent& event, const pb::UnmetEvent& earlier) {
   event.set_delivered_units(std::min(event.delivered_units(), earlier.delivered_units()));
 }
 
+/// `message` is a `pb::HostState` or a `pb::EventReport`.
+void append_event(auto& message, const pb::UnmetEvent& event) {
+  *(event.is_space_refusal() ? message.add_space_refusals() : message.add_events()) = event;
+}
+
 }  // namespace
 
 EventOutbox::EventOutbox(HostContext& context)
     : context_(context), send_timer_(context.loop, [this] { send_events(); }) {}
+
+pb::UnmetEvent EventOutbox::create_event(const pb::Attachment& attachment, Duration age) const {
+  pb::UnmetEvent event;
+  event.set_id(context_.loop.generate_random());
+  event.set_disk(attachment.disk());
+  event.set_disk_name(attachment.name());
+  event.set_event_token(attachment.event_token());
+  event.set_time_ms((context_.loop.get_wall_time().time_since_epoch() - age) / 1ms);
+  return event;
+}
+
+void EventOutbox::record_space_refusal(const pb::Attachment& attachment) {
+  pb::UnmetEvent event = create_event(attachment, Duration::zero());
+  event.set_is_space_refusal(true);
+  add_event(std::move(event));
+}
 
 void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
   const Time now = context_.loop.now();
@@ -34,12 +55,7 @@ void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
     Run& run = runs_[disk] = std::exchange(previous_runs[disk], {});
     if (!run.summary) {
       run.start_time = now - window.delay;
-      run.summary.emplace().set_id(context_.loop.generate_random());
-      run.summary->set_disk(disk);
-      run.summary->set_disk_name(window.attachment->name());
-      run.summary->set_event_token(window.attachment->event_token());
-      run.summary->set_time_ms((context_.loop.get_wall_time().time_since_epoch() - window.delay) /
-                               1ms);
+      run.summary = create_event(*window.attachment, window.delay);
       run.summary->set_delivered_units(window.delivered_rate);
       if (!run.has_event) {
         context_.store.save_state();
@@ -67,7 +83,10 @@ void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
 void EventOutbox::add_event(pb::UnmetEvent event) {
   if (events_.size() >= kMaxPendingEventCount) {
     const auto earlier =
-        std::ranges::find(events_.rbegin(), events_.rend(), event.disk(), &pb::UnmetEvent::disk);
+        std::find_if(events_.rbegin(), events_.rend(), [&](const pb::UnmetEvent& other) {
+          return other.disk() == event.disk() &&
+                 other.is_space_refusal() == event.is_space_refusal();
+        });
     if (earlier != events_.rend()) {
       merge_earlier_event(event, *earlier);
       events_.erase(std::prev(earlier.base()));
@@ -81,10 +100,20 @@ void EventOutbox::add_event(pb::UnmetEvent event) {
 }
 
 void EventOutbox::store_events(pb::HostState& state) const {
-  state.mutable_events()->Add(events_.begin(), events_.end());
+  for (const pb::UnmetEvent& event : events_) {
+    append_event(state, event);
+  }
   for (const auto& [disk, run] : runs_) {
     if (run.summary) {
       *state.add_events() = *run.summary;
+    }
+  }
+}
+
+void EventOutbox::load_events(const pb::HostState& state) {
+  for (const auto* events : {&state.events(), &state.space_refusals()}) {
+    for (const pb::UnmetEvent& event : *events) {
+      add_event(event);
     }
   }
 }
@@ -107,8 +136,9 @@ void EventOutbox::send_events() {
     return;
   }
   pb::ControlMessage message;
-  message.mutable_event_report()->mutable_events()->Add(
-      events_.begin(), events_.begin() + std::min(events_.size(), kMaxReportEventCount));
+  for (size_t index = 0; index < std::min(events_.size(), kMaxReportEventCount); ++index) {
+    append_event(*message.mutable_event_report(), events_[index]);
+  }
   context_.manager.send(message);
   send_timer_.start_after(kResendInterval);
 }

@@ -1,4 +1,5 @@
-// Turns missed windows into events, and keeps each event until a manager has stored it.
+// Turns missed windows and refused writes into events, and keeps each event until a manager has
+// stored it.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -29,12 +30,14 @@ class EventOutbox {
   /// `windows` has an entry for every disk whose window that ends now is a miss. A run of misses
   /// gives an event within a second, and then one every few seconds.
   void record_windows(std::span<const MissedWindow> windows);
-  /// Above `kMaxPendingEventCount`, merges `event` with the latest one of its disk.
+  void record_space_refusal(const pb::Attachment& attachment);
+  /// Above `kMaxPendingEventCount`, merges `event` with the latest one of its disk and kind.
   void add_event(pb::UnmetEvent event);
   void handle_acknowledgement(const pb::EventAcknowledgement& acknowledgement);
   void send_events();
   /// Adds the events that no manager has stored, those of unfinished runs included.
   void store_events(pb::HostState& state) const;
+  void load_events(const pb::HostState& state);
 
  private:
   struct Run {
@@ -44,6 +47,8 @@ class EventOutbox {
     Time start_time;
     bool has_event = false;
   };
+
+  pb::UnmetEvent create_event(const pb::Attachment& attachment, Duration age) const;
 
   HostContext& context_;
   absl::btree_map<DiskId, Run> runs_;

@@ -13,13 +13,15 @@ namespace {
 constexpr uint64_t kMinJumpUnits = 32;
 constexpr uint64_t kJumpFactor = 4;
 /// A reservation that equals the limit is met within 1%.
-constexpr double kOwedLimitFraction = 0.99;
+constexpr double kGuaranteedLimitFraction = 0.99;
 /// A pause can look 10 ms longer to the client than to the detector, which decides such a miss.
 constexpr double kReportedLimitFraction = 0.992;
 /// A flow is saturated once it has had pending requests for this long at this part of its
 /// reservation.
 constexpr Duration kMinBusyTime = 10ms;
 constexpr double kSaturatedFraction = 0.9;
+/// Refusals closer than this give one event, so that a full pool does not displace other events.
+constexpr Duration kMinSpaceRefusalGap = 10min;
 
 }  // namespace
 
@@ -28,8 +30,8 @@ void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, boo
                      ? reservation
                      : std::min(reservation, kReportedLimitFraction * policy.limit());
   is_withheld_ = is_withheld;
-  detector_.set_reservation(is_withheld ? kOwedLimitFraction * reservation : reservation_);
-  detector_.set_bandwidth(kOwedLimitFraction * policy.bandwidth_bytes());
+  detector_.set_reservation(is_withheld ? kGuaranteedLimitFraction * reservation : reservation_);
+  detector_.set_bandwidth(kGuaranteedLimitFraction * policy.bandwidth_bytes());
 }
 
 void FlowMeter::record_arrival(RequestCost cost, bool is_resent, Time now) {
@@ -72,6 +74,12 @@ void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_
   counters_.set_completed_bytes(counters_.completed_bytes() + cost.bytes);
 }
 
+void FlowMeter::record_space_refusal(Time now) {
+  if (std::exchange(space_refusal_time_, now) < now - kMinSpaceRefusalGap) {
+    is_first_space_refusal_ = true;
+  }
+}
+
 std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
   if (!is_reported_) {
     return std::nullopt;
@@ -87,6 +95,8 @@ std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
   sample.is_limit_bound = unthrottled_time_ < now - kPolicyWindow;
   // A returning manager needs up to two seconds to raise the share.
   sample.is_withheld = withheld_time_ > now - kPolicyWindow - 2s;
+  sample.report.set_is_refused_space(space_refusal_time_ > now - kPolicyWindow);
+  sample.is_first_space_refusal = std::exchange(is_first_space_refusal_, false);
   counters_.clear_throttle();
   previous_peak_units_ = std::exchange(peak_units_, pending_units_);
   is_reported_ = was_active || sample.unmet_rate;

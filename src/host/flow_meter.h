@@ -37,6 +37,8 @@ class FlowMeter {
     bool is_limit_bound = false;
     /// During the window, the flow was owed more than its share of an aggregated limit.
     bool is_withheld = false;
+    /// A write has failed with `ENOSPC` since the previous sample, and none had for minutes.
+    bool is_first_space_refusal = false;
   };
 
   FlowMeter(MeterContext& context, Time now) : context_(context), detector_(now) {}
@@ -48,6 +50,8 @@ class FlowMeter {
   /// process.
   void record_arrival(RequestCost cost, bool is_resent, Time now);
   void record_departure(Operation operation, RequestCost cost, bool is_success, Time now);
+
+  void record_space_refusal(Time now);
 
   /// See `UnmetDetector::set_hidden_depth`.
   void set_hidden_depth(uint64_t depth, Time now) { detector_.set_hidden_depth(depth, now); }
@@ -80,6 +84,8 @@ class FlowMeter {
   Time withheld_time_ = Time::min();
   Time unthrottled_time_ = Time::min();
   std::optional<Time> miss_start_time_;
+  Time space_refusal_time_ = Time::min();
+  bool is_first_space_refusal_ = false;
   /// When `pending_units_` last rose from 0, and the latest reply.
   Time busy_start_time_;
   Time departure_time_;

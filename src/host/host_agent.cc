@@ -88,9 +88,7 @@ class Agent final : public HostAgent {
     stored_pool_id_ = state->disks().empty() ? 0 : state->pool_id();
     pool_->set_pool_id(get_pool_id());
     disks_.restore_disks(*state);
-    for (const pb::UnmetEvent& event : state->events()) {
-      events_.add_event(event);
-    }
+    events_.load_events(*state);
     sharing_.handle_attachments_changed();
     return {};
   }
@@ -146,6 +144,8 @@ class Agent final : public HostAgent {
       }
       disks_.apply_update(message.attachment_update());
       context_.pacer.run_task([this] { sharing_.handle_attachments_changed(); });
+    } else if (message.has_freeze_request()) {
+      disks_.freeze_layers(message.freeze_request());
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());
     } else if (message.has_event_acknowledgement()) {

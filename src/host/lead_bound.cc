@@ -6,9 +6,15 @@
 #include "qos/rate_budget.h"
 
 namespace flowdisk::host {
+namespace {
+
+constexpr Duration kInheritedSaveInterval = 250ms;
+
+}  // namespace
 
 LeadBound::LeadBound(EventLoop& loop, StateStore& store, Task on_raised)
-    : store_(store),
+    : loop_(loop),
+      store_(store),
       on_raised_(std::move(on_raised)),
       reset_timer_(loop, [this] { reset_value(); }) {}
 
@@ -23,6 +29,18 @@ bool LeadBound::ensure_covers(Duration lead) {
     store_.save_state(lifetime_.guard(std::bind_front(&LeadBound::handle_saved, this, value_)));
   }
   return lead <= durable_value_;
+}
+
+void LeadBound::inherit_lead(Duration lead) {
+  inherited_end_time_ = std::max(inherited_end_time_, loop_.now() + lead);
+  save_inherited_lead();
+}
+
+void LeadBound::save_inherited_lead() {
+  if (get_value() > value_) {
+    store_.save_state_lazily(kInheritedSaveInterval);
+    inherited_timer_.start_after(kInheritedSaveInterval);
+  }
 }
 
 void LeadBound::handle_saved(Duration saved_value, bool is_durable) {

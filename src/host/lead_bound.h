@@ -2,6 +2,8 @@
 // for this bound instead of a whole window (journal/limiter.md).
 #pragma once
 
+#include <algorithm>
+
 #include "base/lifetime.h"
 #include "host/state_store.h"
 
@@ -18,8 +20,12 @@ class LeadBound {
 
   /// Returns true if the durable bound covers `lead`. Otherwise starts to raise it.
   bool ensure_covers(Duration lead);
+  /// Includes a predecessor's lead, which falls as time passes: a process that crashes while it
+  /// waits passes on only the rest. The caller stores it together with the state that hides its
+  /// source.
+  void inherit_lead(Duration lead);
   /// Returns the value to store.
-  Duration get_value() const { return value_; }
+  Duration get_value() const { return std::max(value_, inherited_end_time_ - loop_.now()); }
 
  private:
   /// Covers the limiter's burst and a request that costs 50 ms.
@@ -27,13 +33,17 @@ class LeadBound {
 
   void handle_saved(Duration saved_value, bool is_durable);
   void reset_value();
+  void save_inherited_lead();
 
+  EventLoop& loop_;
   StateStore& store_;
   Task on_raised_;
   Callback<void(Task)> fallback_;
   Duration value_ = kMinimum;
   Duration durable_value_ = kMinimum;
+  Time inherited_end_time_ = loop_.now();
   Timer reset_timer_;
+  Timer inherited_timer_{loop_, [this] { save_inherited_lead(); }};
   Lifetime lifetime_;
 };
 

@@ -26,7 +26,7 @@ void LimitGate::restart(Duration lead) {
   const Time now = loop_.now();
   limiter_.restart(lead, now);
   start_time_ = wait_end_time_ = now + lead;
-  lead_bound_.ensure_covers(lead);
+  lead_bound_.inherit_lead(lead);
 }
 
 void LimitGate::set_suspended(bool is_suspended) {

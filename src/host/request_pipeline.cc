@@ -26,7 +26,8 @@ Error describe_failure(std::optional<IoResult> result) {
 
 }  // namespace
 
-RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks callbacks)
+RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, DiskPlacement placement,
+                                 Callbacks callbacks)
     : context_(context),
       disk_(disk),
       on_request_held_(std::move(callbacks.on_request_held)),
@@ -34,11 +35,10 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks ca
       lightness_timer_(context.loop, std::move(callbacks.on_lightness_changed)),
       advance_timer_(context.loop, [this] { advance_queues(); }),
       gate_(context.loop, context.store, advance_timer_, std::move(callbacks.has_unread_replies)),
-      lease_(context.loop, context.pool, disk,
-             [this](IoResult result) { handle_probe_result(result); }),
+      lease_(context.loop, context.pool, [this](IoResult result) { handle_probe_result(result); }),
       meter_(context.meters, context.loop.now()),
       range_runner_(
-          context.pool, disk,
+          context.pool, placement,
           {.submit_step =
                [this](const frontend::Request& request, const RangeStep& step,
                       RangeRunner::StepCallback on_done) {
@@ -128,7 +128,7 @@ void RequestPipeline::start(Flow& flow, DiskSession& session) {
   mode_ = Mode::kServing;
   flow_ = &flow;
   lease_.set_session(session);
-  range_runner_.set_allocation_map(&session.get_allocation_map());
+  range_runner_.set_session(&session);
   last_flow_wait_time_ = {};
   waiting_.splice(waiting_.end(), held_);
   advance_timer_.start_soon();
@@ -183,7 +183,7 @@ void RequestPipeline::advance_queues() {
   dispatch_requests();
   if (on_drained_ && waiting_.empty() && dispatched_.empty() && completed_.empty()) {
     flow_ = nullptr;
-    range_runner_.set_allocation_map(nullptr);
+    range_runner_.set_session(nullptr);
     std::exchange(on_drained_, {})();
   }
 }
@@ -236,6 +236,9 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
   } else if (reply.result == IoResult::kFenced && mode_ == Mode::kHolding) {
     hold_fenced_request(dispatched_, entry);
   } else {
+    if (reply.result == IoResult::kNoSpace) {
+      meter_.record_space_refusal(context_.loop.now());
+    }
     fail_request(dispatched_, entry, describe_failure(reply.result));
   }
   if (on_drained_) {

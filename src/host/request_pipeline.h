@@ -29,7 +29,7 @@ class RequestPipeline final : public frontend::Backend {
     Callback<bool()> has_unread_replies;
   };
 
-  RequestPipeline(HostContext& context, DiskId disk, Callbacks callbacks);
+  RequestPipeline(HostContext& context, DiskId disk, DiskPlacement placement, Callbacks callbacks);
 
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;

@@ -17,6 +17,8 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kStopGracePeriod = 5s;
+/// See `StorageServer::prepare_stop`.
+constexpr Duration kPlannedStopGracePeriod = 35s;
 constexpr Duration kSignalTimeout = 60s;
 constexpr const char* kOwnedEntries[] = {".generated.toml", "authority", "client.toml", "clients",
                                          "cluster.toml",    "nodes",     "state"};
@@ -133,7 +135,7 @@ void LocalCluster::shut_down() const {
   // Without etcd, the servers that stop last cannot evict those that stop first.
   const auto others = std::ranges::upper_bound(nodes, NodeRole::kEtcd, {}, &LocalNode::get_role);
   signal_nodes({nodes.begin(), others}, SIGKILL, ProcessState::kStopped);
-  stop_nodes(nodes);
+  stop_nodes(nodes, SIGINT);
   for (const LocalNode& node : nodes) {
     node.set_faults({});
   }
@@ -159,12 +161,15 @@ void signal_nodes(std::span<const LocalNode> nodes, int signal_number, ProcessSt
   }
 }
 
-void stop_nodes(std::span<const LocalNode> nodes) {
+void stop_nodes(std::span<const LocalNode> nodes, int signal_number) {
   for (const LocalNode& node : nodes) {
-    node.send_signal(SIGTERM);
+    node.send_signal(signal_number);
     node.send_signal(SIGCONT);
   }
-  const Time deadline = std::chrono::steady_clock::now() + kStopGracePeriod;
+  const bool is_planned = signal_number == SIGTERM &&
+                          std::ranges::count(nodes, NodeRole::kServer, &LocalNode::get_role) > 0;
+  const Time deadline =
+      std::chrono::steady_clock::now() + (is_planned ? kPlannedStopGracePeriod : kStopGracePeriod);
   for (const LocalNode& node : nodes) {
     node.wait_for_state(ProcessState::kStopped, deadline - std::chrono::steady_clock::now());
   }

@@ -44,7 +44,7 @@ class LocalCluster {
 
 /// Sends `signal_number` to all `nodes`, then waits until each has reached `state`.
 void signal_nodes(std::span<const LocalNode> nodes, int signal_number, ProcessState state);
-/// Sends SIGTERM, and SIGKILL to a process that outlasts a grace period.
-void stop_nodes(std::span<const LocalNode> nodes);
+/// Sends `signal_number`, and SIGKILL to a process that outlasts a grace period.
+void stop_nodes(std::span<const LocalNode> nodes, int signal_number);
 
 }  // namespace flowdisk

@@ -46,9 +46,11 @@ void LeaderState::handle_connected(const Identity& peer) {
 }
 
 void LeaderState::handle_disconnected(const Identity& peer) {
+  snapshots.handle_disconnected(peer);
   if (peer.role != Role::kHost) {
     return;
   }
+  feed.handle_host_disconnected(peer.name);
   for (const DiskId disk : catalog.get_host_disks(peer.name)) {
     const FlowActivity* flow = flows.find_flow(disk);
     if (flow != nullptr && flow->disk->host() == peer.name && flow->is_active() &&
@@ -86,6 +88,10 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (peer.role == Role::kServer && message.has_orphan_report()) {
     orphans.handle_report(peer.name, message.orphan_report());
     reconciler.handle_orphan_report(message.orphan_report());
+  } else if (peer.role == Role::kServer && message.has_usage_report()) {
+    usage.handle_report(peer.name, message.usage_report());
+  } else if ((is_host || peer.role == Role::kServer) && message.has_freeze_reply()) {
+    snapshots.handle_reply(peer, message.freeze_reply());
   } else if (peer.role == Role::kCoordinator && message.has_coordinator_report()) {
     pool.handle_report(peer.name, message.coordinator_report());
   } else if (message.body_case() != pb::ControlMessage::BODY_NOT_SET) {

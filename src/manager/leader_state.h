@@ -1,26 +1,31 @@
 // Everything that a manager holds while it leads. A change of leader discards it.
 #pragma once
 
-#include "manager/attachment_feed.h"
-#include "manager/capacity_planner.h"
-#include "manager/catalog_writer.h"
-#include "manager/certificate_monitor.h"
-#include "manager/client_table.h"
-#include "manager/copy_separator.h"
-#include "manager/disk_purger.h"
-#include "manager/event_log.h"
-#include "manager/export_generation.h"
-#include "manager/flow_table.h"
-#include "manager/grant_loop.h"
-#include "manager/latency_table.h"
-#include "manager/ownership.h"
-#include "manager/pool_monitor.h"
-#include "manager/rate_history.h"
-#include "manager/restore_reconciler.h"
-#include "manager/revocation_feed.h"
-#include "manager/share_balancer.h"
-#include "manager/state_loader.h"
-#include "manager/upgrade_control.h"
+#include "manager/catalog/catalog_writer.h"
+#include "manager/catalog/disk_purger.h"
+#include "manager/catalog/event_log.h"
+#include "manager/catalog/export_generation.h"
+#include "manager/catalog/ownership.h"
+#include "manager/catalog/restore_reconciler.h"
+#include "manager/catalog/state_loader.h"
+#include "manager/peers/attachment_feed.h"
+#include "manager/peers/client_table.h"
+#include "manager/peers/revocation_feed.h"
+#include "manager/pool/copy_separator.h"
+#include "manager/pool/layout_planner.h"
+#include "manager/pool/pool_monitor.h"
+#include "manager/pool/upgrade_control.h"
+#include "manager/rates/capacity_planner.h"
+#include "manager/rates/flow_table.h"
+#include "manager/rates/grant_loop.h"
+#include "manager/rates/share_balancer.h"
+#include "manager/snapshots/layer_collector.h"
+#include "manager/snapshots/snapshot_creator.h"
+#include "manager/space/space_reservation_feed.h"
+#include "manager/space/usage_table.h"
+#include "manager/status/certificate_monitor.h"
+#include "manager/status/latency_table.h"
+#include "manager/status/rate_history.h"
 #include "protocol/revocation_store.h"
 
 namespace flowdisk {
@@ -55,7 +60,12 @@ struct LeaderState {
   LatencyTable latencies{loop, catalog, flows, pool};
   RevocationStore revocation_store;
   RevocationFeed revocation_feed{loop, *config.revocations, peers};
+  UsageTable usage{loop, peers, pool};
+  SpaceReservationFeed space_reservations{loop, catalog, peers, pool};
+  LayoutPlanner layout{*this};
   DiskPurger purger{*this};
+  SnapshotCreator snapshots{*this};
+  LayerCollector layer_collector{*this};
   CertificateMonitor certificates{*this};
 
  private:

@@ -1,2 +1,3 @@
 pkg_check_modules(metadata_curl REQUIRED IMPORTED_TARGET GLOBAL libcurl)
-flowdisk_add_library(metadata flowdisk_linux PkgConfig::metadata_curl absl::strings)
+flowdisk_add_library(metadata flowdisk_linux absl::strings nlohmann_json::nlohmann_json
+                     PkgConfig::metadata_curl)

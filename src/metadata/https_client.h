@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "linux/credentials.h"
+#include "linux/tls/credentials.h"
 
 namespace flowdisk {
 

@@ -72,18 +72,20 @@ void Client::send_success(const frontend::Request& request, std::span<Buffer> da
 void Client::send_block_status(const frontend::Request& request,
                                std::span<const ByteRange> allocated_ranges) {
   const std::vector<Extent> extents = list_extents(request, allocated_ranges);
-  status_span_bytes_ =
+  const bool is_final = take_chunk(request);
+  status_span_bytes_[request.lists_changes ? 1 : 0] =
       std::max(kMinStatusSpanBytes, kStatusSpanGrowthFactor * extents.front().length);
   if (connection_) {
-    connection_->send(encode_block_status_reply(request.tag, extents).get_bytes());
+    connection_->send(encode_block_status_reply(request, extents, is_final).get_bytes());
   }
   release_request(request);
 }
 
 void Client::send_error(const frontend::Request& request, const Error& error) {
+  const bool is_final = take_chunk(request);
   if (connection_) {
     connection_->send(
-        encode_error_reply(request.tag, {get_errno(error.code), error.message}, features_)
+        encode_error_reply(request.tag, {get_errno(error.code), error.message}, features_, is_final)
             .get_bytes());
   }
   release_request(request);
@@ -190,7 +192,7 @@ Result<> Client::consume_header(ByteSpan& bytes) {
                       header->range.length, kMaxRequestBytes);
   }
   incoming_header_ = *header;
-  incoming_error_ = validate_request(*header, context_.description.size_bytes, features_);
+  incoming_error_ = validate_request(*header, context_.description, features_);
   state_ = State::kAdmission;
   return {};
 }
@@ -202,7 +204,7 @@ bool Client::admit_request() {
                                                        incoming_header_.range.length);
   memory_.set_usage(request_bytes_ + connection_->get_queued_bytes());
   is_waiting_for_memory_ = false;
-  if (request_count_ == frontend::kMaxConnectionRequestCount ||
+  if (request_count_ >= frontend::kMaxConnectionRequestCount ||
       !memory_.is_within_maximum(byte_count) || !check_memory(byte_count)) {
     return false;
   }
@@ -258,12 +260,40 @@ void Client::submit_request() {
     send_success(request, {});
     return;
   }
-  if ((header.flags & kCommandRequestOne) != 0) {
-    // QEMU asks about 2 GiB to get one extent. The cost follows the range examined, so size that
-    // by the previous answer.
-    request.range.length = std::min(header.range.length, status_span_bytes_);
+  if (header.command == Command::kBlockStatus) {
+    submit_block_status(request);
+  } else {
+    submit_to_backend(std::move(request));
   }
-  submit_to_backend(std::move(request));
+}
+
+void Client::submit_block_status(const frontend::Request& request) {
+  const auto submit = [&](bool lists_changes) {
+    frontend::Request part = request;
+    part.lists_changes = lists_changes;
+    if ((request.flags & kCommandRequestOne) != 0) {
+      // QEMU asks about 2 GiB to get one extent. The cost follows the range examined, so size that
+      // by the previous answer.
+      part.range.length = std::min(part.range.length, status_span_bytes_[lists_changes ? 1 : 0]);
+    }
+    submit_to_backend(std::move(part));
+  };
+  ++missing_chunk_counts_[request.tag];
+  if (features_.has_allocation_context && features_.has_bitmap_context) {
+    ++missing_chunk_counts_[request.tag];
+    ++request_count_;
+    request_bytes_ += kBlockStatusMemoryBytes;
+    submit(/*lists_changes=*/false);
+  }
+  submit(features_.has_bitmap_context);
+}
+
+bool Client::take_chunk(const frontend::Request& request) {
+  if (request.operation != Operation::kBlockStatus) {
+    return true;
+  }
+  return --missing_chunk_counts_.at(request.tag) == 0 &&
+         missing_chunk_counts_.erase(request.tag) == 1;
 }
 
 void Client::begin_disconnect() {

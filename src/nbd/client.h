@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -78,6 +79,10 @@ class Client final : public frontend::Client, private ConnectionHandler {
   bool check_memory(uint64_t byte_count);
   void end_starvation();
   void submit_request();
+  /// Submits one request for each negotiated context.
+  void submit_block_status(const frontend::Request& request);
+  /// Returns true if the reply to `request` is the last chunk for its cookie.
+  bool take_chunk(const frontend::Request& request);
   void begin_disconnect();
   void release_request(const frontend::Request& request);
   void update_memory_usage();
@@ -108,8 +113,11 @@ class Client final : public frontend::Client, private ConnectionHandler {
   bool is_waiting_for_memory_ = false;
   /// Of the latest admission or reply.
   Time progress_time_;
-  /// The longest range that the next single-extent block status examines.
-  uint64_t status_span_bytes_ = kMaxRequestBytes;
+  /// By `Request::lists_changes`: the longest range that the next single-extent block status
+  /// examines.
+  std::array<uint64_t, 2> status_span_bytes_{kMaxRequestBytes, kMaxRequestBytes};
+  /// By the cookie of a block status: the chunks that are yet to be sent.
+  std::map<uint64_t, int> missing_chunk_counts_;
 };
 
 }  // namespace flowdisk::nbd

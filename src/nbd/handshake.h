@@ -14,11 +14,15 @@ struct ExportDescription {
   /// The empty name selects the export too.
   std::string name;
   uint64_t size_bytes = 0;
+  bool is_read_only = false;
+  /// If not empty, the export has the context `kDirtyBitmapPrefix` with this name.
+  std::string bitmap_name;
 };
 
 struct NegotiatedFeatures {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  bool has_bitmap_context = false;
 };
 
 class Handshake {

@@ -27,16 +27,19 @@ struct RequestError {
 /// `bytes` has `kRequestHeaderBytes`. Fails on a wrong magic number.
 Result<RequestHeader> decode_request_header(ByteSpan bytes);
 
-std::optional<RequestError> validate_request(const RequestHeader& header, uint64_t export_bytes,
+std::optional<RequestError> validate_request(const RequestHeader& header,
+                                             const ExportDescription& description,
                                              const NegotiatedFeatures& features);
 
 /// For a read, the data follows the returned bytes. Not for a block status.
 Encoder encode_success_reply(const frontend::Request& request, const NegotiatedFeatures& features);
+/// `is_final` is false if another chunk of the same reply follows.
 Encoder encode_error_reply(uint64_t cookie, const RequestError& error,
-                           const NegotiatedFeatures& features);
+                           const NegotiatedFeatures& features, bool is_final = true);
 
 struct Extent {
   uint32_t length = 0;
+  /// Or dirty, for `frontend::Request::lists_changes`.
   bool is_allocated = false;
 };
 
@@ -44,6 +47,7 @@ struct Extent {
 /// ascending and disjoint.
 std::vector<Extent> list_extents(const frontend::Request& request,
                                  std::span<const ByteRange> allocated_ranges);
-Encoder encode_block_status_reply(uint64_t cookie, std::span<const Extent> extents);
+Encoder encode_block_status_reply(const frontend::Request& request, std::span<const Extent> extents,
+                                  bool is_final);
 
 }  // namespace flowdisk::nbd

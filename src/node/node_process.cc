@@ -1,6 +1,7 @@
 #include "node/node_process.h"
 
 #include <openssl/rand.h>
+#include <pthread.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -16,19 +17,19 @@
 #include "coordinator/coordinator.h"
 #include "host/export_list_server.h"
 #include "host/host_agent.h"
-#include "linux/file_allocation.h"
-#include "linux/file_storage.h"
-#include "linux/heap_trimmer.h"
-#include "linux/path_fault_network.h"
-#include "linux/socket_network.h"
-#include "linux/state_file.h"
+#include "linux/files/file_allocation.h"
+#include "linux/files/file_storage.h"
+#include "linux/files/state_file.h"
+#include "linux/loop/heap_trimmer.h"
+#include "linux/network/path_fault_network.h"
+#include "linux/network/socket_network.h"
 #include "manager/manager.h"
 #include "metadata/etcd_store.h"
 #include "node/background_log.h"
 #include "node/etcd_member.h"
 #include "node/injected_faults.h"
 #include "node/node_prober.h"
-#include "node/revocation_keeper.h"
+#include "node/revocation_replica.h"
 #include "server/storage_server.h"
 
 namespace flowdisk {
@@ -45,6 +46,14 @@ constexpr int kSecretBytes = 32;
 /// only for transfers that take longer than the wake-ups that they add.
 constexpr OffloadThreshold kHostOffloadThreshold{.utilization = 0.97, .transfer_duration = 120us};
 
+Duration get_poll_duration(const NodeEntry& node) {
+  // A host's cores belong to its VMs. KVM polls as long for a halted virtual CPU.
+  const Duration default_duration = node.role == NodeRole::kHost      ? 200us
+                                    : node.role == NodeRole::kManager ? 0us
+                                                                      : 1000us;
+  return node.poll_microseconds ? *node.poll_microseconds * 1us : default_duration;
+}
+
 std::string generate_secret() {
   std::string secret(kSecretBytes, '\0');
   FLOWDISK_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(secret.data()), kSecretBytes) == 1);
@@ -59,6 +68,18 @@ std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role)
   return names;
 }
 
+/// A server's helper threads only make system calls and TLS handshakes. Their usual stacks of 8 MiB
+/// count against RLIMIT_DATA and strict overcommit.
+constexpr size_t kServerStackBytes = kMiB;
+
+void set_default_stack_bytes(size_t byte_count) {
+  pthread_attr_t attributes;
+  FLOWDISK_CHECK(pthread_attr_init(&attributes) == 0 &&
+                 pthread_attr_setstacksize(&attributes, byte_count) == 0 &&
+                 pthread_setattr_default_np(&attributes) == 0);
+  pthread_attr_destroy(&attributes);
+}
+
 class NodeProcess {
  public:
   explicit NodeProcess(const NodeConfig& config)
@@ -66,14 +87,9 @@ class NodeProcess {
         cluster_(config.cluster),
         self_(config.self),
         credentials_(config.directory) {
-    LoopConfig loop_config;
-    if (self_.poll_microseconds) {
-      loop_config.poll_duration = *self_.poll_microseconds * 1us;
-    }
-    loop_ = get_or_throw(create_linux_loop(loop_config));
-    for (const int signal_number : {SIGTERM, SIGINT}) {
-      loop_->handle_signal(signal_number, [this] { loop_->stop(); });
-    }
+    loop_ = get_or_throw(create_linux_loop({.poll_duration = get_poll_duration(self_)}));
+    loop_->handle_signal(SIGINT, [this] { loop_->stop(); });
+    loop_->handle_signal(SIGTERM, [this] { on_termination_(); });
     revocations_.emplace(*loop_, config,
                          self_.role == NodeRole::kHost ? nullptr : connect_metadata(),
                          [this](const Error& error) { stop_with_error(error); });
@@ -124,14 +140,17 @@ class NodeProcess {
                               .listen_addresses = {addresses.begin(), addresses.end()},
                               .managers = cluster_.list_addresses(NodeRole::kManager),
                               .device_model = self_.device_model,
+                              .index = {.cache_bytes = self_.index_cache_bytes},
                               .scrub_period = cluster_.scrub_period,
                               .read_lease = cluster_.read_lease,
+                              .restart_timeout = cluster_.restart_timeout,
                               .device_warning = device_warning,
                               .has_rebuild_reserve = cluster_.has_rebuild_reserve,
                               .get_busy_time = [this] { return loop_->get_busy_time(); },
                               .get_cpu_time = read_thread_cpu_time,
                               .revocations = revocations_->get_list()},
                              [this](const Error& error) { stop_with_error(error); });
+    on_termination_ = [&] { server->prepare_stop([this] { loop_->stop(); }); };
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {
         server->set_model_speed(faults.device_speed);
@@ -265,10 +284,11 @@ class NodeProcess {
   const NodeEntry& self_;
   const CredentialPaths credentials_;
   std::unique_ptr<LinuxLoop> loop_;
-  std::optional<RevocationKeeper> revocations_;
+  std::optional<RevocationReplica> revocations_;
   std::optional<RenewableCertificate> certificate_;
   std::unique_ptr<Network> network_;
   std::optional<Error> fatal_error_;
+  Task on_termination_ = [this] { loop_->stop(); };
 };
 
 }  // namespace
@@ -282,6 +302,7 @@ void run_node(const NodeConfig& config) {
     case NodeRole::kManager:
       return NodeProcess(config).run_manager();
     case NodeRole::kServer:
+      set_default_stack_bytes(kServerStackBytes);
       return NodeProcess(config).run_server();
     case NodeRole::kCoordinator:
       return NodeProcess(config).run_coordinator();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "placement/group_sets.h"
 #include "placement/home_assignment.h"
 #include "placement/merge.h"
 #include "placement/pool_version.h"
@@ -10,7 +11,6 @@
 namespace flowdisk {
 namespace {
 
-constexpr uint32_t kMaxGroupCount = 8192;
 constexpr uint64_t kMinStripeBytes = 8 * kKiB;
 constexpr uint64_t kMaxStripeBytes = 16 * kMiB;
 /// A group with three members and a former member, at epochs below 2^35.
@@ -96,7 +96,9 @@ Result<> check_map_headroom(const pb::ClusterMap& map) {
 
 Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
                                           const std::vector<ServerDescription>& servers) {
-  if (const Result<> valid = validate_layout(layout.group_count, layout.stripe_bytes); !valid) {
+  const uint32_t group_count =
+      layout.group_count > 0 ? layout.group_count : choose_group_count(servers.size());
+  if (const Result<> valid = validate_layout(group_count, layout.stripe_bytes); !valid) {
     return std::unexpected(valid.error());
   }
   if (servers.size() < 2) {
@@ -115,21 +117,12 @@ Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
     }
     map.mutable_servers()->rbegin()->set_is_up(true);
   }
-  create_groups(map, layout.group_count);
+  create_groups(map, group_count);
   FLOWDISK_RETURN_IF_ERROR(check_map_headroom(map));
-  for (pb::Group& group : *map.mutable_groups()) {
-    group.set_epoch(map.epoch());
-    group.set_revision(map.epoch());
-    for (const ServerId server : group.home_servers()) {
-      pb::Member& member = *group.add_members();
-      member.set_server(server);
-      member.set_join_epoch(map.epoch());
-    }
-  }
   return map;
 }
 
-Result<> validate_cluster_map(const pb::ClusterMap& map) {
+Result<> validate_map_header(const pb::ClusterMap& map, uint32_t group_count) {
   if (map.format_version() != kMapFormatVersion) {
     return make_error(ErrorCode::kCorrupt, "cluster map has format_version {}, expected {}",
                       map.format_version(), kMapFormatVersion);
@@ -138,10 +131,6 @@ Result<> validate_cluster_map(const pb::ClusterMap& map) {
     return make_error(ErrorCode::kCorrupt, "cluster map has {} servers; the limit is {}",
                       map.servers_size(), kMaxServerCount);
   }
-  if (const size_t byte_count = map.ByteSizeLong(); byte_count > kMaxMapBytes) {
-    return make_error(ErrorCode::kCorrupt, "cluster map has {} bytes; the limit is {}", byte_count,
-                      kMaxMapBytes);
-  }
   for (const pb::ServerEntry& server : map.servers()) {
     if (server.addresses().empty() ||
         static_cast<size_t>(server.addresses_size()) > kMaxPathCount) {
@@ -149,16 +138,44 @@ Result<> validate_cluster_map(const pb::ClusterMap& map) {
                         server.name(), server.addresses_size());
     }
   }
-  for (int index = 0; index < map.groups_size(); ++index) {
-    if (!is_valid_group(map.groups(index), map.servers_size())) {
-      return make_error(ErrorCode::kCorrupt, "cluster map has invalid members in group {}", index);
+  GroupId previous_start = 0;
+  for (const GroupId start : map.group_set_starts()) {
+    if (start <= std::exchange(previous_start, start) || start >= group_count) {
+      return make_error(ErrorCode::kCorrupt, "cluster map has an empty group set at group {}",
+                        start);
     }
   }
-  return validate_layout(map.groups_size(), map.stripe_bytes());
+  return validate_layout(group_count, map.stripe_bytes());
 }
 
-Result<> validate_map_change(const pb::ClusterMap& previous, const pb::ClusterMap& next) {
-  if (next.groups_size() != previous.groups_size() ||
+Result<> validate_group(const pb::Group& group, GroupId index, const pb::ClusterMap& map) {
+  if (!is_valid_group(group, map.servers_size())) {
+    return make_error(ErrorCode::kCorrupt, "cluster map has invalid members in group {}", index);
+  }
+  return {};
+}
+
+Result<> validate_cluster_map(const pb::ClusterMap& map) {
+  FLOWDISK_RETURN_IF_ERROR(validate_map_header(map, map.groups_size()));
+  if (const size_t byte_count = map.ByteSizeLong(); byte_count > kMaxMapBytes) {
+    return make_error(ErrorCode::kCorrupt, "cluster map has {} bytes; the limit is {}", byte_count,
+                      kMaxMapBytes);
+  }
+  for (int index = 0; index < map.groups_size(); ++index) {
+    FLOWDISK_RETURN_IF_ERROR(validate_group(map.groups(index), index, map));
+  }
+  return {};
+}
+
+Result<> validate_map_change(const pb::ClusterMap& previous, const pb::ClusterMap& next,
+                             uint32_t next_group_count) {
+  const auto list_set_ends = [](const pb::ClusterMap& map, uint32_t group_count) {
+    std::vector<GroupId> ends(map.group_set_starts().begin(), map.group_set_starts().end());
+    ends.push_back(group_count);
+    return ends;
+  };
+  const std::vector<GroupId> ends = list_set_ends(previous, previous.groups_size());
+  if (std::ranges::mismatch(ends, list_set_ends(next, next_group_count)).in1 != ends.end() ||
       next.servers_size() < previous.servers_size()) {
     return make_error(ErrorCode::kCorrupt, "map of epoch {} drops servers or changes group_count",
                       next.epoch());

@@ -14,6 +14,8 @@ namespace flowdisk {
 
 inline constexpr uint32_t kMapFormatVersion = 1;
 inline constexpr size_t kMaxServerCount = 1024;
+/// Of all group sets together.
+inline constexpr uint32_t kMaxGroupCount = 8192;
 /// Each server saves the serialized map as the label of its store.
 inline constexpr size_t kMaxMapBytes = kMiB;
 inline constexpr size_t kMaxPathCount = 2;
@@ -27,9 +29,10 @@ struct ServerDescription {
   std::string failure_domain;
 };
 
-/// Fixed when the pool is created.
 struct PoolLayout {
-  uint32_t group_count = 480;
+  /// Of the newest group set. 0 lets it follow the server count.
+  uint32_t group_count = 0;
+  /// Fixed when the pool is created.
   uint32_t stripe_bytes = 64 * kKiB;
 };
 
@@ -45,8 +48,12 @@ Result<> check_map_headroom(const pb::ClusterMap& map);
 
 /// Checks the format version, the size and every index, so that the other functions need not.
 Result<> validate_cluster_map(const pb::ClusterMap& map);
-/// Checks that every server and group index of `previous` is valid in `next`.
-Result<> validate_map_change(const pb::ClusterMap& previous, const pb::ClusterMap& next);
+/// These two are the parts of that check that do not read `map.groups()`.
+Result<> validate_map_header(const pb::ClusterMap& map, uint32_t group_count);
+Result<> validate_group(const pb::Group& group, GroupId index, const pb::ClusterMap& map);
+/// Checks that `next` keeps the servers and group sets of `previous`.
+Result<> validate_map_change(const pb::ClusterMap& previous, const pb::ClusterMap& next,
+                             uint32_t next_group_count);
 Result<pb::ClusterMap> parse_cluster_map(std::string_view serialized);
 
 /// Indexed by server, so removed servers are included.

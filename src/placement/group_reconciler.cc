@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "placement/group_sets.h"
 #include "placement/home_assignment.h"
 #include "placement/merge.h"
 
@@ -25,10 +26,10 @@ void remove_members(pb::Group& group, absl::FunctionRef<bool(const pb::Member&)>
   }
 }
 
-PlacementLoad count_members(const pb::ClusterMap& map) {
+PlacementLoad count_members(const pb::ClusterMap& map, GroupSet set) {
   PlacementLoad load(map);
-  for (const pb::Group& group : map.groups()) {
-    load.add_group(list_members(group));
+  for (const GroupId index : set.list_groups()) {
+    load.add_group(list_members(map.groups(index)));
   }
   return load;
 }
@@ -103,9 +104,10 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   add_backfilling_members(map, group, group.home_servers());
 }
 
-void add_substitutes(pb::ClusterMap& map) {
-  PlacementLoad load = count_members(map);
-  for (pb::Group& group : *map.mutable_groups()) {
+void add_substitutes(pb::ClusterMap& map, GroupSet set) {
+  PlacementLoad load = count_members(map, set);
+  for (const GroupId index : set.list_groups()) {
+    pb::Group& group = *map.mutable_groups(index);
     if (group.members_size() > 1 || !has_live_full_copy(map, group)) {
       continue;
     }
@@ -133,7 +135,9 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
     drop_unreliable_holdings(next, group);
     update_members(next, group);
   }
-  add_substitutes(next);
+  for (uint32_t index = 0; index < count_group_sets(next); ++index) {
+    add_substitutes(next, get_group_set(next, index));
+  }
   for (int index = 0; index < next.groups_size(); ++index) {
     pb::Group& group = *next.mutable_groups(index);
     const pb::Group& previous_group = previous.groups(index);

@@ -1,19 +1,23 @@
 #include "placement/machines.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 
 #include "placement/cluster_map.h"
 
 namespace flowdisk {
 namespace {
 
+absl::string_view get_host(const std::string& address) {
+  return absl::StripSuffix(absl::string_view(address).substr(0, address.rfind(':')), ".");
+}
+
 bool have_same_host(const std::string& first_address, const std::string& second_address) {
-  const auto get_host = [](const std::string& address) {
-    return absl::StripSuffix(absl::string_view(address).substr(0, address.rfind(':')), ".");
-  };
   return absl::EqualsIgnoreCase(get_host(first_address), get_host(second_address));
 }
 
@@ -37,38 +41,66 @@ bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second) {
          addresses.end();
 }
 
-Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second) {
+Topology::Topology(const pb::ClusterMap& map)
+    : machines_(map.servers_size()), domains_(map.servers_size()) {
+  std::map<std::string, ServerId> host_servers;
+  std::map<std::string_view, ServerId> domain_servers;
+  for (ServerId server = 0; server < machines_.size(); ++server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    machines_[server] = server;
+    if (!entry.failure_domain().empty()) {
+      domains_[server] = domain_servers.emplace(entry.failure_domain(), server).first->second;
+    }
+    if (entry.mode() == pb::ServerEntry::REMOVED) {
+      continue;
+    }
+    // A server with two addresses connects the servers that have only one of them.
+    for (const std::string& address : entry.addresses()) {
+      const ServerId other =
+          host_servers.emplace(absl::AsciiStrToLower(get_host(address)), server).first->second;
+      const auto [low, high] = std::minmax({machines_[other], machines_[server]});
+      if (low != high) {
+        std::ranges::replace(machines_.begin(), machines_.begin() + server + 1, high, low);
+      }
+    }
+  }
+}
+
+Overlap Topology::get_overlap(ServerId first, ServerId second) const {
   if (first == second) {
     return Overlap::kSameServer;
   }
-  const std::string& domain = map.servers(first).failure_domain();
-  const bool is_same_domain = !domain.empty() && domain == map.servers(second).failure_domain();
-  if (share_machine(map, first, second)) {
+  const bool is_same_domain = domains_[first] && domains_[first] == domains_[second];
+  if (machines_[first] == machines_[second]) {
     return is_same_domain ? Overlap::kMachineAndDomain : Overlap::kMachine;
   }
   return is_same_domain ? Overlap::kDomain : Overlap::kNone;
 }
 
+std::vector<ServerId> Topology::interleave_servers() const {
+  std::vector<int> machine_sizes(machines_.size());
+  std::vector<int> domain_sizes(machines_.size());
+  std::vector<int> ranks(machines_.size());
+  for (ServerId server = 0; server < ranks.size(); ++server) {
+    const int machine_rank = machine_sizes[machines_[server]]++;
+    const std::optional<ServerId> domain = domains_[server];
+    ranks[server] = domain ? domain_sizes[*domain]++ : machine_rank;
+  }
+  std::vector<ServerId> order(ranks.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](ServerId server) { return std::pair(ranks[server], server); });
+  return order;
+}
+
 std::vector<std::vector<ServerId>> list_machines(const pb::ClusterMap& map) {
-  std::vector<ServerId> unassigned;
-  for (int server = 0; server < map.servers_size(); ++server) {
+  const Topology topology(map);
+  std::vector<std::vector<ServerId>> machines(map.servers_size());
+  for (ServerId server = 0; server < machines.size(); ++server) {
     if (map.servers(server).mode() != pb::ServerEntry::REMOVED) {
-      unassigned.push_back(server);
+      machines[topology.get_machine(server)].push_back(server);
     }
   }
-  std::vector<std::vector<ServerId>> machines;
-  while (!unassigned.empty()) {
-    std::vector<ServerId>& machine = machines.emplace_back(1, unassigned.front());
-    unassigned.erase(unassigned.begin());
-    // A server with two addresses connects the servers that have only one of them.
-    for (size_t index = 0; index < machine.size(); ++index) {
-      const auto is_neighbour = [&map, member = machine[index]](ServerId server) {
-        return share_machine(map, member, server);
-      };
-      std::ranges::copy_if(unassigned, std::back_inserter(machine), is_neighbour);
-      std::erase_if(unassigned, is_neighbour);
-    }
-  }
+  std::erase(machines, std::vector<ServerId>());
   return machines;
 }
 

@@ -2,6 +2,7 @@
 // the cluster map needs no field for it.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/types.h"
@@ -14,7 +15,24 @@ enum class Overlap : uint8_t { kNone, kDomain, kMachine, kMachineAndDomain, kSam
 
 /// Returns true for the same server too.
 bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second);
-Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second);
+
+/// The machine and failure domain of each server, for many queries.
+class Topology {
+ public:
+  explicit Topology(const pb::ClusterMap& map);
+
+  /// Returns the lowest server of the machine. A removed server is a machine of its own.
+  ServerId get_machine(ServerId server) const { return machines_[server]; }
+  Overlap get_overlap(ServerId first, ServerId second) const;
+  /// Returns all servers in an order in which consecutive ones are in different failure domains, or
+  /// on different machines if they have none.
+  std::vector<ServerId> interleave_servers() const;
+
+ private:
+  std::vector<ServerId> machines_;
+  /// The lowest server of each server's failure domain, if it has one.
+  std::vector<std::optional<ServerId>> domains_;
+};
 
 /// Returns the servers of each machine, without removed servers.
 std::vector<std::vector<ServerId>> list_machines(const pb::ClusterMap& map);

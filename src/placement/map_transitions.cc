@@ -101,10 +101,45 @@ Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::str
   return {};
 }
 
+bool is_stale(const pb::ServerEntry& entry, const JoinRequest& request) {
+  return entry.store_id() != request.store_id ||
+         request.recovered_position <
+             std::max(entry.durable_position(), request.witnessed_position);
+}
+
+Result<> apply_join(pb::ClusterMap& next, const JoinRequest& request) {
+  pb::ServerEntry& entry = *next.mutable_servers(request.server);
+  if (entry.mode() == pb::ServerEntry::REMOVED) {
+    return make_error(ErrorCode::kConflict, "server '{}' was removed", entry.name());
+  }
+  if (entry.incarnation() != request.incarnation) {
+    const bool is_store_stale =
+        is_stale(entry, request) && is_enforced(SafetyRule::kDetectStaleStore);
+    // A server that never joined has acknowledged nothing, so its empty copies are current.
+    if (entry.store_id() != 0) {
+      for (pb::Group& group : *next.mutable_groups()) {
+        const Result<> restarted = restart_member(next, group, request.server, is_store_stale);
+        if (!restarted) {
+          return std::unexpected(restarted.error());
+        }
+      }
+    }
+    entry.set_store_id(request.store_id);
+    entry.set_incarnation(request.incarnation);
+    entry.set_merging_incarnation(request.incarnation);
+    entry.set_durable_position(request.recovered_position);
+  }
+  entry.set_is_up(true);
+  entry.clear_down_reason();
+  entry.clear_restart_timeout_seconds();
+  return {};
+}
+
 void mark_removed(pb::ServerEntry& entry) {
   entry.set_mode(pb::ServerEntry::REMOVED);
   entry.set_is_up(false);
   entry.set_down_reason("removed");
+  entry.clear_restart_timeout_seconds();
 }
 
 }  // namespace
@@ -218,36 +253,21 @@ Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_vie
   return next;
 }
 
-Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request) {
+Result<pb::ClusterMap> join_servers(const pb::ClusterMap& map,
+                                    std::span<const JoinRequest> requests) {
   pb::ClusterMap next = advance_epoch(map);
-  pb::ServerEntry& entry = *next.mutable_servers(request.server);
-  if (entry.mode() == pb::ServerEntry::REMOVED) {
-    return make_error(ErrorCode::kConflict, "server '{}' was removed", entry.name());
+  for (const JoinRequest& request : requests) {
+    FLOWDISK_RETURN_IF_ERROR(apply_join(next, request));
   }
-  if (entry.incarnation() != request.incarnation) {
-    const bool is_store_stale =
-        (entry.store_id() != request.store_id ||
-         request.recovered_position <
-             std::max(entry.durable_position(), request.witnessed_position)) &&
-        is_enforced(SafetyRule::kDetectStaleStore);
-    // A server that never joined has acknowledged nothing, so its empty copies are current.
-    if (entry.store_id() != 0) {
-      for (pb::Group& group : *next.mutable_groups()) {
-        const Result<> restarted = restart_member(next, group, request.server, is_store_stale);
-        if (!restarted) {
-          return std::unexpected(restarted.error());
-        }
-      }
-    }
-    entry.set_store_id(request.store_id);
-    entry.set_incarnation(request.incarnation);
-    entry.set_merging_incarnation(request.incarnation);
-    entry.set_durable_position(request.recovered_position);
-  }
-  entry.set_is_up(true);
-  entry.clear_down_reason();
   reconcile_groups(map, next);
   return next;
+}
+
+bool is_routine_join(const pb::ClusterMap& map, const JoinRequest& request) {
+  const pb::ServerEntry& entry = map.servers(request.server);
+  return entry.mode() != pb::ServerEntry::REMOVED && supports_merges(entry) &&
+         (entry.store_id() == 0 || entry.incarnation() == request.incarnation ||
+          !is_stale(entry, request));
 }
 
 pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction> evictions) {

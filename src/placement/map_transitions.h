@@ -34,10 +34,16 @@ struct JoinRequest {
   uint64_t witnessed_position = 0;
 };
 
-/// Marks a started or recovered server up. The map, not the server, decides which of its copies
-/// still count. Fails if the store was replaced or rolled back while a group has no other copy of
+/// Marks started or recovered servers up. The map, not a server, decides which of its copies
+/// still count. Fails if a store was replaced or rolled back while a group has no other copy of
 /// some of its data, so that the right store can still return.
-Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request);
+Result<pb::ClusterMap> join_servers(const pb::ClusterMap& map,
+                                    std::span<const JoinRequest> requests);
+inline Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request) {
+  return join_servers(map, {&request, 1});
+}
+/// Returns true if the server keeps its copies, so that no other join can make its own fail.
+bool is_routine_join(const pb::ClusterMap& map, const JoinRequest& request);
 
 struct Eviction {
   ServerId server = 0;

@@ -5,6 +5,7 @@
 #include "placement/group_reconciler.h"
 #include "placement/home_assignment.h"
 #include "placement/map_transitions.h"
+#include "placement/planned_restart.h"
 
 namespace flowdisk {
 namespace {
@@ -13,7 +14,7 @@ constexpr double kMaxShare = 0.8;
 /// A move must leave the receiver's share this far below the donor's, so that none is reversed.
 constexpr double kMinShareDifference = 0.03;
 /// Far enough below `kMaxShare` that the returning groups do not leave again.
-constexpr double kAmpleShare = 0.6;
+constexpr double kReturnShare = 0.6;
 
 double get_share(const ServerSpace& space, double extra_bytes = 0) {
   return (space.needed_bytes + extra_bytes) / space.capacity_bytes;
@@ -29,7 +30,8 @@ double compute_mean_needed_bytes(const std::vector<ServerSpace>& spaces) {
   return total_bytes / server_count;
 }
 
-std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, GroupId group, ServerId donor,
+std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, const Topology& topology,
+                                        GroupId group, ServerId donor,
                                         const std::vector<ServerSpace>& spaces, double bytes) {
   const auto holds_group = [&](ServerId server) {
     const pb::Member* member = find_member(map.groups(group), server);
@@ -43,7 +45,7 @@ std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, GroupId group
         spaces[server].capacity_bytes > 0 && get_share(spaces[server], bytes) < best_share &&
         (spaces[server].used_bytes + bytes < spaces[server].capacity_bytes ||
          holds_group(server)) &&
-        can_move_home(map, group, donor, server)) {
+        can_move_home(topology, map.groups(group), donor, server)) {
       best = server;
       best_share = get_share(spaces[server], bytes);
     }
@@ -84,12 +86,13 @@ std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, S
 
 std::optional<pb::ClusterMap> move_groups_away(const pb::ClusterMap& map, const OwnSpace& own,
                                                std::vector<ServerSpace> spaces) {
+  const Topology topology(map);
   std::optional<pb::ClusterMap> next;
   for (GroupId group = 0; group < own.group_bytes.size() &&
                           get_share(spaces[own.server]) > kMaxShare * own.limit_share;
        ++group) {
     const double bytes = own.group_bytes[group];
-    if (const auto receiver = choose_receiver(map, group, own.server, spaces, bytes);
+    if (const auto receiver = choose_receiver(map, topology, group, own.server, spaces, bytes);
         receiver && bytes > 0) {
       move_home(start_change(map, next, own.server), group, own.server, *receiver);
       spaces[own.server].needed_bytes -= bytes;
@@ -108,11 +111,12 @@ std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, const Own
       own.is_full ? return_partial_copies(map, own.server) : std::nullopt;
   if (!own.is_full && map.servers(own.server).is_short_of_space() &&
       compute_mean_needed_bytes(spaces) <
-          kAmpleShare * own.limit_share * spaces[own.server].capacity_bytes) {
+          kReturnShare * own.limit_share * spaces[own.server].capacity_bytes) {
     next = advance_epoch(map);
     next->mutable_servers(own.server)->clear_is_short_of_space();
     rebalance_homes(*next);
-  } else if (!next) {
+  } else if (!next && std::ranges::none_of(map.servers(), is_restarting)) {
+    // During a planned restart, `spaces` includes copies that nobody makes.
     next = move_groups_away(map, own, std::move(spaces));
   }
   if (next) {

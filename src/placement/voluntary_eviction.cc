@@ -10,8 +10,9 @@
 namespace flowdisk {
 namespace {
 
-/// The data limit keeps a pool within this share after the loss of a machine.
-constexpr double kMaxUsedShare = 0.95;
+/// The data limit keeps a pool at 0.95 after the loss of a machine. A full pool ends above that, by
+/// its writes in flight.
+constexpr double kMaxUsedShare = 0.975;
 
 /// Returns true if `group` loses no redundancy that another machine's failure has reduced.
 bool can_spare(const pb::ClusterMap& map, const pb::Group& group, ServerId server,

@@ -12,7 +12,8 @@ inline constexpr std::string_view kSecretKey = "/flowdisk/secret";
 /// Followed by a 20-digit sequence number that grows in commit order. Each value is a serialized
 /// `pb::Revocation`. A disk's new revocation may delete its previous one.
 inline constexpr std::string_view kRevocationPrefix = "/flowdisk/revocations/";
-inline constexpr std::string_view kRevocationPrefixEnd = "/flowdisk/revocations0";
+/// Like `kRevocationPrefix`, with a serialized `pb::SpaceReservation` as each value.
+inline constexpr std::string_view kSpaceReservationPrefix = "/flowdisk/space-reservations/";
 /// Followed by the serial number of the cluster's authority. A serialized `pb::RevokedKeys`.
 inline constexpr std::string_view kRevokedKeysPrefix = "/flowdisk/revoked-keys/";
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/moving_average.h"
+
 namespace flowdisk {
 
 void RecentMedian::add_sample(Duration sample) {
@@ -48,8 +50,7 @@ void DelayMeter::update_delays(Time now, Duration elapsed) {
   }
   delay_ = get_transit_delay() +
            service_seconds_.get_sum(now) / std::max(1.0, service_count_.get_sum(now));
-  mean_delay_ =
-      std::lerp(delay_, mean_delay_, std::exp(-to_seconds(elapsed) / to_seconds(kHeadroomTime)));
+  update_average(mean_delay_, delay_, get_sample_weight(elapsed, kHeadroomTime));
 }
 
 }  // namespace flowdisk

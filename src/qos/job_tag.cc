@@ -16,7 +16,7 @@ JobTag create_job_tag(const IoRequest& request, bool has_payload, Time arrival_t
              .headroom = request.headroom,
              .hints = request.hints};
   if (request.operation == Operation::kWrite && (request.flags & kIoFlagCredit) != 0) {
-    tag.credit_step = has_payload ? CreditStep::kPaid : CreditStep::kRequest;
+    tag.credit_step = has_payload ? CreditStep::kGranted : CreditStep::kRequest;
   }
   if (request.deadline_delay_us != kNoDeadline) {
     tag.deadline = arrival_time + std::chrono::microseconds(request.deadline_delay_us);

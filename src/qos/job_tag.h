@@ -24,7 +24,7 @@ enum class JobClass : uint8_t {
 inline constexpr size_t kJobClassCount = 6;
 
 /// The two steps of a write that needs credit. See `kIoFlagCredit`.
-enum class CreditStep : uint8_t { kNone, kRequest, kPaid };
+enum class CreditStep : uint8_t { kNone, kRequest, kGranted };
 
 struct JobTag {
   JobClass job_class = JobClass::kClient;

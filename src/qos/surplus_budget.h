@@ -43,8 +43,8 @@ class SurplusBudget {
   /// Returns the units per second of due jobs, and of all jobs.
   double get_due_rate(Time now) const { return due_trend_.get_rate(now); }
   double get_throughput(Time now) const { return throughput_trend_.get_rate(now); }
-  /// Returns the units per second that the surplus gets while due jobs leave that much. It always
-  /// gets a quarter. Throttling cannot lower it.
+  /// Returns the units per second that the surplus gets unless due jobs overload the node. It
+  /// always gets a quarter. Throttling cannot lower it.
   double get_floor_rate() const { return std::max(1.0, kFloorFraction * get_capacity()); }
   /// Light and overdue jobs outrank reservations and ask for little, so their rates are fractions
   /// of this, and do not wait until the node has shown its capacity.

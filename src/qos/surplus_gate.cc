@@ -19,7 +19,7 @@ bool SurplusGate::try_pass(const JobTag& tag) {
   if (tag.transit_delay) {
     budget_.record_delay(*tag.transit_delay, tag.hints.is_surplus_delay);
   }
-  if (tag.credit_step == CreditStep::kPaid) {
+  if (tag.credit_step == CreditStep::kGranted) {
     return true;
   }
   const double capacity = budget_.get_assumed_capacity();

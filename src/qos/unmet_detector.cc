@@ -67,6 +67,7 @@ void UnmetDetector::set_reservation(double reservation) {
 
 void UnmetDetector::set_loop_lag(Duration latest_lag, Duration mean_lag) {
   refill_delay_ = client_delay_ + std::max(kRefillLagFactor * mean_lag, 2 * latest_lag);
+  recent_lag_.record_value(totals_.time, latest_lag);
 }
 
 void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time now) {
@@ -165,8 +166,8 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
       full_period_ = FullPeriod{totals_, arrived_.units, mean_rate_};
     }
   }
-  const Interval owed = merge_intervals();
-  std::optional<double> shortfall = find_shortfall(demands_, owed, onset_time_, now);
+  const Interval required = merge_intervals();
+  std::optional<double> shortfall = find_shortfall(demands_, required, onset_time_, now);
   // Its earlier surplus can hide a busy client's delay until that surplus has left the window.
   const Time busy_time = queue_.get_depth() > 0 ? now : queue_.get_completion_time();
   const bool is_busy_since_delay = busy_time > now - kOverdueTolerance &&
@@ -178,7 +179,7 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
     const Time delay_end_time = is_busy_since_delay ? busy_time : overdue_time_.value_or(now);
     const Time end_time = is_miss_in_window ? now : std::min(now, delay_end_time);
     const auto find_shortfall_since = [&](Time start_time) {
-      Interval bounds = owed;
+      Interval bounds = required;
       bounds.start.time = start_time;
       return find_shortfall({{start_time, now, reservation_}}, bounds, start_time, end_time);
     };
@@ -192,9 +193,9 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   overdue_time_.reset();
   evaluation_time_ = now;
 
-  mean_rate_ = (totals_.completed - owed.start.completed).units /
-               to_seconds(std::max(now - owed.start.time, kOverdueTolerance));
-  queue_.limit_slots(owed.max_depth);
+  mean_rate_ = (totals_.completed - required.start.completed).units /
+               to_seconds(std::max(now - required.start.time, kOverdueTolerance));
+  queue_.limit_slots(required.max_depth);
   start_interval(now);
   while (intervals_.size() > 1 && intervals_[1].start.time <= now - kPolicyWindow) {
     intervals_.pop_front();
@@ -258,15 +259,18 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
   if (length < kOverdueTolerance || completed.units == 0 || reservation_ == 0) {
     return;
   }
-  const double owed_rate = completed.units / to_seconds(compute_service_time(completed));
+  const double required_rate = completed.units / to_seconds(compute_service_time(completed));
   const bool has_demand_risen =
       completed.units > kRisenDemandFactor * period.earlier_rate * to_seconds(length);
   const double rate =
-      std::min(has_demand_risen ? owed_rate * compute_demand_fraction(period.start, end_time)
-                                : std::min(owed_rate, demand),
+      std::min(has_demand_risen ? required_rate * compute_demand_fraction(period.start, end_time)
+                                : std::min(required_rate, demand),
                compute_reachable_rate(period.start, end_time));
   const double request_units = static_cast<double>(completed.units) /
                                (totals_.completed_count - period.start.completed_count);
+  // The client shares this machine, so it may be as late as the agent has recently been.
+  const Duration tolerance =
+      kEstimatedOverdueTolerance - std::min(recent_lag_.get_value(end_time), kMaxClientPause);
   double max_surplus = 0;
   for (Time time = std::chrono::ceil<CompletionHistory::Step>(period.start.time); time < end_time;
        time += CompletionHistory::Step(1)) {
@@ -274,8 +278,8 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
     const auto units = static_cast<int64_t>(history_.sum_before(time).units - period.arrived_units);
     const double surplus = units - rate * to_seconds(time - period.start.time);
     max_surplus = std::max(max_surplus, surplus);
-    const bool is_stream_late = units >= 0 && max_surplus - surplus - request_units >
-                                                  rate * to_seconds(kEstimatedOverdueTolerance);
+    const bool is_stream_late =
+        units >= 0 && max_surplus - surplus - request_units > rate * to_seconds(tolerance);
     // All requests of a burst may have arrived at its start.
     const Duration age = time - period.start.time;
     const bool is_burst_late =
@@ -339,21 +343,21 @@ std::optional<double> UnmetDetector::find_shortfall(const std::deque<Demand>& de
     const RequestCost tolerated =
         delivered + bounds.max_cost + RequestCost{0, bounds.max_cost.bytes};
     const Duration length = time - window_start;
-    double owed_seconds = 0;
-    double owed_units = 0;
+    double required_seconds = 0;
+    double required_units = 0;
     for (const Demand& demand : demands) {
       const double seconds = std::max(0.0, to_seconds(std::min(demand.end_time, time) -
                                                       std::max(demand.start_time, window_start)));
-      owed_seconds += seconds;
-      owed_units += seconds * std::min(demand.rate, bounds.reservation);
+      required_seconds += seconds;
+      required_units += seconds * std::min(demand.rate, bounds.reservation);
     }
     // The first requests after idle time are owed only after the tolerance.
     const Duration tolerance =
         time < onset_time + kPolicyWindow + kOverdueTolerance ? kOverdueTolerance : 0ms;
     const double share =
-        1 - to_seconds(tolerance) / std::max(owed_seconds, to_seconds(kOverdueTolerance));
-    if (tolerated.units < share * owed_units &&
-        (bandwidth_ == 0 || tolerated.bytes < share * bandwidth_ * owed_seconds)) {
+        1 - to_seconds(tolerance) / std::max(required_seconds, to_seconds(kOverdueTolerance));
+    if (tolerated.units < share * required_units &&
+        (bandwidth_ == 0 || tolerated.bytes < share * bandwidth_ * required_seconds)) {
       const double rate = delivered.units / to_seconds(length);
       lowest_rate = std::min(rate, lowest_rate.value_or(rate));
     }

@@ -145,6 +145,7 @@ class UnmetDetector {
 
   ClientQueue queue_;
   RecentMaximum<Duration> recent_latency_{CompletionHistory::Step(1)};
+  RecentMaximum<Duration> recent_lag_{kPolicyWindow};
   /// The client's own part, and that with the agent's.
   Duration client_delay_{};
   Duration refill_delay_{};

@@ -24,7 +24,8 @@ std::optional<RouteTarget> select_forwarder(const PoolClientConfig& config, cons
   std::vector<ServerId> reachable_servers;
   for (ServerId other = 0; pool.map && other < static_cast<ServerId>(pool.map->servers_size());
        ++other) {
-    if (other != server && pool.links[other]->get_state().route == RouteKind::kDirect) {
+    if (config.forwards_through_servers && other != server &&
+        pool.links[other]->get_state().route == RouteKind::kDirect) {
       reachable_servers.push_back(other);
     }
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "placement/map_delta.h"
+#include "placement/neighborhood.h"
 #include "protocol/pool_id.h"
 #include "replication/forwarder_choice.h"
 #include "replication/replicated_session.h"
@@ -73,6 +74,9 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
       if (server_epochs_[server] > get_epoch()) {
         pb::ClientMessage message;
         message.mutable_map_request()->set_known_epoch(get_epoch());
+        if (pool_.map && is_large_pool(*pool_.map)) {
+          message.mutable_map_request()->set_accepts_server_difference(true);
+        }
         pool_.links[server]->send_message(message);
         map_timer_.start_after(kMapRequestTimeout);
         return;
@@ -82,10 +86,11 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
 
   Result<> handle_map_reply(const pb::MapReply& reply) override {
     if (reply.map().epoch() <= get_epoch() ||
-        are_different_pools(reply.map().pool_id(), pool_id_)) {
+        are_different_pools(reply.map().pool_id(), pool_id_) ||
+        (reply.server_count() != 0 && !can_apply_difference(reply, get_map()))) {
       return {};
     }
-    Result<pb::ClusterMap> map = decode_map_reply(reply, get_map());
+    Result<pb::ClusterMap> map = decode_map_reply(reply, pool_.map ? &*pool_.map : nullptr);
     if (!map) {
       return std::unexpected(map.error());
     }
@@ -119,7 +124,8 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   void update_link(ServerId server, ServerDescription description, bool is_up) {
     if (server == pool_.links.size()) {
       ServerLink::Observer& observer = *this;
-      pool_.links.push_back(std::make_unique<ServerLink>(pool_.loop, network_, server, observer));
+      pool_.links.push_back(
+          std::make_unique<ServerLink>(pool_.loop, network_, pacer_, server, observer));
       server_epochs_.push_back(0);
     }
     pool_.links[server]->set_server(std::move(description), is_up);
@@ -160,7 +166,9 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     for (ServerId server = 0; pool_.map && server < pool_.links.size(); ++server) {
       pb::ClientMessage message;
       for (ReplicatedSession* session : sessions) {
-        session->get_replicator()->collect_watermark(server, *message.mutable_ping());
+        if (Replicator* replicator = session->get_replicator()) {
+          replicator->collect_watermark(server, *message.mutable_ping());
+        }
       }
       if (!message.ping().watermarks().empty()) {
         pool_.links[server]->send_message(message);
@@ -177,6 +185,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   Network& network_;
   const PoolClientConfig config_;
   uint64_t pool_id_ = 0;
+  ConnectPacer pacer_;
   PoolView pool_;
   /// The map epoch of each server's latest reply.
   std::vector<Epoch> server_epochs_;

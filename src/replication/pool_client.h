@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/buffer.h"
-#include "base/types.h"
+#include "base/layers.h"
 #include "placement/cluster_map.h"
 #include "placement/striping.h"
 #include "protocol/client.pb.h"
@@ -85,6 +85,8 @@ inline uint32_t choose_first_counter(const EventLoop& loop) {
 
 struct SessionOptions {
   DiskId disk = 0;
+  /// The session opens once the map has the group set.
+  DiskPlacement placement;
   uint32_t attach_epoch = 0;
   /// Higher than that of every earlier session of this host under `attach_epoch`. If a server
   /// knows a higher one before any fragment was sent, the session moves above it by itself.
@@ -92,10 +94,16 @@ struct SessionOptions {
   /// The host has no record of an earlier session under `attach_epoch` with a higher counter.
   uint32_t recorded_counter = 0;
   std::string token;
+  /// As the token covers it.
+  pb::DiskView view;
+  /// `pb::LayerTable::sealed_layer`. The session also learns of higher layers from the servers.
+  LayerId first_layer = 0;
   /// True if no owner under a lower attach epoch can still read: it released the disk after its
   /// own `on_exclusive`, or an earlier session under this attach epoch reached `on_exclusive`.
   /// Otherwise I/O starts `kReadLeaseWait` after the fence.
   bool is_predecessor_released = false;
+  /// Optional: returns true while the servers keep room for the disk, so that no write is refused.
+  Callback<bool()> has_reserved_space;
   /// Optional: a server knows an earlier session that the host has forgotten. This session
   /// may have moved above `counter`.
   Task on_unknown_predecessor;
@@ -123,14 +131,26 @@ class DiskSession {
   /// Other fragments wait meanwhile. Runs `on_raised` once every group is fenced. Requires that
   /// `on_exclusive` and any earlier `on_raised` have run.
   virtual void raise_counter(Task on_raised) = 0;
+  /// Returns true if the pool is finalized, `on_exclusive` has run, no other change of the layer or
+  /// the counter is in progress, and the disk has a layer left.
+  virtual bool can_freeze_layer() const = 0;
+  /// While set, submitted writes wait. Held together, several disks freeze at one instant.
+  virtual void set_holding_writes(bool is_holding) = 0;
+  /// Sends every write that has no sequence yet to a new layer, and ends a hold. `on_sealed` gets
+  /// the previous layer once it is final in all groups, or nothing if the session is fenced first.
+  /// It may destroy the session. Requires `can_freeze_layer()`.
+  virtual void freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) = 0;
   /// Returns true once the group is fenced and serves the sectors that are not in doubt.
   virtual bool is_group_ready(GroupId group) const = 0;
   virtual bool is_fenced() const = 0;
   /// Returns true if no submitted fragment is incomplete.
   virtual bool is_idle() const = 0;
   virtual Session get_session() const = 0;
+  virtual DiskPlacement get_placement() const = 0;
   /// Valid for the life of the session.
   virtual const AllocationMap& get_allocation_map() const = 0;
+  /// The same for the queries with `kIoFlagListChanges`. A hole is unchanged.
+  virtual const AllocationMap& get_change_map() const = 0;
   /// Returns the device units of this disk's requests that `server` has not answered.
   virtual uint32_t get_outstanding_units(ServerId server) const = 0;
 };
@@ -195,6 +215,8 @@ struct PoolClientConfig {
   /// Asked for the first cluster map, which then supplies all servers.
   std::vector<ServerDescription> servers;
   std::vector<NodeAddress> coordinators;
+  /// Servers forward only for hosts.
+  bool forwards_through_servers = true;
 };
 
 class PoolClient {

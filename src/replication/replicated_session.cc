@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/byte_ranges.h"
 #include "base/safety_rule.h"
+#include "placement/pool_version.h"
 #include "protocol/lease.h"
 #include "protocol/session_codec.h"
 
@@ -31,6 +33,8 @@ void ReplicatedSession::submit(Fragment fragment) {
   const GroupId group = fragment.location.group;
   if (is_fenced_) {
     fail_fragment(std::move(fragment), IoResult::kFenced);
+  } else if (is_holding_writes_ && changes_data(fragment.operation)) {
+    held_writes_.push_back(std::move(fragment));
   } else if (!is_group_ready(group) || must_wait_for_repair(fragment)) {
     waiting_fragments_[group].push_back(std::move(fragment));
   } else {
@@ -78,6 +82,52 @@ void ReplicatedSession::raise_counter(Task on_raised) {
   reopen_timer_.start_soon();
 }
 
+bool ReplicatedSession::can_freeze_layer() const {
+  return replicator_ && !is_fenced_ && !on_sealed_ && !options_.view.is_read_only() &&
+         !open_timer_.is_pending() && !reopen_timer_.is_pending() &&
+         exclusive_group_count_ == ready_groups_.size() &&
+         replicator_->get_top_layer() < kMaxLayer && is_upgrade_finalized(*pool_.map);
+}
+
+void ReplicatedSession::set_holding_writes(bool is_holding) {
+  is_holding_writes_ = is_holding;
+  for (Fragment& write : std::exchange(held_writes_, {})) {
+    submit(std::move(write));
+  }
+}
+
+void ReplicatedSession::freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) {
+  FLOWDISK_CHECK(can_freeze_layer());
+  frozen_layer_ = replicator_->get_top_layer();
+  on_sealed_ = std::move(on_sealed);
+  replicator_->raise_top_layer(frozen_layer_ + 1);
+  start_sealer();
+  set_holding_writes(false);
+}
+
+void ReplicatedSession::start_sealer() {
+  pb::OpenRequest request = create_open_request();
+  request.set_top_layer(frozen_layer_ + 1);
+  sealer_.emplace(
+      pool_, *replicator_, std::move(request),
+      LayerSealer::Callbacks{
+          .has_unsettled_writes = [this] { return is_fenced_ || !unrepaired_ranges_.empty(); },
+          .on_refused = [this] { lose_disk(); },
+          .on_sealed = [this] { handle_sealed(); }});
+}
+
+void ReplicatedSession::handle_seal_progress() {
+  if (sealer_) {
+    sealer_->handle_progress();
+  }
+}
+
+void ReplicatedSession::handle_sealed() {
+  sealer_.reset();
+  sealed_layer_ = std::max<LayerId>(sealed_layer_, frozen_layer_ + 1);
+  std::exchange(on_sealed_, nullptr)(frozen_layer_);
+}
+
 void ReplicatedSession::reopen_when_idle() {
   if (is_fenced_) {
     return;
@@ -91,7 +141,7 @@ void ReplicatedSession::reopen_when_idle() {
 }
 
 bool ReplicatedSession::is_idle() const {
-  return waiting_fragments_.empty() && failed_fragments_.empty() &&
+  return waiting_fragments_.empty() && held_writes_.empty() && failed_fragments_.empty() &&
          (!replicator_ || (replicator_->is_idle() && space_gate_->is_idle()));
 }
 
@@ -103,32 +153,61 @@ void ReplicatedSession::handle_map() {
   if (opener_) {
     opener_->handle_map();
   }
+  if (sealer_) {
+    sealer_->handle_map();
+  }
   replicator_->handle_map();
 }
 
+pb::OpenRequest ReplicatedSession::create_open_request() const {
+  pb::OpenRequest request;
+  request.set_disk(options_.disk);
+  encode_session(session_, request.mutable_session());
+  request.set_token(options_.token);
+  if (options_.view.ByteSizeLong() > 0) {
+    *request.mutable_view() = options_.view;
+  }
+  return request;
+}
+
 void ReplicatedSession::open_groups() {
+  if (!find_striping(&*pool_.map, options_.placement)) {
+    return;
+  }
   ready_groups_.assign(pool_.map->groups_size(), false);
   fenced_groups_.clear();
   unrepaired_ranges_.clear();
   exclusive_group_count_ = 0;
   allocation_map_.clear();
+  sealer_.reset();
+  const LayerId top_layer = replicator_ ? replicator_->get_top_layer() : options_.first_layer;
   replicator_.emplace(
-      pool_, options_.disk, session_, allocation_map_,
+      pool_, options_.disk, session_, allocation_map_, change_map_,
       Replicator::Callbacks{.on_fenced = [this] { lose_disk(); },
-                            .on_not_open = [this](ServerId server) { opener_->reopen(server); }});
-  space_gate_.emplace(pool_, *replicator_, allocation_map_,
+                            .on_not_open = [this](ServerId server) { opener_->reopen(server); },
+                            .on_lower_layer_write = [this] { handle_seal_progress(); }});
+  replicator_->raise_top_layer(top_layer);
+  space_gate_.emplace(pool_, options_, *replicator_, allocation_map_,
                       std::bind_front(&ReplicatedSession::fail_fragment, this));
   repair_.emplace(pool_, *replicator_, [this](GroupId group) { handle_group_repaired(group); });
   opener_.emplace(
-      pool_, options_.disk, session_, options_.token,
+      pool_, create_open_request(),
       SessionOpener::Callbacks{
           .on_group_fenced = std::bind_front(&ReplicatedSession::handle_group_fenced, this),
           .on_refused = [this](Session fence) { handle_refusal(fence); },
           .on_opened = std::bind_front(&ReplicatedSession::handle_opened, this)});
 }
 
-void ReplicatedSession::handle_opened(ServerId server, Session previous_fence) {
-  replicator_->owe_watermark(server);
+void ReplicatedSession::handle_opened(ServerId server, const pb::OpenReply& reply) {
+  LayerId top_layer = std::min<uint32_t>(reply.top_layer(), kMaxLayer);
+  for (const pb::InDoubtRange& range : reply.in_doubt_ranges()) {
+    top_layer = std::max(top_layer, std::min(get_layer(range.offset()), kMaxLayer));
+  }
+  replicator_->raise_top_layer(top_layer);
+  sealed_layer_ =
+      std::max<LayerId>(sealed_layer_, std::min<uint32_t>(reply.sealed_layer(), top_layer));
+  const Session previous_fence = decode_session(reply.fence());
+  replicator_->schedule_watermark(server);
   if (previous_fence != session_ && previous_fence.attach_epoch == session_.attach_epoch &&
       previous_fence.counter > options_.recorded_counter && options_.on_unknown_predecessor) {
     options_.recorded_counter = kMaxCounter;
@@ -178,20 +257,44 @@ void ReplicatedSession::repair_exclusive_groups() {
       return;
     }
     ++exclusive_group_count_;
-    if (!fenced.in_doubt_ranges.empty()) {
-      unrepaired_ranges_[fenced.group] = fenced.in_doubt_ranges;
-      allocation_map_.set_repairing(fenced.group, true);
-    }
-    repair_->repair_group(fenced.group, fenced.in_doubt_ranges);
+    repair_group(fenced);
     serve_group(fenced.group);
+  }
+  if (exclusive_group_count_ == ready_groups_.size() && on_sealed_ && !sealer_) {
+    start_sealer();
   }
   if (exclusive_group_count_ == ready_groups_.size() && options_.on_exclusive) {
     std::exchange(options_.on_exclusive, nullptr)();
   }
 }
 
+void ReplicatedSession::repair_group(const FencedGroup& fenced) {
+  std::vector<ByteRange> ranges;
+  std::vector<ByteRange> plain_ranges;
+  for (ByteRange rest : fenced.in_doubt_ranges) {
+    while (rest.length > 0) {
+      const ByteRange range{rest.offset,
+                            std::min(rest.length, kMaxDiskBytes - strip_layer(rest).offset)};
+      rest = {range.end(), rest.length - range.length};
+      if (get_layer(range) >= sealed_layer_) {
+        ranges.push_back(range);
+        plain_ranges.push_back(strip_layer(range));
+      }
+    }
+  }
+  if (!ranges.empty()) {
+    unrepaired_ranges_[fenced.group] = merge_ranges(std::move(plain_ranges));
+    allocation_map_.set_repairing(fenced.group, true);
+  }
+  repair_->repair_group(fenced.group, ranges);
+}
+
 void ReplicatedSession::handle_group_repaired(GroupId group) {
-  unrepaired_ranges_.erase(group);
+  if (unrepaired_ranges_.erase(group) > 0 && replicator_->get_top_layer() > 0) {
+    // The map has taken the repairs of lower layers for changes of the top layer.
+    allocation_map_.drop_group(group);
+  }
+  handle_seal_progress();
   allocation_map_.set_repairing(group, false);
   serve_group(group);
 }
@@ -224,6 +327,7 @@ void ReplicatedSession::lose_disk() {
     fail_fragment(std::move(fragment), IoResult::kFenced);
   }
   space_gate_->fail_fragments(IoResult::kFenced);
+  set_holding_writes(false);
   for (auto& [group, fragments] : std::exchange(waiting_fragments_, {})) {
     for (Fragment& fragment : fragments) {
       fail_fragment(std::move(fragment), IoResult::kFenced);
@@ -234,11 +338,15 @@ void ReplicatedSession::lose_disk() {
 void ReplicatedSession::deliver_failures() {
   if (is_fenced_) {
     opener_.reset();
+    sealer_.reset();
   }
   for (auto& [fragment, result] : std::exchange(failed_fragments_, {})) {
     fragment.on_done(result, {});
   }
-  if (is_fenced_ && failed_fragments_.empty() && options_.on_fenced) {
+  if (is_fenced_ && on_sealed_) {
+    failure_timer_.start_soon();
+    std::exchange(on_sealed_, nullptr)(std::nullopt);
+  } else if (is_fenced_ && failed_fragments_.empty() && options_.on_fenced) {
     std::exchange(options_.on_fenced, nullptr)();
   }
 }

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "replication/in_doubt_repair.h"
+#include "replication/layer_sealer.h"
 #include "replication/session_opener.h"
 #include "replication/space_gate.h"
 
@@ -22,19 +23,24 @@ class ReplicatedSession final : public DiskSession {
   void submit(Fragment fragment) override;
   void report_overdue(GroupId group) override;
   void raise_counter(Task on_raised) override;
+  bool can_freeze_layer() const override;
+  void set_holding_writes(bool is_holding) override;
+  void freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) override;
   bool is_group_ready(GroupId group) const override {
     return group < ready_groups_.size() && ready_groups_[group];
   }
   bool is_fenced() const override { return is_fenced_; }
   bool is_idle() const override;
   Session get_session() const override { return session_; }
+  DiskPlacement get_placement() const override { return options_.placement; }
   const AllocationMap& get_allocation_map() const override { return allocation_map_; }
+  const AllocationMap& get_change_map() const override { return change_map_; }
   uint32_t get_outstanding_units(ServerId server) const override {
     return replicator_ ? replicator_->get_outstanding_units(server) : 0;
   }
 
   void handle_map();
-  /// Returns null before the map is known.
+  /// Returns null before a map with the group set is known.
   Replicator* get_replicator() { return replicator_ ? &*replicator_ : nullptr; }
 
  private:
@@ -47,13 +53,18 @@ class ReplicatedSession final : public DiskSession {
   bool are_all_groups_fenced() const {
     return exclusive_group_count_ + fenced_groups_.size() >= ready_groups_.size();
   }
+  pb::OpenRequest create_open_request() const;
   void open_groups();
   void reopen_when_idle();
-  void handle_opened(ServerId server, Session previous_fence);
+  void handle_opened(ServerId server, const pb::OpenReply& reply);
   void handle_refusal(Session fence);
   void handle_group_fenced(GroupId group, const std::vector<ByteRange>& in_doubt_ranges);
   void repair_exclusive_groups();
+  void repair_group(const FencedGroup& fenced);
   void handle_group_repaired(GroupId group);
+  void start_sealer();
+  void handle_seal_progress();
+  void handle_sealed();
   /// Submits the group's waiting fragments again.
   void serve_group(GroupId group);
   bool must_wait_for_repair(const Fragment& fragment) const;
@@ -66,15 +77,24 @@ class ReplicatedSession final : public DiskSession {
   Callback<void(ReplicatedSession*)> on_destroy_;
   Session session_;
   AllocationMap allocation_map_;
+  AllocationMap change_map_;
   std::optional<Replicator> replicator_;
   std::optional<SpaceGate> space_gate_;
   std::optional<InDoubtRepair> repair_;
   std::optional<SessionOpener> opener_;
+  /// The lower layers need no repair.
+  LayerId sealed_layer_ = options_.first_layer;
+  /// These two belong to an incomplete `freeze_layer`.
+  LayerId frozen_layer_ = 0;
+  Callback<void(std::optional<LayerId>)> on_sealed_;
+  std::optional<LayerSealer> sealer_;
+  bool is_holding_writes_ = false;
+  std::vector<Fragment> held_writes_;
   /// In order of `lease_expiry`.
   std::deque<FencedGroup> fenced_groups_;
   size_t exclusive_group_count_ = 0;
   std::vector<bool> ready_groups_;
-  /// Ascending, for each group whose repair is in progress.
+  /// Plain and ascending, for each group whose repair is in progress.
   std::map<GroupId, std::vector<ByteRange>> unrepaired_ranges_;
   std::map<GroupId, std::vector<Fragment>> waiting_fragments_;
   std::vector<std::pair<Fragment, IoResult>> failed_fragments_;

@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "placement/merge.h"
 #include "protocol/session_codec.h"
+#include "replication/read_server.h"
 
 namespace flowdisk {
 namespace {
@@ -18,8 +19,8 @@ constexpr Duration kAllocationMapLifetime = 60s;
 
 bool is_query(const Fragment& fragment) { return (fragment.flags & kIoFlagPartialStatus) != 0; }
 
-RangeState get_pending_state(const Fragment& write) {
-  return write.operation == Operation::kWrite ? RangeState::kData : RangeState::kZeroing;
+bool overlaps(const Striping::Location& first, const Striping::Location& second) {
+  return first.group == second.group && first.range.overlaps(second.range);
 }
 
 uint32_t count_fragment_units(const Fragment& fragment) {
@@ -40,38 +41,53 @@ bool has_down_server(const pb::ClusterMap& map) {
 }  // namespace
 
 Replicator::Replicator(PoolView& pool, DiskId disk, Session session, AllocationMap& allocation_map,
-                       Callbacks callbacks)
+                       AllocationMap& change_map, Callbacks callbacks)
     : pool_(pool),
       disk_(disk),
       session_(session),
       allocation_map_(allocation_map),
+      change_map_(change_map),
       callbacks_(std::move(callbacks)),
       group_write_counts_(pool.map->groups_size()),
       servers_(pool.links.size()) {}
 
 Replicator::~Replicator() { abandon_fragments(); }
 
-void Replicator::submit(Fragment fragment, bool is_repair) {
+void Replicator::submit(Fragment fragment, std::optional<LayerId> repair_layer) {
   if (!changes_data(fragment.operation)) {
-    const uint64_t generation = is_query(fragment) ? start_query(fragment.location.group) : 0;
-    start_transfer(reads_.insert(reads_.end(), {.fragment = std::move(fragment),
-                                                .flags = is_repair ? kIoFlagRepairRead : uint8_t{0},
-                                                .generation = generation}));
+    const uint64_t generation = is_query(fragment) ? start_query(fragment) : 0;
+    start_transfer(
+        reads_.insert(reads_.end(), {.fragment = std::move(fragment),
+                                     .flags = repair_layer ? kIoFlagRepairRead : uint8_t{0},
+                                     .layer = repair_layer,
+                                     .generation = generation}));
     return;
   }
+  const Striping::Location location = fragment.location;
   const bool is_sparse =
-      fragment.operation == Operation::kZero && !is_repair &&
-      (!has_overlapping_write(fragment.location, next_sequence_, /*needs_data=*/true) ||
-       !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
-  allocation_map_.assign(fragment.location, get_pending_state(fragment));
-  ++group_write_counts_[fragment.location.group];
-  const uint64_t generation = allocation_map_.get_generation(fragment.location.group);
+      fragment.operation == Operation::kZero && !repair_layer &&
+      (can_omit_tombstone(location) || !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
   Payload payload = Payload::create(std::move(fragment.data));
-  start_transfer(writes_.insert(writes_.end(), {.fragment = std::move(fragment),
-                                                .payload = std::move(payload),
-                                                .sequence = next_sequence_++,
-                                                .flags = is_sparse ? kIoFlagSparseZero : uint8_t{0},
-                                                .generation = generation}));
+  const auto write =
+      writes_.insert(writes_.end(), {.fragment = std::move(fragment),
+                                     .payload = std::move(payload),
+                                     .sequence = next_sequence_++,
+                                     .flags = is_sparse ? kIoFlagSparseZero : uint8_t{0},
+                                     .layer = repair_layer.value_or(top_layer_)});
+  allocation_map_.assign(location, get_pending_state(*write));
+  write->generation = allocation_map_.get_generation(location.group);
+  ++group_write_counts_[location.group];
+  lower_layer_write_count_ += write->layer < top_layer_ ? 1 : 0;
+  start_transfer(write);
+}
+
+void Replicator::raise_top_layer(LayerId layer) {
+  if (layer > top_layer_) {
+    top_layer_ = layer;
+    lower_layer_write_count_ = writes_.size();
+    // All data is now shared.
+    allocation_map_.clear();
+  }
 }
 
 std::vector<Fragment> Replicator::abandon_fragments() {
@@ -94,7 +110,7 @@ void Replicator::handle_map() {
   if (has_down_server(*pool_.map)) {
     for (ServerId server = 0; server < servers_.size(); ++server) {
       if (pool_.map->servers(static_cast<int>(server)).is_up()) {
-        owe_watermark(server);
+        schedule_watermark(server);
       }
     }
   }
@@ -115,7 +131,7 @@ void Replicator::reroute_reads() {
   };
   for (auto read = reads_.begin(); read != reads_.end(); ++read) {
     if (!read->attempts.empty() && !is_reachable(read->attempts[0].server)) {
-      if (const std::optional<ServerId> server = choose_read_server(*read);
+      if (const std::optional<ServerId> server = route_read(*read);
           server && is_reachable(*server)) {
         start_transfer(read);
       }
@@ -123,14 +139,14 @@ void Replicator::reroute_reads() {
   }
 }
 
-void Replicator::owe_watermark(ServerId server) {
-  if (next_sequence_ > 1 && !std::exchange(servers_[server].is_owed_watermark, true)) {
+void Replicator::schedule_watermark(ServerId server) {
+  if (next_sequence_ > 1 && !std::exchange(servers_[server].needs_watermark, true)) {
     pool_.on_watermark_owed();
   }
 }
 
 void Replicator::collect_watermark(ServerId server, pb::Ping& ping) {
-  if (!std::exchange(servers_[server].is_owed_watermark, false)) {
+  if (!std::exchange(servers_[server].needs_watermark, false)) {
     return;
   }
   pb::Watermark& watermark = *ping.add_watermarks();
@@ -138,7 +154,7 @@ void Replicator::collect_watermark(ServerId server, pb::Ping& ping) {
   encode_session(session_, watermark.mutable_session());
   watermark.set_sequence(get_watermark());
   if (!writes_.empty()) {
-    owe_watermark(server);
+    schedule_watermark(server);
   }
 }
 
@@ -148,7 +164,7 @@ void Replicator::start_transfer(TransferHandle transfer) {
   const auto earlier_attempts = std::exchange(transfer->attempts, {});
   transfer->group_epoch = group.epoch();
   if (!changes_data(transfer->fragment.operation)) {
-    if (const std::optional<ServerId> server = choose_read_server(*transfer)) {
+    if (const std::optional<ServerId> server = route_read(*transfer)) {
       transfer->attempts.push_back({*server});
     }
   } else if (can_accept_writes(*pool_.map, group)) {
@@ -169,7 +185,7 @@ void Replicator::send_attempts(TransferHandle transfer) {
   const IoRequest request{
       .disk = disk_,
       .group_epoch = transfer->group_epoch,
-      .offset = fragment.location.range.offset,
+      .offset = move_to_layer(fragment.location.range, transfer->layer.value_or(top_layer_)).offset,
       .length = fragment.location.range.length,
       .sequence = transfer->sequence,
       .watermark = get_watermark(),
@@ -185,7 +201,7 @@ void Replicator::send_attempts(TransferHandle transfer) {
     const ServerId server = attempt.server;
     servers_[server].outstanding_units += count_fragment_units(fragment);
     if (changes_data(fragment.operation)) {
-      owe_watermark(server);
+      schedule_watermark(server);
     }
     attempt.call =
         pool_.links[server]->send_io({request, transfer->payload, fragment.schedule,
@@ -204,24 +220,13 @@ void Replicator::cancel_attempts(Transfer& transfer) {
   }
 }
 
-std::optional<ServerId> Replicator::choose_read_server(const Transfer& transfer) const {
-  std::optional<ServerId> best;
-  int best_score = -1;
-  for (const pb::Member& member : get_group(transfer).members()) {
-    const ServerId server = member.server();
-    if (!can_serve_reads(*pool_.map, get_group(transfer), member)) {
-      continue;
-    }
-    const bool is_reachable = pool_.links[server]->get_state().route != RouteKind::kNone;
+std::optional<ServerId> Replicator::route_read(const Transfer& transfer) const {
+  return choose_read_server(*pool_.map, get_group(transfer), [&](ServerId server) {
     const bool is_preferred = transfer.refusing_server
                                   ? server != transfer.refusing_server
                                   : server == transfer.fragment.preferred_server;
-    if (const int score = (is_reachable ? 2 : 0) + (is_preferred ? 1 : 0); score > best_score) {
-      best = server;
-      best_score = score;
-    }
-  }
-  return best;
+    return std::pair(pool_.links[server]->get_state().route == RouteKind::kNone, !is_preferred);
+  });
 }
 
 void Replicator::handle_reply(TransferHandle transfer, ServerId server, IoStatus status,
@@ -308,6 +313,10 @@ void Replicator::complete_write(TransferHandle transfer) {
   const GroupId group = transfer->fragment.location.group;
   --group_write_counts_[group];
   transfer->payload = {};
+  if (transfer->layer < top_layer_) {
+    --lower_layer_write_count_;
+    callbacks_.on_lower_layer_write();
+  }
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);
   if (transfer->fragment.operation == Operation::kZero) {
@@ -325,35 +334,43 @@ void Replicator::complete_write(TransferHandle transfer) {
   }
 }
 
-uint64_t Replicator::start_query(GroupId group) {
+uint64_t Replicator::start_query(const Fragment& query) {
+  const GroupId group = query.location.group;
+  AllocationMap& map = get_queried_map(query);
   expiry_timer_.start_after(kAllocationMapLifetime);
-  if (allocation_map_.start_tracking(group) && group_write_counts_[group] > 0) {
+  if (map.start_tracking(group) && group_write_counts_[group] > 0) {
     for (const Transfer& write : writes_) {
       if (write.fragment.location.group == group) {
-        allocation_map_.assign(write.fragment.location, get_pending_state(write.fragment));
+        map.assign(write.fragment.location, get_pending_state(write));
       }
     }
   }
-  return allocation_map_.get_generation(group);
+  return map.get_generation(group);
 }
 
 // A range that is still unknown has had no write in flight since the query started.
 void Replicator::complete_query(TransferHandle transfer, bool is_partial, const Buffer& data) {
   const auto [group, range] = transfer->fragment.location;
-  if (transfer->generation == allocation_map_.get_generation(group)) {
+  AllocationMap& map = get_queried_map(transfer->fragment);
+  if (transfer->generation == map.get_generation(group)) {
     std::vector<ByteRange> ranges = decode_block_status(data);
     uint64_t end = range.end();
     // A server of version 1 ignores `kIoFlagPartialStatus`.
     if (!ranges.empty() && (is_partial || ranges.size() > kMaxPartialStatusExtents)) {
       const size_t count = std::min(ranges.size() - 1, kMaxPartialStatusExtents);
-      end = ranges[count].offset;
+      end = ranges[count].offset & ~kSharedRangeMark;
       ranges.resize(count);
     }
     for (const ByteRange allocated : ranges) {
-      allocation_map_.replace({group, allocated}, RangeState::kUnknown, RangeState::kData);
+      const uint64_t mark = allocated.offset & kSharedRangeMark;
+      map.replace({group, {allocated.offset - mark, allocated.length}}, RangeState::kUnknown,
+                  mark != 0 ? RangeState::kSharedData : RangeState::kData);
+      if (mark == 0) {
+        map.replace({group, allocated}, RangeState::kSharedData, RangeState::kData);
+      }
     }
-    allocation_map_.replace({group, {range.offset, end - range.offset}}, RangeState::kUnknown,
-                            RangeState::kHole);
+    map.replace({group, {range.offset, end - range.offset}}, RangeState::kUnknown,
+                RangeState::kHole);
   }
   auto on_done = std::move(transfer->fragment.on_done);
   reads_.erase(transfer);
@@ -377,15 +394,32 @@ void Replicator::record_completed_zero(const Transfer& zero) {
   }
 }
 
-bool Replicator::has_overlapping_write(const Striping::Location& location, uint64_t max_sequence,
-                                       bool needs_data) const {
+bool Replicator::has_overlapping_write(const Striping::Location& location,
+                                       uint64_t max_sequence) const {
   return group_write_counts_[location.group] > 0 &&
          std::ranges::any_of(writes_, [&](const Transfer& write) {
-           const Striping::Location& other = write.fragment.location;
-           return write.sequence <= max_sequence && other.group == location.group &&
-                  other.range.overlaps(location.range) &&
-                  (!needs_data || write.fragment.operation == Operation::kWrite);
+           return write.sequence <= max_sequence && overlaps(write.fragment.location, location);
          });
+}
+
+// The repair of a zero in a lower layer may bring back the data that it hides on one member.
+bool Replicator::can_omit_tombstone(const Striping::Location& location) const {
+  return group_write_counts_[location.group] == 0 ||
+         std::ranges::none_of(writes_, [&](const Transfer& write) {
+           return overlaps(write.fragment.location, location) &&
+                  (write.fragment.operation == Operation::kWrite || write.layer < top_layer_);
+         });
+}
+
+RangeState Replicator::get_pending_state(const Transfer& write) const {
+  if (write.fragment.operation == Operation::kZero) {
+    return RangeState::kZeroing;
+  }
+  return write.layer < top_layer_ ? RangeState::kSharedData : RangeState::kData;
+}
+
+AllocationMap& Replicator::get_queried_map(const Fragment& query) const {
+  return (query.flags & kIoFlagListChanges) != 0 ? change_map_ : allocation_map_;
 }
 
 uint64_t Replicator::get_watermark() const {

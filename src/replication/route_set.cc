@@ -58,8 +58,13 @@ Time round_up(Time time, Duration interval) {
 
 }  // namespace
 
-RouteSet::RouteSet(EventLoop& loop, Network& network, ServerId server, Callbacks callbacks)
-    : loop_(loop), network_(network), server_(server), callbacks_(std::move(callbacks)) {}
+RouteSet::RouteSet(EventLoop& loop, Network& network, ConnectPacer& pacer, ServerId server,
+                   Callbacks callbacks)
+    : loop_(loop),
+      network_(network),
+      pacer_(pacer),
+      server_(server),
+      callbacks_(std::move(callbacks)) {}
 
 void RouteSet::set_server(ServerDescription description, bool is_up) {
   const bool has_moved =
@@ -147,9 +152,11 @@ void RouteSet::check_routes() {
     Route& route = routes_[path];
     if (route.ready_time <= now) {
       route.ready_time = {};
-      if (!route.channel) {
+      if (!route.channel && can_open_route(route)) {
         open_route(route, {{Role::kServer, description_.name}, description_.addresses[path], path},
                    false);
+      } else if (!route.channel && !is_retry(route)) {
+        earliest_redirect_time_ = now + kConnectGracePeriod;
       }
     }
   }
@@ -241,7 +248,8 @@ void RouteSet::probe_route(Route& route, Time now, Duration ping_delay) {
 void RouteSet::open_surplus_routes(Time now) {
   for (const Route& priority_route : get_priority_routes()) {
     Route& route = get_sibling(priority_route);
-    if (priority_route.is_responsive() && !route.channel && route.ready_time <= now) {
+    if (priority_route.is_responsive() && !route.channel && route.ready_time <= now &&
+        can_open_route(route)) {
       open_route(route, priority_route.target, !priority_route.forwarder_name.empty());
     }
   }
@@ -273,7 +281,8 @@ void RouteSet::maintain_redirects(Time now) {
   const bool is_reconnecting = std::ranges::any_of(get_direct_routes(), [](const Route& direct) {
     return direct.channel && !direct.is_silent && direct.failure_count == 0;
   });
-  if (route == nullptr || is_reconnecting || now < earliest_redirect_time_) {
+  if (route == nullptr || is_reconnecting || now < earliest_redirect_time_ ||
+      !can_open_route(*route)) {
     return;
   }
   earliest_redirect_time_ = now + kRedirectInterval;
@@ -321,7 +330,21 @@ void RouteSet::schedule_check(Time now) {
   check_timer_.start_no_later_than(check_time_);
 }
 
+bool RouteSet::is_retry(const Route& route) const {
+  return (&route - routes_.data()) % kTargetCount < kMaxPathCount &&
+         (route.failure_count > 0 || route.is_suspect);
+}
+
+bool RouteSet::can_open_route(const Route& route) {
+  const bool has_room = pacer_.has_room(is_retry(route), loop_.now());
+  if (!has_room) {
+    check_timer_.start_no_later_than(round_up(loop_.now(), kBusyCheckInterval));
+  }
+  return has_room;
+}
+
 void RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) {
+  route.connect_ticket = pacer_.start_attempt(is_retry(route), loop_.now());
   route.channel = std::make_unique<Channel>(
       network_.connect(target.address, {.peer = target.identity, .path = target.path}),
       Channel::Callbacks{
@@ -383,6 +406,7 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
   }
   route.ping_time.reset();
   if (!route.is_responsive()) {
+    route.connect_ticket = nullptr;
     if (!is_surplus(route) && route.forwarder_name.empty() && get_best_route() != nullptr &&
         (route.is_silent || route.failure_count > 0)) {
       route.ready_time =

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "protocol/channel.h"
+#include "replication/connect_pacer.h"
 #include "replication/pool_client.h"
 
 namespace flowdisk {
@@ -27,6 +28,8 @@ struct RouteTarget {
 struct Route {
   /// Null while closed.
   std::unique_ptr<Channel> channel;
+  /// Held until the first frame.
+  ConnectPacer::Ticket connect_ticket;
   RouteTarget target;
   /// Empty for a direct path.
   std::string forwarder_name;
@@ -65,7 +68,8 @@ class RouteSet {
     Callback<std::optional<RouteTarget>(size_t attempt)> choose_forwarder;
   };
 
-  RouteSet(EventLoop& loop, Network& network, ServerId server, Callbacks callbacks);
+  RouteSet(EventLoop& loop, Network& network, ConnectPacer& pacer, ServerId server,
+           Callbacks callbacks);
 
   /// Called at first, and whenever the server's process or state in the map has changed.
   void set_server(ServerDescription description, bool is_up);
@@ -100,6 +104,10 @@ class RouteSet {
   /// Returns null if all are open.
   Route* find_closed_redirect();
   void schedule_check(Time now);
+  /// Returns true for a direct route whose previous connection has failed.
+  bool is_retry(const Route& route) const;
+  /// Schedules another check if it returns false.
+  bool can_open_route(const Route& route);
   void open_route(Route& route, RouteTarget target, bool is_redirected);
   void send_ping(Route& route);
   Result<> handle_frame(Route& route, Frame& frame);
@@ -121,6 +129,7 @@ class RouteSet {
 
   EventLoop& loop_;
   Network& network_;
+  ConnectPacer& pacer_;
   const ServerId server_;
   Callbacks callbacks_;
   ServerDescription description_;

@@ -27,10 +27,12 @@ bool is_valid_reply_data(const IoRequest& request, const Buffer& data) {
   if (request.operation != Operation::kBlockStatus) {
     return data.empty() || (request.operation == Operation::kRead && data.size() == request.length);
   }
-  uint64_t offset = request.offset;
-  const uint64_t end = request.offset + request.length;
+  uint64_t offset = strip_layer({request.offset}).offset;
+  const uint64_t end = offset + request.length;
+  const uint64_t marks = (request.flags & kIoFlagPartialStatus) != 0 ? kSharedRangeMark : 0;
   return data.size() % sizeof(ByteRange) == 0 &&
          std::ranges::all_of(decode_block_status(data), [&](ByteRange range) {
+           range.offset &= ~marks;
            return range.offset >= std::exchange(offset, range.end()) &&
                   range.offset < range.end() && range.end() <= end &&
                   (range.offset | range.length) % kSectorBytes == 0;
@@ -39,12 +41,13 @@ bool is_valid_reply_data(const IoRequest& request, const Buffer& data) {
 
 }  // namespace
 
-ServerLink::ServerLink(EventLoop& loop, Network& network, ServerId server, Observer& observer)
+ServerLink::ServerLink(EventLoop& loop, Network& network, ConnectPacer& pacer, ServerId server,
+                       Observer& observer)
     : loop_(loop),
       server_(server),
       observer_(observer),
       routes_(
-          loop, network, server,
+          loop, network, pacer, server,
           {.on_frame = std::bind_front(&ServerLink::handle_frame, this),
            .on_route_failed = [this](const Route& route) { unassign_calls(route); },
            .on_routes_changed = [this] { handle_routes_changed(); },

@@ -42,7 +42,8 @@ class ServerLink {
     virtual std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) = 0;
   };
 
-  ServerLink(EventLoop& loop, Network& network, ServerId server, Observer& observer);
+  ServerLink(EventLoop& loop, Network& network, ConnectPacer& pacer, ServerId server,
+             Observer& observer);
 
   void set_server(ServerDescription description, bool is_up) {
     does_server_grant_credit_ = false;

@@ -14,12 +14,11 @@ constexpr Duration kOpenInterval = 50ms;
 
 }  // namespace
 
-SessionOpener::SessionOpener(PoolView& pool, DiskId disk, Session session, const std::string& token,
-                             Callbacks callbacks)
-    : pool_(pool), callbacks_(std::move(callbacks)), unfenced_groups_(pool.map->groups_size()) {
-  request_.set_disk(disk);
-  encode_session(session, request_.mutable_session());
-  request_.set_token(token);
+SessionOpener::SessionOpener(PoolView& pool, pb::OpenRequest request, Callbacks callbacks)
+    : pool_(pool),
+      request_(std::move(request)),
+      callbacks_(std::move(callbacks)),
+      unfenced_groups_(pool.map->groups_size()) {
   request_.set_pool_id(pool.map->pool_id());
   std::iota(unfenced_groups_.begin(), unfenced_groups_.end(), 0);
   review_timer_.start_soon();
@@ -106,7 +105,7 @@ void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
         progress.in_doubt_ranges.emplace(range.group(), ByteRange{range.offset(), range.length()});
       }
     }
-    callbacks_.on_opened(server, decode_session(reply.fence()));
+    callbacks_.on_opened(server, reply);
   }
 }
 

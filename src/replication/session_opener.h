@@ -11,19 +11,19 @@ namespace flowdisk {
 class SessionOpener {
  public:
   struct Callbacks {
-    /// Every member of one group epoch has fenced. Gets the union of their in-doubt ranges.
+    /// Every member of one group epoch has fenced. Gets the union of their in-doubt ranges,
+    /// which are layered.
     Callback<void(GroupId, const std::vector<ByteRange>&)> on_group_fenced;
     /// A server refused the session. Gets its fence, or the default session for a revocation.
     Callback<void(Session)> on_refused;
-    /// Gets the server's fence from before the open.
-    Callback<void(ServerId, Session)> on_opened;
+    Callback<void(ServerId, const pb::OpenReply&)> on_opened;
   };
 
-  SessionOpener(PoolView& pool, DiskId disk, Session session, const std::string& token,
-                Callbacks callbacks);
+  SessionOpener(PoolView& pool, pb::OpenRequest request, Callbacks callbacks);
   ~SessionOpener();
 
   void handle_map() { review_timer_.start_soon(); }
+  bool are_all_groups_fenced() const { return unfenced_groups_.empty(); }
   /// Opens the session again on a server that does not know it.
   void reopen(ServerId server);
 

@@ -1,6 +1,7 @@
 // Decides `ENOSPC` before a write gets its sequence. While a member of a group is full, only
-// requests that take no more space pass: overwrites, and zeroes over data. A write cannot be
-// refused later, so the gate also bounds the writes in flight to a server with little space.
+// requests that take no more space pass: overwrites of data that no snapshot holds, and zeroes over
+// data. A write cannot be refused later, so the gate also bounds the writes in flight to a server
+// with little space. A disk with reserved space is exempt from both.
 #pragma once
 
 #include <deque>
@@ -12,10 +13,11 @@ namespace flowdisk {
 
 class SpaceGate {
  public:
-  /// `on_failure` completes a fragment later, outside the call.
-  SpaceGate(const PoolView& pool, Replicator& replicator, AllocationMap& allocation_map,
-            Callback<void(Fragment, IoResult)> on_failure)
+  /// `on_failure` completes a fragment later, outside the call. `options` outlives the gate.
+  SpaceGate(const PoolView& pool, SessionOptions& options, Replicator& replicator,
+            AllocationMap& allocation_map, Callback<void(Fragment, IoResult)> on_failure)
       : pool_(pool),
+        options_(options),
         replicator_(replicator),
         allocation_map_(allocation_map),
         on_failure_(std::move(on_failure)) {}
@@ -30,12 +32,14 @@ class SpaceGate {
   bool is_group_full(GroupId group) const;
   bool has_credit(const Fragment& write) const;
   /// Passes on or fails `fragment` and returns true, or arranges a later `resume_group`.
-  bool try_resolve(Fragment& fragment);
+  /// `is_queried` says that the fragment's own query has just been answered.
+  bool try_resolve(Fragment& fragment, bool is_queried = false);
   void start_query(const Fragment& fragment, uint64_t offset);
-  void resume_group(GroupId group);
+  void resume_group(GroupId group, bool is_queried = false);
   void retry_writes();
 
   const PoolView& pool_;
+  SessionOptions& options_;
   Replicator& replicator_;
   AllocationMap& allocation_map_;
   Callback<void(Fragment, IoResult)> on_failure_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/moving_average.h"
 #include "runtime/event_loop.h"
 
 namespace flowdisk {
@@ -44,7 +45,7 @@ class LoopLagMeter {
     sample_time_ = loop_.now();
     sampled_lag_ = sample_time_ - deadline_;
     stall_time_ = sampled_lag_ > kMinStall ? sample_time_ : stall_time_;
-    mean_lag_ += (std::min(sampled_lag_, kActivePeriod) - mean_lag_) / kMeanSampleCount;
+    update_average(mean_lag_, std::min(sampled_lag_, kActivePeriod), kMeanSampleCount);
     schedule_sample(sample_time_);
   }
   void schedule_sample(Time now) {

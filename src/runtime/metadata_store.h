@@ -30,6 +30,12 @@ struct MetadataRange {
   size_t limit = 0;
 };
 
+inline MetadataRange make_prefix_range(std::string_view prefix, size_t limit) {
+  std::string end_key(prefix);
+  ++end_key.back();
+  return {std::string(prefix), std::move(end_key), limit};
+}
+
 struct MetadataTransaction {
   struct Condition {
     std::string key;

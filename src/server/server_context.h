@@ -1,26 +1,29 @@
 #pragma once
 
 #include "runtime/event_loop.h"
-#include "server/access_control.h"
-#include "server/data_limit.h"
-#include "server/device_queue.h"
-#include "server/load_meter.h"
-#include "server/map_keeper.h"
-#include "server/queue_delay_meter.h"
+#include "server/device/device_queue.h"
+#include "server/device/load_meter.h"
+#include "server/device/queue_delay_meter.h"
+#include "server/membership/map_replica.h"
+#include "server/requests/access_control.h"
+#include "server/space/data_limit.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
+
+class ChangeJournal;
 
 /// What every service of a server uses. It exists once the store is open and the map is known.
 struct ServerContext {
   EventLoop& loop;
   BlockStore& store;
   DeviceQueue& device;
-  MapKeeper& maps;
+  MapReplica& maps;
   AccessControl& access;
   DataLimit& data_limit;
   QueueDelayMeter& queue_delay;
   LoadMeter& load;
+  ChangeJournal& journal;
 };
 
 }  // namespace flowdisk

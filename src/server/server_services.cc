@@ -24,33 +24,34 @@ ServerServices::ServerServices(const ServerContext& context, Network& network,
       planner_(context, monitor_),
       repairs_(context, monitor_.get_links()),
       scrubber_(context, repairs_, config.scrub_period),
-      io_(context, monitor_, planner_, repairs_),
+      comparer_(context, monitor_.get_links(), config.scrub_period),
+      io_(context, monitor_, planner_, repairs_, extent_collector_),
       connections_(context, network, io_, monitor_, speed_),
       listeners_(context.loop, network,
                  std::bind_front(&ConnectionTable::add_connection, &connections_)),
-      manager_(
-          create_manager_link(context.loop, network, config.managers,
-                              {.on_connected = [this] { report_timer_.start_soon(); },
-                               .on_message =
-                                   [this](const pb::ControlMessage& message) {
-                                     if (message.has_orphan_request()) {
-                                       orphan_scanner_.start_scan(message.orphan_request());
-                                     }
-                                   },
-                               .get_pool_id = [this] { return context_.maps.get_map().pool_id(); },
-                               .revocations = config.revocations})) {
+      manager_(create_manager_link(
+          context.loop, network, config.managers,
+          {.on_connected = [this] { report_timer_.start_soon(); },
+           .on_message = std::bind_front(&ServerServices::handle_manager_message, this),
+           .get_pool_id = [this] { return context_.maps.get_map().pool_id(); },
+           .revocations = config.revocations})),
+      sealer_(context_, network, *manager_, config.name) {
   report_timer_.start_soon();
 }
 
 void ServerServices::handle_map(bool has_server_changed) {
   monitor_.handle_map();
   planner_.handle_map();
+  extent_collector_.handle_map();
+  comparer_.handle_map();
+  cursor_keeper_.handle_map();
   io_.resume_reads();
   context_.device.purge_cancelled_jobs();
   membership_.request_review();
   // Hosts learn of other changes from their next reply.
   if (has_server_changed) {
     connections_.notify_hosts();
+    repairs_.retry_repairs();
   }
 }
 
@@ -59,6 +60,20 @@ void ServerServices::handle_corruption(GroupId group, DiskId disk, ByteRange ran
                 disk, range.offset, range.length);
   ++corrupt_extent_count_;
   repairs_.add_range(group, disk, range);
+}
+
+void ServerServices::handle_manager_message(const pb::ControlMessage& message) {
+  if (message.has_orphan_request()) {
+    orphan_scanner_.start_scan(message.orphan_request());
+  } else if (message.has_freeze_request()) {
+    sealer_.start_request(message.freeze_request());
+  } else if (message.usage_request().has_exclusive_layers()) {
+    exclusive_space_.handle_request(message.usage_request());
+  } else if (message.has_usage_request()) {
+    usage_reporter_.handle_request(message.usage_request());
+  } else if (message.has_space_reservation_notice()) {
+    context_.data_limit.get_reserved_space().get_log().request_poll();
+  }
 }
 
 void ServerServices::notify_hosts_of_changes() {
@@ -91,7 +106,6 @@ void ServerServices::send_report() {
   notify_hosts_of_changes();
   monitor_.get_own_report().set_host_count(connections_.count_hosts());
   const DeviceStatistics device = context_.device.get_statistics();
-  const SpaceUsage space = context_.store.get_space_usage();
   pb::ControlMessage message;
   pb::ServerReport& report = *message.mutable_server_report();
   report.set_server(context_.maps.get_own_id());
@@ -109,10 +123,7 @@ void ServerServices::send_report() {
   report.set_busy_fraction(load.busy_fraction);
   report.set_client_units(device.client_units);
   report.set_background_units(device.background_units);
-  report.set_used_bytes(space.used_bytes);
-  report.set_capacity_bytes(space.capacity_bytes);
-  report.set_needed_bytes(monitor_.get_own_report().needed_bytes());
-  report.set_free_bytes(context_.data_limit.compute_free_bytes());
+  space_balancer_.describe_space(report);
   report.set_map_epoch(context_.maps.get_map().epoch());
   report.set_backfill_copied_bytes(planner_.get_copied_bytes());
   report.set_backfill_remaining_bytes(planner_.estimate_remaining_bytes());

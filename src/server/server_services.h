@@ -4,15 +4,21 @@
 #include <memory>
 
 #include "protocol/manager_link.h"
-#include "server/address_listeners.h"
-#include "server/connection_table.h"
-#include "server/group_collector.h"
-#include "server/membership.h"
-#include "server/orphan_scanner.h"
-#include "server/scrubber.h"
-#include "server/space_balancer.h"
+#include "server/layers/exclusive_space_counter.h"
+#include "server/membership/hot_group_mover.h"
+#include "server/membership/membership.h"
+#include "server/repair/scrubber.h"
+#include "server/repair/torn_write_recovery.h"
+#include "server/requests/address_listeners.h"
+#include "server/requests/connection_table.h"
+#include "server/sealing/disk_sealer.h"
+#include "server/space/group_collector.h"
+#include "server/space/orphan_scanner.h"
+#include "server/space/space_balancer.h"
+#include "server/space/usage_reporter.h"
 #include "server/storage_server.h"
-#include "server/torn_write_recovery.h"
+#include "server/sync/copy_comparer.h"
+#include "server/sync/cursor_keeper.h"
 
 namespace flowdisk {
 
@@ -24,9 +30,14 @@ class ServerServices {
   Result<> listen(std::span<const std::string> addresses) { return listeners_.start(addresses); }
   void handle_map(bool has_server_changed);
   void broadcast_map() { monitor_.get_links().broadcast_map(); }
+  void leave_pool(Duration timeout, Task on_done) {
+    membership_.leave_pool(timeout, std::move(on_done));
+  }
   void handle_corruption(GroupId group, DiskId disk, ByteRange range);
+  void request_report() { report_timer_.start_soon(); }
 
  private:
+  void handle_manager_message(const pb::ControlMessage& message);
   void notify_hosts_of_changes();
   /// Returns an empty string for a healthy server.
   std::string describe_problem() const;
@@ -40,14 +51,21 @@ class ServerServices {
   SyncPlanner planner_;
   GroupCollector collector_{context_};
   SpaceBalancer space_balancer_{context_, monitor_, planner_};
+  HotGroupMover hot_groups_{context_, monitor_};
   RepairQueue repairs_;
   TornWriteRecovery torn_writes_{context_, monitor_.get_links()};
   Scrubber scrubber_;
+  CopyComparer comparer_;
+  CursorKeeper cursor_keeper_{context_, monitor_.get_links()};
+  ExtentCollector extent_collector_{context_};
   IoService io_;
   ConnectionTable connections_;
   AddressListeners listeners_;
   std::unique_ptr<ManagerLink> manager_;
+  DiskSealer sealer_;
   OrphanScanner orphan_scanner_{context_, *manager_};
+  UsageReporter usage_reporter_{context_, *manager_};
+  ExclusiveSpaceCounter exclusive_space_{context_, *manager_};
   uint64_t corrupt_extent_count_ = 0;
   /// `ServerNotice::is_full` and `ServerNotice::refuses_new_data`.
   std::pair<bool, bool> reported_fullness_;

@@ -1,7 +1,10 @@
 #include "server/storage_server.h"
 
+#include "placement/pool_version.h"
+#include "server/membership/store_migration.h"
+#include "server/membership/store_opener.h"
 #include "server/server_services.h"
-#include "server/store_opener.h"
+#include "server/sync/change_journal.h"
 
 namespace flowdisk {
 namespace {
@@ -18,14 +21,22 @@ class StagedStorageServer final : public StorageServer {
         config_(std::move(config)),
         on_fatal_error_(std::move(on_fatal_error)) {
     FLOWDISK_CHECK(config_.read_lease <= kReadLease);
-    opener_.emplace(loop, storage, metadata, config_.name,
+    opener_.emplace(loop, storage, metadata, config_.name, config_.index,
                     StoreOpener::Callbacks{
                         .create_observer = [this] { return create_observer(); },
                         .on_open = std::bind_front(&StagedStorageServer::handle_store, this)});
   }
 
   bool is_serving() const override { return services_ && maps_->is_up(); }
-  const BlockStore* get_store() const override { return store_.get(); }
+  const BlockStore* get_store() const override { return opened_store_.get(); }
+
+  void prepare_stop(Task on_ready) override {
+    if (services_) {
+      services_->leave_pool(config_.restart_timeout, std::move(on_ready));
+    } else {
+      on_ready();
+    }
+  }
 
   void set_model_speed(double speed) override {
     model_speed_ = speed;
@@ -41,7 +52,12 @@ class StagedStorageServer final : public StorageServer {
               if (services_) {
                 services_->handle_corruption(group, disk, range);
               }
-            })};
+            }),
+            .on_change = [this](GroupId group, DiskId disk, ByteRange range) {
+              if (journal_) {
+                journal_->record_change(group, disk, range);
+              }
+            }};
   }
 
   void handle_store(Result<std::unique_ptr<BlockStore>> store) {
@@ -49,17 +65,20 @@ class StagedStorageServer final : public StorageServer {
       fail(store.error());
       return;
     }
-    store_ = std::move(*store);
+    opened_store_ = std::move(*store);
+    store_wrapper_ = config_.wrap_store ? config_.wrap_store(loop_, *opened_store_) : nullptr;
+    store_ = store_wrapper_ ? store_wrapper_.get() : opened_store_.get();
     recovered_position_ = store_->get_durable_position();
     device_ = create_device_queue(loop_, *store_, config_.device_model);
     device_->set_model_speed(model_speed_);
     access_.emplace(loop_, metadata_, *store_);
     maps_.emplace(
         loop_, metadata_, *store_, config_.name,
-        MapKeeper::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
-                             .on_committed = [this] { services_->broadcast_map(); },
-                             .on_pool_confirmed = [this] { access_->start(); },
-                             .on_fatal_error = [this](const Error& error) { fail(error); }});
+        MapReplica::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
+                              .on_committed = [this] { services_->broadcast_map(); },
+                              .on_pool_confirmed = [this] { reserved_->get_log().start(); },
+                              .on_fatal_error = [this](const Error& error) { fail(error); }});
+    reserved_.emplace(loop_, metadata_, *store_, *maps_, [this] { handle_space_counted(); });
     if (store_->get_label().empty()) {
       blank_store_link_ = create_manager_link(loop_, network_, config_.managers,
                                               {.get_pool_id = [] { return uint64_t{0}; }});
@@ -72,10 +91,25 @@ class StagedStorageServer final : public StorageServer {
 
   void handle_map(bool has_server_changed) {
     blank_store_link_.reset();
+    // A commit before the join could hide a rollback.
+    if (!migration_ && maps_->is_up() && is_upgrade_finalized(maps_->get_map())) {
+      migration_.emplace(loop_, metadata_, *store_, config_.name);
+    }
     if (services_) {
+      journal_->handle_map();
       services_->handle_map(has_server_changed);
     } else {
       start_services_if_ready();
+    }
+  }
+
+  /// No session opens before the space reservations are known.
+  void handle_space_counted() {
+    if (!std::exchange(has_counted_space_, true)) {
+      access_->start();
+    }
+    if (services_) {
+      services_->request_report();
     }
   }
 
@@ -83,9 +117,10 @@ class StagedStorageServer final : public StorageServer {
     if (!is_measured_ || !maps_->has_map()) {
       return;
     }
-    data_limit_.emplace(loop_, *store_, *maps_, config_.has_rebuild_reserve);
+    data_limit_.emplace(loop_, *store_, *maps_, *reserved_, config_.has_rebuild_reserve);
+    journal_.emplace(loop_, *store_, *maps_);
     services_.emplace(ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_,
-                                    queue_delay_, load_},
+                                    queue_delay_, load_, *journal_},
                       network_, config_, recovered_position_);
     if (const Result<> listening = services_->listen(config_.listen_addresses); !listening) {
       fail(listening.error());
@@ -109,12 +144,18 @@ class StagedStorageServer final : public StorageServer {
   double model_speed_ = 1;
   uint64_t recovered_position_ = 0;
   bool is_measured_ = false;
+  bool has_counted_space_ = false;
   std::optional<StoreOpener> opener_;
-  std::unique_ptr<BlockStore> store_;
+  std::unique_ptr<BlockStore> opened_store_;
+  std::unique_ptr<BlockStore> store_wrapper_;
+  BlockStore* store_ = nullptr;
   std::unique_ptr<DeviceQueue> device_;
   std::optional<AccessControl> access_;
-  std::optional<MapKeeper> maps_;
+  std::optional<MapReplica> maps_;
+  std::optional<ReservedSpace> reserved_;
   std::optional<DataLimit> data_limit_;
+  std::optional<ChangeJournal> journal_;
+  std::optional<StoreMigration> migration_;
   QueueDelayMeter queue_delay_;
   LoadMeter load_{config_.get_busy_time};
   /// Until there is a map. A manager creates a pool only for servers that report a blank store.

@@ -24,10 +24,13 @@ struct ServerConfig {
   std::vector<std::string> listen_addresses;
   std::vector<NodeAddress> managers;
   std::optional<DeviceModelConfig> device_model;
+  IndexOptions index;
   /// The target duration of one scrub pass over all stored data.
   Duration scrub_period = 7 * 24h;
   /// At most `kReadLease`. 0 confirms the group epoch with the other members for every read.
   Duration read_lease = kReadLease;
+  /// How long the pool starts no rebuild after `prepare_stop`. 0 makes each stop a failure.
+  Duration restart_timeout = 15min;
   /// Status lists this as a problem, unless it is empty.
   std::string device_warning;
   /// Refuses new data early enough that the pool can rebuild after the loss of any one machine.
@@ -38,6 +41,8 @@ struct ServerConfig {
   std::function<Duration()> get_cpu_time = [] { return Duration{}; };
   /// The process's list, which its network enforces. The manager adds to it.
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
+  /// Optional, for tests. The server then makes every call through the result.
+  std::function<std::unique_ptr<BlockStore>(EventLoop&, BlockStore&)> wrap_store;
 };
 
 class StorageServer {
@@ -48,6 +53,9 @@ class StorageServer {
   virtual bool is_serving() const = 0;
   /// Returns null until recovery has ended.
   virtual const BlockStore* get_store() const = 0;
+  /// Leaves the pool for a planned restart, if the pool can spare this server. Runs `on_ready`
+  /// within 30 s in any case, possibly inside this call. The caller then ends the process.
+  virtual void prepare_stop(Task on_ready) = 0;
   /// For test clusters: changes the speed of the device model.
   virtual void set_model_speed(double speed) = 0;
 };

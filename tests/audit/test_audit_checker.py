@@ -14,7 +14,8 @@ from audit.disks import Disk
 from audit.history import CONNECTION_SHIFT, Operation, Outcome
 from audit.payload import CORRUPT_VALUE, decode_sectors, encode_sectors
 from audit.report import check_record
-from audit.timeline import Fault, append_json_line
+from audit.server_faults import choose_damage, replace_sectors
+from audit.timeline import Fault, Snapshot, append_json_line
 
 DURATION = 60
 SECTOR_COUNT = 16
@@ -60,6 +61,14 @@ class Record:
 
     def add_fault(self, *arguments, **options):
         append_json_line(self.directory / "faults.jsonl", asdict(Fault(*arguments, **options)))
+
+    def add_snapshot(self, start, end, *contents):
+        """Each of `contents` is the runs of one read after the run."""
+        snapshot = Snapshot("disk@s0", "disk", start, end, is_attached=True)
+        append_json_line(self.directory / "snapshots.jsonl", asdict(snapshot))
+        for runs in contents:
+            options = dict(connection=1, disk=snapshot.name, runs=runs)
+            self.add_request(Operation.READ, DURATION, DURATION + 1, **options)
 
     def add_sample(self, time, flows=()):
         status = dict(degraded_groups=0, unavailable_groups=0)
@@ -118,6 +127,30 @@ def test_trimmed_data_may_not_return(record, is_trimmed):
     assert record.find_broken_promises(0 if is_trimmed else value) == expected
 
 
+@pytest.mark.parametrize(
+    "contents, is_legal",
+    [
+        (["0 {before}"], True),
+        (["0 {first} 8 {before}"] * 2, True),
+        (["0 {first} 8 {second}"], True),
+        (["0 {before} 8 {second}"], False),
+        (["0 0"], False),
+        (["0 {after}"], False),
+        (["0 {before}", "0 {first} 8 {before}"], False),
+        ([], False),
+    ],
+)
+def test_snapshot_holds_one_instant_of_its_command_forever(record, contents, is_legal):
+    values = dict(
+        before=record.add_write(1, 2),
+        first=record.add_write(4, 5, sectors=(0, 8)),
+        second=record.add_write(6, 7, sectors=(8, 8)),
+        after=record.add_write(9, 10),
+    )
+    record.add_snapshot(3, 8, *(runs.format(**values) for runs in contents))
+    assert (record.find_broken_promises(values["after"]) == set()) == is_legal
+
+
 def test_write_applied_twice_breaks_p2(record):
     retried, other = record.add_write(1, 9), record.add_write(4, 5)
     record.add_read(2, 3, retried)
@@ -172,13 +205,38 @@ def test_one_slow_request_breaks_p3_unless_the_queue_is_deep(record, queue_depth
     assert record.find_broken_promises(queue_depth=queue_depth) == expected
 
 
-@pytest.mark.parametrize("is_repaired", [False, True])
-def test_second_server_fault_is_exempt_only_before_the_repair(record, is_repaired):
-    record.add_fault("kill", ["server-0"], 1, 2)
+@pytest.mark.parametrize(
+    "first_fault, redundant_time, expected",
+    [
+        (("kill", ["server-0"], 1, 2), 0, {"P3"}),
+        (("wipe", ["server-0"], 1, 2), 0, set()),
+        (("wipe", ["server-0"], 1, 2), 9, {"P3"}),
+        (("wipe", ["server-1"], 1, 2), 0, {"P3"}),
+        (("damage", ["server-0"], 1, 11), 9, set()),
+        (("damage", ["server-0"], 1, 9), 0, {"P3"}),
+        (("slow", ["server-0"], 1, 30, 0.01), 0, set()),
+        (("slow", ["server-0"], 1, 30, 0.25), 0, {"P3"}),
+    ],
+)
+def test_server_fault_is_exempt_only_if_it_takes_a_last_copy(
+    record, first_fault, redundant_time, expected
+):
+    record.add_fault(*first_fault)
     record.add_fault("kill", ["server-1"], 10, 30)
-    record.add_sample(9 if is_repaired else 0)
+    record.add_sample(redundant_time)
     record.add_read(10, 21)
-    assert record.find_broken_promises() == ({"P3"} if is_repaired else set())
+    assert record.find_broken_promises() == expected
+
+
+def test_damage_changes_one_bit_of_guest_data_only(tmp_path):
+    path = tmp_path / "device"
+    contents = random.randbytes(4096) + encode_sectors("disk", 8, 3, 77) + bytes(4096)
+    path.write_bytes(contents)
+    damage = choose_damage(path, random.Random(1))
+    assert replace_sectors(path, damage) == 3
+    assert sorted(damage) == [4096, 4608, 5120]
+    assert decode_sectors("disk", 8, path.read_bytes()[4096:]) == [(8, CORRUPT_VALUE), (11, 0)]
+    assert replace_sectors(path, damage) == 0
 
 
 @pytest.mark.parametrize("policy", [dict(limit=10), dict(bandwidth=10 * 8192)])

@@ -16,7 +16,7 @@ def test_data_promises_hold_under_faults(tmp_path):
     directory = tmp_path / "record"
     options = ClientOptions(PROTOCOLS, PROGRAM.with_name(LIBRARY_NAME))
     record_local_run(
-        PROGRAM, options, directory, ["server", "deposed"], duration=8, seed=1, time_scale=0.2
+        PROGRAM, options, directory, ["server", "deposed"], duration=16, seed=1, time_scale=0.2
     )
     shutil.rmtree(directory / "cluster/state")
     report = check_record(directory)
@@ -25,4 +25,5 @@ def test_data_promises_hold_under_faults(tmp_path):
     for disk in DISKS:
         counts = report.statistics[disk.name]
         assert counts["reads"] and counts["writes"], disk.name
+    assert any(counts.get("snapshots_read") for counts in report.statistics.values())
     assert report.statistics["tenant"]["peak_share_of_limit"] > 0

@@ -11,6 +11,12 @@ from local_cluster import FLOWDISK, Cluster
 
 DEFAULT_OPTIONS = {"server_size": "1G"}
 LOG_TAIL_LINE_COUNT = 25
+# These start first, so that no worker begins a long test while the others end.
+LONG_MODULES = ("test_upgrade", "test_libvirt", "test_vhost_user_guests", "test_vms")
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.path.stem not in LONG_MODULES)
 
 
 def list_node_processes(cluster):

@@ -23,7 +23,7 @@ exec qemu-system-x86_64 "$@" -m {MEMORY_BYTES}B
 """
 
 
-def write_domain(directory, name="payments"):
+def write_domain(directory, name="payments", example="libvirt-domain.xml"):
     """Returns the path of the example domain, adapted to TCG, with its console in a file.
 
     It boots the kernel of `build_guest_image`, if that was called for the directory."""
@@ -32,7 +32,7 @@ def write_domain(directory, name="payments"):
         emulator.write_text(EMULATOR_SCRIPT)
         emulator.chmod(0o755)
     serial = f'<serial type="file"><source path="{directory}/console.log" append="on"/></serial>'
-    domain = (EXAMPLES / "libvirt-domain.xml").read_text()
+    domain = (EXAMPLES / example).read_text()
     for old, new in [
         ('type="kvm"', 'type="qemu"'),
         ("<name>payments</name>", f"<name>{name}</name><uuid>{uuid.uuid4()}</uuid>"),

@@ -17,9 +17,12 @@ import nbd
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("FLOWDISK_BUILD", REPOSITORY / "build/release")).resolve()
 FLOWDISK = BUILD_DIRECTORY / "flowdisk"
+# Has COMMIT/flowdisk for each release.
+RELEASE_DIRECTORY = Path(os.environ.get("FLOWDISK_RELEASES", REPOSITORY / "build/releases"))
 RELEASED_PROGRAM = Path(
-    os.environ.get("FLOWDISK_RELEASED_PROGRAM", REPOSITORY / "build/release-0.1.0/flowdisk")
+    os.environ.get("FLOWDISK_RELEASED_PROGRAM", RELEASE_DIRECTORY / "6332a21/flowdisk")
 )
+SECOND_RELEASED_PROGRAM = RELEASE_DIRECTORY / "d64d0fd/flowdisk"
 COMMAND_TIMEOUT_SECONDS = 180
 
 

@@ -31,7 +31,10 @@ class QemuWorkload(VerifiedWorkload):
     def __enter__(self):
         command = ["qemu-nbd", "--persistent", "--discard=unmap", f"--socket={self.relay_path}"]
         self.process = subprocess.Popen([*command, "--image-opts", self.image_options])
-        return super().__enter__()
+        super().__enter__()
+        # QEMU does not retry its first connection, so the agent must not restart before it.
+        wait_until(lambda: self.write_count > 0 or self.future.done(), "qemu-nbd has connected")
+        return self
 
     def __exit__(self, *error):
         try:

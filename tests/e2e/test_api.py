@@ -83,6 +83,7 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/bulk/attach", body={"attachments": [{"disk": "b", "host": "host-1"}]})
     export = call("post", "/v1/disks/{name}/attach", "a", {"host": "host-0"})
     call("post", "/v1/disks/{name}/resize", "a", {"size_bytes": 2 << 20})
+    call("put", "/v1/disks/{name}/space", "a", {"reserve_space": True})
     revocation = {"role": "host", "name": "retired", "minimum_generation": 1}
     call("post", "/v1/revocations", body={"revocations": [revocation]})
     with connect_nbd(export["nbd_uri"]) as handle:
@@ -90,11 +91,18 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/disks", body={"name": "deleted", "size_bytes": 1 << 20})
     call("delete", "/v1/disks/{name}", "deleted")
 
+    call("post", "/v1/snapshots", body={"snapshots": ["a@old", "b@old"]})
+    call("post", "/v1/snapshots/{name}/attach", "a@old", {"host": "host-1", "limit": 10})
+    attachment = {"snapshot": "a@old", "host": "host-0", "since": "old"}
+    call("post", "/v1/bulk/attach-snapshots", body={"attachments": [attachment]})
+    call("post", "/v1/disks", body={"name": "clone", "from": "a@old"})
+
     names = {"disks": "a", "flows": "a", "policies": "gold", "servers": "server-0"}
+    names["snapshots"] = "a@old"
     for path in sorted(path for method, path in OPERATIONS if method == "get"):
         if "{name}" in path:
             call("get", path, names[path.split("/")[2]])
-            call("get", path, "missing", expected_status=404)
+            call("get", path, "x" + names[path.split("/")[2]], expected_status=404)
         elif "items" in (response := call("get", path)):
             assert response["items"], path
 
@@ -102,6 +110,9 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/orphans/{name}/delete", orphan_ids[1], {"force": False})
     call("delete", "/v1/disks/{name}", "b", expected_status=409)
     call("post", "/v1/disks/{name}/detach", "b")
+    call("post", "/v1/snapshots/{name}/detach", "a@old", {"host": "host-0"})
+    call("post", "/v1/snapshots/{name}/rollback", "b@old")
+    call("delete", "/v1/snapshots/{name}", "b@old")
     call("delete", "/v1/disks/{name}", "b")
     call("post", "/v1/deleted-disks/{name}/recover", "deleted", {"name": "recovered"})
     call("delete", "/v1/deleted-disks/{name}", "b")
@@ -117,11 +128,13 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/servers/{name}/abandon", "server-4")
     call("post", "/v1/capacity/reset")
     call("post", "/v1/upgrade/finalize")
+    assert call("post", "/v1/servers/{name}/plan-restart", "server-0")["state"] == "down"
+    call("post", "/v1/servers/{name}/cancel-restart", "server-0")
     assert client.successful_operations == OPERATIONS
 
 
 def test_every_route_is_described():
-    source = (REPOSITORY / "src/manager/api_router.cc").read_text()
+    source = (REPOSITORY / "src/manager/api/api_router.cc").read_text()
     routes = re.findall(r'"(GET|POST|PUT|DELETE)"[^"\n]*"(/[^"]*)"', source)
     assert {(method.lower(), path) for method, path in routes} == OPERATIONS
 

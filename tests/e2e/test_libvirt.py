@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from libvirt_host import LibvirtHost, write_domain
-from local_cluster import FLOWDISK, run_program, wait_until
+from local_cluster import FLOWDISK, get_socket_path, run_program, wait_until
 from test_vms import check_file_system, restart_agent
 from virtual_machine import IMAGE_SIZE, GuestConsole, build_guest_image
 
@@ -80,6 +80,23 @@ def test_guest_starts_migrates_grows_survives_a_crash_and_restarts(cluster, dire
     assert "found the 8 files of the previous boot" in console.read_console()
     shut_down(first, console)
     check_file_system(cluster.attach_disk("payments"), directory)
+
+
+def test_guest_on_an_nbd_socket_survives_an_agent_restart(cluster, directory):
+    uri = cluster.attach_disk("payments")
+    run_program("qemu-img", "convert", "-n", "-O", "raw", build_guest_image(directory), uri)
+    domain = write_domain(directory, example="libvirt-nbd-domain.xml")
+    domain.write_text(domain.read_text().replace("=SOCKET", f"={get_socket_path(uri)}"))
+    console = GuestConsole(directory)
+    with LibvirtHost(directory, cluster, "host-0") as host:
+        host.run_virsh("define", domain)
+        host.run_virsh("start", "payments")
+        console.wait_for_progress()
+        restart_agent(cluster)
+        console.wait_for_progress()
+        shut_down(host, console)
+    assert [name for name, _ in list_exports(cluster)] == ["host-0"]
+    check_file_system(uri, directory)
 
 
 def test_domain_starts_without_a_manager_where_its_disk_is_attached(cluster, directory, hosts):

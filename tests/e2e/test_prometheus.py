@@ -32,7 +32,8 @@ FAULTS = {
     "FlowdiskNoFailoverHeadroom": ("flowdisk_survives_server_loss", "1+0", "0+0"),
     "FlowdiskFlowsUnknown": ("flowdisk_flows", "0+0", "2+0"),
     "FlowdiskServerDown": ("flowdisk_server_up", "1+0", "0+0"),
-    "FlowdiskServerNearlyFull": ("flowdisk_server_used_bytes", "79+0", "81+0"),
+    "FlowdiskServerNearlyFull": ("flowdisk_server_used_bytes", "69+0", "71+0"),
+    "FlowdiskDisksRefusedSpace": ("flowdisk_flows_refused_space", "0+0", "1+0"),
     "FlowdiskNoRebuildSpace": ("flowdisk_has_rebuild_space", "1+0", "0+0"),
     "FlowdiskCorruptData": ("flowdisk_server_corrupt_extents_total", "2+0", "2+1"),
     "FlowdiskHostRedirected": ("flowdisk_host_redirected", "0+0", "1+0"),
@@ -51,7 +52,11 @@ FAULTS = {
 
 def make_rule_test(alert):
     """Returns a promtool test in which only `alert` fires."""
-    samples = {"flowdisk_capacity_iops": "100+0", "flowdisk_server_free_bytes": "20+0"}
+    samples = {
+        "flowdisk_capacity_iops": "100+0",
+        "flowdisk_server_reserved_bytes": "10+0",
+        "flowdisk_server_free_bytes": "20+0",
+    }
     for name, (metric, healthy, faulty) in FAULTS.items():
         samples[metric] = faulty if name == alert else healthy
     labels = '{job="flowdisk", instance="a", status="unknown"}'

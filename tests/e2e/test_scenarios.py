@@ -57,6 +57,12 @@ rate = 5
 size = "4M"
 """
 
+# Only a server's fault may overlap the commands that take these snapshots.
+BACKUPS = (
+    "--set=group.backup={snapshot_of=['contended', 'virtio'], count=5, start=1, limit=500,"
+    " sizes='64K', sequential=true}"
+)
+
 TIMELINES = {
     "wiped_servers": [
         "time = 1, action = 'wipe', nodes = 'server-0'",
@@ -100,7 +106,8 @@ def run_and_judge(output_directory, *arguments):
 @pytest.mark.parametrize("timeline", TIMELINES)
 def test_faults_cause_no_error_or_wrong_sector(tmp_path, timeline):
     scenario = write_scenario(tmp_path, TIMELINES[timeline])
-    statuses, figures = run_and_judge(tmp_path, "run", scenario)
+    settings = [BACKUPS] if timeline == "wiped_servers" else []
+    statuses, figures = run_and_judge(tmp_path, "run", scenario, *settings)
     assert (statuses["P1"], statuses["P2"]) == ("held", "held")
     assert (figures["errors"], figures["unanswered"]) == (0, 0)
     assert figures["verified_sectors"] >= 12 * 2048
@@ -113,20 +120,22 @@ def test_merged_summaries_expose_a_sector_that_another_client_overwrote(tmp_path
     uri = cluster.run_json("disk", "show", "archive-0")["nbd_uri"]
     directory = Path(get_socket_path(uri)).parent.with_name("{host}")
     start_time = time.time() + 10
-    command = [LOAD_PROGRAM, "generate", scenario, f"--start={start_time}"]
+    command = [LOAD_PROGRAM, "generate", scenario, BACKUPS, f"--start={start_time}"]
     command += ["--socket-directory", directory]
     summaries = [tmp_path / "host-0", tmp_path / "host-1"]
     generators = [
         subprocess.Popen([*command, "--host", path.name, "--output", path]) for path in summaries
     ]
+    command = [LOAD_PROGRAM, "snapshot", scenario, BACKUPS, f"--start={start_time}"]
+    generators.append(subprocess.Popen(command, env=cluster.environment))
     time.sleep(start_time - time.time())
     with connect_nbd(uri) as handle:
         handle.pwrite(bytes(512), 4096)
-    assert [generator.wait() for generator in generators] == [0, 0]
+    assert [generator.wait() for generator in generators] == [0, 0, 0]
 
-    statuses, figures = run_and_judge(tmp_path, "judge", scenario, *summaries)
+    statuses, figures = run_and_judge(tmp_path, "judge", scenario, BACKUPS, *summaries)
     assert (statuses["P1"], statuses["coverage"], figures["lost_sectors"]) == ("broken", "held", 1)
-    statuses, _ = run_and_judge(tmp_path, "judge", scenario, summaries[1])
+    statuses, _ = run_and_judge(tmp_path, "judge", scenario, BACKUPS, summaries[1])
     assert (statuses["P1"], statuses["coverage"]) == ("held", "broken")
 
     image = tmp_path / "rates.svg"

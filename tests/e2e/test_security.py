@@ -84,9 +84,9 @@ def test_tls_1_2_is_refused(shared_cluster, section, key):
 def test_hosts_and_viewers_cannot_use_etcd(shared_cluster, name):
     credentials = shared_cluster.get_credentials_directory(name)
     assert not (credentials / "etcd.crt").exists()
-    expect_tls_alert(
-        shared_cluster, "etcd", "address", create_context(credentials), "bad certificate"
-    )
+    # The alerts of etcd 3.4 and 3.5.
+    pattern = "bad certificate|unknown ca"
+    expect_tls_alert(shared_cluster, "etcd", "address", create_context(credentials), pattern)
 
 
 @pytest.mark.parametrize("name", ["host-0", "server-0", "coordinator-0", "manager-0"])

@@ -209,3 +209,41 @@ def test_new_and_trimmed_ranges_never_show_old_data(small_cluster):
         verify_image(handle, image)
         restart_servers(small_cluster)
         verify_image(handle, image)
+
+
+def test_reserved_space_holds_without_managers_and_after_the_loss_of_a_server(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER_OPTIONS)
+    payment_bytes = 12 * MIB
+    payments_uri = cluster.create_attached_disk("payments", payment_bytes, reserve_space=True)
+    test_uri = cluster.create_attached_disk("test", "1G")
+    for arguments in (["create", "large", "--reserve-space"], ["resize", "payments"]):
+        refusal = cluster.run("disk", *arguments, size="1G", check=False)
+        assert refusal.returncode != 0
+        assert "cannot reserve the space of disk" in refusal.stderr
+
+    with connect_nbd(payments_uri) as payments, connect_nbd(test_uri) as test:
+        cluster.control("kill", "manager-0")
+        test_bytes = fill_pool(test)
+        cluster.control("kill", "server-0")
+        for offset in range(0, payment_bytes, CHUNK_BYTES):
+            assert try_write_chunk(payments, offset)
+        verify_chunks(payments, payment_bytes)
+
+        cluster.control("start", "manager-0", "server-0")
+        cluster.wait_until_ready()
+        disk = cluster.run_json("disk", "show", "payments")
+        assert (disk["used_bytes"], disk["reserve_space"]) == (payment_bytes, True)
+        assert (
+            0 <= cluster.run_json("disk", "show", "test")["used_bytes"] - test_bytes < CHUNK_BYTES
+        )
+        row = cluster.run("disk", "list").stdout.splitlines()[1].split()
+        assert [row[0], *row[-2:]] == ["payments", "12M", "reserved"]
+        events = wait_until(lambda: cluster.run_json("event", "list", type="space_refused"))
+        assert [event["disk"] for event in events] == ["test"]
+
+        payments.trim(payment_bytes, 0)
+        cluster.run("disk", "release-space", "payments")
+        write_chunks(test, test_bytes + payment_bytes // 2)
+        assert (
+            "has room for" in cluster.run("disk", "reserve-space", "payments", check=False).stderr
+        )

@@ -1,12 +1,20 @@
-"""The upgrade of a pool that release 0.1.0 created, one node at a time, while its disks are in use.
+"""The upgrade of a pool that a release created, one node at a time, while its disks are in use.
 
-scripts/test builds the released program. FLOWDISK_RELEASED_PROGRAM names another copy of it."""
+scripts/test builds the released programs. FLOWDISK_RELEASES names another directory with them,
+and FLOWDISK_RELEASED_PROGRAM the release from which most tests start."""
 
 import contextlib
 
 import pytest
-from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, wait_until
+from local_cluster import (
+    FLOWDISK,
+    RELEASED_PROGRAM,
+    SECOND_RELEASED_PROGRAM,
+    connect_nbd,
+    wait_until,
+)
 from qemu_workload import QemuWorkload
+from store_reader import read_format_version
 from verified_workload import verify_contents, write_random_contents
 
 NODE_ORDERS = {
@@ -107,6 +115,43 @@ def test_released_pool_is_upgraded_without_a_failed_request(start_cluster, order
     verify_contents(cluster.attach_disk("detached", host="host-1"), detached_contents)
 
 
+def test_groups_that_a_released_server_has_shed_return_during_the_upgrade(start_cluster):
+    cluster = start_cluster(
+        program=SECOND_RELEASED_PROGRAM, hosts=1, managers=1, etcd=1, server_iops=2000
+    )
+    uri = cluster.create_attached_disk("data", reservation=1500)
+
+    def get_slow_server():
+        return cluster.run_json("server", "show", "server-1")
+
+    home_group_count = get_slow_server()["group_count"]
+    with QemuWorkload(uri, cluster.directory / "data.sock") as workload:
+        cluster.control("slow", "server-1", speed=0.02)
+        wait_until(lambda: get_slow_server()["shed_group_count"] > 0, "server-1 sheds groups")
+        # Its device stays slow, so the released server does not take its groups back by itself.
+        cluster.run("wait", timeout=120)
+        assert get_slow_server()["shed_group_count"] > 0
+        cluster.program = FLOWDISK
+        cluster.control("stop", "server-0")
+        with cluster.expect_log_message("server-0", "this server is up"):
+            cluster.control("start", "server-0")
+        wait_until(lambda: get_slow_server()["shed_group_count"] == 0, "no group is shed")
+        workload.wait_for_progress()
+        cluster.control("slow", "server-1", speed=1)
+        cluster.run("wait", timeout=120)
+        for name in cluster.list_node_names():
+            if name != "server-0":
+                restart_node(cluster, name)
+                workload.wait_for_progress()
+        cluster.run("upgrade", "finalize")
+        wait_until(lambda: get_slow_server()["group_count"] == home_group_count, "its home groups")
+    # The returned groups' other copies end, one server at a time.
+    for name in ("server-2", "server-3"):
+        cluster.control("kill", name)
+        verify_contents(uri, workload.expected)
+        wait_until(lambda: cluster.get_status()["degraded_groups"] == 0, "the rebuild")
+
+
 def get_refusal(cluster, *arguments, **options):
     result = cluster.run(*arguments, check=False, **options)
     assert result.returncode == 1, result
@@ -160,6 +205,7 @@ def test_every_node_returns_to_the_released_program_until_the_upgrade_is_finaliz
         start_workload("during")
         options = {"host": "host-0", "protocol": "vhost-user"}
         assert "upgrade finalize" in get_refusal(cluster, "disk", "attach", "during", **options)
+        assert "upgrade finalize" in get_refusal(cluster, "snapshot", "create", "during@a")
         assert "not finalized" in cluster.run("status").stdout
         switch_nodes(RELEASED_PROGRAM, reversed(names))
         cluster.run("event", "list")
@@ -177,6 +223,52 @@ def test_every_node_returns_to_the_released_program_until_the_upgrade_is_finaliz
     for uri, workload in workloads.items():
         verify_contents(uri, workload.expected)
     assert [uri.endswith(("/before.sock", "/during.sock")) for uri in workloads] == [1, 1, 0]
+
+
+@pytest.mark.parametrize("release", [RELEASED_PROGRAM, SECOND_RELEASED_PROGRAM], ids=["1", "2"])
+def test_stores_roll_back_under_load_and_migrate_only_after_finalization(start_cluster, release):
+    # The stores are small, so that each program has to compact what the other has written.
+    cluster = start_cluster(
+        program=release, servers=3, hosts=1, managers=1, coordinators=0, etcd=1, server_size="80M"
+    )
+    servers = cluster.list_node_names("server")
+    names = ["manager-0", *servers, "host-0"]
+    devices = [cluster.get_state_directory(name) / "device" for name in servers]
+    uri = cluster.create_attached_disk("data", size="32M")
+
+    with QemuWorkload(uri, cluster.directory / "data.sock") as workload:
+        for program, order in ((FLOWDISK, names), (release, names[::-1]), (FLOWDISK, names)):
+            cluster.program = program
+            for name in order:
+                restart_node(cluster, name)
+                workload.wait_for_progress()
+            assert [read_format_version(device) for device in devices] == [1, 1, 1]
+        assert "upgrade finalize" in get_refusal(cluster, "disk", "reserve-space", "data")
+
+        # One server misses the finalization, and another crashes as its migration starts.
+        cluster.control("kill", "server-0")
+        wait_until(lambda: cluster.get_status()["servers_up"] == 2, "the eviction")
+        wait_until(lambda: cluster.get_status()["degraded_groups"] == 0, "the rebuild")
+        cluster.run("upgrade", "finalize", force=True)
+        cluster.control("kill", "server-1")
+        assert read_format_version(devices[0]) == 1
+        cluster.control("start", "server-0", "server-1")
+        wait_until(lambda: {read_format_version(device) for device in devices} == {2}, "migration")
+        cluster.wait_until_ready()
+        workload.wait_for_progress()
+        cluster.run("disk", "reserve-space", "data")
+
+        cluster.control("kill", "server-2")
+        contents = devices[2].read_bytes()
+        cluster.program = release
+        with cluster.expect_log_message("server-2", "format_version 2"):
+            cluster.control("start", "server-2", check=False)
+        cluster.program = FLOWDISK
+        cluster.control("kill", "server-2", check=False)
+        is_unchanged = devices[2].read_bytes() == contents
+        assert is_unchanged
+    sectors = (workload.expected[offset : offset + 512] for offset in range(0, 32 << 20, 512))
+    assert cluster.run_json("disk", "show", "data")["used_bytes"] == 512 * sum(map(any, sectors))
 
 
 def test_pool_above_the_new_data_limit_accepts_writes_throughout_its_upgrade(start_cluster):
@@ -221,3 +313,18 @@ def test_pool_above_the_new_data_limit_accepts_writes_throughout_its_upgrade(sta
         restart_node(cluster, name)
     cluster.run("upgrade", "finalize")
     write_new_data(4)
+
+
+def test_a_released_host_that_is_behind_its_reservation_reads_data_from_new_servers(start_cluster):
+    cluster = start_cluster(program=RELEASED_PROGRAM, hosts=1, managers=1, etcd=1, server_iops=2000)
+    cluster.program = FLOWDISK
+    servers = cluster.list_node_names("server")
+    cluster.control("stop", *servers)
+    cluster.control("start", *servers)
+    cluster.wait_until_ready()
+    cluster.program = RELEASED_PROGRAM
+    # The host flags each request of such a flow, and QEMU asks for a block status before a read.
+    uri = cluster.create_attached_disk("data", reservation=20_000, allow_overcommit=True)
+    with QemuWorkload(uri, cluster.directory / "data.sock") as workload:
+        for _ in range(4):
+            workload.wait_for_progress()

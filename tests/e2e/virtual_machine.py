@@ -6,6 +6,7 @@ import shutil
 import socket
 import struct
 import subprocess
+import sys
 from pathlib import Path
 
 from local_cluster import REPOSITORY, run_program, wait_until
@@ -93,7 +94,7 @@ class VirtualMachine(GuestConsole):
     def __exit__(self, *_):
         self.process.terminate()
         self.process.wait()
-        print(self.read_console()[-2000:])
+        print(self.read_console()[-2000:], file=sys.stderr)
 
     def count_verified_rounds(self):
         assert self.process.poll() is None, "the guest has ended"

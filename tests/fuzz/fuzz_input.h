@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/buffer.h"
-#include "sim/runtime/random.h"
+#include "base/random.h"
 
 namespace flowdisk {
 
@@ -15,7 +15,7 @@ namespace flowdisk {
 class FuzzInput {
  public:
   FuzzInput(const uint8_t* data, size_t size) : bytes_(data, size) {
-    random_ = sim::Random(read_integer(4));
+    random_ = Random(read_integer(4));
   }
 
   uint64_t read_integer(size_t byte_count) {
@@ -65,7 +65,7 @@ class FuzzInput {
 
  private:
   std::span<const uint8_t> bytes_;
-  sim::Random random_{0};
+  Random random_{0};
 };
 
 }  // namespace flowdisk

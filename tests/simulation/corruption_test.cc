@@ -117,9 +117,15 @@ TEST(Repair, ResolvesALostWriteOnceWhileAnotherExtentOfItsPageIsRetried) {
 }
 
 /// Afterwards, server 0 has only a corrupt repair of the block, and server 1 is down.
-void corrupt_unacknowledged_repair(SingleGroupCluster& cluster) {
-  // The write is acknowledged, and its owner crashes before it sends a watermark.
-  ASSERT_TRUE(cluster.write_block());
+void corrupt_unacknowledged_repair(SingleGroupCluster& cluster,
+                                   const std::vector<ByteRange>& writes = {
+                                       SingleGroupCluster::kBlock}) {
+  // The writes are acknowledged, and their owner crashes before it sends a watermark.
+  DiskClient& client = cluster.disk.get_client();
+  for (const ByteRange range : writes) {
+    client.submit_request(check::RequestType::kWrite, range);
+  }
+  ASSERT_TRUE(cluster.get_simulation().run_until([&] { return client.is_idle(); }));
   cluster.crash_owner();
   SingleGroupCluster::delay_messages(cluster.get_server(1), &Message::is_write);
   cluster.move_disk();
@@ -134,6 +140,25 @@ TEST(Repair, UsesTheDataThatAnUnacknowledgedInDoubtRepairHasRewritten) {
   SingleGroupCluster cluster;
   corrupt_unacknowledged_repair(cluster);
   cluster.get_server(1).start();
+  cluster.run_for(30s);
+  cluster.get_host(1).start();
+  EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
+}
+
+TEST(Repair, KeepsARewrittenBlockOfWhichASubstituteHasCopiedOneSector) {
+  SingleGroupCluster cluster;
+  // The substitute copies each earlier version by itself.
+  corrupt_unacknowledged_repair(cluster,
+                                {{0, kSectorBytes}, {kSectorBytes, kUnitBytes - kSectorBytes}});
+  SingleGroupCluster::delay_messages(cluster.get_server(1), [](const Message& message) {
+    return message.sender == "server-2" && message.peer.sync_request().fetch().offset() > 0;
+  });
+  // Server 1 answers fetches, but cannot rejoin while it does not reach every server.
+  cluster.get_network().block_both_ways({"server-1", "server-3"});
+  cluster.get_server(1).start();
+  const BlockStore& substitute = *cluster.get_server(2).get_role().get_store();
+  ASSERT_TRUE(cluster.wait_until([&] { return substitute.get_group_bytes(0) == kSectorBytes; }));
+  cluster.get_network().heal_all();
   cluster.run_for(30s);
   cluster.get_host(1).start();
   EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());

@@ -1,5 +1,5 @@
 // Deleted disks keep their data until they are purged, and every change of a disk leaves an event.
-#include "manager/event_log.h"
+#include "manager/catalog/event_log.h"
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {

@@ -45,7 +45,7 @@ constexpr FailoverCase kCases[] = {
      [](SimCluster& cluster) { cluster.get_network().block_one_way({"", "server-1"}); }},
     {"StuckDevice", 2500ms,
      [](SimCluster& cluster) { cluster.get_server(1).device.set_stuck(true); }},
-    {"HundredfoldSlowerDevice", 10s,
+    {"HundredfoldSlowerDevice", 2500ms,
      [](SimCluster& cluster) { cluster.get_server(1).get_role().set_model_speed(0.01); }},
     {"ServerDropsRequests", 10s,
      [](SimCluster& cluster) { cluster.get_server(1).frame_filter = drop_io_request; }},

@@ -48,7 +48,7 @@ TEST_P(LateFence, SuccessorWaitsForTheLeaseAfterItsLastGroup) {
   SimDisk& disk = cluster.add_disk({.limit = 2});
   const auto start_workload = [&](GroupId group, uint64_t request_bytes) {
     const uint64_t stripe_bytes = cluster.get_map().stripe_bytes();
-    const Striping striping(disk.get_id(), cluster.get_map().groups_size(), stripe_bytes);
+    const Striping striping(cluster.get_map(), disk.get_placement());
     ByteRange range{0, request_bytes};
     while (striping.locate_fragment(range).group != group) {
       range.offset += stripe_bytes;

@@ -234,6 +234,17 @@ TEST_P(LimitAcrossOwners, AgentRestartWithAnEmptyStateFile) {
   cluster.get_host(0).start();
 }
 
+TEST_P(LimitAcrossOwners, RestartsDuringTheWaitDoNotRepeatIt) {
+  cluster.get_host(0).crash();
+  cluster.get_host(0).state_file.contents.clear();
+  cluster.get_host(0).start();
+  for (int index = 0; index < 3; ++index) {
+    cluster.run_for(1500ms);
+    cluster.get_host(0).restart();
+  }
+  EXPECT_GT(disk.measure_period(cluster.run_period(2500ms)).request_count, 0);
+}
+
 /// The parameter tells whether the host is paused while it loses the disk.
 class DeposedHost : public testing::TestWithParam<bool> {};
 

@@ -43,6 +43,14 @@ TEST(PoolStatusTest, IdleHostWithoutARouteIsAProblemAfterItsRestartToo) {
   EXPECT_TRUE(cluster.wait_until([&] { return get_status(cluster)["health"] == "ok"; }));
 }
 
+TEST(PoolStatusTest, IdleDiskOfAHostWithoutARouteIsDiagnosed) {
+  SimCluster cluster;
+  cluster.add_disk({.name = "vm", .host = 1});
+  block_routes(cluster, 1);
+  cluster.run_for(8s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/disks/vm/diagnosis").body["bottleneck"], "no_route");
+}
+
 TEST(PoolStatusTest, DeadHostWithoutDisksIsAProblem) {
   SimCluster cluster;
   cluster.get_host(1).crash();

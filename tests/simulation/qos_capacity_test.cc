@@ -119,18 +119,18 @@ TEST_F(SlowPlannedCapacity, CountsBothFragmentsOfAWriteThatCrossesAStripeBoundar
 }
 
 TEST_F(SlowPlannedCapacity, KeepsANetworkLimitUntilItIsReset) {
-  set_link_rates(2000);
+  set_link_rates(4000);
   cluster.run_for(5s);
   start_writers();
   cluster.run_for(12s);
-  EXPECT_NEAR(get_capacity_iops(), 4 * 2000, 0.15 * 4 * 2000);
+  EXPECT_NEAR(get_capacity_iops(), 4 * 4000, 0.15 * 4 * 4000);
   cluster.run_for(120s);
   cluster.stop_workloads();
   set_link_rates(100'000);
   cluster.get_manager(0).restart();
   cluster.get_server(0).restart();
   cluster.run_for(10s);
-  EXPECT_NEAR(get_capacity_iops(), 4 * 2000, 0.15 * 4 * 2000);
+  EXPECT_NEAR(get_capacity_iops(), 4 * 4000, 0.15 * 4 * 4000);
   EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body.at("bottleneck"), "network");
   EXPECT_EQ(cluster.call_api("POST", "/v1/capacity/reset").status, 200);
   cluster.get_manager(0).restart();

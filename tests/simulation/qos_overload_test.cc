@@ -67,8 +67,7 @@ TEST(SlowQosFloor, GrowsWithTheWaitingFlowsAndEndsWithTheOverload) {
   EXPECT_LT(pool.measure_result(period).longest_stall_seconds, 10);
 }
 
-// Fails where the hottest stripes share a server. Only shedding moved such groups.
-TEST_P(SlowQosOverload, DISABLED_ExtremeWriteSkew) {
+TEST_P(SlowQosOverload, ExtremeWriteSkew) {
   pool.add_reserved_disks(
       {.disk_count = 32,
        .workload = {.queue_depth = 32, .write_share = 0.7, .zipf_exponent = 1.5}});

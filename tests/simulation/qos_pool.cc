@@ -17,6 +17,7 @@ ClusterOptions make_cluster_options(const QosPoolOptions& options) {
       .device_bytes = options.device_bytes,
       .server = {.device_model = DeviceModelConfig{.units_per_second = options.server_capacity,
                                                    .write_cost_factor = options.write_cost_factor},
+                 .index = options.index,
                  .has_rebuild_reserve = options.has_rebuild_reserve},
       .manager = {.report_delay = options.manager_mode == ManagerMode::kDelayed ? 5s : 0s},
       .network = options.network};

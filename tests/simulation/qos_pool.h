@@ -23,6 +23,7 @@ struct QosPoolOptions {
   uint64_t device_bytes = 4 * kGiB;
   bool has_rebuild_reserve = true;
   NetworkOptions network;
+  IndexOptions index;
 };
 
 struct ReservedDisks {

@@ -1,5 +1,6 @@
 // The cost of trim, write-zeroes and block status, and their effect on other requests.
 #include "base/byte_ranges.h"
+#include "server/requests/block_status.h"
 #include "simulation/host_support.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/status_client.h"
@@ -54,6 +55,14 @@ uint64_t get_used_bytes(SimCluster& cluster) {
     used_bytes += server->get_role().get_store()->get_space_usage().used_bytes;
   }
   return used_bytes;
+}
+
+TEST(RangeRequests, NoFlagOfTheFirstReleaseAsksForChangedBlocks) {
+  for (uint8_t flags = 0; flags < kIoFlagPartialStatus; ++flags) {
+    EXPECT_FALSE(lists_changes({.operation = Operation::kBlockStatus, .flags = flags})) << +flags;
+  }
+  EXPECT_TRUE(lists_changes(
+      {.operation = Operation::kBlockStatus, .flags = kIoFlagListChanges | kIoFlagPartialStatus}));
 }
 
 TEST(RangeRequests, EmptyRangesCostOneUnitPerRequest) {
@@ -321,6 +330,8 @@ TEST(RangeRequests, DuplicateTrimsOfEmptySectorsTakeNoSpace) {
   SimCluster cluster;
   SimDisk& disk = cluster.add_disk();
   ASSERT_TRUE(disk.read_range({0, kMiB}));
+  // Each group's catch-up cursor takes one entry.
+  cluster.run_for(3s);
   const uint64_t initial_bytes = get_used_bytes(cluster);
   for (uint64_t offset = 0; offset < kMiB; offset += kKiB) {
     disk.get_client().submit_request(RequestType::kTrim, {offset, kSectorBytes});

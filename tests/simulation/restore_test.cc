@@ -1,7 +1,7 @@
 // The restore of a metadata backup into a pool that has moved on.
 #include <gmock/gmock.h>
 
-#include "manager/metadata_restore.h"
+#include "manager/catalog/metadata_restore.h"
 #include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
 #include "simulation/storm_cluster.h"
@@ -62,7 +62,10 @@ TEST(MetadataRestore, RecoversLaterAttachmentsFromTheHostsWithoutDisturbingThem)
   post_request("", {{"name", "reused"}, {"size_bytes", kMiB}});
   post_request("/reused/attach", {{"host", "host-1"}});
   const auto get_disk = [&](const std::string& name) {
-    return cluster.call_api("GET", "/v1/disks/" + name).body;
+    Json disk = cluster.call_api("GET", "/v1/disks/" + name).body;
+    // The workloads change it.
+    disk.erase("used_bytes");
+    return disk;
   };
   const auto list_disks = [&] {
     return Json{get_disk("moved"), get_disk("grown"), get_disk("created"), get_disk("detached")};

@@ -111,6 +111,19 @@ void slow_down_device(QosPool& pool) {
   pool.record_failover("the device of server-1 slows down");
 }
 
+/// A CPU of 1,000 ppm carries about 150 units/s.
+template <int PartsPerMillion>
+void slow_down_cpu(QosPool& pool) {
+  pool.get_simulation().set_cpu_options("server-1", {.speed = PartsPerMillion / 1e6});
+  pool.record_failover("the CPU of server-1 slows down");
+}
+
+template <int Percent>
+void slow_down_link(QosPool& pool) {
+  pool.get_network().get_link("server-1").options.bytes_per_second = 40 * Percent * kUnitBytes;
+  pool.record_failover("the link of server-1 slows down");
+}
+
 std::vector<Failure> list_failures() {
   return {{"None", [](QosPool&) {}},
           {"Crash", crash_server, true},
@@ -125,18 +138,11 @@ std::vector<Failure> list_failures() {
           {"DeviceAt45Percent", slow_down_device<45>, true},
           {"DeviceAt30Percent", slow_down_device<30>, true},
           {"DeviceAt15Percent", slow_down_device<15>, true},
-          {"SlowCpu",
-           [](QosPool& pool) {
-             pool.get_simulation().set_cpu_options("server-1", {.speed = 0.01});
-             pool.record_failover("the CPU of server-1 slows down");
-           },
-           true},
-          {"SlowLink",
-           [](QosPool& pool) {
-             pool.get_network().get_link("server-1").options.bytes_per_second = 400 * kUnitBytes;
-             pool.record_failover("the link of server-1 slows down");
-           },
-           true},
+          {"DeviceAt37Percent", slow_down_device<37>, true},
+          {"SlowCpu", slow_down_cpu<10'000>, true},
+          {"CpuAtHalf", slow_down_cpu<14'000>, true},
+          {"SlowLink", slow_down_link<10>, true},
+          {"LinkAt37Percent", slow_down_link<37>, true},
           {"Redirection", [](QosPool& pool) {
              pool.cut_direct_paths(0);
              pool.cut_direct_paths(1);
@@ -202,10 +208,13 @@ std::string format_name(const testing::TestParamInfo<Combination>& info) {
 
 INSTANTIATE_TEST_SUITE_P(Sample, SlowSelfishTenant,
                          testing::Values(find_combination("HugeWrites", "CrashWithoutManager"),
+                                         find_combination("HugeWrites", "SlowCpu"),
+                                         find_combination("ManyLightDisks", "DeviceAt30Percent"),
                                          find_combination("OneSector", "Crash")),
                          format_name);
-/// Takes half an hour of a core, and journal/selfish-tenants.md lists the combinations that fail.
-/// Run it with --gtest_also_run_disabled_tests after a change of rate control or eviction.
+/// Takes two hours of a core, and journal/selfish-tenants.md lists the combinations that fail.
+/// Run it with --gtest_also_run_disabled_tests after a change of rate
+/// control or eviction.
 INSTANTIATE_TEST_SUITE_P(DISABLED_All, SlowSelfishTenant,
                          testing::Combine(testing::ValuesIn(list_tenants()),
                                           testing::ValuesIn(list_failures())),
@@ -249,10 +258,11 @@ TEST_P(SlowSelfishTenant, HarmsNoOtherDisk) {
   double degraded_seconds = 0;
   for (int step = 0; step < 220; ++step) {
     pool.run_for(100ms);
-    degraded_seconds += pool.is_fully_replicated() ? 0 : 0.1;
+    degraded_seconds += summarize_groups(pool.get_map()).degraded_count > 0 ? 0.1 : 0;
   }
   const check::Period settled{failure_time + 10, pool.get_seconds()};
-  const bool is_replicated = pool.is_fully_replicated();
+  // A group that moves off a hot server has three members meanwhile.
+  const bool is_replicated = summarize_groups(pool.get_map()).degraded_count == 0;
   EXPECT_TRUE(pool.stop_workloads());
 
   uint64_t missed_count = 0;
@@ -295,6 +305,7 @@ TEST_P(SlowSelfishTenant, HarmsNoOtherDisk) {
   lost_servers.erase(failure.is_server_lost ? 1 : ServerId(-1));
   EXPECT_THAT(lost_servers, IsEmpty());
   EXPECT_TRUE(is_replicated);
+  EXPECT_TRUE(pool.wait_until_replicated());
   EXPECT_LT(pool.get_longest_stall(), 10);
   EXPECT_EQ(missed_count, 0);
   EXPECT_EQ(unreported_count, 0);

@@ -24,6 +24,7 @@ class EvictionTest : public testing::Test {
           degraded_count = summarize_groups(previous).degraded_count;
         }
       }
+      unavailable_count += summarize_groups(cluster.get_map()).unavailable_count;
     };
   }
 
@@ -88,6 +89,7 @@ class EvictionTest : public testing::Test {
 
   void expect_promises() {
     EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+    EXPECT_EQ(unavailable_count, 0);
     expect_intact_copies(cluster);
   }
 
@@ -95,6 +97,8 @@ class EvictionTest : public testing::Test {
   std::vector<ServerId> evicted_servers;
   /// Just before the latest eviction.
   uint32_t degraded_count = 0;
+  /// Summed over all maps.
+  uint32_t unavailable_count = 0;
 };
 
 TEST_F(EvictionTest, ADeviceAtOnePercentLeavesAPoolWithoutReservations) {
@@ -107,23 +111,27 @@ TEST_F(EvictionTest, ADeviceAtOnePercentLeavesAPoolWithoutReservations) {
   EXPECT_GT(disk.measure_period(cluster.run_period(20s)).request_count, 0.95 * 600 * 20);
   expect_eviction("its device is too slow");
   set_device_speed(1);
-  EXPECT_TRUE(wait_until_up(15s));
+  EXPECT_TRUE(wait_until_up(8s));
   expect_promises();
 }
 
-TEST_F(EvictionTest, ADeviceAtAQuarterLeavesOnlyWhenReservedWritesExceedIt) {
+/// The parameter is the number of disks that raise the reserved writes.
+class DeviceAtAQuarter : public EvictionTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, DeviceAtAQuarter, testing::Values(1, 8));
+
+TEST_P(DeviceAtAQuarter, LeavesOnlyWhenReservedWritesExceedIt) {
   cluster.add_disk().start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});
   start_writer(400);
   set_device_speed(0.25);
   cluster.run_for(10s);
   EXPECT_THAT(evicted_servers, IsEmpty());
 
-  for (int index = 0; index < 8; ++index) {
-    start_writer(150);
+  for (int index = 0; index < GetParam(); ++index) {
+    start_writer(1200 / GetParam());
   }
   cluster.record_failover("the demand exceeds the slow server's capacity");
-  EXPECT_TRUE(wait_until_evicted(6s));
-  cluster.run_for(15s);
+  EXPECT_TRUE(wait_until_evicted(3s));
+  cluster.run_for(18s);
   expect_eviction("its device is too slow");
   expect_promises();
 }
@@ -133,21 +141,25 @@ TEST_F(EvictionTest, EndsWhenTheDeviceRecoversAndNotWhenTheDemandFalls) {
   cluster.get_manager(0).crash();
   cluster.run_for(2s);
   set_device_speed(0.2);
-  ASSERT_TRUE(wait_until_evicted(6s));
+  ASSERT_TRUE(wait_until_evicted(3s));
   cluster.run_for(10s);
   disk.stop_workloads();
   EXPECT_FALSE(wait_until_up(200s));
 
   set_device_speed(1);
-  EXPECT_TRUE(wait_until_up(15s));
+  EXPECT_TRUE(wait_until_up(8s));
   expect_promises();
   EXPECT_THAT(evicted_servers, ElementsAre(kSlowServer));
   EXPECT_EQ(count_memberships(cluster.get_map(), kSlowServer), 24);
 }
 
-TEST_F(EvictionTest, AServerWithThrottledWritesStaysOutUntilTheyEnd) {
+/// The parameter is the disk's queue depth.
+class ThrottledWrites : public EvictionTest, public testing::WithParamInterface<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(, ThrottledWrites, testing::Values(16, 128));
+
+TEST_P(ThrottledWrites, KeepTheServerOutUntilTheyEnd) {
   cluster.add_disk({.reservation = 1000})
-      .start_workload({.rate = 1000, .queue_depth = 128, .write_share = 1});
+      .start_workload({.rate = 1000, .queue_depth = GetParam(), .write_share = 1});
   cluster.run_for(1s);
   cluster.get_server(kSlowServer).device.throttle_writes(2 * kMiB, 2s);
   cluster.record_failover("server-1 throttles its writes");
@@ -275,7 +287,7 @@ TEST_F(EvictionTest, AnEvictedServerReturnsAtOnceWhenItsPartnerFails) {
   start_writer(1600);
   cluster.run_for(2s);
   set_device_speed(0.2);
-  ASSERT_TRUE(wait_until_evicted(6s));
+  ASSERT_TRUE(wait_until_evicted(3s));
   cluster.run_for(100ms);
   cluster.get_server(0).crash();
   cluster.record_failover("a partner crashes");
@@ -285,6 +297,23 @@ TEST_F(EvictionTest, AnEvictedServerReturnsAtOnceWhenItsPartnerFails) {
   cluster.run_for(5s);
   EXPECT_TRUE(cluster.stop_workloads());
   EXPECT_LT(cluster.get_longest_stall(), 10);
+  expect_intact_copies(cluster);
+}
+
+TEST_F(EvictionTest, TheOldCopyAndTheSubstituteKeepEveryPromiseAfterTheLossOfThePartner) {
+  start_writer(1600);
+  cluster.run_for(2s);
+  set_device_speed(0.2);
+  ASSERT_TRUE(wait_until_evicted(3s));
+  const pb::Group group = *std::ranges::find_if(
+      cluster.get_map().groups(), [](const auto& entry) { return entry.has_former_member(); });
+  ASSERT_EQ(count_live_copies(cluster.get_map(), group), 1);
+  cluster.run_for(100ms);
+  cluster.get_server(std::ranges::find_if(group.members(), is_full_copy)->server()).crash();
+  cluster.get_server(kSlowServer).get_role().set_model_speed(1);
+  cluster.record_failover("the partner crashes");
+  cluster.run_for(15s);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
   expect_intact_copies(cluster);
 }
 

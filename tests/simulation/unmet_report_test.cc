@@ -108,7 +108,7 @@ TEST_F(UnmetReport, SlowServer) {
   cluster.run_for(8s);
   cluster.get_server(1).get_role().set_model_speed(0.15);
   // A longer slowdown would end in an eviction, whose cause is "failover".
-  cluster.run_for(2500ms);
+  cluster.run_for(1500ms);
   cluster.get_server(1).get_role().set_model_speed(1);
   expect_cause("slow_server", 4s);
   const auto events = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
@@ -136,7 +136,10 @@ TEST_F(UnmetReport, SlowForwarders) {
   start_flow(2000, 0, 8);
   cluster.cut_direct_paths(0);
   cluster.run_for(10s);
-  cluster.get_network().get_options().latency = {2ms, 3ms};
+  for (const CoordinatorNode* coordinator : cluster.get_coordinators()) {
+    cluster.get_network().get_link(coordinator->get_name()).options = {.bytes_per_second = 1e9,
+                                                                       .jitter = {2ms, 3ms}};
+  }
   EXPECT_TRUE(
       cluster.wait_until([&] { return get_flow_state() == "unmet coordinator_capacity"; }, 7s))
       << get_flow_state();
@@ -327,12 +330,16 @@ TEST_F(UnmetReport, ManagerStoresTheMissOfAHostThatLosesPower) {
 }
 
 TEST_F(UnmetReport, MissSurvivesAPowerLossOfItsHostWhileTheManagerIsDown) {
-  // Reads would avoid the paused server.
-  cluster.add_disk({.reservation = 1000})
-      .start_workload({.rate = 800, .queue_depth = 64, .write_share = 1});
+  start_flow(1000, 800);
   cluster.run_for(8s);
   crash_managers(cluster);
-  pause_node(cluster, cluster.get_server(1), 400ms);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(true);
+  }
+  cluster.run_for(400ms);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(false);
+  }
   cluster.get_host(0).crash(CrashKind::kPowerLoss);
   cluster.get_disks()[0]->close_clients(cluster.get_host(0).config.socket_directory);
   cluster.get_host(0).start();

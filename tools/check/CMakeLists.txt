@@ -1,3 +1,2 @@
-find_package(nlohmann_json REQUIRED)
 find_package(ZLIB REQUIRED)
 flowdisk_add_library(check flowdisk_base nlohmann_json::nlohmann_json ZLIB::ZLIB)

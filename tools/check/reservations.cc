@@ -90,9 +90,9 @@ class FlowHistory {
 
   /// Returns the units owed in the window that starts at `first_step`. Units complete in whole
   /// requests, so a rate is owed to within the largest request.
-  double get_owed_units(size_t first_step) const {
-    return std::floor(demand_.empty() ? get_paced_owed_units(first_step)
-                                      : get_closed_loop_owed_units(first_step));
+  double get_required_units(size_t first_step) const {
+    return std::floor(demand_.empty() ? get_paced_required_units(first_step)
+                                      : get_closed_loop_required_units(first_step));
   }
 
  private:
@@ -107,33 +107,33 @@ class FlowHistory {
 
   /// What a FIFO server of the reserved rate would complete, given the backlog at the window's
   /// start and the arrivals up to one step before its end.
-  double get_paced_owed_units(size_t first_step) const {
+  double get_paced_required_units(size_t first_step) const {
     const size_t last_step = first_step + kStepsPerWindow - 1;
     const double granularity = largest_units_ - 1;
-    double owed = std::min(rate_ * to_seconds(kWindowLength) - granularity,
-                           arrived_[last_step] - departed_[first_step]);
+    double required = std::min(rate_ * to_seconds(kWindowLength) - granularity,
+                               arrived_[last_step] - departed_[first_step]);
     for (size_t step = first_step; step < last_step; ++step) {
       const double served = rate_ * kStepSeconds * static_cast<double>(last_step - step);
-      owed = std::min(owed,
-                      arrived_[step] - departed_[first_step] + std::max(0.0, served - granularity));
+      required = std::min(
+          required, arrived_[step] - departed_[first_step] + std::max(0.0, served - granularity));
     }
     const size_t end_step = last_step + 1;
     const double cancelled =
         departed_[end_step] - departed_[first_step] - get_delivered_units(first_step);
-    return std::min(owed, arrived_[end_step] - departed_[first_step] - cancelled);
+    return std::min(required, arrived_[end_step] - departed_[first_step] - cancelled);
   }
 
   /// The integral of the demand. A flow that starts or stops in the window is owed one step less.
-  double get_closed_loop_owed_units(size_t first_step) const {
+  double get_closed_loop_required_units(size_t first_step) const {
     const double full_step = rate_ * kStepSeconds;
-    double owed = 0;
+    double required = 0;
     bool is_continuous = first_step > 0;
     for (size_t step = first_step; step < first_step + kStepsPerWindow; ++step) {
-      owed += demand_[step];
+      required += demand_[step];
       is_continuous = is_continuous && demand_[step] > 0.999 * full_step;
     }
     is_continuous = is_continuous && demand_[first_step - 1] > 0;
-    return owed + 1e-6 - (is_continuous ? 0 : full_step) - (largest_units_ - 1);
+    return required + 1e-6 - (is_continuous ? 0 : full_step) - (largest_units_ - 1);
   }
 
   /// At each instant a flow demands the rate that its requests in flight could reach.
@@ -191,10 +191,10 @@ WindowScores score_windows(const CheckPlan& plan, const DiskRecord& disk) {
   }
   const FlowHistory history(plan, disk);
   for (size_t step = 0; step + kStepsPerWindow <= history.get_step_count(); ++step) {
-    const double owed = history.get_owed_units(step);
-    const double delivered = std::min(owed, history.get_delivered_units(step));
-    scores.push_back(owed > 0 ? static_cast<int16_t>(kWindowMet * delivered / owed)
-                              : kNotDemanding);
+    const double required = history.get_required_units(step);
+    const double delivered = std::min(required, history.get_delivered_units(step));
+    scores.push_back(required > 0 ? static_cast<int16_t>(kWindowMet * delivered / required)
+                                  : kNotDemanding);
   }
   return scores;
 }

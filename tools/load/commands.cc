@@ -7,6 +7,7 @@
 #include "check/summary_file.h"
 #include "config/failure.h"
 #include "config/table_reader.h"
+#include "load/backups.h"
 #include "load/clock.h"
 #include "load/core_pinning.h"
 #include "load/interruption.h"
@@ -25,6 +26,7 @@ constexpr double kUnitsWithoutModel = 60'000;
 constexpr Duration kSettleTime = 1s;
 /// Lets the hosts deliver their last events to a manager.
 constexpr Duration kEventDeliveryTime = 5s;
+constexpr Duration kSocketPollInterval = 50ms;
 constexpr double kMaxStartDifferenceSeconds = 0.1;
 
 bool has_missed_window(const check::Summary& summary) {
@@ -33,7 +35,8 @@ bool has_missed_window(const check::Summary& summary) {
   });
 }
 
-/// A load generator has no credentials for the API, so it looks for the socket itself.
+/// A load generator has no credentials for the API, so it looks for the socket itself. Returns an
+/// empty string for a snapshot that is not attached yet.
 std::string find_export_address(const Path& socket_directory, const DiskPlan& disk) {
   const std::string& disk_name = disk.info.name;
   const bool is_nbd = disk.group->protocol == kNbdProtocol;
@@ -45,6 +48,9 @@ std::string find_export_address(const Path& socket_directory, const DiskPlan& di
       sockets.push_back(entry.path());
     }
   }
+  if (sockets.empty() && disk.is_snapshot()) {
+    return "";
+  }
   if (sockets.size() != 1) {
     throw Failure("--socket-directory '{}' has {} {} sockets of disk '{}', expected 1",
                   socket_directory.string(), sockets.size(), extension, disk_name);
@@ -53,6 +59,36 @@ std::string find_export_address(const Path& socket_directory, const DiskPlan& di
     return sockets.front();
   }
   return fmt::format("nbd+unix:///{}?socket={}", disk_name, sockets.front().string());
+}
+
+/// Connects each snapshot once `flowdisk-load snapshot` has attached it, until the workload ends.
+void await_snapshots(const Scenario& scenario, const Path& socket_directory, Generator& generator) {
+  const Duration end_time = generator.get_start_time() + from_seconds(scenario.plan.duration);
+  for (auto& [seconds, snapshots] : schedule_snapshots(generator.get_disks())) {
+    sleep_until(generator.get_start_time() + from_seconds(seconds));
+    for (DiskPlan& snapshot : snapshots) {
+      while ((snapshot.address = find_export_address(socket_directory, snapshot)).empty()) {
+        if (read_monotonic_clock() > end_time) {
+          throw Failure(
+              "snapshot '{}' was not attached: expected 'flowdisk-load snapshot' with the same "
+              "--start",
+              snapshot.info.name);
+        }
+        sleep_until(read_monotonic_clock() + kSocketPollInterval);
+      }
+      generator.connect_snapshots({snapshot}, std::nullopt);
+    }
+  }
+}
+
+/// Returns the time of `options.start_unix_time` on the monotonic clock.
+Duration convert_start_time(const Options& options) {
+  const double delay_seconds = options.start_unix_time - read_unix_time();
+  if (!(delay_seconds > 0 && delay_seconds < 86'400)) {
+    throw Failure("--start {:.3f}: expected a Unix time in the next 24 hours",
+                  options.start_unix_time);
+  }
+  return read_monotonic_clock() + from_seconds(delay_seconds);
 }
 
 check::Summary merge_summary_files(const std::vector<std::string>& paths) {
@@ -94,11 +130,16 @@ bool run_locally(const Scenario& scenario, const Options& options) {
   StatusMonitor monitor(cluster.get_administrator(), generator.get_start_time());
   std::future<TimelineResult> timeline =
       std::async(std::launch::async, [&] { return run_timeline(scenario, cluster, generator); });
+  std::future<void> backups = std::async(std::launch::async, [&] {
+    take_snapshots(cluster.get_administrator(), generator.get_disks(), generator.get_start_time(),
+                   &generator);
+  });
   if (options.is_live) {
     display_rates(scenario, generator);
   }
   generator.finish_workload();
   auto [steps, figures] = timeline.get();
+  backups.get();
 
   fmt::print(stderr, "Reading back every modified sector\n");
   RunResult run{generator.verify_and_summarize(), std::move(steps), {}, std::move(figures)};
@@ -120,22 +161,28 @@ bool provision_cluster(const Scenario& scenario, const Options& options) {
   const Duration start_time = read_monotonic_clock();
   Administrator(options.client_config).provision_disks(disks);
   fmt::print("Created and attached {} disks in {:.1f} s. The first has the address {}\n",
-             disks.size(), to_seconds(read_monotonic_clock() - start_time), disks.front().address);
+             disks.size() - std::ranges::count_if(disks, &DiskPlan::is_snapshot),
+             to_seconds(read_monotonic_clock() - start_time), disks.front().address);
+  return true;
+}
+
+bool snapshot_disks(const Scenario& scenario, const Options& options) {
+  const Duration start_time = convert_start_time(options);
+  const Administrator administrator(options.client_config);
+  const std::vector<DiskPlan> disks = plan_disks(scenario);
+  administrator.remove_snapshots(disks);
+  take_snapshots(administrator, disks, start_time, nullptr);
   return true;
 }
 
 bool generate_load(const Scenario& scenario, const Options& options) {
-  const double delay_seconds = options.start_unix_time - read_unix_time();
-  if (!(delay_seconds > 0 && delay_seconds < 86'400)) {
-    throw Failure("--start {:.3f}: expected a Unix time in the next 24 hours",
-                  options.start_unix_time);
-  }
-  const Duration start_time = read_monotonic_clock() + from_seconds(delay_seconds);
+  const Duration start_time = convert_start_time(options);
+  const Path socket_directory =
+      absl::StrReplaceAll(options.socket_directory, {{"{host}", options.host}});
   std::vector<DiskPlan> disks;
   for (DiskPlan& disk : plan_disks(scenario)) {
     if (disk.info.host == options.host) {
-      disk.address = find_export_address(
-          absl::StrReplaceAll(options.socket_directory, {{"{host}", options.host}}), disk);
+      disk.address = disk.is_snapshot() ? "" : find_export_address(socket_directory, disk);
       disks.push_back(std::move(disk));
     }
   }
@@ -146,6 +193,7 @@ bool generate_load(const Scenario& scenario, const Options& options) {
   Generator generator(scenario, std::move(disks), std::max(1U, options.thread_count));
   generator.start_workload(start_time);
   generator.prefill_disks(start_time);
+  await_snapshots(scenario, socket_directory, generator);
   generator.finish_workload();
   // Other machines' clocks may be slightly behind, and the read-back would disturb their windows.
   sleep_until(read_monotonic_clock() + kSettleTime);

@@ -23,8 +23,9 @@ struct Options {
 /// Starts a local cluster, runs the workload and the faults, and judges the record.
 bool run_locally(const Scenario& scenario, const Options& options);
 
-/// These three make up a run on separate machines.
+/// These four make up a run on separate machines.
 bool provision_cluster(const Scenario& scenario, const Options& options);
+bool snapshot_disks(const Scenario& scenario, const Options& options);
 bool generate_load(const Scenario& scenario, const Options& options);
 bool judge_summaries(const Scenario& scenario, const Options& options);
 

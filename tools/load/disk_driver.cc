@@ -30,7 +30,8 @@ std::unique_ptr<Connection> create_connection(const DiskGroup& group, int epoll_
   vhost_client::DriverOptions options{.queue_depth = group.info.queue_depth + kProbeSlotCount,
                                       .max_request_bytes = kSweepRequestBytes};
   for (const Phase& phase : group.phases) {
-    options.max_request_bytes = std::max(options.max_request_bytes, std::ranges::max(phase.sizes));
+    options.max_request_bytes =
+        std::max<uint64_t>(options.max_request_bytes, find_largest_size(phase.sizes));
   }
   return std::make_unique<VhostUserConnection>(epoll_descriptor, disk_index, options);
 }
@@ -41,7 +42,7 @@ DiskDriver::DiskDriver(const DiskPlan& plan, uint64_t run_id, int epoll_descript
                        size_t disk_index)
     : plan_(plan),
       epoll_descriptor_(epoll_descriptor),
-      stamper_(run_id, plan.info.name),
+      stamper_(run_id, plan.is_snapshot() ? plan.source_name : plan.info.name),
       source_(plan),
       record_{.info = plan.info},
       address_(plan.address),
@@ -115,12 +116,13 @@ void DiskDriver::depose_owner() {
 }
 
 bool DiskDriver::is_idle() const {
-  return owners_.back().connection->is_ready() && sweep_ranges_.empty() && get_waiting_count() == 0;
+  return (owners_.back().connection->is_ready() || is_awaiting_snapshot()) &&
+         sweep_ranges_.empty() && get_waiting_count() == 0;
 }
 
 std::string DiskDriver::get_connection_error() const {
   const Connection& connection = *owners_.back().connection;
-  if (connection.is_ready()) {
+  if (connection.is_ready() || is_awaiting_snapshot()) {
     return "";
   }
   return connection.is_open() ? "the handshake is incomplete" : connection.get_last_error();
@@ -270,7 +272,7 @@ Duration DiskDriver::probe_deposed_owners(Duration now) {
     for (size_t index = 0; index + 1 < owners_.size(); ++index) {
       Connection& connection = *owners_[index].connection;
       if (connection.can_send() && connection.get_in_flight_count() < kMaxProbesInFlight) {
-        Request probe = source_.draw_request({.sizes = {kSectorBytes}, .write_share = 0.5}, now);
+        Request probe = source_.draw_request({.sizes = {{kSectorBytes}}, .write_share = 0.5}, now);
         probe.is_deposed = true;
         issue_request(index, add_request(probe));
         connection.flush_requests();

@@ -48,6 +48,7 @@ class DiskDriver {
   void record_replies(Connection& connection);
   void issue_request(size_t owner_index, uint32_t request_index);
   size_t get_waiting_count() const;
+  bool is_awaiting_snapshot() const { return plan_.is_snapshot() && address_.empty(); }
   void queue_sweep_requests();
   /// These three return the time at which they have more to do.
   Duration maintain_connection(Duration now);

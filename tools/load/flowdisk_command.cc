@@ -1,15 +1,10 @@
 #include "load/flowdisk_command.h"
 
-#include <absl/strings/ascii.h>
-#include <spawn.h>
-#include <sys/mman.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
+#include <algorithm>
 #include <span>
 
 #include "config/failure.h"
-#include "linux/file_descriptor.h"
+#include "config/subprocess.h"
 
 namespace flowdisk::load {
 namespace {
@@ -23,10 +18,11 @@ void visit_batches(std::span<DiskPlan> disks, Visit visit) {
   }
 }
 
-std::string read_memory_file(const FileDescriptor& file) {
-  std::string contents(lseek(file.get(), 0, SEEK_END), '\0');
-  FLOWDISK_CHECK(pread(file.get(), contents.data(), contents.size(), 0) == std::ssize(contents));
-  return contents;
+Json describe_policy(const DiskPlan& disk) {
+  return {{"reservation", disk.group->provisioned_reservation},
+          {"limit", disk.info.limit},
+          {"bandwidth", disk.info.bandwidth},
+          {"weight", disk.info.weight}};
 }
 
 }  // namespace
@@ -34,34 +30,7 @@ std::string read_memory_file(const FileDescriptor& file) {
 std::string run_flowdisk(const Arguments& arguments, std::string_view input) {
   Arguments words = {std::filesystem::canonical("/proc/self/exe").replace_filename("flowdisk")};
   words.insert(words.end(), arguments.begin(), arguments.end());
-  std::vector<char*> pointers;
-  for (std::string& word : words) {
-    pointers.push_back(word.data());
-  }
-  pointers.push_back(nullptr);
-
-  std::vector<FileDescriptor> streams;
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  for (const int target : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    streams.emplace_back(memfd_create("stream", MFD_CLOEXEC));
-    posix_spawn_file_actions_adddup2(&actions, streams.back().get(), target);
-  }
-  FLOWDISK_CHECK(pwrite(streams[STDIN_FILENO].get(), input.data(), input.size(), 0) ==
-                 std::ssize(input));
-  pid_t pid = 0;
-  errno = posix_spawn(&pid, pointers[0], &actions, nullptr, pointers.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  int status = 0;
-  if (errno != 0 || waitpid(pid, &status, 0) != pid) {
-    throw Failure("program '{}': {}", words[0], describe_errno());
-  }
-  if (status != 0) {
-    std::string message = read_memory_file(streams[STDERR_FILENO]);
-    absl::StripAsciiWhitespace(&message);
-    throw Failure("'flowdisk {} {}' failed: {}", words.at(1), words.at(2), message);
-  }
-  return read_memory_file(streams[STDOUT_FILENO]);
+  return run_program(words, fmt::format("flowdisk {} {}", words.at(1), words.at(2)), input);
 }
 
 std::string Administrator::run_command(Arguments arguments, std::string_view input) const {
@@ -81,21 +50,66 @@ Json Administrator::post_request(const std::string& path, const Json& body) cons
   return Json::parse(run_command({"api", "POST", path, "--data=-"}, body.dump()));
 }
 
-void Administrator::provision_disks(std::vector<DiskPlan>& disks) const {
+void Administrator::provision_disks(std::vector<DiskPlan>& plans) const {
+  std::vector<DiskPlan> disks;
+  std::ranges::remove_copy_if(plans, std::back_inserter(disks), &DiskPlan::is_snapshot);
   visit_batches(disks, [&](std::span<DiskPlan> batch) {
     Json entries = Json::array();
     for (const DiskPlan& disk : batch) {
-      entries.push_back({{"name", disk.info.name},
-                         {"size_bytes", disk.group->size_bytes},
-                         {"reservation", disk.group->provisioned_reservation},
-                         {"limit", disk.info.limit},
-                         {"bandwidth", disk.info.bandwidth},
-                         {"weight", disk.info.weight}});
+      entries.push_back(describe_policy(disk));
+      entries.back().update({{"name", disk.info.name}, {"size_bytes", disk.group->size_bytes}});
     }
     // Before any I/O, admission does not know the read/write mix that the scenario is sized for.
     post_request("/v1/bulk/create", {{"disks", entries}, {"allow_overcommit", true}});
   });
   attach_disks(disks, false);
+  for (auto disk = disks.begin(); DiskPlan & plan : plans) {
+    plan.address = plan.is_snapshot() ? "" : (disk++)->address;
+  }
+}
+
+void Administrator::create_snapshots(const std::vector<DiskPlan>& snapshots) const {
+  // A request takes one snapshot of each disk.
+  std::vector<Json> requests;
+  std::map<std::string, size_t> counts;
+  for (const DiskPlan& snapshot : snapshots) {
+    const size_t index = counts[snapshot.source_name]++;
+    requests.resize(std::max(requests.size(), index + 1));
+    requests[index]["snapshots"].push_back(snapshot.info.name);
+  }
+  for (const Json& request : requests) {
+    post_request("/v1/snapshots", request);
+  }
+}
+
+void Administrator::attach_snapshots(std::vector<DiskPlan>& snapshots) const {
+  visit_batches(snapshots, [&](std::span<DiskPlan> batch) {
+    Json entries = Json::array();
+    for (const DiskPlan& snapshot : batch) {
+      entries.push_back(describe_policy(snapshot));
+      entries.back().update({{"snapshot", snapshot.info.name},
+                             {"host", snapshot.info.host},
+                             {"allow_overcommit", true}});
+    }
+    const Json exports =
+        post_request("/v1/bulk/attach-snapshots", {{"attachments", entries}}).at("items");
+    for (size_t index = 0; index < batch.size(); ++index) {
+      batch[index].address = exports.at(index).at("nbd_uri");
+    }
+  });
+}
+
+void Administrator::remove_snapshots(const std::vector<DiskPlan>& snapshots) const {
+  for (const Json& item : Json::parse(run_command({"snapshot", "list", "--json"}))) {
+    const std::string name = item.at("snapshot");
+    if (std::ranges::any_of(snapshots,
+                            [&](const DiskPlan& plan) { return plan.info.name == name; })) {
+      for (const std::string host : item.at("hosts")) {
+        run_command({"snapshot", "detach", name, "--host", host, "--force"});
+      }
+      run_command({"snapshot", "delete", name});
+    }
+  }
 }
 
 void Administrator::attach_disks(std::vector<DiskPlan>& disks, bool is_forced) const {

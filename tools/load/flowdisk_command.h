@@ -23,10 +23,15 @@ class Administrator {
   /// Returns every stored event, as `flowdisk event list --json` does.
   Json list_events() const;
 
-  /// Creates and attaches `disks`, and sets their `address`.
-  void provision_disks(std::vector<DiskPlan>& disks) const;
+  /// Creates and attaches `plans`, apart from the snapshots, and sets their `address`.
+  void provision_disks(std::vector<DiskPlan>& plans) const;
   /// Attaches each of `disks` to its `info.host`, and sets its `address`.
   void attach_disks(std::vector<DiskPlan>& disks, bool is_forced) const;
+  void create_snapshots(const std::vector<DiskPlan>& snapshots) const;
+  /// Attaches each of `snapshots` to its `info.host`, and sets its `address`.
+  void attach_snapshots(std::vector<DiskPlan>& snapshots) const;
+  /// Detaches and deletes those of `snapshots` that exist.
+  void remove_snapshots(const std::vector<DiskPlan>& snapshots) const;
 
  private:
   Json post_request(const std::string& path, const Json& body) const;

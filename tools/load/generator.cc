@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "check/snapshots.h"
 #include "config/failure.h"
 #include "load/clock.h"
 #include "load/interruption.h"
@@ -46,6 +47,22 @@ void Generator::start_workload(Duration start_time) {
   visit_drivers([&](DiskDriver& driver) { driver.start_workload(start_time); });
 }
 
+void Generator::connect_snapshots(const std::vector<DiskPlan>& snapshots,
+                                  std::optional<check::Period> creation) {
+  std::map<std::string, std::string> addresses;
+  for (const DiskPlan& snapshot : snapshots) {
+    addresses[snapshot.info.name] = snapshot.address;
+    if (const std::scoped_lock lock(creation_mutex_); creation) {
+      creations_[snapshot.info.name] = *creation;
+    }
+  }
+  visit_drivers([&](DiskDriver& driver) {
+    if (const auto entry = addresses.find(driver.get_plan().info.name); entry != addresses.end()) {
+      driver.set_address(entry->second);
+    }
+  });
+}
+
 void Generator::finish_workload() {
   sleep_until(start_time_ + from_seconds(scenario_.plan.duration));
   visit_drivers([](DiskDriver& driver) { driver.stop_workload(read_monotonic_clock()); });
@@ -66,7 +83,11 @@ check::Summary Generator::verify_and_summarize() {
     worker->take_records(records);
     lag = std::ranges::max(lag, worker->get_longest_lag(), {}, &check::Period::get_length);
   }
+  const auto snapshot_results = check::check_snapshots(records, creations_);
   check::Summary summary = check::summarize_records(scenario_.plan, records, workers_.size());
+  for (const auto& [index, result] : snapshot_results) {
+    summary.disks[index].consistency = result;
+  }
   summary.start_unix_time = start_unix_time_;
   summary.generator_lag = {lag.start - to_seconds(start_time_), lag.end - to_seconds(start_time_)};
   summary.incomplete_prefill_count = incomplete_prefill_count;

@@ -3,6 +3,8 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
+#include <optional>
 
 #include "check/summary.h"
 #include "load/worker.h"
@@ -19,6 +21,10 @@ class Generator {
   void prefill_disks(Duration deadline = check::kNever);
   /// Returns at once. `start_time` is on the monotonic clock.
   void start_workload(Duration start_time);
+  /// Connects the drivers of `snapshots` to their `address`. With `creation`, the period of the
+  /// command that took them, their data is checked against the writes to their disks. Thread-safe.
+  void connect_snapshots(const std::vector<DiskPlan>& snapshots,
+                         std::optional<check::Period> creation);
   /// Waits for the end of the workload and for its replies.
   void finish_workload();
   /// Reads back every modified sector, stops and checks the records.
@@ -38,6 +44,9 @@ class Generator {
   std::vector<std::unique_ptr<Worker>> workers_;
   Duration start_time_{};
   double start_unix_time_ = 0;
+  /// By the name of a snapshot.
+  std::map<std::string, check::Period> creations_;
+  std::mutex creation_mutex_;
 };
 
 }  // namespace flowdisk::load

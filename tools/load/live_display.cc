@@ -13,7 +13,7 @@ namespace flowdisk::load {
 namespace {
 
 constexpr size_t kMaxDisplayedDiskCount = 20;
-constexpr double kBarWidth = 36;
+constexpr double kBarWidth = 30;
 
 using Rates = std::map<std::string, double>;
 
@@ -26,11 +26,11 @@ void print_bars(std::span<const DiskPlan> disks, const Rates& rates, int second,
   if (second > 1) {
     fmt::print("\033[{}A", disks.size() + 1);
   }
-  fmt::print("{:<14} {:>8}\033[K\n", fmt::format("after {} s", second), "units/s");
+  fmt::print("{:<22} {:>8}\033[K\n", fmt::format("after {} s", second), "units/s");
   for (const DiskPlan& disk : disks) {
     const double rate = rates.at(disk.info.name);
     const std::string bar(std::lround(kBarWidth * std::min(1.0, rate / full_rate)), '#');
-    fmt::print("{:<14} {:>8.0f} {:<36} {}\033[K\n", disk.info.name, rate, bar,
+    fmt::print("{:<22} {:>8.0f} {:<30} {}\033[K\n", disk.info.name, rate, bar,
                describe_policy(disk.info));
   }
 }
@@ -40,7 +40,8 @@ void print_row(std::span<const DiskPlan> disks, const Rates& rates, int second) 
   std::string row = fmt::format("{:>5} s", second);
   for (const DiskPlan& disk : disks) {
     header += fmt::format(" {:>12}", disk.info.name);
-    row += fmt::format(" {:>12.0f}", rates.at(disk.info.name));
+    row += fmt::format(" {:>{}.0f}", rates.at(disk.info.name),
+                       std::max<size_t>(12, disk.info.name.size()));
   }
   fmt::print("{}{}\n", second == 1 ? header + "\n" : "", row);
 }

@@ -38,10 +38,17 @@ int run_program(int argument_count, char** arguments) {
   CLI::App* run = add_command("run", "Run a scenario on a temporary local cluster", run_locally);
   run->add_flag("--live", options.is_live, "Show the rates of the first 20 disks");
 
-  add_command("provision", "Create and attach a scenario's disks", provision_cluster)
-      ->add_option("--config", options.client_config, "The client configuration")
-      ->envname("FLOWDISK_CONFIG")
+  CLI::App* provision =
+      add_command("provision", "Create and attach a scenario's disks", provision_cluster);
+  CLI::App* snapshot =
+      add_command("snapshot", "Take and attach a scenario's snapshots on time", snapshot_disks);
+  snapshot->add_option("--start", options.start_unix_time, "Unix time, as for generate")
       ->required();
+  for (CLI::App* command : {provision, snapshot}) {
+    command->add_option("--config", options.client_config, "The client configuration")
+        ->envname("FLOWDISK_CONFIG")
+        ->required();
+  }
 
   CLI::App* generate = add_command("generate", "Run the workload of one host", generate_load);
   generate->add_option("--host", options.host, "Such as host-0")->required();
@@ -69,7 +76,7 @@ int run_program(int argument_count, char** arguments) {
     return app.exit(help);
   }
   if (app.get_subcommands().empty()) {
-    throw Failure("expected a subcommand: run, provision, generate or judge");
+    throw Failure("expected a subcommand: run, provision, snapshot, generate or judge");
   }
   return has_passed ? 0 : 1;
 }
@@ -81,7 +88,7 @@ int main(int argument_count, char** arguments) {
   using namespace flowdisk::load;
   try {
     raise_descriptor_limit();
-    install_interruption_handlers();
+    flowdisk::install_interruption_handlers();
     return run_program(argument_count, arguments);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "flowdisk-load: %s\n", error.what());

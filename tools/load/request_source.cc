@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
-#include <numeric>
 
 #include "base/checksum.h"
 
@@ -11,18 +9,6 @@ namespace flowdisk::load {
 namespace {
 
 using check::RequestType;
-
-constexpr uint64_t kBlockBytes = 4 * kKiB;
-
-/// Inverts the distribution function of a density proportional to x^-exponent on [1, count + 1).
-uint64_t get_zipf_index(double fraction, uint64_t count, double exponent) {
-  const double end = static_cast<double>(count) + 1;
-  const double power = 1 - exponent;
-  const double rank = std::abs(power) < 1e-6
-                          ? std::pow(end, fraction)
-                          : std::pow(1 + fraction * (std::pow(end, power) - 1), 1 / power);
-  return std::clamp<uint64_t>(static_cast<uint64_t>(rank), 1, count) - 1;
-}
 
 uint64_t get_pacing_units(const check::Request& request) {
   return std::max<uint64_t>(1, request.get_units());
@@ -64,44 +50,29 @@ check::Request RequestSource::draw_request(const Phase& phase, Duration time) {
 Duration RequestSource::draw_interval(const Phase& phase, const check::Request& request) {
   const double mean_seconds =
       static_cast<double>(get_pacing_units(request)) / (phase.rate * disk_.rate_factor);
-  const double factor = phase.is_poisson ? std::exponential_distribution()(random_) : 1;
+  const double factor = sampler_.draw_interval_factor(phase.is_poisson);
   return from_seconds(std::clamp(mean_seconds * factor, 1e-9, 1e6));
 }
 
 Duration RequestSource::draw_first_interval(const Phase& phase) {
   // The start falls into the interval after a request with a probability that is proportional to
   // the request's units. The remainder of an exponential interval is distributed like a whole one.
-  const uint64_t largest_units = count_units(std::ranges::max(phase.sizes));
+  const uint64_t largest_units = count_units(find_largest_size(phase.sizes));
   check::Request predecessor;
   do {
     predecessor = {.length = draw_length(phase), .type = draw_type(phase)};
-  } while (random_() % largest_units >= get_pacing_units(predecessor));
-  const double remaining_share = phase.is_poisson ? 1 : draw_fraction();
+  } while (sampler_.get_random().generate_below(largest_units) >= get_pacing_units(predecessor));
+  const double remaining_share = phase.is_poisson ? 1 : sampler_.get_random().generate_fraction();
   return from_seconds(remaining_share * to_seconds(draw_interval(phase, predecessor)));
 }
 
 RequestType RequestSource::draw_type(const Phase& phase) {
-  double remaining = draw_fraction();
-  for (const auto& [type, share] : {std::pair(RequestType::kWrite, phase.write_share),
-                                    std::pair(RequestType::kTrim, phase.trim_share),
-                                    std::pair(RequestType::kZero, phase.zero_share),
-                                    std::pair(RequestType::kFlush, phase.flush_share)}) {
-    remaining -= share;
-    if (remaining < 0) {
-      return type;
-    }
-  }
-  return RequestType::kRead;
+  return sampler_.draw_type(
+      {phase.write_share, phase.trim_share, phase.zero_share, phase.flush_share});
 }
 
 uint32_t RequestSource::draw_length(const Phase& phase) {
-  const std::vector<double>& weights = phase.size_weights;
-  double remaining = draw_fraction() * std::reduce(weights.begin(), weights.end());
-  size_t index = 0;
-  for (; index + 1 < weights.size() && remaining >= weights[index]; ++index) {
-    remaining -= weights[index];
-  }
-  return phase.sizes[index];
+  return static_cast<uint32_t>(sampler_.draw_length(phase.sizes));
 }
 
 uint64_t RequestSource::draw_offset(const Phase& phase, Duration time, uint32_t length) {
@@ -112,32 +83,13 @@ uint64_t RequestSource::draw_offset(const Phase& phase, Duration time, uint32_t 
     range = {range.offset + mix_bits(disk_.seed + move_count) % position_count * kUnitBytes,
              phase.hot_range_bytes};
   }
-  if (phase.is_sequential) {
-    const bool starts_pass = sequential_offset_ == 0 || sequential_offset_ + length > range.length;
-    const uint64_t offset =
-        starts_pass ? draw_shifted_offset(phase, 0, range.length - length) : sequential_offset_;
-    sequential_offset_ = offset + length;
-    return range.offset + offset;
-  }
-  const uint64_t alignment = std::min(kUnitBytes, uint64_t{1} << std::countr_zero(length));
-  const uint64_t position_count = (range.length - length) / alignment + 1;
-  const uint64_t index = phase.zipf_exponent > 0
-                             ? get_zipf_index(draw_fraction(), position_count, phase.zipf_exponent)
-                             : random_() % position_count;
-  return range.offset + draw_shifted_offset(phase, index * alignment, range.length - length);
-}
-
-uint64_t RequestSource::draw_shifted_offset(const Phase& phase, uint64_t offset,
-                                            uint64_t last_offset) {
-  if (phase.unaligned_share == 0 || draw_fraction() >= phase.unaligned_share) {
-    return offset;
-  }
-  const uint64_t shift = (1 + random_() % (kBlockBytes / kSectorBytes - 1)) * kSectorBytes;
-  const uint64_t block_offset = offset / kBlockBytes * kBlockBytes;
-  if (block_offset + shift <= last_offset) {
-    return block_offset + shift;
-  }
-  return block_offset >= shift ? block_offset - shift : offset;
+  return sampler_.draw_offset(
+      {.range = range,
+       .alignment = std::min(kUnitBytes, uint64_t{1} << std::countr_zero(length)),
+       .zipf_exponent = phase.zipf_exponent,
+       .is_sequential = phase.is_sequential,
+       .unaligned_share = phase.unaligned_share},
+      length);
 }
 
 std::vector<ByteRange> list_mutated_ranges(const check::DiskRecord& record) {

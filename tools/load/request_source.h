@@ -1,8 +1,6 @@
 // Draws the requests of one disk. Does no I/O and reads no clock.
 #pragma once
 
-#include <random>
-
 #include "load/scenario.h"
 
 namespace flowdisk::load {
@@ -18,7 +16,7 @@ struct Burst {
 class RequestSource {
  public:
   /// `disk` outlives the source.
-  explicit RequestSource(const DiskPlan& disk) : disk_(disk), random_(disk.seed) {}
+  explicit RequestSource(const DiskPlan& disk) : disk_(disk), sampler_(disk.seed) {}
 
   /// Returns the first burst that ends after `time`.
   Burst find_burst(Duration time) const;
@@ -31,17 +29,12 @@ class RequestSource {
   Duration draw_first_interval(const Phase& phase);
 
  private:
-  /// Returns a number from 0 up to 1.
-  double draw_fraction() { return std::uniform_real_distribution()(random_); }
   check::RequestType draw_type(const Phase& phase);
   uint32_t draw_length(const Phase& phase);
   uint64_t draw_offset(const Phase& phase, Duration time, uint32_t length);
-  /// Returns `offset`, or for the unaligned share a nearby offset of at most `last_offset`.
-  uint64_t draw_shifted_offset(const Phase& phase, uint64_t offset, uint64_t last_offset);
 
   const DiskPlan& disk_;
-  std::mt19937_64 random_;
-  uint64_t sequential_offset_ = 0;
+  RequestSampler sampler_;
 };
 
 /// Returns the sorted, disjoint ranges that the writes, trims and write-zeroes of `record` cover.

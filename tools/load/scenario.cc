@@ -97,7 +97,6 @@ void read_sizes(TableReader& table, Phase& phase) {
   const std::vector<std::string> entries = table.get_strings("sizes");
   if (!entries.empty()) {
     phase.sizes.clear();
-    phase.size_weights.clear();
   }
   for (const std::string& entry : entries) {
     const std::pair<std::string, std::string> parts =
@@ -109,8 +108,7 @@ void read_sizes(TableReader& table, Phase& phase) {
         !std::isfinite(weight) || weight <= 0) {
       table.fail("sizes", "expected SIZE or SIZE:WEIGHT, with a multiple of 512 up to 32M");
     }
-    phase.sizes.push_back(size);
-    phase.size_weights.push_back(weight);
+    phase.sizes.push_back({size, weight});
   }
 }
 
@@ -198,7 +196,7 @@ void read_phases(TableReader& table, const Scenario& scenario, DiskGroup& group)
     group.info.queue_depth = std::max(group.info.queue_depth, phase.queue_depth);
     const uint64_t range_bytes =
         phase.hot_range_bytes > 0 ? phase.hot_range_bytes : group.working_set_bytes;
-    if (std::ranges::max(phase.sizes) > range_bytes || range_bytes > group.working_set_bytes ||
+    if (find_largest_size(phase.sizes) > range_bytes || range_bytes > group.working_set_bytes ||
         group.working_set_bytes % kSectorBytes != 0) {
       table.fail("working_set",
                  "expected a multiple of 512, and sizes <= hot_range <= working_set");
@@ -209,6 +207,29 @@ void read_phases(TableReader& table, const Scenario& scenario, DiskGroup& group)
 std::string read_protocol(TableReader& table, const std::string& default_protocol) {
   return table.find_choice("protocol", {kNbdProtocol, kVhostUserProtocol})
       .value_or(default_protocol);
+}
+
+/// A snapshot has the size and the working set of its disk.
+void read_sources(TableReader& table, const Scenario& scenario, DiskGroup& group) {
+  group.working_set_bytes = kMaxDiskBytes;
+  for (const std::string& name : group.source_groups) {
+    const auto source = std::ranges::find(scenario.groups, name,
+                                          [](const DiskGroup& other) { return other.info.group; });
+    if (source == scenario.groups.end() || !source->source_groups.empty()) {
+      table.fail("snapshot_of", "expected the names of earlier groups of disks");
+    }
+    group.working_set_bytes = std::min(group.working_set_bytes, source->working_set_bytes);
+  }
+  group.protocol = kNbdProtocol;
+}
+
+void read_disk_keys(TableReader& table, const Scenario& scenario, DiskGroup& group) {
+  group.protocol = read_protocol(table, scenario.protocol);
+  group.size_bytes = table.find_size("size", kMiB, kMaxDiskBytes).value_or(40 * kGiB);
+  group.working_set_bytes = table.find_size("working_set", kSectorBytes, group.size_bytes)
+                                .value_or(std::min(group.size_bytes, 8 * kMiB));
+  group.has_prefill = table.get_boolean("prefill", true);
+  group.has_read_back = table.get_boolean("read_back", true);
 }
 
 DiskGroup read_group(TableReader& table, const Scenario& scenario) {
@@ -227,15 +248,20 @@ DiskGroup read_group(TableReader& table, const Scenario& scenario) {
   info.bandwidth = table.find_size("bandwidth", 0, kTiB).value_or(0);
   info.weight = table.get_integer("weight", check::kDefaultWeight, 1, 10'000);
   info.idle_latency_seconds = table.get_number("idle_latency_ms", 0.5, 0, 10'000) / 1e3;
-  group.protocol = read_protocol(table, scenario.protocol);
   group.hosts = read_node_names(table, "hosts", scenario.cluster, "host");
-  group.size_bytes = table.find_size("size", kMiB, kMaxDiskBytes).value_or(40 * kGiB);
-  group.working_set_bytes = table.find_size("working_set", kSectorBytes, group.size_bytes)
-                                .value_or(std::min(group.size_bytes, 8 * kMiB));
-  group.has_prefill = table.get_boolean("prefill", true);
-  group.has_read_back = table.get_boolean("read_back", true);
+  group.source_groups = table.get_strings("snapshot_of");
+  if (group.source_groups.empty()) {
+    read_disk_keys(table, scenario, group);
+  } else {
+    read_sources(table, scenario, group);
+  }
   group.rate_skew = table.get_number("rate_skew", 0, 0, 5);
   read_phases(table, scenario, group);
+  if (!group.source_groups.empty() && std::ranges::any_of(group.phases, [](const Phase& phase) {
+        return phase.write_share + phase.trim_share + phase.zero_share > 0;
+      })) {
+    table.fail("snapshot_of", "expected a workload of reads only");
+  }
   table.reject_unknown_keys();
   return group;
 }
@@ -303,14 +329,25 @@ std::vector<DiskPlan> plan_disks(const Scenario& scenario) {
   std::vector<DiskPlan> disks;
   for (const DiskGroup& group : scenario.groups) {
     const std::vector<double> rate_factors = compute_rate_factors(group);
+    std::vector<DiskPlan> sources;
+    std::ranges::copy_if(disks, std::back_inserter(sources), [&](const DiskPlan& disk) {
+      return std::ranges::count(group.source_groups, disk.info.group) > 0;
+    });
     for (size_t index = 0; index < group.disk_count; ++index) {
       DiskPlan disk{group.info, &group, mix_bits(mix_bits(scenario.seed) + disks.size() + 1),
                     rate_factors[index]};
       disk.info.name = fmt::format("{}-{}", group.info.group, index);
       disk.info.host = group.hosts.empty() ? all_hosts[disks.size() % all_hosts.size()]
                                            : group.hosts[index % group.hosts.size()];
-      const uint64_t position_count = (group.size_bytes - group.working_set_bytes) / kMiB + 1;
-      disk.working_set = {disk.seed % position_count * kMiB, group.working_set_bytes};
+      if (sources.empty()) {
+        const uint64_t position_count = (group.size_bytes - group.working_set_bytes) / kMiB + 1;
+        disk.working_set = {disk.seed % position_count * kMiB, group.working_set_bytes};
+      } else {
+        const DiskPlan& source = sources[index % sources.size()];
+        disk.source_name = source.info.name;
+        disk.info.name = disk.source_name + "@" + disk.info.name;
+        disk.working_set = source.working_set;
+      }
       disks.push_back(std::move(disk));
     }
   }

@@ -9,6 +9,7 @@
 #include "config/files.h"
 #include "load/expectation.h"
 #include "load/fault_step.h"
+#include "workload/request_sampler.h"
 
 namespace flowdisk::load {
 
@@ -22,8 +23,7 @@ struct Phase {
   double rate = 0;
   bool is_poisson = false;
   uint32_t queue_depth = 16;
-  std::vector<uint32_t> sizes = {kUnitBytes};
-  std::vector<double> size_weights = {1};
+  std::vector<WeightedSize> sizes{{}};
   /// Shares of the requests. The remainder are reads.
   double write_share = 0;
   double trim_share = 0;
@@ -52,6 +52,8 @@ struct DiskGroup {
   size_t disk_count = 0;
   /// The front end, as `flowdisk disk attach --protocol` names it.
   std::string protocol = kNbdProtocol;
+  /// If not empty, the members are snapshots of these earlier groups' disks, in turn.
+  std::vector<std::string> source_groups;
   /// Empty means every host.
   std::vector<std::string> hosts;
   uint64_t size_bytes = 0;
@@ -95,6 +97,10 @@ struct DiskPlan {
   ByteRange working_set;
   /// An NBD URI, or the path of a vhost-user socket.
   std::string address;
+  /// For a snapshot, whose `info.name` is DISK@NAME: its disk. Otherwise empty.
+  std::string source_name;
+
+  bool is_snapshot() const { return !source_name.empty(); }
 };
 
 /// Each of `overrides` is "KEY=VALUE", such as "cluster.hosts=40" or "group.backup.count=8".

@@ -38,7 +38,8 @@ void move_disks(const Administrator& administrator, const FaultStep& step, Gener
   std::vector<DiskPlan> disks;
   std::map<std::string, size_t> indexes;
   generator.visit_drivers([&](DiskDriver& driver) {
-    if (std::ranges::count(step.nodes, driver.get_plan().info.host) > 0) {
+    if (std::ranges::count(step.nodes, driver.get_plan().info.host) > 0 &&
+        !driver.get_plan().is_snapshot()) {
       driver.depose_owner();
       indexes[driver.get_plan().info.name] = disks.size();
       disks.emplace_back(driver.get_plan()).info.host = step.destination;

@@ -1,2 +1,3 @@
-add_executable(flowdisk-store-benchmark main.cc)
-target_link_libraries(flowdisk-store-benchmark PRIVATE flowdisk_store flowdisk_linux)
+add_executable(flowdisk-store-benchmark discarding_storage.cc main.cc)
+target_link_libraries(flowdisk-store-benchmark PRIVATE flowdisk_config flowdisk_linux
+                      flowdisk_store CLI11::CLI11)

@@ -1,2 +1,2 @@
 add_executable(flowdisk-tcp-probe main.cc)
-target_link_libraries(flowdisk-tcp-probe PRIVATE fmt::fmt Threads::Threads)
+target_link_libraries(flowdisk-tcp-probe PRIVATE Boost::headers fmt::fmt Threads::Threads)

@@ -1,4 +1,4 @@
-flowdisk_add_library(vhost_client fmt::fmt)
+flowdisk_add_library(vhost_client flowdisk_config fmt::fmt)
 set_target_properties(flowdisk_vhost_client PROPERTIES POSITION_INDEPENDENT_CODE ON)
 
 # The audit loads this library with ctypes.

@@ -47,6 +47,38 @@ TEST(ClusterConfig, PairsEachNameWithItsValues) {
   EXPECT_EQ(config.find_node("host-2")->io_thread_count, 1);
 }
 
+TEST(ClusterConfig, DrivesGiveEachMachineSeveralServers) {
+  const std::string text = std::string(kClusterText) + R"(
+[[servers]]
+name = "store-{01..16}"
+address = ["10.1.0.{1..16}", "10.2.0.{1..16}:8000"]
+failure_domain = "rack-{1..16}"
+drives = ["{0..4}", "{6..12}"]
+device = "/dev/flowdisk/{drive}"
+)";
+  const ClusterConfig config = parse_cluster_config(text, "c.toml");
+  EXPECT_EQ(config.list_servers().size(), 3 + 192);
+  const NodeEntry& server = *config.find_node("store-02-11");
+  EXPECT_THAT(server.describe_server().addresses, ElementsAre("10.1.0.2:7511", "10.2.0.2:8011"));
+  EXPECT_EQ(server.failure_domain, "rack-2");
+  EXPECT_EQ(server.device, "/dev/flowdisk/11");
+  EXPECT_EQ(server.state_directory, "/var/lib/flowdisk/store-02-11");
+  EXPECT_EQ(config.find_node("store-02-5"), nullptr);
+}
+
+TEST(ClusterConfig, RejectsInvalidDrives) {
+  const auto get_failure = [](const std::string& lines) {
+    return get_failure_after_edit("io_threads = 2", lines);
+  };
+  for (const char* drives :
+       {R"("{0,00}")", "'{a,b}'", "'{99..100}'", "'{+1,2}'", "'12'", "12", "[0, 1]"}) {
+    EXPECT_THAT(get_failure(fmt::format("drives = {}", drives)), HasSubstr("servers.drives = "));
+  }
+  EXPECT_THAT(get_failure("device = '/srv/{drive}'"), HasSubstr("requires the key drives"));
+  EXPECT_THAT(get_failure("drives = '{0,1}'\ndevice = '/srv/x'"), HasSubstr("both use the device"));
+  EXPECT_THAT(get_failure("drives = '{0,1}'\ndevice = '/srv/{0,1}'"), HasSubstr("{drive} is"));
+}
+
 TEST(ClusterConfig, DefaultsAreSafe) {
   const ClusterConfig config = parse_cluster_config(kClusterText, "c.toml");
   EXPECT_FALSE(config.is_data_plaintext);

@@ -43,6 +43,7 @@ TEST(ClusterEdits, NameOnlyTheNodesThatUseAKey) {
               ElementsAre(EndsWith(": server-0, server-1")));
   EXPECT_THAT(list_steps({{R"("k")", R"("k2")"}}),
               ElementsAre(EndsWith(": coordinator"), EndsWith(": host")));
+  EXPECT_THAT(list_steps({{"= 48", "= 96"}}), ElementsAre(EndsWith(": manager")));
   EXPECT_EQ(list_steps({{"dscp = 0", "dscp = 46"}}).size(), 4U);
 }
 
@@ -57,7 +58,8 @@ TEST(ClusterEdits, SeveralAtOnceGiveAllStepsInOrder) {
 }
 
 TEST(ClusterEdits, AreRefusedIfNoPoolCanApplyThem) {
-  EXPECT_THAT(get_refusal({{"= 48", "= 96"}}), HasSubstr("group_count = 96"));
+  EXPECT_THAT(get_refusal({{"= 48", "= 24"}}), HasSubstr("group_count = 24"));
+  EXPECT_THAT(get_refusal({{"= 48", "= 8192"}}), HasSubstr("group_count = 8192"));
   EXPECT_THAT(get_refusal({{"= 48", R"(= 48, stripe_size = "128K")"}}), HasSubstr("stripe_size"));
   EXPECT_THAT(get_refusal({{"{a,b,c}", "{a,d,e}"}}), HasSubstr("only 1 of 3 members"));
   EXPECT_THAT(get_refusal({{"s{0,1}", "s{1,0}"}}), HasSubstr("address s1:7400 of 'server-1'"));

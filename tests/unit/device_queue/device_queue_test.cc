@@ -1,4 +1,4 @@
-#include "server/device_queue.h"
+#include "server/device/device_queue.h"
 
 #include <gtest/gtest.h>
 
@@ -52,6 +52,19 @@ class DeviceQueueTest : public testing::Test {
     }
   }
 
+  /// Each job reports `index_read_units`, and counts itself in `job_counts`.
+  void start_missing_loop(const JobTag& tag, int depth, uint32_t index_read_units) {
+    for (int index = 0; index < depth; ++index) {
+      auto job = std::make_unique<CallbackJob>([](Task on_done) { on_done(); },
+                                               [this, tag, index_read_units] {
+                                                 ++job_counts[tag.flow];
+                                                 start_missing_loop(tag, 1, index_read_units);
+                                               });
+      job->index_read_units = index_read_units;
+      queue->submit(tag, std::move(job));
+    }
+  }
+
   double measure_client_rate() {
     const uint64_t start_units = queue->get_statistics().client_units;
     simulation.run_for(1s);
@@ -76,6 +89,7 @@ class DeviceQueueTest : public testing::Test {
   std::unique_ptr<Storage> storage = device.open(process);
   std::unique_ptr<BlockStore> store;
   std::unique_ptr<DeviceQueue> queue;
+  std::map<DiskId, int> job_counts;
 };
 
 class DeviceQueueRateTest : public DeviceQueueTest, public testing::WithParamInterface<int> {};
@@ -121,6 +135,17 @@ TEST_F(DeviceQueueTest, FollowsALightlyLoadedDeviceThatSlowsDownAndRecovers) {
   }
 }
 
+TEST_F(DeviceQueueTest, TheFirstProbeLeavesAShortQueueInADeviceThatSlowsDown) {
+  open_queue(2000);
+  queue = create_device_queue(process, *store, DeviceModelConfig{2000});
+  queue->measure_capacity([] {});
+  simulation.run_for(100ms);
+  queue->set_model_speed(0.015);
+  simulation.run_for(700ms);
+  queue->set_model_speed(1);
+  EXPECT_LT(measure_due_latency(), 1s);
+}
+
 TEST_F(DeviceQueueTest, AProcessPauseLeavesTheCapacityUnchanged) {
   open_queue(10'000);
   start_closed_loop({.flow = 1}, 64);
@@ -145,6 +170,26 @@ TEST_F(DeviceQueueTest, ALateLoopWithNewDueJobsLosesNoCapacity) {
     simulation.run_for(1ms);
   }
   EXPECT_NEAR(queue->get_statistics().client_units - start_units, 10'000, 50);
+}
+
+TEST_F(DeviceQueueTest, ASurplusFlowPaysForItsIndexMissesAndCannotLowerTheCapacity) {
+  open_queue(10'000);
+  start_missing_loop({.flow = 1}, 128, 0);
+  start_missing_loop({.flow = 2}, 128, 9);
+  simulation.run_for(3s);
+  job_counts.clear();
+  simulation.run_for(1s);
+  EXPECT_NEAR(job_counts[1], 5000, 250);
+  EXPECT_NEAR(job_counts[2], 500, 25);
+  EXPECT_NEAR(get_capacity(), 10'000, 300);
+  EXPECT_LT(measure_due_latency(), 10ms);
+}
+
+TEST_F(DeviceQueueTest, TheIndexMissesOfDueJobsLowerTheCapacity) {
+  open_queue(10'000);
+  start_missing_loop({.flow = 1, .deadline = process.now()}, 128, 1);
+  simulation.run_for(3s);
+  EXPECT_NEAR(get_capacity(), 5000, 150);
 }
 
 TEST_F(DeviceQueueTest, ReportsTheAgeOfAStuckJob) {

@@ -1,4 +1,4 @@
-#include "server/speed_comparison.h"
+#include "server/health/speed_comparison.h"
 
 #include <gmock/gmock.h>
 
@@ -21,6 +21,7 @@ class SpeedComparison : public testing::Test {
     peers.set_network_seconds(0.005);
     peers.set_device_seconds(0.001);
     peers.set_device_capacity(75'000);
+    peers.set_cpu_share(0.6);
     *peers.mutable_proved() = make_throughput(20'000, 20'000, 9000);
     set_current_rates(4000, 4000, 2000);
   }
@@ -31,12 +32,13 @@ class SpeedComparison : public testing::Test {
   }
 
   std::string get_reason() const {
-    return diagnose_slowness(own, peers, peak_capacity).value_or(Slowness{}).reason;
+    return diagnose_slowness(own, peers, peak_capacity, oldest_job_age).value_or(Slowness{}).reason;
   }
 
   pb::SpeedReport own;
   pb::SpeedReport peers;
   double peak_capacity = 75'000;
+  Duration oldest_job_age{};
 };
 
 TEST_F(SpeedComparison, ALateServerWithAFifthOfTheThroughputIsTooSlow) {
@@ -106,12 +108,77 @@ TEST_F(SpeedComparison, AProcessIsStarvedIfItRunsForUnderThirtyPercentOfTheTime)
 
 TEST_F(SpeedComparison, ALateProcessWithoutCpuTimeIsStarvedAtAnyThroughput) {
   *own.mutable_current() = make_throughput(19'000, 19'000, 9000);
-  EXPECT_FALSE(diagnose_starvation(own, peers, 0.1)) << "idle";
+  own.set_cpu_share(0.1);
+  EXPECT_EQ(get_reason(), "") << "idle";
   own.set_late_time_share(0.88);
-  EXPECT_TRUE(diagnose_starvation(own, peers, 0.1));
-  EXPECT_FALSE(diagnose_starvation(own, peers, 0.62)) << "saturated";
+  EXPECT_EQ(get_reason(), "its CPU is too slow: the process runs for 10% of the time");
+  own.set_cpu_share(0.62);
+  EXPECT_EQ(get_reason(), "") << "saturated";
+  own.set_cpu_share(0.1);
   peers.set_late_time_share(0.6);
-  EXPECT_FALSE(diagnose_starvation(own, peers, 0.1)) << "all are starved";
+  EXPECT_EQ(get_reason(), "") << "all are starved";
+}
+
+TEST_F(SpeedComparison, ACpuIsTooSlowIfTheSameWorkTakesFourTimesAsLong) {
+  set_current_rates(9000, 9000, 8000);
+  own.set_late_time_share(0.9);
+  own.set_cpu_share(1);
+  peers.set_cpu_share(0.3);
+  EXPECT_EQ(get_reason(), "");
+  peers.set_cpu_share(0.2);
+  EXPECT_EQ(get_reason(), "its CPU is too slow: 9000 units/s, expected 20000");
+  peers.mutable_current()->set_requests(3000);
+  EXPECT_EQ(get_reason(), "") << "three times the requests";
+  peers.set_cpu_share(0.05);
+  EXPECT_THAT(get_reason(), testing::HasSubstr("its CPU")) << "hot and slow";
+  own.mutable_current()->set_units(11'000);
+  EXPECT_THAT(get_reason(), testing::HasSubstr("its CPU")) << "over half of the peers' throughput";
+}
+
+TEST_F(SpeedComparison, ADeviceUnderHalfOfItsSpeedIsTooSlowWhileWritesWaitForIt) {
+  peers.set_device_capacity(peak_capacity = 20'000);
+  set_current_rates(9000, 9000, 5000);
+  own.set_device_capacity(9000);
+  own.set_device_seconds(0.01);
+  EXPECT_EQ(get_reason(), "");
+  own.set_backlog_seconds(0.5);
+  EXPECT_EQ(get_reason(), "its device is too slow: 9000 units/s, expected 20000");
+  peers.set_backlog_seconds(0.2);
+  EXPECT_EQ(get_reason(), "") << "an overloaded pool";
+  peers.set_backlog_seconds(0);
+  peers.mutable_proved()->set_written_units(6000);
+  EXPECT_EQ(get_reason(), "") << "writes that are as expensive on every device";
+}
+
+TEST_F(SpeedComparison, ALinkThatWritesFillIsTooSlowBelowHalfOfTheSpeed) {
+  peers.mutable_proved()->set_written_units(20'000);
+  set_current_rates(7500, 7500, 7500);
+  own.set_network_seconds(0.05);
+  EXPECT_EQ(get_reason(), "");
+  own.set_backlog_seconds(0.5);
+  EXPECT_EQ(get_reason(), "its network is too slow: 7500 units/s, expected 20000");
+  own.set_timer_delay_seconds(0.02);
+  EXPECT_EQ(get_reason(), "") << "a busy machine";
+  own.set_timer_delay_seconds(0);
+  own.mutable_current()->set_written_units(4000);
+  EXPECT_EQ(get_reason(), "") << "it still serves reads";
+}
+
+TEST_F(SpeedComparison, AShallowQueueInsideTheDeviceCountsAsLateness) {
+  set_current_rates(250, 250, 250);
+  own.set_device_seconds(0.06);
+  EXPECT_EQ(get_reason(), "its device is too slow: 250 units/s, expected 20000");
+  peers.set_device_seconds(0.005);
+  EXPECT_EQ(get_reason(), "") << "a file system that the servers share";
+  peers.set_device_seconds(0.001);
+  own.mutable_current()->set_requests(10);
+  EXPECT_EQ(get_reason(), "") << "an idle server";
+}
+
+TEST_F(SpeedComparison, ABacklogBehindTheBudgetIsNoSlowDevice) {
+  own.set_backlog_seconds(2);
+  own.set_device_seconds(0.01);
+  EXPECT_EQ(get_reason(), "");
 }
 
 TEST_F(SpeedComparison, ADeviceIsJudgedByItsCapacityOnlyIfItsProbesAgree) {
@@ -121,6 +188,8 @@ TEST_F(SpeedComparison, ADeviceIsJudgedByItsCapacityOnlyIfItsProbesAgree) {
   EXPECT_EQ(get_reason(), "its device is too slow: 7500 units/s, expected 75000");
   own.set_timer_delay_seconds(0.005);
   EXPECT_EQ(get_reason(), "") << "a busy event loop";
+  oldest_job_age = 100ms;
+  EXPECT_THAT(get_reason(), testing::HasSubstr("its device")) << "a probe that has not started";
 }
 
 TEST_F(SpeedComparison, ADeviceThatWasAlwaysSlowStaysUnlessItHasAThirtiethOfTheCapacity) {

@@ -49,9 +49,14 @@ class FakeSession final : public DiskSession {
     options_.on_exclusive = std::move(on_raised);
   }
   bool is_group_ready(GroupId /*group*/) const override { return true; }
+  bool can_freeze_layer() const override { return false; }
+  void set_holding_writes(bool /*is_holding*/) override {}
+  void freeze_layer(Callback<void(std::optional<LayerId>)> /*on_sealed*/) override {}
+  const AllocationMap& get_change_map() const override { return allocation_map_; }
   bool is_fenced() const override { return is_fenced_; }
   bool is_idle() const override { return fragments_.empty(); }
   Session get_session() const override { return state_.session; }
+  DiskPlacement get_placement() const override { return options_.placement; }
   const AllocationMap& get_allocation_map() const override { return allocation_map_; }
   uint32_t get_outstanding_units(ServerId /*server*/) const override { return 0; }
 

@@ -157,7 +157,7 @@ class RandomRun {
   }
 
   sim::Simulation simulation_;
-  sim::Random& random_ = simulation_.get_random();
+  Random& random_ = simulation_.get_random();
   const ClientKind kind_;
   const Time start_time_ = simulation_.now();
   const bool is_busy_machine_ = kind_ == ClientKind::kPausingArrivals;

@@ -5,9 +5,9 @@
 
 #include <fstream>
 
-#include "linux/file_allocation.h"
-#include "linux/file_storage.h"
-#include "linux/state_file.h"
+#include "linux/files/file_allocation.h"
+#include "linux/files/file_storage.h"
+#include "linux/files/state_file.h"
 #include "unit/linux/loop_fixture.h"
 
 namespace flowdisk {

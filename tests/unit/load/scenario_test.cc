@@ -65,6 +65,8 @@ TEST(ScenarioTest, ErrorNamesTheKey) {
        {std::pair("cluster.server=3", "server"), std::pair("group.backup.sizes=1000", "sizes"),
         std::pair("cluster.pinned_nodes=manager-leader", "pinned_nodes"),
         std::pair("group.backup.protocol=iscsi", "vhost-user"),
+        std::pair("group.copy={count=1, snapshot_of='missing'}", "snapshot_of"),
+        std::pair("group.copy={count=1, snapshot_of='backup', write_share=1}", "reads only"),
         std::pair("unaligned_share=2", "unaligned_share"),
         std::pair("group.missing.count=1", "group.missing.count"),
         std::pair("group.backup.working_set=64K", "working_set"),
@@ -153,8 +155,7 @@ TEST(RequestSourceTest, BurstShorterThanTheMeanIntervalHasTheNominalRate) {
   const DiskPlan disk{.seed = 1, .working_set = {0, kMiB}};
   RequestSource source(disk);
   for (const bool is_poisson : {false, true}) {
-    const Phase phase{
-        .rate = 1, .is_poisson = is_poisson, .sizes = {512, 256 * kKiB}, .size_weights = {9, 1}};
+    const Phase phase{.rate = 1, .is_poisson = is_poisson, .sizes = {{512, 9}, {256 * kKiB, 1}}};
     double units = 0;
     for (int burst = 0; burst < kBurstCount; ++burst) {
       for (Duration time = source.draw_first_interval(phase); time < 2s;) {

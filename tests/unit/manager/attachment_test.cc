@@ -14,8 +14,8 @@ class Attachments : public ControlPlaneTest {
   }
 
   pb::Revocation get_only_revocation() {
-    const auto entries = cluster.get_metadata().read_now(
-        {std::string(kRevocationPrefix), std::string(kRevocationPrefixEnd)});
+    const auto entries =
+        cluster.get_metadata().read_now(make_prefix_range(kRevocationPrefix, /*limit=*/0));
     pb::Revocation revocation;
     EXPECT_TRUE(entries.size() == 1 && revocation.ParseFromString(entries[0].value));
     return revocation;

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "placement/map_transitions.h"
 #include "placement/striping.h"
-#include "sim/runtime/random.h"
 
 namespace flowdisk {
 namespace {
@@ -48,14 +48,16 @@ TEST(HomeAssignment, SpreadsTheGroupsOfAnEvictedServer) {
 }
 
 TEST(Striping, GroupRangesAndFragmentsCoverARangeExactly) {
-  sim::Random random(1);
+  Random random(1);
   for (int iteration = 0; iteration < 2000; ++iteration) {
-    const Striping striping(random.generate(), random.generate_between(1, 9),
-                            8 * kKiB << random.generate_below(6));
+    const GroupSet groups{static_cast<GroupId>(random.generate_below(20)),
+                          static_cast<uint32_t>(random.generate_between(1, 9))};
+    const Striping striping(random.generate(), groups, 8 * kKiB << random.generate_below(6));
     const ByteRange range{random.generate_below(4096) * kSectorBytes,
                           random.generate_between(1, 4096) * kSectorBytes};
     std::vector<ByteRange> parts;
     const auto append_parts = [&](const Striping::Location& location) {
+      EXPECT_LT(location.group - groups.first, groups.count);
       for (uint64_t offset = location.range.offset; offset < location.range.end();) {
         const uint64_t disk_offset = striping.get_disk_offset(location.group, offset);
         const auto part = striping.locate_fragment({disk_offset, location.range.end() - offset});

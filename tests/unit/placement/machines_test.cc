@@ -61,7 +61,7 @@ TEST(Machines, AreTheServersWithAnAddressHostInCommon) {
                                                  {"f", {"[fd00::1]:2"}}})
                                  .value();
   EXPECT_THAT(list_machines(map),
-              ElementsAre(ElementsAre(0, 3, 2), ElementsAre(1, 5), ElementsAre(4)));
+              ElementsAre(ElementsAre(0, 2, 3), ElementsAre(1, 5), ElementsAre(4)));
 }
 
 TEST(Machines, HoldOneCopyThroughEveryTransition) {

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <bitset>
 
+#include "base/random.h"
 #include "placement/map_delta.h"
 #include "placement/map_transitions.h"
 #include "placement/merge.h"
-#include "sim/runtime/random.h"
 
 namespace flowdisk {
 namespace {
@@ -166,7 +166,8 @@ class PoolModel {
     }
     ASSERT_TRUE(validate_cluster_map(*next));
     EXPECT_EQ(next->epoch(), map_.epoch() + 1);
-    EXPECT_EQ(decode_map_reply(encode_map_reply(*next, map_.epoch()), &map_)->SerializeAsString(),
+    pb::ClusterMap known = map_;
+    EXPECT_EQ(decode_map_reply(encode_map_reply(*next, map_.epoch()), &known)->SerializeAsString(),
               next->SerializeAsString());
     for (GroupId index = 0; index < kGroupCount; ++index) {
       check_group(index, map_.groups(index), next->groups(index));
@@ -195,7 +196,7 @@ class PoolModel {
     }
   }
 
-  sim::Random random_;
+  Random random_;
   std::vector<Store> stores_;
   pb::ClusterMap map_;
   std::array<WriteSet, kGroupCount> acknowledged_;

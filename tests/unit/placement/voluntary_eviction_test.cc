@@ -89,6 +89,12 @@ TEST_F(VoluntaryEviction, NeedsRoomOnEveryOtherServer) {
   EXPECT_FALSE(can_evict(0));
 }
 
+TEST_F(VoluntaryEviction, IsPossibleInAPoolThatHasReachedItsDataLimit) {
+  create_pool("abcd");
+  spaces.assign(4, {.needed_bytes = 72, .capacity_bytes = 100});
+  EXPECT_TRUE(can_evict(0));
+}
+
 TEST_F(VoluntaryEviction, LeavesTheCopiesOnTwoMachines) {
   create_pool("ab");
   EXPECT_FALSE(can_evict(0));

@@ -83,10 +83,10 @@ TEST_F(DeviceSchedulerTest, ServesOverdueJobsInTheOrderOfTheirReportsWhateverThe
   const QueuedJob* third = push_jobs({.flow = 2, .is_overdue = true});
   const QueuedJob* due = push_jobs({.flow = 3, .deadline = now});
   EXPECT_EQ(scheduler.pop(now, true).job, due);
-  for (const QueuedJob* expected : {first, second, third}) {
-    EXPECT_EQ(scheduler.pop(now, true).job, expected);
-    EXPECT_NE(scheduler.pop(now, true).job, nullptr);
-  }
+  EXPECT_EQ(scheduler.pop(now, true).job, first);
+  EXPECT_EQ(scheduler.pop(now, true).job->tag.flow, 1);
+  EXPECT_EQ(scheduler.pop(now, true).job, second);
+  EXPECT_EQ(scheduler.pop(now, true).job, third);
 }
 
 TEST_F(DeviceSchedulerTest, OverdueJobsLeaveAShareToOtherFlowsAndToRebuild) {
@@ -95,8 +95,8 @@ TEST_F(DeviceSchedulerTest, OverdueJobsLeaveAShareToOtherFlowsAndToRebuild) {
   push_jobs({.flow = 2, .weight = 10'000}, 2);
   auto units = serve_jobs(1s);
   EXPECT_NEAR(units[0], 5000, 16);
-  EXPECT_NEAR(units[1], 2500, 50);
-  EXPECT_NEAR(units[2], 2500, 50);
+  EXPECT_NEAR(units[1], 3333, 50);
+  EXPECT_NEAR(units[2], 1667, 50);
 }
 
 TEST_F(DeviceSchedulerTest, TheFloorOfOverdueJobsGrowsToHalfWithTheLag) {

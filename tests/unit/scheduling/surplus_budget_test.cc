@@ -147,8 +147,6 @@ TEST_F(SurplusBudgetTest, ReportsAnOverloadOnlyForAQueueOfDueJobs) {
   queued_units = 0.05 * link_rate;
   is_late = true;
   run_link(1s);
-  // The due rate is a trend over about a second.
-  run_link(3s);
   EXPECT_LT(run_link(1s).surplus_rate, 0.05 * link_rate);
   EXPECT_TRUE(budget.is_overloaded(now));
 }

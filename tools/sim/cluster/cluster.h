@@ -58,6 +58,7 @@ struct DiskOptions {
   /// A named policy. The four rates then only tell the checks what to expect.
   std::string policy;
   bool allow_overcommit = true;
+  bool reserve_space = false;
 };
 
 struct ApiResult {
@@ -124,6 +125,11 @@ class SimCluster {
 
   /// Creates and attaches a disk, and connects a client. Throws if the API refuses.
   SimDisk& add_disk(DiskOptions options = {});
+  /// Registers the disk that the API has described as `created`. `seed` is that of a clone.
+  SimDisk& adopt_disk(const check::DiskInfo& info, const nlohmann::json& created,
+                      std::optional<DiskId> seed = {});
+  /// Ends the clients of `disk`, and the checks of its stored copies.
+  void forget_disk(SimDisk& disk);
   /// Attaches `disk` by force and connects a new client. The previous client continues as deposed.
   /// Returns false if the API does not confirm the attachment within `timeout`.
   bool attach_disk(SimDisk& disk, size_t host, Duration timeout = 60s);

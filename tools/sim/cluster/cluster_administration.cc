@@ -1,5 +1,6 @@
 // The operations of a `SimCluster` that use the manager's API.
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
 #include <stdexcept>
 
@@ -23,6 +24,7 @@ ApiRequest create_request(const std::string& method, const std::string& target,
 nlohmann::json describe_creation(const DiskOptions& options) {
   nlohmann::json body{{"name", options.name},
                       {"size_bytes", options.size_bytes},
+                      {"reserve_space", options.reserve_space},
                       {"allow_overcommit", options.allow_overcommit}};
   if (options.policy.empty()) {
     body.update({{"reservation", options.reservation},
@@ -77,19 +79,32 @@ SimDisk& SimCluster::add_disk(DiskOptions options) {
                              .limit = options.limit,
                              .bandwidth = options.bandwidth,
                              .weight = options.weight};
-  const DiskId id = std::stoull(created.body.at("id").get<std::string>(), nullptr, 16);
-  SimDisk& disk = *disks_.emplace_back(
-      std::make_unique<SimDisk>(get_client_environment(), info, id, options.size_bytes));
-  disk.get_history().on_write_acknowledged = [this, &disk](uint32_t index) {
-    durability_monitor_.check_write(disk.get_history(), index);
-    holder_monitor_.record_write(disk, index);
-  };
+  SimDisk& disk = adopt_disk(info, created.body);
   if (options.host && !(attach_disk(disk, *options.host) &&
                         simulation_.run_until([&] { return disk.get_client().is_connected(); }))) {
     throw std::runtime_error(
         fmt::format("cannot attach disk '{}' to host {}", options.name, *options.host));
   }
   return disk;
+}
+
+SimDisk& SimCluster::adopt_disk(const check::DiskInfo& info, const nlohmann::json& created,
+                                std::optional<DiskId> seed) {
+  const DiskId id = std::stoull(created.at("id").get<std::string>(), nullptr, 16);
+  SimDisk& disk = *disks_.emplace_back(std::make_unique<SimDisk>(
+      get_client_environment(), info, id, DiskPlacement{seed.value_or(id), created.at("group_set")},
+      created.at("size_bytes")));
+  disk.get_history().on_write_acknowledged = [this, &disk](uint32_t index) {
+    durability_monitor_.check_write(disk.get_history(), index);
+    holder_monitor_.record_write(disk, index);
+  };
+  return disk;
+}
+
+void SimCluster::forget_disk(SimDisk& disk) {
+  disk.stop_workloads();
+  disk.close_clients("");
+  holder_monitor_.forget_disk(disk);
 }
 
 bool SimCluster::attach_disk(SimDisk& disk, size_t host, Duration timeout) {
@@ -108,6 +123,9 @@ bool SimCluster::attach_disk(SimDisk& disk, size_t host, Duration timeout) {
     const std::pair<std::string, std::string> uri_parts =
         absl::StrSplit(result.body.at("nbd_uri").get<std::string>(), "socket=");
     disk.connect_client(config.name, uri_parts.second);
+  } else {
+    spdlog::info("attaching {} failed with status {}: {}", disk.get_name(), result.status,
+                 result.body.dump());
   }
   return result.status == 200;
 }

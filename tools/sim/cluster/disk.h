@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/layers.h"
+#include "placement/striping.h"
 #include "sim/cluster/workload.h"
 
 namespace flowdisk::sim {
@@ -12,9 +14,10 @@ namespace flowdisk::sim {
 class SimDisk {
  public:
   SimDisk(ClientEnvironment environment, const check::DiskInfo& info, DiskId id,
-          uint64_t size_bytes)
+          DiskPlacement placement, uint64_t size_bytes)
       : environment_(environment),
         id_(id),
+        placement_(placement),
         size_bytes_(size_bytes),
         history_(environment.process.get_simulation(), info) {}
 
@@ -44,17 +47,23 @@ class SimDisk {
 
   const std::string& get_name() const { return history_.record.info.name; }
   DiskId get_id() const { return id_; }
+  DiskPlacement get_placement() const { return placement_; }
   uint64_t get_size() const { return size_bytes_; }
   /// The checks use the rates in `record.info`. Update them after a policy change.
   DiskHistory& get_history() { return history_; }
+  const DiskHistory& get_history() const { return history_; }
   /// Returns the record up to now.
   const check::DiskRecord& get_record();
+
+  /// Of a clone, nearest first.
+  std::vector<DiskLayer> ancestors;
 
  private:
   bool transfer_range(check::RequestType type, ByteRange range, Duration timeout);
 
   ClientEnvironment environment_;
   DiskId id_;
+  DiskPlacement placement_;
   uint64_t size_bytes_;
   DiskHistory history_;
   std::vector<std::unique_ptr<DiskClient>> clients_;

@@ -152,8 +152,9 @@ class FilteredNetwork final : public Network {
 bool is_synchronization_scan(const Frame& frame) {
   pb::PeerMessage message;
   return frame.type == MessageType::kPeer && frame.parse(message) &&
-         message.sync_request().has_scan() &&
-         message.sync_request().scan().purpose() == pb::ScanRequest::SYNCHRONIZATION;
+         (message.sync_request().has_changes() ||
+          (message.sync_request().has_scan() &&
+           message.sync_request().scan().purpose() == pb::ScanRequest::SYNCHRONIZATION));
 }
 
 std::unique_ptr<Network> create_filtered_network(SimProcess& process,

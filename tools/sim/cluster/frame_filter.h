@@ -19,7 +19,7 @@ inline Duration drop_io_request(const Identity& /*peer*/, const Frame& frame) {
   return frame.type == MessageType::kIoRequest ? kDropFrame : kDeliverFrame;
 }
 
-/// Returns true for a scan that no host's request waits for.
+/// Returns true for a scan, or a request for changes, that no host's request waits for.
 bool is_synchronization_scan(const Frame& frame);
 
 /// Applies `filter`, while it is set, to what the TCP connections of `network` receive. `filter`

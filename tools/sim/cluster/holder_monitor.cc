@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "placement/holdings.h"
-#include "server/extent_merge.h"
-#include "server/store_opener.h"
+#include "server/layers/layer_overlay.h"
+#include "server/membership/store_opener.h"
+#include "server/requests/extent_merge.h"
+#include "sim/cluster/durable_store.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -27,17 +29,32 @@ bool may_be_zeroed(const check::DiskRecord& record, uint64_t offset, Duration is
   });
 }
 
-/// Returns the kind of the extent that the running `server` has at `location`.
+/// Returns the keys of the plain `location` in all layers.
+KeyRange get_keys(DiskId disk, const Striping::Location& location) {
+  return LayerSpan{disk, 0, kMaxLayer}.get_keys(location.group, location.range);
+}
+
+RangePin inspect_location(const ServerNode& server, DiskId disk,
+                          const Striping::Location& location) {
+  return const_cast<BlockStore*>(server.get_role().get_store())
+      ->inspect_range(get_keys(disk, location), [&](ByteRange pages) {
+        return server.device.read_now(pages.offset, pages.length);
+      });
+}
+
+/// Returns the kind of the highest extent that the running `server` has at `location`.
 ExtentKind get_stored_kind(const ServerNode& server, DiskId disk,
                            const Striping::Location& location) {
-  ExtentKind kind = ExtentKind::kZero;
-  server.get_role().get_store()->visit_extents(location.group, {disk, location.range.offset},
-                                               {disk, location.range.end()},
-                                               [&](const Extent& extent) {
-                                                 kind = extent.kind;
-                                                 return false;
-                                               });
-  return kind;
+  const RangePin pin = inspect_location(server, disk, location);
+  const ExtentList extents = list_extents(*server.get_role().get_store(), pin.range);
+  return extents.empty() ? ExtentKind::kZero : extents.back().kind;
+}
+
+bool has_lost_version(const BlockStore& store, const RangePin& pin) {
+  return std::ranges::any_of(list_extents(store, pin.range), [&](const Extent& extent) {
+    return std::ranges::count(list_versions(store, pin.range.group, extent.disk, extent.range),
+                              ExtentKind::kLost, &Extent::kind) > 0;
+  });
 }
 
 }  // namespace
@@ -68,11 +85,24 @@ void HolderMonitor::add_copy(Sector& sector, check::SectorValue value, ServerId 
 
 void HolderMonitor::add_lost_markers(Sector& sector, const Striping::Location& location) const {
   for (ServerId server = 0; server < servers_.size(); ++server) {
+    if (!servers_[server]->is_serving()) {
+      continue;
+    }
+    const RangePin pin = inspect_location(*servers_[server], sector.disk->get_id(), location);
     // A write that is not durable yet may have replaced the marker, which is then retained.
+    if (has_lost_version(*servers_[server]->get_role().get_store(), pin)) {
+      add_copy(sector, sector.value, server);
+    }
+  }
+}
+
+void HolderMonitor::add_durable_lost_markers(Sector& sector,
+                                             const Striping::Location& location) const {
+  const KeyRange range = get_keys(sector.disk->get_id(), location);
+  for (ServerId server = 0; server < servers_.size(); ++server) {
     if (servers_[server]->is_serving() &&
-        std::ranges::count(list_versions(*servers_[server]->get_role().get_store(), location.group,
-                                         sector.disk->get_id(), location.range),
-                           ExtentKind::kLost, &Extent::kind) > 0) {
+        std::ranges::count(list_durable_extents(servers_[server]->device, range), ExtentKind::kLost,
+                           &Extent::kind) > 0) {
       add_copy(sector, sector.value, server);
     }
   }
@@ -97,6 +127,10 @@ void HolderMonitor::record_write(SimDisk& disk, uint32_t index) {
   }
 }
 
+void HolderMonitor::forget_disk(const SimDisk& disk) {
+  absl::erase_if(sectors_, [&](const auto& entry) { return entry.second.disk == &disk; });
+}
+
 void HolderMonitor::check_map(const pb::ClusterMap& map) {
   for (int server = 0; server < map.servers_size(); ++server) {
     if (map.servers(server).durable_position() == kUnreachablePosition) {
@@ -111,16 +145,20 @@ void HolderMonitor::check_map(const pb::ClusterMap& map) {
       continue;
     }
     const uint64_t offset = key.second * kSectorBytes;
-    const Striping striping(sector.disk->get_id(), map.groups_size(), map.stripe_bytes());
+    const Striping striping(map, sector.disk->get_placement());
     const Striping::Location location = striping.locate_fragment({offset, kSectorBytes});
     const pb::Group& group = map.groups(static_cast<int>(location.group));
     if (group.revision() != map.epoch() || violations_.contains(location.group)) {
       continue;
     }
     add_lost_markers(sector, location);
-    const std::vector<ServerId> copies = list_copies(sector, map, location);
-    if (copies.size() < 2 &&
-        !may_be_zeroed(sector.disk->get_history().record, offset, sector.issue_time)) {
+    if (list_copies(sector, map, location).size() >= 2 ||
+        may_be_zeroed(sector.disk->get_history().record, offset, sector.issue_time)) {
+      continue;
+    }
+    add_durable_lost_markers(sector, location);
+    if (const std::vector<ServerId> copies = list_copies(sector, map, location);
+        copies.size() < 2) {
       violations_.emplace(
           location.group,
           fmt::format(

@@ -25,6 +25,7 @@ class HolderMonitor {
   void record_durable_page(ServerId server, ByteSpan page);
   /// Records the acknowledgement of the write `index` of `disk`.
   void record_write(SimDisk& disk, uint32_t index);
+  void forget_disk(const SimDisk& disk);
   /// Checks the groups that `map` has changed.
   void check_map(const pb::ClusterMap& map);
   /// For a fault after which the map takes an old image for a complete copy of `group`.
@@ -54,6 +55,9 @@ class HolderMonitor {
   void add_copy(Sector& sector, check::SectorValue value, ServerId server) const;
   /// A lost marker has no stamp, and counts as a copy: the damage is not the map's fault.
   void add_lost_markers(Sector& sector, const Striping::Location& location) const;
+  /// The same for a marker whose repair is in memory, and whose stamp is not durable yet. It costs
+  /// a recovery of each store.
+  void add_durable_lost_markers(Sector& sector, const Striping::Location& location) const;
   /// Returns the holders that store the acknowledged write of `sector` or a later one, and the
   /// servers that did and were destroyed or abandoned.
   std::vector<ServerId> list_copies(const Sector& sector, const pb::ClusterMap& map,

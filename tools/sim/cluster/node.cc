@@ -64,7 +64,16 @@ void ServerNode::crash(CrashKind kind) {
   }
 }
 
+void ServerNode::terminate() {
+  if (is_running()) {
+    role_process_->schedule_after(0ns, [this] {
+      service->prepare_stop([this] { role_process_->schedule_after(0ns, [this] { crash(); }); });
+    });
+  }
+}
+
 void ServerNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
+  role_process_ = &process;
   storage_ = (foreign_device != nullptr ? *foreign_device : device).open(process);
   config.get_cpu_time = config.get_busy_time = bind_busy_time(process);
   service = start_storage_server(process, network, *storage_, metadata, config,

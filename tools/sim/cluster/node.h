@@ -93,6 +93,8 @@ class ServerNode final : public RoleNode<StorageServer, ServerConfig> {
         device(environment.simulation, device_bytes, device_options) {}
 
   void crash(CrashKind kind = CrashKind::kProcessExit) override;
+  /// As after SIGTERM: the process exits once it has prepared its stop.
+  void terminate();
   bool is_serving() const { return is_running() && service->is_serving(); }
 
   SimDevice device;
@@ -104,6 +106,8 @@ class ServerNode final : public RoleNode<StorageServer, ServerConfig> {
   void destroy_role() override;
 
   std::unique_ptr<Storage> storage_;
+  /// Valid while the node runs.
+  SimProcess* role_process_ = nullptr;
 };
 
 class HostNode final : public RoleNode<HostAgent, HostConfig> {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/layers.h"
 #include "sim/cluster/cluster.h"
 
 namespace flowdisk::sim {
@@ -26,6 +27,8 @@ uint64_t find_first_commit(const SimDevice& device);
 /// Returns device ranges of the log's last commit or seal: its header with the first records, all
 /// of it, and then each of its blocks.
 std::vector<ByteRange> list_log_tail(const SimDevice& device);
+/// Returns the device offsets of the pages that start a node of the index, in a live run or not.
+std::vector<uint64_t> list_index_nodes(const SimDevice& device);
 /// Flips one bit. `list_stored_sectors` omits the sector afterwards.
 void corrupt_sector(SimDevice& device, const StoredSector& sector);
 
@@ -33,5 +36,12 @@ void corrupt_sector(SimDevice& device, const StoredSector& sector);
 /// so that the checks cover the copies that no client happened to read. Requires that no write is
 /// pending or in doubt. Returns the number of fragments that could not be read.
 uint64_t read_every_copy(SimCluster& cluster, SimDisk& disk);
+/// The same for the layers up to `layer`. `visitor` gets the offset and the data of each fragment.
+uint64_t visit_every_copy(SimCluster& cluster, const SimDisk& disk, LayerId layer,
+                          absl::FunctionRef<void(uint64_t, ByteSpan)> visitor);
+
+/// Describes a stored data extent of a complete member that no snapshot or disk can read, by that
+/// server's own layer table. Returns an empty string if there is none.
+std::string describe_garbage(SimCluster& cluster);
 
 }  // namespace flowdisk::sim

@@ -1,7 +1,6 @@
 #include "sim/cluster/workload.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace flowdisk::sim {
 
@@ -9,12 +8,12 @@ Workload::Workload(SimProcess& process, DiskClient& client, WorkloadOptions opti
     : process_(process),
       client_(client),
       options_(std::move(options)),
-      random_(process.generate_random()),
+      sampler_(process.generate_random()),
       start_time_(process.now()),
       timer_(process, [this] { handle_timer(); }) {
   // A random phase keeps the arrivals of equally paced disks apart.
-  timer_.start_after(
-      from_seconds(options_.rate > 0 ? random_.generate_fraction() / options_.rate : 0));
+  timer_.start_after(from_seconds(
+      options_.rate > 0 ? sampler_.get_random().generate_fraction() / options_.rate : 0));
 }
 
 void Workload::submit_batch(uint64_t request_count) {
@@ -29,7 +28,7 @@ void Workload::handle_timer() {
   }
   if (options_.rate > 0) {
     submit_batch(options_.batch_size);
-    const double factor = options_.is_poisson ? -std::log(1 - random_.generate_fraction()) : 1;
+    const double factor = sampler_.draw_interval_factor(options_.is_poisson);
     timer_.start_after(from_seconds(factor * options_.batch_size / options_.rate));
     return;
   }
@@ -54,48 +53,16 @@ bool Workload::wait_for_on_time() {
 }
 
 void Workload::submit_request(DiskClient::ReplyCallback on_reply) {
-  const check::RequestType type = choose_type();
+  const check::RequestType type = sampler_.draw_type(
+      {options_.write_share, options_.trim_share, options_.zero_share, options_.flush_share});
   ByteRange range;
   if (type != check::RequestType::kFlush) {
-    range.length = std::min(random_.choose_weighted(options_.sizes).bytes, options_.range.length);
-    range.offset = options_.range.offset + choose_offset(range.length);
+    range.length = std::min(sampler_.draw_length(options_.sizes), options_.range.length);
+    range.offset = sampler_.draw_offset(
+        {options_.range, options_.alignment, options_.zipf_exponent, options_.is_sequential},
+        range.length);
   }
   client_.submit_request(type, range, std::move(on_reply));
-}
-
-check::RequestType Workload::choose_type() {
-  using enum check::RequestType;
-  double remainder = random_.generate_fraction();
-  for (const auto& [type, share] :
-       {std::pair(kWrite, options_.write_share), std::pair(kTrim, options_.trim_share),
-        std::pair(kZero, options_.zero_share), std::pair(kFlush, options_.flush_share)}) {
-    remainder -= share;
-    if (remainder < 0) {
-      return type;
-    }
-  }
-  return kRead;
-}
-
-uint64_t Workload::choose_offset(uint64_t length) {
-  const uint64_t last_offset = options_.range.length - length;
-  if (options_.is_sequential) {
-    const uint64_t offset = sequential_offset_ <= last_offset ? sequential_offset_ : 0;
-    sequential_offset_ = offset + length;
-    return offset;
-  }
-  const uint64_t offset_count = last_offset / options_.alignment + 1;
-  if (options_.zipf_exponent == 0) {
-    return random_.generate_below(offset_count) * options_.alignment;
-  }
-  // Inverts the distribution function of the continuous power law on [1, offset_count + 1).
-  const double power = 1 - options_.zipf_exponent;
-  const auto bound = static_cast<double>(offset_count + 1);
-  const double fraction = random_.generate_fraction();
-  const double rank = power == 0 ? std::pow(bound, fraction)
-                                 : std::pow(1 + fraction * (std::pow(bound, power) - 1), 1 / power);
-  return (std::clamp<uint64_t>(static_cast<uint64_t>(rank), 1, offset_count) - 1) *
-         options_.alignment;
 }
 
 }  // namespace flowdisk::sim

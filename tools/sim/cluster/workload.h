@@ -3,13 +3,9 @@
 #include <vector>
 
 #include "sim/cluster/disk_client.h"
+#include "workload/request_sampler.h"
 
 namespace flowdisk::sim {
-
-struct WeightedSize {
-  uint64_t bytes = kUnitBytes;
-  double weight = 1;
-};
 
 struct WorkloadOptions {
   /// Requests per second of an open loop. 0 selects a closed loop.
@@ -51,16 +47,13 @@ class Workload {
   /// Returns true, and starts the timer, if arrivals are switched off now.
   bool wait_for_on_time();
   void submit_request(DiskClient::ReplyCallback on_reply);
-  check::RequestType choose_type();
-  uint64_t choose_offset(uint64_t length);
 
   SimProcess& process_;
   DiskClient& client_;
   WorkloadOptions options_;
-  Random random_;
+  RequestSampler sampler_;
   Time start_time_;
   uint32_t outstanding_count_ = 0;
-  uint64_t sequential_offset_ = 0;
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -1,8 +1,8 @@
 // The CPU time that a machine gives to the event loop of its process.
 #pragma once
 
+#include "base/random.h"
 #include "base/types.h"
-#include "sim/runtime/random.h"
 
 namespace flowdisk::sim {
 

@@ -84,7 +84,7 @@ class SimDevice {
     durable_page_observer_ = std::move(observer);
   }
   uint64_t get_size() const { return size_; }
-  /// Requires a blank device that no process has open.
+  /// Requires that no process has the device open, and that it is blank unless it grows.
   void set_size(uint64_t size) { size_ = size; }
   DeviceOptions& get_options() { return options_; }
   const DeviceCounters& get_counters() const { return counters_; }

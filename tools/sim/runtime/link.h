@@ -3,9 +3,9 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "base/types.h"
 #include "runtime/network.h"
-#include "sim/runtime/random.h"
 
 namespace flowdisk::sim {
 

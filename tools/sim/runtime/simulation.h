@@ -9,9 +9,9 @@
 #include <string>
 #include <vector>
 
+#include "base/random.h"
 #include "base/types.h"
 #include "sim/runtime/cpu.h"
-#include "sim/runtime/random.h"
 #include "sim/runtime/run_queue.h"
 
 namespace flowdisk::sim {

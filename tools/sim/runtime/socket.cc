@@ -8,7 +8,7 @@ namespace flowdisk::sim {
 namespace {
 
 constexpr size_t kMinReferencedBufferBytes = 2 * kKiB;
-/// As in src/linux/socket_transport.h.
+/// As in src/linux/network/socket_transport.h.
 constexpr size_t kBatchBytes = 256 * kKiB;
 
 Error make_close_error(ErrorCode code, const std::string& address) {
@@ -23,6 +23,7 @@ Error make_close_error(ErrorCode code, const std::string& address) {
 class Socket::Handle final : public Connection {
  public:
   explicit Handle(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  // NOLINTNEXTLINE(bugprone-exception-escape): `socket_` keeps `shared_from_this` valid.
   ~Handle() override { socket_->close(true); }
 
   void set_handler(ConnectionHandler& handler) override { socket_->handler_ = &handler; }

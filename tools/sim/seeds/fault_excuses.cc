@@ -31,9 +31,14 @@ void FaultExcuses::add_rollback(GroupId group, Duration image_time, Duration res
   cluster_.get_holder_monitor().excuse_group(group);
 }
 
+bool FaultExcuses::is_group_rolled_back(const SimDisk& disk, uint64_t offset) const {
+  const Striping striping(cluster_.get_map(), disk.get_placement());
+  return std::ranges::count(rollbacks_, striping.locate_fragment({offset, kSectorBytes}).group,
+                            &Rollback::group) > 0;
+}
+
 bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t offset) const {
-  const PoolLayout& layout = cluster_.get_options().layout;
-  const GroupId group = Striping(disk.get_id(), layout.group_count, layout.stripe_bytes)
+  const GroupId group = Striping(cluster_.get_map(), disk.get_placement())
                             .locate_fragment({offset, kSectorBytes})
                             .group;
   const check::DiskRecord& record = disk.get_record();
@@ -55,6 +60,9 @@ void FaultExcuses::remove_rolled_back_observations(SimDisk& disk) const {
   for (const check::Observation& observation : std::exchange(record.observations, {})) {
     for (uint64_t index = 0; index < observation.sector_count; ++index) {
       const uint64_t sector = observation.first_sector + index;
+      if (!disk.ancestors.empty() && is_group_rolled_back(disk, sector * kSectorBytes)) {
+        continue;
+      }
       if (observation.value == check::kCorruptValue ||
           !is_rolled_back(disk, record.requests[observation.request_index],
                           sector * kSectorBytes)) {

@@ -17,6 +17,9 @@ class FaultExcuses {
   /// full copy of `group`.
   void add_rollback(GroupId group, Duration image_time, Duration restore_time);
   bool has_rollback() const { return !rollbacks_.empty(); }
+  /// Returns true if the group of that `offset` has had a rollback. A snapshot or clone may then
+  /// have lost the sector for good.
+  bool is_group_rolled_back(const SimDisk& disk, uint64_t offset) const;
   /// Removes from the history the sectors that reads returned while a rollback left them stale.
   void remove_rolled_back_observations(SimDisk& disk) const;
 

@@ -27,6 +27,11 @@ class FaultInjector {
   /// two servers are down together, but hardly a synchronization ends. The last failure lasts.
   /// Alternatively every server restarts at once.
   void fail_servers_in_turn();
+  /// Lets a burst of writes reach one server only, and crashes their host within 50 ms.
+  void interrupt_writes() {
+    counters_[Counter::kPartialWrite] +=
+        !is_verifying_image_ && crash_after_partial_writes() ? 1 : 0;
+  }
   /// Ends every fault, starts every node and injects no more.
   void heal_faults();
   const FaultExcuses& get_excuses() const { return excuses_; }
@@ -127,6 +132,7 @@ class FaultInjector {
   bool corrupt_partial_write();
   bool damage_last_commit();
   bool make_page_unreadable();
+  bool make_index_unreadable(ServerNode& server);
   bool fail_reads();
   bool swap_devices();
   bool wipe_device();

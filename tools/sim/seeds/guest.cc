@@ -48,12 +48,16 @@ void Guest::reboot() {
   workload_ = &disk_.start_workload(workload_options_);
 }
 
-void Guest::move_to_other_host(Duration timeout) {
+void Guest::start_move() {
   if (!std::exchange(is_moving_, true)) {
     submit_burst();
     const size_t host_count = cluster_.get_hosts().size();
     host_index_ = (host_index_ + random_.generate_between(1, host_count - 1)) % host_count;
   }
+}
+
+void Guest::move_to_other_host(Duration timeout) {
+  start_move();
   spdlog::info("attaching {} to host-{}", disk_.get_name(), host_index_);
   if (cluster_.attach_disk(disk_, host_index_, timeout)) {
     is_moving_ = false;

@@ -15,6 +15,8 @@ class Guest {
   /// Attaches the disk by force to another host, or retries an attachment whose outcome is
   /// unknown. The VM on the old host keeps running.
   void move_to_other_host(Duration timeout);
+  /// Chooses the host of the next `move_to_other_host`. The VM does not reboot until then.
+  void start_move();
   void request_move() { is_move_requested_ = true; }
 
   bool is_moving() const { return is_moving_; }

@@ -11,8 +11,10 @@
 #include "frontend/request.h"
 #include "placement/merge.h"
 #include "placement/voluntary_eviction.h"
+#include "sim/cluster/slow_index_store.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
+#include "sim/seeds/snapshot_operator.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -20,6 +22,8 @@ namespace {
 constexpr Duration kFaultPeriod = 20s;
 constexpr Duration kProgressTimeout = from_seconds(check::kMaxStallSeconds);
 constexpr Duration kReplicationTimeout = 600s;
+/// A full server keeps the copies that it no longer needs for this long after its return.
+constexpr Duration kLeftoverCopyTime = 8s;
 constexpr uint64_t kDeviceBytes = 16 * kMiB;
 
 ClusterOptions choose_cluster(Random& random) {
@@ -49,6 +53,22 @@ ClusterOptions choose_cluster(Random& random) {
     options.server.read_lease = 0s;
   }
   options.server.has_rebuild_reserve = random.generate_bool(0.7);
+  if (Random index_random(options.seed); index_random.generate_bool(0.5)) {
+    const SlowIndexOptions index{
+        .miss_probability = index_random.generate_fraction(),
+        .load_delay = {20us, 200us * (1 << index_random.generate_below(7))},
+        .migration_delay =
+            index_random.generate_bool(0.3) ? index_random.generate_duration({0s, 20s}) : 0s};
+    options.server.wrap_store = [index](EventLoop& loop, BlockStore& store) {
+      return create_slow_index_store(loop, store, index);
+    };
+  }
+  if (Random index_random(~options.seed); index_random.generate_bool(0.8)) {
+    options.server.index = {
+        .cache_bytes = uint64_t{1} << index_random.generate_between(10, 16),
+        .max_checkpoint_interval_bytes = 128 * kKiB << index_random.generate_below(4),
+        .node_limits = index_random.generate_bool(0.625) ? NodeLimits{16, 3} : NodeLimits()};
+  }
   return options;
 }
 
@@ -58,14 +78,25 @@ class SeedRun {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       guests_.emplace_back(cluster_, random_.generate());
     }
+    if (Random snapshot_random(~seed); snapshot_random.generate_bool(0.5)) {
+      snapshots_.emplace(cluster_, guests_, result_.counters, snapshot_random.generate());
+    }
   }
 
   SeedResult execute() {
-    if (random_.generate_bool(0.04)) {
+    // Half of the seeds have small leaves, which take more space than a full store has.
+    if (random_.generate_bool(0.1) &&
+        cluster_.get_options().server.index.node_limits.entry_count == NodeLimits().entry_count) {
       fill_pool();
     }
-    const bool is_single_fault = filler_ == nullptr && random_.generate_bool(0.15);
+    const bool is_single_fault = filler_ == nullptr
+                                     ? random_.generate_bool(0.15)
+                                     : has_rebuild_space() && random_.generate_bool(0.5);
     const bool is_catch_up = filler_ == nullptr && !is_single_fault && random_.generate_bool(0.15);
+    for (int count = 0; snapshots_ && count < 3; ++count) {
+      cluster_.run_for(200ms);
+      snapshots_->run_operations(nullptr);
+    }
     injector_.emplace(cluster_, guests_, result_.counters, is_single_fault || is_catch_up);
     cluster_.on_map_change = [&](const pb::ClusterMap& previous) {
       count_map_change(previous);
@@ -73,8 +104,11 @@ class SeedRun {
     };
     if (is_catch_up) {
       check_availability_during_catch_up();
+    } else if (is_single_fault && filler_ != nullptr) {
+      // A drain may take the room for a rebuild.
+      cluster_.run_for(kFaultPeriod);
     } else {
-      administer_cluster();
+      administer_cluster(is_single_fault);
     }
     if (is_single_fault) {
       check_availability();
@@ -84,11 +118,8 @@ class SeedRun {
       check_final_contents();
     }
     check_safety();
-    for (const Guest& guest : guests_) {
-      check_replies(guest.get_disk().get_record());
-    }
-    if (filler_ != nullptr) {
-      check_replies(filler_->get_record());
+    for (const auto& disk : cluster_.get_disks()) {
+      check_replies(*disk);
     }
     check_fatal_errors();
     cluster_.on_map_change = nullptr;
@@ -105,7 +136,19 @@ class SeedRun {
     return condition;
   }
 
+  /// A group of over a fifth of a server may fit nowhere in a full pool. Four groups on a server at
+  /// its data limit are smaller.
+  bool has_rebuild_space() const {
+    const ClusterOptions& options = cluster_.get_options();
+    return options.server.has_rebuild_reserve &&
+           options.layout.group_count >= 2 * options.server_count;
+  }
+
   void fill_pool() {
+    payments_ = &cluster_.add_disk({.name = "payments",
+                                    .host = 1,
+                                    .size_bytes = random_.generate_between(1, 16) * 256 * kKiB,
+                                    .reserve_space = true});
     filler_ = &cluster_.add_disk(
         {.name = "filler", .size_bytes = kDeviceBytes * cluster_.get_servers().size()});
     expect(!filler_->write_range({0, filler_->get_size()}), "a full pool accepted every write");
@@ -116,10 +159,16 @@ class SeedRun {
                              .sizes = {{512, 2}, {4 * kKiB, 4}, {72 * kKiB, 1}},
                              .range = {0, filler_->get_size() / 2},
                              .alignment = kSectorBytes});
+    payments_->start_workload({.rate = 10,
+                               .is_poisson = true,
+                               .write_share = 0.9,
+                               .trim_share = 0.1,
+                               .sizes = {{512, 2}, {4 * kKiB, 4}, {72 * kKiB, 2}},
+                               .alignment = kSectorBytes});
   }
 
   /// Runs the fault period, with administrative operations at random times.
-  void administer_cluster() {
+  void administer_cluster(bool is_single_fault) {
     Simulation& simulation = cluster_.get_simulation();
     const Time end_time = simulation.now() + kFaultPeriod;
     const double attach_probability = random_.generate_bool(0.6) ? 0.25 : 0;
@@ -127,6 +176,9 @@ class SeedRun {
     Counters& counters = result_.counters;
     while (simulation.now() < end_time) {
       cluster_.run_for(random_.generate_duration({0s, 2s}));
+      if (snapshots_) {
+        snapshots_->run_operations(is_single_fault ? nullptr : &*injector_);
+      }
       const auto urgent = std::ranges::find_if(guests_, &Guest::should_move);
       Guest& guest = urgent != guests_.end() ? *urgent : random_.choose_element(guests_);
       if (guest.should_move() || random_.generate_bool(attach_probability)) {
@@ -179,7 +231,12 @@ class SeedRun {
   void check_availability_during_catch_up() {
     ++result_.counters[Counter::kCatchUpRuns];
     injector_->fail_servers_in_turn();
-    cluster_.run_for(kProgressTimeout + 1s);
+    for (const Time end_time = cluster_.get_simulation().now() + kProgressTimeout + 1s;
+         cluster_.get_simulation().now() < end_time; cluster_.run_for(1s)) {
+      if (snapshots_) {
+        snapshots_->run_operations(nullptr);
+      }
+    }
     for (const Guest& guest : guests_) {
       // A disk whose other requests complete would hide one sector that waits.
       SimDisk& disk = guest.get_disk();
@@ -200,9 +257,13 @@ class SeedRun {
     for (const Guest& guest : guests_) {
       guest.get_disk().stop_workloads();
     }
+    if (snapshots_) {
+      snapshots_->stop_workloads();
+    }
     Duration rejoin_time = heal_time;
     if (filler_ != nullptr) {
       filler_->stop_workloads();
+      payments_->stop_workloads();
     }
     const auto has_progressed = [&](const Guest& guest) {
       if (guest.is_moving() || guest.get_disk().get_client().is_idle()) {
@@ -242,6 +303,7 @@ class SeedRun {
       expect(is_attached, "an attachment did not complete after healing");
     }
     if (filler_ != nullptr) {
+      check_reserved_space();
       // The trim must not queue in the client behind overwrites that wait for the space it frees.
       filler_->get_client().set_queue_depth(frontend::kMaxConnectionRequestCount);
       expect(filler_->get_client().execute_request(check::RequestType::kTrim,
@@ -261,28 +323,51 @@ class SeedRun {
       disk.write_range({0, kUnitBytes});
       expect(disk.get_client().is_idle(), "a request to the healed pool got no reply");
     }
+    if (snapshots_) {
+      snapshots_->check_final_contents();
+    }
+  }
+
+  /// Without room for a rebuild, a failure may take the reserved space for good. With it, several
+  /// failures at once may do so until the servers have dropped their leftover copies.
+  void check_reserved_space() {
+    if (has_rebuild_space()) {
+      cluster_.wait_until([this] { return are_all_servers_up(); }, kReplicationTimeout);
+      expect(
+          payments_->write_range({0, payments_->get_size()}, kLeftoverCopyTime + kProgressTimeout),
+          "a full pool refused or stalled a write to reserved space");
+    }
   }
 
   void check_safety() {
     const FaultExcuses& excuses = injector_->get_excuses();
     if (excuses.has_rollback() && !cluster_.list_safety_violations().empty()) {
       ++result_.counters[Counter::kStaleImageRuns];
-      for (const Guest& guest : guests_) {
-        excuses.remove_rolled_back_observations(guest.get_disk());
+      for (const auto& disk : cluster_.get_disks()) {
+        if (disk.get() != filler_ && disk.get() != payments_) {
+          excuses.remove_rolled_back_observations(*disk);
+        }
       }
+    }
+    if (snapshots_) {
+      std::ranges::copy(snapshots_->list_violations(excuses),
+                        std::back_inserter(result_.violations));
     }
     std::ranges::copy(cluster_.list_safety_violations(), std::back_inserter(result_.violations));
     std::ranges::copy(injector_->get_violations(), std::back_inserter(result_.violations));
   }
 
-  void check_replies(const check::DiskRecord& record) {
+  void check_replies(SimDisk& disk) {
+    const check::DiskRecord& record = disk.get_record();
     result_.counters[Counter::kRequests] += record.requests.size();
     for (const check::Request& request : record.requests) {
       if (request.outcome != check::Outcome::kError || request.is_deposed) {
         continue;
       }
       if (request.error_number == ENOSPC && filler_ != nullptr &&
-          !check::is_overwrite(record, request)) {
+          record.info.name != payments_->get_name() &&
+          (!check::is_overwrite(record, request) ||
+           (snapshots_ && snapshots_->has_snapshot(disk)))) {
         ++result_.counters[Counter::kNoSpaceErrors];
       } else {
         expect(false, fmt::format("{}: the request {}+{} failed with errno {} at {:.6f}",
@@ -310,8 +395,11 @@ class SeedRun {
   SimCluster cluster_;
   std::vector<Guest> guests_;
   SimDisk* filler_ = nullptr;
+  /// Has reserved space, and exists with `filler_`.
+  SimDisk* payments_ = nullptr;
   SeedResult result_;
   std::optional<FaultInjector> injector_;
+  std::optional<SnapshotOperator> snapshots_;
 };
 
 }  // namespace

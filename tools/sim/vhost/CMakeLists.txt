@@ -1,1 +1,1 @@
-flowdisk_add_library(sim_vhost flowdisk_sim_runtime)
+flowdisk_add_library(sim_vhost flowdisk_sim_runtime flowdisk_vhost)

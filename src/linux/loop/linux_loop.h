@@ -1,0 +1,50 @@
+// The production event loop. It needs io_uring of Linux 6.1 or later.
+#pragma once
+
+#include <memory>
+
+#include "base/error.h"
+#include "runtime/event_loop.h"
+
+namespace flowdisk {
+
+class Ring;
+
+struct LoopConfig {
+  /// How long the loop may poll for events before it sleeps. See `PollPolicy`.
+  Duration poll_duration = 0us;
+};
+
+/// Apart from `post` and `stop`, only the thread that created the loop may use it. Destroy
+/// everything that was created on the loop first.
+class LinuxLoop : public EventLoop {
+ public:
+  /// Runs events until `stop`. May be called again.
+  virtual void run() = 0;
+  /// Thread-safe. Makes the current or next `run` return after one more batch of events.
+  virtual void stop() = 0;
+  /// Thread-safe. Runs `task` on the loop's thread, in posting order. The caller bounds the number
+  /// of pending tasks. The loop's destructor discards them.
+  virtual void post(Task task) = 0;
+  /// Runs `on_signal` on the loop's thread for each delivery of `signal_number`, for example
+  /// SIGTERM. At most one loop of a process may handle signals.
+  virtual void handle_signal(int signal_number, Task on_signal) = 0;
+
+  // For the other modules in this directory. An iteration waits, then runs completions, receive
+  // tasks, posted tasks, timers and flush tasks. A task that is added during or after its own phase
+  // runs in the next iteration, which then does not wait.
+  virtual Ring& get_ring() = 0;
+  virtual void add_receive_task(Task task) = 0;
+  virtual void add_flush_task(Task task) = 0;
+  /// Returns the fraction of the last few milliseconds in which the loop did not wait for events.
+  virtual double get_utilization() const = 0;
+  /// Returns the cumulative time in which the loop did not wait for events. That includes its wait
+  /// for a core between two calls in which it had to share one. Call it on the loop's thread.
+  virtual Duration get_busy_time() = 0;
+};
+
+/// Also ignores SIGPIPE, raises the soft limit of open files to the hard limit, and calls
+/// `request_short_time_slice`.
+Result<std::unique_ptr<LinuxLoop>> create_linux_loop(const LoopConfig& config = {});
+
+}  // namespace flowdisk

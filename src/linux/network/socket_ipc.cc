@@ -1,0 +1,306 @@
+#include "linux/network/socket_ipc.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <cerrno>
+#include <filesystem>
+
+#include "linux/file_descriptor.h"
+#include "linux/files/shared_mapping.h"
+#include "linux/loop/ring.h"
+#include "linux/network/socket_listener.h"
+
+namespace flowdisk {
+namespace {
+
+/// An event waits for the completion of one write in this many, which bounds the writes that can
+/// wait for a full counter.
+constexpr uint64_t kObservedWriteInterval = 16;
+
+/// Enough for the sockets of 4,000 disks, in 128 KiB. A lower limit of open files reserves nothing.
+constexpr int kReservedDescriptorCount = 16 * 1024;
+
+struct alignas(cmsghdr) ControlBuffer {
+  std::array<std::byte, CMSG_SPACE(kMaxReceivedDescriptorCount * sizeof(int))> bytes{};
+};
+
+/// Passes `descriptor` too, unless it is negative.
+Result<> send_message(int socket, ByteSpan bytes, int descriptor) {
+  iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};
+  msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
+  ControlBuffer control;
+  if (descriptor >= 0) {
+    message.msg_control = &control;
+    message.msg_controllen = CMSG_SPACE(sizeof(descriptor));
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(sizeof(descriptor));
+    header->cmsg_level = SOL_SOCKET;
+    header->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(header), &descriptor, sizeof(descriptor));
+  }
+  const ssize_t size = sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (std::cmp_not_equal(size, bytes.size())) {
+    return make_system_error(size < 0 ? errno : EAGAIN, "cannot send to", "Unix socket");
+  }
+  return {};
+}
+
+class LinuxEvent final : public Event {
+ public:
+  LinuxEvent(Ring& ring, FileDescriptor descriptor)
+      : ring_(ring), descriptor_(std::move(descriptor)) {}
+
+  ~LinuxEvent() override {
+    watch_.reset();
+    if (write_id_) {
+      ring_.cancel(*write_id_);
+    }
+    if (write_count_ > 0) {
+      ring_.start_unobserved([this](io_uring_sqe* submission) {
+        io_uring_prep_cancel_fd(submission, descriptor_.get(), IORING_ASYNC_CANCEL_ALL);
+      });
+    }
+    // A queued operation must find the descriptor open, or it would use the next file of its
+    // number.
+    ring_.submit();
+  }
+
+  // write(2) would block on a full counter if the peer cleared O_NONBLOCK. Through the ring, the
+  // write also shares the system call with which the loop waits.
+  void send_signal() override {
+    static constexpr uint64_t kIncrement = 1;
+    is_signal_due_ = write_id_.has_value();
+    if (is_signal_due_) {
+      return;
+    }
+    const auto prepare = [this](io_uring_sqe* submission) {
+      io_uring_prep_write(submission, descriptor_.get(), &kIncrement, sizeof(kIncrement), 0);
+    };
+    if (++write_count_ % kObservedWriteInterval != 0) {
+      ring_.start_unobserved(prepare);
+      return;
+    }
+    write_id_ = ring_.start(prepare, [this](int /*result*/, bool /*has_more*/) {
+      write_id_.reset();
+      if (is_signal_due_) {
+        send_signal();
+      }
+    });
+  }
+
+  void watch_signals(Task on_signal) override {
+    // The watch is edge-triggered, so the counter is never read.
+    watch_.emplace(ring_, [on_signal = std::move(on_signal)](uint32_t) mutable { on_signal(); });
+    watch_->start_repeating(descriptor_.get(), POLLIN);
+  }
+
+ private:
+  Ring& ring_;
+  const FileDescriptor descriptor_;
+  std::optional<ReadinessWatch> watch_;
+  std::optional<Ring::OperationId> write_id_;
+  uint64_t write_count_ = 0;
+  bool is_signal_due_ = false;
+};
+
+struct IpcContext {
+  LinuxLoop& loop;
+  TransferExecutor& executor;
+  SharedMapper mapper{loop};
+};
+
+class LinuxDescriptor final : public Descriptor {
+ public:
+  LinuxDescriptor(IpcContext& context, FileDescriptor descriptor, FaultFlag has_fault)
+      : context_(context), descriptor_(std::move(descriptor)), has_fault_(std::move(has_fault)) {}
+
+  int get_number() const { return descriptor_.get(); }
+
+  Result<std::unique_ptr<SharedMemory>> map_memory(uint64_t offset, uint64_t size) override {
+    return context_.mapper.map_memory(descriptor_.get(), offset, size, has_fault_);
+  }
+
+  Result<std::unique_ptr<Event>> open_event() override {
+    // Another kind of file could be ready forever, and keep the loop busy.
+    std::error_code error;
+    if (std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor_.get()), error) !=
+        "anon_inode:[eventfd]") {
+      return make_error(ErrorCode::kInvalidArgument, "the file descriptor is not an eventfd");
+    }
+    return std::make_unique<LinuxEvent>(context_.loop.get_ring(), std::move(descriptor_));
+  }
+
+  Result<> send(ByteSpan bytes) override { return send_message(descriptor_.get(), bytes, -1); }
+
+ private:
+  IpcContext& context_;
+  FileDescriptor descriptor_;
+  const FaultFlag has_fault_;
+};
+
+/// Runs a handler's turn where the executor would run a socket transfer.
+struct Turn final : Transfer {
+  explicit Turn(void (IpcHandler::*function)()) : function(function) {}
+
+  bool prepare() override {
+    is_scheduled = false;
+    if (handler != nullptr) {
+      (handler->*function)();
+    }
+    return false;
+  }
+  bool choose_offload(bool /*is_loop_overloaded*/) override { return false; }
+  void run(TransferBuffers& /*buffers*/, bool /*is_offloaded*/) override {}
+  void finish() override {}
+
+  void (IpcHandler::* const function)();
+  /// Null after the close.
+  IpcHandler* handler = nullptr;
+  bool is_scheduled = false;
+};
+
+class LinuxIpcConnection final : public IpcConnection {
+ public:
+  LinuxIpcConnection(IpcContext& context, FileDescriptor socket)
+      : context_(context), socket_(std::move(socket)) {
+    watch_.start_repeating(socket_.get(), POLLIN | POLLRDHUP);
+  }
+
+  ~LinuxIpcConnection() override { receive_turn_->handler = send_turn_->handler = nullptr; }
+
+  void set_handler(IpcHandler& handler) override {
+    receive_turn_->handler = send_turn_->handler = &handler;
+  }
+
+  void set_traffic_class(TrafficClass traffic_class) override {
+    is_surplus_ = traffic_class == TrafficClass::kSurplus;
+  }
+
+  void schedule_receive_turn() override {
+    if (!std::exchange(receive_turn_->is_scheduled, true)) {
+      context_.executor.schedule_receive(receive_turn_, is_surplus_);
+    }
+  }
+
+  void schedule_send_turn() override {
+    if (!std::exchange(send_turn_->is_scheduled, true)) {
+      context_.executor.schedule_send(send_turn_, is_surplus_);
+    }
+  }
+
+  Result<size_t> receive(std::span<std::byte> bytes, DescriptorList& descriptors) override {
+    if (!is_readable_) {
+      return 0;
+    }
+    iovec vector{bytes.data(), bytes.size()};
+    ControlBuffer control;
+    msghdr message{.msg_iov = &vector,
+                   .msg_iovlen = 1,
+                   .msg_control = &control,
+                   .msg_controllen = sizeof(control)};
+    const ssize_t size = recvmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+    if (size <= 0) {
+      // The watch reports the end of the stream and errors.
+      is_readable_ = false;
+      return 0;
+    }
+    if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
+        header != nullptr && header->cmsg_type == SCM_RIGHTS) {
+      for (size_t offset = 0; CMSG_LEN(offset) < header->cmsg_len; offset += sizeof(int)) {
+        int number = 0;
+        std::memcpy(&number, CMSG_DATA(header) + offset, sizeof(number));
+        descriptors.push_back(wrap_descriptor(FileDescriptor(number)));
+      }
+    }
+    if ((message.msg_flags & MSG_CTRUNC) != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a message has more than {} file descriptors, or the agent has none left",
+                        kMaxReceivedDescriptorCount);
+    }
+    return size;
+  }
+
+  Result<> send(ByteSpan bytes, const Descriptor* descriptor) override {
+    return send_message(
+        socket_.get(), bytes,
+        descriptor != nullptr ? static_cast<const LinuxDescriptor*>(descriptor)->get_number() : -1);
+  }
+
+  Result<std::unique_ptr<Descriptor>> create_memory(uint64_t size) override {
+    FileDescriptor file(memfd_create("flowdisk", MFD_CLOEXEC));
+    if (!file.is_open() || ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
+      return make_system_error(errno, "cannot create", "memfd");
+    }
+    return wrap_descriptor(std::move(file));
+  }
+
+  bool has_memory_fault() const override { return *has_fault_; }
+
+ private:
+  std::unique_ptr<Descriptor> wrap_descriptor(FileDescriptor descriptor) {
+    return std::make_unique<LinuxDescriptor>(context_, std::move(descriptor), has_fault_);
+  }
+
+  void handle_events(uint32_t events) {
+    if ((events & (POLLRDHUP | POLLHUP | POLLERR)) != 0) {
+      watch_.cancel();
+      receive_turn_->handler->handle_hangup();
+      return;
+    }
+    is_readable_ = true;
+    schedule_receive_turn();
+  }
+
+  IpcContext& context_;
+  const FileDescriptor socket_;
+  const FaultFlag has_fault_ = std::make_shared<std::atomic<bool>>();
+  const std::shared_ptr<Turn> receive_turn_ =
+      std::make_shared<Turn>(&IpcHandler::handle_receive_turn);
+  const std::shared_ptr<Turn> send_turn_ = std::make_shared<Turn>(&IpcHandler::handle_send_turn);
+  ReadinessWatch watch_{context_.loop.get_ring(),
+                        [this](uint32_t events) { handle_events(events); }};
+  bool is_surplus_ = false;
+  bool is_readable_ = false;
+};
+
+/// Each time that the kernel doubles the table of a process with threads, the caller waits for an
+/// RCU grace period of tens of milliseconds. Before the first socket, no request waits with it.
+void reserve_descriptor_table() {
+  const FileDescriptor highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kReservedDescriptorCount - 1));
+}
+
+class SocketIpc final : public Ipc {
+ public:
+  SocketIpc(LinuxLoop& loop, TransferExecutor& executor, mode_t socket_mode)
+      : context_{loop, executor}, socket_mode_(socket_mode) {}
+
+  Result<std::unique_ptr<Listener>> listen(const std::string& path,
+                                           AcceptCallback on_accept) override {
+    if (!std::exchange(has_listened_, true)) {
+      reserve_descriptor_table();
+    }
+    return create_unix_listener(
+        context_.loop, path, socket_mode_,
+        [this, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
+          on_accept(std::make_unique<LinuxIpcConnection>(context_, std::move(socket)));
+        });
+  }
+
+ private:
+  IpcContext context_;
+  const mode_t socket_mode_;
+  bool has_listened_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Ipc> create_socket_ipc(LinuxLoop& loop, TransferExecutor& executor,
+                                       mode_t socket_mode) {
+  return std::make_unique<SocketIpc>(loop, executor, socket_mode);
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,113 @@
+// Runs changes to the catalog one at a time, each against the committed result of the previous.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "manager/catalog/catalog.h"
+#include "manager/catalog/event_log.h"
+#include "manager/leadership.h"
+
+namespace flowdisk {
+
+/// The mutations of one operation. Each disk's are atomic; a large change spans transactions.
+class CatalogChange {
+ public:
+  explicit CatalogChange(Leadership& leadership)
+      : leadership_(leadership), revision_(leadership.allocate_revision()) {}
+
+  /// The revision of the records that this change writes.
+  uint64_t get_revision() const { return revision_; }
+
+  /// Also for a deleted or a retired disk.
+  void put_disk(pb::DiskRecord disk);
+  /// Also makes the servers refuse every attach epoch below `minimum_attach_epoch`.
+  void put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch);
+  /// Moves the record to the deleted disks, which keep their data.
+  void delete_disk(pb::DiskRecord disk);
+  /// Follows the `put_disk` of a disk that was deleted, in its transaction.
+  void finish_recovery(DiskId id);
+  /// Removes a disk, deleted or not, with its snapshots. The servers drop the data that no clone
+  /// uses.
+  void purge_disk(pb::DiskRecord disk);
+  /// Retires `disk`, whose snapshots pass to `successor`.
+  void replace_disk(pb::DiskRecord disk, pb::DiskRecord successor);
+  /// Removes the record, under any prefix, and makes the servers drop all its layers.
+  void drop_disk(pb::DiskRecord disk);
+  /// Removes the record of a retired reader, and its revocation.
+  void remove_reader(const pb::DiskRecord& reader);
+  /// Also tells the servers of `disk.layers()`.
+  void put_layers(pb::DiskRecord disk);
+  /// Both in one transaction.
+  void put_layers(pb::DiskRecord disk, pb::SnapshotRecord snapshot);
+  void put_snapshot(pb::SnapshotRecord snapshot);
+  void delete_snapshot(const pb::SnapshotRecord& snapshot);
+  /// Makes the servers drop the data of a disk that has no record.
+  void delete_orphan(DiskId id);
+  void put_policy(pb::PolicyRecord policy);
+  void delete_policy(const std::string& name);
+  /// Follows a change, in its transaction, at most once. `action` is a predicate, such as "created
+  /// disk a". `disk` is empty for a policy.
+  void add_event(pb::EventRecord::Type type, const std::string& client_name,
+                 const pb::DiskRecord& disk, std::string_view action, const std::string& host = {});
+
+ private:
+  friend class CatalogWriter;
+
+  struct Transaction {
+    std::vector<Mutation> mutations;
+    std::vector<pb::EventRecord> events;
+  };
+
+  /// Returns a transaction with room for the mutations of `disk_count` disks, and an event.
+  std::vector<Mutation>& get_open_transaction(size_t disk_count = 1);
+  void add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk);
+  void add_snapshot(std::vector<Mutation>& mutations, pb::SnapshotRecord snapshot);
+  /// Leaves the record's previous key in place.
+  void add_retired_record(std::vector<Mutation>& mutations, pb::DiskRecord disk);
+  /// Replaces the disk's previous revocation, and notes that in `disk`.
+  void add_revocation(std::vector<Mutation>& mutations, pb::DiskRecord& disk,
+                      uint32_t minimum_attach_epoch, bool is_deleted);
+  /// Replaces the disk's entry for the servers if it is outdated, and notes that in `disk`.
+  void publish_space_reservation(std::vector<Mutation>& mutations, pb::DiskRecord& disk);
+
+  Leadership& leadership_;
+  uint64_t revision_;
+  std::deque<Transaction> transactions_;
+};
+
+class CatalogWriter {
+ public:
+  /// Fills the change, or fails and changes nothing.
+  using Planner = Callback<Result<>(CatalogChange&)>;
+
+  CatalogWriter(EventLoop& loop, Leadership& leadership, Catalog& catalog, EventLog& events)
+      : leadership_(leadership),
+        catalog_(catalog),
+        events_(events),
+        start_timer_(loop, [this] { start_next(); }) {}
+
+  /// Calls `on_done` after the catalog has changed, never inside this call. The caller bounds the
+  /// number of operations in progress.
+  void submit(Planner plan, Callback<void(Result<>)> on_done);
+
+ private:
+  struct PendingOperation {
+    Planner plan;
+    Callback<void(Result<>)> on_done;
+  };
+
+  void start_next();
+  void commit_next_transaction();
+  void finish_operation(Result<> result);
+
+  Leadership& leadership_;
+  Catalog& catalog_;
+  EventLog& events_;
+  std::deque<PendingOperation> operations_;
+  /// What remains of the first operation.
+  std::deque<CatalogChange::Transaction> transactions_;
+  Timer start_timer_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,82 @@
+// The durable list of the latest events.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "manager/leadership.h"
+#include "manager/peers/peer_table.h"
+#include "manager/rates/flow_table.h"
+
+namespace flowdisk {
+
+/// The changes of the catalog count separately, so that neither kind displaces the other.
+inline constexpr size_t kMaxEventCount = 10'000;
+inline constexpr size_t kMaxChangeEventCount = 30'000;
+/// The changes of one transaction share one entry, and may displace an old one.
+inline constexpr size_t kEventMutationCount = 2;
+
+class EventLog {
+ public:
+  /// `entries` are the stored ones, by sequence number.
+  EventLog(EventLoop& loop, Leadership& leadership, PeerTable& peers, std::string secret,
+           std::map<uint64_t, pb::EventRecord> entries);
+
+  /// Adds an event that the manager itself has observed.
+  void add_event(pb::EventRecord::Type type, const std::string& node_name, std::string message,
+                 const std::string& disk_name = {});
+  /// Commits `mutations` and `events` in one transaction, and then calls `on_done`. Either all
+  /// `events` are changes, or none is.
+  void commit_with_events(std::vector<Mutation> mutations, std::vector<pb::EventRecord> events,
+                          Task on_done);
+  /// Acknowledges each event once it is durable. Events beyond the queue's bound stay with the
+  /// host.
+  void handle_report(const std::string& host, const pb::EventReport& report);
+  /// For a reserved flow whose host has lost its connection. The host may be dead, so this records
+  /// the miss in its last report, if there is one, and that later windows are unknown.
+  void add_host_loss(const FlowActivity& flow);
+
+  /// The durable events, by sequence number.
+  const std::map<uint64_t, pb::EventRecord>& get_events() const { return events_; }
+  /// Counts the unmet events that this leader has stored.
+  uint64_t get_unmet_count() const { return unmet_count_; }
+
+ private:
+  struct Slot {
+    uint64_t sequence = 0;
+    /// The event is the last one of its entry, whose key has this sequence number.
+    bool is_key = false;
+  };
+
+  /// `time` is on the loop's monotonic clock.
+  pb::EventRecord make_event(pb::EventRecord::Type type, Time time, const std::string& node_name,
+                             const std::string& disk_name) const;
+  /// Drops `event` while `kMaxEventCount` events wait for their commit.
+  void queue_event(pb::EventRecord event);
+  void queue_reported_event(const std::string& host, const pb::UnmetEvent& unmet);
+  /// Returns the sequence number of the event that `event` displaces, if there is one.
+  std::optional<uint64_t> add_slot(const pb::EventRecord& event, Slot slot);
+  void commit_batch();
+  void handle_committed(std::map<uint64_t, pb::EventRecord> added,
+                        const std::vector<uint64_t>& removed);
+
+  EventLoop& loop_;
+  Leadership& leadership_;
+  PeerTable& peers_;
+  const std::string secret_;
+  std::map<uint64_t, pb::EventRecord> events_;
+  /// The events of each kind, as they are once the commits in progress have ended.
+  std::deque<Slot> change_slots_;
+  std::deque<Slot> other_slots_;
+  /// The sequence numbers of the entries that are left to delete.
+  std::deque<uint64_t> displaced_keys_;
+  std::deque<pb::EventRecord> queue_;
+  /// The identifiers of the hosts' events that are stored or on their way, and whether each is
+  /// durable.
+  absl::flat_hash_map<uint64_t, bool> unmet_ids_;
+  uint64_t next_sequence_;
+  uint64_t unmet_count_ = 0;
+  bool is_committing_ = false;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,156 @@
+#include "manager/catalog/orphan_table.h"
+
+#include <limits>
+
+#include "manager/catalog/metadata_restore.h"
+#include "protocol/layer_table.h"
+
+namespace flowdisk {
+namespace {
+
+/// A request lists every disk, and all servers connect to a new leader at once.
+constexpr Duration kRequestInterval = 50ms;
+
+/// Keeps what the servers know about the latest attachment.
+void merge_attachment(pb::Orphan& total, const pb::Orphan& part) {
+  if (part.attach_epoch() > total.attach_epoch()) {
+    total.set_attach_epoch(part.attach_epoch());
+    total.clear_host();
+    total.clear_is_revoked();
+  }
+  if (part.attach_epoch() == total.attach_epoch()) {
+    total.set_host(std::max(total.host(), part.host()));
+    total.set_is_revoked(total.is_revoked() || part.is_revoked());
+  }
+}
+
+}  // namespace
+
+OrphanTable::OrphanTable(EventLoop& loop, const Catalog& catalog, PeerTable& peers,
+                         const PoolMonitor& pool, bool is_restored)
+    : catalog_(catalog),
+      peers_(peers),
+      pool_(pool),
+      is_restored_(is_restored),
+      request_timer_(loop, [this] { send_request(); }) {}
+
+void OrphanTable::schedule_scan(const std::string& server) {
+  if (!is_restored_) {
+    return;
+  }
+  scans_[server].request_id = ++request_count_;
+  unasked_servers_.insert(server);
+  if (!request_timer_.is_pending()) {
+    request_timer_.start_after(kRequestInterval);
+  }
+}
+
+void OrphanTable::schedule_all_scans() {
+  for (const std::string& server : peers_.list_names(Role::kServer)) {
+    schedule_scan(server);
+  }
+}
+
+void OrphanTable::send_request() {
+  const std::string server = unasked_servers_.extract(unasked_servers_.begin()).value();
+  pb::ControlMessage message;
+  pb::OrphanRequest& request = *message.mutable_orphan_request();
+  request.set_id(scans_.at(server).request_id);
+  for (const auto& [name, disk] : catalog_.get_disks()) {
+    request.add_known_disks(disk.id());
+    // A detached disk is known to have a revocation of its last attach epoch.
+    request.add_attach_epochs(has_restored_owner(disk)
+                                  ? disk.attach_epoch() + (disk.host().empty() ? 1 : 0)
+                                  : std::numeric_limits<uint32_t>::max());
+  }
+  for (const auto& [id, disk] : catalog_.get_retired_disks()) {
+    if (!is_reader(disk)) {
+      request.add_known_disks(disk.id());
+      // Only a deletion is above this.
+      request.add_attach_epochs(std::numeric_limits<uint32_t>::max() - 1);
+    }
+  }
+  peers_.send_to_peer(Role::kServer, server, message);
+  if (!unasked_servers_.empty()) {
+    request_timer_.start_after(kRequestInterval);
+  }
+}
+
+void OrphanTable::handle_report(const std::string& server, const pb::OrphanReport& report) {
+  if (Scan* scan = find_value(scans_, server); scan != nullptr && report.request_id() != 0) {
+    scan->report = report;
+  }
+  for (const pb::DiskLayerState& entry : report.layer_states()) {
+    merge_layer_state(layer_states_[entry.disk()], entry.state());
+  }
+  for (const pb::Revocation& revocation : report.revocations()) {
+    if (revocation.is_deleted()) {
+      release_layers(*layer_states_[revocation.disk()].mutable_table(), 0, kMaxLayer);
+    }
+  }
+}
+
+pb::LayerState OrphanTable::get_layer_state(DiskId disk) const {
+  const pb::LayerState* state = find_value(layer_states_, disk);
+  return state != nullptr ? *state : pb::LayerState();
+}
+
+std::set<DiskLayer> OrphanTable::list_orphan_ancestors() const {
+  std::set<DiskLayer> ancestors;
+  for (const auto& [disk, orphan] : collect_orphans()) {
+    const pb::LayerState state = get_layer_state(disk);
+    std::ranges::transform(state.ancestors(), std::inserter(ancestors, ancestors.end()),
+                           decode_snapshot_id);
+  }
+  return ancestors;
+}
+
+std::map<DiskId, pb::Orphan> OrphanTable::collect_orphans() const {
+  std::map<DiskId, pb::Orphan> orphans;
+  for (const auto& [server, scan] : scans_) {
+    if (!find_server(pool_.get_map(), server)) {
+      continue;
+    }
+    for (const pb::Orphan& part : scan.report.orphans()) {
+      if (catalog_.find_disk(part.disk()) == nullptr && !catalog_.is_deleted(part.disk())) {
+        pb::Orphan& total = orphans[part.disk()];
+        total.set_disk(part.disk());
+        total.set_group_set(std::max(total.group_set(), part.group_set()));
+        merge_attachment(total, part);
+        total.set_end_offset(std::max(total.end_offset(), part.end_offset()));
+        total.set_stored_bytes(total.stored_bytes() + part.stored_bytes());
+      }
+    }
+  }
+  // A clone without data of its own has the group set of its ancestors.
+  for (auto& [id, orphan] : orphans) {
+    const pb::LayerState state = get_layer_state(id);
+    for (const pb::SnapshotId& ancestor : state.ancestors()) {
+      const pb::DiskRecord* record = catalog_.find_any_disk(ancestor.disk());
+      const pb::Orphan* other = find_value(orphans, ancestor.disk());
+      orphan.set_group_set(
+          std::max({orphan.group_set(), record != nullptr ? record->group_set() : 0,
+                    other != nullptr ? other->group_set() : 0}));
+    }
+  }
+  return orphans;
+}
+
+Result<> OrphanTable::check_scans_complete() const {
+  const pb::ClusterMap& map = pool_.get_map();
+  for (const pb::ServerEntry& server : map.servers()) {
+    const Scan* scan = find_value(scans_, server.name());
+    if (is_restored_ && server.is_up() &&
+        (scan == nullptr || scan->report.request_id() != scan->request_id)) {
+      return make_error(ErrorCode::kConflict, "server '{}' has not reported its orphans yet",
+                        server.name());
+    }
+  }
+  if (const uint32_t count = summarize_groups(map).unavailable_count; count > 0) {
+    return make_error(ErrorCode::kConflict,
+                      "the orphans' sizes are unknown while {} groups are unavailable", count);
+  }
+  return {};
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,42 @@
+// Moves the ownership of a disk between hosts.
+#pragma once
+
+#include "manager/catalog/catalog_writer.h"
+#include "manager/peers/attachment_feed.h"
+
+namespace flowdisk {
+
+/// Returns the owner and then the standby host, as far as the disk has them.
+std::vector<std::string> list_export_hosts(const pb::DiskRecord& disk);
+
+/// Adds the hosts that export `before` and not `disk` to `fenced_hosts`.
+void record_fenced_hosts(const pb::DiskRecord& before, pb::DiskRecord& disk);
+/// Returns true if `host` was among the `fenced_hosts`.
+bool remove_fenced_host(pb::DiskRecord& disk, const std::string& host);
+
+/// Makes `host` the owner under a new attach epoch, and ends any migration. The standby host keeps
+/// its export. Any other host gets a new one, whose generation is `revision`.
+void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision);
+
+/// During a live migration, gives the disk to whichever of its two hosts has a request waiting.
+class MigrationArbiter {
+ public:
+  MigrationArbiter(EventLoop& loop, Catalog& catalog, CatalogWriter& writer, const PeerTable& peers,
+                   const AttachmentFeed& feed);
+
+  /// Ignores a request that cannot be granted yet. The host repeats it.
+  void handle_request(const std::string& host, DiskId disk);
+
+ private:
+  bool can_transfer(const pb::DiskRecord* disk, const std::string& host) const;
+
+  EventLoop& loop_;
+  const Catalog& catalog_;
+  CatalogWriter& writer_;
+  const PeerTable& peers_;
+  const AttachmentFeed& feed_;
+  /// By migrating disk: the earliest time of its next transfer.
+  std::map<DiskId, Time> next_transfer_times_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,200 @@
+#include "manager/rates/share_balancer.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "manager/rates/share_division.h"
+
+namespace flowdisk {
+namespace {
+
+/// Each step is a write to etcd and to the hosts' state files.
+constexpr Duration kDemandInterval = 500ms;
+constexpr Duration kStepInterval = 50ms;
+/// By then the servers have read the revocation, and the host's read lease has ended.
+constexpr Duration kShareExpiryDelay = 10s;
+/// Lets an unthrottled disk vary its rate without waiting for a new share.
+constexpr double kLimitHeadroom = 1.25;
+/// An idle disk keeps this fraction of an even share of a limit, with which to show new demand.
+constexpr double kIdleShareFraction = 0.05;
+/// A smaller decrease for lower demand is not worth a step.
+constexpr double kShareTolerance = 0.03;
+
+enum Rate : uint8_t { kLimit, kBandwidth, kReservation, kRateCount };
+using Rates = std::array<uint64_t, kRateCount>;
+
+Rates decode_rates(const pb::FlowPolicy& policy) {
+  const auto decode = [](uint64_t limit) { return limit == 0 ? kUnlimitedShare : limit; };
+  return {decode(policy.limit()), decode(policy.bandwidth_bytes()), policy.reservation()};
+}
+
+pb::FlowPolicy encode_rates(const Rates& rates, uint32_t weight) {
+  const auto encode = [](uint64_t limit) { return limit == kUnlimitedShare ? 0 : limit; };
+  pb::FlowPolicy policy;
+  policy.set_limit(encode(rates[kLimit]));
+  policy.set_bandwidth_bytes(encode(rates[kBandwidth]));
+  policy.set_reservation(rates[kReservation]);
+  policy.set_weight(weight);
+  return policy;
+}
+
+}  // namespace
+
+struct ShareBalancer::Member {
+  const pb::DiskRecord* disk = nullptr;
+  /// The share is missing, or was computed for an earlier version of the policy.
+  bool is_outdated = false;
+  /// No host would acknowledge a change, so the share stays as it is.
+  bool is_frozen = false;
+  Rates current{};
+  Rates ceiling{};
+  Rates next{};
+  std::array<double, kRateCount> demand{};
+
+  /// Sets `next[rate]` of each member. Skips decreases by less than the fraction `tolerance`.
+  static void divide_rate(std::span<Member> members, Rate rate, uint64_t total, double tolerance) {
+    const double min_demand =
+        rate == kReservation ? 0 : kIdleShareFraction * total / members.size();
+    uint64_t available = total;
+    std::vector<double> demands;
+    for (const Member& member : members) {
+      if (member.is_frozen) {
+        available -= std::min(available, member.ceiling[rate]);
+      } else {
+        demands.push_back(std::max(member.demand[rate], min_demand));
+      }
+    }
+    const std::vector<uint64_t> targets = divide_by_demand(available, demands);
+    std::vector<LimitShare> shares;
+    auto target = targets.begin();
+    for (const Member& member : members) {
+      const uint64_t current = member.current[rate];
+      // A limit of 0 would mean none.
+      const uint64_t minimum = rate == kReservation ? 0 : 1;
+      const uint64_t ideal = member.is_frozen ? current : std::max(*target++, minimum);
+      const bool is_kept = ideal < current && ideal >= (1 - tolerance) * current;
+      shares.push_back({current, member.ceiling[rate], is_kept ? current : ideal});
+    }
+    const std::vector<uint64_t> next_shares = advance_shares(total, shares);
+    for (size_t index = 0; index < members.size(); ++index) {
+      members[index].next[rate] = total == kUnlimitedShare ? total : next_shares[index];
+    }
+  }
+};
+
+ShareBalancer::ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& writer,
+                             const PeerTable& peers, const AttachmentFeed& feed,
+                             const FlowTable& flows)
+    : loop_(loop), catalog_(catalog), writer_(writer), peers_(peers), feed_(feed), flows_(flows) {
+  catalog.add_observer([this](const pb::DiskRecord* before, const pb::DiskRecord* after) {
+    if (before != nullptr) {
+      share_expiry_times_.erase(before->id());
+    }
+    if (after != nullptr && catalog_.is_aggregated(*after) && !is_round_running_) {
+      timer_.start_no_later_than(loop_.now() + kStepInterval);
+    }
+  });
+}
+
+void ShareBalancer::start_round() {
+  is_round_running_ = true;
+  auto next_round_time = std::make_shared<Time>();
+  writer_.submit(
+      [this, next_round_time](CatalogChange& change) -> Result<> {
+        const bool follows_demand = loop_.now() >= next_demand_time_;
+        if (follows_demand) {
+          next_demand_time_ = loop_.now() + kDemandInterval;
+        }
+        *next_round_time = next_demand_time_;
+        for (const auto& [name, policy] : catalog_.get_policies()) {
+          if (policy.is_aggregated() && balance_policy(policy, follows_demand, change)) {
+            *next_round_time = loop_.now() + kStepInterval;
+          }
+        }
+        return {};
+      },
+      [this, next_round_time](const Result<>&) {
+        is_round_running_ = false;
+        timer_.start_at(*next_round_time);
+      });
+}
+
+bool ShareBalancer::has_share_expired(const pb::DiskRecord& disk) {
+  const auto expiry = share_expiry_times_.emplace(disk.id(), loop_.now() + kShareExpiryDelay).first;
+  return feed_.is_released(disk) || loop_.now() >= expiry->second;
+}
+
+ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
+                                                     const pb::PolicyRecord& policy) const {
+  Member member{.disk = &disk, .is_outdated = disk.policy_revision() < policy.revision()};
+  member.is_frozen = !member.is_outdated && !peers_.is_connected(Role::kHost, disk.host());
+  if (disk.policy_revision() != 0) {
+    member.current = decode_rates(disk.rates());
+    const bool is_decreasing = disk.has_share_ceiling() && !feed_.is_serving(disk, disk.revision());
+    member.ceiling = is_decreasing ? decode_rates(disk.share_ceiling()) : member.current;
+  }
+  const FlowActivity* flow = flows_.find_flow(disk.id());
+  if (flow != nullptr && flow->is_active()) {
+    const bool is_limited = flow->throttle == pb::FlowReport::THROTTLE_LIMIT ||
+                            flow->throttle == pb::FlowReport::THROTTLE_BANDWIDTH;
+    // The hosts divide the reservation by demand. Each disk starts from an even share.
+    member.demand = {estimate_demand(kLimitHeadroom * flow->iops, is_limited),
+                     estimate_demand(kLimitHeadroom * flow->bytes_per_second, is_limited), 0};
+  }
+  return member;
+}
+
+bool ShareBalancer::balance_policy(const pb::PolicyRecord& policy, bool follows_demand,
+                                   CatalogChange& change) {
+  bool is_unsettled = false;
+  std::vector<Member> members;
+  for (const DiskId id : catalog_.get_policy_disks(policy.name())) {
+    const pb::DiskRecord& disk = *catalog_.find_disk(id);
+    const bool has_share = disk.policy_revision() != 0;
+    if (!disk.host().empty() || (has_share && !has_share_expired(disk))) {
+      members.push_back(describe_member(disk, policy));
+    } else if (!disk.is_awaiting_share()) {
+      pb::DiskRecord record = disk;
+      record.set_is_awaiting_share(true);
+      record.clear_policy_revision();
+      record.clear_share_ceiling();
+      change.put_disk(std::move(record));
+    }
+  }
+
+  const bool has_outdated = std::ranges::any_of(members, &Member::is_outdated);
+  const double demand_tolerance = follows_demand ? kShareTolerance : 1;
+  const Rates totals = decode_rates(policy.rates());
+  for (const Rate rate : {kLimit, kBandwidth, kReservation}) {
+    Member::divide_rate(members, rate, totals[rate], has_outdated ? 0 : demand_tolerance);
+  }
+
+  for (Member& member : members) {
+    member.next[kReservation] = std::min(member.next[kReservation], member.next[kLimit]);
+    const bool is_decreasing = member.ceiling != member.current;
+    is_unsettled |= is_decreasing && !member.is_frozen;
+    const bool has_room = member.next[kLimit] > 0 && member.next[kBandwidth] > 0;
+    const bool is_changed = member.is_outdated || member.next != member.current ||
+                            member.disk->has_share_ceiling() != is_decreasing;
+    if (!has_room || !is_changed) {
+      continue;
+    }
+    pb::DiskRecord record = *member.disk;
+    *record.mutable_rates() = encode_rates(member.next, policy.rates().weight());
+    std::ranges::transform(member.ceiling, member.next, member.ceiling.begin(), std::ranges::max);
+    record.clear_share_ceiling();
+    if (member.ceiling != member.next) {
+      *record.mutable_share_ceiling() = encode_rates(member.ceiling, 0);
+    }
+    if (member.is_outdated) {
+      record.set_policy_revision(change.get_revision());
+    }
+    record.set_is_awaiting_share(false);
+    change.put_disk(std::move(record));
+    is_unsettled = true;
+  }
+  return is_unsettled;
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,40 @@
+// Keeps the shares of each aggregated limit in line with its disks' demand.
+//
+// A share is an ordinary limit that the host stores and enforces by itself, so the policy's limit
+// holds with every manager down. journal/aggregated-policies.md compares the alternatives.
+#pragma once
+
+#include "manager/catalog/catalog_writer.h"
+#include "manager/peers/attachment_feed.h"
+#include "manager/rates/flow_table.h"
+
+namespace flowdisk {
+
+class ShareBalancer {
+ public:
+  ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& writer, const PeerTable& peers,
+                const AttachmentFeed& feed, const FlowTable& flows);
+
+ private:
+  struct Member;
+
+  void start_round();
+  /// Returns true if another step should follow soon.
+  bool balance_policy(const pb::PolicyRecord& policy, bool follows_demand, CatalogChange& change);
+  Member describe_member(const pb::DiskRecord& disk, const pb::PolicyRecord& policy) const;
+  /// Returns true once the last host of the detached `disk` can no longer use its share.
+  bool has_share_expired(const pb::DiskRecord& disk);
+
+  EventLoop& loop_;
+  const Catalog& catalog_;
+  CatalogWriter& writer_;
+  const PeerTable& peers_;
+  const AttachmentFeed& feed_;
+  const FlowTable& flows_;
+  bool is_round_running_ = false;
+  Time next_demand_time_;
+  std::map<DiskId, Time> share_expiry_times_;
+  Timer timer_{loop_, [this] { start_round(); }};
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,29 @@
+// The pool's space, and whether it suffices for a rebuild.
+#pragma once
+
+#include "manager/leader_state.h"
+
+namespace flowdisk {
+
+/// Of the servers that are up. Both copies count.
+struct SpaceStatus {
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;
+  /// Kept for the unwritten sectors of the disks with reserved space.
+  uint64_t reserved_bytes = 0;
+  /// The new data that the servers still accept.
+  uint64_t free_bytes = 0;
+  /// The data would fit twice after the loss of any one more machine or failure domain.
+  bool has_rebuild_space = false;
+  /// With `rebuild_reserve`, the servers would refuse new data.
+  bool is_above_data_limit = false;
+};
+
+/// Returns the bytes that are used or reserved.
+uint64_t get_committed_bytes(const pb::ServerReport& report);
+uint64_t get_free_bytes(const pb::ServerReport& report);
+bool is_nearly_full(const pb::ServerReport& report);
+/// Appends to `problems`.
+SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::string>& problems);
+
+}  // namespace flowdisk

@@ -1,0 +1,327 @@
+#include "server/health/peer_monitor.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/safety_rule.h"
+
+namespace flowdisk {
+namespace {
+
+/// For the servers that are up in the first map: after a power loss they start at different times.
+constexpr Duration kStartTimeout = 6s;
+/// For a server of a new pool.
+constexpr Duration kFirstStartTimeout = 20s;
+
+/// A server of release d64d0fd gives up complete copies to less loaded peers, which can lose
+/// writes. One peer that reports this load stops that in the whole pool for the rest of the
+/// upgrade.
+pb::ReservedLoad create_saturated_load() {
+  pb::ReservedLoad load;
+  load.set_write_rate(std::numeric_limits<double>::infinity());
+  load.set_capacity(1);
+  load.set_limited_capacity(1);
+  load.set_proved_capacity(1);
+  return load;
+}
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(const ServerContext& context, Network& network, Duration read_lease,
+                         Callbacks callbacks)
+    : context_(context),
+      read_lease_(read_lease),
+      callbacks_(std::move(callbacks)),
+      links_(context, network,
+             {.on_heartbeat_reply = std::bind_front(&PeerMonitor::handle_reply, this),
+              .on_refused = std::bind_front(&PeerMonitor::handle_process_exit, this)}) {
+  *own_report_.mutable_reserved_load() = create_saturated_load();
+  handle_map();
+}
+
+bool PeerMonitor::is_suspected(ServerId server) const {
+  return peers_[server].is_neighbor && context_.maps.get_map().servers(server).is_up() &&
+         peers_[server].suspicion_time <= round_time_;
+}
+
+bool PeerMonitor::is_responsive(ServerId server) const {
+  return peers_[server].reply_time > round_time_ - watchdog_.get_failure_timeout();
+}
+
+std::vector<ServerId> PeerMonitor::list_up_peers() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  std::vector<ServerId> peers;
+  for (ServerId server = 0; server < static_cast<ServerId>(map.servers_size()); ++server) {
+    if (peers_[server].is_neighbor && map.servers(server).is_up()) {
+      peers.push_back(server);
+    }
+  }
+  return peers;
+}
+
+void PeerMonitor::set_drops_large_messages(bool value) {
+  watchdog_.set_drops_large_messages(value ||
+                                     drop_report_time_ > context_.loop.now() - kMinFailureTimeout);
+}
+
+bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, bool needs_confirmation) {
+  const Time earliest_time = needs_confirmation ? time : time - read_lease_;
+  bool is_valid = true;
+  for (const pb::Member& member : group.members()) {
+    Peer& peer = peers_[member.server()];
+    if (member.server() != context_.maps.get_own_id() && peer.confirmation_time < earliest_time) {
+      is_valid = false;
+      // One extra heartbeat per peer is in flight at most.
+      if (peer.request_time <= peer.confirmation_time) {
+        peer.needs_confirmation = true;
+        confirmation_timer_.start_soon();
+      }
+    }
+  }
+  return is_valid || !is_enforced(SafetyRule::kReadLease);
+}
+
+uint64_t PeerMonitor::get_known_position(ServerId server) const {
+  const Peer& peer = peers_[server];
+  const bool is_self = server == context_.maps.get_own_id();
+  const uint64_t incarnation = is_self ? context_.maps.get_incarnation() : peer.reply.incarnation();
+  const uint64_t position = is_self ? written_position_ : peer.reply.durable_position();
+  return std::max(
+      peer.relayed_position,
+      incarnation == context_.maps.get_map().servers(server).incarnation() ? position : 0);
+}
+
+bool PeerMonitor::record_positions(pb::ClusterMap& map) const {
+  bool has_grown = false;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    pb::ServerEntry& entry = *map.mutable_servers(server);
+    if (const uint64_t position = get_known_position(server); position > entry.durable_position()) {
+      entry.set_durable_position(position);
+      has_grown = true;
+    }
+  }
+  return has_grown;
+}
+
+uint64_t PeerMonitor::get_witnessed_position() const {
+  uint64_t position = 0;
+  for (const Peer& peer : peers_) {
+    if (peer.reply.sender_incarnation() == context_.maps.get_own_entry().incarnation()) {
+      position = std::max(position, peer.reply.sender_position());
+    }
+  }
+  return position;
+}
+
+pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
+                                                     const pb::PeerHeartbeat& heartbeat) {
+  peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
+  peers_[sender].heartbeat_time = context_.loop.now();
+  if (heartbeat.has_dropping_server() &&
+      heartbeat.dropping_server() == context_.maps.get_own_id()) {
+    drop_report_time_ = context_.loop.now();
+  }
+  if (!std::ranges::equal(peers_[sender].suspects, heartbeat.suspects())) {
+    peers_[sender].suspects.assign(heartbeat.suspects().begin(), heartbeat.suspects().end());
+    callbacks_.on_health_update();
+  }
+  const pb::ClusterMap& map = context_.maps.get_map();
+  pb::PeerHeartbeatReply reply = own_report_;
+  reply.set_send_time_ns(heartbeat.send_time_ns());
+  reply.set_map_epoch(map.epoch());
+  reply.set_incarnation(context_.maps.get_incarnation());
+  reply.set_durable_position(written_position_);
+  const DeviceStatistics device = context_.device.get_statistics();
+  reply.set_capacity_units(device.device_capacity_units);
+  reply.set_proved_capacity_units(device.proved_capacity_units);
+  reply.set_sender_incarnation(peers_[sender].reply.incarnation());
+  reply.set_sender_position(peers_[sender].reply.durable_position());
+  reply.set_device_problem(get_device_problem());
+  reply.set_is_stuck(watchdog_.get_diagnosis().is_stuck);
+  if (heartbeat.map_epoch() < map.epoch() && !heartbeat.omits_map()) {
+    if (heartbeat.accepts_map_difference() && heartbeat.map_epoch() > 0) {
+      *reply.mutable_map_difference() =
+          context_.maps.encode_map(heartbeat.map_epoch(), /*accepts_server_difference=*/true);
+    } else {
+      *reply.mutable_map() = map;
+    }
+  }
+  for (ServerId server = 0; heartbeat.requests_positions() && server < peers_.size(); ++server) {
+    reply.add_known_positions(get_known_position(server));
+  }
+  if (context_.maps.is_large() && heartbeat.map_epoch() > map.epoch()) {
+    request_map(sender);
+  }
+  return reply;
+}
+
+void PeerMonitor::handle_map() {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  peers_.resize(map.servers_size());
+  const Epoch previous_epoch = std::exchange(map_epoch_, map.epoch());
+  if (context_.maps.is_large()) {
+    has_requested_map_ = false;
+    // The heartbeats announce the map, which thereby floods the pool.
+    if (std::ranges::any_of(
+            map.groups(), [&](const pb::Group& group) { return group.epoch() > previous_epoch; })) {
+      round_timer_.start_soon();
+    }
+  }
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    Peer& peer = peers_[server];
+    const auto process = get_process_state(entry);
+    if (peer.process == process) {
+      update_neighbor(server);
+      continue;
+    }
+    // Until this server is up, a change may be an old one that it had missed.
+    const bool has_just_joined = peer.process && context_.maps.is_up();
+    const Duration timeout = entry.store_id() == 0 ? kFirstStartTimeout
+                             : has_just_joined     ? kMaxFailureTimeout
+                                                   : kStartTimeout;
+    if (peer.reply.incarnation() != entry.incarnation()) {
+      peer = {};
+    }
+    peer.process = process;
+    peer.reply.clear_device_problem();
+    peer.reply.clear_slowness();
+    peer.suspicion_time = context_.loop.now() + timeout;
+    update_neighbor(server);
+    round_timer_.start_soon();
+  }
+}
+
+void PeerMonitor::update_neighbor(ServerId server) {
+  Peer& peer = peers_[server];
+  const bool is_neighbor = context_.maps.is_neighbor(server);
+  if (std::exchange(peer.is_neighbor, is_neighbor) == is_neighbor) {
+    return;
+  }
+  if (is_neighbor) {
+    peer.suspicion_time = std::max(peer.suspicion_time, context_.loop.now() + kMaxFailureTimeout);
+    round_timer_.start_soon();
+  } else {
+    peer.reply_time = Time::min();
+    peer.reply.clear_device_problem();
+    peer.reply.clear_slowness();
+  }
+}
+
+void PeerMonitor::send_heartbeats() {
+  const Time now = context_.loop.now();
+  const Duration delay = now - round_time_ - kPeerHeartbeatInterval;
+  context_.queue_delay.record_round(delay, now);
+  // The time for which this process did not run is not the peers' silence.
+  if (delay > kPeerHeartbeatInterval) {
+    for (Peer& peer : peers_) {
+      peer.suspicion_time =
+          std::max(peer.suspicion_time,
+                   std::min(peer.suspicion_time + delay, now + watchdog_.get_failure_timeout()));
+    }
+  }
+  watchdog_.observe_device(now - round_time_);
+  round_time_ = now;
+  has_requested_map_ = false;
+  round_timer_.start_after(kPeerHeartbeatInterval);
+  links_.broadcast_heartbeat(create_heartbeat());
+  if (context_.maps.is_large()) {
+    request_positions();
+  }
+  callbacks_.on_health_update();
+}
+
+void PeerMonitor::request_positions() {
+  if (const std::vector<ServerId> peers = list_up_peers(); !peers.empty()) {
+    pb::PeerMessage message = create_heartbeat();
+    message.mutable_heartbeat()->set_requests_positions(true);
+    links_.send(peers[context_.loop.generate_random() % peers.size()], message);
+  }
+}
+
+void PeerMonitor::request_map(ServerId server) {
+  if (!has_requested_map_) {
+    pb::PeerMessage message = create_heartbeat();
+    message.mutable_heartbeat()->clear_omits_map();
+    message.mutable_heartbeat()->set_accepts_map_difference(context_.maps.is_large());
+    has_requested_map_ = links_.send(server, message);
+  }
+}
+
+void PeerMonitor::request_confirmations() {
+  const Time now = context_.loop.now();
+  const pb::PeerMessage heartbeat = create_heartbeat();
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (std::exchange(peers_[server].needs_confirmation, false)) {
+      peers_[server].request_time = now;
+      links_.send(server, heartbeat);
+    }
+  }
+}
+
+pb::PeerMessage PeerMonitor::create_heartbeat() const {
+  pb::PeerMessage message;
+  pb::PeerHeartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_send_time_ns(context_.loop.now().time_since_epoch().count());
+  heartbeat.set_incarnation(context_.maps.get_incarnation());
+  heartbeat.set_map_epoch(context_.maps.get_map().epoch());
+  heartbeat.set_omits_map(true);
+  if (dropping_peer_) {
+    heartbeat.set_dropping_server(*dropping_peer_);
+  }
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (is_suspected(server)) {
+      heartbeat.add_suspects(server);
+    }
+  }
+  return message;
+}
+
+void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply) {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  if (reply.map_epoch() > map.epoch()) {
+    request_map(server);
+  }
+  if (!peers_[server].is_neighbor) {
+    return;
+  }
+  if (reply.map_epoch() == map.epoch() &&
+      std::cmp_equal(reply.known_positions_size(), peers_.size())) {
+    for (ServerId other = 0; other < peers_.size(); ++other) {
+      uint64_t& position = peers_[other].relayed_position;
+      position = std::max(position, reply.known_positions(other));
+    }
+  }
+  peers_[server].join_reply_time = reply.has_pending_join() ? context_.loop.now() : Time::min();
+  if (reply.has_pending_join()) {
+    peers_[server].join_reply = reply;
+  }
+  if (reply.incarnation() != map.servers(server).incarnation()) {
+    handle_process_exit(server);
+    return;
+  }
+  Peer& peer = peers_[server];
+  peer.reply = reply;
+  peer.reply_time = context_.loop.now();
+  peer.suspicion_time = peer.reply_time + watchdog_.get_failure_timeout();
+  if (!reply.device_problem().empty() || !reply.slowness().empty() || !context_.maps.is_up()) {
+    callbacks_.on_health_update();
+  }
+  const Time send_time{Duration(reply.send_time_ns())};
+  context_.queue_delay.record_round_trip(server, peer.reply_time - send_time, peer.reply_time);
+  if (reply.map_epoch() <= map.epoch() && send_time > peer.confirmation_time) {
+    peer.confirmation_time = send_time;
+    callbacks_.on_confirmation();
+  }
+}
+
+void PeerMonitor::handle_process_exit(ServerId server) {
+  // A process that never answered may be starting, and gets its whole timeout.
+  if (is_responsive(server)) {
+    peers_[server].reply_time = Time::min();
+    peers_[server].suspicion_time = context_.loop.now();
+    round_timer_.start_soon();
+  }
+}
+
+}  // namespace flowdisk

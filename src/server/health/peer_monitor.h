@@ -1,0 +1,131 @@
+// Heartbeats: what this server knows about the health of its peers, and its read leases.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "server/health/device_watchdog.h"
+#include "server/membership/peer_links.h"
+
+namespace flowdisk {
+
+struct PeerState {
+  /// The latest reply of the process that the map names.
+  pb::PeerHeartbeatReply reply;
+  /// The peer is suspected from this time on, unless it answers first.
+  Time suspicion_time;
+  Time reply_time = Time::min();
+  /// The arrival and the sender of the peer's latest own heartbeat.
+  Time heartbeat_time = Time::min();
+  uint64_t heartbeat_incarnation = 0;
+  /// The send time of the latest heartbeat after which the peer had no newer map than this server.
+  Time confirmation_time = Time::min();
+  /// The latest reply that had a `pending_join`, of any process, unless a later one had none.
+  pb::PeerHeartbeatReply join_reply;
+  Time join_reply_time = Time::min();
+  /// The servers that the peer suspects.
+  std::vector<ServerId> suspects;
+};
+
+class PeerMonitor {
+ public:
+  struct Callbacks {
+    /// Runs with every round of heartbeats, and when a suspicion arises.
+    Task on_health_update;
+    Task on_confirmation;
+  };
+
+  PeerMonitor(const ServerContext& context, Network& network, Duration read_lease,
+              Callbacks callbacks);
+
+  PeerLinks& get_links() { return links_; }
+  const PeerState& get_peer(ServerId server) const { return peers_[server]; }
+  /// Returns true for a neighbor that is up in the map, but silent or crashed.
+  bool is_suspected(ServerId server) const;
+  Duration get_suspicion_age(ServerId server) const {
+    return round_time_ - peers_[server].suspicion_time;
+  }
+  /// Returns true if the process that the map names has answered within the failure timeout.
+  bool is_responsive(ServerId server) const;
+  /// Lists the neighbors that are up in the map.
+  std::vector<ServerId> list_up_peers() const;
+  /// Returns the source of a server's figures of space. Servers fill evenly, so this server's own
+  /// report stands in for one that is no neighbor.
+  const pb::PeerHeartbeatReply& get_space_report(ServerId server) const {
+    return peers_[server].is_neighbor ? peers_[server].reply : own_report_;
+  }
+  /// Returns an empty string while requests reach this server's device, and complete.
+  const std::string& get_device_problem() const { return watchdog_.get_diagnosis().problem; }
+
+  /// Reports that a request reached this server's connection and vanished.
+  void record_dropped_request() { watchdog_.record_dropped_request(); }
+  void forget_dropped_requests() { watchdog_.forget_dropped_requests(); }
+  /// Reports whether this server's own probes go unanswered. A peer's report counts too.
+  void set_drops_large_messages(bool value);
+  /// See `PeerHeartbeat::dropping_server`.
+  void set_dropping_peer(std::optional<ServerId> peer) { dropping_peer_ = peer; }
+
+  /// Returns true if no later owner can have written to `group` before `time`. Otherwise asks the
+  /// other members for a confirmation. With `needs_confirmation`, only one from after `time`
+  /// counts.
+  bool check_read_lease(const pb::Group& group, Time time, bool needs_confirmation);
+  /// Records that the store's durable position now covers a host's write.
+  void record_durable_write() { written_position_ = context_.store.get_durable_position(); }
+  /// Copies the known durable positions into `map`. Returns true if one has grown.
+  bool record_positions(pb::ClusterMap& map) const;
+  /// Returns the highest durable position that a peer saw in the process that the map names.
+  uint64_t get_witnessed_position() const;
+
+  /// Returns the fields that other services contribute to the answers to heartbeats.
+  pb::PeerHeartbeatReply& get_own_report() { return own_report_; }
+  const pb::PeerHeartbeatReply& get_own_report() const { return own_report_; }
+  pb::PeerHeartbeatReply answer_heartbeat(ServerId sender, const pb::PeerHeartbeat& heartbeat);
+  void handle_map();
+
+ private:
+  struct Peer : PeerState {
+    /// From the map.
+    std::optional<std::pair<bool, uint64_t>> process;
+    bool is_neighbor = false;
+    /// The highest durable position of that process that another server has passed on.
+    uint64_t relayed_position = 0;
+    bool needs_confirmation = false;
+    /// The send time of the latest heartbeat that a read asked for.
+    Time request_time = Time::min();
+  };
+
+  void send_heartbeats();
+  void update_neighbor(ServerId server);
+  /// Returns a position that the process which the map names has made durable.
+  uint64_t get_known_position(ServerId server) const;
+  /// Asks one neighbor per round, so that the positions of all servers spread through a large pool.
+  void request_positions();
+  /// Asks one server per round and map.
+  void request_map(ServerId server);
+  void request_confirmations();
+  pb::PeerMessage create_heartbeat() const;
+  void handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply);
+  void handle_process_exit(ServerId server);
+
+  const ServerContext context_;
+  const Duration read_lease_;
+  Callbacks callbacks_;
+  PeerLinks links_;
+  std::deque<Peer> peers_;
+  pb::PeerHeartbeatReply own_report_;
+  uint64_t written_position_ = 0;
+  std::optional<ServerId> dropping_peer_;
+  /// When a peer's heartbeat last named this server in `dropping_server`.
+  Time drop_report_time_ = Time::min();
+  DeviceWatchdog watchdog_{context_};
+  /// In this round of heartbeats.
+  bool has_requested_map_ = false;
+  /// The epoch of the map of the previous `handle_map`.
+  Epoch map_epoch_ = 0;
+  Time round_time_ = context_.loop.now();
+  Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};
+  Timer confirmation_timer_{context_.loop, [this] { request_confirmations(); }};
+};
+
+}  // namespace flowdisk

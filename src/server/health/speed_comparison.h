@@ -1,0 +1,35 @@
+// Decides whether a server is much slower than its peers. A tenant can make a server late, but only
+// by making it work: each rule therefore pairs a delay with a throughput that is far too low.
+// journal/slow-server-eviction.md derives the constants. No function here has state.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/types.h"
+#include "protocol/peer.pb.h"
+
+namespace flowdisk {
+
+/// A reserved disk can no longer make up for a longer delay.
+inline constexpr Duration kLateProbeLatency = 100ms;
+
+struct Slowness {
+  /// Names the resource and its throughput.
+  std::string reason;
+  /// How much longer it must have been present than absent before the server is evicted.
+  Duration confirmation_time{};
+};
+
+/// Returns the median of each field. Requires a report.
+pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports);
+
+/// In these two, `peers` is the median of the other servers, and `peak_capacity` is the highest
+/// `own.device_capacity()` of this process.
+std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                                          double peak_capacity, Duration oldest_job_age);
+/// Returns true if a server without load is still late, or has under half of its device's speed.
+bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity);
+
+}  // namespace flowdisk

@@ -1,0 +1,72 @@
+// Compares this server's speed with its peers', and reports the result in its heartbeat replies.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "server/health/peer_monitor.h"
+#include "server/health/speed_meter.h"
+
+namespace flowdisk {
+
+class SpeedMonitor {
+ public:
+  SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor,
+               std::function<Duration()> get_cpu_time);
+
+  void record_request(size_t data_bytes) { meter_.record_request(data_bytes); }
+  void record_reply(size_t data_bytes) { meter_.record_reply(data_bytes); }
+
+  /// Returns when this server was last much slower than its peers. Without load, only a slow device
+  /// or a long delay shows.
+  Time get_slow_time() const { return slow_time_; }
+  /// Includes an eviction for silence, if the heartbeats waited in a link that still delivered.
+  bool is_out_for_slowness() const;
+  /// Returns true if the network and CPU have been as fast as ever since `get_slow_time()`.
+  bool has_proved_recovery() const {
+    return meter_.get_network_probe().get_fast_reply_time() > slow_time_;
+  }
+
+ private:
+  void run_round();
+  /// Returns true if requests have arrived in two rounds, while a probe waited in the network.
+  bool observe_congestion();
+  /// A server without clients would otherwise see its device recover only after seconds.
+  void measure_capacity();
+  bool answers_probes(ServerId peer) const;
+  /// Returns the next server in index order that answers probes, even if it is down.
+  std::optional<ServerId> find_successor() const;
+  /// A server's own probes miss a fault that affects only the connections that it accepts.
+  void probe_successor(bool is_own_network_healthy);
+  /// Lists the servers that are up, answer heartbeats and measure their speed.
+  std::vector<ServerId> list_reference_peers() const;
+  /// Returns true if this server looks slow in this round.
+  bool compare_speed(const std::vector<ServerId>& peers);
+  void send_probes(std::vector<ServerId> peers);
+
+  const ServerContext context_;
+  Network& network_;
+  PeerMonitor& monitor_;
+  SpeedMeter meter_;
+  std::optional<ServerId> successor_;
+  std::optional<NetworkProbe> successor_probe_;
+  Time successor_probe_time_ = Time::min();
+  double peak_capacity_ = 0;
+  /// Grows while this server is too slow, and otherwise falls at the same rate.
+  Duration evidence_{};
+  Time comparison_time_ = context_.loop.now();
+  Time slow_time_ = Time::min();
+  /// Of the latest rounds in which this server was up, and also congested.
+  Time up_time_;
+  Time congestion_time_ = Time::min();
+  int congested_round_count_ = 0;
+  uint64_t request_count_ = 0;
+  Time probe_time_ = Time::min();
+  /// The end of the latest `measure_capacity`, or the maximum during one.
+  Time capacity_time_ = Time::min();
+  Time round_deadline_;
+  Timer round_timer_{context_.loop, [this] { run_round(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

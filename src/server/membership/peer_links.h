@@ -1,0 +1,87 @@
+// The server's outgoing connections, one per path: to its neighbors, and to any other server while
+// it has requests for that one. While it copies data from a server, a second connection per path
+// keeps that data from delaying the heartbeats.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <array>
+#include <deque>
+#include <memory>
+
+#include "protocol/channel.h"
+#include "protocol/peer.pb.h"
+#include "server/server_context.h"
+
+namespace flowdisk {
+
+class PeerLinks {
+ public:
+  struct Callbacks {
+    Callback<void(ServerId, const pb::PeerHeartbeatReply&)> on_heartbeat_reply;
+    /// The peer's machine refused a connection, and no other path is connected.
+    Callback<void(ServerId)> on_refused;
+  };
+  /// Gets `pb::SyncReply::UNAVAILABLE` if the connection fails. Never runs inside a call.
+  using SyncCallback = Callback<void(pb::SyncReply, Buffer)>;
+
+  PeerLinks(const ServerContext& context, Network& network, Callbacks callbacks);
+
+  /// Sends on every connection, after it has replaced the failed and silent ones.
+  void broadcast_heartbeat(pb::PeerMessage message);
+  /// Sends on one path. Returns false if there is no connection.
+  bool send(ServerId server, const pb::PeerMessage& message);
+  void broadcast_map();
+  void send_sync_request(ServerId server, pb::SyncRequest request, SyncCallback on_reply);
+  /// Returns false while scans and fetches share the connections of the heartbeats.
+  bool has_sync_link(ServerId server) const;
+
+ private:
+  struct Link {
+    std::unique_ptr<Channel> channel;
+    bool has_answered = false;
+    int call_count = 0;
+    /// The time of the latest frame, or of the connection attempt.
+    Time activity_time;
+  };
+  struct SyncLinks {
+    std::array<Link, kMaxPathCount> links;
+    /// The time of the latest scan or fetch request.
+    Time request_time;
+    /// The time of the latest request of any kind.
+    Time use_time = Time::min();
+  };
+  struct SyncCall {
+    /// Null once the call has no connection.
+    const Link* link;
+    SyncCallback on_reply;
+  };
+
+  /// Returns true if the connections to `server` stay open.
+  bool is_linked(ServerId server, Time previous_time) const;
+  Link* choose_link(ServerId server);
+  /// Returns the link for a scan or fetch that would otherwise use `link`.
+  Link& choose_sync_link(ServerId server, Link& link);
+  /// Opens, checks and closes the sync link on `path`.
+  void maintain_sync_link(ServerId server, uint32_t path, Time previous_time,
+                          const pb::PeerMessage& heartbeat);
+  void connect(ServerId server, uint32_t path,
+               TrafficClass traffic_class = TrafficClass::kPriority);
+  Result<> handle_frame(ServerId server, Link& link, bool is_sync_link, Frame& frame);
+  void handle_closed(ServerId server, uint32_t path, const Error& error);
+  void close_link(Link& link);
+  void fail_unlinked_calls();
+
+  const ServerContext context_;
+  Network& network_;
+  Callbacks callbacks_;
+  /// Indexed by server. A deque keeps references valid as the pool grows.
+  std::deque<std::array<Link, kMaxPathCount>> links_;
+  std::deque<SyncLinks> sync_links_;
+  absl::btree_map<uint64_t, SyncCall> calls_;
+  uint64_t next_call_id_ = 1;
+  Time broadcast_time_;
+  Timer failure_timer_{context_.loop, [this] { fail_unlinked_calls(); }};
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,49 @@
+// Restores corrupt and unreadable extents from the same version on another server.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "server/sync/range_copier.h"
+
+namespace flowdisk {
+
+class RepairQueue {
+ public:
+  RepairQueue(const ServerContext& context, PeerLinks& links);
+
+  /// Schedules the repair of the lost parts of `range`. A full queue drops the range; the next read
+  /// or scrub pass adds it again.
+  void add_range(GroupId group, DiskId disk, ByteRange range);
+  /// Ends every delay, because a server that has returned may hold the intact copy.
+  void retry_repairs();
+  uint64_t get_repaired_count() const { return repaired_count_; }
+
+ private:
+  struct Repair {
+    bool is_running = false;
+    /// Not null during a copy.
+    std::unique_ptr<RangeCopier> copier;
+    int attempt_count = 0;
+    Time retry_time;
+  };
+
+  /// Queues the markers that a synchronization has copied, or that an earlier process left.
+  void collect_lost_ranges();
+  void start_repairs();
+  /// These two return false if the location needs no repair.
+  bool start_repair(const StoredRange& location, Repair& repair);
+  bool start_copy(const StoredRange& location, Repair& repair, RangePin pin);
+  void set_running(Repair& repair, bool is_running);
+
+  const ServerContext context_;
+  PeerLinks& links_;
+  std::map<StoredRange, Repair> repairs_;
+  int running_count_ = 0;
+  uint64_t repaired_count_ = 0;
+  Timer start_timer_{context_.loop, [this] { start_repairs(); }};
+  Timer collect_timer_{context_.loop, [this] { collect_lost_ranges(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

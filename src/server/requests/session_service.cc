@@ -1,0 +1,128 @@
+#include "server/requests/session_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/safety_rule.h"
+#include "placement/pool_version.h"
+#include "protocol/pool_id.h"
+#include "protocol/session_codec.h"
+#include "server/requests/io_service.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr int kMaxRangesPerReply = 16384;
+
+void send_open_replies(InboundConnection& connection, pb::ClientMessage message,
+                       const std::vector<GroupRange>& ranges) {
+  pb::OpenReply& reply = *message.mutable_open_reply();
+  reply.set_status(pb::OpenReply::PARTIAL);
+  for (const GroupRange& range : ranges) {
+    if (reply.in_doubt_ranges_size() == kMaxRangesPerReply) {
+      connection.send(MessageType::kClient, message);
+      reply.clear_in_doubt_ranges();
+    }
+    pb::InDoubtRange& entry = *reply.add_in_doubt_ranges();
+    entry.set_group(range.group);
+    entry.set_offset(range.range.offset);
+    entry.set_length(range.range.length);
+  }
+  reply.set_status(pb::OpenReply::OK);
+  connection.send(MessageType::kClient, message);
+}
+
+void answer_open(const ServerContext& context, const std::shared_ptr<InboundConnection>& connection,
+                 const pb::OpenRequest& request) {
+  pb::ClientMessage message;
+  pb::OpenReply& reply = *message.mutable_open_reply();
+  reply.set_request_id(request.request_id());
+  reply.set_map_epoch(context.maps.get_map().epoch());
+  const bool uses_layers =
+      request.has_view() || request.top_layer() > 0 || request.sealed_layer() > 0;
+  if (!context.maps.is_up() || (uses_layers && !is_upgrade_finalized(context.maps.get_map())) ||
+      are_different_pools(request.pool_id(), context.maps.get_map().pool_id())) {
+    reply.set_status(pb::OpenReply::RETRY_LATER);
+    connection->send(MessageType::kClient, message);
+    return;
+  }
+  const Session previous_fence = context.store.get_fence(request.disk());
+  if (const Result<> opened = context.access.open_session(request, connection->host_name);
+      !opened) {
+    spdlog::warn("refused to open disk {:x} for host {}: {}", request.disk(), connection->host_name,
+                 opened.error().message);
+    reply.set_status(pb::OpenReply::FENCED);
+    if (opened.error().code == ErrorCode::kConflict) {
+      encode_session(previous_fence, reply.mutable_fence());
+    }
+    connection->send(MessageType::kClient, message);
+    return;
+  }
+  encode_session(previous_fence, reply.mutable_fence());
+  const pb::LayerState& layers = context.access.get_layers().get_state(request.disk());
+  reply.set_top_layer(layers.top_layer());
+  reply.set_sealed_layer(layers.sealed_layer());
+  Task send = [permit = RequestPermit(connection, 0), message = std::move(message),
+               ranges =
+                   context.store.list_in_doubt(request.disk(), decode_session(request.session()))] {
+    send_open_replies(permit.get_connection(), message, ranges);
+  };
+  if (is_enforced(SafetyRule::kOpenAfterDurable)) {
+    context.store.wait_until_durable(std::move(send));
+  } else {
+    send();
+  }
+}
+
+void answer_ping(const ServerContext& context, InboundConnection& connection,
+                 const pb::Ping& ping) {
+  for (const pb::Watermark& watermark : ping.watermarks()) {
+    const Session session = decode_session(watermark.session());
+    if (watermark.sequence() <= kMaxSequence &&
+        context.access.check_session(watermark.disk(), session, connection.host_name) ==
+            IoStatus::kOk) {
+      context.access.get_history().advance_watermark(watermark.disk(),
+                                                     {session, watermark.sequence()});
+    }
+  }
+  connection.send(MessageType::kClient, create_notice(context));
+}
+
+}  // namespace
+
+Result<> answer_client_message(const ServerContext& context,
+                               const std::shared_ptr<InboundConnection>& connection,
+                               const pb::ClientMessage& message) {
+  const Role role = connection->channel->get_peer().role;
+  const bool is_host = !connection->host_name.empty();
+  if (message.has_map_request() && (is_host || role == Role::kManager || role == Role::kAdmin)) {
+    pb::ClientMessage reply;
+    pb::MapReply& map_reply = *reply.mutable_map_reply();
+    // A host may take its pool from the first map that it gets.
+    if (!is_host || context.maps.is_pool_confirmed()) {
+      map_reply = context.maps.encode_map(message.map_request().known_epoch(),
+                                          message.map_request().accepts_server_difference());
+    }
+    connection->send(MessageType::kClient, reply);
+  } else if (is_host && message.has_open_request()) {
+    answer_open(context, connection, message.open_request());
+  } else if (is_host && message.has_ping()) {
+    answer_ping(context, *connection, message.ping());
+  } else {
+    return make_error(ErrorCode::kPermissionDenied, "this peer may not send client message {}",
+                      static_cast<int>(message.body_case()));
+  }
+  return {};
+}
+
+pb::ClientMessage create_notice(const ServerContext& context) {
+  pb::ClientMessage message;
+  message.mutable_notice()->set_map_epoch(context.maps.get_map().epoch());
+  message.mutable_notice()->set_is_full(is_full(context.store));
+  message.mutable_notice()->set_refuses_new_data(context.data_limit.is_reached());
+  message.mutable_notice()->set_queue_delay_us(context.queue_delay.get_delay() / 1us);
+  message.mutable_notice()->set_queue_resource(context.queue_delay.get_resource());
+  message.mutable_notice()->set_is_saturated(context.load.is_saturated());
+  return message;
+}
+
+}  // namespace flowdisk

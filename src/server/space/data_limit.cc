@@ -1,0 +1,57 @@
+#include "server/space/data_limit.h"
+
+#include <algorithm>
+
+#include "placement/pool_version.h"
+
+namespace flowdisk {
+namespace {
+
+/// Above the limit, the sum over the groups is computed this often at most.
+constexpr Duration kResultLifetime = 2ms;
+
+}  // namespace
+
+bool DataLimit::is_first_pool_version() const {
+  return maps_.get_map().pool_version() < kSecondPoolVersion;
+}
+
+uint64_t DataLimit::compute_free_bytes() const {
+  const pb::ClusterMap& map = maps_.get_map();
+  double stored_bytes = 0;
+  double substitute_bytes = 0;
+  for (int group = 0; group < map.groups_size(); ++group) {
+    const auto bytes = static_cast<double>(store_.get_group_bytes(group));
+    stored_bytes += bytes;
+    substitute_bytes += is_home_server(map.groups(group), maps_.get_own_id()) ? 0 : bytes;
+  }
+  const SpaceUsage usage = store_.get_space_usage();
+  const auto used_bytes = static_cast<double>(usage.used_bytes);
+  const auto capacity_bytes = static_cast<double>(usage.capacity_bytes);
+  const double home_bytes = used_bytes * (1 - substitute_bytes / std::max(1.0, stored_bytes)) +
+                            reserved_.get_unwritten_home_bytes();
+  const double taken_bytes = std::max(used_bytes, needed_bytes_) + reserved_.get_unwritten_bytes();
+  return static_cast<uint64_t>(
+      std::max(0.0, std::min(share_ * capacity_bytes - home_bytes, capacity_bytes - taken_bytes)));
+}
+
+SpaceUsage DataLimit::get_committed_usage() const {
+  SpaceUsage usage = store_.get_space_usage();
+  usage.used_bytes += static_cast<uint64_t>(reserved_.get_unwritten_bytes());
+  return usage;
+}
+
+bool DataLimit::is_reached() {
+  if (const SpaceUsage usage = get_committed_usage();
+      usage.get_used_share() < share_ &&
+      needed_bytes_ + reserved_.get_unwritten_bytes() < usage.capacity_bytes) {
+    return false;
+  }
+  if (const Time now = loop_.now(); now >= expiry_) {
+    was_reached_ = compute_free_bytes() == 0;
+    expiry_ = now + kResultLifetime;
+  }
+  return was_reached_;
+}
+
+}  // namespace flowdisk

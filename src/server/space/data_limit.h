@@ -1,0 +1,52 @@
+// Decides when hosts must refuse new data for this server, so that a rebuild and the disks with
+// reserved space have room.
+#pragma once
+
+#include "server/membership/map_replica.h"
+#include "server/space/reserved_space.h"
+#include "store/block_store.h"
+
+namespace flowdisk {
+
+/// The limit applies to the groups of which this server is a home server. The copies that it holds
+/// as a substitute use the room above the limit, so a failover does not lower the pool's free
+/// space. Reserved space counts like data.
+class DataLimit {
+ public:
+  /// Without `is_enabled`, the limit is the store's capacity.
+  DataLimit(EventLoop& loop, const BlockStore& store, const MapReplica& maps,
+            ReservedSpace& reserved, bool is_enabled)
+      : loop_(loop), store_(store), maps_(maps), reserved_(reserved), is_enabled_(is_enabled) {}
+
+  /// Sets the limit as a share of the store's capacity.
+  void set_share(double share) { share_ = is_enabled_ && !is_first_pool_version() ? share : 1; }
+  /// Sets the space that the groups will take once they are copied. New data must not use it up.
+  void set_needed_bytes(double needed_bytes) {
+    needed_bytes_ = is_first_pool_version() ? 0 : needed_bytes;
+  }
+  double get_share() const { return share_; }
+  ReservedSpace& get_reserved_space() const { return reserved_; }
+  /// Returns the store's usage as if the disks with reserved space were fully written.
+  SpaceUsage get_committed_usage() const;
+  /// Returns the new data that the server still accepts.
+  uint64_t compute_free_bytes() const;
+  /// Called for every reply, so it is cheap.
+  bool is_reached();
+
+ private:
+  /// The first release had no limit, and its pools must not refuse data in the middle of an
+  /// upgrade.
+  bool is_first_pool_version() const;
+
+  EventLoop& loop_;
+  const BlockStore& store_;
+  const MapReplica& maps_;
+  ReservedSpace& reserved_;
+  const bool is_enabled_;
+  double share_ = 1;
+  double needed_bytes_ = 0;
+  bool was_reached_ = false;
+  Time expiry_ = Time::min();
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,99 @@
+// Makes this server's store follow the map: copies fences, prepares merges, schedules the
+// synchronization of each incomplete membership, and commits their results.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "server/health/peer_monitor.h"
+#include "server/sync/dispute_check.h"
+#include "server/sync/dispute_finder.h"
+#include "server/sync/group_sync.h"
+#include "server/sync/range_replacer.h"
+#include "server/sync/sync_plan.h"
+
+namespace flowdisk {
+
+class SyncPlanner {
+ public:
+  SyncPlanner(const ServerContext& context, PeerMonitor& monitor);
+
+  /// Returns true if this incomplete member may accept the group's requests.
+  bool has_copied_fences(GroupId group) const;
+  uint64_t get_copied_bytes() const { return copied_bytes_; }
+  uint64_t estimate_remaining_bytes() const;
+  /// Returns by how much the source's copy of `group` was larger than the local one is.
+  uint64_t estimate_missing_bytes(GroupId group) const;
+  void handle_map();
+
+ private:
+  struct SourceState {
+    std::shared_ptr<const FenceSnapshot> fences;
+    uint64_t group_bytes = 0;
+  };
+  /// The execution of one `MemberPlan`.
+  struct Progress {
+    std::unique_ptr<DisputeFinder> finder;
+    std::unique_ptr<GroupSync> sync;
+    std::unique_ptr<RangeReplacer> resolver;
+    /// Runs beside the other steps.
+    std::unique_ptr<RangeReplacer> cleaner;
+    bool is_clean = false;
+    /// Runs beside the other steps, on the base of a merge with arbiters.
+    std::unique_ptr<DisputeCheck> dispute_check;
+    bool have_disputes_ended = false;
+    /// Of the source to copy from next.
+    size_t source_index = 0;
+    /// Only the commit to the map is left.
+    bool is_done = false;
+    Time retry_time;
+  };
+  /// One incomplete membership.
+  struct Entry {
+    Epoch join_epoch = 0;
+    bool has_copied_fences = false;
+    MemberPlan plan;
+    /// The sources of `plan` that have sent their fences.
+    std::map<ServerId, SourceState> sources;
+    Progress progress;
+    uint64_t source_bytes = 0;
+    uint64_t remaining_bytes = 0;
+  };
+
+  void update_entry(GroupId group, const pb::Member& member);
+  void schedule_work();
+  void request_fences();
+  void handle_fences(ServerId source, const pb::SyncReply& reply);
+  void add_source(GroupId group, Entry& entry, ServerId source, SourceState state);
+  /// Replaces the in-doubt writes of superseded sessions first, so that a failure during a long
+  /// catch-up finds no dispute.
+  void start_cleaners();
+  void start_steps();
+  /// Returns true if `entry` has a step to start now.
+  bool check_next_step(const Entry& entry);
+  void start_finder(GroupId group, Entry& entry);
+  void start_sync(Entry& entry);
+  /// Gives the disputed sectors of a merge the arbiters' state. A later synchronization would
+  /// bring the disputed writes back.
+  void start_last_step(GroupId group, Entry& entry);
+  void finish_plan(GroupId group, Entry& entry);
+  void start_dispute_checks();
+  void propose_changes();
+  std::optional<pb::ClusterMap> compute_next_map();
+
+  const ServerContext context_;
+  PeerMonitor& monitor_;
+  std::map<GroupId, Entry> entries_;
+  absl::btree_set<ServerId> sources_with_fence_request_;
+  /// As of the latest `start_steps`.
+  uint64_t sync_count_ = 0;
+  bool is_proposing_ = false;
+  uint64_t copied_bytes_ = 0;
+  Timer work_timer_{context_.loop, [this] { schedule_work(); }};
+  Timer proposal_timer_{context_.loop, [this] { propose_changes(); }};
+};
+
+}  // namespace flowdisk

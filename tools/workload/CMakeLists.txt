@@ -1,0 +1,1 @@
+flowdisk_add_library(workload flowdisk_check)

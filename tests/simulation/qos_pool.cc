@@ -9,7 +9,7 @@ namespace {
 
 ClusterOptions make_cluster_options(const QosPoolOptions& options) {
   return {
-      .seed = 1 + static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
+      .seed = options.seed + static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
       .server_count = options.server_count,
       .host_count = options.host_count,
       .coordinator_count = options.coordinator_count,

@@ -23,6 +23,8 @@ struct QosPoolOptions {
   uint64_t device_bytes = 4 * kGiB;
   bool has_rebuild_reserve = true;
   NetworkOptions network;
+  /// `--gtest_random_seed` is added to it.
+  uint64_t seed = 1;
 };
 
 struct ReservedDisks {

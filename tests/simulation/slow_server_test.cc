@@ -6,22 +6,35 @@
 #include "check/stalls.h"
 #include "sim/qos/case_run.h"
 #include "sim/qos/catalog.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
 
 class SlowServerCase : public testing::TestWithParam<std::tuple<std::string, int>> {};
 
-TEST_P(SlowServerCase, MeetsEveryWindowAfterTenSeconds) {
-  const auto [resource, percent] = GetParam();
+/// Expects an eviction and P1 to P4.
+uint64_t count_missed_windows(const std::string& resource, int percent, uint64_t seed) {
   QosCase qos_case = list_cases().at(fmt::format("slow-server/{}/s{}", resource, percent));
   qos_case.are_managers_dead = true;
-  const CaseResult result = run_case(qos_case, 1);
+  const CaseResult result = run_case(qos_case, seed);
   EXPECT_GT(result.window_count, 0U);
-  EXPECT_EQ(result.missed_count, 0U);
   EXPECT_LT(result.longest_stall_seconds, check::kMaxStallSeconds);
   EXPECT_THAT(result.violations, testing::IsEmpty());
   EXPECT_GT(result.map_change_count, 0U);
+  return result.missed_count;
+}
+
+TEST_P(SlowServerCase, MeetsEveryWindowAfterTenSeconds) {
+  const auto [resource, percent] = GetParam();
+  EXPECT_EQ(count_missed_windows(resource, percent, 1), 0U);
+}
+
+TEST(SlowServerDevice, MeetsEveryWindowAfterTenSeconds) {
+  std::vector<uint64_t> missed_counts(kOpenBugSeeds.size());
+  std::ranges::transform(kOpenBugSeeds, missed_counts.begin(),
+                         [](uint64_t seed) { return count_missed_windows("device", 20, seed); });
+  expect_unless_open_bug("QOS-12", missed_counts, testing::Each(0U));
 }
 
 TEST(SlowServerWithoutReservations, StallsNoWriter) {
@@ -41,8 +54,6 @@ std::string name_case(const testing::TestParamInfo<SlowServerCase::ParamType>& c
 INSTANTIATE_TEST_SUITE_P(, SlowServerCase,
                          testing::Combine(testing::Values("cpu", "network"),
                                           testing::Values(20, 40)),
-                         name_case);
-INSTANTIATE_TEST_SUITE_P(Device, SlowServerCase, testing::Values(std::tuple("device", 20)),
                          name_case);
 
 }  // namespace

@@ -808,7 +808,7 @@ components:
       properties:
         sequence: {type: integer}
         time: {type: string, format: date-time}
-        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed]}
+        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, data_unreadable, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed]}
         disk: {type: string, nullable: true}
         node: {type: string}
         message: {type: string}

@@ -35,6 +35,16 @@ void EventLog::add_event(pb::EventRecord::Type type, const std::string& node_nam
   commit_batch();
 }
 
+void EventLog::add_unreadable_data_event(const std::string& server_name, std::string message,
+                                         const std::string& disk_name) {
+  pb::EventRecord event =
+      make_event(pb::EventRecord::SERVER_DOWN, loop_.now(), server_name, disk_name);
+  event.set_is_data_unreadable(true);
+  event.set_message(std::move(message));
+  queue_event(std::move(event));
+  commit_batch();
+}
+
 void EventLog::add_host_loss(const FlowActivity& flow) {
   const pb::DiskRecord& disk = *flow.disk;
   pb::EventRecord event = make_event(pb::EventRecord::RESERVATION_UNKNOWN, flow.host->report_time,

@@ -24,6 +24,8 @@ class EventLog {
   /// Adds an event that the manager itself has observed.
   void add_event(pb::EventRecord::Type type, const std::string& node_name, std::string message,
                  const std::string& disk_name = {});
+  void add_unreadable_data_event(const std::string& server_name, std::string message,
+                                 const std::string& disk_name);
   /// Commits `mutations` and `events` in one transaction, and then calls `on_done`.
   void commit_with_events(std::vector<Mutation> mutations, std::vector<pb::EventRecord> events,
                           Task on_done);

@@ -85,9 +85,23 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
   map_ = std::move(map);
   // A commit before the join would raise the durable position, and could hide a rollback.
   if (get_own_entry().incarnation() == incarnation_) {
-    save_timer_.start_no_later_than(has_server_changed ? Time{} : loop_.now() + kSaveDelay);
+    const auto is_new_membership = [this](const pb::Group& group) {
+      return group.epoch() > saved_epoch_ && find_member(group, own_id_) != nullptr;
+    };
+    // The log is ordered, so the map is durable before a write of its group epochs is acknowledged.
+    if (has_server_changed || std::ranges::any_of(map_->groups(), is_new_membership)) {
+      save_map();
+    } else {
+      save_timer_.start_no_later_than(loop_.now() + kSaveDelay);
+    }
   }
   callbacks_.on_adopted(has_server_changed);
+}
+
+void MapKeeper::save_map() {
+  save_timer_.cancel();
+  saved_epoch_ = map_->epoch();
+  store_.set_label(map_->SerializeAsString());
 }
 
 void MapKeeper::poll() {

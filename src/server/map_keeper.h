@@ -57,6 +57,7 @@ class MapKeeper {
     int attempt_count = 0;
   };
 
+  void save_map();
   void poll();
   /// Passes the revision of `get_map()` in etcd, or nothing if that is unknown.
   void read_map(Callback<void(std::optional<int64_t>)> on_done);
@@ -72,6 +73,7 @@ class MapKeeper {
   Callbacks callbacks_;
   const uint64_t incarnation_ = loop_.generate_random() | 1;
   std::optional<pb::ClusterMap> map_;
+  Epoch saved_epoch_ = 0;
   ServerId own_id_ = 0;
   bool is_pool_confirmed_ = false;
   uint64_t refused_pool_id_ = 0;
@@ -79,7 +81,7 @@ class MapKeeper {
   std::deque<Proposal> proposals_;
   Timer poll_timer_{loop_, [this] { poll(); }};
   Timer proposal_timer_{loop_, [this] { attempt_proposal(); }};
-  Timer save_timer_{loop_, [this] { store_.set_label(map_->SerializeAsString()); }};
+  Timer save_timer_{loop_, [this] { save_map(); }};
   Lifetime lifetime_;
 };
 

@@ -47,6 +47,12 @@ std::string encode_transaction_request(const MetadataTransaction& transaction) {
                           {"target", "MOD"},
                           {"result", "EQUAL"},
                           {"mod_revision", std::to_string(condition.revision)}});
+    if (condition.value) {
+      conditions.push_back({{"key", absl::Base64Escape(condition.key)},
+                            {"target", "VALUE"},
+                            {"result", "EQUAL"},
+                            {"value", absl::Base64Escape(*condition.value)}});
+    }
   }
   json operations = json::array();
   for (const auto& mutation : transaction.mutations) {

@@ -97,6 +97,9 @@ Result<int64_t> SimMetadata::commit_now(const MetadataTransaction& transaction) 
       return make_error(ErrorCode::kConflict, "key '{}' has revision {}, expected {}",
                         condition.key, revision, condition.revision);
     }
+    if (condition.value && (revision == 0 || entry->second.value != *condition.value)) {
+      return make_error(ErrorCode::kConflict, "key '{}' has another value", condition.key);
+    }
   }
   std::set<std::string_view> mutated_keys;
   bool has_changed = false;

@@ -1,6 +1,7 @@
 // Attaching disks.
 #include "manager/api_handlers.h"
 #include "manager/export_generation.h"
+#include "manager/restore_guard.h"
 
 namespace flowdisk {
 namespace {
@@ -36,7 +37,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
 
   void start() {
     const auto is_settled = [this](const AttachRequest& request) {
-      return state_.peers.is_connected(Role::kHost, request.host) || !is_known_host(request.host);
+      return !is_known_host(request.host) ||
+             (state_.peers.is_connected(Role::kHost, request.host) && check_restore(request));
     };
     state_.feed.wait_until([=, this] { return std::ranges::all_of(requests_, is_settled); },
                            kHostConnectionTimeout,
@@ -47,6 +49,12 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   bool is_known_host(const std::string& host) const {
     return state_.flows.get_hosts().contains(host) ||
            std::ranges::count(state_.config.host_names, host) > 0;
+  }
+
+  Result<> check_restore(const AttachRequest& request) const {
+    const pb::DiskRecord* disk = state_.catalog.find_disk(request.disk_name);
+    return disk == nullptr || request.is_forced ? Result<>()
+                                                : check_restored_attachment(state_, *disk);
   }
 
   void commit_attachments() {
@@ -76,6 +84,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
           "protocol \"vhost-user\" needs 'flowdisk upgrade finalize', because its VMs "
           "would not survive a rollback");
     }
+    FLOWDISK_RETURN_IF_ERROR(check_restore(request));
     pb::DiskRecord disk = **stored;
     if (client_.role == Role::kHook && request.is_migration) {
       FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));

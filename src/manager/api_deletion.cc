@@ -1,6 +1,7 @@
 // Deletion of disks, and the recovery and purge of deleted ones.
 #include "manager/api_handlers.h"
 #include "manager/node_status.h"
+#include "manager/restore_guard.h"
 
 namespace flowdisk {
 namespace {
@@ -41,6 +42,7 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
     return make_error(ErrorCode::kConflict, "disk {} is attached to host {}; detach it first",
                       quote_text(call.name), quote_text(disk.host()));
   }
+  FLOWDISK_RETURN_IF_ERROR(check_no_unreported_owner(state, disk));
   // A manager of an earlier release would never purge the disk.
   if (is_purged || state.config.deletion_retention == 0s || !state.upgrade.is_finalized()) {
     change.purge_disk(disk);

@@ -1,6 +1,7 @@
 #include "manager/attachment_feed.h"
 
 #include "manager/export_generation.h"
+#include "manager/metadata_restore.h"
 #include "protocol/attachment_token.h"
 
 namespace flowdisk {
@@ -72,7 +73,7 @@ void AttachmentFeed::update_unserved_disks(const pb::DiskRecord& disk) {
 }
 
 void AttachmentFeed::mark_changed(const std::string& host, DiskId disk) {
-  if (peers_.is_connected(Role::kHost, host)) {
+  if (updated_hosts_.contains(host)) {
     changed_disks_[host].insert(disk);
     flush_timer_.start_soon();
   }
@@ -94,7 +95,8 @@ void AttachmentFeed::end_release(DiskId disk) {
 void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::DiskRecord& disk,
                                     const std::string& host) const {
   const bool is_owner = host == disk.host();
-  const bool is_held = is_owner && is_release_pending(disk.id());
+  // An owner from before a restore serves the disk already.
+  const bool is_held = is_owner && is_release_pending(disk.id()) && !has_restored_owner(disk);
   // A host that already stands by must not release its export while it waits for the ownership.
   const bool keeps_standby = is_held && update.is_complete() && find_status(disk, host) != nullptr;
   if (disk.is_awaiting_share() || (is_held && !keeps_standby)) {
@@ -131,7 +133,13 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   }
 }
 
+void AttachmentFeed::handle_host_disconnected(const std::string& host) {
+  updated_hosts_.erase(host);
+  changed_disks_.erase(host);
+}
+
 void AttachmentFeed::handle_host_connected(const std::string& host) {
+  updated_hosts_.insert(host);
   changed_disks_.erase(host);
   state_problems_.erase(host);
   pb::ControlMessage message;

@@ -15,7 +15,9 @@ class AttachmentFeed {
   AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers, const UpgradeControl& upgrade,
                  std::string secret);
 
+  /// Sends the host its attachments, and from then on their changes.
   void handle_host_connected(const std::string& host);
+  void handle_host_disconnected(const std::string& host);
   /// Ignores statuses of disks that are not, and were not last, attached to `host`.
   void handle_report(const std::string& host, const pb::AttachmentStatusReport& report);
 
@@ -73,6 +75,8 @@ class AttachmentFeed {
   absl::flat_hash_map<DiskId, DiskState> states_;
   /// The attached disks that their owner does not serve.
   DiskIdSet unserved_disks_;
+  /// The hosts that got a complete update on their current connection.
+  std::set<std::string> updated_hosts_;
   NameMap<DiskIdSet> changed_disks_;
   NameMap<std::string> state_problems_;
   std::set<std::pair<Time, DiskId>> release_deadlines_;

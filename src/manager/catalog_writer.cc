@@ -7,8 +7,8 @@
 namespace flowdisk {
 
 std::vector<Mutation>& CatalogChange::get_open_transaction() {
-  // The record, its new revocation and the deletion of its previous one.
-  constexpr size_t kMaxDiskMutations = 3;
+  // The record and its revocation, and the deletion of the previous key of each.
+  constexpr size_t kMaxDiskMutations = 4;
   if (transactions_.empty() ||
       transactions_.back().mutations.size() + kMaxDiskMutations +
               kEventMutationCount * (transactions_.back().events.size() + 1) >
@@ -24,6 +24,7 @@ uint64_t CatalogChange::add_revocation(std::vector<Mutation>& mutations, const p
   revocation.set_disk(disk.id());
   revocation.set_minimum_attach_epoch(minimum_attach_epoch);
   revocation.set_is_deleted(is_deleted);
+  revocation.set_is_name_released(!is_deleted && disk.deletion_time_ms() != 0);
   const uint64_t sequence = leadership_.allocate_revision();
   mutations.push_back({make_key(kRevocationPrefix, sequence), revocation.SerializeAsString()});
   if (disk.revocation_sequence() != 0) {
@@ -44,8 +45,17 @@ void CatalogChange::put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_at
   mutations.push_back(make_put(disk));
 }
 
-void CatalogChange::delete_disk(const pb::DiskRecord& disk) {
+void CatalogChange::rename_disk(pb::DiskRecord disk, const std::string& name) {
   std::vector<Mutation>& mutations = get_open_transaction();
+  mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
+  disk.set_name(name);
+  disk.set_revision(revision_);
+  mutations.push_back(make_put(disk));
+}
+
+void CatalogChange::delete_disk(pb::DiskRecord disk) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  disk.set_revocation_sequence(add_revocation(mutations, disk, disk.attach_epoch() + 1, false));
   mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
   mutations.push_back(
       {make_key(kDeletedDiskPrefix, format_disk_id(disk.id())), disk.SerializeAsString()});
@@ -59,7 +69,8 @@ void CatalogChange::finish_recovery(DiskId id) {
 void CatalogChange::purge_disk(const pb::DiskRecord& disk) {
   std::vector<Mutation>& mutations = get_open_transaction();
   // A disk that was never attached has neither data nor tokens. A restored record cannot show that.
-  if (disk.attach_epoch() != 0 || disk.attach_epoch_floor() != 0) {
+  if (disk.attach_epoch() != 0 || disk.attach_epoch_floor() != 0 ||
+      disk.revocation_sequence() != 0) {
     add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
   }
   // Another disk may have the name of a deleted one.

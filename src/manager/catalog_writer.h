@@ -23,7 +23,9 @@ class CatalogChange {
   /// Also makes the servers refuse every attach epoch below `minimum_attach_epoch`.
   void put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch);
   /// Moves the record to the deleted disks, which keep their data.
-  void delete_disk(const pb::DiskRecord& disk);
+  void delete_disk(pb::DiskRecord disk);
+  /// No disk may have `name` before this change.
+  void rename_disk(pb::DiskRecord disk, const std::string& name);
   /// Follows the `put_disk` of a disk that was deleted, in its transaction.
   void finish_recovery(DiskId id);
   /// Removes a disk, deleted or not, and makes the servers drop its data.

@@ -21,7 +21,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       capacity(loop, leadership, pool, catalog, flows, stored.capacity),
       feed(loop, catalog, peers, upgrade, stored.secret),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
-      reconciler(catalog, writer, peers, feed, orphans, stored.secret,
+      reconciler(catalog, writer, peers, feed, orphans, config.name, stored.secret,
                  leadership.get_leader().restore_epoch()),
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows),
@@ -57,6 +57,7 @@ void LeaderState::handle_disconnected(const Identity& peer) {
     }
   }
   flows.reset_host(peer.name);
+  feed.handle_host_disconnected(peer.name);
   clients.handle_host_disconnected(peer.name);
 }
 
@@ -83,6 +84,8 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
     migrations.handle_request(peer.name, message.ownership_request().disk());
   } else if (peer.role == Role::kServer && message.has_server_report()) {
     pool.handle_report(peer.name, message.server_report());
+  } else if (peer.role == Role::kServer && message.has_access_report()) {
+    access.handle_report(peer.name, message.access_report());
   } else if (peer.role == Role::kServer && message.has_orphan_report()) {
     orphans.handle_report(peer.name, message.orphan_report());
     reconciler.handle_orphan_report(message.orphan_report());

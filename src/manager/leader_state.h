@@ -1,6 +1,7 @@
 // Everything that a manager holds while it leads. A change of leader discards it.
 #pragma once
 
+#include "manager/access_table.h"
 #include "manager/attachment_feed.h"
 #include "manager/capacity_planner.h"
 #include "manager/catalog_writer.h"
@@ -45,6 +46,7 @@ struct LeaderState {
   CapacityPlanner capacity;
   AttachmentFeed feed;
   ClientTable clients{peers};
+  AccessTable access;
   OrphanTable orphans;
   RestoreReconciler reconciler;
   GrantLoop grants;

@@ -4,6 +4,7 @@
 
 #include "manager/api_input.h"
 #include "manager/catalog_keys.h"
+#include "manager/export_generation.h"
 #include "manager/metadata_restore.h"
 #include "manager/ownership.h"
 #include "protocol/attachment_token.h"
@@ -17,7 +18,18 @@ bool is_newer(const pb::Attachment& attachment, const std::string& host,
   return has_restored_owner(disk) &&
          (attachment.attach_epoch() > disk.attach_epoch() ||
           (attachment.attach_epoch() == disk.attach_epoch() && host == disk.host() &&
-           attachment.size_bytes() > disk.size_bytes()));
+           (attachment.size_bytes() > disk.size_bytes() || disk.is_awaiting_share())));
+}
+
+/// The host enforces a share of an aggregated policy already, and must not wait for a new one.
+void adopt_share(const pb::Attachment& attachment, pb::DiskRecord& disk) {
+  // Below every policy's revision, so that the share is computed again.
+  constexpr uint64_t kOutdatedPolicyRevision = 1;
+  *disk.mutable_rates() = attachment.policy();
+  disk.mutable_rates()->DiscardUnknownFields();
+  disk.set_policy_revision(kOutdatedPolicyRevision);
+  disk.clear_share_ceiling();
+  disk.clear_is_awaiting_share();
 }
 
 void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogChange& change) {
@@ -47,12 +59,14 @@ void repeat_revocation(const pb::DiskRecord& disk, const pb::Revocation& revocat
 
 RestoreReconciler::RestoreReconciler(const Catalog& catalog, CatalogWriter& writer,
                                      PeerTable& peers, AttachmentFeed& feed, OrphanTable& orphans,
-                                     std::string secret, uint32_t restore_epoch)
+                                     std::string manager_name, std::string secret,
+                                     uint32_t restore_epoch)
     : catalog_(catalog),
       writer_(writer),
       peers_(peers),
       feed_(feed),
       orphans_(orphans),
+      manager_name_(std::move(manager_name)),
       secret_(std::move(secret)),
       restore_epoch_(restore_epoch) {}
 
@@ -72,10 +86,20 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
     return;
   }
   queued_hosts_.insert(host);
+  // Each step plans against the committed result of the previous one.
+  for (const auto step :
+       {&RestoreReconciler::plan_reconciliation, &RestoreReconciler::plan_name_releases}) {
+    writer_.submit(
+        [this, host, inventory, step](CatalogChange& change) -> Result<> {
+          (this->*step)(host, inventory, change);
+          return {};
+        },
+        [](const Result<>&) {});
+  }
   writer_.submit(
       [this, host, inventory](CatalogChange& change) -> Result<> {
         queued_hosts_.erase(queued_hosts_.find(host));
-        plan_reconciliation(host, inventory, change);
+        plan_name_recovery(host, inventory, change);
         return {};
       },
       [this, host](const Result<>&) {
@@ -125,6 +149,62 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
   return disk;
 }
 
+NameMap<const pb::Attachment*> RestoreReconciler::list_misnamed_attachments(
+    const std::string& host, const pb::Inventory& inventory) const {
+  NameMap<const pb::Attachment*> attachments;
+  DiskIdSet listed_ids;
+  for (const pb::Attachment& attachment : inventory.attachments()) {
+    const pb::DiskRecord* disk = catalog_.find_disk(attachment.disk());
+    // The event token proves that the disk had this name.
+    if (disk != nullptr && has_restored_owner(*disk) && disk->host() == host &&
+        disk->attach_epoch() == attachment.attach_epoch() && disk->name() != attachment.name() &&
+        are_tokens_equal(attachment.event_token(),
+                         compute_event_token(secret_, disk->id(), attachment.name(), host)) &&
+        listed_ids.insert(disk->id()).second) {
+      attachments[attachment.name()] = &attachment;
+    }
+  }
+  return attachments;
+}
+
+void RestoreReconciler::plan_name_releases(const std::string& host, const pb::Inventory& inventory,
+                                           CatalogChange& change) const {
+  for (const auto& [name, attachment] : list_misnamed_attachments(host, inventory)) {
+    const pb::DiskRecord* holder = catalog_.find_disk(name);
+    if (holder == nullptr || !has_restored_name(*holder) ||
+        holder->restored_name_revision() >= attachment->revision()) {
+      continue;
+    }
+    // The holder may have been recovered under another name, so it must not expire.
+    const std::string new_name = "replaced-" + format_disk_id(holder->id());
+    if (catalog_.find_disk(new_name) == nullptr) {
+      change.rename_disk(*holder, new_name);
+      change.add_event(
+          pb::EventRecord::DISK_CHANGED, manager_name_, *holder,
+          fmt::format("renamed disk {} to {}, because a later disk has its name", name, new_name));
+    }
+  }
+}
+
+void RestoreReconciler::plan_name_recovery(const std::string& host, const pb::Inventory& inventory,
+                                           CatalogChange& change) const {
+  for (const auto& [name, attachment] : list_misnamed_attachments(host, inventory)) {
+    pb::DiskRecord disk = *catalog_.find_disk(attachment->disk());
+    std::string action;
+    if (catalog_.find_disk(name) == nullptr) {
+      disk.set_restored_name_revision(attachment->revision());
+      change.rename_disk(disk, name);
+      action =
+          fmt::format("renamed disk {} to {}, as it was before the restore", disk.name(), name);
+    } else {
+      change.put_disk(disk);
+      action = fmt::format("recovered disk {} as {}, because another disk has its name", name,
+                           disk.name());
+    }
+    change.add_event(pb::EventRecord::DISK_CHANGED, manager_name_, disk, action, host);
+  }
+}
+
 void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::Inventory& inventory,
                                             CatalogChange& change) const {
   DiskIdSet listed_ids;
@@ -149,6 +229,13 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
       }
       disk->set_attach_epoch(attachment.attach_epoch());
       disk->set_size_bytes(std::clamp(attachment.size_bytes(), disk->size_bytes(), kMaxDiskBytes));
+      set_export_generation(*disk, host, attachment.export_generation());
+      if (disk->name() == attachment.name()) {
+        disk->set_restored_name_revision(attachment.revision());
+      }
+      if (catalog_.is_aggregated(*disk)) {
+        adopt_share(attachment, *disk);
+      }
       change.put_disk_and_revoke(*disk, disk->attach_epoch());
     }
   }

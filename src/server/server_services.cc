@@ -43,6 +43,9 @@ ServerServices::ServerServices(const ServerContext& context, Network& network,
 }
 
 void ServerServices::handle_map(bool has_server_changed) {
+  if (context_.maps.is_up()) {
+    context_.access.handle_joined();
+  }
   monitor_.handle_map();
   planner_.handle_map();
   io_.resume_reads();

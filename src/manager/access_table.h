@@ -1,0 +1,33 @@
+// What the servers know about the attachments and deletions of the restored disks.
+#pragma once
+
+#include "manager/catalog.h"
+#include "protocol/cluster_map.pb.h"
+
+namespace flowdisk {
+
+class AccessTable {
+ public:
+  struct DiskAccess {
+    /// Of the latest session of which a server knows no revocation, or 0.
+    uint32_t owner_attach_epoch = 0;
+    /// Empty if no server knows it.
+    std::string owner_name;
+    /// The disk was deleted before this attach epoch, and after the previous one. 0 means never.
+    uint32_t deletion_attach_epoch = 0;
+  };
+
+  void handle_report(const std::string& server, const pb::AccessReport& report);
+
+  DiskAccess get_access(DiskId disk) const;
+  /// A server of release 88abd4d or earlier sends no report.
+  bool has_any_report() const { return !reported_servers_.empty(); }
+  /// Returns true if each server that is up in `map` has reported.
+  bool has_every_report(const pb::ClusterMap& map) const;
+
+ private:
+  absl::flat_hash_map<DiskId, DiskAccess> disks_;
+  std::set<std::string> reported_servers_;
+};
+
+}  // namespace flowdisk

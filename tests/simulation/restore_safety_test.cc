@@ -1,0 +1,303 @@
+// Metadata restores that follow crashes, reused names and earlier restores.
+#include "manager/catalog_keys.h"
+#include "manager/metadata_restore.h"
+#include "sim/cluster/metadata_backup.h"
+#include "simulation/host_support.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using Json = nlohmann::json;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr ByteRange kRange{0, kMiB};
+
+class RestoreSafety : public testing::Test {
+ protected:
+  void TearDown() override { EXPECT_THAT(cluster.list_safety_violations(), IsEmpty()); }
+
+  Json call_api(const std::string& method, const std::string& target, const Json& body = {}) {
+    return call_api_checked(cluster, method, target, body);
+  }
+
+  std::string request_attachment(const std::string& host) {
+    return cluster.call_api("POST", "/v1/disks/vm/attach", {{"host", host}}).body.dump();
+  }
+
+  SimDisk& add_written_disk(const std::string& name = "vm") {
+    SimDisk& disk = cluster.add_disk({.name = name});
+    EXPECT_TRUE(disk.write_range(kRange));
+    return disk;
+  }
+
+  void detach_disk(SimDisk& disk) {
+    disk.get_client().close();
+    call_api("POST", "/v1/disks/" + disk.get_name() + "/detach");
+  }
+
+  void lose_metadata() {
+    crash_managers(cluster);
+    erase_metadata(cluster);
+  }
+
+  void restart_servers() {
+    for (ServerNode* server : cluster.get_servers()) {
+      server->restart(CrashKind::kPowerLoss);
+    }
+  }
+
+  void restore_backup() {
+    lose_metadata();
+    ASSERT_TRUE(restore_metadata(cluster, backup, cluster.get_map()));
+    cluster.get_manager(0).start();
+    cluster.run_for(10s);
+  }
+
+  uint64_t get_stored_bytes() {
+    uint64_t byte_count = 0;
+    for (ServerNode* server : cluster.get_servers()) {
+      for (GroupId group = 0; group < cluster.get_options().layout.group_count; ++group) {
+        byte_count += server->get_role().get_store()->get_group_bytes(group);
+      }
+    }
+    return byte_count;
+  }
+
+  SimCluster cluster{{.manager_count = 2}};
+  std::vector<MetadataEntry> backup = read_metadata(cluster);
+};
+
+/// The check of the acknowledged writes would count those of a purged disk as lost.
+class RestoreAfterPurge : public RestoreSafety {
+ protected:
+  void TearDown() override {}
+};
+
+TEST_F(RestoreSafety, ServerSavesAGroupEpochBeforeItStoresDataOfIt) {
+  cluster.add_disk({.size_bytes = 4 * kMiB}).start_workload({.rate = 1000, .write_share = 1});
+  cluster.run_for(2s);
+  call_api("POST", "/v1/servers/server-0/drain");
+  for (Duration elapsed = 0s; elapsed < 5s; elapsed += 10ms) {
+    cluster.run_for(10ms);
+    for (ServerId server = 1; server < cluster.get_servers().size(); ++server) {
+      const BlockStore& store = *cluster.get_server(server).get_role().get_store();
+      const pb::ClusterMap saved = *parse_cluster_map(store.get_label());
+      for (int group = 0; group < saved.groups_size(); ++group) {
+        ASSERT_TRUE(store.get_group_bytes(group) == 0 ||
+                    find_member(cluster.get_map().groups(group), server) == nullptr ||
+                    find_member(saved.groups(group), server) != nullptr);
+      }
+    }
+  }
+}
+
+TEST_F(RestoreSafety, HostAcceptsTheRestoredMapAlthoughItHoldsALaterOneThanTheServers) {
+  SimDisk& disk = add_written_disk();
+  backup = read_metadata(cluster);
+  cluster.run_for(2s);
+  const pb::ClusterMap saved_map = cluster.get_map();
+  std::vector<DeviceImage> images;
+  for (ServerNode* server : cluster.get_servers()) {
+    images.push_back(server->device.get_durable_image());
+  }
+  call_api("POST", "/v1/servers/server-0/drain");
+  for (int count = 0; count < 20; ++count) {
+    cluster.get_server(1).restart();
+    cluster.run_for(2s);
+  }
+  ASSERT_TRUE(disk.read_range(kRange));
+
+  lose_metadata();
+  for (size_t index = 0; index < images.size(); ++index) {
+    cluster.get_server(index).crash(CrashKind::kPowerLoss);
+    cluster.get_server(index).device.restore_image(images[index]);
+  }
+  ASSERT_TRUE(restore_metadata(cluster, backup, saved_map));
+  restart_servers();
+  EXPECT_TRUE(disk.read_range(kRange));
+}
+
+TEST_F(RestoreSafety, DiskOfAnUnreportedOwnerIsNeitherDeletedNorTaken) {
+  SimDisk& disk = add_written_disk();
+  detach_disk(add_written_disk("unused"));
+  const std::vector<MetadataEntry> attached_backup = read_metadata(cluster);
+  detach_disk(disk);
+  const std::vector<MetadataEntry> detached_backup = read_metadata(cluster);
+  ASSERT_TRUE(cluster.attach_disk(disk, 0) && disk.write_range(kRange));
+  for (const bool restarts_servers : {false, true}) {
+    for (const auto& entries : {attached_backup, detached_backup}) {
+      backup = entries;
+      cluster.get_host(0).crash();
+      if (restarts_servers) {
+        restart_servers();
+      }
+      restore_backup();
+      ASSERT_THAT(request_attachment("host-1"), HasSubstr("after the restored backup"));
+      ASSERT_EQ(cluster.call_api("DELETE", "/v1/disks/vm", {{"purge", true}}).status, 409);
+      call_api("POST", "/v1/disks/unused/attach", {{"host", "host-1"}});
+      call_api("POST", "/v1/disks/unused/detach");
+      cluster.get_host(0).start();
+      cluster.run_for(3s);
+      ASSERT_TRUE(disk.read_range(kRange));
+    }
+  }
+  cluster.get_host(0).crash();
+  restore_backup();
+  EXPECT_TRUE(cluster.attach_disk(disk, 1) && disk.read_range(kRange));
+}
+
+TEST_F(RestoreSafety, AttachedDiskTakesItsNameFromTheDeletedOne) {
+  SimDisk& deleted = add_written_disk();
+  detach_disk(deleted);
+  backup = read_metadata(cluster);
+  call_api("DELETE", "/v1/disks/vm");
+  SimDisk& disk = add_written_disk();
+  restore_backup();
+  EXPECT_EQ(call_api("GET", "/v1/disks/vm")["id"], format_disk_id(disk.get_id()));
+  call_api("GET", "/v1/disks/replaced-" + format_disk_id(deleted.get_id()));
+  EXPECT_THAT(call_api("GET", "/v1/events").dump(), HasSubstr("a later disk has its name"));
+  EXPECT_TRUE(disk.read_range(kRange));
+}
+
+TEST_F(RestoreSafety, OutdatedAttachmentDoesNotTakeTheNameOfALaterDisk) {
+  add_written_disk().get_client().close();
+  cluster.get_host(0).crash();
+  call_api("POST", "/v1/disks/vm/detach", {{"force", true}});
+  call_api("DELETE", "/v1/disks/vm");
+  const DiskId id = cluster.add_disk({.name = "vm", .host = std::nullopt}).get_id();
+  backup = read_metadata(cluster);
+  restore_backup();
+  cluster.get_host(0).start();
+  cluster.run_for(5s);
+  EXPECT_EQ(call_api("GET", "/v1/disks/vm")["id"], format_disk_id(id));
+}
+
+TEST_F(RestoreSafety, DeletedDiskIsNotAttachedInPlaceOfAnOrphan) {
+  detach_disk(add_written_disk());
+  backup = read_metadata(cluster);
+  call_api("DELETE", "/v1/disks/vm");
+  SimDisk& disk = add_written_disk();
+  detach_disk(disk);
+  cluster.run_for(2s);
+  lose_metadata();
+  restart_servers();
+  restore_backup();
+  ASSERT_THAT(request_attachment("host-0"), HasSubstr("an orphan may have taken its name"));
+  call_api("DELETE", "/v1/disks/vm");
+  call_api("POST", "/v1/orphans/" + format_disk_id(disk.get_id()) + "/recover",
+           {{"name", "vm"}, {"size_bytes", disk.get_size()}});
+  EXPECT_THAT(request_attachment("host-0"), HasSubstr("nbd_uri"));
+}
+
+TEST_F(RestoreAfterPurge, PurgeSurvivesARestartOfEveryServer) {
+  detach_disk(add_written_disk());
+  backup = read_metadata(cluster);
+  cluster.get_server(3).crash();
+  call_api("DELETE", "/v1/disks/vm", {{"purge", true}});
+  cluster.run_for(2s);
+  lose_metadata();
+  restart_servers();
+  restore_backup();
+  cluster.run_for(10s);
+  EXPECT_EQ(call_api("GET", "/v1/disks")["items"], Json::array());
+  EXPECT_EQ(get_stored_bytes(), 0);
+}
+
+TEST_F(RestoreSafety, ForcedDetachmentSurvivesARestartOfEveryNode) {
+  add_written_disk().get_client().close();
+  backup = read_metadata(cluster);
+  call_api("POST", "/v1/disks/vm/detach", {{"force", true}});
+  cluster.run_for(2s);
+  lose_metadata();
+  restart_servers();
+  cluster.get_host(0).restart();
+  restore_backup();
+  EXPECT_EQ(call_api("GET", "/v1/disks/vm")["host"], Json());
+  EXPECT_FALSE(cluster.get_host(0).get_role().is_exporting("vm"));
+}
+
+TEST_F(RestoreSafety, TwoLostServersMayHaveHeldBothCopies) {
+  pb::ClusterMap map = cluster.get_map();
+  EXPECT_TRUE(check_lost_servers(map, {"server-0"}));
+  EXPECT_FALSE(check_lost_servers(map, {"server-0", "server-1"}));
+  EXPECT_FALSE(check_lost_servers(map, {"server-0", "added-later"}));
+  map.mutable_servers(1)->set_mode(pb::ServerEntry::REMOVED);
+  EXPECT_TRUE(check_lost_servers(map, {"server-0", "server-1"}));
+}
+
+TEST_F(RestoreSafety, PausedLeaderDoesNotWriteAtTheSameRevisionOfANewEtcd) {
+  SimMetadata& metadata = cluster.get_metadata();
+  const auto get_leader_entry = [&] { return *metadata.find_entry(std::string(kLeaderKey)); };
+  cluster.run_for(60s);
+  ManagerNode& paused = *cluster.find_leader();
+  ManagerNode& other = cluster.get_manager(&paused == &cluster.get_manager(0) ? 1 : 0);
+  other.crash();
+  paused.set_paused(true);
+  cluster.run_for(1s);
+  const int64_t revision = get_leader_entry().revision;
+  erase_metadata(cluster);
+  metadata.set_revision(1);
+  ASSERT_TRUE(restore_metadata(cluster, backup, cluster.get_map()));
+  metadata.set_revision(revision - 1);
+  const MetadataEntry restored = get_leader_entry();
+  ASSERT_EQ(metadata.commit_now({.mutations = {{restored.key, restored.value}}}), revision);
+
+  paused.set_paused(false);
+  cluster.run_for(5s);
+  pb::LeaderRecord leader;
+  ASSERT_TRUE(leader.ParseFromString(get_leader_entry().value));
+  EXPECT_NE(leader.restore_epoch(), 0U);
+  EXPECT_GT(leader.epoch(), leader.restore_epoch());
+}
+
+TEST_F(RestoreSafety, ExportOfAnAggregatedDiskContinues) {
+  call_api("POST", "/v1/policies", {{"name", "tenant"}, {"type", "aggregated"}, {"limit", 1000}});
+  SimDisk& disk = cluster.add_disk({.name = "vm", .host = std::nullopt, .policy = "tenant"});
+  cluster.run_for(1s);
+  backup = read_metadata(cluster);
+  ASSERT_TRUE(cluster.attach_disk(disk, 0));
+  restore_backup();
+  EXPECT_TRUE(disk.write_range(kRange));
+}
+
+TEST_F(RestoreSafety, ExportsContinueWhateverTheOrderOfTheReports) {
+  SimDisk& moved = add_written_disk("moved");
+  SimDisk& reattached = add_written_disk("reattached");
+  backup = read_metadata(cluster);
+  detach_disk(moved);
+  detach_disk(reattached);
+  ASSERT_TRUE(cluster.attach_disk(moved, 1) && cluster.attach_disk(reattached, 0));
+  cluster.get_host(0).restart();
+  // Commits outlast the time between the reports of the servers and the hosts.
+  cluster.get_metadata().get_options().latency = {20ms, 150ms};
+  for (int count = 0; count < 30; ++count) {
+    restore_backup();
+    ASSERT_TRUE(moved.read_range({0, kSectorBytes})) << count;
+    ASSERT_TRUE(reattached.read_range({0, kSectorBytes})) << count;
+  }
+}
+
+TEST_F(RestoreSafety, EachRestoreContinuesAboveTheEarlierOnes) {
+  SimDisk& disk = add_written_disk();
+  detach_disk(disk);
+  detach_disk(add_written_disk("unused"));
+  const std::vector<MetadataEntry> first_backup = backup = read_metadata(cluster);
+  restore_backup();
+  backup = read_metadata(cluster);
+  restore_backup();
+  ASSERT_TRUE(cluster.attach_disk(disk, 1) && disk.write_range(kRange));
+  detach_disk(disk);
+  cluster.run_for(2s);
+
+  backup = first_backup;
+  restore_backup();
+  // The servers skip the revocations of a lower leader epoch.
+  call_api("DELETE", "/v1/disks/unused", {{"purge", true}});
+  cluster.run_for(2s);
+  EXPECT_EQ(get_stored_bytes(), 2 * kRange.length);
+  EXPECT_TRUE(cluster.attach_disk(disk, 0) && disk.read_range(kRange));
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -23,10 +23,8 @@ class SocketNetwork final : public Network {
         tls_(std::move(tls)),
         executor_(loop, config_.io_thread_count, config_.offload_threshold),
         handshake_thread_(loop, "tls-handshake", 1 + config_.io_thread_count / 2),
-        resolver_thread_(loop, "resolver"),
         context_{loop,
                  {loop, *tls_, handshake_thread_, config_.handshake_timeout, *config_.revocations},
-                 resolver_thread_,
                  [this](EstablishedSocket socket) {
                    return create_socket_connection(context_.loop, executor_, std::move(socket),
                                                    config_.priority_dscp);
@@ -66,7 +64,6 @@ class SocketNetwork final : public Network {
   SslContextPointer tls_;
   TransferExecutor executor_;
   BackgroundThread handshake_thread_;
-  BackgroundThread resolver_thread_;
   NetworkContext context_;
   const std::unique_ptr<Ipc> ipc_ =
       create_socket_ipc(context_.loop, executor_, config_.unix_socket_mode);

@@ -5,6 +5,9 @@
 
 #include <array>
 #include <future>
+#include <list>
+
+#include "linux/name_cache.h"
 
 namespace flowdisk {
 namespace {
@@ -25,6 +28,21 @@ int64_t read_server_expiry(CURL* handle) {
   return read_expiry(*SSL_get0_peer_certificate(static_cast<SSL*>(session->internals)));
 }
 
+/// Returns "host:port", or an empty string if `url` is malformed or has an IPv6 address.
+std::string parse_url_address(const std::string& url) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* host = nullptr;
+  char* port = nullptr;
+  curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
+  curl_url_get(parsed.get(), CURLUPART_HOST, &host, 0);
+  curl_url_get(parsed.get(), CURLUPART_PORT, &port, CURLU_DEFAULT_PORT);
+  std::string address =
+      host != nullptr && port != nullptr && host[0] != '[' ? fmt::format("{}:{}", host, port) : "";
+  curl_free(host);
+  curl_free(port);
+  return address;
+}
+
 }  // namespace
 
 struct HttpsClient::Transfer {
@@ -42,6 +60,8 @@ struct HttpsClient::Transfer {
   CURL* handle = nullptr;
   HttpsRequest request;
   HttpsResponse response;
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> resolve_entries{nullptr,
+                                                                              curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error{};
 };
 
@@ -94,6 +114,7 @@ HttpsResponse HttpsClient::send_and_wait(HttpsRequest request) {
 }
 
 void HttpsClient::run() {
+  std::list<std::pair<HttpsRequest, std::chrono::steady_clock::time_point>> waiting_requests;
   while (true) {
     std::vector<HttpsRequest> requests;
     {
@@ -103,25 +124,61 @@ void HttpsClient::run() {
       }
       requests.swap(new_requests_);
     }
+    const auto now = std::chrono::steady_clock::now();
     for (HttpsRequest& request : requests) {
-      start_transfer(std::move(request));
+      waiting_requests.emplace_back(std::move(request), now);
     }
+    waiting_requests.remove_if(
+        [&](auto& waiting) { return try_start_transfer(waiting.first, now - waiting.second); });
     int count = 0;
     curl_multi_perform(multi_, &count);
     while (const CURLMsg* message = curl_multi_info_read(multi_, &count)) {
       finish_transfer(message->easy_handle, message->data.result);
     }
-    curl_multi_poll(multi_, nullptr, 0, kIdlePollMilliseconds, nullptr);
+    curl_multi_poll(multi_, nullptr, 0,
+                    waiting_requests.empty() ? kIdlePollMilliseconds : kNamePollInterval / 1ms,
+                    nullptr);
   }
 }
 
-void HttpsClient::start_transfer(HttpsRequest request) {
+bool HttpsClient::try_start_transfer(HttpsRequest& request, Duration wait_time) {
+  const std::string address = parse_url_address(request.url);
+  if (address.empty()) {
+    start_transfer(std::move(request), "");
+    return true;
+  }
+  const auto answer = find_cached_addresses(address);
+  if (!answer && wait_time < request.timeout) {
+    return false;
+  }
+  if (!answer) {
+    request.on_done(
+        {.body = fmt::format("the lookup of '{}' timed out", address), .has_timed_out = true});
+  } else if (!*answer) {
+    request.on_done({.body = answer->error().message});
+  } else {
+    std::string entry = address;
+    for (const SocketAddress& resolved : **answer) {
+      const std::string text = format_address(resolved);
+      entry += (entry == address ? ":" : ",") + text.substr(0, text.rfind(':'));
+    }
+    request.timeout = std::max<Duration>(request.timeout - wait_time, 1ms);
+    start_transfer(std::move(request), entry);
+  }
+  return true;
+}
+
+void HttpsClient::start_transfer(HttpsRequest request, const std::string& resolve_entry) {
   CURL* handle = curl_easy_init();
   FLOWDISK_CHECK(handle != nullptr);
   Transfer& transfer = *(transfers_[handle] = std::make_unique<Transfer>());
   transfer.handle = handle;
   transfer.request = std::move(request);
   curl_easy_setopt(handle, CURLOPT_URL, transfer.request.url.c_str());
+  if (!resolve_entry.empty()) {
+    transfer.resolve_entries.reset(curl_slist_append(nullptr, resolve_entry.c_str()));
+    curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer.resolve_entries.get());
+  }
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   // With HTTP/2, a timeout would leave the unresponsive connection in use.

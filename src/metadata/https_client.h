@@ -56,7 +56,10 @@ class HttpsClient {
   struct Transfer;
 
   void run();
-  void start_transfer(HttpsRequest request);
+  /// Takes `request` unless it has to wait for the first lookup of its host name.
+  bool try_start_transfer(HttpsRequest& request, Duration wait_time);
+  /// `resolve_entry` is empty, or an element of `CURLOPT_RESOLVE`.
+  void start_transfer(HttpsRequest request, const std::string& resolve_entry);
   void finish_transfer(CURL* handle, CURLcode result);
 
   const TlsFiles tls_;

@@ -182,6 +182,20 @@ std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
           fmt::format("Stop {}, and run: flowdisk etcd remove {}", member->name, member->name));
     }
   }
+  // A restarted agent finds the cluster map only at the servers of its file.
+  if (!std::ranges::equal(previous.list_servers(), current.list_servers(),
+                          [](const auto& before, const auto& after) {
+                            return before.name == after.name && before.addresses == after.addresses;
+                          })) {
+    std::vector<std::string> names;
+    for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kHost}) {
+      std::ranges::transform(current.list_nodes(role), std::back_inserter(names), &NodeEntry::name);
+    }
+    if (!names.empty()) {
+      steps.push_back("Install the new files, which apply at the next start: " +
+                      format_names(names));
+    }
+  }
   if (previous.is_data_plaintext != current.is_data_plaintext) {
     steps.emplace_back(
         "Nodes with different plaintext_data cannot connect, so I/O waits until all have "

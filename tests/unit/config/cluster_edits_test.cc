@@ -53,7 +53,7 @@ TEST(ClusterEdits, SeveralAtOnceGiveAllStepsInOrder) {
       ElementsAre(HasSubstr("empty state_directory"), EndsWith(": etcd-2"), EndsWith(": manager"),
                   EndsWith("start, one at a time: server-2"), EndsWith(": server-0, server-1"),
                   EndsWith("server update server-1"), EndsWith("server add server-2"),
-                  EndsWith(": coordinator")));
+                  EndsWith(": coordinator"), EndsWith("next start: coordinator, host")));
 }
 
 TEST(ClusterEdits, AreRefusedIfNoPoolCanApplyThem) {

@@ -98,11 +98,17 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     std::vector<ServerDescription> descriptions = describe_servers(*pool_.map);
     for (int server = 0; server < pool_.map->servers_size(); ++server) {
       const pb::ServerEntry& entry = pool_.map->servers(server);
-      if (!previous || server >= previous->servers_size() ||
-          get_process_state(previous->servers(server)) != get_process_state(entry) ||
-          !std::ranges::equal(previous->servers(server).addresses(), entry.addresses())) {
+      if (entry.mode() == pb::ServerEntry::REMOVED) {
+        update_link(server, {}, false);
+      } else if (!previous || server >= previous->servers_size() ||
+                 get_process_state(previous->servers(server)) != get_process_state(entry) ||
+                 !std::ranges::equal(previous->servers(server).addresses(), entry.addresses())) {
         update_link(server, std::move(descriptions[server]), entry.is_up());
       }
+    }
+    // The configuration may list more servers than the pool has.
+    for (ServerId server = descriptions.size(); server < pool_.links.size(); ++server) {
+      update_link(server, {}, false);
     }
     if (previous && std::ranges::any_of(pool_.map->groups(), [&](const pb::Group& group) {
           return group.epoch() > previous->epoch();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -21,6 +22,8 @@ struct RouteTarget {
   /// Of a forwarder: the lowest is preferred. Each lower rank is a coordinator, and is the attempt
   /// in which `choose_forwarder` returns it.
   size_t rank = 0;
+  /// Of a forwarder: `pb::ForwardRequest::path`. The route set chooses it.
+  uint32_t relay_path = 0;
 };
 
 /// One connection.
@@ -67,7 +70,8 @@ class RouteSet {
 
   RouteSet(EventLoop& loop, Network& network, ServerId server, Callbacks callbacks);
 
-  /// Called at first, and whenever the server's process or state in the map has changed.
+  /// Called at first, and whenever the server's process or state in the map has changed. A
+  /// description without addresses closes all routes.
   void set_server(ServerDescription description, bool is_up);
   /// Returns a priority route, or null if none is responsive.
   Route* get_best_route();
@@ -100,6 +104,7 @@ class RouteSet {
   /// Returns null if all are open.
   Route* find_closed_redirect();
   void schedule_check(Time now);
+  void open_redirect(Route& route, RouteTarget forwarder);
   void open_route(Route& route, RouteTarget target, bool is_redirected);
   void send_ping(Route& route);
   Result<> handle_frame(Route& route, Frame& frame);
@@ -132,6 +137,9 @@ class RouteSet {
   Duration priority_round_trip_{};
   Duration surplus_round_trip_{};
   Time throttle_end_time_;
+  /// By rank. Consecutive relays through one forwarder use different networks.
+  std::map<size_t, uint32_t> relay_counts_;
+  const uint32_t first_relay_path_ = assigned_count_ % kMaxPathCount;
   size_t redirect_attempt_count_ = 0;
   int redirect_failure_count_ = 0;
   Time earliest_redirect_time_;

@@ -70,7 +70,8 @@ void ConnectionTable::resume_frames(uint64_t id) {
 }
 
 void ConnectionTable::notify_hosts() {
-  const pb::ClientMessage notice = create_notice(context_);
+  pb::ClientMessage notice = create_notice(context_);
+  notice.mutable_notice()->set_is_unsolicited(true);
   for (const auto& [id, connection] : connections_) {
     if (!connection->host_name.empty()) {
       connection->send(MessageType::kClient, notice);

@@ -1,0 +1,74 @@
+#!/usr/bin/python3
+"""Checks that a transient media error on the last acknowledged version survives a torn write's
+resolution (D3).
+
+A write reaches only A, and a crash tears it. The acknowledged version is then unreadable for 20 s,
+beyond the resolver's 1 s. By default that error is on A, and B has a blank device. With
+--error-on-partner it is on B, and A's retained version is corrupt. Needs root for FUSE.
+
+--control has no media error.
+"""
+
+import os
+import signal
+import sys
+import time
+
+from local_pool import (
+    LocalPool,
+    SetupError,
+    connect_nbd,
+    create_block,
+    find_block,
+    find_unsealed_commit,
+    flip_bit,
+    poll_requests,
+    read_label,
+    reconnect_nbd,
+    run_script,
+    start_write,
+)
+from media_error_device import MediaErrorDevice
+
+
+def main(is_control):
+    with LocalPool() as pool:
+        uri = pool.create_attached_disk("vm", "4M")
+        handle = connect_nbd(uri)
+        block = create_block("acknowledged")
+        handle.pwrite(block, 0)
+        handle.pwrite(create_block("other"), 8192)
+        time.sleep(3)
+        server_a, server_b = pool.find_holders(block)
+        process_ids = pool.get_process_ids()
+        os.kill(process_ids[server_b], signal.SIGSTOP)
+        start_write(handle, create_block("torn"), 0)
+        poll_requests(handle, 0.01)
+        pool.crash_nodes(process_ids)
+        path = pool.get_device_path(server_a)
+        commit, offset = find_unsealed_commit(path), find_block(path, create_block("torn"))
+        if not commit or not commit[0] < offset < commit[1]:
+            raise SetupError(f"the write is not in an unsealed last commit of {server_a}")
+        flip_bit(path, offset + 100)
+        if "--error-on-partner" in sys.argv:
+            flip_bit(path, find_block(path, block) + 100)
+            device = MediaErrorDevice(pool, server_b)
+        else:
+            pool.control("wipe", server_b)
+            device = MediaErrorDevice(pool, server_a)
+        if not is_control:
+            device.set_media_error(find_block(device.image_path, block), 0)
+        pool.control("start", *process_ids)
+        handle = reconnect_nbd(uri)
+        time.sleep(15)
+        print("read during the error:", read_label(handle, timeout=5))
+        device.set_media_error(-1, 0)
+        time.sleep(12)
+        label = read_label(handle)
+        return (
+            label != "acknowledged",
+            f"expected 'acknowledged' after the error has ended, got '{label}'",
+        )
+
+
+run_script(main)

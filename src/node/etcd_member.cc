@@ -66,7 +66,7 @@ EtcdAdmission obtain_admission(const NodeConfig& config) {
 /// Returns true if the program "etcd" has the version 3.6 or later. Version 3.6 dropped the prefix
 /// "experimental-" from its options, and 3.7 refuses it.
 bool has_stable_options() {
-  // NOLINTNEXTLINE(cert-env33-c): the command is a constant.
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
   const std::unique_ptr<FILE, decltype(&pclose)> output(popen("etcd --version 2>/dev/null", "re"),
                                                         pclose);
   std::array<char, 64> line{};

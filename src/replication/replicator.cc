@@ -92,8 +92,8 @@ void Replicator::handle_map() {
   servers_.resize(pool_.links.size());
   // A substitute passes the watermark on to the server that has missed it, even after this session.
   if (has_down_server(*pool_.map)) {
-    for (ServerId server = 0; server < servers_.size(); ++server) {
-      if (pool_.map->servers(static_cast<int>(server)).is_up()) {
+    for (int server = 0; server < pool_.map->servers_size(); ++server) {
+      if (pool_.map->servers(server).is_up()) {
         owe_watermark(server);
       }
     }

@@ -84,7 +84,7 @@ def test_removed_host_loses_open_and_new_connections(start_cluster, is_plaintext
             for section in ("servers", "servers", "coordinators")
         ]
         for client in relayed:
-            client.send_message(forward_request={"server": 1})
+            client.send_message(forward_request={"server_name": "server-1"})
         assert all(client.fetch_map().epoch > 0 for client in clients)
 
         remove_second_host(cluster)

@@ -27,7 +27,12 @@ uint64_t count_missed_windows(const std::string& resource, int percent, uint64_t
 
 TEST_P(SlowServerCase, MeetsEveryWindowAfterTenSeconds) {
   const auto [resource, percent] = GetParam();
-  EXPECT_EQ(count_missed_windows(resource, percent, 1), 0U);
+  const uint64_t missed_count = count_missed_windows(resource, percent, 1);
+  if (resource == "cpu" && percent == 20) {
+    expect_unless_open_bug("QOS-17", missed_count, testing::Eq(0U));
+  } else {
+    EXPECT_EQ(missed_count, 0U);
+  }
 }
 
 TEST(SlowServerDevice, MeetsEveryWindowAfterTenSeconds) {

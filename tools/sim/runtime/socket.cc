@@ -23,6 +23,7 @@ Error make_close_error(ErrorCode code, const std::string& address) {
 class Socket::Handle final : public Connection {
  public:
   explicit Handle(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  // NOLINTNEXTLINE(bugprone-exception-escape): a shared pointer owns every socket.
   ~Handle() override { socket_->close(true); }
 
   void set_handler(ConnectionHandler& handler) override { socket_->handler_ = &handler; }

@@ -8,6 +8,8 @@
 
 #include <csignal>
 #include <ctime>
+#include <fstream>
+#include <future>
 #include <set>
 
 #include "api/api_server.h"
@@ -49,6 +51,14 @@ std::string generate_secret() {
   std::string secret(kSecretBytes, '\0');
   FLOWDISK_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(secret.data()), kSecretBytes) == 1);
   return secret;
+}
+
+/// Returns the first 60 bits of the kernel's random boot id, or 0. Containers share it.
+uint64_t read_boot_id() {
+  std::string text;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+  std::erase(text, '-');
+  return std::strtoull(text.substr(0, 15).c_str(), nullptr, 16);
 }
 
 std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role) {
@@ -122,6 +132,8 @@ class NodeProcess {
         start_storage_server(*loop_, *network_, *storage, *metadata,
                              {.name = self_.name,
                               .listen_addresses = {addresses.begin(), addresses.end()},
+                              .addresses = self_.describe_server().addresses,
+                              .boot_id = read_boot_id(),
                               .managers = cluster_.list_addresses(NodeRole::kManager),
                               .device_model = self_.device_model,
                               .scrub_period = cluster_.scrub_period,
@@ -137,6 +149,10 @@ class NodeProcess {
         server->set_model_speed(faults.device_speed);
       }
     });
+    if (std::optional<MetadataTransaction> transaction = server->create_final_transaction()) {
+      // A thread has one loop, and this one's would acknowledge further writes.
+      std::async(std::launch::async, [&] { commit_on_new_loop(*transaction); }).get();
+    }
   }
 
   void run_host() {
@@ -217,9 +233,29 @@ class NodeProcess {
  private:
   using FaultHandler = std::function<void(const InjectedFaults&)>;
 
-  std::unique_ptr<MetadataStore> connect_metadata() {
+  std::unique_ptr<MetadataStore> connect_metadata() { return connect_metadata(*loop_); }
+
+  std::unique_ptr<MetadataStore> connect_metadata(LinuxLoop& loop) {
     return get_or_throw(create_etcd_store(
-        *loop_, {.endpoints = cluster_.list_etcd_urls(), .tls = credentials_.get_etcd_files()}));
+        loop, {.endpoints = cluster_.list_etcd_urls(), .tls = credentials_.get_etcd_files()}));
+  }
+
+  void commit_on_new_loop(const MetadataTransaction& transaction) {
+    const auto loop = get_or_throw(create_linux_loop());
+    const auto metadata = connect_metadata(*loop);
+    Result<int64_t> revision;
+    // Each attempt uses the next member.
+    for (size_t attempt = 0; attempt < cluster_.list_etcd_urls().size(); ++attempt) {
+      metadata->commit(transaction, [&](Result<int64_t> result) {
+        revision = std::move(result);
+        loop->stop();
+      });
+      loop->run();
+      if (revision) {
+        return;
+      }
+    }
+    spdlog::warn("cannot record the store's last position: {}", revision.error().message);
   }
 
   void create_socket_directory() {

@@ -27,6 +27,10 @@ class StagedStorageServer final : public StorageServer {
   bool is_serving() const override { return services_ && maps_->is_up(); }
   const BlockStore* get_store() const override { return store_.get(); }
 
+  std::optional<MetadataTransaction> create_final_transaction() const override {
+    return positions_ ? positions_->create_transaction() : std::nullopt;
+  }
+
   void set_model_speed(double speed) override {
     model_speed_ = speed;
     if (device_) {
@@ -58,8 +62,13 @@ class StagedStorageServer final : public StorageServer {
         loop_, metadata_, *store_, config_.name,
         MapKeeper::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
                              .on_committed = [this] { services_->broadcast_map(); },
-                             .on_pool_confirmed = [this] { access_->start(); },
+                             .on_pool_confirmed =
+                                 [this] {
+                                   access_->start();
+                                   positions_->start();
+                                 },
                              .on_fatal_error = [this](const Error& error) { fail(error); }});
+    positions_.emplace(loop_, metadata_, *store_, *maps_);
     if (store_->get_label().empty()) {
       blank_store_link_ = create_manager_link(loop_, network_, config_.managers,
                                               {.get_pool_id = [] { return uint64_t{0}; }});
@@ -85,7 +94,7 @@ class StagedStorageServer final : public StorageServer {
     }
     data_limit_.emplace(loop_, *store_, *maps_, config_.has_rebuild_reserve);
     services_.emplace(ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_,
-                                    queue_delay_, load_},
+                                    queue_delay_, load_, *positions_, config_, rollbacks_},
                       network_, config_, recovered_position_);
     if (const Result<> listening = services_->listen(config_.listen_addresses); !listening) {
       fail(listening.error());
@@ -114,8 +123,10 @@ class StagedStorageServer final : public StorageServer {
   std::unique_ptr<DeviceQueue> device_;
   std::optional<AccessControl> access_;
   std::optional<MapKeeper> maps_;
+  std::optional<PositionRecorder> positions_;
   std::optional<DataLimit> data_limit_;
   QueueDelayMeter queue_delay_;
+  RollbackState rollbacks_;
   LoadMeter load_{config_.get_busy_time};
   /// Until there is a map. A manager creates a pool only for servers that report a blank store.
   std::unique_ptr<ManagerLink> blank_store_link_;

@@ -23,6 +23,9 @@ class AccessControl {
   /// Lets revocations change the store. A commit before the server has joined would raise the
   /// durable position, and could hide a rollback.
   void handle_joined();
+  /// Lets revocations change the store. A commit before the join would raise the durable position,
+  /// and could hide a rollback.
+  void permit_writes();
   /// Returns true once the secret and all revocations have been read. `open_session` requires that.
   bool is_loaded() const { return is_loaded_; }
   /// Raises the disk's fence and authorizes the session on this process. Fails with
@@ -45,6 +48,7 @@ class AccessControl {
   };
 
   void poll();
+  void drop_disk(DiskId disk);
   void read_revocations();
   void apply_revocation(const pb::Revocation& revocation);
 
@@ -54,6 +58,7 @@ class AccessControl {
   std::string secret_;
   std::string next_revocation_key_;
   bool is_loaded_ = false;
+  bool may_write_ = false;
   bool has_joined_ = false;
   absl::flat_hash_map<DiskId, Owner> owners_;
   RevocationTable revocations_{store_, history_};

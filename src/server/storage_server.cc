@@ -57,6 +57,8 @@ class StagedStorageServer final : public StorageServer {
     recovered_position_ = store_->get_durable_position();
     device_ = create_device_queue(loop_, *store_, config_.device_model);
     device_->set_model_speed(model_speed_);
+    // A commit before the join would raise the durable position, and could hide a rollback.
+    device_->set_maintenance_paused(true);
     access_.emplace(loop_, metadata_, *store_);
     maps_.emplace(
         loop_, metadata_, *store_, config_.name,
@@ -81,6 +83,10 @@ class StagedStorageServer final : public StorageServer {
 
   void handle_map(bool has_server_changed) {
     blank_store_link_.reset();
+    if (maps_->get_own_entry().incarnation() == maps_->get_incarnation()) {
+      access_->permit_writes();
+      device_->set_maintenance_paused(false);
+    }
     if (services_) {
       services_->handle_map(has_server_changed);
     } else {

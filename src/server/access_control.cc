@@ -76,6 +76,13 @@ std::string AccessControl::get_owner_name(DiskId disk) const {
   return is_current ? owner->second.host_name : "";
 }
 
+void AccessControl::permit_writes() {
+  may_write_ = true;
+  for (const pb::Revocation& revocation : std::exchange(deferred_revocations_, {})) {
+    apply_revocation(revocation);
+  }
+}
+
 void AccessControl::poll() {
   if (!secret_.empty()) {
     read_revocations();

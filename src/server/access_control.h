@@ -48,7 +48,6 @@ class AccessControl {
   };
 
   void poll();
-  void drop_disk(DiskId disk);
   void read_revocations();
   void apply_revocation(const pb::Revocation& revocation);
 
@@ -59,6 +58,7 @@ class AccessControl {
   std::string next_revocation_key_;
   bool is_loaded_ = false;
   bool may_write_ = false;
+  std::vector<pb::Revocation> deferred_revocations_;
   bool has_joined_ = false;
   absl::flat_hash_map<DiskId, Owner> owners_;
   RevocationTable revocations_{store_, history_};

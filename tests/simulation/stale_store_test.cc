@@ -1,6 +1,7 @@
 // A server that starts on an older image of its store, or beside another process of its name.
 #include <gmock/gmock.h>
 
+#include "protocol/metadata_keys.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -73,6 +74,22 @@ TEST_F(StaleStore, AnImageOfAnAbandonedHistoryIsDetectedWhateverItsCommitCount) 
   expect_refusal_and_recovery();
 }
 
+TEST_F(StaleStore, ARefusedImageCommitsNothing) {
+  ASSERT_TRUE(cluster.add_disk({.name = "unused", .host = 1}).write_range({0, kUnitBytes}));
+  const DeviceImage image = server.device.get_durable_image();
+  ASSERT_TRUE(cluster.write_block());
+  cluster.run_for(20s);
+  start_without_partner(image);
+  const uint64_t position = server.get_role().get_store()->get_durable_position();
+  pb::Revocation revocation;
+  revocation.set_disk(cluster.get_disks().back()->get_id());
+  revocation.set_is_deleted(true);
+  ASSERT_TRUE(cluster.get_metadata().commit_now(
+      {.mutations = {{fmt::format("{}9", kRevocationPrefix), revocation.SerializeAsString()}}}));
+  cluster.run_for(5s);
+  EXPECT_EQ(server.get_role().get_store()->get_durable_position(), position);
+}
+
 /// The parameter tells whether the host crashes too, so that the writes are of an earlier session.
 class UndetectedRollback : public StaleStore, public testing::WithParamInterface<bool> {};
 
@@ -99,6 +116,11 @@ TEST_P(UndetectedRollback, IsUndoneByThePartnersConfirmedVersions) {
   ASSERT_TRUE(cluster.wait_until_replicated());
 
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  for (const char* target : {"/v1/status", "/v1/events?disk=disk-0"}) {
+    EXPECT_THAT(cluster.call_api("GET", target).body.dump(),
+                testing::HasSubstr("has lacked acknowledged writes of disk 'disk-0'"));
+  }
+  EXPECT_NE(cluster.call_api("GET", "/v1/status").body["health"], "ok");
 }
 
 INSTANTIATE_TEST_SUITE_P(, UndetectedRollback, testing::Bool());

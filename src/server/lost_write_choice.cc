@@ -28,6 +28,9 @@ class Chooser {
       choice = skip_unacknowledged_versions();
     }
     choice = choice.value_or(LostWriteChoice{lost_});
+    if (choice->extent.is_torn && !has_acknowledgment_evidence(choice->extent)) {
+      choice->extent.is_in_doubt = false;
+    }
     choice->discards_unreadable_copy = std::ranges::any_of(stacks_, [&](const VersionStack& stack) {
       return std::ranges::any_of(stack.extents, [&](const Extent& extent) {
         return extent.kind == ExtentKind::kLost && !extent.is_torn &&
@@ -98,6 +101,10 @@ class Chooser {
       std::ranges::transform(stack.extents, std::inserter(versions, versions.end()),
                              &Extent::version);
     }
+    // A power loss can tear the write on every server that has it.
+    if (lost_.is_torn && lost_.has_history && !may_be_acknowledged(lost_)) {
+      versions.erase(lost_.version);
+    }
     for (const Version version : versions) {
       const auto has_version = [&](const VersionStack& stack) {
         return std::ranges::count(stack.extents, version, &Extent::version) > 0;
@@ -146,7 +153,19 @@ class Chooser {
         }
       }
     }
-    return !lost.is_torn && !has_complete_witnesses_;
+    return !has_acknowledgment_evidence(lost);
+  }
+
+  /// Returns false if the second copy of `lost` may have been on a store that is gone.
+  bool has_acknowledgment_evidence(const Extent& lost) const {
+    const auto is_second_recipient = [&](const VersionStack& stack) {
+      return &stack != &holder_ && (stack.was_member_at_crash ||
+                                    std::ranges::any_of(stack.extents, [&](const Extent& extent) {
+                                      return extent.version == lost.version && extent.is_torn;
+                                    }));
+    };
+    return has_complete_witnesses_ ||
+           (lost.is_torn && std::ranges::any_of(stacks_, is_second_recipient));
   }
 
   const std::vector<VersionStack>& stacks_;

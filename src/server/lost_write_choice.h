@@ -16,6 +16,8 @@ struct VersionStack {
   std::vector<Extent> extents;
   bool is_full_copy = false;
   bool is_witness = false;
+  /// The server has been a member with this store since before the crash that tore the lost write.
+  bool was_member_at_crash = false;
 };
 
 struct LostWriteChoice {
@@ -37,7 +39,8 @@ struct LostWriteChoice {
 /// 3. what the holder would have without its lost versions, if none of them was acknowledged;
 /// 4. the newest version that `holdings` show to be visible, if they also show that no newer one
 ///    was acknowledged;
-/// 5. a lost marker.
+/// 5. a lost marker. That of a torn write whose second copy is gone is no longer in doubt, so that
+///    no server undoes the write later.
 LostWriteChoice choose_replacement(const std::vector<VersionStack>& stacks, size_t holder_index,
                                    bool has_complete_witnesses,
                                    const std::vector<Holding>& holdings);

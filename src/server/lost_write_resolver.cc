@@ -30,6 +30,25 @@ std::vector<ServerId> list_other_stores(const pb::ClusterMap& map, ServerId excl
   return servers;
 }
 
+/// Returns the servers that were members of `group` when this store's last commit was torn, and
+/// still hold the writes of that time. An acknowledgment needed each of them.
+std::vector<ServerId> list_members_at_crash(const ServerContext& context, GroupId group) {
+  pb::ClusterMap saved;
+  if (!saved.ParseFromString(context.store.get_label_of_torn_commit()) ||
+      group >= static_cast<GroupId>(saved.groups_size())) {
+    return {};
+  }
+  const pb::Group& saved_group = saved.groups(group);
+  std::vector<ServerId> servers;
+  for (const Holding& holding : list_holdings(context.maps.get_map().groups(group))) {
+    if (find_member(saved_group, holding.server) != nullptr &&
+        holding.from_epoch <= saved_group.epoch() && saved_group.epoch() < holding.until_epoch) {
+      servers.push_back(holding.server);
+    }
+  }
+  return servers;
+}
+
 }  // namespace
 
 std::vector<ServerId> list_witnesses(const pb::ClusterMap& map, const CopySource& source) {
@@ -74,11 +93,14 @@ void LostWriteResolver::query_servers() {
   const pb::ClusterMap& map = context_.maps.get_map();
   std::vector<ServerId> witnesses = list_queried_servers(map, holder_);
   has_complete_witnesses_ = !list_witnesses(map, holder_).empty();
-  if (!is_enforced(SafetyRule::kAskAboutTornWrite) &&
-      holder_.server == context_.maps.get_own_id()) {
+  const bool is_holder = holder_.server == context_.maps.get_own_id();
+  if (!is_enforced(SafetyRule::kAskAboutTornWrite) && is_holder) {
     witnesses.clear();
-    has_complete_witnesses_ = false;
+    has_complete_witnesses_ = true;
   }
+  const std::vector<ServerId> members_at_crash =
+      is_holder && !has_complete_witnesses_ ? list_members_at_crash(context_, holder_.group)
+                                            : std::vector<ServerId>{};
   map_epoch_ = map.epoch();
   stacks_.clear();
   const pb::Group& group = map.groups(holder_.group);
@@ -88,9 +110,11 @@ void LostWriteResolver::query_servers() {
     for (const ServerId server : servers) {
       const pb::Member* member = find_member(group, server);
       if (std::ranges::count(stacks_, server, &VersionStack::server) == 0) {
-        stacks_.push_back({.server = server,
-                           .is_full_copy = member != nullptr && is_full_copy(*member),
-                           .is_witness = std::ranges::count(witnesses, server) > 0});
+        stacks_.push_back(
+            {.server = server,
+             .is_full_copy = member != nullptr && is_full_copy(*member),
+             .is_witness = std::ranges::count(witnesses, server) > 0,
+             .was_member_at_crash = std::ranges::count(members_at_crash, server) > 0});
       }
     }
   }
@@ -164,6 +188,11 @@ void LostWriteResolver::choose_and_store() {
       choose_replacement(stacks_, holder - stacks_.begin(), has_complete_witnesses_, holdings_);
   if (choice.discards_unreadable_copy && schedule_retry()) {
     return;
+  }
+  // Only the holder knows the members at its crash, which may show that it can undo the write.
+  if (choice.extent.is_torn && !choice.extent.is_in_doubt && holder->is_full_copy &&
+      holder->extents.front().is_torn && holder_.server != own_id) {
+    return finish_part(false);
   }
   spdlog::info("group {}, disk {:x}, offset {}, length {}: the lost write {} is replaced by {}{}",
                holder_.group, choice.extent.disk, part_.offset, part_.length,

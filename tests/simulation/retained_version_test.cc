@@ -8,8 +8,6 @@
 namespace flowdisk::sim {
 namespace {
 
-using testing::IsEmpty;
-
 class RetainedVersion : public testing::Test {
  protected:
   void start_servers(std::initializer_list<ServerId> servers) {
@@ -45,9 +43,19 @@ class RetainedVersion : public testing::Test {
     cluster.start_write();
   }
 
-  void TearDown() override { EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty()); }
+  /// The stores look the same as after damage to the only copy of an acknowledged write.
+  void expect_error_until_rewrite() {
+    cluster.run_for(15s);
+    EXPECT_FALSE(cluster.read_block());
+    EXPECT_TRUE(cluster.write_block());
+    EXPECT_TRUE(cluster.read_block());
+    expected_violations = {"a read of acknowledged data failed with EIO"};
+  }
+
+  void TearDown() override { EXPECT_EQ(cluster.heal_and_list_violations(), expected_violations); }
 
   SingleGroupCluster cluster;
+  std::vector<std::string> expected_violations;
 };
 
 TEST_F(RetainedVersion, RepairsThePartnerAfterAClientHasReadTheOlderVersion) {
@@ -174,17 +182,17 @@ TEST_F(RetainedVersion, ReplacesAWriteThatIsTornOnBothServers) {
   EXPECT_TRUE(cluster.read_block());
 }
 
-TEST_F(RetainedVersion, ReplacesATornWriteWhosePartnerIsWiped) {
+TEST_F(RetainedVersion, IsNotUsedForATornWriteWhosePartnerIsWiped) {
   start_unanswered_write();
   tear_last_write({0});
   cluster.get_server(1).device.wipe();
   start_servers({0, 1, 2, 3});
   cluster.move_disk();
   cluster.run_for(3s);
-  EXPECT_TRUE(cluster.read_block());
+  expect_error_until_rewrite();
 }
 
-TEST_F(RetainedVersion, ReplacesATornWriteOnceItsPartnerIsAbandoned) {
+TEST_F(RetainedVersion, IsNotUsedForATornWriteWhosePartnerIsAbandoned) {
   start_unanswered_write();
   tear_last_write({0});
   start_servers({0, 2, 3});
@@ -194,7 +202,11 @@ TEST_F(RetainedVersion, ReplacesATornWriteOnceItsPartnerIsAbandoned) {
   ASSERT_EQ(
       cluster.call_api("POST", "/v1/servers/server-1/abandon", nlohmann::json::object()).status,
       200);
-  EXPECT_TRUE(cluster.read_block());
+  EXPECT_FALSE(cluster.read_block());
+  // Reads of a lost sector wait while any server is down.
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return cluster.call_api("DELETE", "/v1/servers/server-1").status / 100 == 2; }));
+  expect_error_until_rewrite();
 }
 
 TEST_F(RetainedVersion, ATornWriteWhosePartnerIsDownDelaysOnlyItsOwnSectors) {
@@ -240,7 +252,7 @@ TEST_F(RetainedVersion, AnUnreadableLastCommitWaitsForTheLatePartner) {
   cluster.crash_owner();
   cluster.crash_all_servers();
   SimDevice& device = cluster.get_server(0).device;
-  device.set_unreadable(list_log_tail(device).front().offset);
+  set_commit_unreadable(device, list_log_tail(device).front().offset);
   start_servers({0, 2, 3});
   cluster.move_disk();
   cluster.run_for(30s);

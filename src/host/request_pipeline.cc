@@ -1,5 +1,7 @@
 #include "host/request_pipeline.h"
 
+#include "protocol/lease.h"
+
 namespace flowdisk::host {
 namespace {
 
@@ -8,6 +10,9 @@ constexpr Duration kRejectionDelay = 50ms;
 /// Per second, and as a burst. A light disk may send a flush after each write.
 constexpr double kLightLocalReplyRate = 256;
 constexpr RequestCost kStepCost{.units = 1};
+constexpr Duration kMaxDrainServerStall = 2s;
+/// A client that reads no replies can make the limiter wait without an end.
+constexpr Duration kMaxDrainDuration = 20s;
 
 /// `result` is a `DiskReply::result` other than success.
 Error describe_failure(std::optional<IoResult> result) {
@@ -23,6 +28,12 @@ Error describe_failure(std::optional<IoResult> result) {
       return {ErrorCode::kIo, "every copy of the range failed its checksum"};
   }
 }
+
+Error describe_revocation() {
+  return {ErrorCode::kPermissionDenied, "the destination of a migration has written to this disk"};
+}
+
+bool is_write(const frontend::Request& request) { return changes_data(request.operation); }
 
 }  // namespace
 
@@ -50,7 +61,10 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks ca
 
 void RequestPipeline::submit(frontend::Request request) {
   gate_.record_arrival(*request.client);
-  if (has_data(request.operation)) {
+  if (write_access_ == pb::Attachment::WRITE_REVOKED && is_write(request)) {
+    record_local_reply();
+    request.client->send_error(request, describe_revocation());
+  } else if (has_data(request.operation)) {
     const uint64_t length = request.range.length;
     add_entry(std::move(request), {count_units(length), length});
   } else {
@@ -66,28 +80,56 @@ void RequestPipeline::add_entry(frontend::Request request, RequestCost cost,
   if (is_resent) {
     recovery_time_ = now;
   }
-  Queue& queue = mode_ == Mode::kServing ? waiting_ : held_;
+  Queue& queue = can_serve(request) ? waiting_ : held_;
   queue.push_back(
       {.request = std::move(request), .cost = cost, .arrival_time = now, .step = std::move(step)});
-  if (queue.size() > 1) {
-    return;
-  }
-  if (mode_ == Mode::kServing) {
-    dispatch_requests();
-  } else if (mode_ == Mode::kHolding) {
-    on_request_held_();
-  } else {
+  if (mode_ == Mode::kRejecting) {
     advance_timer_.start_no_later_than(now + kRejectionDelay);
+  } else if (&queue == &held_) {
+    on_request_held_();
+  } else if (queue.size() == 1) {
+    dispatch_requests();
   }
 }
 
+void RequestPipeline::move_entries(Queue& source, Queue& target, RequestPredicate predicate) {
+  for (auto next = source.begin(); next != source.end();) {
+    if (const auto entry = next++; predicate(entry->request)) {
+      target.splice(target.end(), source, entry);
+    }
+  }
+}
+
+bool RequestPipeline::can_serve(const frontend::Request& request) const {
+  return mode_ == Mode::kServing &&
+         (write_access_ == pb::Attachment::WRITE_ALLOWED || !is_write(request));
+}
+
+void RequestPipeline::release_held_requests() {
+  move_entries(held_, waiting_, [this](const auto& request) { return can_serve(request); });
+  advance_timer_.start_soon();
+}
+
+bool RequestPipeline::has_held_writes() const {
+  return std::ranges::any_of(held_, is_write, &Entry::request);
+}
+
+void RequestPipeline::set_write_access(pb::Attachment::WriteAccess write_access) {
+  write_access_ = write_access;
+  release_held_requests();
+}
+
+void RequestPipeline::revoke_writes() {
+  cancel_requests(is_write, describe_revocation());
+  advance_timer_.start_soon();
+}
+
 void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
-  fail_undispatched_requests(
-      [&](const frontend::Request& request) {
-        return request.client->get_id() == client_id &&
-               (!only_writes || changes_data(request.operation));
-      },
-      describe_failure(std::nullopt));
+  const auto is_discarded = [&](const frontend::Request& request) {
+    return request.client->get_id() == client_id && (!only_writes || is_write(request));
+  };
+  cancel_requests(is_discarded, describe_failure(std::nullopt));
+  fail_requests({&held_replies_}, is_discarded, describe_failure(std::nullopt));
   if (flow_ != nullptr) {
     flow_->discard_requests(client_id, only_writes);
   }
@@ -130,17 +172,25 @@ void RequestPipeline::start(Flow& flow, DiskSession& session) {
   lease_.set_session(session);
   range_runner_.set_allocation_map(&session.get_allocation_map());
   last_flow_wait_time_ = {};
-  waiting_.splice(waiting_.end(), held_);
-  advance_timer_.start_soon();
+  is_fenced_ = false;
+  has_dispatched_ = !held_replies_.empty();
+  const Time now = context_.loop.now();
+  progress_time_ = gate_.is_suspended() ? now + kReadLeaseWait : now;
+  for (Entry& entry : held_replies_) {
+    entry.dispatch_time = entry.completion_time = now;
+  }
+  completed_.splice(completed_.end(), held_replies_);
+  release_held_requests();
 }
 
 void RequestPipeline::drain(Task on_drained) {
   mode_ = Mode::kHolding;
   on_drained_ = std::move(on_drained);
-  // One request stays, so that two hosts that ask for the disk in turn both make progress.
-  if (!waiting_.empty()) {
-    held_.splice(held_.begin(), waiting_, std::next(waiting_.begin()), waiting_.end());
-  }
+  drain_start_time_ = context_.loop.now();
+  // Each session serves a request, so that two hosts that ask for the disk in turn both advance.
+  const bool keeps_request = !has_dispatched_ && !waiting_.empty();
+  held_.splice(held_.begin(), waiting_, std::next(waiting_.begin(), keeps_request ? 1 : 0),
+               waiting_.end());
   advance_timer_.start_soon();
 }
 
@@ -149,13 +199,18 @@ void RequestPipeline::reject_requests() {
   advance_timer_.start_soon();
 }
 
-void RequestPipeline::fail_fenced_requests() {
-  const Error error = describe_failure(IoResult::kFenced);
-  fail_undispatched_requests([](const frontend::Request&) { return true; }, error);
+void RequestPipeline::handle_fenced() {
+  is_fenced_ = true;
+  mode_ = Mode::kHolding;
+  held_.splice(held_.end(), waiting_);
   // The budget now belongs to the next owner.
-  while (!completed_.empty()) {
-    fail_request(completed_, completed_.begin(), error);
-  }
+  held_replies_.splice(held_replies_.end(), completed_);
+}
+
+bool RequestPipeline::is_drain_advancing() const {
+  const Time now = context_.loop.now();
+  return now - std::max(progress_time_, get_server_wait_start_time(now)) < kMaxDrainServerStall &&
+         now - drain_start_time_ < kMaxDrainDuration;
 }
 
 std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_exclusive) {
@@ -177,7 +232,9 @@ std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_ex
 
 void RequestPipeline::advance_queues() {
   if (mode_ == Mode::kRejecting) {
-    fail_fenced_requests();
+    const auto is_rejected = [](const frontend::Request&) { return true; };
+    cancel_requests(is_rejected, describe_failure(IoResult::kFenced));
+    fail_requests({&held_replies_}, is_rejected, describe_failure(IoResult::kFenced));
   }
   send_replies(context_.loop.now());
   dispatch_requests();
@@ -203,6 +260,7 @@ void RequestPipeline::dispatch_requests() {
     const auto entry = waiting_.begin();
     dispatched_.splice(dispatched_.end(), waiting_, entry);
     entry->dispatch_time = context_.loop.now();
+    has_dispatched_ = true;
     DiskRequest request{
         .operation = entry->get_operation(),
         .range = entry->request.range,
@@ -224,17 +282,25 @@ void RequestPipeline::dispatch_requests() {
 
 void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) {
   update_lightness();
+  if (reply.result == IoResult::kFenced) {
+    handle_fenced();
+  }
   if (reply.result == IoResult::kOk) {
     const Time now = context_.loop.now();
     const Operation operation = entry->get_operation();
     context_.meters.idle_latency.record_latency(operation, now - entry->dispatch_time);
     lease_.record_success(operation, entry->dispatch_time);
     entry->reply = std::move(reply);
-    entry->completion_time = now;
-    completed_.splice(completed_.end(), dispatched_, entry);
+    entry->completion_time = progress_time_ = now;
+    Queue& queue = is_fenced_ ? held_replies_ : completed_;
+    queue.splice(queue.end(), dispatched_, entry);
     send_replies(now);
-  } else if (reply.result == IoResult::kFenced && mode_ == Mode::kHolding) {
-    hold_fenced_request(dispatched_, entry);
+  } else if (reply.result == IoResult::kFenced && entry->is_repeatable) {
+    // A write may have been applied. A second run changes nothing unless another host writes
+    // first, and `revoke_writes` then fails it.
+    held_.splice(held_.begin(), dispatched_, entry);
+  } else if (reply.result == IoResult::kFenced && !entry->request.client->is_writer()) {
+    fail_request(dispatched_, entry, describe_failure(std::nullopt));
   } else {
     fail_request(dispatched_, entry, describe_failure(reply.result));
   }
@@ -243,21 +309,9 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
   }
 }
 
-void RequestPipeline::hold_fenced_request(Queue& queue, Queue::iterator entry) {
-  if (changes_data(entry->request.operation) && !entry->request.client->is_writer()) {
-    // A second run would be ordered after the writes of the newer connection.
-    fail_request(queue, entry, describe_failure(std::nullopt));
-    return;
-  }
-  // The client has not seen a reply, so it has not let the other host write yet.
-  held_.splice(held_.begin(), queue, entry);
-}
-
 void RequestPipeline::handle_probe_result(IoResult result) {
-  if (result == IoResult::kFenced && mode_ == Mode::kHolding) {
-    while (!completed_.empty()) {
-      hold_fenced_request(completed_, std::prev(completed_.end()));
-    }
+  if (result == IoResult::kFenced) {
+    handle_fenced();
   }
   advance_timer_.start_soon();
 }
@@ -305,17 +359,20 @@ void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry, const Er
   }
 }
 
-void RequestPipeline::fail_undispatched_requests(
-    absl::FunctionRef<bool(const frontend::Request&)> predicate, const Error& error) {
+void RequestPipeline::cancel_requests(RequestPredicate predicate, const Error& error) {
+  for (Entry& entry : dispatched_) {
+    entry.is_repeatable &= !predicate(entry.request);
+  }
   range_runner_.fail_requests(predicate, error);
+  fail_requests({&waiting_, &held_}, predicate, error);
+}
+
+void RequestPipeline::fail_requests(std::initializer_list<Queue*> queues,
+                                    RequestPredicate predicate, const Error& error) {
   // The failure of a step may add and dispatch other steps.
   Queue failed;
-  for (Queue* queue : {&waiting_, &held_}) {
-    for (auto next = queue->begin(); next != queue->end();) {
-      if (const auto entry = next++; predicate(entry->request)) {
-        failed.splice(failed.end(), *queue, entry);
-      }
-    }
+  for (Queue* queue : queues) {
+    move_entries(*queue, failed, predicate);
   }
   while (!failed.empty()) {
     fail_request(failed, failed.begin(), error);
@@ -332,12 +389,17 @@ void RequestPipeline::detect_recovery(bool is_session_exclusive, Time now) {
   }
 }
 
+Time RequestPipeline::get_server_wait_start_time(Time now) const {
+  return std::min(dispatched_.empty() ? now : dispatched_.front().dispatch_time,
+                  completed_.empty() ? now
+                                     : std::clamp(lease_.get_wait_start_time(),
+                                                  completed_.front().dispatch_time, now));
+}
+
 Duration RequestPipeline::measure_wait(Time now) const {
   return now - std::min({held_.empty() ? now : held_.front().arrival_time,
-                         dispatched_.empty() ? now : dispatched_.front().dispatch_time,
-                         completed_.empty() ? now
-                                            : std::clamp(lease_.get_wait_start_time(),
-                                                         completed_.front().dispatch_time, now)});
+                         held_replies_.empty() ? now : held_replies_.front().dispatch_time,
+                         get_server_wait_start_time(now)});
 }
 
 void RequestPipeline::add_flow_statistics(pb::FlowReport& report, Time now) {

@@ -26,7 +26,9 @@ Result<pb::HostState> parse_state(const Result<std::string>& contents) {
     return state;
   }
   pb::HostStateFile envelope;
-  const bool is_parsed = envelope.ParseFromString(*contents);
+  const bool is_parsed = envelope.ParseFromString(*contents) &&
+                         (envelope.format_version_copy() == 0 ||
+                          envelope.format_version_copy() == envelope.format_version());
   if (is_parsed && envelope.format_version() > kFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the host state file has format version {}, expected {}",
@@ -101,6 +103,7 @@ void StateStore::write_file() {
   writing_callbacks_ = std::exchange(waiting_callbacks_, {});
   pb::HostStateFile envelope;
   envelope.set_format_version(kFormatVersion);
+  envelope.set_format_version_copy(kFormatVersion);
   envelope.set_state(get_state_());
   envelope.set_checksum(compute_checksum(envelope.state()));
   next_write_time_ = loop_.now() + kWriteIntervalPerByte * envelope.state().size();

@@ -142,8 +142,8 @@ class NodeProcess {
   void run_host() {
     create_directory_tree(self_.state_directory);
     create_socket_directory();
-    const auto state_file =
-        get_or_throw(open_state_file(*loop_, self_.state_directory / "host.state"));
+    const auto state_file = get_or_throw(
+        open_state_file(*loop_, self_.state_directory / "host.state", self_.socket_directory));
     const auto fault_network =
         cluster_.is_test_cluster ? create_path_fault_network(*loop_, *network_) : nullptr;
     const auto agent =

@@ -8,6 +8,7 @@
 #include "manager/certificate_monitor.h"
 #include "manager/client_table.h"
 #include "manager/copy_separator.h"
+#include "manager/damage_monitor.h"
 #include "manager/disk_purger.h"
 #include "manager/event_log.h"
 #include "manager/export_generation.h"
@@ -59,6 +60,7 @@ struct LeaderState {
   RevocationFeed revocation_feed{loop, *config.revocations, peers};
   DiskPurger purger{*this};
   CertificateMonitor certificates{*this};
+  DamageMonitor damage{*this};
 
  private:
   void handle_connected(const Identity& peer);

@@ -177,6 +177,7 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   status.survives_machine_loss =
       status.groups.degraded_count == 0 && check_machine_loss(state).has_value();
   const bool are_servers_healthy = add_servers(state, status);
+  state.damage.add_problems(status.problems);
   status.space = collect_space_status(state, status.problems);
   add_clients(state, status);
   add_flows(state, status);

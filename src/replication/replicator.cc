@@ -13,6 +13,9 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 /// Gives two servers about 1.5 s to repair each other before a read fails.
 constexpr int kMaxCorruptionCount = 20;
+/// Bounds what a server retains for a disk, and what the next owner rewrites, beyond the writes in
+/// flight.
+constexpr uint64_t kMaxUnconfirmedUnits = kMiB / kUnitBytes;
 /// A disk without queries for this long frees its allocation map, and its writes stop updating it.
 constexpr Duration kAllocationMapLifetime = 60s;
 
@@ -137,6 +140,13 @@ void Replicator::collect_watermark(ServerId server, pb::Ping& ping) {
   watermark.set_disk(disk_);
   encode_session(session_, watermark.mutable_session());
   watermark.set_sequence(get_watermark());
+  if (std::exchange(servers_[server].unconfirmed_units, 0) > 0 &&
+      servers_[server].stalled_watermark == get_watermark()) {
+    watermark.set_acknowledged_end(next_sequence_);
+    for (const Transfer& write : writes_) {
+      watermark.add_pending_sequences(write.sequence);
+    }
+  }
   if (!writes_.empty()) {
     owe_watermark(server);
   }
@@ -310,6 +320,7 @@ void Replicator::complete_write(TransferHandle transfer) {
   transfer->payload = {};
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);
+  confirm_overtaking_write(*transfer);
   if (transfer->fragment.operation == Operation::kZero) {
     record_completed_zero(*transfer);
   }
@@ -322,6 +333,25 @@ void Replicator::complete_write(TransferHandle transfer) {
   }
   for (Transfer& entry : completed) {
     entry.fragment.on_done(IoResult::kOk, std::move(entry.payload.data));
+  }
+}
+
+void Replicator::confirm_overtaking_write(const Transfer& write) {
+  const uint64_t watermark = get_watermark();
+  if (write.sequence < watermark) {
+    return;
+  }
+  for (const Attempt& attempt : write.attempts) {
+    ServerUsage& usage = servers_[attempt.server];
+    if (std::exchange(usage.stalled_watermark, watermark) != watermark) {
+      usage.unconfirmed_units = 0;
+    }
+    usage.unconfirmed_units += count_fragment_units(write.fragment);
+    if (usage.unconfirmed_units >= kMaxUnconfirmedUnits) {
+      pb::ClientMessage message;
+      collect_watermark(attempt.server, *message.mutable_ping());
+      pool_.links[attempt.server]->send_message(message);
+    }
   }
 }
 

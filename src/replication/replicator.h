@@ -72,6 +72,10 @@ class Replicator {
   struct ServerUsage {
     uint32_t outstanding_units = 0;
     bool is_owed_watermark = false;
+    /// The writes that were acknowledged while the watermark stayed at `stalled_watermark`, and
+    /// that the server still holds in doubt.
+    uint64_t unconfirmed_units = 0;
+    uint64_t stalled_watermark = 0;
   };
 
   /// Chooses the servers anew and sends.
@@ -84,6 +88,8 @@ class Replicator {
   void retry_transfers();
   void complete_read(TransferHandle transfer, Buffer data);
   void complete_write(TransferHandle transfer);
+  /// Keeps a write that waits from leaving the later, acknowledged ones in doubt.
+  void confirm_overtaking_write(const Transfer& write);
   /// Returns the generation for which the answer to a query in `group` is valid.
   uint64_t start_query(GroupId group);
   void complete_query(TransferHandle transfer, bool is_partial, const Buffer& data);

@@ -164,10 +164,9 @@ class IoService::Job final : public DeviceJob {
       if (data) {
         result_ = Payload::create(std::move(*data));
       } else {
-        status_ = has_torn_extent(store_, request_.group, request_.disk, get_range())
+        status_ = service_.repairs_.add_awaited_range(request_.group, request_.disk, get_range())
                       ? IoStatus::kRetryLater
                       : IoStatus::kCorrupt;
-        service_.repairs_.add_range(request_.group, request_.disk, get_range());
       }
       complete();
     });

@@ -122,6 +122,8 @@ void ServerServices::send_report() {
   report.set_scrubbed_bytes(scrubber_.get_scrubbed_bytes());
   report.set_corrupt_extent_count(corrupt_extent_count_);
   report.set_repaired_extent_count(repairs_.get_repaired_count());
+  *report.mutable_unrepaired_data() = repairs_.get_unrepaired_data();
+  report.set_scrub_delay_seconds(scrubber_.get_reported_delay() / 1s);
   report.set_device_warning(device_warning_);
   report.set_device_problem(describe_problem());
   manager_->send(message);

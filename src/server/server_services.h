@@ -38,7 +38,7 @@ class ServerServices {
   SpeedMonitor speed_;
   Membership membership_;
   SyncPlanner planner_;
-  GroupCollector collector_{context_};
+  GroupCollector collector_{context_, monitor_.get_links()};
   SpaceBalancer space_balancer_{context_, monitor_, planner_};
   RepairQueue repairs_;
   TornWriteRecovery torn_writes_{context_, monitor_.get_links()};

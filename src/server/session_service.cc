@@ -77,6 +77,12 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
             IoStatus::kOk) {
       context.access.get_history().advance_watermark(watermark.disk(),
                                                      {session, watermark.sequence()});
+      if (watermark.acknowledged_end() > 0 &&
+          std::ranges::is_sorted(watermark.pending_sequences())) {
+        context.store.confirm_writes(watermark.disk(), {session, watermark.acknowledged_end()},
+                                     {watermark.pending_sequences().data(),
+                                      static_cast<size_t>(watermark.pending_sequences_size())});
+      }
     }
   }
   connection.send(MessageType::kClient, create_notice(context));

@@ -63,13 +63,12 @@ class BlockIo {
   void write_entry(const IndexedEntry& added);
 
   /// Reads and verifies `batch`, which is not empty, once its blocks and commit `sequence` are
-  /// durable. Turns the entries of blocks that fail their checksum into `kLost`. The blocks'
-  /// segments are not reused before `on_done` starts, so an entry with the same device offset then
-  /// has the same block. Fails only if the whole device has failed.
+  /// durable. The blocks' segments are not reused before `on_done` starts, so an entry with the
+  /// same device offset then has the same block. Fails only if the whole device has failed.
   void read(BlockBatch batch, uint64_t sequence, ReadCallback on_done);
 
-  /// Returns true if the last read of `entry`'s block met a media error. The entry stays in the
-  /// index, because the error may be transient and the block may be the last copy.
+  /// Returns true if the last read of `entry`'s block met a media error or a checksum mismatch. The
+  /// entry stays in the index, because either may be transient and the block may be the last copy.
   bool is_unreadable(const Entry& entry) const {
     return !unreadable_blocks_.empty() && entry.has_data() &&
            unreadable_blocks_.contains(entry.get_block().offset);

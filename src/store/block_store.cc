@@ -6,6 +6,7 @@
 #include "store/block_io.h"
 #include "store/commit_log.h"
 #include "store/recovery.h"
+#include "store/slow_error_cache.h"
 #include "store/space_manager.h"
 
 namespace flowdisk {
@@ -59,11 +60,11 @@ IndexedEntry create_removal(GroupId group, const Extent& extent) {
 class LogStructuredStore final : public BlockStore {
  public:
   LogStructuredStore(EventLoop& loop, Storage& storage, RecoveredStore recovered, Observer observer)
-      : storage_(storage),
+      : storage_(loop, storage),
         state_(std::move(recovered.state)),
-        log_(loop, storage, state_->get_segments(), std::move(recovered.log),
+        log_(loop, storage_, state_->get_segments(), std::move(recovered.log),
              std::move(observer.on_failure)),
-        block_io_(storage, *state_, log_, std::move(observer.on_corruption)),
+        block_io_(storage_, *state_, log_, std::move(observer.on_corruption)),
         space_(*state_, log_, block_io_) {
     for (const IndexedEntry& correction : recovered.corrections) {
       put_marker(correction);
@@ -216,6 +217,14 @@ class LogStructuredStore final : public BlockStore {
     }
   }
 
+  void confirm_writes(DiskId disk, Version end,
+                      std::span<const uint64_t> pending_sequences) override {
+    state_->remove_doubt_hints(disk, end, [&](Version version, const StoredRange& location) {
+      return !std::ranges::binary_search(pending_sequences, version.sequence) &&
+             confirm_version(location, version);
+    });
+  }
+
   std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const override {
     return state_->list_in_doubt(disk, session);
   }
@@ -266,15 +275,15 @@ class LogStructuredStore final : public BlockStore {
 
   Extent create_extent(const IndexedEntry& source) const {
     const Entry& entry = source.entry;
+    const bool is_unreadable = block_io_.is_unreadable(entry);
     return {source.disk,
             entry.get_range(),
             source.get_version(),
-            !source.is_retained && block_io_.is_unreadable(entry)
-                ? ExtentKind::kLost
-                : static_cast<ExtentKind>(entry.kind),
+            is_unreadable ? ExtentKind::kLost : static_cast<ExtentKind>(entry.kind),
             entry.is_in_doubt != 0,
             entry.has_history != 0,
-            entry.is_torn()};
+            entry.is_torn(),
+            is_unreadable};
   }
 
   /// Returns the current and retained entries of `version`, in ascending order.
@@ -290,6 +299,28 @@ class LogStructuredStore final : public BlockStore {
                                });
     std::ranges::sort(entries, {}, &IndexedEntry::get_start_key);
     return entries;
+  }
+
+  /// Restates the entries of `version` without doubt, and ends the older retained versions of their
+  /// sectors. Returns false if the log has no room.
+  bool confirm_version(const StoredRange& location, Version version) {
+    if (!can_accept(ExtentKind::kZero)) {
+      return false;
+    }
+    for (IndexedEntry& confirmed : find_version(location, version)) {
+      if (!confirmed.entry.is_in_doubt) {
+        continue;
+      }
+      confirmed.entry.confirm();
+      block_io_.write_entry(confirmed);
+      for (const Extent& older :
+           list_retained(location.group, location.disk, confirmed.entry.get_range())) {
+        if (older.version < version) {
+          release_retained(location.group, older);
+        }
+      }
+    }
+    return true;
   }
 
   /// `entries` are ascending, disjoint and inside `location`.
@@ -387,6 +418,9 @@ class LogStructuredStore final : public BlockStore {
         source.entry.is_in_doubt = marker.entry.is_in_doubt;
         source.entry.has_history = marker.entry.has_history;
         put_marker(source);
+        if (block_io_.is_unreadable(source.entry)) {
+          state_->add_lost_entry(source);
+        }
         sector = source.entry.get_end();
       }
     }
@@ -411,7 +445,7 @@ class LogStructuredStore final : public BlockStore {
                     position == last_marker_sequences_.end() ? 0 : position->second);
   }
 
-  Storage& storage_;
+  SlowErrorCache storage_;
   std::unique_ptr<StoreState> state_;
   CommitLog log_;
   BlockIo block_io_;

@@ -56,6 +56,9 @@ struct Extent {
   /// `kLost` and in doubt, because its data failed the checksum in the last commit before a crash.
   /// Either the crash tore the write, or it was durable and is damaged. Only recovery sets it.
   bool is_torn = false;
+  /// `kLost` because the last read of its block failed. A later one may succeed. Only the store
+  /// sets it.
+  bool has_unreadable_block = false;
 };
 
 struct GroupRange {
@@ -104,7 +107,7 @@ class BlockStore {
   struct Observer {
     Callback<void(const Error&)> on_failure;
     /// A read or compaction met a checksum mismatch or a media error, and the range is now
-    /// `kLost`. After a media error, a later read that succeeds makes it `kData` again.
+    /// `kLost`. A later read that succeeds makes it `kData` again.
     Callback<void(GroupId, DiskId, ByteRange)> on_corruption;
   };
 
@@ -156,8 +159,7 @@ class BlockStore {
   /// `visitor` returns false. `visitor` must not mutate the store.
   virtual void visit_extents(GroupId group, ExtentKey start, ExtentKey end,
                              absl::FunctionRef<bool(const Extent&)> visitor) const = 0;
-  /// Returns the retained versions of `range`, clipped to it. They may overlap each other. Only a
-  /// read reveals that one is unreadable.
+  /// Returns the retained versions of `range`, clipped to it. They may overlap each other.
   virtual std::vector<Extent> list_retained(GroupId group, DiskId disk, ByteRange range) const = 0;
   /// Returns the ranges that were torn when the store opened. They may have been replaced since.
   virtual std::vector<StoredRange> list_torn_ranges() const = 0;
@@ -179,6 +181,10 @@ class BlockStore {
   /// Called with every write, so it is cheap. It starts no commit of its own, and a crash may undo
   /// it.
   virtual void advance_watermark(DiskId disk, Version watermark) = 0;
+  /// Like `advance_watermark` to `end`, except for `pending_sequences`, which ascend. It takes log
+  /// space for each extent, and confirms nothing without it.
+  virtual void confirm_writes(DiskId disk, Version end,
+                              std::span<const uint64_t> pending_sequences) = 0;
   /// Returns the ranges of the disk's in-doubt extents whose session is lower than `session`.
   virtual std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const = 0;
 

@@ -51,7 +51,7 @@ LogPosition CommitLog::start_new_commit() {
   }
   const Geometry& geometry = superblock_.geometry;
   LogPosition next{position.sequence + 1, position.offset + commit.get_bytes()};
-  if (geometry.get_room(position.offset) < commit.get_bytes() + kMinCommitRoomBytes) {
+  if (geometry.get_room(position.offset) < commit.get_bytes() + kCommitRoomBytes) {
     if (std::optional<SegmentId> segment = segments_.find_free()) {
       segments_.pin(*segment);
       log_segments_.push_back({*segment, next.sequence});
@@ -74,12 +74,16 @@ LogPosition CommitLog::start_new_commit() {
 }
 
 void CommitLog::reserve_room(uint64_t data_bytes, uint64_t record_bytes) {
-  FLOWDISK_CHECK(get_commit_bytes_with_parity(data_bytes, record_bytes) <= kMinCommitRoomBytes);
-  const Commit& commit = commits_.back();
+  FLOWDISK_CHECK(get_commit_bytes_with_parity(data_bytes, record_bytes) <= kCommitRoomBytes);
+  Commit& commit = commits_.back();
   const uint64_t commit_bytes = get_commit_bytes_with_parity(commit.header.data_bytes + data_bytes,
                                                              commit.records.size() + record_bytes);
   if (commit_bytes > superblock_.geometry.get_room(commit.header.position.offset) ||
       commit_bytes + commit.run_bytes > kMaxCommitBytes) {
+    // The tail that an earlier release has left may be too short even for one record.
+    if (commit.records.empty()) {
+      encode_record({.type = RecordType::kHistoryMarker}, {}, commit.records);
+    }
     start_new_commit();
   }
 }

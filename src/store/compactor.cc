@@ -15,7 +15,7 @@ constexpr uint64_t kMaxStepBytes = 256 * kKiB;
 
 }  // namespace
 
-bool Compactor::start_round(uint64_t max_live_bytes, Placement placement, bool is_space_low) {
+bool Compactor::start_round(uint64_t max_live_bytes, Placement placement, bool is_log_exhausted) {
   placement_ = placement;
   // A victim must not gain entries after the scan.
   log_.release_allocation_segment();
@@ -36,7 +36,7 @@ bool Compactor::start_round(uint64_t max_live_bytes, Placement placement, bool i
     is_damaged[segments.get_geometry().get_segment(block.entry.get_data_offset())] = true;
   }
   const auto is_damaged_choice = [&](const auto& choice) { return is_damaged[choice.second]; };
-  discards_unreadable_blocks_ = is_space_low && std::ranges::all_of(choices, is_damaged_choice);
+  discards_unreadable_blocks_ = is_log_exhausted && std::ranges::all_of(choices, is_damaged_choice);
   if (!discards_unreadable_blocks_) {
     std::erase_if(choices, is_damaged_choice);
   }

@@ -20,8 +20,8 @@ class Compactor {
 
   /// Starts a round over segments with at most `max_live_bytes`. Returns false if there is none.
   /// Requires `!is_active()`. An unreadable block keeps its segment until it is repaired, unless
-  /// `is_space_low` and no other victim exists: then the round gives the block up.
-  bool start_round(uint64_t max_live_bytes, Placement placement, bool is_space_low);
+  /// `is_log_exhausted` and no other victim exists: then the round gives the block up.
+  bool start_round(uint64_t max_live_bytes, Placement placement, bool is_log_exhausted);
   bool is_active() const { return !victims_.empty() || read_count_ > 0; }
   bool can_step() const { return !victims_.empty() && read_count_ < kMaxReadCount; }
   void run_step(Callback<void(MaintenanceCost)> on_done);

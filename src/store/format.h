@@ -25,8 +25,10 @@ inline constexpr uint64_t kMaxLabelBytes = kMiB;
 inline constexpr uint64_t kMaxBlockSectors = kUnitBytes / kSectorBytes;
 inline constexpr uint64_t kSectorLimit = (uint64_t{1} << 40) - 1;
 inline constexpr uint64_t kSequenceLimit = uint64_t{1} << 48;
-/// Every commit starts with this much room in its segment, so that any one record fits.
+/// Every commit of any release starts with this much room in its segment.
 inline constexpr uint64_t kMinCommitRoomBytes = kPageBytes + kMaxFragmentBytes;
+/// This writer leaves each commit this much room, so that any one record fits.
+inline constexpr uint64_t kCommitRoomBytes = kMinCommitRoomBytes + kPageBytes;
 inline constexpr uint64_t kMaxCommitBytes = kMiB;
 
 using SegmentId = uint32_t;
@@ -89,7 +91,8 @@ Result<Superblock> decode_superblock(ByteSpan page);
 
 /// A commit is this header and the first records in one page, the inline blocks, the remaining
 /// records, and zeros up to a page boundary. It has a *parity block*: a copy of the header, and the
-/// XOR of the records in rows of `kParityBytes`.
+/// XOR of the records in rows of `kParityBytes`. A *trailer* follows in pages of its own: the
+/// parity block, and the XOR of the records in rows of `kPageBytes`.
 struct CommitHeader {
   uint64_t salt = 0;
   uint32_t checksum = 0;
@@ -104,8 +107,7 @@ struct CommitHeader {
   bool is_seal() const { return record_bytes == 0; }
 };
 
-/// The parity block is here in the first page if the records have one row at most. Otherwise it
-/// starts an additional page after the commit.
+/// The parity block is also here in the first page if the records have one row at most.
 inline constexpr uint64_t kInlineParityOffset = kPageBytes / 2;
 inline constexpr uint64_t kParityBytes = kInlineParityOffset - sizeof(CommitHeader);
 inline constexpr uint64_t kInlineRecordBytes = kPageBytes - sizeof(CommitHeader);
@@ -117,7 +119,7 @@ constexpr uint64_t get_commit_bytes(uint64_t data_bytes, uint64_t record_bytes) 
 }
 
 constexpr uint64_t get_commit_bytes_with_parity(uint64_t data_bytes, uint64_t record_bytes) {
-  return get_commit_bytes(data_bytes, record_bytes) +
+  return get_commit_bytes(data_bytes, record_bytes) + (record_bytes > 0 ? kPageBytes : 0) +
          (record_bytes > kParityBytes ? kPageBytes : 0);
 }
 
@@ -138,7 +140,7 @@ struct DecodedCommit {
 };
 
 /// Returns the commit or seal at `position`. `bytes` are the rest of the segment from there. The
-/// parity block replaces one damaged sector of the header and the records.
+/// trailer replaces one damaged page of the header and the records.
 std::optional<DecodedCommit> decode_commit(ByteSpan bytes, LogPosition position,
                                            const Superblock& superblock);
 

@@ -211,7 +211,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const Buffer data = Buffer::copy_from(bytes.subspan(kPageBytes, header.data_bytes));
     const Buffer encoded =
         encode_commit(header, commit.records.span(), std::span(&data, data.empty() ? 0 : 1));
-    for (uint64_t offset = 0; offset < encoded.size(); offset += kPageBytes) {
+    // An earlier release has its next commit where this one writes the trailer.
+    const uint64_t commit_bytes = get_commit_bytes(header.data_bytes, header.record_bytes);
+    for (uint64_t offset = 0; offset < commit_bytes; offset += kPageBytes) {
       const Buffer page = encoded.slice(offset, kPageBytes);
       // An unreadable page may also hold blocks, and become readable again.
       if (!std::ranges::equal(page.span(), bytes.subspan(offset, kPageBytes)) &&

@@ -123,6 +123,11 @@ uint64_t SpaceManager::get_victim_generation() const {
          (is_space_low() ? 1 : 0);
 }
 
+bool SpaceManager::is_log_exhausted() const {
+  return get_spare_segments() <= 0 && !checkpointer_.is_active() &&
+         log_.get_size_since_checkpoint().total_bytes < segment_payload_bytes_;
+}
+
 bool SpaceManager::should_start_round() const {
   return !compactor_.is_active() && (is_space_low() || has_excess_garbage()) &&
          exhausted_generation_ != get_victim_generation();
@@ -157,7 +162,7 @@ void SpaceManager::run_maintenance_step(Callback<void(MaintenanceCost)> on_done)
     if (should_start_round() &&
         !compactor_.start_round(scale_bytes(segment_payload_bytes_,
                                             is_space_low() ? kMaxVictimShare : kCheapVictimShare),
-                                choose_placement(), is_space_low())) {
+                                choose_placement(), is_log_exhausted())) {
       exhausted_generation_ = get_victim_generation();
     }
     was_last_step_checkpoint_ =

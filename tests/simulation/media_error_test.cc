@@ -82,7 +82,7 @@ TEST_F(MediaError, AServerWithADamagedLogChangesNothingUntilItIsWiped) {
     const uint64_t store_id = get_store_id(*cluster, 0);
     ServerNode& server = cluster->get_server(0);
     server.crash();
-    server.device.set_unreadable(find_first_commit(server.device));
+    set_commit_unreadable(server.device, find_first_commit(server.device));
     const uint64_t write_count = server.device.get_counters().write_count;
     server.start();
     cluster->run_for(60s);
@@ -108,13 +108,13 @@ TEST(DamagedLog, IsKeptWhileItMayBeTheLastCopy) {
   cluster.crash_and_evict(1);
   cluster.get_server(1).device.wipe();
   server.crash();
-  server.device.set_unreadable(offset);
+  set_commit_unreadable(server.device, offset);
   const uint64_t write_count = server.device.get_counters().write_count;
   server.start();
   cluster.run_for(60s);
   EXPECT_EQ(server.device.get_counters().write_count, write_count);
 
-  server.device.set_unreadable(offset, false);
+  set_commit_unreadable(server.device, offset, false);
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
   EXPECT_THAT(server.get_fatal_errors(), IsEmpty());
 }
@@ -129,11 +129,11 @@ TEST(DamagedLog, IsKeptAfterARebuildFromACorruptPartner) {
     corrupt_sector(partner_device, list_stored_sectors(partner_device).front());
     ServerNode& server = cluster.get_server(0);
     const uint64_t offset = find_first_commit(server.device);
-    server.device.set_unreadable(offset);
+    set_commit_unreadable(server.device, offset);
     server.restart();
     cluster.run_for(60s);
 
-    server.device.set_unreadable(offset, false);
+    set_commit_unreadable(server.device, offset, false);
     cluster.run_for(30s);
     EXPECT_TRUE(disk.read_range({0, kUnitBytes})) << server_count << " servers";
     EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
@@ -148,11 +148,11 @@ TEST(DamagedLog, ATransientErrorAtItsEndErasesNoCommit) {
   const uint64_t offset = list_stored_sectors(server.device).back().device_offset /
                               kStorageAlignment * kStorageAlignment -
                           kUnitBytes;
-  server.device.set_unreadable(offset);
+  set_commit_unreadable(server.device, offset);
   cluster.get_server(1).device.wipe();
   server.start();
   cluster.run_for(5s);
-  server.device.set_unreadable(offset, false);
+  set_commit_unreadable(server.device, offset, false);
   cluster.run_for(5s);
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
@@ -163,8 +163,7 @@ TEST(DamagedLog, ATransientErrorOfItsSealErasesNoCommitWithACorruptBlock) {
   ASSERT_TRUE(cluster.write_block());
   cluster.crash_owner();
   cluster.run_for(200ms);
-  const uint64_t seal_offset =
-      list_stored_sectors(server.device).back().device_offset + kSectorBytes;
+  const uint64_t seal_offset = list_log_tail(server.device).front().offset;
   cluster.corrupt_last_write(0);
   cluster.crash_all_servers();
   server.device.set_unreadable(seal_offset);

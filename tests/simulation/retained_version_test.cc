@@ -240,7 +240,7 @@ TEST_F(RetainedVersion, AnUnreadableLastCommitWaitsForTheLatePartner) {
   cluster.crash_owner();
   cluster.crash_all_servers();
   SimDevice& device = cluster.get_server(0).device;
-  device.set_unreadable(list_log_tail(device).front().offset);
+  set_commit_unreadable(device, list_log_tail(device).front().offset);
   start_servers({0, 2, 3});
   cluster.move_disk();
   cluster.run_for(30s);

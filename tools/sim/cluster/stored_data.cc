@@ -65,6 +65,14 @@ uint64_t find_first_commit(const SimDevice& device) {
   return list_stored_sectors(device).front().device_offset - kStorageAlignment;
 }
 
+void set_commit_unreadable(SimDevice& device, uint64_t offset, bool is_unreadable) {
+  const auto header =
+      store::load_value<store::CommitHeader>(device.read_now(offset, store::kPageBytes).span());
+  device.set_unreadable(offset, is_unreadable);
+  device.set_unreadable(offset + store::get_commit_bytes(header.data_bytes, header.record_bytes),
+                        is_unreadable);
+}
+
 std::vector<ByteRange> list_log_tail(const SimDevice& device) {
   using namespace store;
   Result<Superblock> superblock = decode_superblock(device.read_now(0, kPageBytes).span());

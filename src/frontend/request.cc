@@ -2,30 +2,96 @@
 
 namespace flowdisk::frontend {
 
-Client::Client(ClientRegistry& registry) : registry_(registry), id_(++registry.last_client_id_) {
+Client::Client(EventLoop& loop, ClientRegistry& registry)
+    : registry_(registry),
+      id_(++registry.last_client_id_),
+      start_timer_(loop, [this] { start_ready_requests(); }) {
   registry_.backend_.set_connection_count(++registry_.connection_count_);
+}
+
+Client::~Client() {
+  if (registry_.writer_ == this) {
+    registry_.writer_ = nullptr;
+  }
+}
+
+void Client::send_success(const Request& request, std::span<Buffer> data) {
+  finish_request(request.sequence);
+  deliver_success(request, data);
+}
+
+void Client::send_block_status(const Request& request,
+                               std::span<const ByteRange> allocated_ranges) {
+  finish_request(request.sequence);
+  deliver_block_status(request, allocated_ranges);
+}
+
+void Client::send_error(const Request& request, const Error& error) {
+  finish_request(request.sequence);
+  deliver_error(request, error);
 }
 
 void Client::submit_to_backend(Request request) {
   if (changes_data(request.operation) && !acquire_write_permission()) {
     record_local_reply();
-    send_error(request, {ErrorCode::kPermissionDenied,
-                         "a newer connection has written to this disk; reconnect to write"});
+    deliver_error(request, {ErrorCode::kPermissionDenied,
+                            "a newer connection has written to this disk; reconnect to write"});
     return;
   }
-  registry_.backend_.submit(std::move(request));
+  const uint64_t sequence = request.sequence = ++registry_.last_sequence_;
+  if (registry_.order_.add_request({sequence, this, request.range, request.operation})) {
+    registry_.backend_.submit(std::move(request));
+  } else {
+    waiting_requests_.emplace(sequence, std::move(request));
+  }
+}
+
+void Client::finish_request(uint64_t sequence) {
+  registry_.order_.remove_request(
+      sequence, [](const RequestOrder::Entry& entry) { entry.client->schedule_start(entry.key); });
+}
+
+void Client::schedule_start(uint64_t sequence) {
+  ready_sequences_.push_back(sequence);
+  start_timer_.start_soon();
+}
+
+void Client::start_ready_requests() {
+  is_starting_requests_ = true;
+  for (const uint64_t sequence : std::exchange(ready_sequences_, {})) {
+    if (const auto entry = waiting_requests_.extract(sequence)) {
+      registry_.backend_.submit(std::move(entry.mapped()));
+    }
+  }
+  is_starting_requests_ = false;
 }
 
 void Client::record_close() {
+  is_open_ = false;
   registry_.backend_.set_connection_count(--registry_.connection_count_);
 }
 
-void Client::discard_requests() { registry_.backend_.discard_requests(id_, /*only_writes=*/false); }
+void Client::discard_requests() {
+  fail_waiting_requests(/*only_writes=*/false);
+  registry_.backend_.discard_requests(id_, /*only_writes=*/false);
+}
+
+void Client::fail_waiting_requests(bool only_writes) {
+  for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
+    if (const auto entry = next++; !only_writes || changes_data(entry->second.operation)) {
+      send_error(waiting_requests_.extract(entry).mapped(),
+                 {ErrorCode::kPermissionDenied, "a newer connection has written to this disk"});
+    }
+  }
+}
 
 bool Client::acquire_write_permission() {
   // A client that reconnects resends its writes. The originals may still be queued here or in the
   // old socket, and must not overwrite what the new connection writes.
   if (id_ > registry_.writer_id_) {
+    if (Client* previous = std::exchange(registry_.writer_, this)) {
+      previous->fail_waiting_requests(/*only_writes=*/true);
+    }
     if (const uint64_t previous_id = std::exchange(registry_.writer_id_, id_); previous_id != 0) {
       registry_.backend_.discard_requests(previous_id, /*only_writes=*/true);
     }

@@ -2,11 +2,15 @@
 // their requests.
 #pragma once
 
+#include <map>
 #include <span>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/error.h"
 #include "base/types.h"
+#include "frontend/request_order.h"
+#include "runtime/event_loop.h"
 
 namespace flowdisk::frontend {
 
@@ -25,6 +29,8 @@ struct Request {
   ByteRange range;
   /// For a write.
   Buffer data;
+  /// The position in the arrival order of all connections. `Client` sets it.
+  uint64_t sequence = 0;
 };
 
 class Backend {
@@ -49,6 +55,8 @@ class ClientRegistry {
   explicit ClientRegistry(Backend& backend) : backend_(backend) {}
 
   Backend& get_backend() const { return backend_; }
+  /// Returns the newest connection that has written, or null if it no longer exists.
+  const Client* get_writer() const { return writer_; }
 
  private:
   friend class Client;
@@ -57,7 +65,10 @@ class ClientRegistry {
   uint64_t last_client_id_ = 0;
   /// The newest connection that has written; 0 if none has.
   uint64_t writer_id_ = 0;
+  Client* writer_ = nullptr;
   size_t connection_count_ = 0;
+  uint64_t last_sequence_ = 0;
+  RequestOrder order_;
 };
 
 /// The server's side of one connection. It outlives the requests that the backend holds.
@@ -65,28 +76,37 @@ class Client {
  public:
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
-  virtual ~Client() = default;
+  virtual ~Client();
 
   /// Returns a number that is higher than that of every earlier connection to the disk, and not 0.
   uint64_t get_id() const { return id_; }
   /// Returns true if this is the newest connection that has written.
   bool is_writer() const { return id_ == registry_.writer_id_; }
+  bool is_open() const { return is_open_; }
 
   /// Returns a lower bound on the replies that the peer has not read. Makes no system call.
-  virtual size_t count_unread_replies() const { return 0; }
+  /// The start of a request that has waited is no evidence that the peer has read any reply.
+  virtual size_t count_unread_replies() const { return is_starting_requests_ ? SIZE_MAX : 0; }
 
   /// `data` holds the consecutive pieces of a read.
-  virtual void send_success(const Request& request, std::span<Buffer> data) = 0;
-  virtual void send_block_status(const Request& request,
-                                 std::span<const ByteRange> allocated_ranges) = 0;
+  void send_success(const Request& request, std::span<Buffer> data);
+  void send_block_status(const Request& request, std::span<const ByteRange> allocated_ranges);
   /// `error.code` is `kNoSpace`, `kPermissionDenied` if a newer connection has written, or `kIo`.
-  virtual void send_error(const Request& request, const Error& error) = 0;
+  void send_error(const Request& request, const Error& error);
 
  protected:
   /// Counts the connection as open. `registry` outlives the client.
-  explicit Client(ClientRegistry& registry);
+  Client(EventLoop& loop, ClientRegistry& registry);
 
-  /// Passes `request` to the backend, or to `send_error` if it is a write that must be refused.
+  /// The front end's part of the `send_*` functions. The peer must get the replies in the order of
+  /// these calls.
+  virtual void deliver_success(const Request& request, std::span<Buffer> data) = 0;
+  virtual void deliver_block_status(const Request& request,
+                                    std::span<const ByteRange> allocated_ranges) = 0;
+  virtual void deliver_error(const Request& request, const Error& error) = 0;
+
+  /// Passes `request` to the backend once `RequestOrder` allows it, or to `deliver_error` if it is
+  /// a write that must be refused.
   void submit_to_backend(Request request);
   void record_local_reply() { registry_.backend_.record_local_reply(); }
   /// Counts the connection as closed. Call it at most once. The destructor does not, so that the
@@ -97,9 +117,20 @@ class Client {
 
  private:
   bool acquire_write_permission();
+  void finish_request(uint64_t sequence);
+  /// The backend gets no request inside one of its own calls.
+  void schedule_start(uint64_t sequence);
+  void start_ready_requests();
+  void fail_waiting_requests(bool only_writes);
 
   ClientRegistry& registry_;
   const uint64_t id_;
+  bool is_open_ = true;
+  bool is_starting_requests_ = false;
+  /// The requests that the backend does not have yet, by sequence.
+  std::map<uint64_t, Request> waiting_requests_;
+  std::vector<uint64_t> ready_sequences_;
+  Timer start_timer_;
 };
 
 }  // namespace flowdisk::frontend

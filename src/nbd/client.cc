@@ -51,7 +51,7 @@ Operation get_operation(Command command) {
 }  // namespace
 
 Client::Client(std::unique_ptr<Connection> connection, ExportContext& context)
-    : frontend::Client(context.registry),
+    : frontend::Client(context.loop, context.registry),
       context_(context),
       connection_(std::move(connection)),
       handshake_(std::make_unique<Handshake>(*connection_, context.description)),
@@ -59,7 +59,7 @@ Client::Client(std::unique_ptr<Connection> connection, ExportContext& context)
   connection_->set_handler(*this);
 }
 
-void Client::send_success(const frontend::Request& request, std::span<Buffer> data) {
+void Client::deliver_success(const frontend::Request& request, std::span<Buffer> data) {
   if (connection_) {
     connection_->send(encode_success_reply(request, features_).get_bytes());
     for (Buffer& piece : data) {
@@ -69,8 +69,8 @@ void Client::send_success(const frontend::Request& request, std::span<Buffer> da
   release_request(request);
 }
 
-void Client::send_block_status(const frontend::Request& request,
-                               std::span<const ByteRange> allocated_ranges) {
+void Client::deliver_block_status(const frontend::Request& request,
+                                  std::span<const ByteRange> allocated_ranges) {
   const std::vector<Extent> extents = list_extents(request, allocated_ranges);
   status_span_bytes_ =
       std::max(kMinStatusSpanBytes, kStatusSpanGrowthFactor * extents.front().length);
@@ -80,7 +80,7 @@ void Client::send_block_status(const frontend::Request& request,
   release_request(request);
 }
 
-void Client::send_error(const frontend::Request& request, const Error& error) {
+void Client::deliver_error(const frontend::Request& request, const Error& error) {
   if (connection_) {
     connection_->send(
         encode_error_reply(request.tag, {get_errno(error.code), error.message}, features_)
@@ -255,7 +255,7 @@ void Client::submit_request() {
                             .range = header.range,
                             .data = std::exchange(incoming_data_, {})};
   if (header.command == Command::kFlush) {
-    send_success(request, {});
+    deliver_success(request, {});
     return;
   }
   if ((header.flags & kCommandRequestOne) != 0) {
@@ -293,6 +293,7 @@ void Client::close() {
     return;
   }
   record_close();
+  memory_.clear_guarantee();
   handshake_.reset();
   connection_.reset();
   end_starvation();

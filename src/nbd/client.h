@@ -45,10 +45,10 @@ class Client final : public frontend::Client, private ConnectionHandler {
     }
   }
 
-  void send_success(const frontend::Request& request, std::span<Buffer> data) override;
-  void send_block_status(const frontend::Request& request,
-                         std::span<const ByteRange> allocated_ranges) override;
-  void send_error(const frontend::Request& request, const Error& error) override;
+  void deliver_success(const frontend::Request& request, std::span<Buffer> data) override;
+  void deliver_block_status(const frontend::Request& request,
+                            std::span<const ByteRange> allocated_ranges) override;
+  void deliver_error(const frontend::Request& request, const Error& error) override;
 
   /// Returns true if the next request waits for the export's memory.
   bool is_waiting_for_memory() const { return connection_ && is_waiting_for_memory_; }

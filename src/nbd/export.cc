@@ -31,11 +31,9 @@ Result<> Export::listen(Network& network, const std::string& socket_path) {
 }
 
 void Export::add_connection(std::unique_ptr<Connection> connection) {
-  if (clients_.size() == kMaxExportConnectionCount) {
+  if (std::ranges::count_if(clients_, &Client::is_open) == kMaxExportConnectionCount) {
     // Connections that never finish the handshake must not lock out a reconnecting VM.
-    const auto evicted = std::ranges::find_if(clients_, [](const auto& client) {
-      return client->is_negotiating() || client->is_finished();
-    });
+    const auto evicted = std::ranges::find_if(clients_, &Client::is_negotiating);
     if (evicted == clients_.end()) {
       spdlog::warn("disk {}: refusing an NBD connection: the connection count is at its limit {}",
                    context_.description.name, kMaxExportConnectionCount);

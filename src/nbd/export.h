@@ -9,7 +9,7 @@
 
 namespace flowdisk::nbd {
 
-/// Includes closed connections whose requests are still in progress.
+/// Of open connections.
 inline constexpr size_t kMaxExportConnectionCount = 32;
 
 /// The destructor closes every connection and invalidates the requests that the backend holds.

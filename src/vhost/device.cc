@@ -19,7 +19,7 @@ uint64_t count_limit_units(const BlockRequest& request) {
 }  // namespace
 
 Device::Device(IpcConnection& connection, ExportContext& context)
-    : frontend::Client(context.registry),
+    : frontend::Client(context.loop, context.registry),
       connection_(&connection),
       context_(context),
       memory_(frontend::kMaxConnectionBytes, frontend::kGuaranteedConnectionBytes, context.memory),
@@ -238,7 +238,8 @@ Result<> Device::continue_incoming_request() {
   if (!entry.request.operation) {
     record_local_reply();
     queue_completion(tag);
-  } else if (!entry.is_write() || write_order_.add_write(tag, entry.request.range)) {
+  } else if (!entry.is_write() ||
+             write_order_.add_request({tag, this, entry.request.range, Operation::kWrite})) {
     submit_request(tag);
   }
   return {};
@@ -260,19 +261,19 @@ void Device::retry_writes() {
   }
 }
 
-void Device::send_success(const frontend::Request& request, std::span<Buffer> data) {
+void Device::deliver_success(const frontend::Request& request, std::span<Buffer> data) {
   if (record_backend_reply()) {
     std::ranges::move(data, std::back_inserter(entries_[request.tag]->reply_data));
     queue_completion(request.tag);
   }
 }
 
-void Device::send_block_status(const frontend::Request& /*request*/,
-                               std::span<const ByteRange> /*allocated_ranges*/) {
+void Device::deliver_block_status(const frontend::Request& /*request*/,
+                                  std::span<const ByteRange> /*allocated_ranges*/) {
   FLOWDISK_CHECK(!"virtio-blk has no block status request");
 }
 
-void Device::send_error(const frontend::Request& request, const Error& error) {
+void Device::deliver_error(const frontend::Request& request, const Error& error) {
   if (!record_backend_reply()) {
     return;
   }
@@ -363,7 +364,7 @@ void Device::release_entry(uint64_t tag) {
     context_.service_timer.start_soon();
   }
   if (is_write) {
-    write_order_.remove_write(tag, [this](uint64_t next_tag) { submit_request(next_tag); });
+    write_order_.remove_request(tag, [this](const auto& next) { submit_request(next.key); });
   }
 }
 
@@ -384,6 +385,7 @@ void Device::close() {
   queues_.clear();
   state_ = {};
   record_close();
+  memory_.clear_guarantee();
   discard_requests();
   context_.service_timer.start_soon();
 }

@@ -10,7 +10,6 @@
 
 #include "vhost/block_format.h"
 #include "vhost/export_context.h"
-#include "vhost/write_order.h"
 
 namespace flowdisk::vhost {
 
@@ -47,10 +46,10 @@ class Device final : public frontend::Client {
   bool is_idle() const { return submitted_count_ == 0; }
 
   size_t count_unread_replies() const override;
-  void send_success(const frontend::Request& request, std::span<Buffer> data) override;
-  void send_block_status(const frontend::Request& request,
-                         std::span<const ByteRange> allocated_ranges) override;
-  void send_error(const frontend::Request& request, const Error& error) override;
+  void deliver_success(const frontend::Request& request, std::span<Buffer> data) override;
+  void deliver_block_status(const frontend::Request& request,
+                            std::span<const ByteRange> allocated_ranges) override;
+  void deliver_error(const frontend::Request& request, const Error& error) override;
 
  private:
   /// A request that has been taken from its queue. Its tag is its index in `entries_`.
@@ -112,7 +111,8 @@ class Device final : public frontend::Client {
   uint64_t taken_bytes_ = 0;
   /// The request whose data is being copied from the guest.
   std::optional<uint64_t> incoming_tag_;
-  WriteOrder write_order_;
+  /// Unlike the order of all connections, this includes the writes that wait for space.
+  frontend::RequestOrder write_order_;
   size_t submitted_count_ = 0;
   /// Writes for which the pool had no space.
   std::vector<uint64_t> retry_tags_;

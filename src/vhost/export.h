@@ -12,7 +12,7 @@
 
 namespace flowdisk::vhost {
 
-/// Includes closed connections whose requests are still in progress.
+/// Of open connections.
 inline constexpr size_t kMaxExportConnectionCount = 8;
 
 class Client;
@@ -36,6 +36,7 @@ class Export {
   /// Applies to the open connections and to later ones.
   void set_traffic_class(TrafficClass traffic_class);
   size_t get_connection_count() const { return clients_.size(); }
+  size_t count_open_connections() const;
   bool has_unread_replies() const;
 
  private:

@@ -287,3 +287,14 @@ def test_register_check_agrees_with_exhaustive_search(write_values):
             missed_count += violation is None
     assert 500 < illegal_count < 2500
     assert missed_count <= (0.03 * illegal_count if 0 in write_values else 0)
+
+
+@pytest.mark.parametrize("is_seen_early", [False, True])
+def test_resent_write_takes_effect_once(record, is_seen_early):
+    original = record.add_write(1, 6, outcome=Outcome.ABANDONED)
+    record.add_read(2, 3, original if is_seen_early else 0)
+    record.add_write(4, 5)
+    resend = record.add_write(7, 8)
+    with (record.directory / "host-0/disk.log").open("a") as log:
+        log.write(f"R {resend} {original}\n")
+    assert record.find_broken_promises(resend) == ({"P2"} if is_seen_early else set())

@@ -129,7 +129,11 @@ void overtake_write_with_trim(SingleGroupCluster& cluster) {
   constexpr ByteRange kUnwrittenBlock{kUnitBytes, kUnitBytes};
   SingleGroupCluster::delay_messages(cluster.get_server(1), &Message::is_write, 100ms);
   cluster.start_write(kUnwrittenBlock);
-  cluster.disk.get_client().execute_request(kTrim, kUnwrittenBlock);
+  // The front end orders the requests of one connection.
+  DiskClient& old_client = cluster.disk.get_client();
+  old_client.close();
+  cluster.disk.connect_client("host-0", old_client.get_socket_path())
+      .execute_request(kTrim, kUnwrittenBlock);
 }
 
 void attach_without_member_that_holds_write(SingleGroupCluster& cluster) {

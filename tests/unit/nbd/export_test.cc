@@ -192,7 +192,7 @@ TEST_F(ExportTest, AnswersEarlierRequestsBeforeADisconnect) {
 TEST_F(ExportTest, BoundsTheRequestCount) {
   RawClient& client = connect_negotiated_client();
   for (uint64_t cookie = 0; cookie < kMaxConnectionRequestCount + 10; ++cookie) {
-    client.send_request(Command::kTrim, cookie, {0, 512});
+    client.send_request(Command::kTrim, cookie, {cookie * 512, 512});
   }
   simulation.run_for(1s);
   EXPECT_EQ(backend.requests.size(), kMaxConnectionRequestCount);
@@ -266,7 +266,7 @@ TEST_F(ExportTest, BusyConnectionDoesNotStarveALargeRequest) {
   RawClient& busy_client = connect_negotiated_client();
   RawClient& client = connect_negotiated_client();
   for (uint64_t cookie = 0; cookie < 100; ++cookie) {
-    busy_client.send_request(Command::kWrite, cookie, {0, kMiB});
+    busy_client.send_request(Command::kWrite, cookie, {kMaxRequestBytes + cookie * kMiB, kMiB});
   }
   simulation.run_for(1s);
   client.send_request(Command::kRead, 1, {0, kMaxRequestBytes});
@@ -285,6 +285,47 @@ TEST_F(ExportTest, EvictsAnUnfinishedHandshakeAtTheConnectionLimit) {
   connect_negotiated_client();
   EXPECT_EQ(server.get_connection_count(), kMaxExportConnectionCount);
   EXPECT_TRUE(clients.front().is_closed);
+}
+
+TEST_F(ExportTest, ClosedConnectionsWithRequestsDoNotCountTowardsTheLimit) {
+  for (size_t index = 0; index <= kMaxExportConnectionCount; ++index) {
+    RawClient& client = connect_negotiated_client();
+    client.send_request(Command::kRead, 1, {0, 512});
+    simulation.run_for(10ms);
+    client.connection.reset();
+    simulation.run_for(10ms);
+  }
+  EXPECT_EQ(backend.requests.size(), kMaxExportConnectionCount + 1);
+}
+
+TEST_F(ExportTest, RunsOverlappingWritesInArrivalOrder) {
+  RawClient& client = connect_negotiated_client();
+  uint64_t cookie = 0;
+  using enum Command;
+  for (const Command command : {kRead, kWrite, kTrim, kWrite}) {
+    client.send_request(command, ++cookie, {0, 512});
+  }
+  client.send_request(kWrite, ++cookie, {512, 512});
+  for (const size_t expected_count : {3, 1, 1, 0}) {
+    simulation.run_for(10ms);
+    EXPECT_EQ(backend.requests.size(), expected_count);
+    backend.complete_requests();
+  }
+}
+
+TEST_F(ExportTest, WaitingWriteNeverStartsAfterACloseOrANewerWrite) {
+  for (const bool is_closed : {false, true}) {
+    RawClient& client = connect_negotiated_client();
+    client.send_request(Command::kWrite, 1, {0, 512});
+    client.send_request(Command::kWrite, 2, {0, 512});
+    simulation.run_for(10ms);
+    if (is_closed) {
+      client.connection.reset();
+    } else {
+      connect_negotiated_client().send_request(Command::kWrite, 1, {4096, 4096});
+    }
+    EXPECT_EQ(complete_requests_for(1s), is_closed ? 512 : 512 + 4096);
+  }
 }
 
 TEST(BlockStatus, MergesAdjacentRangesAndClipsToTheRequest) {

@@ -232,6 +232,26 @@ TEST_F(LifeCycle, TrafficClassAppliesToOpenAndLaterConnections) {
       Each(TrafficClass::kSurplus));
 }
 
+TEST_F(LifeCycle, EvictedConnectionOutlivesItsRequests) {
+  Guest evicted(process, paths, {});
+  evicted.front_end.filter_packet = [](sim::IpcPacket& packet) {
+    const MessageType type{std::to_integer<uint32_t>(packet.bytes[0])};
+    if (type == kSetFeatures || type == kSetProtocolFeatures) {
+      packet = sim::encode_message(kSetOwner, {});
+    }
+  };
+  evicted.submit_read(1);
+  run_turns();
+  ASSERT_THAT(get_backend().requests, SizeIs(1));
+  for (size_t index = 1; index < kMaxExportConnectionCount; ++index) {
+    paths.connect(kSocketPath);
+  }
+  run_turns();
+  ASSERT_EQ(agent->server.get_connection_count(), kMaxExportConnectionCount + 1);
+  complete_requests();
+  EXPECT_EQ(agent->server.get_connection_count(), kMaxExportConnectionCount);
+}
+
 TEST_F(LifeCycle, SilentConnectionsDoNotLockOutAGuest) {
   for (size_t index = 0; index < 2 * kMaxExportConnectionCount; ++index) {
     paths.connect(kSocketPath);

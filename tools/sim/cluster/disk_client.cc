@@ -133,6 +133,7 @@ void DiskClient::handle_disconnected() {
   for (auto& [index, on_reply] : std::exchange(in_flight_, {})) {
     check::Request resend = get_request(index);
     resend.issued = check::kNever;
+    resend.original_value = resend.get_original_value(index);
     history_.complete_request(index, check::Outcome::kAbandoned);
     const auto resend_index = static_cast<uint32_t>(history_.record.requests.size());
     history_.record.requests.push_back(resend);

@@ -38,11 +38,13 @@ void Client::submit_to_backend(Request request) {
                             "a newer connection has written to this disk; reconnect to write"});
     return;
   }
+  registry_.backend_.record_arrival(*this);
   const uint64_t sequence = request.sequence = ++registry_.last_sequence_;
   if (registry_.order_.add_request({sequence, this, request.range, request.operation})) {
     registry_.backend_.submit(std::move(request));
   } else {
     waiting_requests_.emplace(sequence, std::move(request));
+    registry_.backend_.set_blocked_count(++registry_.blocked_count_);
   }
 }
 
@@ -57,13 +59,16 @@ void Client::schedule_start(uint64_t sequence) {
 }
 
 void Client::start_ready_requests() {
-  is_starting_requests_ = true;
   for (const uint64_t sequence : std::exchange(ready_sequences_, {})) {
-    if (const auto entry = waiting_requests_.extract(sequence)) {
-      registry_.backend_.submit(std::move(entry.mapped()));
+    if (waiting_requests_.contains(sequence)) {
+      registry_.backend_.submit(take_waiting_request(sequence));
     }
   }
-  is_starting_requests_ = false;
+}
+
+Request Client::take_waiting_request(uint64_t sequence) {
+  registry_.backend_.set_blocked_count(--registry_.blocked_count_);
+  return std::move(waiting_requests_.extract(sequence).mapped());
 }
 
 void Client::record_close() {
@@ -79,7 +84,7 @@ void Client::discard_requests() {
 void Client::fail_waiting_requests(bool only_writes) {
   for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
     if (const auto entry = next++; !only_writes || changes_data(entry->second.operation)) {
-      send_error(waiting_requests_.extract(entry).mapped(),
+      send_error(take_waiting_request(entry->first),
                  {ErrorCode::kPermissionDenied, "a newer connection has written to this disk"});
     }
   }

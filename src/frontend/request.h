@@ -37,6 +37,11 @@ class Backend {
  public:
   virtual ~Backend() = default;
 
+  /// Runs when `client` has received a request, which may wait for others before its `submit`.
+  virtual void record_arrival(const Client& /*client*/) {}
+  /// Receives the number of requests that wait for overlapping ones, whenever it changes.
+  virtual void set_blocked_count(size_t /*request_count*/) {}
+
   /// A successful write must be durable, because flush and FUA are answered without the backend.
   virtual void submit(Request request) = 0;
   /// Fails the writes of `client_id`, and its other requests too unless `only_writes`, as far as
@@ -69,6 +74,7 @@ class ClientRegistry {
   size_t connection_count_ = 0;
   uint64_t last_sequence_ = 0;
   RequestOrder order_;
+  size_t blocked_count_ = 0;
 };
 
 /// The server's side of one connection. It outlives the requests that the backend holds.
@@ -85,8 +91,7 @@ class Client {
   bool is_open() const { return is_open_; }
 
   /// Returns a lower bound on the replies that the peer has not read. Makes no system call.
-  /// The start of a request that has waited is no evidence that the peer has read any reply.
-  virtual size_t count_unread_replies() const { return is_starting_requests_ ? SIZE_MAX : 0; }
+  virtual size_t count_unread_replies() const { return 0; }
 
   /// `data` holds the consecutive pieces of a read.
   void send_success(const Request& request, std::span<Buffer> data);
@@ -121,12 +126,12 @@ class Client {
   /// The backend gets no request inside one of its own calls.
   void schedule_start(uint64_t sequence);
   void start_ready_requests();
+  Request take_waiting_request(uint64_t sequence);
   void fail_waiting_requests(bool only_writes);
 
   ClientRegistry& registry_;
   const uint64_t id_;
   bool is_open_ = true;
-  bool is_starting_requests_ = false;
   /// The requests that the backend does not have yet, by sequence.
   std::map<uint64_t, Request> waiting_requests_;
   std::vector<uint64_t> ready_sequences_;

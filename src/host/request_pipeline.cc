@@ -37,19 +37,30 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks ca
       lease_(context.loop, context.pool, disk,
              [this](IoResult result) { handle_probe_result(result); }),
       meter_(context.meters, context.loop.now()),
-      range_runner_(
-          context.pool, disk,
-          {.submit_step =
-               [this](const frontend::Request& request, const RangeStep& step,
-                      RangeRunner::StepCallback on_done) {
-                 add_entry(request, kStepCost, std::make_unique<Step>(step, std::move(on_done)));
-               },
-           .on_success = [this] { gate_.record_reply(kStepCost); },
-           .on_waiting_count =
-               [this](size_t count) { meter_.set_hidden_depth(count, context_.loop.now()); }}) {}
+      range_runner_(context.pool, disk,
+                    {.submit_step =
+                         [this](const frontend::Request& request, const RangeStep& step,
+                                RangeRunner::StepCallback on_done) {
+                           add_entry(request, kStepCost,
+                                     std::make_unique<Step>(step, std::move(on_done)));
+                         },
+                     .on_success = [this] { gate_.record_reply(kStepCost); },
+                     .on_waiting_count =
+                         [this](size_t count) {
+                           waiting_range_count_ = count;
+                           update_hidden_depth();
+                         }}) {}
+
+void RequestPipeline::set_blocked_count(size_t request_count) {
+  blocked_count_ = request_count;
+  update_hidden_depth();
+}
+
+void RequestPipeline::update_hidden_depth() {
+  meter_.set_hidden_depth(blocked_count_ + waiting_range_count_, context_.loop.now());
+}
 
 void RequestPipeline::submit(frontend::Request request) {
-  gate_.record_arrival(*request.client);
   if (has_data(request.operation)) {
     const uint64_t length = request.range.length;
     add_entry(std::move(request), {count_units(length), length});

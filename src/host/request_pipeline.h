@@ -31,6 +31,8 @@ class RequestPipeline final : public frontend::Backend {
 
   RequestPipeline(HostContext& context, DiskId disk, Callbacks callbacks);
 
+  void record_arrival(const frontend::Client& client) override { gate_.record_arrival(client); }
+  void set_blocked_count(size_t request_count) override;
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
   void record_local_reply() override;
@@ -98,6 +100,7 @@ class RequestPipeline final : public frontend::Backend {
   void fail_fenced_requests();
   void fail_undispatched_requests(absl::FunctionRef<bool(const frontend::Request&)> predicate,
                                   const Error& error);
+  void update_hidden_depth();
   void update_lightness();
   void detect_recovery(bool is_session_exclusive, Time now);
   /// See `pb::FlowReport::wait_ms`.
@@ -116,6 +119,9 @@ class RequestPipeline final : public frontend::Backend {
   Queue dispatched_;
   Queue completed_;
   bool was_dispatch_limited_ = false;
+  /// The requests that the meter has not seen: in the front ends, and in `range_runner_`.
+  size_t blocked_count_ = 0;
+  size_t waiting_range_count_ = 0;
   size_t connection_count_ = 0;
   bool is_reconnection_expected_ = false;
   /// A request that arrives before this time was sent to the previous process first.

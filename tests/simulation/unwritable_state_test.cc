@@ -106,6 +106,8 @@ TEST_P(UnwritableState, SourceOfAMigrationRestartsWithItsOldOwnership) {
     cluster.run_for(7s);
   }
   EXPECT_TRUE(destination.execute_request(RequestType::kRead, {0, kMiB}, 5s));
+  // The read may overtake a write that waits for an overlapping one.
+  EXPECT_TRUE(cluster.wait_until([&] { return destination.is_idle(); }, 1s));
 }
 
 TEST(SparseDeviceFile, StatusListsTheWarningOfAServerThatServes) {

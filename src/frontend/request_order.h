@@ -45,9 +45,10 @@ class RequestOrder {
     const Entry removed = *position;
     for (auto entry = entries_.erase(position); write_count_ > 0 && entry != entries_.end();
          ++entry) {
-      if (entry->predecessor_count > 0 && must_wait(*entry, removed) &&
-          --entry->predecessor_count == 0) {
-        on_ready(*entry);
+      if (entry->predecessor_count > 0 && must_wait(*entry, removed)) {
+        if (--entry->predecessor_count == 0) {
+          on_ready(*entry);
+        }
       }
     }
     write_count_ -= changes_data(removed.operation) ? 1 : 0;

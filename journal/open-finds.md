@@ -39,3 +39,52 @@ Model-labelled. Unchanged programs of 867dcea, on 3 cores of a busy machine, wit
 ## MOVE-12: Bulk creations stall a migrated VM
 - **Cause:** src/manager/ownership.cc:75 puts the transfer in the one FIFO of src/manager/catalog_writer.cc:100. Forced attachments wait there too (read only).
 - **Fix:** run ownership changes before queued operations, and between the transactions of a bulk creation.
+
+# Restore, printed steps and alerts
+
+An independent test of the operator's tools (model-labelled) showed these on the unchanged programs of 422c626. Each showed in every run (2 to 4),
+and held without its trigger. Causes and fixes come from reading the code.
+
+## RESTORE-12: After a restore, a name attaches the disk that had it at the backup
+- **Cause:** `check_restored_attachment` (src/manager/restore_guard.cc) needs `is_name_released` and an orphan. A later detachment replaces that mark
+  (`RevocationTable::add_revocation` keeps the maximum), and a successor that the backup has under another name is no orphan.
+- **Fix:** store the last deletion apart from the last revocation. Refuse an unforced attachment of each disk that was deleted after the backup, with or without an orphan.
+
+## RESTORE-13: `--force` overlooks a host that has not reported since a restore
+- **Cause:** `plan_detachment` (src/manager/api_detachment.cc) returns success for a record without a host, and revokes nothing. `plan_attachment` takes the
+  branch of a detached disk, which records no fenced host and no `disk_force_attached` event. Only the guard reads `AccessTable`.
+- **Fix:** treat the owner that the servers report as the disk's host in both: revoke above its epoch, and add it to `fenced_hosts`.
+
+## RESTORE-14: A restore during a live migration disconnects the running VM for good
+- **Cause:** a standby attachment has no token, so `plan_reconciliation` (src/manager/restore_reconciler.cc) skips it, and the complete update ends the export.
+  The VM is on the standby host after a switch without a manager, and while it is idle after a read of the destination.
+- **Fix:** recover a standby export whose event token is valid and whose attach epoch is the owner's, in either order of the reports.
+
+## RESTORE-15: A restore takes a recovered disk for a deleted one
+- **Cause:** `disk recover` writes no revocation, so the servers keep `is_name_released`, even from before the backup. The guard then refuses the attachment while any orphan exists.
+- **Fix:** let a recovery supersede the mark, and ignore a deletion that the backup's record has seen.
+
+## RESTORE-16: A failed host that returns after a restore brings a purged disk back
+- **Cause:** `RestoreReconciler::recover_disk` trusts the inventory. Servers report revocations only for the disks of the last `OrphanRequest`, and no scan follows unless an orphan exists.
+- **Fix:** schedule the scans after each inventory that added a disk, or ask the servers before adding it.
+
+## ADMIN-14: The printed steps for a change of the managers omit the hooks and the other managers
+- **Cause:** `list_edit_steps` (src/config/cluster_edits.cc) has no step for any `client.toml`, and `format_shared_settings` omits `api_address`. `ApiClient::try_request` ignores `leader_url`.
+  **Same mistake (read only):** a hook's `client.toml` also holds `socket_directory`.
+- **Fix:** print a step for each changed `client.toml`, restart the managers for a new `api_address`, and follow `leader_url`.
+
+## ADMIN-15: `disk recover` gives no admission warning
+- **Cause:** `recover_disk` (src/manager/api_deletion.cc) bypasses `admit_and_reply`, and the command prints no `warning`. **Fix:** use both.
+
+## ADMIN-16: No alert fires for misses that a new leader stores before its first scrape
+- **Cause:** followers do not export `unmet_events_total`, so the new leader's series starts above 0, and `increase` in packaging/prometheus/alerts.yml sees nothing.
+  **Same mistake (read only):** `FlowdiskCorruptData`.
+- **Fix:** export the time at which the latest miss was stored, and alert on its age.
+
+## RESTORE-17: After a restore, each disk's first live migration waits as after a failed host
+- **Cause:** `assign_owner` skips to the epoch floor, and `AttachmentFeed` (`handle_status`, `add_attachment`) accepts a release only of `attach_epoch - 1`.
+- **Fix:** store the previous owner's attach epoch in the record, and compare with that.
+
+## ADMIN-17: A trailing space or a capital in `failure_domain` puts both copies into one rack
+- **Cause:** `parse_servers` (src/config/cluster_config.cc) accepts any string, and placement compares bytes. The tables pad their cells, so they hide the space.
+- **Fix:** refuse surrounding white space, and two domains that differ only in case.

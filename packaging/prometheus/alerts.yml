@@ -31,7 +31,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} groups have both copies on one machine."
+          summary: "{{ $value }} groups have both copies on one machine or in one failure domain."
       - alert: FlowdiskReservationUnmet
         expr: max without (instance) (flowdisk_flow_unmet) > 0
         labels: {severity: critical}

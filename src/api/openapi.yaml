@@ -580,7 +580,7 @@ components:
         degraded_groups: {type: integer}
         unavailable_groups: {type: integer}
         moving_groups: {type: integer}
-        colocated_groups: {type: integer, description: Groups with both copies on one machine.}
+        colocated_groups: {type: integer, description: Groups with both copies on one machine or in one failure domain.}
         rebuild: {$ref: "#/components/schemas/Rebuild"}
         server_count: {type: integer}
         servers_up: {type: integer}

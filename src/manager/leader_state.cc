@@ -1,5 +1,7 @@
 #include "manager/leader_state.h"
 
+#include "manager/rollback_report.h"
+
 namespace flowdisk {
 
 LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& leadership,
@@ -83,6 +85,7 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (is_host && message.has_ownership_request()) {
     migrations.handle_request(peer.name, message.ownership_request().disk());
   } else if (peer.role == Role::kServer && message.has_server_report()) {
+    add_rollback_events(*this, peer.name, message.server_report());
     pool.handle_report(peer.name, message.server_report());
   } else if (peer.role == Role::kServer && message.has_access_report()) {
     access.handle_report(peer.name, message.access_report());

@@ -89,7 +89,8 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
   metrics.add_sample("unavailable_groups", "Groups whose I/O waits.",
                      status.groups.unavailable_count);
   metrics.add_sample("moving_groups", "Groups in a planned move.", status.groups.moving_count);
-  metrics.add_sample("colocated_groups", "Groups with both copies on one machine.",
+  metrics.add_sample("colocated_groups",
+                     "Groups with both copies on one machine or in one failure domain.",
                      status.colocated_group_count);
   metrics.add_sample("unmet_events_total", "Unmet reservation events that this leader has stored.",
                      state.events.get_unmet_count());

@@ -4,6 +4,7 @@
 
 #include "manager/admission.h"
 #include "manager/node_status.h"
+#include "manager/rollback_report.h"
 #include "placement/machines.h"
 #include "placement/merge.h"
 
@@ -28,6 +29,7 @@ bool add_servers(const LeaderState& state, PoolStatus& status) {
         report && entry.is_up() && !report->device_warning().empty()) {
       status.problems.push_back(fmt::format("{}: {}", name, report->device_warning()));
     }
+    add_rollback_problem(state, server, status.problems);
   }
   return are_healthy;
 }
@@ -190,7 +192,8 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   }
   if (status.colocated_group_count > 0 && !state.config.is_test_cluster) {
     status.problems.push_back(
-        fmt::format("groups with both copies on one machine: {}", status.colocated_group_count));
+        fmt::format("groups with both copies on one machine or in one failure domain: {}",
+                    status.colocated_group_count));
   }
   if (state.pool.is_measured() &&
       !check_reservations_fit(status.reserved_iops, status.capacity_iops)) {

@@ -8,6 +8,8 @@
 
 #include <csignal>
 #include <ctime>
+#include <fstream>
+#include <future>
 #include <set>
 
 #include "api/api_server.h"
@@ -49,6 +51,14 @@ std::string generate_secret() {
   std::string secret(kSecretBytes, '\0');
   FLOWDISK_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(secret.data()), kSecretBytes) == 1);
   return secret;
+}
+
+/// Returns the first 60 bits of the kernel's random boot id, or 0. Containers share it.
+uint64_t read_boot_id() {
+  std::string text;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+  std::erase(text, '-');
+  return std::strtoull(text.substr(0, 15).c_str(), nullptr, 16);
 }
 
 std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role) {
@@ -118,25 +128,32 @@ class NodeProcess {
     for (const Endpoint& endpoint : self_.endpoints) {
       addresses.insert(endpoint.get_listen_address());
     }
-    const auto server =
-        start_storage_server(*loop_, *network_, *storage, *metadata,
-                             {.name = self_.name,
-                              .listen_addresses = {addresses.begin(), addresses.end()},
-                              .managers = cluster_.list_addresses(NodeRole::kManager),
-                              .device_model = self_.device_model,
-                              .scrub_period = cluster_.scrub_period,
-                              .read_lease = cluster_.read_lease,
-                              .device_warning = device_warning,
-                              .has_rebuild_reserve = cluster_.has_rebuild_reserve,
-                              .get_busy_time = [this] { return loop_->get_busy_time(); },
-                              .get_cpu_time = read_thread_cpu_time,
-                              .revocations = revocations_->get_list()},
-                             [this](const Error& error) { stop_with_error(error); });
+    auto server = start_storage_server(*loop_, *network_, *storage, *metadata,
+                                       {.name = self_.name,
+                                        .listen_addresses = {addresses.begin(), addresses.end()},
+                                        .addresses = self_.describe_server().addresses,
+                                        .boot_id = read_boot_id(),
+                                        .managers = cluster_.list_addresses(NodeRole::kManager),
+                                        .device_model = self_.device_model,
+                                        .scrub_period = cluster_.scrub_period,
+                                        .read_lease = cluster_.read_lease,
+                                        .device_warning = device_warning,
+                                        .has_rebuild_reserve = cluster_.has_rebuild_reserve,
+                                        .get_busy_time = [this] { return loop_->get_busy_time(); },
+                                        .get_cpu_time = read_thread_cpu_time,
+                                        .revocations = revocations_->get_list()},
+                                       [this](const Error& error) { stop_with_error(error); });
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {
         server->set_model_speed(faults.device_speed);
       }
     });
+    if (std::optional<MetadataTransaction> transaction = server->create_final_transaction()) {
+      // Closes the connections, so that the failover does not wait for etcd.
+      server.reset();
+      // A thread has one loop, and this one's would acknowledge further writes.
+      std::async(std::launch::async, [&] { commit_on_new_loop(*transaction); }).get();
+    }
   }
 
   void run_host() {
@@ -217,9 +234,29 @@ class NodeProcess {
  private:
   using FaultHandler = std::function<void(const InjectedFaults&)>;
 
-  std::unique_ptr<MetadataStore> connect_metadata() {
+  std::unique_ptr<MetadataStore> connect_metadata() { return connect_metadata(*loop_); }
+
+  std::unique_ptr<MetadataStore> connect_metadata(LinuxLoop& loop) {
     return get_or_throw(create_etcd_store(
-        *loop_, {.endpoints = cluster_.list_etcd_urls(), .tls = credentials_.get_etcd_files()}));
+        loop, {.endpoints = cluster_.list_etcd_urls(), .tls = credentials_.get_etcd_files()}));
+  }
+
+  void commit_on_new_loop(const MetadataTransaction& transaction) {
+    const auto loop = get_or_throw(create_linux_loop());
+    const auto metadata = connect_metadata(*loop);
+    Result<int64_t> revision;
+    // Each attempt uses the next member.
+    for (size_t attempt = 0; attempt < cluster_.list_etcd_urls().size(); ++attempt) {
+      metadata->commit(transaction, [&](Result<int64_t> result) {
+        revision = std::move(result);
+        loop->stop();
+      });
+      loop->run();
+      if (revision) {
+        return;
+      }
+    }
+    spdlog::warn("cannot record the store's last position: {}", revision.error().message);
   }
 
   void create_socket_directory() {

@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "placement/home_assignment.h"
+#include "placement/machines.h"
 #include "placement/merge.h"
 
 namespace flowdisk {
@@ -33,23 +34,36 @@ PlacementLoad count_members(const pb::ClusterMap& map) {
   return load;
 }
 
+/// Returns the overlap of the safest pair of complete members that does not include `removed`.
+Overlap find_least_overlap(const pb::ClusterMap& map, const pb::Group& group, ServerId removed) {
+  Overlap overlap = Overlap::kSameServer;
+  const auto is_kept = [&](const pb::Member& member) {
+    return member.state() == pb::Member::COMPLETE && member.server() != removed;
+  };
+  for (const pb::Member& first : group.members()) {
+    for (const pb::Member& second : group.members()) {
+      if (is_kept(first) && is_kept(second)) {
+        overlap = std::min(overlap, get_overlap(map, first.server(), second.server()));
+      }
+    }
+  }
+  return overlap;
+}
+
 /// Removes the members that are not home servers and that two complete copies do not need.
 void remove_surplus_members(const pb::ClusterMap& map, pb::Group& group) {
-  int copy_count = count_live_copies(map, group);
-  if (copy_count < 2) {
+  if (count_live_copies(map, group) < 2) {
     return;
   }
   remove_members(group, [&](const pb::Member& member) {
-    if (is_home_server(group, member.server())) {
-      return false;
-    }
-    if (member.state() != pb::Member::COMPLETE) {
-      return true;
-    }
-    const bool is_surplus = copy_count > 2;
-    copy_count -= is_surplus ? 1 : 0;
-    return is_surplus;
+    return !is_home_server(group, member.server()) && member.state() != pb::Member::COMPLETE;
   });
+  while (count_live_copies(map, group) > std::max(2, group.home_servers_size())) {
+    const ServerId surplus = std::ranges::min(list_members(group), {}, [&](ServerId server) {
+      return std::pair(is_home_server(group, server), find_least_overlap(map, group, server));
+    });
+    remove_members(group, [&](const pb::Member& member) { return member.server() == surplus; });
+  }
 }
 
 /// A server that is short of space has no room for the writes of a group that it is leaving.
@@ -103,6 +117,15 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   add_backfilling_members(map, group, group.home_servers());
 }
 
+/// Returns true if no server can still bring data from before an accepted loss into the group.
+bool has_no_outdated_copy(const pb::ClusterMap& map, const pb::Group& group) {
+  return std::ranges::all_of(map.servers(),
+                             [](const pb::ServerEntry& entry) {
+                               return entry.is_up() || entry.mode() == pb::ServerEntry::REMOVED;
+                             }) &&
+         count_live_copies(map, group) == group.members_size();
+}
+
 void add_substitutes(pb::ClusterMap& map) {
   PlacementLoad load = count_members(map);
   for (pb::Group& group : *map.mutable_groups()) {
@@ -132,6 +155,7 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
   for (pb::Group& group : *next.mutable_groups()) {
     drop_unreliable_holdings(next, group);
     update_members(next, group);
+    group.set_has_accepted_loss(group.has_accepted_loss() && !has_no_outdated_copy(next, group));
   }
   add_substitutes(next);
   for (int index = 0; index < next.groups_size(); ++index) {

@@ -106,14 +106,20 @@ std::optional<std::vector<ServerId>> find_cover(const std::vector<Holding>& hold
   return servers;
 }
 
+void add_backfilling_member(const pb::ClusterMap& map, pb::Group& group, ServerId server) {
+  if (find_member(group, server) == nullptr) {
+    pb::Member& member = *group.add_members();
+    member.set_server(server);
+    member.set_state(pb::Member::BACKFILLING);
+    member.set_join_epoch(map.epoch());
+  }
+}
+
 void add_backfilling_members(const pb::ClusterMap& map, pb::Group& group,
                              absl::Span<const ServerId> servers) {
   for (const ServerId server : servers) {
-    if (map.servers(server).is_up() && find_member(group, server) == nullptr) {
-      pb::Member& member = *group.add_members();
-      member.set_server(server);
-      member.set_state(pb::Member::BACKFILLING);
-      member.set_join_epoch(map.epoch());
+    if (map.servers(server).is_up()) {
+      add_backfilling_member(map, group, server);
     }
   }
 }

@@ -38,7 +38,9 @@ bool is_holder(const pb::Group& group, ServerId server);
 /// Returns few servers of `holdings` that together hold every epoch, the latest full copy first.
 std::optional<std::vector<ServerId>> find_cover(const std::vector<Holding>& holdings);
 
-/// Skips the servers that are down or members. `map` has the next epoch, here and below.
+/// Does nothing for a member. `map` has the next epoch, here and below.
+void add_backfilling_member(const pb::ClusterMap& map, pb::Group& group, ServerId server);
+/// Skips the servers that are down.
 void add_backfilling_members(const pb::ClusterMap& map, pb::Group& group,
                              absl::Span<const ServerId> servers);
 /// Removes a member, and remembers what it holds.

@@ -25,7 +25,9 @@ bool is_colocated(const pb::ClusterMap& map, const pb::Group& group) {
     }
   }
   return servers.size() >= 2 && std::ranges::all_of(servers, [&](ServerId server) {
-           return share_machine(map, servers.front(), server);
+           const uint64_t boot_id = map.servers(server).boot_id();
+           return get_overlap(map, servers.front(), server) != Overlap::kNone ||
+                  (boot_id != 0 && boot_id == map.servers(servers.front()).boot_id());
          });
 }
 

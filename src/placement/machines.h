@@ -19,7 +19,8 @@ Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second);
 /// Returns the servers of each machine, without removed servers.
 std::vector<std::vector<ServerId>> list_machines(const pb::ClusterMap& map);
 
-/// Counts the groups that have two or more live complete copies, all on one machine.
+/// Counts the groups that have two or more live complete copies, all on one machine or in one
+/// failure domain. Servers with the same `boot_id` are on one machine, whatever their addresses.
 uint32_t count_colocated_groups(const pb::ClusterMap& map);
 
 }  // namespace flowdisk

@@ -84,13 +84,14 @@ Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::str
                       name);
   }
   // Without any copy, the group starts empty.
-  const std::vector<ServerId> members =
-      servers.empty() ? std::vector{group.home_servers(0)} : servers;
+  const ServerId home = group.home_servers(map.servers(group.home_servers(0)).is_up() ? 0 : 1);
+  const std::vector<ServerId> members = servers.empty() ? std::vector{home} : servers;
+  // A merge waits for a server that is down, until that returns or is abandoned too.
   for (const ServerId server : members) {
-    if (!map.servers(server).is_up()) {
+    if (!map.servers(server).is_up() && !accepts_data_loss) {
       return make_error(ErrorCode::kConflict,
-                        "server '{}' is down and may hold data of server '{}'; start it or "
-                        "abandon it first",
+                        "server '{}' is down and may hold data of server '{}'; start it, or "
+                        "abandon both with accept_data_loss",
                         map.servers(server).name(), name);
     }
   }
@@ -98,6 +99,7 @@ Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::str
   if (servers.empty()) {
     group.mutable_members(0)->set_state(pb::Member::COMPLETE);
   }
+  group.set_has_accepted_loss(group.has_accepted_loss() || !cover);
   return {};
 }
 
@@ -201,6 +203,12 @@ Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_vie
   }
   for (pb::Group& group : *next->mutable_groups()) {
     if (is_arbiter(group, server)) {
+      if (!accepts_data_loss) {
+        return make_error(ErrorCode::kConflict,
+                          "only server '{}' knows the contents of disputed sectors, which may "
+                          "change without it; abandoning it requires accept_data_loss",
+                          name);
+      }
       group.mutable_merge()->clear_arbiters();
     }
     const bool is_in_merge =
@@ -218,6 +226,15 @@ Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_vie
   return next;
 }
 
+StorePosition get_store_position(const pb::ServerEntry& entry) {
+  return {.saved_epoch = entry.saved_epoch(), .sequence = entry.durable_position()};
+}
+
+void set_store_position(pb::ServerEntry& entry, StorePosition position) {
+  entry.set_saved_epoch(position.saved_epoch);
+  entry.set_durable_position(position.sequence);
+}
+
 Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request) {
   pb::ClusterMap next = advance_epoch(map);
   pb::ServerEntry& entry = *next.mutable_servers(request.server);
@@ -227,8 +244,8 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
   if (entry.incarnation() != request.incarnation) {
     const bool is_store_stale =
         (entry.store_id() != request.store_id ||
-         request.recovered_position <
-             std::max(entry.durable_position(), request.witnessed_position)) &&
+         request.recovered_position.is_behind(get_store_position(entry)) ||
+         request.recovered_position.is_behind(request.witnessed_position)) &&
         is_enforced(SafetyRule::kDetectStaleStore);
     // A server that never joined has acknowledged nothing, so its empty copies are current.
     if (entry.store_id() != 0) {
@@ -242,7 +259,8 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
     entry.set_store_id(request.store_id);
     entry.set_incarnation(request.incarnation);
     entry.set_merging_incarnation(request.incarnation);
-    entry.set_durable_position(request.recovered_position);
+    set_store_position(entry, request.recovered_position);
+    entry.set_boot_id(request.boot_id);
   }
   entry.set_is_up(true);
   entry.clear_down_reason();

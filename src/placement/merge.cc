@@ -122,7 +122,9 @@ std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const
 void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,
                  const std::vector<ServerId>& arbiters) {
   remove_down_members(map, group);
-  add_backfilling_members(map, group, servers);
+  for (const ServerId server : servers) {
+    add_backfilling_member(map, group, server);
+  }
   group.mutable_merge()->mutable_servers()->Assign(servers.begin(), servers.end());
   group.mutable_merge()->mutable_arbiters()->Assign(arbiters.begin(), arbiters.end());
   group.set_epoch(map.epoch());

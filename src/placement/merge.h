@@ -37,7 +37,7 @@ std::optional<std::vector<ServerId>> find_merge_servers(const pb::ClusterMap& ma
 /// and their base starts the merge once it knows the disputed sectors. Until then, the return of
 /// the down server undoes the plan.
 std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const pb::Group& group);
-/// Makes the up `servers` the group's merge, and removes the members that are down.
+/// Makes `servers` the group's merge, and removes the other members that are down.
 void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,
                  const std::vector<ServerId>& arbiters);
 

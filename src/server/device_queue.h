@@ -73,6 +73,7 @@ class DeviceQueue {
   virtual DeviceStatistics get_statistics() const = 0;
   /// Changes the speed of the device model only; 1 is the configured speed.
   virtual void set_model_speed(double speed) = 0;
+  virtual void set_maintenance_paused(bool is_paused) = 0;
 };
 
 std::unique_ptr<DeviceQueue> create_device_queue(EventLoop& loop, BlockStore& store,

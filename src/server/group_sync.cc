@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/safety_rule.h"
+#include "server/rollback_repair.h"
 
 namespace flowdisk {
 namespace {
@@ -92,8 +93,9 @@ void GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
     return true;
   });
   for (const Extent& local : extents) {
-    has_page_failed_ |= !copier_.store_extent(
-        {.disk = local.disk, .range = local.range, .kind = ExtentKind::kZero}, {});
+    const Extent hole{.disk = local.disk, .range = local.range, .kind = ExtentKind::kZero};
+    collect_offers(hole);
+    has_page_failed_ |= !copier_.store_extent(hole, {});
   }
 }
 
@@ -101,6 +103,7 @@ void GroupSync::compare_extent(Extent incoming) {
   if (context_.access.is_deleted(incoming.disk)) {
     return;
   }
+  collect_offers(incoming);
   // A failing device may lose each repaired block again, so that no scan lists it as lost.
   const auto is_inside = [&](const DiskRange& corrupt) {
     return corrupt.disk == incoming.disk && corrupt.range.offset >= incoming.range.offset &&
@@ -185,8 +188,48 @@ void GroupSync::continue_page() {
     });
   }
   if (outstanding_units_ == 0) {
-    resolve_lost_writes();
+    offer_extents(0);
   }
+}
+
+void GroupSync::collect_offers(const Extent& incoming) {
+  if (plan_.mode != SyncMode::kAuthoritative) {
+    return;
+  }
+  for (const Extent& extent : list_rolled_back_versions(context_, plan_.source.group, incoming)) {
+    offered_extents_.push_back(extent);
+    // No such write was in flight during the scan, and an older release ignores the offer.
+    has_page_failed_ |= is_superseded(*fences_, extent);
+  }
+}
+
+void GroupSync::offer_extents(int member_index) {
+  const auto& members = context_.maps.get_map().groups(plan_.source.group).members();
+  if (offered_extents_.empty() || member_index > members.size()) {
+    offered_extents_.clear();
+    return resolve_lost_writes();
+  }
+  const bool is_last = member_index == members.size();
+  const ServerId server = is_last ? plan_.source.server : members[member_index].server();
+  if (!is_last && (server == plan_.source.server || server == context_.maps.get_own_id())) {
+    return offer_extents(member_index + 1);
+  }
+  pb::SyncRequest request;
+  pb::ScanRequest& scan = *request.mutable_scan();
+  encode_group_epoch(plan_.source, scan.mutable_group());
+  encode_key({.offset = kSectorBytes}, scan.mutable_end());
+  for (const Extent& extent : offered_extents_) {
+    encode_extent(extent, scan.add_offered_extents());
+  }
+  links_.send_sync_request(
+      server, std::move(request),
+      lifetime_.guard([this, member_index](const pb::SyncReply& reply, const Buffer&) {
+        if (reply.status() == pb::SyncReply::UNAVAILABLE || reply.lacks_offered_extent()) {
+          has_page_failed_ = true;
+          offered_extents_.clear();
+        }
+        offer_extents(member_index + 1);
+      }));
 }
 
 void GroupSync::resolve_lost_writes() {
@@ -243,7 +286,8 @@ bool GroupSync::should_replace(const Extent& incoming, const Extent& local) cons
          // A complete source has every acknowledged write, and the host resends any other.
          (plan_.mode == SyncMode::kAuthoritative && local.is_torn) ||
          (plan_.mode == SyncMode::kAuthoritative && local.version > incoming.version &&
-          is_superseded(*fences_, local) && is_enforced(SafetyRule::kReplaceSuperseded));
+          is_superseded(*fences_, local) && is_enforced(SafetyRule::kReplaceSuperseded) &&
+          !replaces_confirmed_version(context_, plan_.source.group, incoming, local));
 }
 
 }  // namespace flowdisk

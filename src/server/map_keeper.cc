@@ -37,9 +37,7 @@ MapKeeper::MapKeeper(EventLoop& loop, MetadataStore& metadata, BlockStore& store
   poll_timer_.start_soon();
 }
 
-bool MapKeeper::is_up() const {
-  return get_own_entry().is_up() && get_own_entry().incarnation() == incarnation_;
-}
+bool MapKeeper::is_up() const { return get_own_entry().is_up() && has_joined(); }
 
 const pb::Member* MapKeeper::find_own_member(GroupId group) const {
   const bool is_known = group < static_cast<GroupId>(map_->groups_size());
@@ -75,8 +73,7 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
   if (!own_id) {
     return;
   }
-  if (map_ && get_own_entry().incarnation() == incarnation_ &&
-      map.servers(own_id_).incarnation() != incarnation_) {
+  if (map_ && has_joined() && map.servers(own_id_).incarnation() != incarnation_) {
     fail("was replaced by another process with the same name");
     return;
   }
@@ -84,7 +81,7 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
   own_id_ = *own_id;
   map_ = std::move(map);
   // A commit before the join would raise the durable position, and could hide a rollback.
-  if (get_own_entry().incarnation() == incarnation_) {
+  if (has_joined()) {
     const auto is_new_membership = [this](const pb::Group& group) {
       return group.epoch() > saved_epoch_ && find_member(group, own_id_) != nullptr;
     };
@@ -102,6 +99,8 @@ void MapKeeper::save_map() {
   save_timer_.cancel();
   saved_epoch_ = map_->epoch();
   store_.set_label(map_->SerializeAsString());
+  store_.wait_until_durable(
+      lifetime_.guard([this, epoch = saved_epoch_] { durable_epoch_ = epoch; }));
 }
 
 void MapKeeper::poll() {

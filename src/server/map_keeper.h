@@ -36,6 +36,10 @@ class MapKeeper {
   ServerId get_own_id() const { return own_id_; }
   const pb::ServerEntry& get_own_entry() const { return map_->servers(own_id_); }
   uint64_t get_incarnation() const { return incarnation_; }
+  /// Returns true once the map names this process. Until then nothing may change the store.
+  bool has_joined() const { return get_own_entry().incarnation() == incarnation_; }
+  /// Returns the epoch of the latest map that this process has saved durably, or 0.
+  Epoch get_durable_epoch() const { return durable_epoch_; }
   /// Returns true once etcd has held a map of this server's pool. Until then the store, or etcd's
   /// other keys, may be those of another pool.
   bool is_pool_confirmed() const { return is_pool_confirmed_; }
@@ -74,6 +78,7 @@ class MapKeeper {
   const uint64_t incarnation_ = loop_.generate_random() | 1;
   std::optional<pb::ClusterMap> map_;
   Epoch saved_epoch_ = 0;
+  Epoch durable_epoch_ = 0;
   ServerId own_id_ = 0;
   bool is_pool_confirmed_ = false;
   uint64_t refused_pool_id_ = 0;

@@ -1,11 +1,13 @@
 #include "server/membership.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "placement/merge.h"
 #include "placement/voluntary_eviction.h"
+#include "server/storage_server.h"
 
 namespace flowdisk {
 namespace {
@@ -20,7 +22,7 @@ constexpr uint32_t kMaxRejoinDoublings = 6;
 constexpr int kTrialDelayFactor = 16;
 /// A server that has been up for this long has its evictions forgotten.
 constexpr Duration kEvictionMemory = 120s;
-/// Bounds the age of a rollback that goes undetected after a restart of every server.
+/// A metadata restore and older releases know only the positions in the map.
 constexpr Duration kPositionRefreshInterval = 15s;
 /// How long a restarted server waits for the peers that could reveal a rollback of its store.
 constexpr Duration kWitnessTimeout = 200ms;
@@ -32,14 +34,24 @@ Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
          (1 << (std::clamp(entry.eviction_count(), 1U, kMaxRejoinDoublings + 1) - 1));
 }
 
+/// A process that the map does not lead to would only depose the one that has replaced it.
+Result<> check_addresses(const pb::ServerEntry& entry, const std::vector<std::string>& addresses) {
+  if (addresses.empty() ||
+      std::ranges::find_first_of(addresses, entry.addresses()) != addresses.end()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "this process has the addresses {1}, but the pool knows server '{0}' at {2}; "
+      "stop this process, or run 'flowdisk server update {0}' if the server has moved",
+      entry.name(), fmt::join(addresses, ", "), fmt::join(entry.addresses(), ", "));
+}
+
 }  // namespace
 
 Membership::Membership(const ServerContext& context, PeerMonitor& monitor,
-                       const SpeedMonitor& speed, uint64_t recovered_position)
-    : context_(context),
-      monitor_(monitor),
-      speed_(speed),
-      recovered_position_(recovered_position) {}
+                       const SpeedMonitor& speed)
+    : context_(context), monitor_(monitor), speed_(speed) {}
 
 void Membership::review() {
   const bool is_up = context_.maps.is_up();
@@ -53,6 +65,11 @@ void Membership::review() {
                      : fmt::format("down ({}), with a rejoin delay of {:.0f} s,",
                                    entry.down_reason(), to_seconds(compute_rejoin_delay(entry))),
                  context_.maps.get_map().epoch());
+  }
+  if (const bool is_waiting = is_duplicate();
+      std::exchange(was_duplicate_, is_waiting) != is_waiting && is_waiting) {
+    spdlog::warn("waiting to join: another process still answers as server '{}'; stop one of them",
+                 context_.config.name);
   }
   if (!is_up && !monitor_.get_device_problem().empty()) {
     if (has_full_substitute()) {
@@ -86,10 +103,15 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
     if (!should_join()) {
       return std::nullopt;
     }
-    Result<pb::ClusterMap> next =
-        join_server(map, {context_.maps.get_own_id(), context_.store.get_store_id(),
-                          context_.maps.get_incarnation(), recovered_position_,
-                          monitor_.get_witnessed_position()});
+    Result<pb::ClusterMap> next = join_server(
+        map, {context_.maps.get_own_id(), context_.store.get_store_id(),
+              context_.maps.get_incarnation(), context_.positions.get_recovered_position(),
+              monitor_.get_witnessed_position(), context_.config.boot_id});
+    if (const Result<> checked =
+            check_addresses(context_.maps.get_own_entry(), context_.config.addresses);
+        !checked) {
+      next = std::unexpected(checked.error());
+    }
     if (!next) {
       spdlog::error("cannot join the pool: {}", next.error().message);
       earliest_review_time_ = context_.loop.now() + kRefusedJoinDelay;
@@ -109,9 +131,18 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
   return next;
 }
 
+bool Membership::is_duplicate() const {
+  return !context_.maps.has_joined() &&
+         std::ranges::any_of(monitor_.list_up_peers(), [&](ServerId peer) {
+           return monitor_.is_responsive(peer) &&
+                  monitor_.get_peer(peer).reply.is_sender_duplicate();
+         });
+}
+
 bool Membership::should_join() const {
   const pb::ServerEntry& entry = context_.maps.get_own_entry();
-  if (!context_.access.is_loaded() || was_up_.value_or(false)) {
+  if (!context_.access.is_loaded() || !context_.positions.is_loaded() || was_up_.value_or(false) ||
+      is_duplicate()) {
     return false;
   }
   const bool reaches_all = std::ranges::all_of(

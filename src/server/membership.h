@@ -14,9 +14,7 @@ namespace flowdisk {
 
 class Membership {
  public:
-  /// `recovered_position` is the store's durable position before this process wrote to it.
-  Membership(const ServerContext& context, PeerMonitor& monitor, const SpeedMonitor& speed,
-             uint64_t recovered_position);
+  Membership(const ServerContext& context, PeerMonitor& monitor, const SpeedMonitor& speed);
 
   /// Schedules a decision.
   void request_review() { review_timer_.start_no_later_than(earliest_review_time_); }
@@ -25,6 +23,8 @@ class Membership {
   void review();
   std::optional<pb::ClusterMap> compute_next_map();
   bool should_join() const;
+  /// Returns true if a peer still hears the process that the map names for this server.
+  bool is_duplicate() const;
   bool is_needed_by_a_group() const;
   /// Returns true if this server has looked slow since its latest probation began.
   bool needs_probation() const { return probation_time_ <= speed_.get_slow_time(); }
@@ -42,11 +42,11 @@ class Membership {
   const ServerContext context_;
   PeerMonitor& monitor_;
   const SpeedMonitor& speed_;
-  const uint64_t recovered_position_;
   const Time start_time_ = context_.loop.now();
   DeviceProbation probation_{context_, monitor_};
   Time probation_time_ = Time::min();
   bool is_proposing_ = false;
+  bool was_duplicate_ = false;
   std::optional<bool> was_up_;
   /// When this process last went up or down.
   Time state_change_time_ = context_.loop.now();

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/safety_rule.h"
+#include "placement/map_transitions.h"
 
 namespace flowdisk {
 namespace {
@@ -88,20 +89,22 @@ bool PeerMonitor::record_positions(pb::ClusterMap& map) const {
     const pb::PeerHeartbeatReply& reply = peers_[server].reply;
     const bool is_self = server == context_.maps.get_own_id();
     const uint64_t incarnation = is_self ? context_.maps.get_incarnation() : reply.incarnation();
-    const uint64_t position = is_self ? written_position_ : reply.durable_position();
-    if (incarnation == entry.incarnation() && position > entry.durable_position()) {
-      entry.set_durable_position(position);
+    StorePosition position = is_self ? context_.positions.get_written_position()
+                                     : StorePosition{reply.saved_epoch(), reply.durable_position()};
+    if (incarnation == entry.incarnation() && get_store_position(entry).is_behind(position)) {
+      position.raise_to(get_store_position(entry));
+      set_store_position(entry, position);
       has_grown = true;
     }
   }
   return has_grown;
 }
 
-uint64_t PeerMonitor::get_witnessed_position() const {
-  uint64_t position = 0;
+StorePosition PeerMonitor::get_witnessed_position() const {
+  StorePosition position = context_.positions.get_recorded_position();
   for (const Peer& peer : peers_) {
     if (peer.reply.sender_incarnation() == context_.maps.get_own_entry().incarnation()) {
-      position = std::max(position, peer.reply.sender_position());
+      position.raise_to({peer.reply.sender_saved_epoch(), peer.reply.sender_position()});
     }
   }
   return position;
@@ -124,12 +127,18 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_send_time_ns(heartbeat.send_time_ns());
   reply.set_map_epoch(map.epoch());
   reply.set_incarnation(context_.maps.get_incarnation());
-  reply.set_durable_position(written_position_);
+  const StorePosition position = context_.positions.get_written_position();
+  reply.set_durable_position(position.sequence);
+  reply.set_saved_epoch(position.saved_epoch);
+  reply.set_is_position_overdue(context_.positions.is_overdue());
   const DeviceStatistics device = context_.device.get_statistics();
   reply.set_capacity_units(device.device_capacity_units);
   reply.set_proved_capacity_units(device.proved_capacity_units);
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
+  reply.set_sender_saved_epoch(peers_[sender].reply.saved_epoch());
+  reply.set_is_sender_duplicate(is_responsive(sender) &&
+                                heartbeat.incarnation() != map.servers(sender).incarnation());
   reply.set_device_problem(get_device_problem());
   reply.set_is_stuck(watchdog_.get_diagnosis().is_stuck);
   if (heartbeat.map_epoch() < map.epoch() && !heartbeat.omits_map()) {
@@ -226,6 +235,10 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
   }
   Peer& peer = peers_[server];
   peer.reply = reply;
+  if (reply.is_position_overdue()) {
+    context_.positions.add_peer_position(reply.incarnation(),
+                                         {reply.saved_epoch(), reply.durable_position()});
+  }
   peer.reply_time = context_.loop.now();
   peer.suspicion_time = peer.reply_time + watchdog_.get_failure_timeout();
   if (!reply.device_problem().empty() || !context_.maps.is_up()) {

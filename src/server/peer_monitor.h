@@ -63,11 +63,12 @@ class PeerMonitor {
   /// counts.
   bool check_read_lease(const pb::Group& group, Time time, bool needs_confirmation);
   /// Records that the store's durable position now covers a host's write.
-  void record_durable_write() { written_position_ = context_.store.get_durable_position(); }
+  void record_durable_write() { context_.positions.record_durable_write(); }
   /// Copies the known durable positions into `map`. Returns true if one has grown.
   bool record_positions(pb::ClusterMap& map) const;
-  /// Returns the highest durable position that a peer saw in the process that the map names.
-  uint64_t get_witnessed_position() const;
+  /// Returns the highest durable position that a peer or etcd has for the process that the map
+  /// names.
+  StorePosition get_witnessed_position() const;
 
   /// Returns the fields that other services contribute to the answers to heartbeats.
   pb::PeerHeartbeatReply& get_own_report() { return own_report_; }
@@ -96,7 +97,6 @@ class PeerMonitor {
   PeerLinks links_;
   std::deque<Peer> peers_;
   pb::PeerHeartbeatReply own_report_;
-  uint64_t written_position_ = 0;
   std::optional<ServerId> dropping_peer_;
   /// When a peer's heartbeat last named this server in `dropping_server`.
   Time drop_report_time_ = Time::min();

@@ -9,18 +9,20 @@ namespace {
 
 /// Half of the delay that P5 allows beyond an idle pool's latency.
 constexpr Duration kMinReportedDelay = 250us;
+/// How long health stays degraded after the repair of a rollback. Outlasts a manager's failover.
+constexpr Duration kRollbackReportDuration = 600s;
 
 }  // namespace
 
 ServerServices::ServerServices(const ServerContext& context, Network& network,
-                               const ServerConfig& config, uint64_t recovered_position)
+                               const ServerConfig& config)
     : context_(context),
       device_warning_(config.device_warning),
       monitor_(context, network, config.read_lease,
                {.on_health_update = [this] { membership_.request_review(); },
                 .on_confirmation = [this] { io_.resume_reads(); }}),
       speed_(context, network, monitor_, config.get_cpu_time),
-      membership_(context, monitor_, speed_, recovered_position),
+      membership_(context, monitor_, speed_),
       planner_(context, monitor_),
       repairs_(context, monitor_.get_links()),
       scrubber_(context, repairs_, config.scrub_period),
@@ -126,6 +128,11 @@ void ServerServices::send_report() {
   report.set_scrub_delay_seconds(scrubber_.get_reported_delay() / 1s);
   report.set_device_warning(device_warning_);
   report.set_device_problem(describe_problem());
+  for (const auto& [disk, time] : context_.rollbacks.detection_times) {
+    if (context_.loop.now() - time < kRollbackReportDuration) {
+      report.add_rolled_back_disks(disk);
+    }
+  }
   manager_->send(message);
 }
 

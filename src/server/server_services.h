@@ -18,8 +18,7 @@ namespace flowdisk {
 
 class ServerServices {
  public:
-  ServerServices(const ServerContext& context, Network& network, const ServerConfig& config,
-                 uint64_t recovered_position);
+  ServerServices(const ServerContext& context, Network& network, const ServerConfig& config);
 
   Result<> listen(std::span<const std::string> addresses) { return listeners_.start(addresses); }
   void handle_map(bool has_server_changed);

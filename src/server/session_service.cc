@@ -56,9 +56,11 @@ void answer_open(const ServerContext& context, const std::shared_ptr<InboundConn
     return;
   }
   encode_session(previous_fence, reply.mutable_fence());
-  Task send = [permit = RequestPermit(connection, 0), message = std::move(message),
+  Task send = [&positions = context.positions, permit = RequestPermit(connection, 0),
+               message = std::move(message),
                ranges =
                    context.store.list_in_doubt(request.disk(), decode_session(request.session()))] {
+    positions.record_durable_write();
     send_open_replies(permit.get_connection(), message, ranges);
   };
   if (is_enforced(SafetyRule::kOpenAfterDurable)) {

@@ -196,6 +196,7 @@ void SyncPlanner::start_cleaners() {
                    return is_superseded(*source.fences, local);
                  });
         }};
+    request.keeps_confirmed_versions = true;
     progress.is_clean = request.ranges.empty();
     if (progress.is_clean) {
       continue;

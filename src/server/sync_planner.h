@@ -11,6 +11,7 @@
 #include "server/dispute_finder.h"
 #include "server/peer_monitor.h"
 #include "server/range_replacer.h"
+#include "server/rollback_repair.h"
 #include "server/sync_plan.h"
 
 namespace flowdisk {
@@ -80,6 +81,7 @@ class SyncPlanner {
 
   const ServerContext context_;
   PeerMonitor& monitor_;
+  RollbackRepair rollback_repair_{context_, monitor_.get_links()};
   std::map<GroupId, Entry> entries_;
   absl::btree_set<ServerId> sources_with_fence_request_;
   bool is_proposing_ = false;

@@ -32,7 +32,9 @@ TEST(LastCopy, AbandoningTheSourceOfARebuildEndsItsDisputesAndLosesNoAcknowledge
   ASSERT_TRUE(other_disk.read_range({0, kMiB}));
   ASSERT_FALSE(cluster.read_block());
 
-  ASSERT_EQ(abandon_server(cluster, 0), 200);
+  ASSERT_EQ(abandon_server(cluster, 0), 409);
+  ASSERT_FALSE(cluster.read_block());
+  ASSERT_EQ(abandon_server(cluster, 0, true), 200);
   EXPECT_TRUE(other_disk.read_range({0, kMiB}));
   EXPECT_TRUE(cluster.read_block());
   expect_intact_copies(cluster);
@@ -50,6 +52,31 @@ TEST(LastCopy, AbandoningBothMembersNeedsConsentAndRestoresService) {
 
   ASSERT_EQ(abandon_server(cluster, first_status == 409 ? 0 : 1, true), 200);
   EXPECT_TRUE(cluster.write_block());
+  expect_intact_copies(cluster);
+}
+
+TEST(LastCopy, TwoLostServersWithPartsOfEachOthersGroupsCanBeAbandoned) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.size_bytes = 3 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  for (const ServerId server : {1, 2}) {
+    SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
+      return message.peer.sync_reply().has_end();
+    });
+  }
+  for (const ServerId server : {0, 1, 2}) {
+    cluster.get_server(server).crash();
+    ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(server).is_up(); }));
+  }
+  cluster.get_server(0).start();
+  cluster.run_for(10s);
+
+  for (const ServerId server : {1, 2}) {
+    EXPECT_EQ(abandon_server(cluster, server), 409);
+    ASSERT_EQ(abandon_server(cluster, server, true), 200);
+  }
+  EXPECT_TRUE(cluster.wait_until_replicated());
+  EXPECT_TRUE(disk.write_range({0, disk.get_size()}));
   expect_intact_copies(cluster);
 }
 

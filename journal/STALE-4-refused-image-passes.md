@@ -1,0 +1,8 @@
+# STALE-4-refused-image-passes
+
+- **Found by:** an independent test of recovery (model-labelled).
+- **Symptom:** A refused image passed at its next start.
+- **Cause:** Purges before the join raised its commit count.
+- **Fix:** Revocations and maintenance change the store only after the join.
+- **Test:** `StaleStore.ARefusedImageCommitsNothing`.
+- **Cost and limits:** Recovery still commits the correction of a torn last commit before the join.

@@ -1,0 +1,8 @@
+# STALE-8-two-lost-servers
+
+- **Found by:** an independent test of the operator's tools (model-labelled).
+- **Symptom:** Neither of two lost servers could be abandoned.
+- **Cause:** Each abandonment required the other server to be up.
+- **Fix:** With `--accept-data-loss`, the merge starts with the down server and waits for it.
+- **Test:** `LastCopy.TwoLostServers*`.
+- **Cost and limits:** None known.

@@ -1,0 +1,139 @@
+// A server that starts on an older image of its store, or beside another process of its name.
+#include <gmock/gmock.h>
+
+#include "protocol/metadata_keys.h"
+#include "simulation/single_group_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using testing::IsEmpty;
+
+class StaleStore : public testing::Test {
+ protected:
+  /// Ends a power loss of the pool without server 0.
+  void start_without_partner(const DeviceImage& image) {
+    cluster.crash_all_servers();
+    server.device.restore_image(image);
+    for (const ServerId index : {1, 2, 3}) {
+      cluster.get_server(index).start();
+    }
+    cluster.wait_until_up(0, false);
+    cluster.run_for(5s);
+  }
+
+  void expect_refusal_and_recovery() {
+    EXPECT_FALSE(cluster.read_block());
+    EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  }
+
+  SingleGroupCluster cluster;
+  ServerNode& server = cluster.get_server(1);
+  const DeviceImage first_image = server.device.get_durable_image();
+};
+
+TEST_F(StaleStore, ARecentImageIsDetectedAfterAPowerLossOfThePool) {
+  ASSERT_TRUE(cluster.write_block());
+  cluster.run_for(300ms);
+  start_without_partner(first_image);
+  expect_refusal_and_recovery();
+}
+
+TEST_F(StaleStore, AStopRecordsTheLastWrite) {
+  ASSERT_TRUE(cluster.write_block());
+  ASSERT_TRUE(
+      cluster.get_metadata().commit_now(server.get_role().create_final_transaction().value()));
+  start_without_partner(first_image);
+  expect_refusal_and_recovery();
+}
+
+TEST_F(StaleStore, PeersRecordThePositionOfAServerWithoutEtcd) {
+  for (const char* name : {"server-0", "server-1"}) {
+    cluster.get_network().block_both_ways({name, SimMetadata::kMachine});
+  }
+  ASSERT_TRUE(cluster.write_block());
+  cluster.run_for(1500ms);
+  cluster.get_network().heal_all();
+  start_without_partner(first_image);
+  expect_refusal_and_recovery();
+}
+
+TEST_F(StaleStore, AnImageOfAnAbandonedHistoryIsDetectedWhateverItsCommitCount) {
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(cluster.write_block());
+  }
+  cluster.run_for(20s);
+  const DeviceImage second_image = server.device.get_durable_image();
+  server.crash();
+  server.device.restore_image(first_image);
+  server.start();
+  cluster.run_for(15s);
+  ASSERT_TRUE(cluster.write_block());
+  cluster.run_for(20s);
+  start_without_partner(second_image);
+  expect_refusal_and_recovery();
+}
+
+TEST_F(StaleStore, ARefusedImageCommitsNothing) {
+  ASSERT_TRUE(cluster.add_disk({.name = "unused", .host = 1}).write_range({0, kUnitBytes}));
+  const DeviceImage image = server.device.get_durable_image();
+  ASSERT_TRUE(cluster.write_block());
+  cluster.run_for(20s);
+  start_without_partner(image);
+  const uint64_t position = server.get_role().get_store()->get_durable_position();
+  pb::Revocation revocation;
+  revocation.set_disk(cluster.get_disks().back()->get_id());
+  revocation.set_is_deleted(true);
+  ASSERT_TRUE(cluster.get_metadata().commit_now(
+      {.mutations = {{fmt::format("{}9", kRevocationPrefix), revocation.SerializeAsString()}}}));
+  cluster.run_for(5s);
+  EXPECT_EQ(server.get_role().get_store()->get_durable_position(), position);
+}
+
+/// The parameter tells whether the host crashes too, so that the writes are of an earlier session.
+class UndetectedRollback : public StaleStore, public testing::WithParamInterface<bool> {};
+
+TEST_P(UndetectedRollback, IsUndoneByThePartnersConfirmedVersions) {
+  constexpr ByteRange kFormerHole{kUnitBytes, kUnitBytes};
+  // Confirms `kBlock` in the image, so that a later session does not rewrite it.
+  ASSERT_TRUE(cluster.disk.write_range({2 * kUnitBytes, kUnitBytes}));
+  cluster.run_for(1s);
+  const DeviceImage image = server.device.get_durable_image();
+  // Until the partner returns, the map does not name the only copy.
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(cluster.disk.write_range(kFormerHole));
+  ASSERT_TRUE(cluster.write_block());
+  if (GetParam()) {
+    // Confirms the previous write, which becomes a retained version.
+    cluster.leave_write_in_doubt(0);
+    server.frame_filter = nullptr;
+  }
+  start_without_partner(image);
+  if (GetParam()) {
+    cluster.move_disk();
+  }
+  ASSERT_TRUE(cluster.disk.write_range({4 * kUnitBytes, kUnitBytes}));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  for (const char* target : {"/v1/status", "/v1/events?disk=disk-0"}) {
+    EXPECT_THAT(cluster.call_api("GET", target).body.dump(),
+                testing::HasSubstr("has lacked acknowledged writes of disk 'disk-0'"));
+  }
+  EXPECT_NE(cluster.call_api("GET", "/v1/status").body["health"], "ok");
+}
+
+INSTANTIATE_TEST_SUITE_P(, UndetectedRollback, testing::Bool());
+
+TEST_F(StaleStore, AProcessAtAFormerAddressDoesNotJoin) {
+  server.config.addresses = {"former-machine:7400"};
+  server.restart();
+  EXPECT_FALSE(cluster.wait_until([&] { return server.is_serving(); }, 20s));
+
+  server.config.addresses.push_back(cluster.get_map().servers(1).addresses(0));
+  server.restart();
+  EXPECT_TRUE(cluster.wait_until([&] { return server.is_serving(); }, 20s));
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -37,6 +37,8 @@ struct MetadataTransaction {
     int64_t revision = 0;
     /// Optional: the key must have this value too. Revisions repeat after a restore.
     std::optional<std::string> value;
+    /// Optional, for a large value: the key's value must start with this, and be longer.
+    std::string value_prefix;
   };
   struct Mutation {
     std::string key;

@@ -27,6 +27,15 @@ bool have_same_processes(const pb::ClusterMap& first, const pb::ClusterMap& seco
 
 }  // namespace
 
+MetadataTransaction::Condition create_map_condition(const MetadataEntry& stored_map) {
+  // A restored etcd repeats revisions, but no epoch. Two whole maps can exceed its request limit,
+  // and the pool id and the epoch are among the first bytes.
+  constexpr size_t kPrefixBytes = 32;
+  return {.key = stored_map.key,
+          .revision = stored_map.revision,
+          .value_prefix = stored_map.value.substr(0, kPrefixBytes)};
+}
+
 MapKeeper::MapKeeper(EventLoop& loop, MetadataStore& metadata, BlockStore& store,
                      std::string server_name, Callbacks callbacks)
     : loop_(loop),
@@ -116,12 +125,12 @@ void MapKeeper::poll() {
     }
     offer_map(std::move(*saved));
   }
-  read_map([this](std::optional<int64_t>) {
+  read_map([this](const std::optional<Condition>&) {
     poll_timer_.start_after(is_pool_confirmed_ ? kPollInterval : kFirstMapPollInterval);
   });
 }
 
-void MapKeeper::read_map(Callback<void(std::optional<int64_t>)> on_done) {
+void MapKeeper::read_map(Callback<void(std::optional<Condition>)> on_done) {
   metadata_.read(
       {.start_key = std::string(kMapKey)},
       lifetime_.guard([this, on_done = std::move(on_done)](
@@ -143,7 +152,7 @@ void MapKeeper::read_map(Callback<void(std::optional<int64_t>)> on_done) {
           callbacks_.on_pool_confirmed();
         }
         const bool is_adopted = map_ && identity == std::pair(map_->pool_id(), map_->epoch());
-        on_done(is_adopted ? std::optional(entries->front().revision) : std::nullopt);
+        on_done(is_adopted ? std::optional(create_map_condition(entries->front())) : std::nullopt);
       }));
 }
 
@@ -155,16 +164,16 @@ void MapKeeper::propose(Transition transition, Task on_done) {
 }
 
 void MapKeeper::attempt_proposal() {
-  read_map([this](std::optional<int64_t> revision) {
-    if (revision) {
-      commit_proposal(*revision);
+  read_map([this](std::optional<Condition> condition) {
+    if (condition) {
+      commit_proposal(std::move(*condition));
     } else {
       retry_proposal();
     }
   });
 }
 
-void MapKeeper::commit_proposal(int64_t revision) {
+void MapKeeper::commit_proposal(Condition condition) {
   std::optional<pb::ClusterMap> next = proposals_.front().transition();
   if (!next) {
     finish_proposal();
@@ -175,7 +184,7 @@ void MapKeeper::commit_proposal(int64_t revision) {
     retry_proposal();
     return;
   }
-  MetadataTransaction transaction{.conditions = {{std::string(kMapKey), revision}},
+  MetadataTransaction transaction{.conditions = {std::move(condition)},
                                   .mutations = {{std::string(kMapKey), next->SerializeAsString()}}};
   metadata_.commit(
       std::move(transaction),

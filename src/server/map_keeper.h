@@ -13,6 +13,9 @@
 
 namespace flowdisk {
 
+/// Returns the condition that etcd still holds `stored_map`.
+MetadataTransaction::Condition create_map_condition(const MetadataEntry& stored_map);
+
 class MapKeeper {
  public:
   struct Callbacks {
@@ -55,6 +58,7 @@ class MapKeeper {
   void propose(Transition transition, Task on_done);
 
  private:
+  using Condition = MetadataTransaction::Condition;
   struct Proposal {
     Transition transition;
     Task on_done;
@@ -63,10 +67,10 @@ class MapKeeper {
 
   void save_map();
   void poll();
-  /// Passes the revision of `get_map()` in etcd, or nothing if that is unknown.
-  void read_map(Callback<void(std::optional<int64_t>)> on_done);
+  /// Passes the condition that etcd holds `get_map()`, or nothing if it may not.
+  void read_map(Callback<void(std::optional<Condition>)> on_done);
   void attempt_proposal();
-  void commit_proposal(int64_t revision);
+  void commit_proposal(Condition condition);
   void retry_proposal();
   void finish_proposal();
 

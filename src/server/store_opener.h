@@ -47,7 +47,7 @@ class StoreOpener {
   Callbacks callbacks_;
   /// As of the start of the current attempt.
   std::optional<pb::ClusterMap> pool_map_;
-  int64_t map_revision_ = 0;
+  MetadataTransaction::Condition map_condition_;
   std::optional<Time> truncation_time_;
   std::string logged_message_;
   Timer retry_timer_{loop_, [this] { read_map(); }};

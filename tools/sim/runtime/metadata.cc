@@ -97,7 +97,10 @@ Result<int64_t> SimMetadata::commit_now(const MetadataTransaction& transaction) 
       return make_error(ErrorCode::kConflict, "key '{}' has revision {}, expected {}",
                         condition.key, revision, condition.revision);
     }
-    if (condition.value && (revision == 0 || entry->second.value != *condition.value)) {
+    const std::string_view value = revision != 0 ? entry->second.value : std::string_view();
+    const std::string& prefix = condition.value_prefix;
+    if ((condition.value && (revision == 0 || value != *condition.value)) ||
+        (!prefix.empty() && (!value.starts_with(prefix) || value == prefix))) {
       return make_error(ErrorCode::kConflict, "key '{}' has another value", condition.key);
     }
   }

@@ -74,6 +74,27 @@ TEST_F(StaleStore, AnImageOfAnAbandonedHistoryIsDetectedWhateverItsCommitCount) 
   expect_refusal_and_recovery();
 }
 
+TEST_F(StaleStore, ALateCommitDoesNotLowerTheRecord) {
+  MetadataOptions& options = cluster.get_metadata().get_options();
+  const MetadataOptions original = options;
+  options.timeout_probability = 1;
+  options.late_delay = {12s, 12s};
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_TRUE(cluster.write_block());
+    cluster.run_for(300ms);
+  }
+  options = original;
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.write_block());
+  cluster.run_for(500ms);
+  const MetadataRange range{std::string(kPositionPrefix), std::string(kPositionPrefix) + '~'};
+  const std::vector<MetadataEntry> records = cluster.get_metadata().read_now(range);
+  ASSERT_FALSE(records.empty());
+  cluster.run_for(12s);
+  EXPECT_TRUE(std::ranges::equal(cluster.get_metadata().read_now(range), records, {},
+                                 &MetadataEntry::value, &MetadataEntry::value));
+}
+
 TEST_F(StaleStore, ARefusedImageCommitsNothing) {
   ASSERT_TRUE(cluster.add_disk({.name = "unused", .host = 1}).write_range({0, kUnitBytes}));
   const DeviceImage image = server.device.get_durable_image();
@@ -124,6 +145,34 @@ TEST_P(UndetectedRollback, IsUndoneByThePartnersConfirmedVersions) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, UndetectedRollback, testing::Bool());
+
+TEST_F(StaleStore, ASecondProcessWaitsWhileTheFirstAnswers) {
+  ServerConfig config = server.config;
+  config.listen_addresses = {"other-machine:7400"};
+  ServerNode duplicate({cluster.get_simulation(), cluster.get_network(), cluster.get_metadata()},
+                       config, cluster.get_options().device_bytes, {});
+  duplicate.start();
+  EXPECT_FALSE(cluster.wait_until([&] { return !server.is_serving(); }, 20s));
+  EXPECT_FALSE(duplicate.is_serving());
+  duplicate.crash();
+}
+
+TEST_F(StaleStore, AnEvictionDoesNotReplaceARestoredMapOfTheSameRevision) {
+  SimMetadata& metadata = cluster.get_metadata();
+  metadata.get_options().latency = {400ms, 400ms};
+  cluster.get_server(3).crash();
+  // The other servers have read the map, and have not committed the eviction.
+  cluster.run_for(900ms);
+  pb::ClusterMap restored = cluster.get_map();
+  ASSERT_TRUE(restored.servers(3).is_up());
+  restored.set_epoch(restored.epoch() + 1000);
+  const std::string key(kMapKey);
+  metadata.set_revision(metadata.find_entry(key)->revision - 1);
+  ASSERT_TRUE(metadata.commit_now({.mutations = {{key, restored.SerializeAsString()}}}));
+
+  cluster.wait_until_up(3, false);
+  EXPECT_GT(cluster.get_map().epoch(), restored.epoch());
+}
 
 TEST_F(StaleStore, AProcessAtAFormerAddressDoesNotJoin) {
   server.config.addresses = {"former-machine:7400"};

@@ -100,7 +100,10 @@ TEST_F(StaleStore, ARefusedImageCommitsNothing) {
   const DeviceImage image = server.device.get_durable_image();
   ASSERT_TRUE(cluster.write_block());
   cluster.run_for(20s);
+  cluster.block_backfill(2);
+  cluster.crash_and_evict(0);
   start_without_partner(image);
+  ASSERT_FALSE(server.is_serving());
   const uint64_t position = server.get_role().get_store()->get_durable_position();
   pb::Revocation revocation;
   revocation.set_disk(cluster.get_disks().back()->get_id());

@@ -1,4 +1,4 @@
-# FAIL-1-colocated-copies
+# FAIL-1: Copies shared a rack or machine without a report
 
 - **Found by:** an independent test of replication (model-labelled).
 - **Symptom:** Both copies were in one rack or machine while status counted 0.

@@ -1,4 +1,4 @@
-# STALE-1-recent-image-passes
+# STALE-1: A recent image passed as current and erased its partner's writes
 
 - **Found by:** an independent test of admitted losses (model-labelled).
 - **Symptom:** A 2 s old image passed, and 16 of 48 writes were then erased on its partner.

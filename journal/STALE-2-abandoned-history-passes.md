@@ -1,4 +1,4 @@
-# STALE-2-abandoned-history-passes
+# STALE-2: An image of an abandoned history passed as current
 
 - **Found by:** an independent test of the store (model-labelled).
 - **Symptom:** After one detected rollback, another old image passed.

@@ -1,4 +1,4 @@
-# STALE-3-server-without-etcd
+# STALE-3: A server without etcd hid every rollback
 
 - **Found by:** an independent test of recovery (model-labelled).
 - **Symptom:** No rollback was detected while the lowest server lacked etcd.

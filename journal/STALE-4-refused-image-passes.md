@@ -1,4 +1,4 @@
-# STALE-4-refused-image-passes
+# STALE-4: A refused image passed at its next start
 
 - **Found by:** an independent test of recovery (model-labelled).
 - **Symptom:** A refused image passed at its next start.

@@ -1,4 +1,4 @@
-# STALE-5-abandon-changes-sector
+# STALE-5: An abandonment changed a sector that had been read
 
 - **Found by:** an independent test of admitted losses (model-labelled).
 - **Symptom:** `server abandon` changed a sector that had been read.

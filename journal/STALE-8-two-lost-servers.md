@@ -1,4 +1,4 @@
-# STALE-8-two-lost-servers
+# STALE-8: Two lost servers could not be abandoned
 
 - **Found by:** an independent test of the operator's tools (model-labelled).
 - **Symptom:** Neither of two lost servers could be abandoned.

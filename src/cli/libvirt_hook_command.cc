@@ -9,11 +9,20 @@
 #include "libvirt/agent_client.h"
 #include "libvirt/domain.h"
 #include "libvirt/link_directory.h"
+#include "libvirt/stop_record.h"
 
 namespace flowdisk {
 namespace {
 
 using libvirt::Domain;
+using libvirt::Export;
+
+/// For the servers' answer to the session of an agent that has just started.
+constexpr Duration kConfirmationTimeout = 30s;
+/// For the agent to notice the end of a guest.
+constexpr Duration kGuestExitTimeout = 1s;
+/// Longer than the time in which a restarted agent expects its previous client.
+constexpr Duration kDetachmentTimeout = 30s;
 
 /// Where libvirt stores the definitions of persistent domains.
 constexpr std::string_view kDefinitionDirectory = "/etc/libvirt/qemu";
@@ -35,45 +44,102 @@ class HostAttachments {
 
   /// Returns the path of the disk's vhost-user socket.
   Path attach_disk(const std::string& disk, bool is_migration) {
-    const pb::ExportList list = libvirt::fetch_exports(config_.socket_directory);
-    const auto existing =
-        std::ranges::find(list.exports(), disk, &pb::ExportList::Export::disk_name);
-    if (existing != list.exports().end() && !is_migration) {
-      if (existing->is_migrating()) {
-        throw Failure("disk '{}' is also attached to another host, which may run its VM", disk);
-      }
-      if (existing->is_usable()) {
-        return existing->vhost_user_socket();
-      }
+    const Export existing = fetch_idle_export(disk);
+    if (existing.is_migrating() && !is_migration) {
+      throw Failure("disk '{}' is also attached to another host, which may run its VM", disk);
     }
-    const Document body{{"host", host_}, {"migrate", is_migration}, {"protocol", "vhost-user"}};
-    return client_.send_request("POST", "/v1/disks/" + disk + "/attach", body)
-        .at("vhost_user_socket")
-        .get<std::string>();
+    // The request for a usable export only tells the manager that the domain is not a fenced one.
+    const bool is_usable = !is_migration && existing.is_usable() && !existing.is_unconfirmed();
+    if (is_usable && is_manager_unavailable_) {
+      return existing.vhost_user_socket();
+    }
+    client_.set_leader_timeout(is_usable ? Duration::zero() : ApiClient::kDefaultLeaderTimeout);
+    const Result<std::string> reply = send_request(
+        disk, "attach", {{"host", host_}, {"migrate", is_migration}, {"protocol", "vhost-user"}});
+    if (!reply && is_usable) {
+      return existing.vhost_user_socket();
+    }
+    return Document::parse(get_or_throw(reply)).at("vhost_user_socket").get<std::string>();
   }
 
-  Result<std::string> detach_disk(const std::string& disk) {
-    Result<std::string> result = client_.try_request("POST", "/v1/disks/" + disk + "/detach",
-                                                     Document{{"host", host_}}.dump());
-    if (!result && result.error().code == ErrorCode::kUnavailable) {
-      // The domain's other disks do not wait for an election again.
-      client_.set_leader_timeout(Duration::zero());
+  /// Returns true if the export with `socket_path` exists and is not fenced.
+  bool has_export(const std::string& disk, const std::string& socket_path) const {
+    const Export existing = fetch_idle_export(disk);
+    return existing.is_usable() && !existing.is_unconfirmed() &&
+           existing.vhost_user_socket() == socket_path;
+  }
+
+  /// Returns true if this call has ended the export with `socket_path`.
+  bool detach_disk(const std::string& disk, const Path& socket_path) {
+    const bool did_socket_exist = std::filesystem::exists(socket_path);
+    Result<std::string> reply = send_request(disk, "detach", {{"host", host_}});
+    if (!reply && !is_manager_unavailable_) {
+      libvirt::fetch_export(config_.socket_directory, disk, kDetachmentTimeout,
+                            [&](const Export& entry) {
+                              if (socket_path.empty() || entry.vhost_user_socket() != socket_path ||
+                                  entry.connection_count() > 0) {
+                                return true;
+                              }
+                              reply = send_request(disk, "detach", {{"host", host_}});
+                              return reply.has_value() || is_manager_unavailable_;
+                            });
     }
-    return result;
+    const Document document = Document::parse(get_or_throw(reply));
+    // A manager of an earlier release omits the member.
+    const auto ended_socket = document.find("ended_vhost_user_socket");
+    return ended_socket == document.end() ? did_socket_exist
+                                          : *ended_socket == socket_path.native();
   }
 
  private:
+  Export fetch_idle_export(const std::string& disk) const {
+    libvirt::fetch_export(config_.socket_directory, disk, kConfirmationTimeout,
+                          [](const Export& entry) { return !entry.is_unconfirmed(); });
+    Export existing = libvirt::fetch_export(config_.socket_directory, disk, kGuestExitTimeout,
+                                            [](const Export& entry) { return !entry.has_guest(); });
+    if (existing.has_guest()) {
+      throw Failure("disk '{}' is in use by another VM or writer on this host", disk);
+    }
+    return existing;
+  }
+
+  Result<std::string> send_request(const std::string& disk, std::string_view operation,
+                                   const Document& body) {
+    Result<std::string> reply =
+        client_.try_request("POST", fmt::format("/v1/disks/{}/{}", disk, operation), body.dump());
+    is_manager_unavailable_ = !reply && reply.error().code == ErrorCode::kUnavailable;
+    if (is_manager_unavailable_) {
+      // The domain's other disks do not wait for an election again.
+      client_.set_leader_timeout(Duration::zero());
+    }
+    return reply;
+  }
+
   const ClientConfig config_;
   const std::string host_;
   ApiClient client_;
+  bool is_manager_unavailable_ = false;
 };
+
+libvirt::StopRecords open_stop_records(const Arguments& arguments, const Domain& domain) {
+  return {get_client_config_path(arguments).parent_path() / "stopped", domain.get_uuid()};
+}
+
+/// Returns a text that changes whenever libvirt stores or deletes a definition.
+std::string get_definitions_version() {
+  std::error_code error;
+  return fmt::format(
+      ".{}",
+      std::filesystem::last_write_time(kDefinitionDirectory, error).time_since_epoch().count());
+}
 
 /// libvirt calls "prepare" alike for a start and for an incoming migration, so "migrate" leaves one
 /// token in the XML and in the link directory. It attaches nothing, because libvirt may still
 /// refuse the migration, and calls no hook then.
 void mark_migration(Domain& domain) {
   if (!domain.list_disks().empty()) {
-    domain.set_migration_token(libvirt::create_migration_token(domain.get_uuid()));
+    domain.set_migration_token(
+        libvirt::create_migration_token(domain.get_uuid(), get_definitions_version()));
     fmt::print("{}", domain.format_xml());
   }
 }
@@ -82,8 +148,32 @@ bool take_migration_mark(const Domain& domain) {
   const std::string token = libvirt::take_migration_token(domain.get_uuid());
   // An offline migration stores the marked XML and starts nothing. This is a later start.
   const Path definition = fmt::format("{}/{}.xml", kDefinitionDirectory, domain.get_name());
-  return !token.empty() && token == domain.get_migration_token() &&
-         !(std::filesystem::exists(definition) && read_file(definition).contains(token));
+  if (token.empty() || token != domain.get_migration_token() ||
+      (std::filesystem::exists(definition) && read_file(definition).contains(token))) {
+    return false;
+  }
+  // That definition may have been copied and deleted.
+  if (!token.ends_with(get_definitions_version())) {
+    throw Failure(
+        "cannot tell whether domain '{}' starts or migrates, because the definitions in '{}' have "
+        "changed since its migration began; repeat the command",
+        domain.get_name(), kDefinitionDirectory);
+  }
+  return true;
+}
+
+/// A saved guest continues its I/O, so one that was fenced must not get a new attachment.
+void check_restore(const Arguments& arguments, const Domain& domain) {
+  for (const std::string& disk : domain.list_disks()) {
+    const libvirt::StopRecords records = open_stop_records(arguments, domain);
+    if (const auto socket_path = records.find_socket(disk);
+        socket_path && !HostAttachments(arguments).has_export(disk, *socket_path)) {
+      throw Failure(
+          "the saved VM may be fenced, because its attachment of disk '{}' has ended; discard the "
+          "saved state, or if no other VM has used the disk since, delete '{}'",
+          disk, records.get_path(disk).string());
+    }
+  }
 }
 
 /// After a failure libvirt calls "release", which undoes the completed part.
@@ -108,11 +198,21 @@ void detach_disks(const Arguments& arguments, const Domain& domain) {
   // The claims end last, so that no other domain starts on an export that is about to end.
   const absl::Cleanup release_claims = [&] { std::ranges::for_each(disks, libvirt::release_disk); };
   HostAttachments attachments(arguments);
+  const libvirt::StopRecords records = open_stop_records(arguments, domain);
+  // The machine may power off during the requests. A disk without a link never reached QEMU.
+  for (const std::string& disk : disks) {
+    if (const Path socket_path = libvirt::get_linked_socket(disk); !socket_path.empty()) {
+      records.store_socket(disk, socket_path);
+    }
+  }
   std::vector<std::string> problems;
   for (const std::string& disk : disks) {
-    if (const Result<std::string> result = attachments.detach_disk(disk); !result) {
-      problems.push_back(
-          fmt::format("disk '{}' was not detached: {}", disk, result.error().message));
+    try {
+      if (attachments.detach_disk(disk, libvirt::get_linked_socket(disk))) {
+        records.remove_socket(disk);
+      }
+    } catch (const Failure& failure) {
+      problems.push_back(fmt::format("disk '{}' was not detached: {}", disk, failure.what()));
     }
   }
   if (!problems.empty()) {
@@ -122,10 +222,12 @@ void detach_disks(const Arguments& arguments, const Domain& domain) {
 
 void run_hook(const Arguments& arguments) {
   const std::string& operation =
-      arguments.get_choice("OPERATION", {"migrate", "prepare", "release"});
+      arguments.get_choice("OPERATION", {"migrate", "restore", "prepare", "release"});
   Domain domain(read_file("/dev/stdin"));
   if (operation == "migrate") {
     mark_migration(domain);
+  } else if (operation == "restore") {
+    check_restore(arguments, domain);
   } else if (operation == "prepare") {
     attach_disks(arguments, domain);
   } else {
@@ -138,7 +240,7 @@ void run_hook(const Arguments& arguments) {
 Command create_libvirt_hook_command() {
   return {"libvirt-hook",
           "Attach or detach the disks of the domain on standard input; libvirt runs this",
-          {{"OPERATION", "migrate, prepare or release", Parameter::Kind::kRequired}},
+          {{"OPERATION", "migrate, restore, prepare or release", Parameter::Kind::kRequired}},
           run_hook};
 }
 

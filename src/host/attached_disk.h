@@ -48,6 +48,16 @@ class AttachedDisk {
   const ExportAddress& get_address() const { return address_; }
   /// Counts the open connections, or 1 while a client of the previous process may reconnect.
   size_t get_client_count() const;
+  size_t get_connection_count() const { return pipeline_.get_connection_count(); }
+  /// These two are fields of `pb::ExportList::Export`.
+  bool has_guest() const {
+    const frontend::Client* writer = clients_.get_writer();
+    return vhost_export_.count_open_connections() > 0 || (writer != nullptr && writer->is_open());
+  }
+  bool is_unconfirmed() const {
+    return !is_exclusive_ && !stored_.is_fenced() && !get_attachment().is_standby() &&
+           listen_error_.empty();
+  }
   const pb::StoredDisk& get_stored_state();
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;

@@ -19,6 +19,7 @@ DiskTable::DiskTable(HostContext& context)
 }
 
 void DiskTable::restore_disks(const pb::HostState& state) {
+  retired_names_.insert(state.retired_export_names().begin(), state.retired_export_names().end());
   // VMs are waiting for the disks that had clients.
   for (const bool has_clients : {true, false}) {
     for (const pb::StoredDisk& stored : state.disks()) {
@@ -28,6 +29,18 @@ void DiskTable::restore_disks(const pb::HostState& state) {
             [&disk = add_disk(stored, /*may_be_resumed=*/true)] { disk.start(); });
       }
     }
+  }
+}
+
+void DiskTable::store_retired_names(pb::HostState& state) const {
+  state.mutable_retired_export_names()->Assign(retired_names_.begin(), retired_names_.end());
+}
+
+void DiskTable::retire_export_name(AttachedDisk& disk) {
+  const bool has_clients = disk.get_client_count() > 0;
+  const pb::StoredDisk& stored = disk.get_stored_state();
+  if (stored.export_generation() == 0 && (has_clients || stored.is_fenced())) {
+    retired_names_.insert(stored.export_name());
   }
 }
 
@@ -89,14 +102,21 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
       const pb::StoredDisk& previous = disk.get_stored_state();
       stored.set_export_name(previous.export_name());
       stored.set_export_generation(previous.export_generation());
+    } else if (!attachment.is_migrating() || !disk.get_attachment().is_migrating()) {
+      retire_export_name(disk);
     }
     disks_.erase(entry);
+  }
+  if (stored.export_generation() == 0 && stored.export_name().empty() &&
+      retired_names_.contains(attachment.name())) {
+    stored.set_export_generation(attachment.revision());
   }
   add_disk(stored, may_be_resumed).start();
 }
 
 void DiskTable::release_disk(DiskId id) {
   if (const auto entry = disks_.find(id); entry != disks_.end()) {
+    retire_export_name(*entry->second);
     releases_.push_front(entry->second->make_release_status());
     releases_.resize(std::min(releases_.size(), kMaxRememberedReleaseCount));
     disks_.erase(entry);

@@ -60,6 +60,9 @@ class Agent final : public HostAgent {
       entry.set_disk_name(attachment.name());
       entry.set_vhost_user_socket(disk->get_address().vhost_user_path);
       entry.set_is_usable(disk->is_listening() && !disk->get_stored_state().is_fenced());
+      entry.set_is_unconfirmed(disk->is_unconfirmed());
+      entry.set_has_guest(disk->has_guest());
+      entry.set_connection_count(disk->get_connection_count());
       entry.set_is_migrating(attachment.is_migrating() || attachment.is_standby());
     }
     return list;
@@ -115,6 +118,7 @@ class Agent final : public HostAgent {
     state.set_host_name(name_);
     state.set_pool_id(get_pool_id());
     events_.store_events(state);
+    disks_.store_retired_names(state);
     std::string bytes = state.SerializeAsString();
     append_stored_disks(bytes);
     return bytes;

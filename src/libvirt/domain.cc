@@ -10,6 +10,8 @@
 namespace flowdisk::libvirt {
 namespace {
 
+/// Where libvirt stores the live XML of running domains.
+constexpr std::string_view kStatusDirectory = "/run/libvirt/qemu";
 constexpr const char* kTokenElement = "flowdisk:migration";
 constexpr const char* kTokenNamespace = "urn:flowdisk:libvirt:1";
 
@@ -32,12 +34,29 @@ std::string parse_disk(const pugi::xml_node& disk, const Path& path) {
   return name;
 }
 
+/// Returns the entry of `kLinkDirectory` to which `path` leads, or an empty path.
+Path resolve_link_path(Path path) {
+  constexpr int kMaxLinkCount = 40;
+  std::error_code error;
+  const Path link_directory = std::filesystem::weakly_canonical(kLinkDirectory, error);
+  for (int count = 0; count < kMaxLinkCount && path.is_absolute(); ++count) {
+    const Path directory = std::filesystem::weakly_canonical(path.parent_path(), error);
+    path = directory / path.filename();
+    if (path.native().starts_with(link_directory.native() + "/")) {
+      return kLinkDirectory / path.lexically_relative(link_directory);
+    }
+    const Path target = std::filesystem::read_symlink(path, error);
+    path = error ? Path() : directory / target;
+  }
+  return {};
+}
+
 }  // namespace
 
 Domain::Domain(const std::string& xml) {
   const pugi::xml_parse_result result =
       document_.load_buffer(xml.data(), xml.size(), pugi::parse_full | pugi::parse_ws_pcdata);
-  root_ = document_.child("domain");
+  root_ = document_.select_node("/domain | /domstatus/domain").node();
   if (!result || root_.empty()) {
     throw Failure("standard input: expected the XML of a libvirt domain: {}",
                   result ? "it has no <domain>" : result.description());
@@ -60,8 +79,8 @@ std::vector<std::string> Domain::list_disks() const {
     const pugi::xml_node source = disk.child("source");
     for (const pugi::xml_attribute& attribute : {source.attribute("path"), source.attribute("file"),
                                                  source.child("host").attribute("socket")}) {
-      const Path path = Path(attribute.value()).lexically_normal();
-      if (!path.native().starts_with(fmt::format("{}/", kLinkDirectory))) {
+      const Path path = resolve_link_path(attribute.value());
+      if (path.empty()) {
         continue;
       }
       std::string name = parse_disk(disk, path);
@@ -93,6 +112,20 @@ std::string Domain::format_xml() const {
   std::ostringstream text;
   document_.save(text, "", pugi::format_raw | pugi::format_no_declaration);
   return text.str();
+}
+
+bool has_unplugged_disk(const std::string& uuid, const std::string& disk) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(kStatusDirectory, error)) {
+    if (entry.path().extension() != ".xml") {
+      continue;
+    }
+    if (const std::string xml = read_file(entry.path());
+        xml.contains("<domstatus") && Domain(xml).get_uuid() == uuid) {
+      return std::ranges::count(Domain(xml).list_disks(), disk) == 0;
+    }
+  }
+  return false;
 }
 
 }  // namespace flowdisk::libvirt

@@ -27,4 +27,7 @@ class Domain {
   pugi::xml_node root_;
 };
 
+/// Returns true if the domain `uuid` runs without `disk`.
+bool has_unplugged_disk(const std::string& uuid, const std::string& disk);
+
 }  // namespace flowdisk::libvirt

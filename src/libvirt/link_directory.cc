@@ -1,14 +1,21 @@
 #include "libvirt/link_directory.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <random>
 
 #include "config/failure.h"
+#include "libvirt/domain.h"
+#include "linux/file_descriptor.h"
 
 namespace flowdisk::libvirt {
 namespace {
 
 constexpr std::string_view kClaimExtension = ".domain";
 constexpr std::string_view kTokenExtension = ".migration";
+/// QEMU's user follows the links. The sockets' own directory controls the access.
+constexpr std::filesystem::perms kDirectoryPermissions{0755};
 
 Path get_entry_path(std::string_view stem, std::string_view extension) {
   return fmt::format("{}/{}{}", kLinkDirectory, stem, extension);
@@ -22,8 +29,7 @@ std::string read_entry(const Path& path) {
 
 /// Keeps an entry that exists.
 void create_entry(const Path& path, const Path& value) {
-  // QEMU's user follows the links. The sockets' own directory controls the access.
-  create_directory_tree(kLinkDirectory, std::filesystem::perms(0755));
+  create_directory_tree(kLinkDirectory, kDirectoryPermissions);
   std::error_code error;
   std::filesystem::create_symlink(value, path, error);
   if (error && error != std::errc::file_exists) {
@@ -42,12 +48,25 @@ Path get_link_path(std::string_view disk) { return get_entry_path(disk, ".sock")
 
 void claim_disk(const std::string& disk, const std::string& uuid) {
   const Path path = get_entry_path(disk, kClaimExtension);
+  create_directory_tree(kLinkDirectory, kDirectoryPermissions);
+  // Two domains must not both take over one claim.
+  const FileDescriptor lock(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (flock(lock.get(), LOCK_EX) != 0) {
+    throw Failure("cannot lock '{}': {}", kLinkDirectory, describe_errno());
+  }
   create_entry(path, uuid);
-  if (const std::string owner = read_entry(path); owner != uuid) {
+  const std::string owner = read_entry(path);
+  if (owner == uuid) {
+    return;
+  }
+  if (!has_unplugged_disk(owner, disk)) {
     throw Failure("disk '{}' is in use by domain {}; if that domain does not run, delete '{}'",
                   disk, owner, path.string());
   }
+  replace_entry(path, uuid);
 }
+
+Path get_linked_socket(const std::string& disk) { return read_entry(get_link_path(disk)); }
 
 void link_socket(const std::string& disk, const Path& socket_path) {
   replace_entry(get_link_path(disk), socket_path);
@@ -69,9 +88,10 @@ std::vector<std::string> list_claimed_disks(const std::string& uuid) {
   return disks;
 }
 
-std::string create_migration_token(const std::string& uuid) {
+std::string create_migration_token(const std::string& uuid, std::string_view suffix) {
   std::random_device device;
-  std::string token = fmt::format("{:016x}", std::uniform_int_distribution<uint64_t>()(device));
+  std::string token =
+      fmt::format("{:016x}{}", std::uniform_int_distribution<uint64_t>()(device), suffix);
   replace_entry(get_entry_path(uuid, kTokenExtension), token);
   return token;
 }

@@ -18,15 +18,17 @@ inline constexpr std::string_view kLinkDirectory = "/run/flowdisk-libvirt";
 
 Path get_link_path(std::string_view disk);
 
-/// Fails if another domain has claimed `disk`.
+/// Fails if another domain has claimed `disk`, and has not unplugged it.
 void claim_disk(const std::string& disk, const std::string& uuid);
 void link_socket(const std::string& disk, const Path& socket_path);
+/// Returns an empty path if the disk has no link.
+Path get_linked_socket(const std::string& disk);
 /// Removes the link and the claim.
 void release_disk(const std::string& disk);
 std::vector<std::string> list_claimed_disks(const std::string& uuid);
 
-/// Stores and returns a new random token.
-std::string create_migration_token(const std::string& uuid);
+/// Stores and returns a new random token that ends with `suffix`.
+std::string create_migration_token(const std::string& uuid, std::string_view suffix);
 /// Removes and returns the stored token, or returns an empty string.
 std::string take_migration_token(const std::string& uuid);
 

@@ -107,15 +107,36 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   return {};
 }
 
+/// Returns an empty string if `request.host` has no export.
+std::string find_vhost_user_socket(const ApiCall& call, const DetachRequest& request) {
+  const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+  if (list_detached_hosts(disk, request).empty()) {
+    return {};
+  }
+  const pb::AttachmentStatus* status = call.state.feed.find_status(*disk, request.host);
+  return status != nullptr ? status->vhost_user_socket() : "";
+}
+
 void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyCallback reply) {
   const auto is_released = [&call] {
     const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
     return disk == nullptr || !call.state.feed.is_release_pending(disk->id());
   };
+  const auto ended_socket = std::make_shared<std::string>();
+  auto send_reply = [is_hook = call.client.role == Role::kHook, ended_socket,
+                     reply = std::move(reply)](Result<Json> disk) mutable {
+    if (disk && is_hook) {
+      (*disk)["ended_vhost_user_socket"] = make_nullable(*ended_socket);
+    }
+    reply(std::move(disk));
+  };
   call.state.writer.submit(
-      [&call, request](CatalogChange& change) { return plan_detachment(call, request, change); },
-      describe_after_success(call, show_disk,
-                             delay_reply(call, is_released, kDetachTimeout, std::move(reply))));
+      [&call, request, ended_socket](CatalogChange& change) {
+        *ended_socket = find_vhost_user_socket(call, request);
+        return plan_detachment(call, request, change);
+      },
+      describe_after_success(
+          call, show_disk, delay_reply(call, is_released, kDetachTimeout, std::move(send_reply))));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """Stored libvirt domains, operated with virsh through the packaged hook."""
 
 import contextlib
+import socket
 import tempfile
 from pathlib import Path
 
@@ -105,8 +106,32 @@ def test_second_guest_on_a_disk_is_refused(cluster, directory, hosts):
     # libvirt calls the hook's "migrate" for this too.
     first.migrate(second, "--offline", "--persistent")
     expect_refusal(second.run_virsh("start", "payments", check=False), 'attached to host "host-0"')
+    first.migrate(second, "--offline", "--persistent")
+    marked = directory / "marked.xml"
+    marked.write_text(second.run_virsh("dumpxml", "--inactive", "payments").stdout)
+    second.run_virsh("undefine", "payments")
+    expect_refusal(second.run_virsh("create", marked, check=False), "starts or migrates")
+    copy.write_text(copy.read_text().replace("/run/flowdisk-", "/var/run/flowdisk-"))
+    expect_refusal(first.run_virsh("create", copy, check=False), "is in use by domain")
     assert list_exports(cluster) == [("host-0", 1)]
     assert first.get_link_path().exists()
+
+
+def test_domain_is_refused_while_another_vm_is_connected(cluster, directory, hosts):
+    with socket.socket(socket.AF_UNIX) as other_vm:
+        other_vm.connect(cluster.attach_disk("payments", protocol="vhost-user"))
+        result = hosts[0].run_virsh("create", write_domain(directory), check=False)
+    expect_refusal(result, "in use by another VM")
+
+
+def test_saved_domain_is_restored_unless_it_was_fenced(cluster, directory, hosts):
+    hosts[0].run_virsh("define", write_domain(directory))
+    for command in ("start", "managedsave", "start"):
+        hosts[0].run_virsh(command, "payments")
+    cluster.run("disk", "detach", "payments", force=True)
+    hosts[0].run_virsh("managedsave", "payments")
+    expect_refusal(hosts[0].run_virsh("start", "payments", check=False), "may be fenced")
+    hosts[0].run_virsh("start", "payments", "--force-boot")
 
 
 def test_aborted_migration_leaves_the_disk_on_the_source(cluster, directory, hosts):

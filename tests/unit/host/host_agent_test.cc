@@ -158,6 +158,26 @@ class HostAgentTest : public testing::Test {
   pb::Attachment attachment;
 };
 
+TEST_F(HostAgentTest, SocketOfGenerationZeroReturnsOnlyIfItEndedWithoutAClient) {
+  send_update();
+  send_update(/*is_attached=*/false);
+  move_ownership(/*is_standby=*/false);
+  EXPECT_EQ(manager->status.export_generation(), 0);
+  connect_client();
+  send_update(/*is_attached=*/false);
+  restart_agent();
+  simulation.run_for(2s);
+  move_ownership(/*is_standby=*/false);
+  EXPECT_EQ(manager->status.export_generation(), attachment.revision());
+}
+
+TEST_F(HostAgentTest, SocketOfGenerationZeroDoesNotReturnAfterAMissedOwner) {
+  send_update();
+  connect_client();
+  move_ownership(/*is_standby=*/false);
+  EXPECT_EQ(manager->status.export_generation(), attachment.revision());
+}
+
 TEST_F(HostAgentTest, RestartsWithoutAManagerUnderTheNextSessionCounter) {
   attachment.set_is_predecessor_released(false);
   send_update();

@@ -1,0 +1,36 @@
+// The exports that a stopped domain had and did not end itself. The domain may have been fenced, so
+// its saved state may continue only on those exports. The records survive a reboot.
+#pragma once
+
+#include <optional>
+
+#include "config/files.h"
+
+namespace flowdisk::libvirt {
+
+/// The methods throw.
+class StopRecords {
+ public:
+  StopRecords(Path directory, std::string uuid)
+      : directory_(std::move(directory)), uuid_(std::move(uuid)) {}
+
+  Path get_path(const std::string& disk) const { return directory_ / (uuid_ + "." + disk); }
+
+  void store_socket(const std::string& disk, const Path& socket_path) const {
+    create_directory_tree(directory_);
+    write_private_file(get_path(disk), socket_path.native());
+  }
+
+  std::optional<std::string> find_socket(const std::string& disk) const {
+    const Path path = get_path(disk);
+    return std::filesystem::exists(path) ? std::optional(read_file(path)) : std::nullopt;
+  }
+
+  void remove_socket(const std::string& disk) const { std::filesystem::remove(get_path(disk)); }
+
+ private:
+  const Path directory_;
+  const std::string uuid_;
+};
+
+}  // namespace flowdisk::libvirt

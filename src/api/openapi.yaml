@@ -105,7 +105,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       summary: Detach a disk from every host, or from `host` alone to end a migration.
-      description: Answers 409 while one of these exports has a client, or its host does not answer.
+      description: Answers 409 while one of these exports has a client, or its host does not answer. The reply to a libvirt hook also has `ended_vhost_user_socket`, which is null if the request ended no export.
       requestBody:
         content:
           application/json:

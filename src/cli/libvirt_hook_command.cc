@@ -56,7 +56,8 @@ class HostAttachments {
     client_.set_leader_timeout(is_usable ? Duration::zero() : ApiClient::kDefaultLeaderTimeout);
     const Result<std::string> reply = send_request(
         disk, "attach", {{"host", host_}, {"migrate", is_migration}, {"protocol", "vhost-user"}});
-    if (!reply && is_usable) {
+    // Only a manager knows whether a rollback, which would end the guest's I/O, is still possible.
+    if (!reply && is_usable && !reply.error().message.contains("upgrade finalize")) {
       return existing.vhost_user_socket();
     }
     return Document::parse(get_or_throw(reply)).at("vhost_user_socket").get<std::string>();

@@ -86,6 +86,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     }
     FLOWDISK_RETURN_IF_ERROR(check_restore(request));
     pb::DiskRecord disk = **stored;
+    const bool has_new_domain_state =
+        client_.role == Role::kHook && record_domain(disk, request.host);
     if (client_.role == Role::kHook && request.is_migration) {
       FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));
     }
@@ -96,6 +98,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       if (has_failed(state_.feed.find_status(disk, request.host), disk)) {
         assign_owner(disk, request.host, change.get_revision());
         put_attachment(disk, request, change);
+      } else if (has_new_domain_state) {
+        change.put_disk(disk);
       }
     } else if (request.is_forced) {
       assign_owner(disk, request.host, change.get_revision());
@@ -131,17 +135,28 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                      request.host);
   }
 
+  /// The hook lets one domain per host use a disk, so `host` has no fenced one. Returns true if
+  /// `disk` has changed.
+  static bool record_domain(pb::DiskRecord& disk, const std::string& host) {
+    const bool is_first_domain = !disk.has_libvirt_domain();
+    disk.set_has_libvirt_domain(true);
+    return remove_fenced_host(disk, host) || is_first_domain;
+  }
+
   /// A hook does not learn from which host a VM arrives, so no fenced VM may exist anywhere.
-  /// Removes the fenced hosts that cannot have one: the hook lets one domain per host use a disk.
-  Result<> check_migration_source(pb::DiskRecord& disk, const std::string& destination) const {
+  static Result<> check_migration_source(const pb::DiskRecord& disk,
+                                         const std::string& destination) {
     if (disk.host().empty() || (disk.host() == destination && disk.standby_host().empty())) {
       return make_error(ErrorCode::kConflict,
                         "disk {} is attached to no other host, so the VM that migrates is fenced",
                         quote_text(disk.name()));
     }
-    remove_fenced_host(disk, destination);
-    if (state_.clients.find_client_count(disk.host(), disk.id()) > 0U) {
-      remove_fenced_host(disk, disk.host());
+    if (std::ranges::count(disk.fenced_hosts(), disk.host()) > 0) {
+      return make_error(
+          ErrorCode::kConflict,
+          "disk {} cannot migrate while its own host {} may run a fenced VM; stop and "
+          "start the disk's domain there while a manager answers",
+          quote_text(disk.name()), quote_text(disk.host()));
     }
     if (!disk.fenced_hosts().empty()) {
       return make_error(

@@ -43,6 +43,14 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
                       quote_text(call.name), quote_text(disk.host()));
   }
   FLOWDISK_RETURN_IF_ERROR(check_no_unreported_owner(state, disk));
+  // A fenced domain knows only the disk's name, and could migrate to a later disk of that name.
+  if (disk.has_libvirt_domain() && !disk.fenced_hosts().empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "disk {0} cannot be deleted while host {1} may run a fenced VM; destroy that "
+                      "VM, or if it has ended, run 'flowdisk disk detach {2} --host {3}'",
+                      quote_text(disk.name()), quote_text(disk.fenced_hosts(0)), disk.name(),
+                      disk.fenced_hosts(0));
+  }
   // A manager of an earlier release would never purge the disk.
   if (is_purged || state.config.deletion_retention == 0s || !state.upgrade.is_finalized()) {
     change.purge_disk(disk);
@@ -82,6 +90,7 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_attach_epoch_floor(deleted->attach_epoch_floor());
   disk.set_revocation_sequence(deleted->revocation_sequence());
   *disk.mutable_fenced_hosts() = deleted->fenced_hosts();
+  disk.set_has_libvirt_domain(deleted->has_libvirt_domain());
   FLOWDISK_RETURN_IF_ERROR(plan_disk_creation(call, input, std::move(disk), change));
   change.finish_recovery(deleted->id());
   return deleted->id();

@@ -1,13 +1,15 @@
 """Stored libvirt domains, operated with virsh through the packaged hook."""
 
+import concurrent.futures
 import contextlib
 import socket
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 from libvirt_host import LibvirtHost, write_domain
-from local_cluster import FLOWDISK, run_program, wait_until
+from local_cluster import FLOWDISK, connect_nbd, run_program, wait_until
 from test_vms import check_file_system, restart_agent
 from virtual_machine import IMAGE_SIZE, GuestConsole, build_guest_image
 
@@ -164,11 +166,50 @@ def test_fenced_guest_reaches_no_later_attachment(cluster, directory, hosts):
     assert fenced.get_link_path().is_symlink() and not fenced.get_link_path().exists()
     expect_refusal(fenced.migrate(third, "--live", check=False), "may run a fenced VM")
     assert list_exports(cluster) == [("host-0", 0)]
+    with connect_nbd(cluster.attach_disk("payments", "host-0")):
+        wait_until(lambda: list_exports(cluster) == [("host-0", 1)], "the reader is reported")
+        expect_refusal(fenced.migrate(third, "--live", check=False), "may run a fenced VM")
+    cluster.run("disk", "detach", "payments")
+    expect_refusal(cluster.run("disk", "delete", "payments", check=False), "may run a fenced VM")
 
     fenced.run_virsh("destroy", "payments")
     successor.run_virsh("create", domain)
     successor.migrate(fenced, "--live")
     assert list_exports(cluster) == [("host-0", 1)]
+
+
+def test_domain_migrates_from_a_host_that_was_fenced(cluster, directory, hosts):
+    for host in ("host-0", "host-1", "host-0"):
+        cluster.attach_disk("payments", host, force=True)
+    hosts[0].run_virsh("create", write_domain(directory))
+    hosts[0].migrate(hosts[1], "--live")
+    assert list_exports(cluster) == [("host-1", 1)]
+
+
+def test_start_on_a_rebooted_fenced_host_is_refused(cluster, directory, hosts):
+    cluster.attach_disk("payments", "host-0")
+    cluster.control("kill", "host-0")
+    cluster.attach_disk("payments", "host-1", force=True)
+    peers = ("manager-0", "server-0", "server-1", "server-2")
+    cluster.control("pause", *peers)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(cluster.control, "start", "host-0")
+        start = executor.submit(hosts[0].run_virsh, "create", write_domain(directory), check=False)
+        time.sleep(2)
+        cluster.control("resume", *peers)
+        expect_refusal(start.result(), 'attached to host "host-1"')
+
+
+def test_release_waits_until_a_restarted_agent_expects_no_client(cluster, directory, hosts):
+    hosts[0].run_virsh("create", write_domain(directory))
+    # The agent stores the existence of a client lazily, and at its orderly end.
+    cluster.control("stop", "host-0")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        destruction = executor.submit(hosts[0].run_virsh, "destroy", "payments")
+        time.sleep(1)
+        cluster.control("start", "host-0")
+        destruction.result()
+    assert list_exports(cluster) == []
 
 
 @pytest.mark.parametrize(

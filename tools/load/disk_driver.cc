@@ -146,7 +146,8 @@ void DiskDriver::resend_request(uint32_t index) {
   backlog_.push_front(add_request({.scheduled = request.scheduled,
                                    .offset = request.offset,
                                    .length = request.length,
-                                   .type = request.type}));
+                                   .type = request.type,
+                                   .original_value = request.get_original_value(index)}));
 }
 
 void DiskDriver::record_replies(Connection& connection) {

@@ -105,6 +105,8 @@ void DiskDriver::depose_owner() {
   const Owner& owner = owners_.back();
   for (const uint32_t index : owner.connection->list_in_flight_requests()) {
     resend_request(index);
+    // The old owner may still complete the original, so the resend is another operation.
+    record_.requests.back().original_value = 0;
     record_.requests[index].is_deposed = true;
   }
   owners_.push_back(

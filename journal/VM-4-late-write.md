@@ -1,6 +1,8 @@
-# A crashed client's write appeared late
+# VM-4: a crashed client's write appeared late
 
 Found by an independent test of the agent (model-labelled).
 
-A read of the next connection overtook the write. A read now waits for the earlier overlapping writes of other connections.
-Test: `RequestOrder.ReadDoesNotOvertakeTheWriteOfACrashedClient`. Cost: a backup's read waits for a guest's overlapping trim.
+- **Symptom and cause:** Two reads of the next client differed, because the first overtook a write of the crashed client.
+- **Fix:** A read waits for the earlier overlapping writes of other connections.
+- **Test:** `RequestOrder.ReadDoesNotOvertakeTheWriteOfACrashedClient`.
+- **Cost:** A backup's read waits for a guest's overlapping write or trim.

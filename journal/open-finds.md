@@ -11,7 +11,6 @@ The README has the symptoms, and `tests/reproductions` the scripts. Causes and f
 | REPAIR-15 | `scrubber.cc` reads only extents. | Scrub the replayed log, and write a checkpoint if it is damaged. |
 | MOVE-11 | An idle QEMU 7.2 does not reconnect, and `attached_disk.cc` forgets its client after 20 s. | Count a client that a restart disconnected until one connects. |
 | LIMIT-8 | `RangeRunner::fill_pipeline` starts no job while the newest has parts left. | Interleave the jobs. |
-| VM-16 | The hook skips the manager's check for a disk that is already attached. | Check the pool's version there too. |
 
 Seed 118932 still fails at 88abd4d, and was not tried on processes. An approximation of the removed test of a partly copied block held
 in 2 runs. Seven records under random faults, with 372,479 requests, had one violation, which was MOVE-1.

@@ -10,25 +10,9 @@ space.
 
 import time
 
-import nbd
-from guest_harness import MIB, log_message, run_scenario
+from guest_harness import MIB, fill_pool, log_message, run_scenario
 
 TIMEOUT_SECONDS = 30
-
-
-def fill_pool(cluster):
-    cluster.run_command("disk", "create", "filler", "--size=2G")
-    writer = nbd.NBD()
-    writer.connect_uri(cluster.attach_disk("host-0", protocol="nbd", name="filler"))
-    error_count = 0
-    for offset in range(0, 2048 * MIB, MIB):
-        try:
-            writer.pwrite(b"x" * MIB, offset)
-        except nbd.Error as error:
-            assert error.errno == "ENOSPC", error
-            if (error_count := error_count + 1) == 100:
-                return
-    raise RuntimeError("the pool is not full")
 
 
 def run_test(environment, arguments):

@@ -5,7 +5,6 @@ The README has the symptoms, and `tests/reproductions` the scripts. Causes and f
 
 | ID | Cause | Fix to try |
 | --- | --- | --- |
-| REPAIR-12 | `io_service.cc` sets `has_history` on an incomplete member, and `undo_lost_writes` walks only that history. | Skip torn versions in all histories, and choose the newest that remains. |
 | REPAIR-13 | `in_doubt_repair.cc` assumes that an unreadable sector stays unreadable. | Keep the range pending until a read of it succeeds. |
 | REPAIR-14 | `compactor.cc` gives up unreadable blocks when space is low. | Move the rest, and keep those pages allocated. |
 | REPAIR-15 | `scrubber.cc` reads only extents. | Scrub the replayed log, and write a checkpoint if it is damaged. |

@@ -18,6 +18,12 @@ constexpr Duration kPageRetryDelay = 100ms;
 constexpr int kRepairAttemptCount = 20;
 constexpr int kMaxPageFailureCount = 30;
 
+/// The version beneath a member's own copy of a torn write may be older than one that it has
+/// missed, so the member resolves that write with its source, before it is promoted.
+bool is_same_torn_write(const Extent& incoming, const Extent& local) {
+  return incoming.is_torn && local.is_torn && incoming.version == local.version;
+}
+
 }  // namespace
 
 GroupSync::GroupSync(const ServerContext& context, PeerLinks& links, SyncPlan plan,
@@ -114,8 +120,9 @@ void GroupSync::compare_extent(Extent incoming) {
     incoming.kind = ExtentKind::kLost;
   }
   const RangeList ranges =
-      list_missing_ranges(context_.store, plan_.source.group, incoming,
-                          [&](const Extent& local) { return should_replace(incoming, local); });
+      list_missing_ranges(context_.store, plan_.source.group, incoming, [&](const Extent& local) {
+        return should_replace(incoming, local) || is_same_torn_write(incoming, local);
+      });
   has_page_failed_ |= !release_replaced_versions(
       context_.store, plan_.source.group, incoming,
       [&](const Extent& local) { return should_replace(incoming, local); });
@@ -238,8 +245,14 @@ void GroupSync::resolve_lost_writes() {
     lost_writes_.clear();
     return finish_page();
   }
+  auto replaces_lost_write = [this, lost_writes = lost_writes_](const Extent& incoming,
+                                                                const Extent& local) {
+    return should_replace(incoming, local) ||
+           std::ranges::any_of(lost_writes,
+                               [&](const Extent& lost) { return is_same_torn_write(lost, local); });
+  };
   resolver_ = std::make_unique<LostWriteResolver>(
-      context_, links_, plan_.source, std::bind_front(&GroupSync::should_replace, this),
+      context_, links_, plan_.source, std::move(replaces_lost_write),
       std::exchange(lost_writes_, {}), [this](bool is_resolved) {
         has_page_failed_ = !is_resolved && !wait_for_down_witness();
         finish_page();

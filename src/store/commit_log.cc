@@ -11,6 +11,7 @@ constexpr Duration kSealDelay = 50ms;
 /// A few parallel durable writes save the round trip of a separate sync. More of them would each
 /// flush the device's cache.
 constexpr size_t kMaxRunsWithoutSync = 2;
+constexpr RecordHeader kFirstRecord{.type = RecordType::kHistoryMarker, .disk = kSyncMarkFlag};
 
 }  // namespace
 
@@ -82,7 +83,7 @@ void CommitLog::reserve_room(uint64_t data_bytes, uint64_t record_bytes) {
       commit_bytes + commit.run_bytes > kMaxCommitBytes) {
     // The tail that an earlier release has left may be too short even for one record.
     if (commit.records.empty()) {
-      encode_record({.type = RecordType::kHistoryMarker}, {}, commit.records);
+      encode_record(kFirstRecord, {}, commit.records);
     }
     start_new_commit();
   }
@@ -135,7 +136,7 @@ void CommitLog::append_record(RecordHeader header, ByteSpan payload) {
   std::vector<std::byte>& records = commits_.back().records;
   if (records.empty()) {
     records.reserve(kTypicalRecordBytes);
-    encode_record({.type = RecordType::kHistoryMarker}, {}, records);
+    encode_record(kFirstRecord, {}, records);
   }
   encode_record(header, payload, records);
 }
@@ -193,10 +194,10 @@ uint64_t CommitLog::find_pending_commit(uint64_t device_offset) const {
 }
 
 void CommitLog::write_next_commit() {
-  if (is_writing_ || requested_sequence_ <= durable_sequence_) {
+  if (is_writing_ || requested_sequence_ <= written_sequence_) {
     return;
   }
-  if (commits_.size() == 1) {
+  if (&get_unwritten_commit() == &commits_.back()) {
     start_new_commit();
     write_timer_.cancel();
   }
@@ -204,7 +205,7 @@ void CommitLog::write_next_commit() {
     return;
   }
   is_writing_ = true;
-  Commit& commit = commits_.front();
+  Commit& commit = get_unwritten_commit();
   write_part(commit.header.position.offset,
              encode_commit(commit.header, commit.records, std::exchange(commit.data, {})));
   if (commit.runs.empty()) {
@@ -224,28 +225,44 @@ void CommitLog::write_next_commit() {
 
 void CommitLog::write_part(uint64_t offset, Buffer bytes) {
   ++pending_part_count_;
-  if (commits_.front().runs.size() <= kMaxRunsWithoutSync) {
+  if (get_unwritten_commit().runs.size() <= kMaxRunsWithoutSync) {
     return storage_.write_durably(offset, std::move(bytes), continue_on_success([this] {
                                     if (--pending_part_count_ == 0) {
-                                      finish_commit();
+                                      finish_write();
                                     }
                                   }));
   }
   storage_.write(offset, std::move(bytes), continue_on_success([this] {
                    if (--pending_part_count_ == 0) {
-                     storage_.sync(continue_on_success([this] { finish_commit(); }));
+                     storage_.sync(continue_on_success([this] { finish_write(); }));
                    }
                  }));
 }
 
-void CommitLog::finish_commit() {
+void CommitLog::finish_write() {
   is_writing_ = false;
-  ++durable_sequence_;
-  std::ranges::move(commits_.front().waiters, std::back_inserter(ready_tasks_));
-  commits_.pop_front();
-  if (requested_sequence_ > durable_sequence_) {
+  if (written_sequence_++ == durable_sequence_) {
+    write_sync_mark();
+  }
+  if (requested_sequence_ > written_sequence_) {
     write_timer_.start_soon();
-  } else if (!seal_timer_.is_pending()) {
+  }
+}
+
+void CommitLog::write_sync_mark() {
+  storage_.write_durably(
+      kSyncMarkOffset, encode_sync_mark(superblock_.salt, written_sequence_),
+      continue_on_success([this, sequence = written_sequence_] { finish_commits(sequence); }));
+}
+
+void CommitLog::finish_commits(uint64_t sequence) {
+  for (; durable_sequence_ < sequence; ++durable_sequence_) {
+    std::ranges::move(commits_.front().waiters, std::back_inserter(ready_tasks_));
+    commits_.pop_front();
+  }
+  if (written_sequence_ > durable_sequence_) {
+    write_sync_mark();
+  } else if (requested_sequence_ <= durable_sequence_ && !seal_timer_.is_pending()) {
     start_seal_timer();
   }
   run_ready_tasks();
@@ -256,7 +273,8 @@ void CommitLog::start_seal_timer() {
   seal_timer_.start_after(kSealDelay);
 }
 
-// Without a seal, recovery cannot distinguish corruption of the last commit from a torn write.
+// An earlier release ignores the sync mark, and needs a seal to know that the last commit is not
+// torn.
 void CommitLog::seal_if_idle() {
   if (has_failed() || requested_sequence_ > durable_sequence_) {
     return;

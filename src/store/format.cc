@@ -16,6 +16,14 @@ uint32_t compute_header_checksum(Header header) {
   return compute_crc32c(view_bytes(header));
 }
 
+template <typename Header>
+Buffer encode_page(Header header) {
+  header.checksum = compute_header_checksum(header);
+  Buffer page = Buffer::allocate_zeroed(kPageBytes, kStorageAlignment);
+  std::memcpy(page.data(), &header, sizeof(header));
+  return page;
+}
+
 bool is_valid_entry(const Entry& entry, const Geometry& geometry) {
   if (entry.get_sector_count() == 0 || entry.get_end() > kSectorLimit) {
     return false;
@@ -169,11 +177,17 @@ Geometry choose_geometry(uint64_t storage_bytes) {
           static_cast<uint32_t>(storage_bytes / segment_bytes)};
 }
 
-Buffer encode_superblock(Superblock superblock) {
-  superblock.checksum = compute_header_checksum(superblock);
-  Buffer page = Buffer::allocate_zeroed(kPageBytes, kStorageAlignment);
-  std::memcpy(page.data(), &superblock, sizeof(superblock));
-  return page;
+Buffer encode_superblock(Superblock superblock) { return encode_page(superblock); }
+
+Buffer encode_sync_mark(uint64_t salt, uint64_t sequence) {
+  return encode_page(SyncMark{.salt = salt, .sequence = sequence});
+}
+
+std::optional<uint64_t> decode_sync_mark(ByteSpan page, uint64_t salt) {
+  const auto mark = load_value<SyncMark>(page);
+  return mark.salt == salt && mark.checksum == compute_header_checksum(mark)
+             ? std::optional(mark.sequence)
+             : std::nullopt;
 }
 
 Result<Superblock> decode_superblock(ByteSpan page) {
@@ -300,7 +314,9 @@ void encode_record(RecordHeader header, ByteSpan payload, std::vector<std::byte>
   LabelChunkHeader extension;
   const ByteSpan prefix = view_bytes(extension).first(get_extension_bytes(header.type));
   if (header.type == RecordType::kHistoryMarker) {
-    header = {.type = RecordType::kWatermark, .group = std::to_underlying(header.type)};
+    header = {.type = RecordType::kWatermark,
+              .disk = header.disk,
+              .group = std::to_underlying(header.type)};
   } else if (!prefix.empty()) {
     extension = {std::to_underlying(header.type), kMaxLabelBytes};
     header.type = RecordType::kLabelChunk;

@@ -51,7 +51,7 @@ Value load_value(ByteSpan bytes, size_t offset = 0) {
   return value;
 }
 
-/// Segment 0 holds only the superblocks.
+/// Segment 0 holds only the superblocks and the sync mark.
 struct Geometry {
   uint32_t segment_bytes = 0;
   uint32_t segment_count = 0;
@@ -88,6 +88,23 @@ struct Superblock {
 
 Buffer encode_superblock(Superblock superblock);
 Result<Superblock> decode_superblock(ByteSpan page);
+
+/// Written after commit `sequence` is durable, and before anyone is told so. It has a page of its
+/// own, away from the log, so that no single fault damages both.
+struct SyncMark {
+  uint64_t salt = 0;
+  uint32_t checksum = 0;
+  uint32_t reserved = 0;
+  uint64_t sequence = 0;
+};
+
+inline constexpr uint64_t kSyncMarkOffset = kSuperblockCount * kPageBytes;
+/// In the `disk` field of a history marker: the commit's writer maintains the sync mark.
+inline constexpr DiskId kSyncMarkFlag = 1;
+
+Buffer encode_sync_mark(uint64_t salt, uint64_t sequence);
+/// Returns the sequence, or nothing if `page` is damaged or was never written.
+std::optional<uint64_t> decode_sync_mark(ByteSpan page, uint64_t salt);
 
 /// A commit is this header and the first records in one page, the inline blocks, the remaining
 /// records, and zeros up to a page boundary. It has a *parity block*: a copy of the header, and the

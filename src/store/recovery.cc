@@ -12,14 +12,17 @@ namespace {
 constexpr uint64_t kBlankCheckBytes = 128 * kKiB;
 constexpr size_t kMaxRunningCheckCount = 64;
 
-bool has_history_marker(const DecodedCommit& commit, const Geometry& geometry) {
-  bool has_marker = false;
+std::optional<RecordHeader> find_history_marker(const DecodedCommit& commit,
+                                                const Geometry& geometry) {
+  std::optional<RecordHeader> marker;
   std::ignore = visit_records(commit.records.span().first(std::min(
                                   commit.records.size(), sizeof(RecordHeader) + kExtensionBytes)),
                               geometry, [&](const RecordHeader& header, ByteSpan) {
-                                has_marker = header.type == RecordType::kHistoryMarker;
+                                if (header.type == RecordType::kHistoryMarker) {
+                                  marker = header;
+                                }
                               });
-  return has_marker;
+  return marker;
 }
 
 /// Pending storage operations own the recovery.
@@ -115,12 +118,14 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Result<> load_superblock() {
-    if (std::ranges::all_of(window_.span(), [](std::byte value) { return value == std::byte{}; })) {
-      if (!unreadable_pages_.empty()) {
-        return make_error(ErrorCode::kIo,
-                          "the page at offset {} is unreadable, and no superblock is readable",
-                          unreadable_pages_.front());
-      }
+    const auto is_zero = [](std::byte value) { return value == std::byte{}; };
+    if (!unreadable_pages_.empty() &&
+        std::ranges::all_of(window_.span().first(kSyncMarkOffset), is_zero)) {
+      return make_error(ErrorCode::kIo,
+                        "the page at offset {} is unreadable, and no superblock is readable",
+                        unreadable_pages_.front());
+    }
+    if (std::ranges::all_of(window_.span(), is_zero)) {
       format_storage();
       return {};
     }
@@ -140,6 +145,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                         store_bytes, storage_.get_size());
     }
     adopt_superblock(*superblock);
+    marked_sequence_ = decode_sync_mark(window_.span().subspan(kSyncMarkOffset), superblock->salt);
     read_log();
     return {};
   }
@@ -227,7 +233,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const CommitHeader& commit_header = commit.header;
     const LogPosition position = commit_header.position;
     const bool is_state_complete = position.sequence > log_.superblock.checkpoint_end_sequence;
-    if (has_history_marker(commit, geometry_) != state_->keeps_history()) {
+    if (find_history_marker(commit, geometry_).has_value() != state_->keeps_history()) {
       batch_->apply_records();
       state_->set_keeps_history(!state_->keeps_history());
     }
@@ -257,6 +263,15 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         last_commit_->header.position.sequence <= log_.superblock.checkpoint_end_sequence) {
       return finish_replay();
     }
+    const std::optional<RecordHeader> marker = find_history_marker(*last_commit_, geometry_);
+    if (marker && marker->disk == kSyncMarkFlag) {
+      // A damaged mark may have covered the commit, and a successor starts only after it.
+      if (!marked_sequence_ || *marked_sequence_ >= last_commit_->header.position.sequence ||
+          discarded_header_) {
+        return finish_replay();
+      }
+      is_last_commit_unacknowledged_ = true;
+    }
     // `apply_commit` reports a malformed record.
     std::ignore = visit_records(
         last_commit_->records.span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
@@ -279,7 +294,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     checks_.push_back({source.entry.get_block(), [this, source](ByteSpan block) {
                          // A media error is no evidence of a torn write.
                          if (compute_crc32c(block) != source.entry.get_checksum() &&
-                             !has_unreadable_page(unreadable_pages_, source.entry.get_block())) {
+                             (is_last_commit_unacknowledged_ ||
+                              !has_unreadable_page(unreadable_pages_, source.entry.get_block()))) {
                            failed_entries_.push_back(source);
                          }
                        }});
@@ -306,9 +322,17 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (failed_entries_.empty()) {
       return apply_commit(*last_commit_);
     }
+    if (is_last_commit_unacknowledged_) {
+      // The next recovery would otherwise find the trailer behind the seal.
+      const CommitHeader& header = last_commit_->header;
+      writes_.push_back(
+          {header.position.offset + get_commit_bytes(header.data_bytes, header.record_bytes),
+           Buffer::allocate_zeroed(kPageBytes, kStorageAlignment)});
+      return {};
+    }
     // Release 0.1.0 has retained nothing, so a torn write would replace acknowledged data. The
     // header of a successor proves that the commit is not torn.
-    if (!discarded_header_ && !has_history_marker(*last_commit_, geometry_)) {
+    if (!discarded_header_ && !find_history_marker(*last_commit_, geometry_)) {
       discarded_header_ = last_commit_->header;
       return {};
     }
@@ -356,6 +380,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Result<> check_truncation() {
+    if (!policy_.permit_truncation ||
+        (is_last_commit_unacknowledged_ && !failed_entries_.empty())) {
+      return {};
+    }
     std::vector<ByteRange> ranges{{log_.tail.offset, kPageBytes}};
     if (const auto& header = discarded_header_) {
       ranges.front().length =
@@ -365,11 +393,18 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     for (const uint64_t offset : unreadable_pages_) {
       const auto contains_page = [&](ByteRange range) { return range.overlaps({offset, 1}); };
-      if (policy_.permit_truncation && std::ranges::any_of(ranges, contains_page)) {
+      if (std::ranges::any_of(ranges, contains_page)) {
         return policy_.permit_truncation(
             {ErrorCode::kIo,
              fmt::format("the page at offset {}, at the end of the log, is unreadable", offset)});
       }
+    }
+    if (marked_sequence_ >= log_.tail.sequence) {
+      return policy_.permit_truncation(
+          {ErrorCode::kCorrupt,
+           fmt::format(
+               "the page at offset {} names commit {}, which is missing at the end of the log",
+               kSyncMarkOffset, *marked_sequence_)});
     }
     return {};
   }
@@ -400,6 +435,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         writes_.push_back({offset, page});
       }
     }
+    writes_.push_back(
+        {kSyncMarkOffset, encode_sync_mark(log_.superblock.salt, log_.tail.sequence - 1)});
     write_next_pages();
   }
 
@@ -433,6 +470,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   /// The position of the next header to decode.
   LogPosition cursor_;
   std::optional<DecodedCommit> last_commit_;
+  /// Of the sync mark, if that is intact.
+  std::optional<uint64_t> marked_sequence_;
+  /// The sync mark proves that nobody depends on `last_commit_`, so it is discarded if it is torn.
+  bool is_last_commit_unacknowledged_ = false;
   /// The entries of `last_commit_` whose blocks fail their checksums.
   std::vector<IndexedEntry> failed_entries_;
   std::vector<IndexedEntry> corrections_;

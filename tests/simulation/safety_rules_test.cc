@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/safety_rule.h"
+#include "sim/cluster/last_commit.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -314,6 +315,7 @@ void damage_last_commit_and_start_partner_late(SingleGroupCluster& cluster) {
   ASSERT_TRUE(cluster.write_block());
   cluster.crash_owner();
   cluster.crash_all_servers();
+  clear_sync_mark_flag(cluster.get_server(0).device);
   cluster.corrupt_last_write(0);
   for (const ServerId server : {0, 2, 3}) {
     cluster.get_server(server).start();

@@ -8,7 +8,6 @@ namespace flowdisk::sim {
 namespace {
 
 using testing::HasSubstr;
-using testing::IsEmpty;
 using testing::Not;
 
 constexpr ByteRange kBlock = SingleGroupCluster::kBlock;
@@ -34,14 +33,6 @@ void delay_fetches(SimCluster& cluster, ServerId server, Duration delay) {
   SingleGroupCluster::delay_messages(
       cluster.get_server(server),
       [](const Message& message) { return message.peer.sync_request().has_fetch(); }, delay);
-}
-
-/// Cuts the power before the logs are sealed, and damages the last write of server 0.
-void damage_last_commit(SingleGroupCluster& cluster) {
-  cluster.crash_owner();
-  cluster.crash_all_servers();
-  SimDevice& device = cluster.get_server(0).device;
-  corrupt_sector(device, list_stored_sectors(device).back());
 }
 
 void start_servers(SimCluster& cluster, std::initializer_list<ServerId> servers) {
@@ -144,19 +135,6 @@ TEST(WaitingWrite, LeavesNoLaterWriteInDoubtAndKeepsItsRetainedVersion) {
   cluster.get_server(0).start();
   cluster.run_for(2s);
   expect_only_waiting_write();
-}
-
-// Server 0 cannot tell this acknowledged write from a torn one, so any answer could be stale.
-TEST(DamagedLastCommit, WaitsForThePartnerThatStatusNames) {
-  SingleGroupCluster cluster;
-  ASSERT_TRUE(cluster.write_block());
-  damage_last_commit(cluster);
-  start_servers(cluster, {0, 2, 3});
-  cluster.move_disk();
-  cluster.run_for(10s);
-  EXPECT_FALSE(cluster.read_block());
-  EXPECT_THAT(get_problems(cluster), HasSubstr("their repair waits for server-1"));
-  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
 TEST(Scrub, KeepsItsPeriodUnderLoad) {

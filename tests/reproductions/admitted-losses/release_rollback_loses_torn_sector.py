@@ -23,9 +23,11 @@ from local_pool import (
     find_unsealed_commit,
     poll_requests,
     read_label,
+    read_sync_mark,
     reconnect_nbd,
     run_script,
     start_write,
+    tear_block,
 )
 
 
@@ -46,6 +48,7 @@ def main(is_control):
         time.sleep(3)
         holders = pool.find_holders(create_block("acknowledged"))
         process_ids = pool.get_process_ids()
+        sync_marks = {server: read_sync_mark(pool.get_device_path(server)) for server in holders}
         # The agent is paused before the servers reply, so the client gets no acknowledgment.
         for server in holders:
             os.kill(process_ids[server], signal.SIGSTOP)
@@ -61,8 +64,7 @@ def main(is_control):
             commit, offset = find_unsealed_commit(path), find_block(path, create_block("torn"))
             if not commit or not commit[0] < offset < commit[1]:
                 raise SetupError(f"the write is not in an unsealed last commit of {server}")
-            with open(path, "r+b") as device:
-                os.pwrite(device.fileno(), bytes(2048), offset + 2048)
+            tear_block(path, offset, sync_marks[server])
         for server in holders:
             pool.control(
                 "start",

@@ -24,9 +24,11 @@ from local_pool import (
     flip_bit,
     poll_requests,
     read_label,
+    read_sync_mark,
     reconnect_nbd,
     run_script,
     start_write,
+    tear_block,
 )
 from media_error_device import MediaErrorDevice
 
@@ -41,6 +43,7 @@ def main(is_control):
         time.sleep(3)
         server_a, server_b = pool.find_holders(block)
         process_ids = pool.get_process_ids()
+        sync_mark = read_sync_mark(pool.get_device_path(server_a))
         os.kill(process_ids[server_b], signal.SIGSTOP)
         start_write(handle, create_block("torn"), 0)
         poll_requests(handle, 0.01)
@@ -49,7 +52,7 @@ def main(is_control):
         commit, offset = find_unsealed_commit(path), find_block(path, create_block("torn"))
         if not commit or not commit[0] < offset < commit[1]:
             raise SetupError(f"the write is not in an unsealed last commit of {server_a}")
-        flip_bit(path, offset + 100)
+        tear_block(path, offset, sync_mark)
         if "--error-on-partner" in sys.argv:
             flip_bit(path, find_block(path, block) + 100)
             device = MediaErrorDevice(pool, server_b)

@@ -8,7 +8,6 @@ start again. B has the acknowledged version intact, and two servers are up.
 --control does not tear the write.
 """
 
-import os
 import time
 
 from local_pool import (
@@ -20,9 +19,11 @@ from local_pool import (
     find_block,
     find_unsealed_commit,
     poll_requests,
+    read_sync_mark,
     reconnect_nbd,
     run_script,
     start_write,
+    tear_block,
 )
 from request_probe import TIMEOUT_SECONDS, describe_status, run_request
 
@@ -35,6 +36,7 @@ def main(is_control):
         time.sleep(3)
         server_a, server_b = pool.find_holders(create_block("old"))
         process_ids = pool.get_process_ids()
+        sync_mark = read_sync_mark(pool.get_device_path(server_b))
         pool.control("pause", server_a)
         start_write(handle, create_block("new"), 0)
         poll_requests(handle, 0.01)
@@ -44,8 +46,7 @@ def main(is_control):
         if not commit or not commit[0] < offset < commit[1]:
             raise SetupError(f"the write is not in an unsealed last commit of {server_b}")
         if not is_control:
-            with open(path, "r+b") as device:
-                os.pwrite(device.fileno(), bytes(BLOCK_BYTES // 2), offset + BLOCK_BYTES // 2)
+            tear_block(path, offset, sync_mark)
         pool.control("start", *(name for name in process_ids if name != server_a))
         handle = reconnect_nbd(uri)
         print("read of the next block:", run_request(handle, "read", BLOCK_BYTES))

@@ -28,13 +28,13 @@ TEST_F(BlockStoreTest, TombstoneOverTheLargestDiskUsesOneExtent) {
   EXPECT_TRUE(read(kGroup, kDisk, {kMaxDiskBytes - kUnitBytes, kUnitBytes}).value().empty());
 }
 
-TEST_F(BlockStoreTest, ConcurrentPutsShareOneDeviceWrite) {
+TEST_F(BlockStoreTest, ConcurrentPutsShareOneDeviceWriteAndOneSyncMark) {
   const uint64_t write_count = device.get_counters().write_count;
   for (uint64_t index = 0; index < 32; ++index) {
     put_data({index * kMiB, kUnitBytes}, index + 1);
   }
   wait_until_durable();
-  EXPECT_EQ(device.get_counters().write_count, write_count + 1);
+  EXPECT_EQ(device.get_counters().write_count, write_count + 2);
 }
 
 TEST_F(BlockStoreTest, IdleStoreHasNoEvents) {

@@ -1,5 +1,7 @@
-// The last commit before a crash has no seal, so damage to it looks like a torn write.
-#include "store/format.h"
+// The last commit before a crash has no seal. Only the sync mark tells its damage from a torn
+// write.
+#include "sim/cluster/last_commit.h"
+
 #include "unit/store/store_fixture.h"
 
 namespace flowdisk {
@@ -37,8 +39,29 @@ class LastCommitTest : public StoreFixture {
   }
 };
 
+TEST_F(LastCommitTest, ADamagedBlockOfAnAcknowledgedCommitIsLostAndNotTorn) {
+  device.flip_bit(write_last_commit() + kPageBytes);
+  ASSERT_TRUE(reopen());
+  EXPECT_FALSE(read(kGroup, kDisk, kBlock));
+  EXPECT_THAT(store->list_torn_ranges(), testing::IsEmpty());
+  EXPECT_TRUE(has_data(kOtherBlock, 300));
+}
+
+TEST_F(LastCommitTest, ATornCommitIsDiscardedForGood) {
+  const uint64_t offset = write_last_commit() + kPageBytes;
+  sim::rewind_sync_mark(device);
+  // The second recovery could read the block.
+  for (const bool is_unreadable : {true, false}) {
+    device.set_unreadable(offset, is_unreadable);
+    ASSERT_TRUE(reopen());
+    EXPECT_TRUE(has_data(kBlock, 100));
+    EXPECT_EQ(list_extents(kGroup).size(), 1U);
+  }
+}
+
 TEST_F(LastCommitTest, ADamagedBlockIsTornAndKeepsTheVersionBeneath) {
   device.flip_bit(write_last_commit() + kPageBytes);
+  sim::clear_sync_mark_flag(device);
   // The second recovery finds the mark in the log.
   for (int count = 0; count < 2; ++count) {
     ASSERT_TRUE(reopen());
@@ -55,6 +78,7 @@ TEST_F(LastCommitTest, ADamagedBlockIsTornAndKeepsTheVersionBeneath) {
 
 TEST_F(LastCommitTest, ACrashDuringTheRecoveryKeepsTheBlockTorn) {
   device.flip_bit(write_last_commit() + kPageBytes);
+  sim::clear_sync_mark_flag(device);
   const sim::DeviceImage image = device.get_durable_image();
   for (Duration delay = 0us; delay < 1500us; delay += 10us) {
     device.restore_image(image);
@@ -72,9 +96,15 @@ TEST_F(LastCommitTest, ATornMoveLeavesTheBlockWhereItWas) {
   put_data(kBlock, 100);
   wait_until_durable();
   crash();
-  device.flip_bit(find_data(100) + kUnitBytes + kPageBytes);
-  ASSERT_TRUE(reopen());
-  EXPECT_TRUE(has_data(kBlock, 100));
+  device.flip_bit(sim::find_last_header(device).position.offset + kPageBytes);
+  const sim::DeviceImage image = device.get_durable_image();
+  for (const auto edit_device : {sim::rewind_sync_mark, sim::clear_sync_mark_flag}) {
+    device.restore_image(image);
+    edit_device(device);
+    ASSERT_TRUE(reopen());
+    EXPECT_TRUE(has_data(kBlock, 100));
+    crash();
+  }
 }
 
 class LastCommitMetadataTest : public LastCommitTest,

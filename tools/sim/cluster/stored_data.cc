@@ -1,7 +1,7 @@
 #include "sim/cluster/stored_data.h"
 
 #include "placement/striping.h"
-#include "store/format.h"
+#include "sim/cluster/last_commit.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -75,18 +75,7 @@ void set_commit_unreadable(SimDevice& device, uint64_t offset, bool is_unreadabl
 
 std::vector<ByteRange> list_log_tail(const SimDevice& device) {
   using namespace store;
-  Result<Superblock> superblock = decode_superblock(device.read_now(0, kPageBytes).span());
-  if (!superblock) {
-    superblock = decode_superblock(device.read_now(kPageBytes, kPageBytes).span());
-  }
-  CommitHeader last;
-  for (const auto& [page_index, page] : device.get_durable_image()) {
-    const auto header =
-        decode_commit_header(page.span(), page_index * kPageBytes, superblock.value());
-    if (header && header->position.sequence > last.position.sequence) {
-      last = *header;
-    }
-  }
+  const CommitHeader last = find_last_header(device);
   const ByteRange commit{last.position.offset,
                          get_commit_bytes(last.data_bytes, last.record_bytes)};
   std::vector<ByteRange> ranges{
@@ -102,7 +91,8 @@ std::vector<ByteRange> list_log_tail(const SimDevice& device) {
   };
   if (const auto records =
           extract_records(last, device.read_now(commit.offset, commit.length).span())) {
-    FLOWDISK_CHECK(visit_records(records->span(), superblock->geometry, add_blocks).has_value());
+    FLOWDISK_CHECK(
+        visit_records(records->span(), read_superblock(device).geometry, add_blocks).has_value());
   }
   return ranges;
 }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "sim/cluster/last_commit.h"
 #include "sim/seeds/fault_injector.h"
 #include "store/format.h"
 
@@ -117,6 +118,9 @@ bool FaultInjector::damage_last_commit() {
 }
 
 void FaultInjector::damage_log_tail(ServerNode& server) {
+  if (random_.generate_bool(0.5)) {
+    clear_sync_mark_flag(server.device);
+  }
   const std::vector<ByteRange> ranges = list_log_tail(server.device);
   const ByteRange range = random_.choose_element(ranges);
   const uint64_t offset = range.offset + random_.generate_below(range.length);

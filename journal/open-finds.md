@@ -103,3 +103,22 @@ An independent test of the clients (model-labelled) showed each in at least 3 of
 
 Not followed: in a pool of three servers with one evicted, the other two lose their devices together. The evicted one never joins, because
 `should_join` needs every peer that is up in the map, and `server abandon` answers "is up; drain it instead" (2 of 2 runs).
+
+An independent test of the core (model-labelled) showed the next three on the unchanged programs of 422c626 and ff53350. Each held without its trigger.
+Causes and fixes come from reading the code.
+
+## RESTORE-18: Until the first orphan scan ends, a name attaches the deleted or purged disk
+- **Cause:** revocations arrive with the `OrphanReport`, after the scan. Until then `check_restored_attachment` (src/manager/restore_guard.cc) passes a disk that the
+  backup has attached, and a purged one, which the `AccessReport` omits. `assign_owner` then ends `has_restored_owner`, so the late revocation is ignored.
+  The window is 0.3 s with an orphan of 250,000 extents, and grows with the orphans' size.
+- **Fix:** send the revocations in the `AccessReport`, and refuse an unforced attachment of a restored disk that is not served until they are applied.
+
+## RESTORE-19: A disk that was purged before its first attachment returns, and hides its successor
+- **Cause:** `CatalogChange::purge_disk` (src/manager/catalog_writer.cc) writes no revocation for it, so no server knows that its name was released.
+  **Same mistake (read only):** every deletion of such a disk before `upgrade finalize`, or with a retention of 0.
+- **Fix:** always write the revocation.
+
+## RESTORE-20: A disk that was purged while a server was down returns as an orphan
+- **Cause:** servers report purges only for the disks of the catalog (src/server/orphan_scanner.cc), and peers do not copy saved revocations. The server that was
+  down reports its data, and the others refuse every session.
+- **Fix:** ask all servers for the revocations of each reported orphan, and repeat a purge.

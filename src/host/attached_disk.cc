@@ -116,9 +116,14 @@ Result<> AttachedDisk::create_sockets() {
 
 bool AttachedDisk::can_apply(const pb::Attachment& attachment) const {
   const pb::Attachment& current = get_attachment();
+  // The host may have missed an order to stand by.
+  const bool has_ownership_returned =
+      attachment.export_generation() != 0 &&
+      attachment.export_generation() == stored_.export_generation() &&
+      attachment.attach_epoch() > current.attach_epoch();
   return is_listening_ && !is_replaced_by(attachment) &&
          (attachment.attach_epoch() == current.attach_epoch() || attachment.is_standby() ||
-          current.is_standby());
+          current.is_standby() || has_ownership_returned);
 }
 
 void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
@@ -132,15 +137,24 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
   nbd_export_.set_size(attachment.size_bytes());
   vhost_export_.set_size(attachment.size_bytes());
   apply_policy();
-  if (attachment.is_standby() && !previous.is_standby()) {
+  if (attachment.writer_export_generation() >
+      std::max(previous.writer_export_generation(), attachment.export_generation())) {
+    pipeline_.revoke_writes();
+  }
+  const bool is_new_epoch = attachment.attach_epoch() != previous.attach_epoch();
+  if (!previous.is_standby() && (attachment.is_standby() || is_new_epoch)) {
     pending_open_.reset();
     open_timer_.cancel();
+    stored_.clear_is_fenced();
     is_draining_ = true;
+    ownership_timer_.start_after(kOwnershipRequestInterval);
     pipeline_.drain([this] { handle_drained(); });
-  } else if (!attachment.is_standby() && previous.is_standby()) {
+  }
+  if (!attachment.is_standby() && (previous.is_standby() || is_new_epoch)) {
     stored_.clear_session_counter();
     stored_.clear_covered_session_counter();
-    stored_.clear_is_fenced();
+    // A held write may still need its access.
+    ownership_timer_.start_soon();
     if (!is_draining_) {
       acquire_ownership();
     }
@@ -195,6 +209,7 @@ void AttachedDisk::apply_policy() {
   reservation_share_ = std::min(reservation_share_, static_cast<double>(shared_reservation));
   pipeline_.set_limits({policy.limit(), policy.bandwidth_bytes(),
                         std::max(policy.reservation(), shared_reservation)});
+  pipeline_.set_write_access(get_attachment().write_access());
   vhost_export_.set_limits(policy.limit(), policy.bandwidth_bytes());
   apply_traffic_class();
   apply_reservation();
@@ -235,7 +250,6 @@ pb::AttachmentStatus AttachedDisk::make_release_status() const {
 
 void AttachedDisk::acquire_ownership() {
   if (stored_.is_fenced()) {
-    pipeline_.reject_requests();
     return;
   }
   if (stored_.session_counter() == 0) {
@@ -259,7 +273,8 @@ void AttachedDisk::handle_counter_saved(bool is_durable, bool may_have_forgotten
   if (!is_durable) {
     wait = compute_counter_wait(context_.loop, stored_.session_counter());
   } else if (may_have_forgotten) {
-    wait = compute_counter_wait(context_.loop, context_.start_counter);
+    wait = std::min(compute_counter_wait(context_.loop, context_.start_counter),
+                    context_.start_time + kMaxCounterWait - context_.loop.now());
   }
   if (wait > Duration::zero()) {
     open_timer_.start_after(wait);
@@ -294,6 +309,9 @@ void AttachedDisk::open_session() {
   flow_ = context_.dispatcher.create_flow(attachment.disk(), *session_, get_share());
   apply_grant();
   pipeline_.start(*flow_, *session_);
+  if (attachment.is_migrating()) {
+    report_status();
+  }
 }
 
 void AttachedDisk::invalidate_stored_lead(Task on_done) {
@@ -364,6 +382,8 @@ void AttachedDisk::resume_replies() {
 }
 
 void AttachedDisk::handle_fenced() {
+  // Only a manager can tell a forced attachment from a migration that this host has missed.
+  pipeline_.handle_fenced();
   resume_replies();
   raise_session_counter();
   if (is_draining_) {
@@ -375,7 +395,6 @@ void AttachedDisk::handle_fenced() {
   // Another process may hold a session under the same attach epoch, so this one cannot release it.
   stored_.clear_exclusive_attach_epoch();
   context_.store.save_state();
-  pipeline_.reject_requests();
   report_status();
 }
 
@@ -409,12 +428,27 @@ void AttachedDisk::handle_connection_count_changed() {
 }
 
 void AttachedDisk::request_ownership() {
-  if (!get_attachment().is_standby() || is_draining_ || ownership_timer_.is_pending() ||
-      !pipeline_.has_held_requests()) {
+  if (ownership_timer_.is_pending()) {
     return;
   }
+  const pb::Attachment& attachment = get_attachment();
   pb::ControlMessage message;
-  message.mutable_ownership_request()->set_disk(get_attachment().disk());
+  if (is_draining_) {
+    if (!pipeline_.is_drain_advancing()) {
+      ownership_timer_.start_after(kOwnershipRequestInterval);
+      return;
+    }
+    // The host asks to keep the ownership until the drain ends.
+    message.mutable_drain_progress()->set_disk(attachment.disk());
+    message.mutable_drain_progress()->set_attach_epoch(attachment.attach_epoch());
+  } else if (pipeline_.has_held_requests() &&
+             (attachment.is_standby() ||
+              attachment.write_access() == pb::Attachment::WRITE_ON_REQUEST)) {
+    message.mutable_ownership_request()->set_disk(attachment.disk());
+    message.mutable_ownership_request()->set_has_write(pipeline_.has_held_writes());
+  } else {
+    return;
+  }
   context_.manager.send(message);
   ownership_timer_.start_after(kOwnershipRequestInterval);
 }
@@ -462,7 +496,9 @@ pb::AttachmentStatus AttachedDisk::make_status(pb::AttachmentStatus::State state
 
 void AttachedDisk::report_status() {
   const bool is_started = is_listening_ || !listen_error_.empty();
-  if (!is_started || is_draining_ || status_timer_.is_pending()) {
+  // The status lets the manager move the ownership again, which would cancel a delayed session.
+  const bool is_opening = get_attachment().is_migrating() && pending_open_ && !session_;
+  if (!is_started || is_opening || is_draining_ || status_timer_.is_pending()) {
     return;
   }
   context_.report_status(make_status(!is_listening_                  ? pb::AttachmentStatus::FAILED

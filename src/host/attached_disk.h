@@ -28,8 +28,8 @@ class AttachedDisk {
   bool is_replaced_by(const pb::Attachment& attachment) const {
     return attachment.export_generation() > get_attachment().revision();
   }
-  /// Returns false if `attachment` belongs to another period of ownership. The disk must then be
-  /// replaced, because its queued writes predate whatever the owners in between wrote.
+  /// Returns false if `attachment` may belong to another export. The disk must then be replaced,
+  /// because its queued writes predate whatever the owners in between wrote.
   bool can_apply(const pb::Attachment& attachment) const;
   /// Reports the status once `attachment` is enforced.
   void apply_attachment(const pb::Attachment& attachment);

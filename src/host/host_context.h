@@ -30,6 +30,7 @@ struct HostContext {
   std::optional<FlowGrant> grant_per_weight;
   /// `choose_first_counter` at the start of the process.
   uint32_t start_counter = choose_first_counter(loop);
+  Time start_time = loop.now();
   frontend::MemoryBudget client_memory{frontend::kMaxBorrowedProcessBytes};
   WorkPacer pacer{loop};
 };

@@ -3,11 +3,13 @@
 namespace flowdisk::host {
 namespace {
 
-/// Keeps a client that retries each failure at once from occupying the agent.
-constexpr Duration kRejectionDelay = 50ms;
 /// Per second, and as a burst. A light disk may send a flush after each write.
 constexpr double kLightLocalReplyRate = 256;
 constexpr RequestCost kStepCost{.units = 1};
+/// Covers the wait for the read leases, and then that of an overdue request in a storm.
+constexpr Duration kMaxDrainServerWait = 10s;
+/// A client that reads no replies can make the limiter wait without an end.
+constexpr Duration kMaxDrainDuration = 20s;
 
 /// `result` is a `DiskReply::result` other than success.
 Error describe_failure(std::optional<IoResult> result) {
@@ -18,11 +20,28 @@ Error describe_failure(std::optional<IoResult> result) {
     case IoResult::kNoSpace:
       return {ErrorCode::kNoSpace, "the storage pool is full"};
     case IoResult::kFenced:
-      return {ErrorCode::kIo, "this host no longer owns the disk"};
+      return {ErrorCode::kIo, "another host may have written to the disk during this request"};
     default:
       return {ErrorCode::kIo, "every copy of the range failed its checksum"};
   }
 }
+
+Error describe_revocation() {
+  return {ErrorCode::kPermissionDenied, "the destination of a migration has written to this disk"};
+}
+
+bool are_servers_responsive(const PoolClient& pool) {
+  const pb::ClusterMap* map = pool.get_map();
+  for (ServerId server = 0; map != nullptr && std::cmp_less(server, map->servers_size());
+       ++server) {
+    if (map->servers(server).is_up() && pool.get_server_state(server).is_unresponsive) {
+      return false;
+    }
+  }
+  return map != nullptr;
+}
+
+bool is_write(const frontend::Request& request) { return changes_data(request.operation); }
 
 }  // namespace
 
@@ -61,7 +80,10 @@ void RequestPipeline::update_hidden_depth() {
 }
 
 void RequestPipeline::submit(frontend::Request request) {
-  if (has_data(request.operation)) {
+  if (write_access_ == pb::Attachment::WRITE_REVOKED && is_write(request)) {
+    record_local_reply();
+    request.client->send_error(request, describe_revocation());
+  } else if (has_data(request.operation)) {
     const uint64_t length = request.range.length;
     add_entry(std::move(request), {count_units(length), length});
   } else {
@@ -77,28 +99,53 @@ void RequestPipeline::add_entry(frontend::Request request, RequestCost cost,
   if (is_resent) {
     recovery_time_ = now;
   }
-  Queue& queue = mode_ == Mode::kServing ? waiting_ : held_;
+  Queue& queue = can_serve(request) ? waiting_ : held_;
   queue.push_back(
       {.request = std::move(request), .cost = cost, .arrival_time = now, .step = std::move(step)});
-  if (queue.size() > 1) {
-    return;
-  }
-  if (mode_ == Mode::kServing) {
-    dispatch_requests();
-  } else if (mode_ == Mode::kHolding) {
+  if (&queue == &held_) {
     on_request_held_();
-  } else {
-    advance_timer_.start_no_later_than(now + kRejectionDelay);
+  } else if (queue.size() == 1) {
+    dispatch_requests();
   }
 }
 
+void RequestPipeline::move_entries(Queue& source, Queue& target, RequestPredicate predicate) {
+  for (auto next = source.begin(); next != source.end();) {
+    if (const auto entry = next++; predicate(entry->request)) {
+      target.splice(target.end(), source, entry);
+    }
+  }
+}
+
+bool RequestPipeline::can_serve(const frontend::Request& request) const {
+  return is_serving_ && (write_access_ == pb::Attachment::WRITE_ALLOWED || !is_write(request));
+}
+
+void RequestPipeline::release_held_requests() {
+  move_entries(held_, waiting_, [this](const auto& request) { return can_serve(request); });
+  advance_timer_.start_soon();
+}
+
+bool RequestPipeline::has_held_writes() const {
+  return std::ranges::any_of(held_, is_write, &Entry::request);
+}
+
+void RequestPipeline::set_write_access(pb::Attachment::WriteAccess write_access) {
+  write_access_ = write_access;
+  release_held_requests();
+}
+
+void RequestPipeline::revoke_writes() {
+  cancel_requests(is_write, describe_revocation());
+  advance_timer_.start_soon();
+}
+
 void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
-  fail_undispatched_requests(
-      [&](const frontend::Request& request) {
-        return request.client->get_id() == client_id &&
-               (!only_writes || changes_data(request.operation));
-      },
-      describe_failure(std::nullopt));
+  const auto is_discarded = [&](const frontend::Request& request) {
+    return request.client->get_id() == client_id && (!only_writes || is_write(request));
+  };
+  cancel_requests(is_discarded, describe_failure(std::nullopt));
+  fail_requests({&held_replies_}, is_discarded, describe_failure(std::nullopt));
   if (flow_ != nullptr) {
     flow_->discard_requests(client_id, only_writes);
   }
@@ -136,37 +183,50 @@ void RequestPipeline::set_limits(const Limits& limits) {
 }
 
 void RequestPipeline::start(Flow& flow, DiskSession& session) {
-  mode_ = Mode::kServing;
+  is_serving_ = true;
   flow_ = &flow;
   lease_.set_session(session);
   range_runner_.set_allocation_map(&session.get_allocation_map());
   last_flow_wait_time_ = {};
-  waiting_.splice(waiting_.end(), held_);
-  advance_timer_.start_soon();
+  is_fenced_ = false;
+  has_dispatched_ = !held_replies_.empty();
+  const Time now = context_.loop.now();
+  for (Entry& entry : held_replies_) {
+    entry.dispatch_time = entry.completion_time = now;
+  }
+  completed_.splice(completed_.end(), held_replies_);
+  release_held_requests();
 }
 
 void RequestPipeline::drain(Task on_drained) {
-  mode_ = Mode::kHolding;
+  is_serving_ = false;
   on_drained_ = std::move(on_drained);
-  // One request stays, so that two hosts that ask for the disk in turn both make progress.
-  if (!waiting_.empty()) {
-    held_.splice(held_.begin(), waiting_, std::next(waiting_.begin()), waiting_.end());
-  }
+  drain_start_time_ = context_.loop.now();
+  // Each session serves a request, so that two hosts that ask for the disk in turn both advance.
+  const bool keeps_request = !has_dispatched_ && !waiting_.empty();
+  held_.splice(held_.begin(), waiting_, std::next(waiting_.begin(), keeps_request ? 1 : 0),
+               waiting_.end());
   advance_timer_.start_soon();
 }
 
-void RequestPipeline::reject_requests() {
-  mode_ = Mode::kRejecting;
-  advance_timer_.start_soon();
-}
-
-void RequestPipeline::fail_fenced_requests() {
-  const Error error = describe_failure(IoResult::kFenced);
-  fail_undispatched_requests([](const frontend::Request&) { return true; }, error);
+void RequestPipeline::handle_fenced() {
+  is_fenced_ = true;
+  is_serving_ = false;
+  held_.splice(held_.end(), waiting_);
   // The budget now belongs to the next owner.
   while (!completed_.empty()) {
-    fail_request(completed_, completed_.begin(), error);
+    // The result of a query is in the allocation map of the fenced session.
+    Queue& queue =
+        completed_.front().get_operation() == Operation::kBlockStatus ? held_ : held_replies_;
+    queue.splice(queue.end(), completed_, completed_.begin());
   }
+}
+
+bool RequestPipeline::is_drain_advancing() const {
+  const Time now = context_.loop.now();
+  return are_servers_responsive(context_.pool) &&
+         now - get_server_wait_start_time(now) < kMaxDrainServerWait &&
+         now - drain_start_time_ < kMaxDrainDuration;
 }
 
 std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_exclusive) {
@@ -187,9 +247,6 @@ std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_ex
 }
 
 void RequestPipeline::advance_queues() {
-  if (mode_ == Mode::kRejecting) {
-    fail_fenced_requests();
-  }
   send_replies(context_.loop.now());
   dispatch_requests();
   if (on_drained_ && waiting_.empty() && dispatched_.empty() && completed_.empty()) {
@@ -214,6 +271,7 @@ void RequestPipeline::dispatch_requests() {
     const auto entry = waiting_.begin();
     dispatched_.splice(dispatched_.end(), waiting_, entry);
     entry->dispatch_time = context_.loop.now();
+    has_dispatched_ = true;
     DiskRequest request{
         .operation = entry->get_operation(),
         .range = entry->request.range,
@@ -235,6 +293,9 @@ void RequestPipeline::dispatch_requests() {
 
 void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) {
   update_lightness();
+  if (reply.result == IoResult::kFenced) {
+    handle_fenced();
+  }
   if (reply.result == IoResult::kOk) {
     const Time now = context_.loop.now();
     const Operation operation = entry->get_operation();
@@ -243,9 +304,16 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
     entry->reply = std::move(reply);
     entry->completion_time = now;
     completed_.splice(completed_.end(), dispatched_, entry);
+    if (is_fenced_) {
+      handle_fenced();
+    }
     send_replies(now);
-  } else if (reply.result == IoResult::kFenced && mode_ == Mode::kHolding) {
-    hold_fenced_request(dispatched_, entry);
+  } else if (reply.result == IoResult::kFenced && entry->is_repeatable) {
+    // A write may have been applied. A second run changes nothing unless another host writes
+    // first, and `revoke_writes` then fails it.
+    held_.splice(held_.begin(), dispatched_, entry);
+  } else if (reply.result == IoResult::kFenced && !entry->request.client->is_writer()) {
+    fail_request(dispatched_, entry, describe_failure(std::nullopt));
   } else {
     fail_request(dispatched_, entry, describe_failure(reply.result));
   }
@@ -254,21 +322,9 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
   }
 }
 
-void RequestPipeline::hold_fenced_request(Queue& queue, Queue::iterator entry) {
-  if (changes_data(entry->request.operation) && !entry->request.client->is_writer()) {
-    // A second run would be ordered after the writes of the newer connection.
-    fail_request(queue, entry, describe_failure(std::nullopt));
-    return;
-  }
-  // The client has not seen a reply, so it has not let the other host write yet.
-  held_.splice(held_.begin(), queue, entry);
-}
-
 void RequestPipeline::handle_probe_result(IoResult result) {
-  if (result == IoResult::kFenced && mode_ == Mode::kHolding) {
-    while (!completed_.empty()) {
-      hold_fenced_request(completed_, std::prev(completed_.end()));
-    }
+  if (result == IoResult::kFenced) {
+    handle_fenced();
   }
   advance_timer_.start_soon();
 }
@@ -316,17 +372,20 @@ void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry, const Er
   }
 }
 
-void RequestPipeline::fail_undispatched_requests(
-    absl::FunctionRef<bool(const frontend::Request&)> predicate, const Error& error) {
+void RequestPipeline::cancel_requests(RequestPredicate predicate, const Error& error) {
+  for (Entry& entry : dispatched_) {
+    entry.is_repeatable &= !predicate(entry.request);
+  }
   range_runner_.fail_requests(predicate, error);
+  fail_requests({&waiting_, &held_}, predicate, error);
+}
+
+void RequestPipeline::fail_requests(std::initializer_list<Queue*> queues,
+                                    RequestPredicate predicate, const Error& error) {
   // The failure of a step may add and dispatch other steps.
   Queue failed;
-  for (Queue* queue : {&waiting_, &held_}) {
-    for (auto next = queue->begin(); next != queue->end();) {
-      if (const auto entry = next++; predicate(entry->request)) {
-        failed.splice(failed.end(), *queue, entry);
-      }
-    }
+  for (Queue* queue : queues) {
+    move_entries(*queue, failed, predicate);
   }
   while (!failed.empty()) {
     fail_request(failed, failed.begin(), error);
@@ -343,12 +402,17 @@ void RequestPipeline::detect_recovery(bool is_session_exclusive, Time now) {
   }
 }
 
+Time RequestPipeline::get_server_wait_start_time(Time now) const {
+  return std::min(dispatched_.empty() ? now : dispatched_.front().dispatch_time,
+                  completed_.empty() ? now
+                                     : std::clamp(lease_.get_wait_start_time(),
+                                                  completed_.front().dispatch_time, now));
+}
+
 Duration RequestPipeline::measure_wait(Time now) const {
   return now - std::min({held_.empty() ? now : held_.front().arrival_time,
-                         dispatched_.empty() ? now : dispatched_.front().dispatch_time,
-                         completed_.empty() ? now
-                                            : std::clamp(lease_.get_wait_start_time(),
-                                                         completed_.front().dispatch_time, now)});
+                         held_replies_.empty() ? now : held_replies_.front().dispatch_time,
+                         get_server_wait_start_time(now)});
 }
 
 void RequestPipeline::add_flow_statistics(pb::FlowReport& report, Time now) {

@@ -21,7 +21,7 @@ namespace flowdisk::host {
 class RequestPipeline final : public frontend::Backend {
  public:
   struct Callbacks {
-    /// Runs when `has_held_requests` becomes true.
+    /// Runs when a new request is held.
     Task on_request_held;
     Task on_connection_count_changed;
     /// Runs soon after `is_light` has changed.
@@ -52,19 +52,25 @@ class RequestPipeline final : public frontend::Backend {
 
   /// Sends requests to `flow`. It and its `session` must stay valid until a drain ends.
   void start(Flow& flow, DiskSession& session);
-  /// Holds new and waiting requests. Runs `on_drained` once the others have their replies, never
-  /// inside a call from the flow.
+  /// Holds new and waiting requests. Runs `on_drained` once the others have their replies or are
+  /// held after a fence, never inside a call from the flow.
   void drain(Task on_drained);
-  /// Fails every request that is not dispatched, from now until `start` or `drain`.
-  void reject_requests();
-  bool has_held_requests() const { return !held_.empty(); }
+  /// Returns false once the other host of a migration should fence this one instead of waiting.
+  bool is_drain_advancing() const;
+  /// Holds every request and reply from now until `start`, because the session is fenced.
+  void handle_fenced();
+  bool has_held_requests() const { return !held_.empty() || !held_replies_.empty(); }
+  bool has_held_writes() const;
+
+  void set_write_access(pb::Attachment::WriteAccess write_access);
+  /// Another host may write. Fails each incomplete write that the current session does not
+  /// complete.
+  void revoke_writes();
 
   /// See `FlowMeter::take_sample`.
   std::optional<FlowMeter::Sample> take_sample(bool is_session_exclusive);
 
  private:
-  enum class Mode : uint8_t { kHolding, kServing, kRejecting };
-
   struct Step {
     RangeStep step;
     RangeRunner::StepCallback on_done;
@@ -78,10 +84,17 @@ class RequestPipeline final : public frontend::Backend {
     DiskReply reply;
     /// If set, the entry is one step of `request`, and gets no reply of its own.
     std::unique_ptr<Step> step;
+    /// False if a run in a later session could replace a newer write.
+    bool is_repeatable = true;
 
     Operation get_operation() const { return step ? step->step.operation : request.operation; }
   };
   using Queue = std::list<Entry>;
+  using RequestPredicate = absl::FunctionRef<bool(const frontend::Request&)>;
+
+  static void move_entries(Queue& source, Queue& target, RequestPredicate predicate);
+  bool can_serve(const frontend::Request& request) const;
+  void release_held_requests();
 
   void add_entry(frontend::Request request, RequestCost cost, std::unique_ptr<Step> step = nullptr);
   void advance_queues();
@@ -89,20 +102,21 @@ class RequestPipeline final : public frontend::Backend {
   bool pass_limiter(Limiter::Stage stage, const Entry& entry);
   void dispatch_requests();
   void handle_completion(Queue::iterator entry, DiskReply reply);
-  /// For a request that a drain could not complete before the fence.
-  void hold_fenced_request(Queue& queue, Queue::iterator entry);
   void handle_probe_result(IoResult result);
   /// Like `pass_limiter`, and also requires the lease of a limited disk.
   bool admit_reply(const Entry& entry);
   void send_replies(Time now);
   void record_latency(const Entry& entry, Time now);
   void fail_request(Queue& queue, Queue::iterator entry, const Error& error);
-  void fail_fenced_requests();
-  void fail_undispatched_requests(absl::FunctionRef<bool(const frontend::Request&)> predicate,
-                                  const Error& error);
+  /// Fails the matching requests that are not dispatched, and the others if they are fenced.
+  void cancel_requests(RequestPredicate predicate, const Error& error);
+  void fail_requests(std::initializer_list<Queue*> queues, RequestPredicate predicate,
+                     const Error& error);
   void update_hidden_depth();
   void update_lightness();
   void detect_recovery(bool is_session_exclusive, Time now);
+  /// Returns `now` if no request waits for a server.
+  Time get_server_wait_start_time(Time now) const;
   /// See `pb::FlowReport::wait_ms`.
   Duration measure_wait(Time now) const;
   void add_flow_statistics(pb::FlowReport& report, Time now);
@@ -111,13 +125,20 @@ class RequestPipeline final : public frontend::Backend {
   const DiskId disk_;
   Task on_request_held_;
   Task on_connection_count_changed_;
-  Mode mode_ = Mode::kHolding;
+  bool is_serving_ = false;
+  pb::Attachment::WriteAccess write_access_ = pb::Attachment::WRITE_ALLOWED;
   Flow* flow_ = nullptr;
+  /// These two describe the latest session.
+  bool is_fenced_ = false;
+  bool has_dispatched_ = false;
   Task on_drained_;
+  Time drain_start_time_;
   Queue held_;
   Queue waiting_;
   Queue dispatched_;
   Queue completed_;
+  /// Completed before a fence. Their replies need the budget of a later session.
+  Queue held_replies_;
   bool was_dispatch_limited_ = false;
   /// The requests that the meter has not seen: in the front ends, and in `range_runner_`.
   size_t blocked_count_ = 0;

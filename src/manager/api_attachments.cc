@@ -19,10 +19,10 @@ struct AttachRequest {
   bool needs_vhost_user = false;
 };
 
-bool has_failed(const pb::AttachmentStatus* status, const pb::DiskRecord& disk) {
+bool has_state(const pb::AttachmentStatus* status, const pb::DiskRecord& disk,
+               pb::AttachmentStatus::State state) {
   return status != nullptr && status->attach_epoch() == disk.attach_epoch() &&
-         (status->state() == pb::AttachmentStatus::FAILED ||
-          status->state() == pb::AttachmentStatus::FENCED);
+         status->state() == state;
 }
 
 /// Waits for the hosts' connections, commits the attachments and waits for the exports.
@@ -91,30 +91,47 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     if (client_.role == Role::kHook && request.is_migration) {
       FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));
     }
+    const bool is_owner = disk.host() == request.host;
+    const std::string other_host = is_owner ? disk.standby_host() : disk.host();
+    // An export that has only lost its socket may have a client, and its agent retries by itself.
+    const bool is_fenced =
+        has_state(state_.feed.find_status(disk, request.host), disk, pb::AttachmentStatus::FENCED);
+    // The stopped VM of such an export may still repeat its writes, so a new VM gets a new export.
+    const bool is_revoked = (is_owner || disk.standby_host() == request.host) &&
+                            get_write_access(disk, request.host) == pb::Attachment::WRITE_REVOKED;
     if (disk.host().empty()) {
       assign_owner(disk, request.host, change.get_revision());
       put_attachment(disk, request, change);
-    } else if (disk.host() == request.host) {
-      if (has_failed(state_.feed.find_status(disk, request.host), disk)) {
+    } else if (request.is_forced && !other_host.empty()) {
+      if (is_revoked) {
+        disk.clear_standby_host();
+      }
+      if (!is_owner || is_fenced || is_revoked) {
+        assign_owner(disk, request.host, change.get_revision());
+      }
+      disk.clear_standby_host();
+      record_fenced_hosts(**stored, disk);
+      change.put_disk_and_revoke(disk, disk.attach_epoch());
+      change.add_event(pb::EventRecord::DISK_FORCE_ATTACHED, client_.name, disk,
+                       fmt::format("forced disk {} from host {} to host {}", disk.name(),
+                                   other_host, request.host),
+                       request.host);
+    } else if (is_owner && !is_revoked) {
+      if (is_fenced) {
         assign_owner(disk, request.host, change.get_revision());
         put_attachment(disk, request, change);
       } else if (has_new_domain_state) {
         change.put_disk(disk);
       }
-    } else if (request.is_forced) {
-      assign_owner(disk, request.host, change.get_revision());
-      record_fenced_hosts(**stored, disk);
-      change.put_disk_and_revoke(disk, disk.attach_epoch());
-      change.add_event(pb::EventRecord::DISK_FORCE_ATTACHED, client_.name, disk,
-                       fmt::format("forced disk {} from host {} to host {}", disk.name(),
-                                   (*stored)->host(), request.host),
-                       request.host);
     } else if (!request.is_migration) {
       return make_error(ErrorCode::kConflict,
                         "disk {} is attached to host {}; detach it, or use force (--force) or "
                         "migrate (--migrate)",
-                        quote_text(disk.name()), quote_text(disk.host()));
-    } else if (disk.standby_host().empty()) {
+                        quote_text(disk.name()), quote_text(other_host));
+    } else if (disk.standby_host().empty() || is_revoked) {
+      if (is_owner) {
+        assign_owner(disk, other_host, change.get_revision());
+      }
       disk.set_standby_host(request.host);
       set_export_generation(disk, request.host, change.get_revision());
       put_attachment(disk, request, change);
@@ -189,10 +206,15 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       return fail(ErrorCode::kConflict, "another request detached it");
     }
     const pb::AttachmentStatus* status = state_.feed.find_status(*disk, request.host);
-    if (has_failed(status, *disk)) {
-      return fail(ErrorCode::kIo, status->state() == pb::AttachmentStatus::FENCED
-                                      ? "the servers refused its session"
-                                      : "the export failed: " + status->error());
+    if (status != nullptr && status->revision() < get_export_generation(*disk, request.host)) {
+      // It is a delayed status of an earlier export.
+      status = nullptr;
+    }
+    if (has_state(status, *disk, pb::AttachmentStatus::FENCED)) {
+      return fail(ErrorCode::kIo, "the servers refused its session");
+    }
+    if (has_state(status, *disk, pb::AttachmentStatus::FAILED)) {
+      return fail(ErrorCode::kIo, "the export failed: " + status->error());
     }
     if (status != nullptr &&
         (!disk->standby_host().empty() || state_.feed.is_serving(disk->id()))) {

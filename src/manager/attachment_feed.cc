@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kReleaseTimeout = 3s;
 /// The same for a forced attachment, for which the host finishes no request.
 constexpr Duration kForcedReleaseTimeout = 500ms;
+/// The same, from each report of progress.
+constexpr Duration kReleaseExtension = 1s;
 constexpr Duration kWaitInterval = 50ms;
 /// A larger status is ignored.
 constexpr size_t kMaxStatusBytes = 16 * kKiB;
@@ -79,6 +81,19 @@ void AttachmentFeed::mark_changed(const std::string& host, DiskId disk) {
   }
 }
 
+void AttachmentFeed::extend_release(const std::string& host, const pb::DiskEpoch& progress) {
+  const DiskId disk = progress.disk();
+  DiskState* state = find_value(states_, disk);
+  const pb::DiskRecord* record = catalog_.find_disk(disk);
+  if (state == nullptr || record == nullptr || state->releasing_host != host ||
+      record->standby_host() != host || record->attach_epoch() != progress.attach_epoch()) {
+    return;
+  }
+  release_deadlines_.erase({state->release_deadline, disk});
+  state->release_deadline = std::max(state->release_deadline, loop_.now() + kReleaseExtension);
+  release_deadlines_.emplace(state->release_deadline, disk);
+}
+
 void AttachmentFeed::end_release(DiskId disk) {
   DiskState* state = find_value(states_, disk);
   if (state == nullptr || state->releasing_host.empty()) {
@@ -111,6 +126,8 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   // An agent that returns to the first release serves NAME.sock, whatever the generation.
   if (upgrade_.get_pool_version() >= kSecondPoolVersion) {
     attachment.set_export_generation(get_export_generation(disk, host));
+    attachment.set_write_access(get_write_access(disk, host));
+    attachment.set_writer_export_generation(disk.writer_export_generation());
   }
   attachment.set_is_migrating(!disk.standby_host().empty());
   *attachment.mutable_policy() = catalog_.get_enforced_rates(disk);

@@ -32,6 +32,8 @@ class AttachmentFeed {
   bool is_policy_enforced(const pb::DiskRecord& disk) const;
   /// Returns true while the previous owner has yet to confirm its release, for a bounded time.
   bool is_release_pending(DiskId disk) const;
+  /// Gives `host` more time for its pending release. See `pb::ControlMessage::drain_progress`.
+  void extend_release(const std::string& host, const pb::DiskEpoch& progress);
   /// Returns true if the last host of the detached `disk` has confirmed its release.
   bool is_released(const pb::DiskRecord& disk) const;
   /// Returns, by host, why its agent could not use its state file at its latest report.

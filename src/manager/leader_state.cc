@@ -83,7 +83,9 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (is_host && message.has_event_report()) {
     events.handle_report(peer.name, message.event_report());
   } else if (is_host && message.has_ownership_request()) {
-    migrations.handle_request(peer.name, message.ownership_request().disk());
+    migrations.handle_request(peer.name, message.ownership_request());
+  } else if (is_host && message.has_drain_progress()) {
+    feed.extend_release(peer.name, message.drain_progress());
   } else if (peer.role == Role::kServer && message.has_server_report()) {
     add_rollback_events(*this, peer.name, message.server_report());
     pool.handle_report(peer.name, message.server_report());

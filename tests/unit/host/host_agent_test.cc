@@ -237,16 +237,20 @@ TEST_F(HostAgentTest, SendsNoBurstOfQueuedRepliesAfterALongPause) {
   EXPECT_NEAR(client.received.size() - earlier_bytes, 9 * kReplyBytes, 2 * kReplyBytes);
 }
 
-TEST_F(HostAgentTest, FencedDiskFailsRequestsAndStaysFencedAfterARestart) {
+TEST_F(HostAgentTest, FencedDiskHoldsRequestsAndStaysFencedAfterARestart) {
   send_update();
   pool.is_fencing = true;
-  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, EIO}));
+  EXPECT_THAT(connect_and_write().received, testing::IsEmpty());
   EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::FENCED);
   pool.is_fencing = false;
   restart_agent();
   send_update();
   EXPECT_FALSE(pool.has_session);
-  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, EIO}));
+  const RawClient& client = connect_and_write();
+  EXPECT_THAT(client.received, testing::IsEmpty());
+  send_update(/*is_attached=*/false);
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_THAT(client.received, testing::IsEmpty());
 }
 
 TEST_F(HostAgentTest, ReleasesADiskThatACompleteUpdateOmits) {

@@ -9,4 +9,5 @@ Found by independent tests of histories, guests and field failures (model-labell
   a source that missed the whole migration, which used to close its connections, so that QEMU resent its writes. A VM that returns to such a source gets a new export.
 - **Test:** `MigrationFault.SourceCannotWriteAfterTheDestinationAcrossRestarts`, `SourceThatMissesTheWholeMigrationRepeatsNoWrite` and
   `MigrationBackToARevokedSourceGetsANewExport`. `Migration.TwoActiveClientsTakeTurnsAndStayLinearizable` asserted the bug. Its replacement has a reader and a writer, in both directions.
+  In `ExportIdentity.SocketsOfAMigrationSurviveTransfersAndLostStateFiles`, the destination now moves the ownership with a read.
 - **Cost:** One more etcd transaction if the destination reads before it writes. A destination or manager of 88abd4d does not enforce the rule.

@@ -19,8 +19,15 @@ class MigrationFault : public testing::Test {
     disk = &cluster.add_disk({.name = "vm", .limit = limit});
     source = &disk->get_client();
     EXPECT_TRUE(write_sector(*source));
-    destination = &disk->connect_client("host-1", start_migration(cluster, "vm", 1));
+    attach_destination();
     cluster.run_for(6s);
+  }
+
+  /// Both clients count as one owner, because a read does not end the source's right to write.
+  void attach_destination() {
+    destination =
+        std::make_unique<DiskClient>(cluster.get_client_environment(), disk->get_history(),
+                                     start_migration(cluster, "vm", 1), 0);
   }
 
   static bool write_sector(DiskClient& client) {
@@ -62,7 +69,7 @@ class MigrationFault : public testing::Test {
   SimCluster cluster;
   SimDisk* disk = nullptr;
   DiskClient* source = nullptr;
-  DiskClient* destination = nullptr;
+  std::unique_ptr<DiskClient> destination;
   std::optional<int> source_errno;
 };
 
@@ -91,7 +98,7 @@ TEST_F(MigrationFault, SourceThatMissesTheWholeMigrationRepeatsNoWrite) {
   EXPECT_TRUE(write_sector(*source));
   cluster.isolate_machines({"host-0"});
   submit_source_write();
-  destination = &disk->connect_client("host-1", start_migration(cluster, "vm", 1));
+  attach_destination();
   overwrite_on_destination();
   abort_migration();
   // The source hears from the manager before it hears from a server.
@@ -230,7 +237,7 @@ TEST_F(MigrationFault, SourceThatMissesAnAbortedMigrationContinues) {
   disk = &cluster.add_disk({.name = "vm"});
   source = &disk->get_client();
   block_manager_link("host-0");
-  destination = &disk->connect_client("host-1", start_migration(cluster, "vm", 1));
+  attach_destination();
   EXPECT_TRUE(read_sector(*destination));
   submit_source_write();
   cluster.run_for(1s);

@@ -54,7 +54,8 @@ ClusterOptions choose_cluster(Random& random) {
 
 class SeedRun {
  public:
-  explicit SeedRun(uint64_t seed) : random_(seed), cluster_(choose_cluster(random_)) {
+  explicit SeedRun(uint64_t seed)
+      : random_(seed), cluster_(choose_cluster(random_)), has_migrations_(seed % 4 == 0) {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       guests_.emplace_back(cluster_, random_.generate());
     }
@@ -74,7 +75,7 @@ class SeedRun {
     if (is_catch_up) {
       check_availability_during_catch_up();
     } else {
-      administer_cluster();
+      administer_cluster(has_migrations_ && !is_single_fault && filler_ == nullptr);
     }
     if (is_single_fault) {
       check_availability();
@@ -119,7 +120,7 @@ class SeedRun {
   }
 
   /// Runs the fault period, with administrative operations at random times.
-  void administer_cluster() {
+  void administer_cluster(bool has_migrations) {
     Simulation& simulation = cluster_.get_simulation();
     const Time end_time = simulation.now() + kFaultPeriod;
     const double attach_probability = random_.generate_bool(0.6) ? 0.25 : 0;
@@ -129,7 +130,11 @@ class SeedRun {
       cluster_.run_for(random_.generate_duration({0s, 2s}));
       const auto urgent = std::ranges::find_if(guests_, &Guest::should_move);
       Guest& guest = urgent != guests_.end() ? *urgent : random_.choose_element(guests_);
-      if (guest.should_move() || random_.generate_bool(attach_probability)) {
+      if (guest.is_migrating() ||
+          (has_migrations && !guest.should_move() && random_.generate_bool(0.8))) {
+        counters[Counter::kMigration] += guest.is_migrating() ? 0 : 1;
+        guest.advance_migration(1s);
+      } else if (guest.should_move() || random_.generate_bool(attach_probability)) {
         counters[Counter::kForcedAttach] += guest.is_moving() ? 0 : 1;
         guest.move_to_other_host(2s);
       } else if (counters[Counter::kAddedServer] == 0 &&
@@ -197,8 +202,8 @@ class SeedRun {
 
   bool check_progress() {
     const Duration heal_time = cluster_.get_simulation().get_elapsed();
-    for (const Guest& guest : guests_) {
-      guest.get_disk().stop_workloads();
+    for (Guest& guest : guests_) {
+      guest.stop_workloads();
     }
     Duration rejoin_time = heal_time;
     if (filler_ != nullptr) {
@@ -233,11 +238,13 @@ class SeedRun {
   void check_final_contents() {
     for (Guest& guest : guests_) {
       const bool is_attached = cluster_.wait_until([&] {
-        if (guest.is_moving()) {
+        if (guest.is_migrating()) {
+          guest.advance_migration(2s);
+        } else if (guest.is_moving()) {
           guest.move_to_other_host(2s);
-          guest.get_disk().stop_workloads();
         }
-        return !guest.is_moving();
+        guest.stop_workloads();
+        return !guest.is_moving() && !guest.is_migrating();
       });
       expect(is_attached, "an attachment did not complete after healing");
     }
@@ -308,6 +315,7 @@ class SeedRun {
 
   Random random_;
   SimCluster cluster_;
+  const bool has_migrations_;
   std::vector<Guest> guests_;
   SimDisk* filler_ = nullptr;
   SeedResult result_;

@@ -134,8 +134,13 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
     // The manager may give the difference to another disk as soon as it has the status.
     status_timer_.start_after(pipeline_.get_gate().compute_lead());
   }
-  nbd_export_.set_size(attachment.size_bytes());
-  vhost_export_.set_size(attachment.size_bytes());
+  if (attachment.size_bytes() != previous.size_bytes()) {
+    // QEMU aborts if a restarted agent announces a smaller size than it has seen.
+    context_.store.wait_until_restorable(lifetime_.guard([this, size = attachment.size_bytes()] {
+      nbd_export_.set_size(size);
+      vhost_export_.set_size(size);
+    }));
+  }
   apply_policy();
   if (attachment.writer_export_generation() >
       std::max(previous.writer_export_generation(), attachment.export_generation())) {

@@ -125,6 +125,7 @@ class AttachedDisk {
   Timer raise_timer_{context_.loop, [this] { raise_session_counter(); }};
   /// Exists while a session waits for its counter to become durable.
   std::optional<Lifetime> pending_open_;
+  Lifetime lifetime_;
 };
 
 }  // namespace flowdisk::host

@@ -109,42 +109,73 @@ void CatalogChange::add_event(pb::EventRecord::Type type, const std::string& cli
 
 void CatalogWriter::submit(Planner plan, Callback<void(Result<>)> on_done) {
   operations_.push_back({std::move(plan), std::move(on_done)});
-  if (operations_.size() == 1) {
-    start_timer_.start_soon();
-  }
+  start_timer_.start_soon();
 }
 
-void CatalogWriter::start_next() {
-  CatalogChange change(leadership_);
-  if (Result<> planned = operations_.front().plan(change); !planned) {
-    finish_operation(std::move(planned));
+void CatalogWriter::submit_urgent(const std::string& disk_name, Planner plan,
+                                  Callback<void(Result<>)> on_done) {
+  urgent_operations_.push_back(
+      {make_key(kDiskPrefix, disk_name), {std::move(plan), std::move(on_done)}});
+  start_timer_.start_soon();
+}
+
+bool CatalogWriter::can_overtake(const std::string& disk_key) const {
+  // Policies and revocations must commit in the order of their revisions.
+  const auto is_independent = [&](const CatalogChange::Transaction& transaction) {
+    return std::ranges::all_of(transaction.mutations, [&](const Mutation& mutation) {
+      return mutation.key.starts_with(kDiskPrefix) && mutation.key != disk_key;
+    });
+  };
+  return operations_.empty() ||
+         std::ranges::all_of(operations_.front().transactions, is_independent);
+}
+
+void CatalogWriter::advance_operations() {
+  if (is_committing_) {
     return;
   }
-  transactions_ = std::move(change.transactions_);
+  if (!urgent_operations_.empty() && can_overtake(urgent_operations_.front().disk_key)) {
+    operations_.push_front(std::move(urgent_operations_.front().operation));
+    urgent_operations_.pop_front();
+  }
+  if (operations_.empty()) {
+    return;
+  }
+  PendingOperation& operation = operations_.front();
+  if (operation.plan) {
+    CatalogChange change(leadership_);
+    if (Result<> planned = std::exchange(operation.plan, {})(change);
+        !planned || change.transactions_.empty()) {
+      finish_operation(std::move(planned));
+      return;
+    }
+    operation.transactions = std::move(change.transactions_);
+  }
   commit_next_transaction();
 }
 
 void CatalogWriter::commit_next_transaction() {
-  if (transactions_.empty()) {
-    finish_operation({});
-    return;
-  }
-  CatalogChange::Transaction& next = transactions_.front();
+  is_committing_ = true;
+  CatalogChange::Transaction& next = operations_.front().transactions.front();
   events_.commit_with_events(next.mutations, std::move(next.events), [this] {
-    for (const Mutation& mutation : transactions_.front().mutations) {
+    std::deque<CatalogChange::Transaction>& transactions = operations_.front().transactions;
+    for (const Mutation& mutation : transactions.front().mutations) {
       FLOWDISK_CHECK(catalog_.apply_mutation(mutation).has_value());
     }
-    transactions_.pop_front();
-    commit_next_transaction();
+    transactions.pop_front();
+    is_committing_ = false;
+    if (transactions.empty()) {
+      finish_operation({});
+    } else {
+      advance_operations();
+    }
   });
 }
 
 void CatalogWriter::finish_operation(Result<> result) {
   auto on_done = std::move(operations_.front().on_done);
   operations_.pop_front();
-  if (!operations_.empty()) {
-    start_timer_.start_soon();
-  }
+  start_timer_.start_soon();
   on_done(std::move(result));
 }
 

@@ -112,10 +112,11 @@ void MigrationArbiter::handle_request(const std::string& host,
   if (!can_grant(disk, host, request) || !queued_disks_.insert(id).second) {
     return;
   }
-  writer_.submit(
-      [this, host, request](CatalogChange& change) -> Result<> {
+  writer_.submit_urgent(
+      disk->name(),
+      [this, host, request, name = disk->name()](CatalogChange& change) -> Result<> {
         if (const pb::DiskRecord* stored = catalog_.find_disk(request.disk());
-            can_grant(stored, host, request)) {
+            can_grant(stored, host, request) && stored->name() == name) {
           // No revocation: the previous owner first completes the requests that it has started.
           change.put_disk(grant_request(*stored, host, request, change.get_revision()));
         }

@@ -159,8 +159,8 @@ class NodeProcess {
   void run_host() {
     create_directory_tree(self_.state_directory);
     create_socket_directory();
-    const auto state_file =
-        get_or_throw(open_state_file(*loop_, self_.state_directory / "host.state"));
+    const auto state_file = get_or_throw(
+        open_state_file(*loop_, self_.state_directory / "host.state", self_.socket_directory));
     const auto fault_network =
         cluster_.is_test_cluster ? create_path_fault_network(*loop_, *network_) : nullptr;
     const auto agent =
@@ -172,6 +172,16 @@ class NodeProcess {
                           .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
                           .revocations = revocations_->get_list()},
                          [this](const Error& error) { stop_with_error(error); });
+    Timer directory_timer(*loop_, [&] {
+      directory_timer.start_after(1s);
+      try {
+        create_socket_directory();
+      } catch (const Failure& failure) {
+        // Each export reports its missing socket.
+        spdlog::debug("{}", failure.what());
+      }
+    });
+    directory_timer.start_after(1s);
     ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
     run_loop([&](const InjectedFaults& faults) {
       if (faults.cut_paths.empty()) {

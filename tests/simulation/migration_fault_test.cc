@@ -255,6 +255,21 @@ TEST_F(MigrationFault, DestinationServesWithoutAManager) {
   expect_unless_open_bug("MOVE-7", is_served, testing::IsTrue());
 }
 
+TEST(MigrationUnderLoad, TransferOvertakesABulkCreation) {
+  SimCluster cluster({.metadata = {.latency = {20ms, 21ms}}});
+  SimDisk& disk = cluster.add_disk({.name = "vm"});
+  DiskClient& destination = disk.connect_client("host-1", start_migration(cluster, "vm", 1));
+  nlohmann::json disks;
+  for (int index = 0; index < 2000; ++index) {
+    disks.push_back({{"name", fmt::format("bulk-{}", index)}, {"size_bytes", kMiB}});
+  }
+  cluster.call_api("POST", "/v1/bulk/create", {{"disks", disks}}, 100ms);
+  EXPECT_TRUE(destination.execute_request(RequestType::kWrite, kSector));
+  EXPECT_EQ(cluster.call_api("GET", "/v1/disks/bulk-1999").status, 404);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/disks/bulk-1999").status, 200);
+}
+
 TEST_F(MigrationFault, AttachmentNeverReturnsTheSocketOfAnEndedExport) {
   attach_both_hosts();
   cluster.get_host(1).state_file.save_latency = {300ms, 301ms};

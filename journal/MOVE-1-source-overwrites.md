@@ -10,4 +10,6 @@ Found by independent tests of histories, guests and field failures (model-labell
 - **Test:** `MigrationFault.SourceCannotWriteAfterTheDestinationAcrossRestarts`, `SourceThatMissesTheWholeMigrationRepeatsNoWrite` and
   `MigrationBackToARevokedSourceGetsANewExport`. `Migration.TwoActiveClientsTakeTurnsAndStayLinearizable` asserted the bug. Its replacement has a reader and a writer, in both directions.
   In `ExportIdentity.SocketsOfAMigrationSurviveTransfersAndLostStateFiles`, the destination now moves the ownership with a read.
+  Every fourth random seed now migrates its VMs. For those runs, the checker orders an in-doubt write before a later connection's writes only within one
+  owner, because a source may reconnect and write while the destination's first write waits.
 - **Cost:** One more etcd transaction if the destination reads before it writes. A destination or manager of 88abd4d does not enforce the rule.

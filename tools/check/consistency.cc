@@ -68,7 +68,8 @@ std::string describe_request(const Request* request) {
 bool must_precede(const Request& in_doubt_write, const Request& other) {
   return other.outcome == Outcome::kSuccess &&
          (other.owner > in_doubt_write.owner ||
-          (other.is_mutation() && other.connection > in_doubt_write.connection));
+          (other.owner == in_doubt_write.owner && other.is_mutation() &&
+           other.connection > in_doubt_write.connection));
 }
 
 /// Checks the accesses to one sector. An instance is reused to keep its allocations.

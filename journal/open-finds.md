@@ -87,19 +87,19 @@ and held without its trigger. Causes and fixes come from reading the code.
 - **Cause:** `parse_servers` (src/config/cluster_config.cc) accepts any string, and placement compares bytes. The tables pad their cells, so they hide the space.
 - **Fix:** refuse surrounding white space, and two domains that differ only in case.
 
-## STALE-10, STALE-11 and VM-17 to VM-21
+## Bugs of the clients and the hook
 
-An independent test of the clients (model-labelled) showed each in at least 3 of 3 runs on the programs of 422c626. Each control held.
+An independent test of the clients (model-labelled) showed each in at least 3 of 3 runs on the programs of 422c626, and VM-22 on those of 40f84e1.
+Each control held. The scripts of STALE-11 and VM-19 hold at 40f84e1, in 3 of 3 runs.
 
 | ID | Cause | Fix to try |
 | --- | --- | --- |
 | STALE-10 | `AllocationMap` assumes that only its session changes the disk, and `RangePlan::take_step` skips its holes. An abandonment fills them. | Drop a group's runs when its epoch changes. |
-| STALE-11 | A skipped hole leaves no tombstone on a backfilling member. `SpaceGate::try_resolve` skips holes too (read only). | Skip no hole in a group with an incomplete member. |
 | VM-17 | `Device::send_error` parks a refused write where `measure_wait` and the flow meter do not see it. | Report parked writes to the backend, and diagnose a full pool. |
 | VM-18 | `RequestPipeline::waiting_` is one FIFO queue, and only the rings are bounded to 1 s of the limit. | Serve the connections in turn. |
-| VM-19 | `list_exports` calls an export unusable while its paced start is pending, so the hook asks a manager. | Listen on `.exports` after the restored exports have started. |
 | VM-20 | `ExportListServer` listens only once. | Check `is_reachable` periodically, as for a disk. |
 | VM-21 | Each taken discard holds a unit of `taken_units_` for all its steps, and at the limit no request is taken. Counting its worst cost for VM-10 would make this worse. | Keep discards that have not started outside that budget. |
+| VM-22 | `get_definitions_version` is the modification time of the directory of all definitions. The fix of VM-2 added it. | Detect a change of this domain's definition only, or let the `migrate` hook record whether the domain was defined. |
 
 Not followed: in a pool of three servers with one evicted, the other two lose their devices together. The evicted one never joins, because
 `should_join` needs every peer that is up in the map, and `server abandon` answers "is up; drain it instead" (2 of 2 runs).

@@ -14,6 +14,7 @@ from agent_pool import TRIM, Cluster, connect_with_retries, run_main, wait_until
 
 MIB = 1 << 20
 DISK_BYTES = 32 * MIB
+SERVER_COUNT = 5
 
 
 def list_members(cluster):
@@ -22,23 +23,31 @@ def list_members(cluster):
 
 
 def run_test(arguments):
-    with Cluster("--set=pool.group_count=1", servers=5, hosts=1, server_size="256M") as cluster:
+    with Cluster(
+        "--set=pool.group_count=1", servers=SERVER_COUNT, hosts=1, server_size="256M"
+    ) as cluster:
         cluster.run("disk", "create", "data", f"--size={DISK_BYTES}")
         path = cluster.attach_disk("data", "host-0")
         client = connect_with_retries(path)
         client.write_data(0, b"x" * DISK_BYTES)
+        # With this data and slow devices, the substitute's copy stays incomplete.
+        cluster.run("disk", "create", "filler", f"--size={DISK_BYTES}")
+        connect_with_retries(cluster.attach_disk("filler", "host-0")).write_data(
+            0, b"f" * DISK_BYTES
+        )
+        servers = [f"server-{index}" for index in range(SERVER_COUNT)]
+        cluster.control("slow", *servers, "--speed=0.03")
         first, second = list_members(cluster)
         cluster.control("stop", first)
         assert client.execute_request(TRIM, 0, DISK_BYTES)[0] == 0
         [substitute] = wait_until(lambda: set(list_members(cluster)) - {first, second}, "failover")
         cluster.control("wipe", second, substitute)
-        cluster.control("start", first, substitute)
+        cluster.control("start", first)
+        cluster.control("slow", *servers, "--speed=1")
 
-        def abandon_server():
-            result = cluster.run("server", "abandon", second, "--accept-data-loss", check=False)
-            return result.returncode == 0
-
-        wait_until(abandon_server, "server abandon")
+        for name in (second, substitute):
+            command = ["server", "abandon", name, "--accept-data-loss"]
+            wait_until(lambda: cluster.run(*command, check=False).returncode == 0, command, 20)
         if arguments.control:
             cluster.control("stop", "host-0")
             cluster.control("start", "host-0")

@@ -11,6 +11,7 @@ Found by an independent test of the store (model-labelled).
   nothing, and counts as covering the commit. A log that ends below the mark makes the store outdated.
 - **Rejected:** Returning `EIO` whenever the partner is gone made a really torn write cost its sector. Replying after the seal would let one fault damage
   both the block and the evidence, which are adjacent.
+- **Also found:** With the new timing, a starved server kept a capacity estimate from its starvation, and stayed out. It now measures again once it runs.
 - **Test:** `DamagedLastCommit`, `LastCommitTest`. `CrashModelTest` no longer excuses lost data of pending writes.
 - **Cost:** A second durable write before each reply. The store benchmark's overwrites fell from 337-447 to 209-237 IOPS at depth 1, and from
   14,500-15,500 to 11,400-11,800 at depth 64 (two runs each, on a busy machine). A last commit that 88abd4d wrote stays ambiguous, and is treated as before.

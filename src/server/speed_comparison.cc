@@ -44,10 +44,6 @@ bool is_late(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
          get_latency(own) > std::max(late_seconds, kLatencyFactor * get_latency(peers));
 }
 
-bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
-  return own.late_time_share() > std::max(kStarvedTimeShare, 2 * peers.late_time_share());
-}
-
 /// A device that has always been slower than the others is no failure, within limits.
 double compute_expected_capacity(const pb::SpeedReport& peers, double peak_capacity) {
   return std::clamp(peak_capacity,
@@ -135,6 +131,10 @@ pb::Throughput compute_median_throughput(std::span<const pb::SpeedReport* const>
 }
 
 }  // namespace
+
+bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return own.late_time_share() > std::max(kStarvedTimeShare, 2 * peers.late_time_share());
+}
 
 pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports) {
   using Report = pb::SpeedReport;

@@ -102,6 +102,10 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   }
   const pb::SpeedReport median = compute_median_speed(reports);
   if (!context_.maps.is_up()) {
+    // A capacity that was measured during starvation says nothing about the device.
+    if (std::exchange(was_starved_, is_starved(report.speed(), median)) && !was_starved_) {
+      context_.device.measure_capacity([] {});
+    }
     return is_still_slow(report.speed(), median, peak_capacity_);
   }
   std::optional<Slowness> slowness =

@@ -46,6 +46,8 @@ class SpeedMonitor {
   std::optional<NetworkProbe> successor_probe_;
   Time successor_probe_time_ = Time::min();
   double peak_capacity_ = 0;
+  /// In the latest round in which this server was out.
+  bool was_starved_ = false;
   /// Grows while this server is too slow, and otherwise falls at the same rate.
   Duration evidence_{};
   Time comparison_time_ = context_.loop.now();

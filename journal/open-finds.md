@@ -5,9 +5,6 @@ The README has the symptoms, and `tests/reproductions` the scripts. Causes and f
 
 | ID | Cause | Fix to try |
 | --- | --- | --- |
-| REPAIR-13 | `in_doubt_repair.cc` assumes that an unreadable sector stays unreadable. | Keep the range pending until a read of it succeeds. |
-| REPAIR-14 | `compactor.cc` gives up unreadable blocks when space is low. | Move the rest, and keep those pages allocated. |
-| REPAIR-15 | `scrubber.cc` reads only extents. | Scrub the replayed log, and write a checkpoint if it is damaged. |
 | MOVE-11 | An idle QEMU 7.2 does not reconnect, and `attached_disk.cc` forgets its client after 20 s. | Count a client that a restart disconnected until one connects. |
 | LIMIT-8 | `RangeRunner::fill_pipeline` starts no job while the newest has parts left. | Interleave the jobs. |
 

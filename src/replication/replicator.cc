@@ -13,6 +13,8 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 /// Gives two servers about 1.5 s to repair each other before a read fails.
 constexpr int kMaxCorruptionCount = 20;
+/// Asks both copies. A failed read of the in-doubt repair is repeated later.
+constexpr int kMaxRepairCorruptionCount = 2;
 /// Bounds what a server retains for a disk, and what the next owner rewrites, beyond the writes in
 /// flight.
 constexpr uint64_t kMaxUnconfirmedUnits = kMiB / kUnitBytes;
@@ -259,14 +261,17 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
   if (status == IoStatus::kNotOpen) {
     callbacks_.on_not_open(server);
   }
-  // The read waits while a member is unreachable, or a down server may hold an intact copy.
+  // A client's read waits while a member is unreachable, or a down server may hold an intact copy.
+  const bool is_repair = (transfer->flags & kIoFlagRepairRead) != 0;
   const bool is_other_server = std::exchange(transfer->refusing_server, server) != server;
+  const bool is_counted =
+      is_repair ? is_other_server || count_live_copies(*pool_.map, get_group(*transfer)) == 1
+                : is_other_server && !has_down_server(*pool_.map);
   transfer->corruption_count =
-      status == IoStatus::kCorrupt && is_other_server && !has_down_server(*pool_.map)
-          ? transfer->corruption_count + 1
-          : 0;
-  if ((transfer->corruption_count == kMaxCorruptionCount ||
-       (status == IoStatus::kDisputed && (transfer->flags & kIoFlagRepairRead) != 0)) &&
+      status == IoStatus::kCorrupt && is_counted ? transfer->corruption_count + 1 : 0;
+  if ((transfer->corruption_count ==
+           (is_repair ? kMaxRepairCorruptionCount : kMaxCorruptionCount) ||
+       (status == IoStatus::kDisputed && is_repair)) &&
       !changes_data(transfer->fragment.operation)) {
     auto on_done = std::move(transfer->fragment.on_done);
     reads_.erase(transfer);

@@ -26,11 +26,15 @@ class Replicator {
   ~Replicator();
 
   /// With `is_repair`, a zero leaves a tombstone over its whole range on every member, and a read
-  /// of a disputed sector fails with `IoResult::kDataLost` instead of waiting.
+  /// of a disputed sector, or of one that no member can read now, fails with `IoResult::kDataLost`
+  /// instead of waiting.
   void submit(Fragment fragment, bool is_repair = false);
   /// Stops and returns the incomplete fragments. The replicator is unusable afterwards.
   std::vector<Fragment> abandon_fragments();
   bool is_idle() const { return writes_.empty() && reads_.empty() && held_reads_.empty(); }
+  bool has_pending_write(const Striping::Location& location) const {
+    return has_overlapping_write(location, next_sequence_);
+  }
   uint32_t get_outstanding_units(ServerId server) const {
     return servers_[server].outstanding_units;
   }

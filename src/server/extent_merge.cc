@@ -156,9 +156,15 @@ bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const 
                   ExtentPredicate should_replace) {
   const MergePlan plan = plan_merge(store, group, extent, should_replace);
   const auto is_hole = [](const Extent& local) { return local.kind == ExtentKind::kZero; };
+  const auto has_local_extent = [&](ExtentPredicate predicate) {
+    return !select_ranges(store, group, extent.disk, extent.range, predicate).empty();
+  };
+  const auto replaces_unreadable_block = [&](const Extent& local) {
+    return local.has_unreadable_block && should_replace(local);
+  };
   if ((!plan.replaced_ranges.empty() && !store.can_accept(extent.kind) &&
-       !(store.can_accept_overwrite() &&
-         select_ranges(store, group, extent.disk, extent.range, is_hole).empty())) ||
+       !(store.can_accept_overwrite() && !has_local_extent(is_hole)) &&
+       !(store.can_accept_repair() && has_local_extent(replaces_unreadable_block))) ||
       (!plan.retained_ranges.empty() && !store.can_accept(ExtentKind::kZero))) {
     return false;
   }

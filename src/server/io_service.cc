@@ -164,9 +164,14 @@ class IoService::Job final : public DeviceJob {
       if (data) {
         result_ = Payload::create(std::move(*data));
       } else {
-        status_ = service_.repairs_.add_awaited_range(request_.group, request_.disk, get_range())
-                      ? IoStatus::kRetryLater
-                      : IoStatus::kCorrupt;
+        const bool is_repairable =
+            service_.repairs_.add_awaited_range(request_.group, request_.disk, get_range());
+        // An in-doubt repair defers a lost sector, so that other fragments do not wait for it.
+        const bool must_wait =
+            (request_.flags & kIoFlagRepairRead) != 0
+                ? has_torn_extent(store_, request_.group, request_.disk, get_range())
+                : is_repairable;
+        status_ = must_wait ? IoStatus::kRetryLater : IoStatus::kCorrupt;
       }
       complete();
     });

@@ -30,6 +30,12 @@ Scrubber::Scrubber(const ServerContext& context, RepairQueue& repairs, Duration 
       group_(context.loop.generate_random() % context.maps.get_map().groups_size()) {
   due_time_ += kMaxStepInterval;
   step_timer_.start_at(due_time_);
+  log_timer_.start_after(scale_duration(period_, 1 - kSlackShare));
+}
+
+void Scrubber::renew_log() {
+  context_.store.request_checkpoint();
+  log_timer_.start_after(scale_duration(period_, 1 - kSlackShare));
 }
 
 Duration Scrubber::get_reported_delay() const {

@@ -1,5 +1,5 @@
 // Reads every stored extent once per period, so that corruption is repaired while the other copy is
-// still intact.
+// still intact. It renews the log as often, which only a start would read.
 #pragma once
 
 #include "server/repair_queue.h"
@@ -15,6 +15,7 @@ class Scrubber {
   Duration get_reported_delay() const;
 
  private:
+  void renew_log();
   void scrub_next_extent();
   std::optional<Extent> find_next_extent();
   Duration get_delay() const { return context_.loop.now() - due_time_; }
@@ -28,6 +29,7 @@ class Scrubber {
   /// When the next step should start.
   Time due_time_ = context_.loop.now();
   Timer step_timer_{context_.loop, [this] { scrub_next_extent(); }};
+  Timer log_timer_{context_.loop, [this] { renew_log(); }};
   Lifetime lifetime_;
 };
 

@@ -75,8 +75,8 @@ class BlockIo {
   }
   /// Returns one entry of each unreadable block that is still referenced, in no particular order.
   std::vector<IndexedEntry> list_unreadable_blocks();
-  /// Turns the entries that refer to the block of `source` into `kLost`.
-  void mark_lost(const IndexedEntry& source);
+  /// Counts the unreadable blocks that a later read has returned intact.
+  uint64_t get_recovered_block_count() const { return recovered_block_count_; }
 
  private:
   struct Read {
@@ -102,6 +102,7 @@ class BlockIo {
   Callback<void(GroupId, DiskId, ByteRange)> on_corruption_;
   /// By device offset. Not stored: the next read after a restart finds them again.
   absl::flat_hash_map<uint64_t, IndexedEntry> unreadable_blocks_;
+  uint64_t recovered_block_count_ = 0;
   Lifetime lifetime_;
 };
 

@@ -110,6 +110,7 @@ class LogStructuredStore final : public BlockStore {
 
   bool can_accept(ExtentKind kind) const override { return space_.can_accept(kind); }
   bool can_accept_overwrite() const override { return space_.can_accept_overwrite(); }
+  bool can_accept_repair() const override { return space_.can_accept_repair(); }
 
   void drop_group(GroupId group) override {
     mutate({.type = RecordType::kDropGroup, .group = group});
@@ -230,6 +231,7 @@ class LogStructuredStore final : public BlockStore {
   }
 
   SpaceUsage get_space_usage() const override { return space_.get_space_usage(); }
+  void request_checkpoint() override { space_.request_checkpoint(); }
   MaintenanceNeed get_maintenance_need() const override { return space_.get_maintenance_need(); }
 
   void run_maintenance_step(Callback<void(MaintenanceCost)> on_done) override {

@@ -140,6 +140,9 @@ class BlockStore {
   /// Replaces `can_accept(ExtentKind::kData)` for a range without holes, which has a larger
   /// reserve.
   virtual bool can_accept_overwrite() const = 0;
+  /// Replaces both for an extent that replaces an unreadable block. That block keeps its segment,
+  /// so it may be the reason why the log has no room.
+  virtual bool can_accept_repair() const = 0;
   virtual void drop_group(GroupId group) = 0;
   /// Drops the disk's extents, fence and watermark.
   virtual void drop_disk(DiskId disk) = 0;
@@ -189,6 +192,8 @@ class BlockStore {
   virtual std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const = 0;
 
   virtual SpaceUsage get_space_usage() const = 0;
+  /// Makes maintenance rewrite the superblocks and all of the log that recovery would read.
+  virtual void request_checkpoint() = 0;
   /// Compaction and checkpoints run only through these two calls, so that they are scheduled like
   /// any other device work. One step moves about 256 KiB at most. Steps may run concurrently.
   virtual MaintenanceNeed get_maintenance_need() const = 0;

@@ -43,6 +43,7 @@ uint64_t scale_bytes(uint64_t byte_count, double share) {
 SpaceManager::SpaceManager(StoreState& state, CommitLog& log, BlockIo& block_io)
     : state_(state),
       log_(log),
+      block_io_(block_io),
       checkpointer_(state, log),
       compactor_(state, log, block_io),
       segment_bytes_(log.get_superblock().geometry.segment_bytes),
@@ -77,6 +78,11 @@ bool SpaceManager::can_accept(ExtentKind kind) const {
 
 bool SpaceManager::can_accept_overwrite() const {
   return get_spare_segments() > 0 &&
+         get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare);
+}
+
+bool SpaceManager::can_accept_repair() const {
+  return get_spare_segments() >= 0 &&
          get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare);
 }
 
@@ -118,7 +124,7 @@ Placement SpaceManager::choose_placement() const {
 
 uint64_t SpaceManager::get_victim_generation() const {
   const uint64_t released_step = get_spare_segments() > 0 ? segment_bytes_ : 1;
-  return 2 * (checkpointer_.get_completed_count() +
+  return 2 * (checkpointer_.get_completed_count() + block_io_.get_recovered_block_count() +
               state_.get_segments().get_released_bytes() / released_step) +
          (is_space_low() ? 1 : 0);
 }
@@ -133,6 +139,15 @@ bool SpaceManager::should_start_round() const {
          exhausted_generation_ != get_victim_generation();
 }
 
+bool SpaceManager::start_round() {
+  const double max_share = is_space_low() ? kMaxVictimShare : kCheapVictimShare;
+  // The rounds around damage may gain nothing, so they leave most of the reserve alone.
+  return compactor_.start_round(scale_bytes(segment_payload_bytes_, max_share),
+                                choose_placement()) ||
+         (is_log_exhausted() && get_spare_segments() >= -1 &&
+          compactor_.start_round_around_damage(/*may_use_segment=*/get_spare_segments() == 0));
+}
+
 bool SpaceManager::can_step_checkpoint() const {
   if (checkpointer_.is_active()) {
     return checkpointer_.can_step();
@@ -140,6 +155,8 @@ bool SpaceManager::can_step_checkpoint() const {
   // Without victims, the garbage is in the segments that only a checkpoint releases.
   const bool is_log_in_the_way = is_space_low() && !compactor_.is_active() && !should_start_round();
   return get_replay_cost() >= get_checkpoint_interval() ||
+         (checkpointer_.get_completed_count() < requested_checkpoint_count_ &&
+          get_spare_segments() > 0) ||
          (is_log_in_the_way &&
           log_.get_size_since_checkpoint().total_bytes >= segment_payload_bytes_);
 }
@@ -159,10 +176,7 @@ void SpaceManager::run_maintenance_step(Callback<void(MaintenanceCost)> on_done)
   if (state_.get_index().has_detached()) {
     state_.get_index().release_detached();
   } else {
-    if (should_start_round() &&
-        !compactor_.start_round(scale_bytes(segment_payload_bytes_,
-                                            is_space_low() ? kMaxVictimShare : kCheapVictimShare),
-                                choose_placement(), is_log_exhausted())) {
+    if (should_start_round() && !start_round()) {
       exhausted_generation_ = get_victim_generation();
     }
     was_last_step_checkpoint_ =

@@ -14,6 +14,10 @@ class SpaceManager {
   SpaceUsage get_space_usage() const;
   bool can_accept(ExtentKind kind) const;
   bool can_accept_overwrite() const;
+  bool can_accept_repair() const;
+  void request_checkpoint() {
+    requested_checkpoint_count_ = checkpointer_.get_completed_count() + 1;
+  }
   /// Returns true if the retained versions exceed the room that the live data leaves them.
   bool has_excess_history() const;
   Placement choose_placement() const;
@@ -36,11 +40,13 @@ class SpaceManager {
   uint64_t get_replay_cost() const;
   bool can_step_checkpoint() const;
   bool should_start_round() const;
+  bool start_round();
   /// Changes whenever a search for victims could have a new result.
   uint64_t get_victim_generation() const;
 
   StoreState& state_;
   CommitLog& log_;
+  const BlockIo& block_io_;
   Checkpointer checkpointer_;
   Compactor compactor_;
   const uint64_t segment_bytes_;
@@ -51,6 +57,7 @@ class SpaceManager {
   const int64_t urgent_segments_;
   /// The generation in which the last search found no victim.
   std::optional<uint64_t> exhausted_generation_;
+  uint64_t requested_checkpoint_count_ = 0;
   bool was_last_step_checkpoint_ = false;
 };
 

@@ -137,6 +137,23 @@ TEST(WaitingWrite, LeavesNoLaterWriteInDoubtAndKeepsItsRetainedVersion) {
   expect_only_waiting_write();
 }
 
+TEST(Scrub, RenewsADamagedLogBeforeARestartNeedsIt) {
+  ClusterOptions options{.server_count = 2, .layout = {.group_count = 1}};
+  options.server.scrub_period = 20s;
+  SimCluster cluster(options);
+  SimDisk& disk = cluster.add_disk();
+  ASSERT_TRUE(disk.write_range(kBlock));
+  cluster.run_for(2s);
+  for (ServerNode* server : cluster.get_servers()) {
+    set_commit_unreadable(server->device, find_first_commit(server->device));
+  }
+  cluster.run_for(options.server.scrub_period);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->restart();
+  }
+  EXPECT_TRUE(disk.read_range(kBlock, 10s));
+}
+
 TEST(Scrub, KeepsItsPeriodUnderLoad) {
   constexpr ByteRange kColdRange{32 * kMiB, 32 * kMiB};
   ClusterOptions options{.server_count = 3, .layout = {.group_count = 1}};

@@ -53,5 +53,58 @@ TEST_F(UnreadableBlockTest, IsKeptWhileACheckpointCanFreeSegments) {
   }
 }
 
+class DamagedFullStoreTest : public UnreadableBlockTest,
+                             public testing::WithParamInterface<double> {
+ protected:
+  static constexpr uint64_t kStripeBytes = 128 * kKiB;
+
+  static uint64_t get_tag(uint64_t stripe) { return (stripe + 1) * 1000; }
+
+  /// Fills the parameter's share of the capacity. The first block of each stripe is unreadable.
+  void fill_store() {
+    const auto capacity_bytes = static_cast<double>(store->get_space_usage().capacity_bytes);
+    for (uint64_t stripe = 0;
+         static_cast<double>(stripe * kStripeBytes) < GetParam() * capacity_bytes; ++stripe) {
+      for (const uint64_t offset : {uint64_t{0}, kMaxFragmentBytes}) {
+        ASSERT_TRUE(make_room(ExtentKind::kData));
+        put_data({stripe * kStripeBytes + offset, kMaxFragmentBytes},
+                 offset == 0 ? get_tag(stripe) : 1);
+      }
+      wait_until_durable();
+      device_offsets.push_back(find_data(get_tag(stripe)));
+      device.set_unreadable(device_offsets.back());
+    }
+  }
+
+  void overwrite_intact_sectors() {
+    sim::Random& random = simulation.get_random();
+    const uint64_t length = kSectorBytes * (1 + random.generate_below(9));
+    const uint64_t stripe = random.generate_below(device_offsets.size());
+    put_data(
+        {stripe * kStripeBytes + kUnitBytes + kSectorBytes * random.generate_below(230), length},
+        1);
+  }
+
+  std::vector<uint64_t> device_offsets;
+};
+
+TEST_P(DamagedFullStoreTest, TakesOverwritesAndKeepsEveryUnreadableBlock) {
+  fill_store();
+  for (int count = 0; count < 30'000; ++count) {
+    ASSERT_TRUE(maintain_until([&] { return store->can_accept_overwrite(); })) << "write " << count;
+    overwrite_intact_sectors();
+    if (count % 8 == 0) {
+      wait_until_durable();
+    }
+  }
+  for (uint64_t stripe = 0; stripe < device_offsets.size(); ++stripe) {
+    device.set_unreadable(device_offsets[stripe], false);
+    EXPECT_TRUE(has_data({stripe * kStripeBytes, kUnitBytes}, get_tag(stripe))) << stripe;
+  }
+  EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(UsedShare, DamagedFullStoreTest, testing::Values(0.5, 0.7, 0.85));
+
 }  // namespace
 }  // namespace flowdisk

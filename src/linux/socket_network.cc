@@ -66,7 +66,7 @@ class SocketNetwork final : public Network {
   BackgroundThread handshake_thread_;
   NetworkContext context_;
   const std::unique_ptr<Ipc> ipc_ =
-      create_socket_ipc(context_.loop, executor_, config_.unix_socket_mode);
+      create_socket_ipc(context_.loop, executor_, config_.unix_socket_mode, config_.socket_holder);
 };
 
 }  // namespace

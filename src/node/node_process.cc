@@ -30,6 +30,7 @@
 #include "node/etcd_member.h"
 #include "node/injected_faults.h"
 #include "node/node_prober.h"
+#include "node/orphaned_guests.h"
 #include "node/revocation_keeper.h"
 #include "server/storage_server.h"
 
@@ -69,10 +70,21 @@ std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role)
   return names;
 }
 
+/// Returns null for a role without guests.
+std::unique_ptr<SocketHolder> start_socket_holder(const NodeEntry& node) {
+  if (node.role != NodeRole::kHost) {
+    return nullptr;
+  }
+  return get_or_throw(SocketHolder::start_process([&node](SocketInbox& inbox) {
+    serve_orphaned_guests(inbox, node.socket_directory.native());
+  }));
+}
+
 class NodeProcess {
  public:
   explicit NodeProcess(const NodeConfig& config)
-      : config_(config),
+      : socket_holder_(start_socket_holder(config.self)),
+        config_(config),
         cluster_(config.cluster),
         self_(config.self),
         credentials_(config.directory) {
@@ -97,7 +109,8 @@ class NodeProcess {
                                  .revocations = revocations_->get_list(),
                                  .is_data_encrypted = !cluster_.is_data_plaintext,
                                  .priority_dscp = cluster_.priority_dscp,
-                                 .unix_socket_mode = self_.has_group_access ? 0660U : 0600U};
+                                 .unix_socket_mode = self_.has_group_access ? 0660U : 0600U,
+                                 .socket_holder = socket_holder_.get()};
     if (self_.io_thread_count) {
       network_config.io_thread_count = *self_.io_thread_count;
     } else if (self_.role == NodeRole::kManager) {
@@ -299,13 +312,18 @@ class NodeProcess {
     Timer readiness_timer(*loop_, [] { sd_notify(/*unset_environment=*/0, "READY=1"); });
     readiness_timer.start_after(0s);
     loop_->run();
+    if (socket_holder_) {
+      socket_holder_->prepare_exit();
+    }
     if (fatal_error_) {
       throw Failure("{}: {}", self_.name, fatal_error_->message);
     }
     spdlog::info("stopping");
   }
 
-  /// First, so that it outlives every thread that logs.
+  /// Forks, so it precedes every thread.
+  const std::unique_ptr<SocketHolder> socket_holder_;
+  /// It outlives every thread that logs.
   BackgroundLog log_;
   const NodeConfig& config_;
   const ClusterConfig& cluster_;

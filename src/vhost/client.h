@@ -6,6 +6,9 @@
 
 namespace flowdisk::vhost {
 
+/// Returns nothing unless `type` is a query whose reply is the same number for every disk.
+std::optional<uint64_t> find_constant_reply(MessageType type);
+
 class Client final : private IpcHandler {
  public:
   Client(std::unique_ptr<IpcConnection> connection, ExportContext& context);

@@ -16,14 +16,23 @@ uint64_t count_limit_units(const BlockRequest& request) {
   return request.operation ? count_device_units(*request.operation, request.range.length) : 0;
 }
 
+/// Of the lists of its buffers.
+uint64_t count_chain_bytes(const DescriptorChain& chain) {
+  return chain.readable.count_heap_bytes() + chain.writable.count_heap_bytes();
+}
+
 }  // namespace
 
 Device::Device(IpcConnection& connection, ExportContext& context)
     : frontend::Client(context.loop, context.registry),
       connection_(&connection),
       context_(context),
+      stop_timer_(context.loop, [this] { return_requests(); }),
       memory_(frontend::kMaxConnectionBytes, frontend::kGuaranteedConnectionBytes, context.memory),
-      retry_timer_(context.loop, [this] { retry_writes(); }) {}
+      retry_timer_(context.loop, [this] {
+        due_retry_count_ = retry_tags_.size();
+        retry_next_write();
+      }) {}
 
 Result<Virtqueue*> Device::get_queue(uint32_t index) {
   if (index >= kMaxQueueCount) {
@@ -61,6 +70,7 @@ Result<> Device::set_inflight_region(InflightRegion region) {
 Result<> Device::set_kick(Virtqueue& queue, std::unique_ptr<Event> kick) {
   kick->watch_signals([this, &queue] { mark_ready(queue); });
   mark_ready(queue);
+  stop_timer_.cancel();
   return queue.set_kick(std::move(kick));
 }
 
@@ -76,7 +86,8 @@ std::optional<uint16_t> Device::stop_queue(Virtqueue& queue) {
   if (stopping_queue_ == nullptr) {
     stopping_queue_ = &queue;
     queue.begin_stop();
-    retry_writes();
+    stop_timer_.start_no_later_than(context_.loop.now() +
+                                    (retry_tags_.empty() ? kStopTimeout : 0s));
   }
   const std::optional<uint16_t> available_index = queue.finish_stop();
   if (available_index) {
@@ -85,13 +96,56 @@ std::optional<uint16_t> Device::stop_queue(Virtqueue& queue) {
   return available_index;
 }
 
+void Device::return_requests() {
+  if (stopping_queue_ == nullptr) {
+    return;
+  }
+  entries_.clear();
+  free_tags_.clear();
+  incoming_tag_.reset();
+  resumed_tags_.clear();
+  retry_tags_.clear();
+  retried_tag_.reset();
+  completed_tags_.clear();
+  interrupted_requests_.clear();
+  write_order_ = {};
+  due_retry_count_ = taken_units_ = taken_bytes_ = 0;
+  for (auto& [index, queue] : queues_) {
+    queue.return_requests();
+    mark_ready(queue);
+  }
+  if (state_.inflight_region) {
+    state_.inflight_region->scan_queues();
+    is_recovery_pending_ = true;
+  }
+  has_returned_requests_ = true;
+  discard_requests();
+  connection_->schedule_receive_turn();
+}
+
 Result<> Device::take_requests() {
-  if (state_.log.is_missing() && !incoming_tag_ && interrupted_requests_.empty()) {
+  if (has_returned_requests_) {
+    if (!is_idle()) {
+      return {};
+    }
+    has_returned_requests_ = false;
+    memory_.set_usage(0);
+    context_.service_timer.start_soon();
+  }
+  if (state_.log.is_missing() && !incoming_tag_ && interrupted_requests_.empty() &&
+      resumed_tags_.empty()) {
     return {};
   }
   for (turn_budget_ = kTurnBytes; turn_budget_ > 0;) {
     if (incoming_tag_) {
       FLOWDISK_RETURN_IF_ERROR(continue_incoming_request());
+      continue;
+    }
+    if (!resumed_tags_.empty()) {
+      if (!begin_incoming_request(resumed_tags_.front())) {
+        return {};
+      }
+      resumed_tags_.pop_front();
       continue;
     }
     if (is_recovery_pending_ && !collect_interrupted_requests()) {
@@ -191,27 +245,55 @@ Result<bool> Device::admit_request(Virtqueue& queue, uint16_t head) {
   Result<BlockRequest> request = parse_block_request(chain, context_.disk_bytes);
   FLOWDISK_RETURN_IF_ERROR(request);
   FLOWDISK_RETURN_IF_ERROR(check_memory_fault());
-  const uint64_t memory_bytes =
-      std::max(request->count_data_bytes(),
-               chain.readable.count_heap_bytes() + chain.writable.count_heap_bytes());
-  if (!memory_.can_add(memory_bytes)) {
+  if (!memory_.can_add(std::max(request->count_data_bytes(), count_chain_bytes(chain)))) {
     context_.has_waiting_request = true;
     return false;
   }
-  memory_.set_usage(memory_.get_usage() + memory_bytes);
-  taken_units_ += count_limit_units(*request);
-  taken_bytes_ += request->count_data_bytes();
+  const uint64_t tag = free_tags_.back();
+  free_tags_.pop_back();
   entry.queue = &queue;
   entry.head = head;
   entry.chain = std::move(chain);
   entry.request = std::move(*request);
-  entry.memory_bytes = memory_bytes;
+  if (entry.is_write() &&
+      !write_order_.add_request({tag, this, entry.request.range, Operation::kWrite})) {
+    release_budgets(entry);
+    return true;
+  }
+  taken_units_ += entry.taken_units = count_limit_units(entry.request);
+  taken_bytes_ += entry.taken_bytes = entry.request.count_data_bytes();
+  return begin_incoming_request(tag);
+}
+
+bool Device::begin_incoming_request(uint64_t tag) {
+  Entry& entry = *entries_[tag];
+  const uint64_t added_bytes =
+      std::max(entry.request.count_data_bytes(), count_chain_bytes(entry.chain)) -
+      entry.memory_bytes;
+  if (added_bytes > 0 && !memory_.can_add(added_bytes)) {
+    context_.has_waiting_request = true;
+    return false;
+  }
+  memory_.set_usage(memory_.get_usage() + added_bytes);
+  entry.memory_bytes += added_bytes;
   if (entry.request.operation == Operation::kWrite) {
     entry.write_data = Buffer::allocate(entry.request.range.length);
+    incoming_data_ = entry.chain.readable;
   }
-  incoming_tag_ = free_tags_.back();
-  free_tags_.pop_back();
+  incoming_tag_ = tag;
   return true;
+}
+
+void Device::release_budgets(Entry& entry) {
+  const uint64_t chain_bytes = count_chain_bytes(entry.chain);
+  memory_.set_usage(memory_.get_usage() - std::exchange(entry.memory_bytes, chain_bytes) +
+                    chain_bytes);
+  taken_units_ -= std::exchange(entry.taken_units, 0);
+  taken_bytes_ -= std::exchange(entry.taken_bytes, 0);
+  entry.write_data = {};
+  if (context_.has_waiting_request) {
+    context_.service_timer.start_soon();
+  }
 }
 
 Result<> Device::continue_incoming_request() {
@@ -219,7 +301,7 @@ Result<> Device::continue_incoming_request() {
   Entry& entry = *entries_[tag];
   if (entry.request.operation == Operation::kWrite) {
     // Checksums and encryption need data that the guest cannot change.
-    GuestBuffer& source = entry.chain.readable;
+    GuestBuffer& source = incoming_data_;
     const auto remainder = std::span(entry.write_data.data(), entry.write_data.size())
                                .last(source.get_remaining_bytes());
     const size_t size = std::min<size_t>(remainder.size(), kTurnBytes);
@@ -238,8 +320,7 @@ Result<> Device::continue_incoming_request() {
   if (!entry.request.operation) {
     record_local_reply();
     queue_completion(tag);
-  } else if (!entry.is_write() ||
-             write_order_.add_request({tag, this, entry.request.range, Operation::kWrite})) {
+  } else {
     submit_request(tag);
   }
   return {};
@@ -255,14 +336,22 @@ void Device::submit_request(uint64_t tag) {
                      .data = entry.write_data});
 }
 
-void Device::retry_writes() {
-  for (const uint64_t tag : std::exchange(retry_tags_, {})) {
-    submit_request(tag);
+void Device::resume_write(uint64_t tag) {
+  resumed_tags_.push_back(tag);
+  connection_->schedule_receive_turn();
+}
+
+void Device::retry_next_write() {
+  if (!retried_tag_ && due_retry_count_ > 0) {
+    --due_retry_count_;
+    retried_tag_ = retry_tags_.front();
+    retry_tags_.pop_front();
+    resume_write(*retried_tag_);
   }
 }
 
 void Device::deliver_success(const frontend::Request& request, std::span<Buffer> data) {
-  if (record_backend_reply()) {
+  if (record_backend_reply(request.tag)) {
     std::ranges::move(data, std::back_inserter(entries_[request.tag]->reply_data));
     queue_completion(request.tag);
   }
@@ -274,13 +363,16 @@ void Device::deliver_block_status(const frontend::Request& /*request*/,
 }
 
 void Device::deliver_error(const frontend::Request& request, const Error& error) {
-  if (!record_backend_reply()) {
+  if (!record_backend_reply(request.tag)) {
     return;
   }
   Entry& entry = *entries_[request.tag];
-  // QEMU cannot pause the VM on an error of this device, as it does for NBD. It does nothing
-  // at all while a queue stops, so that must not wait for space.
-  if (error.code == ErrorCode::kNoSpace && stopping_queue_ == nullptr) {
+  // QEMU cannot pause the VM on an error of this device, as it does for NBD.
+  if (error.code == ErrorCode::kNoSpace) {
+    if (stopping_queue_ != nullptr) {
+      stop_timer_.start_soon();
+    }
+    release_budgets(entry);
     retry_tags_.push_back(request.tag);
     retry_timer_.start_no_later_than(context_.loop.now() + kSpaceRetryInterval);
     return;
@@ -291,11 +383,23 @@ void Device::deliver_error(const frontend::Request& request, const Error& error)
   queue_completion(request.tag);
 }
 
-bool Device::record_backend_reply() {
-  if (--submitted_count_ == 0 && connection_ == nullptr) {
-    context_.service_timer.start_soon();
+bool Device::record_backend_reply(uint64_t tag) {
+  --submitted_count_;
+  if (connection_ == nullptr) {
+    if (is_idle()) {
+      context_.service_timer.start_soon();
+    }
+    return false;
   }
-  return connection_ != nullptr;
+  if (has_returned_requests_) {
+    connection_->schedule_receive_turn();
+    return false;
+  }
+  if (retried_tag_ == tag) {
+    retried_tag_.reset();
+    retry_next_write();
+  }
+  return true;
 }
 
 void Device::queue_completion(uint64_t tag) {
@@ -355,16 +459,12 @@ bool Device::copy_reply_data(Entry& entry) {
 void Device::release_entry(uint64_t tag) {
   Entry& entry = *entries_[tag];
   const bool is_write = entry.is_write();
-  memory_.set_usage(memory_.get_usage() - entry.memory_bytes);
-  taken_units_ -= count_limit_units(entry.request);
-  taken_bytes_ -= entry.request.count_data_bytes();
+  entry.chain = {};
+  release_budgets(entry);
   entry = {};
   free_tags_.push_back(tag);
-  if (context_.has_waiting_request) {
-    context_.service_timer.start_soon();
-  }
   if (is_write) {
-    write_order_.remove_request(tag, [this](const auto& next) { submit_request(next.key); });
+    write_order_.remove_request(tag, [this](const auto& next) { resume_write(next.key); });
   }
 }
 
@@ -379,6 +479,7 @@ size_t Device::count_unread_replies() const {
 void Device::close() {
   connection_ = nullptr;
   retry_timer_.cancel();
+  stop_timer_.cancel();
   completed_tags_.clear();
   entries_.clear();
   ready_queues_.clear();

@@ -1,6 +1,6 @@
 // The data path of one vhost-user-blk connection:
 //
-//   ring -> copy of a write's data -> write order -> backend -> copy of a read's data -> ring
+//   ring -> write order -> copy of a write's data -> backend -> copy of a read's data -> ring
 //
 // The two copies run in the connection's turns, a bounded amount at a time.
 #pragma once
@@ -15,6 +15,9 @@ namespace flowdisk::vhost {
 
 /// How often a write is repeated while the pool has no space for it.
 inline constexpr Duration kSpaceRetryInterval = 1s;
+/// QEMU does nothing else while it stops a device. After this time the incomplete requests return
+/// to their rings.
+inline constexpr Duration kStopTimeout = 2s;
 
 class Device final : public frontend::Client {
  public:
@@ -32,8 +35,8 @@ class Device final : public frontend::Client {
   Result<> set_kick(Virtqueue& queue, std::unique_ptr<Event> kick);
   /// Makes the next receive turn examine `queue`.
   void mark_ready(Virtqueue& queue);
-  /// Like `Virtqueue::finish_stop`. A receive turn follows the queue's last completion. No other
-  /// queue may stop meanwhile.
+  /// Like `Virtqueue::finish_stop`. A receive turn follows the queue's last completion, or
+  /// `kStopTimeout`. No other queue may stop meanwhile.
   std::optional<uint16_t> stop_queue(Virtqueue& queue);
 
   /// These two do the work of one turn. After an error the caller closes the connection.
@@ -59,6 +62,9 @@ class Device final : public frontend::Client {
     DescriptorChain chain;
     BlockRequest request;
     uint64_t memory_bytes = 0;
+    /// Its part of `taken_units_` and `taken_bytes_`.
+    uint64_t taken_units = 0;
+    uint64_t taken_bytes = 0;
     Buffer write_data;
     absl::InlinedVector<Buffer, 1> reply_data;
     /// Of the copy to the guest.
@@ -77,12 +83,20 @@ class Device final : public frontend::Client {
   bool has_room_for_request() const;
   /// Returns false if the request must wait for room or memory. Fails if it is malformed.
   Result<bool> admit_request(Virtqueue& queue, uint16_t head);
+  /// Makes `tag` the incoming request. Returns false if it must wait for memory.
+  bool begin_incoming_request(uint64_t tag);
   /// Copies a part of the incoming request's data, and starts the request after the last one.
   Result<> continue_incoming_request();
   void submit_request(uint64_t tag);
-  void retry_writes();
-  /// Returns false if the connection is closed.
-  bool record_backend_reply();
+  /// Releases the data and the budgets of `entry`, so that it holds up no other request.
+  void release_budgets(Entry& entry);
+  void resume_write(uint64_t tag);
+  /// Only one at a time, because other requests queue behind it in the limiter.
+  void retry_next_write();
+  /// Makes the next start of the queues repeat all incomplete requests, as after a crash.
+  void return_requests();
+  /// Returns false if the connection is closed, or the request has returned to its ring.
+  bool record_backend_reply(uint64_t tag);
   void queue_completion(uint64_t tag);
   /// Returns true once all of the reply's data is in guest memory.
   bool copy_reply_data(Entry& entry);
@@ -99,6 +113,9 @@ class Device final : public frontend::Client {
   /// By queue index.
   std::bitset<kMaxQueueCount> is_ready_;
   Virtqueue* stopping_queue_ = nullptr;
+  Timer stop_timer_;
+  /// The backend still holds returned requests. No request may overtake those.
+  bool has_returned_requests_ = false;
   bool is_recovery_pending_ = false;
   /// In their original order. They go before all available requests.
   std::deque<InflightRequest> interrupted_requests_;
@@ -111,11 +128,17 @@ class Device final : public frontend::Client {
   uint64_t taken_bytes_ = 0;
   /// The request whose data is being copied from the guest.
   std::optional<uint64_t> incoming_tag_;
+  GuestBuffer incoming_data_;
+  /// Writes that have waited for others or for space, and go before the requests in the rings.
+  std::deque<uint64_t> resumed_tags_;
   /// Unlike the order of all connections, this includes the writes that wait for space.
   frontend::RequestOrder write_order_;
   size_t submitted_count_ = 0;
   /// Writes for which the pool had no space.
-  std::vector<uint64_t> retry_tags_;
+  std::deque<uint64_t> retry_tags_;
+  /// The first so many of those are due.
+  size_t due_retry_count_ = 0;
+  std::optional<uint64_t> retried_tag_;
   Timer retry_timer_;
   std::deque<uint64_t> completed_tags_;
   /// The work that remains in the current turn, in bytes of a copy.

@@ -78,14 +78,25 @@ std::span<std::byte> GuestMemory::find_guest_bytes(uint64_t guest_address) const
       .subspan(guest_address - region->description.guest_address);
 }
 
+const GuestMemory::Region* GuestMemory::find_user_region(uint64_t user_address) const {
+  const auto region = std::ranges::find_if(regions_, [=](const Region& candidate) {
+    return user_address - candidate.description.user_address < candidate.description.size;
+  });
+  return region != regions_.end() ? &*region : nullptr;
+}
+
 std::span<std::byte> GuestMemory::find_user_bytes(uint64_t user_address) const {
-  for (const Region& region : regions_) {
-    if (const uint64_t offset = user_address - region.description.user_address;
-        offset < region.description.size) {
-      return std::span(region.data, region.description.size).subspan(offset);
-    }
+  const Region* region = find_user_region(user_address);
+  if (region == nullptr) {
+    return {};
   }
-  return {};
+  return std::span(region->data, region->description.size)
+      .subspan(user_address - region->description.user_address);
+}
+
+uint64_t GuestMemory::get_guest_address(uint64_t user_address) const {
+  const RegionDescription& region = find_user_region(user_address)->description;
+  return region.guest_address + (user_address - region.user_address);
 }
 
 void DirtyLog::set_bitmap(std::shared_ptr<SharedMemory> bitmap) {

@@ -38,6 +38,8 @@ class GuestMemory {
   std::span<std::byte> find_guest_bytes(uint64_t guest_address) const;
   /// The same for an address of the front end's process.
   std::span<std::byte> find_user_bytes(uint64_t user_address) const;
+  /// `user_address` is in a region.
+  uint64_t get_guest_address(uint64_t user_address) const;
 
  private:
   struct Region {
@@ -45,6 +47,8 @@ class GuestMemory {
     std::byte* data = nullptr;
     std::shared_ptr<SharedMemory> mapping;
   };
+
+  const Region* find_user_region(uint64_t user_address) const;
 
   /// In ascending order of their disjoint guest addresses.
   std::vector<Region> regions_;

@@ -1,5 +1,7 @@
 #include "vhost/virtqueue.h"
 
+#include <algorithm>
+
 #include "vhost/shared_word.h"
 
 namespace flowdisk::vhost {
@@ -91,6 +93,14 @@ void Virtqueue::handle_memory_changed() {
   }
 }
 
+void Virtqueue::return_requests() {
+  if (is_started()) {
+    is_taken_.reset();
+    next_available_index_ -= std::exchange(incomplete_heads_, {}).size();
+    recover_requests();
+  }
+}
+
 std::optional<uint16_t> Virtqueue::finish_stop() {
   if (is_taken_.any()) {
     return std::nullopt;
@@ -101,6 +111,7 @@ std::optional<uint16_t> Virtqueue::finish_stop() {
   kick_.reset();
   rings_ = {};
   interrupted_requests_.clear();
+  next_available_index_ -= std::exchange(incomplete_heads_, {}).size();
   return next_available_index_;
 }
 
@@ -140,6 +151,7 @@ Result<std::optional<uint16_t>> Virtqueue::peek_request() {
 void Virtqueue::take_request(uint16_t head) {
   ++next_available_index_;
   is_taken_.set(head);
+  incomplete_heads_.push_back(head);
   if (state_.inflight_region) {
     state_.inflight_region->record_start(index_, head);
   }
@@ -196,6 +208,10 @@ void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
   if (state_.inflight_region) {
     state_.inflight_region->begin_completion(index_, head, used_index_);
   }
+  const auto position = std::ranges::find(incomplete_heads_, head);
+  const size_t overtaken_count = position - incomplete_heads_.begin();
+  incomplete_heads_.erase(position);
+  store_incomplete_heads(overtaken_count);
   store_used_word(rings_.used->idx, used_index_);
   if (state_.inflight_region) {
     state_.inflight_region->end_completion(index_, head);
@@ -243,7 +259,8 @@ Result<> Virtqueue::map_rings() {
   FLOWDISK_RETURN_IF_ERROR(descriptors);
   FLOWDISK_RETURN_IF_ERROR(available);
   FLOWDISK_RETURN_IF_ERROR(used);
-  rings_ = {state_.memory, *descriptors, *available, *used};
+  rings_ = {state_.memory, *descriptors, *available, *used,
+            memory.get_guest_address(addresses_.avail_user_addr)};
   return {};
 }
 
@@ -256,16 +273,37 @@ Result<> Virtqueue::start_rings() {
   }
   FLOWDISK_RETURN_IF_ERROR(map_rings());
   notified_index_ = used_index_ = load_word(rings_.used->idx);
-  if (region) {
-    interrupted_requests_ = region->recover_queue(index_, used_index_);
+  recover_requests();
+  return {};
+}
+
+void Virtqueue::recover_requests() {
+  if (state_.inflight_region) {
+    interrupted_requests_ = state_.inflight_region->recover_queue(index_, used_index_);
   }
   if (!interrupted_requests_.empty()) {
     // After a crash the front end knows only the used index. Each request before the next
     // available one is either used or in flight.
     next_available_index_ = used_index_ + interrupted_requests_.size();
+    std::ranges::sort(interrupted_requests_, {}, &InflightRequest::sequence);
+    std::ranges::transform(interrupted_requests_, std::back_inserter(incomplete_heads_),
+                           &InflightRequest::head);
+    store_incomplete_heads(incomplete_heads_.size());
   }
   available_index_ = next_available_index_;
-  return {};
+}
+
+void Virtqueue::store_incomplete_heads(size_t count) {
+  // The driver reuses a slot only after the used index has passed it, and never reads one.
+  for (size_t index = 0; index < count; ++index) {
+    const size_t slot = (next_available_index_ - incomplete_heads_.size() + index) & (size_ - 1);
+    if (uint16_t& word = rings_.available->ring[slot];
+        load_word(word) != incomplete_heads_[index]) {
+      store_word(word, incomplete_heads_[index]);
+      state_.log.mark_range(
+          rings_.available_guest_address + sizeof(vring_avail) + slot * sizeof(word), sizeof(word));
+    }
+  }
 }
 
 Result<> Virtqueue::check_stopped() const {

@@ -1,7 +1,11 @@
 // The device's side of one split virtqueue (section 2.7 of the virtio specification, version 1.2).
+//
+// A saved or migrated VM has no inflight region, only an index into the available ring. So the
+// slots of that ring from the used index on always hold the incomplete requests, in their order.
 #pragma once
 
 #include <bitset>
+#include <deque>
 #include <optional>
 
 #include "vhost/guest_memory.h"
@@ -47,7 +51,9 @@ class Virtqueue {
 
   /// Takes no more requests.
   void begin_stop() { is_stopping_ = true; }
-  /// Returns nothing while a request is incomplete, and otherwise the next available index.
+  /// Makes the taken requests interrupted ones, or available ones without an inflight region.
+  void return_requests();
+  /// Returns nothing while a request is taken, and otherwise the index at which to continue.
   std::optional<uint16_t> finish_stop();
   /// Takes no more requests, until a restart or a change of the memory table.
   void mark_failed() { has_failed_ = true; }
@@ -74,10 +80,14 @@ class Virtqueue {
     vring_desc* descriptors = nullptr;
     vring_avail* available = nullptr;
     vring_used* used = nullptr;
+    uint64_t available_guest_address = 0;
   };
 
   Result<> map_rings();
   Result<> start_rings();
+  void recover_requests();
+  /// Stores the first `count` of `incomplete_heads_` to their slots.
+  void store_incomplete_heads(size_t count);
   Result<> check_stopped() const;
   bool has_event_index() const { return (state_.features & kFeatureEventIndex) != 0; }
   uint16_t& get_used_event() const { return rings_.available->ring[size_]; }
@@ -103,6 +113,8 @@ class Virtqueue {
   /// `used_index_` at the last `notify_driver`.
   uint16_t notified_index_ = 0;
   size_t unread_count_at_stop_ = 0;
+  /// Of the taken and the interrupted requests, whose slots precede `next_available_index_`.
+  std::deque<uint16_t> incomplete_heads_;
   /// By head.
   std::bitset<kMaxQueueSize> is_taken_;
   std::vector<InflightRequest> interrupted_requests_;

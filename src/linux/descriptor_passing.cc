@@ -38,14 +38,14 @@ Result<> send_with_descriptor(int socket, ByteSpan bytes, int descriptor, bool m
   return {};
 }
 
-ReceivedBytes receive_with_descriptors(int socket, std::span<std::byte> bytes) {
+ReceivedMessage receive_with_descriptors(int socket, std::span<std::byte> bytes) {
   iovec vector{bytes.data(), bytes.size()};
   ControlBuffer control;
   msghdr message{.msg_iov = &vector,
                  .msg_iovlen = 1,
                  .msg_control = &control,
                  .msg_controllen = sizeof(control)};
-  ReceivedBytes received{recvmsg(socket, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC)};
+  ReceivedMessage received{recvmsg(socket, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC)};
   if (received.size <= 0) {
     return received;
   }

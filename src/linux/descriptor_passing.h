@@ -9,7 +9,7 @@
 
 namespace flowdisk {
 
-struct ReceivedBytes {
+struct ReceivedMessage {
   /// The result of recvmsg(2).
   ssize_t size = 0;
   std::vector<FileDescriptor> descriptors;
@@ -20,6 +20,6 @@ struct ReceivedBytes {
 /// Passes `descriptor` too, unless it is negative. Fails unless it sends all bytes.
 Result<> send_with_descriptor(int socket, ByteSpan bytes, int descriptor, bool may_block = false);
 /// Does not block.
-ReceivedBytes receive_with_descriptors(int socket, std::span<std::byte> bytes);
+ReceivedMessage receive_with_descriptors(int socket, std::span<std::byte> bytes);
 
 }  // namespace flowdisk

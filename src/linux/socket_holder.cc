@@ -20,7 +20,7 @@ constexpr timeval kSendTimeout{.tv_sec = 2};
 constexpr int kChildChannelNumber = STDERR_FILENO + 1;
 
 /// Adds the socket that comes with it. Without one, it removes `socket`.
-struct Notice {
+struct [[gnu::packed]] Notice {
   int socket = 0;
   /// Of a socket that is removed.
   IpcState state = IpcState::kNew;
@@ -61,7 +61,7 @@ std::vector<OrphanedSocket> SocketInbox::take_orphans() {
   std::vector<OrphanedSocket> orphans;
   while (channel_.is_open()) {
     Notice notice;
-    ReceivedBytes received =
+    ReceivedMessage received =
         receive_with_descriptors(channel_.get(), std::as_writable_bytes(std::span(&notice, 1)));
     if (received.size < 0) {
       break;
@@ -72,8 +72,8 @@ std::vector<OrphanedSocket> SocketInbox::take_orphans() {
         add_orphan(orphans, {std::move(socket), states_[number], /*has_parent_ended=*/true});
       }
     } else if (!received.descriptors.empty()) {
-      sockets_[notice.socket] = std::move(received.descriptors.front());
-    } else if (const auto entry = sockets_.extract(notice.socket)) {
+      sockets_[int{notice.socket}] = std::move(received.descriptors.front());
+    } else if (const auto entry = sockets_.extract(int{notice.socket})) {
       add_orphan(orphans, {std::move(entry.mapped()), notice.state});
     }
   }

@@ -177,7 +177,7 @@ class LinuxIpcConnection final : public IpcConnection {
     }
     // The process may end between the system call and any later store.
     registration_.set_state(IpcState::kUnknown);
-    ReceivedBytes received = receive_with_descriptors(socket_.get(), bytes);
+    ReceivedMessage received = receive_with_descriptors(socket_.get(), bytes);
     if (received.size <= 0) {
       registration_.set_state(state_);
       // The watch reports the end of the stream and errors.

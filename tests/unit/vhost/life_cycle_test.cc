@@ -27,6 +27,15 @@ class LifeCycle : public ExportFixture {
     return sector_count * kSectorBytes;
   }
 
+  /// As in another QEMU process, after a migration or a restore.
+  void lose_inflight_region() {
+    guest.front_end.filter_packet = [](sim::IpcPacket& packet) {
+      if (MessageType{std::to_integer<uint32_t>(packet.bytes[0])} == kSetInflightRegion) {
+        packet.files = {std::make_shared<sim::MemoryFile>(kMiB)};
+      }
+    };
+  }
+
   std::vector<uint64_t> take_dirty_pages() const {
     const std::span<std::byte> log = guest.front_end.get_log()->get_bytes();
     std::vector<uint64_t> pages;
@@ -145,8 +154,67 @@ TEST_F(LifeCycle, StopDoesNotWaitForSpace) {
     get_backend().fail_request(ErrorCode::kNoSpace);
   }
   EXPECT_TRUE(guest.front_end.are_queues_stopped());
-  EXPECT_THAT(guest.statuses,
-              UnorderedElementsAre(Pair(1, VIRTIO_BLK_S_IOERR), Pair(2, VIRTIO_BLK_S_IOERR)));
+  EXPECT_THAT(guest.statuses, IsEmpty());
+  guest.front_end.start_queues();
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0), Pair(2, 0)));
+}
+
+TEST_F(LifeCycle, StopReturnsSlowRequestsToTheRing) {
+  for (uint64_t tag = 0; tag < 4; ++tag) {
+    guest.submit_write(tag, {tag * kMiB, 512});
+  }
+  run_turns();
+  get_backend().complete_request(2);
+  guest.front_end.stop_queues();
+  simulation.run_for(kStopTimeout + 1ms);
+  ASSERT_TRUE(guest.front_end.are_queues_stopped());
+  EXPECT_THAT(get_backend().discards, ElementsAre(Pair(1, false)));
+  lose_inflight_region();
+  guest.front_end.start_queues();
+  // The repetitions wait for the originals, whose replies the guest does not get.
+  for (size_t count = 3; count > 0; --count) {
+    run_turns();
+    ASSERT_THAT(get_backend().requests, SizeIs(count));
+    get_backend().complete_request();
+  }
+  run_turns();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0)));
+  EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, kMiB, 3 * kMiB));
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0), Pair(0, 0), Pair(1, 0), Pair(3, 0)));
+}
+
+TEST_F(LifeCycle, GuestThatWasSavedDuringAnOutageRepeatsExactlyItsIncompleteRequests) {
+  for (uint64_t tag = 0; tag < 5; ++tag) {
+    guest.submit_write(tag, {tag * kMiB, 512});
+  }
+  run_turns();
+  get_backend().complete_request(3);
+  get_backend().complete_request(1);
+  run_turns();
+  lose_inflight_region();
+  restart_agent();
+  EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, 2 * kMiB, 4 * kMiB));
+}
+
+TEST_F(LifeCycle, WritesThatWaitForSpaceHoldUpNoOtherRequest) {
+  constexpr uint64_t kWriteCount = 3;
+  agent->server.set_limits(count_units(kMiB), 0);
+  for (uint64_t tag = 0; tag < kWriteCount; ++tag) {
+    guest.submit_write(tag, {tag * kMiB, kMiB});
+    run_turns();
+    ASSERT_THAT(get_backend().requests, SizeIs(1));
+    get_backend().fail_request(ErrorCode::kNoSpace);
+  }
+  simulation.run_for(kSpaceRetryInterval);
+  guest.submit_read(kWriteCount, {kGiB, 512}, 1);
+  run_turns();
+  ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0, kGiB));
+  EXPECT_TRUE(std::ranges::equal(get_backend().requests[0].data.span(),
+                                 create_disk_data({0, kMiB}).span()));
+  complete_requests();
+  EXPECT_THAT(guest.statuses, UnorderedElementsAre(Pair(0, 0), Pair(1, 0), Pair(2, 0), Pair(3, 0)));
 }
 
 TEST_F(LifeCycle, ResizeIsAnnouncedOnlyToARunningDevice) {

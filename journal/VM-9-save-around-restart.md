@@ -1,0 +1,13 @@
+# VM-9: a save around an agent's restart lost the VM
+
+Found by an independent test of guests (model-labelled).
+
+- **Symptom and cause:** An image that was saved during an outage had a dead queue, and a migration lost requests. It has only the used index, and the
+  agent completes out of order. An image that was saved after the outage did not load, because QEMU starts the rings of a paused VM when it
+  reconnects, and then saves an outdated index.
+- **Fix:** The available ring's slots from the used index on always hold the incomplete requests. The connection stays open during the outage (VM-7),
+  so a pause stops the device.
+- **Test:** `LifeCycle.GuestThatWasSavedDuringAnOutageRepeatsExactlyItsIncompleteRequests`, `test_guest_migrates_during_an_outage_of_its_agent`.
+- **Cost:** A completion stores one 16-bit slot for each request that it overtakes. The virtio specification gives that ring to the driver alone.
+- **Limits:** A pause between the close and QEMU's reconnection, one second later, still starts the rings. No message tells the agent that such a VM
+  is paused.

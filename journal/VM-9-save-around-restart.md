@@ -11,3 +11,5 @@ Found by an independent test of guests (model-labelled).
 - **Cost:** A completion stores one 16-bit slot for each request that it overtakes. The virtio specification gives that ring to the driver alone.
 - **Limits:** A pause between the close and QEMU's reconnection, one second later, still starts the rings. No message tells the agent that such a VM
   is paused.
+- **Failed attempt:** The first version left the slots changed. That hung a driver that fills the ring once and only raises its index.
+  The used ring's unpublished elements now keep the driver's values, also across a crash or a migration.

@@ -1,11 +1,16 @@
 #include "vhost/virtqueue.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "vhost/shared_word.h"
 
 namespace flowdisk::vhost {
 namespace {
+
+/// Marks a used element whose `id` is the driver's value of an available slot. No request is as
+/// long.
+constexpr uint32_t kSavedSlotLength = 0xfd51'07ed;
 
 template <typename Part>
 Result<Part*> find_ring_part(const GuestMemory& memory, uint64_t user_address, size_t size,
@@ -202,7 +207,11 @@ Result<> Virtqueue::read_chain(uint16_t head, DescriptorChain& chain) const {
 }
 
 void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
-  vring_used_elem& element = rings_.used->ring[used_index_++ & (size_ - 1)];
+  vring_used_elem& element = rings_.used->ring[used_index_ & (size_ - 1)];
+  if (load_word(element.len) == kSavedSlotLength) {
+    store_available_slot(used_index_, load_word(element.id));
+  }
+  ++used_index_;
   store_used_word<uint32_t>(element.id, head);
   store_used_word(element.len, written_bytes);
   if (state_.inflight_region) {
@@ -294,16 +303,27 @@ void Virtqueue::recover_requests() {
 }
 
 void Virtqueue::store_incomplete_heads(size_t count) {
-  // The driver reuses a slot only after the used index has passed it, and never reads one.
-  for (size_t index = 0; index < count; ++index) {
-    const size_t slot = (next_available_index_ - incomplete_heads_.size() + index) & (size_ - 1);
-    if (uint16_t& word = rings_.available->ring[slot];
-        load_word(word) != incomplete_heads_[index]) {
-      store_word(word, incomplete_heads_[index]);
-      state_.log.mark_range(
-          rings_.available_guest_address + sizeof(vring_avail) + slot * sizeof(word), sizeof(word));
+  // The driver reuses a slot, and reads a used element, only after the used index has passed it.
+  uint16_t index = next_available_index_ - incomplete_heads_.size();
+  for (const uint16_t head : incomplete_heads_ | std::views::take(count)) {
+    vring_used_elem& element = rings_.used->ring[index & (size_ - 1)];
+    if (const uint16_t value = load_word(rings_.available->ring[index & (size_ - 1)]);
+        value != head) {
+      if (load_word(element.len) != kSavedSlotLength) {
+        store_used_word<uint32_t>(element.id, value);
+        store_used_word(element.len, kSavedSlotLength);
+      }
+      store_available_slot(index, head);
     }
+    ++index;
   }
+}
+
+void Virtqueue::store_available_slot(uint16_t index, uint16_t head) {
+  const size_t slot = index & (size_ - 1);
+  store_word(rings_.available->ring[slot], head);
+  state_.log.mark_range(rings_.available_guest_address + sizeof(vring_avail) + slot * sizeof(head),
+                        sizeof(head));
 }
 
 Result<> Virtqueue::check_stopped() const {

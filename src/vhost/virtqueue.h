@@ -1,7 +1,9 @@
 // The device's side of one split virtqueue (section 2.7 of the virtio specification, version 1.2).
 //
 // A saved or migrated VM has no inflight region, only an index into the available ring. So the
-// slots of that ring from the used index on always hold the incomplete requests, in their order.
+// slots of that ring from the used index on always hold the incomplete requests, in their order. A
+// driver may fill that ring only once, so each slot gets its value back before the used index
+// passes it. Until then the used ring's unpublished element of the same index has that value.
 #pragma once
 
 #include <bitset>
@@ -88,6 +90,7 @@ class Virtqueue {
   void recover_requests();
   /// Stores the first `count` of `incomplete_heads_` to their slots.
   void store_incomplete_heads(size_t count);
+  void store_available_slot(uint16_t index, uint16_t head);
   Result<> check_stopped() const;
   bool has_event_index() const { return (state_.features & kFeatureEventIndex) != 0; }
   uint16_t& get_used_event() const { return rings_.available->ring[size_]; }

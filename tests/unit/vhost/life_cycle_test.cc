@@ -190,12 +190,17 @@ TEST_F(LifeCycle, GuestThatWasSavedDuringAnOutageRepeatsExactlyItsIncompleteRequ
     guest.submit_write(tag, {tag * kMiB, 512});
   }
   run_turns();
+  const std::span slots(guest.driver.get_queues()[0].available->ring, 5);
+  const std::vector driver_slots(slots.begin(), slots.end());
   get_backend().complete_request(3);
   get_backend().complete_request(1);
   run_turns();
   lose_inflight_region();
   restart_agent();
   EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, 2 * kMiB, 4 * kMiB));
+  complete_requests();
+  // A driver may use the same heads again without a store.
+  EXPECT_TRUE(std::ranges::equal(slots, driver_slots));
 }
 
 TEST_F(LifeCycle, WritesThatWaitForSpaceHoldUpNoOtherRequest) {

@@ -171,15 +171,19 @@ Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view 
   return next;
 }
 
+uint32_t count_dependent_groups(const pb::ClusterMap& map, ServerId server) {
+  return std::ranges::count_if(map.groups(), [&](const pb::Group& group) {
+    return is_holder(group, server) || is_arbiter(group, server);
+  });
+}
+
 Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view name) {
   Result<pb::ClusterMap> next = drain_server(map, name);
   if (!next) {
     return next;
   }
   const ServerId server = *find_server(map, name);
-  const auto needed_count = std::ranges::count_if(map.groups(), [&](const pb::Group& group) {
-    return is_holder(group, server) || is_arbiter(group, server);
-  });
+  const uint32_t needed_count = count_dependent_groups(map, server);
   if (needed_count > 0) {
     return make_error(
         ErrorCode::kConflict,

@@ -17,6 +17,8 @@ Result<pb::ClusterMap> update_server(const pb::ClusterMap& map, const ServerDesc
 Result<pb::ClusterMap> undrain_server(const pb::ClusterMap& map, std::string_view name);
 /// Starts moving every group off the server. Fails if fewer than two active servers would remain.
 Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view name);
+/// Counts the groups that prevent the removal of `server`.
+uint32_t count_dependent_groups(const pb::ClusterMap& map, ServerId server);
 /// Fails while the server is a member of a group, or a degraded group may still need its data.
 Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view name);
 /// Removes a down server whose data is gone for good. Each group whose reads needed it continues

@@ -16,7 +16,7 @@ constexpr double kMinShareDifference = 0.03;
 constexpr double kAmpleShare = 0.6;
 
 double get_share(const ServerSpace& space, double extra_bytes = 0) {
-  return (space.needed_bytes + extra_bytes) / space.capacity_bytes;
+  return (space.needed_bytes + extra_bytes) / (space.usable_share * space.capacity_bytes);
 }
 
 double compute_mean_needed_bytes(const std::vector<ServerSpace>& spaces) {
@@ -106,9 +106,10 @@ std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, const Own
                                             std::vector<ServerSpace> spaces) {
   std::optional<pb::ClusterMap> next =
       own.is_full ? return_partial_copies(map, own.server) : std::nullopt;
+  ServerSpace even_space = spaces[own.server];
+  even_space.needed_bytes = compute_mean_needed_bytes(spaces);
   if (!own.is_full && map.servers(own.server).is_short_of_space() &&
-      compute_mean_needed_bytes(spaces) <
-          kAmpleShare * own.limit_share * spaces[own.server].capacity_bytes) {
+      get_share(even_space) < kAmpleShare * own.limit_share) {
     next = advance_epoch(map);
     next->mutable_servers(own.server)->clear_is_short_of_space();
     rebalance_homes(*next);

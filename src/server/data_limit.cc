@@ -16,7 +16,7 @@ bool DataLimit::is_first_pool_version() const {
   return maps_.get_map().pool_version() < kSecondPoolVersion;
 }
 
-uint64_t DataLimit::compute_free_bytes() const {
+double DataLimit::compute_home_share() const {
   const pb::ClusterMap& map = maps_.get_map();
   double stored_bytes = 0;
   double substitute_bytes = 0;
@@ -25,10 +25,14 @@ uint64_t DataLimit::compute_free_bytes() const {
     stored_bytes += bytes;
     substitute_bytes += is_home_server(map.groups(group), maps_.get_own_id()) ? 0 : bytes;
   }
+  return store_.get_space_usage().get_used_share() *
+         (1 - substitute_bytes / std::max(1.0, stored_bytes));
+}
+
+uint64_t DataLimit::compute_free_bytes() const {
   const SpaceUsage usage = store_.get_space_usage();
-  const double used_share = usage.get_used_share();
-  const double home_share = used_share * (1 - substitute_bytes / std::max(1.0, stored_bytes));
-  const double taken_share = std::max(used_share, needed_bytes_ / usage.capacity_bytes);
+  const double home_share = compute_home_share();
+  const double taken_share = std::max(usage.get_used_share(), needed_bytes_ / usage.capacity_bytes);
   return static_cast<uint64_t>(std::max(0.0, std::min(share_ - home_share, 1 - taken_share)) *
                                static_cast<double>(usage.capacity_bytes));
 }

@@ -96,7 +96,6 @@ void ServerServices::send_report() {
   notify_hosts_of_changes();
   monitor_.get_own_report().set_host_count(connections_.count_hosts());
   const DeviceStatistics device = context_.device.get_statistics();
-  const SpaceUsage space = context_.store.get_space_usage();
   pb::ControlMessage message;
   pb::ServerReport& report = *message.mutable_server_report();
   report.set_server(context_.maps.get_own_id());
@@ -114,10 +113,7 @@ void ServerServices::send_report() {
   report.set_busy_fraction(load.busy_fraction);
   report.set_client_units(device.client_units);
   report.set_background_units(device.background_units);
-  report.set_used_bytes(space.used_bytes);
-  report.set_capacity_bytes(space.capacity_bytes);
-  report.set_needed_bytes(monitor_.get_own_report().needed_bytes());
-  report.set_free_bytes(context_.data_limit.compute_free_bytes());
+  space_balancer_.report_space(report);
   report.set_map_epoch(context_.maps.get_map().epoch());
   report.set_backfill_copied_bytes(planner_.get_copied_bytes());
   report.set_backfill_remaining_bytes(planner_.estimate_remaining_bytes());

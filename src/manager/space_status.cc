@@ -71,6 +71,13 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
         problems.push_back(fmt::format(
             "{}: {} bytes are used, and it {}", name, used_bytes,
             free_bytes == 0 ? "refuses new data" : fmt::format("accepts {} more", free_bytes)));
+        if (report->index_bytes() > kNearlyFullFraction * used_bytes / report->capacity_bytes() *
+                                        report->index_capacity_bytes()) {
+          problems.back() += fmt::format(
+              "; its memory is the limit: the index takes {} bytes of {}, which counts as used "
+              "space",
+              report->index_bytes(), report->index_capacity_bytes());
+        }
       }
     }
   }

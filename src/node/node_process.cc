@@ -21,6 +21,7 @@
 #include "linux/file_allocation.h"
 #include "linux/file_storage.h"
 #include "linux/heap_trimmer.h"
+#include "linux/memory_limit.h"
 #include "linux/path_fault_network.h"
 #include "linux/socket_network.h"
 #include "linux/state_file.h"
@@ -123,24 +124,50 @@ class NodeProcess {
     network_ = get_or_throw(create_socket_network(*loop_, network_config));
   }
 
+  /// Returns `StoreLimits::writable_bytes` and `ServerConfig::device_warning`.
+  std::pair<uint64_t, std::string> allocate_device(uint64_t device_bytes) const {
+    const std::optional<uint64_t> prefix_bytes = get_or_throw(find_writable_prefix(self_.device));
+    // The servers of a test cluster share one file system, which their files may exceed.
+    if (cluster_.is_test_cluster) {
+      return {prefix_bytes.value_or(device_bytes), ""};
+    }
+    std::string warning;
+    if (const Result<> allocated = allocate_file(self_.device, prefix_bytes); !allocated) {
+      warning = allocated.error().message + "; the server stops if the file system becomes full";
+    } else if (prefix_bytes) {
+      warning = fmt::format(
+          "the file system of '{}' has room for only {} of its {} bytes, and the server uses no "
+          "more; free space and restart it",
+          self_.device.string(), *prefix_bytes, device_bytes);
+    }
+    if (!warning.empty()) {
+      spdlog::warn("{}", warning);
+    }
+    return {prefix_bytes.value_or(device_bytes), warning};
+  }
+
+  uint32_t count_local_servers() const {
+    return std::ranges::count_if(
+        cluster_.list_nodes(NodeRole::kServer), [&](const NodeEntry* node) {
+          return node->endpoints.front().host == self_.endpoints.front().host;
+        });
+  }
+
   void run_server() {
     create_directory_tree(self_.device.parent_path());
     const auto storage =
         get_or_throw(open_file_storage(*loop_, self_.device, self_.device_size.value_or(0)));
-    // The servers of a test cluster share one file system, which their files may exceed.
-    const Result<> allocated = cluster_.is_test_cluster ? Result<>() : allocate_file(self_.device);
-    std::string device_warning;
-    if (!allocated) {
-      device_warning =
-          allocated.error().message + "; the server stops if the file system becomes full";
-      spdlog::warn("{}", device_warning);
-    }
+    const auto [writable_bytes, device_warning] = allocate_device(storage->get_size());
     const auto metadata = connect_metadata();
     // Two host names with one port share the wildcard address.
     std::set<std::string> addresses;
     for (const Endpoint& endpoint : self_.endpoints) {
       addresses.insert(endpoint.get_listen_address());
     }
+    const MemoryLimit memory(count_local_servers());
+    const auto get_store_limits = [&] {
+      return StoreLimits{memory.compute_available_bytes(), writable_bytes};
+    };
     auto server = start_storage_server(*loop_, *network_, *storage, *metadata,
                                        {.name = self_.name,
                                         .listen_addresses = {addresses.begin(), addresses.end()},
@@ -152,6 +179,7 @@ class NodeProcess {
                                         .read_lease = cluster_.read_lease,
                                         .device_warning = device_warning,
                                         .has_rebuild_reserve = cluster_.has_rebuild_reserve,
+                                        .get_store_limits = get_store_limits,
                                         .get_busy_time = [this] { return loop_->get_busy_time(); },
                                         .get_cpu_time = read_thread_cpu_time,
                                         .revocations = revocations_->get_list()},

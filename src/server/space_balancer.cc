@@ -64,6 +64,8 @@ void SpaceBalancer::report_space(pb::ServerReport& report) const {
   const SpaceUsage usage = context_.store.get_space_usage();
   report.set_used_bytes(usage.used_bytes);
   report.set_capacity_bytes(usage.capacity_bytes);
+  report.set_index_bytes(usage.index_bytes);
+  report.set_index_capacity_bytes(usage.index_capacity_bytes);
   report.set_needed_bytes(monitor_.get_own_report().needed_bytes());
   report.set_free_bytes(context_.data_limit.compute_free_bytes());
   report.set_home_bytes(context_.data_limit.compute_home_share() * usage.capacity_bytes);

@@ -54,6 +54,7 @@ class StagedStorageServer final : public StorageServer {
       return;
     }
     store_ = std::move(*store);
+    update_store_limits();
     device_ = create_device_queue(loop_, *store_, config_.device_model);
     device_->set_model_speed(model_speed_);
     // A commit before the join would raise the durable position, and could hide a rollback.
@@ -78,6 +79,11 @@ class StagedStorageServer final : public StorageServer {
       is_measured_ = true;
       start_services_if_ready();
     });
+  }
+
+  void update_store_limits() {
+    store_->set_limits(config_.get_store_limits());
+    limit_timer_.start_after(1s);
   }
 
   void handle_map(bool has_server_changed) {
@@ -132,6 +138,7 @@ class StagedStorageServer final : public StorageServer {
   /// Until there is a map. A manager creates a pool only for servers that report a blank store.
   std::unique_ptr<ManagerLink> blank_store_link_;
   std::optional<ServerServices> services_;
+  Timer limit_timer_{loop_, [this] { update_store_limits(); }};
   Timer failure_timer_{loop_,
                        [this] { std::exchange(on_fatal_error_, nullptr)(Error(*fatal_error_)); }};
   Lifetime lifetime_;

@@ -36,6 +36,8 @@ struct ServerConfig {
   std::string device_warning;
   /// Refuses new data early enough that the pool can rebuild after the loss of any one machine.
   bool has_rebuild_reserve = true;
+  /// Called every second, because an operator may change the process's limits.
+  std::function<StoreLimits()> get_store_limits = [] { return StoreLimits(); };
   /// Returns the cumulative time in which the event loop did not wait for events.
   std::function<Duration()> get_busy_time = [] { return Duration{}; };
   /// Returns the cumulative time for which the event loop's thread ran on a core.

@@ -230,7 +230,11 @@ class LogStructuredStore final : public BlockStore {
     return state_->list_in_doubt(disk, session);
   }
 
+  void set_limits(StoreLimits limits) override { space_.set_limits(limits); }
   SpaceUsage get_space_usage() const override { return space_.get_space_usage(); }
+  uint64_t get_disk_used_bytes(DiskId disk) const override {
+    return space_.get_disk_used_bytes(disk);
+  }
   void request_checkpoint() override { space_.request_checkpoint(); }
   MaintenanceNeed get_maintenance_need() const override { return space_.get_maintenance_need(); }
 

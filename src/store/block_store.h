@@ -13,6 +13,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -79,11 +80,25 @@ struct SpaceUsage {
   /// accepts a reserve of 9% more.
   uint64_t capacity_bytes = 0;
   /// Live data and its metadata. Overwritten and trimmed data does not count, even while retained.
+  /// If the index has used a larger share of its capacity, this is that share of `capacity_bytes`,
+  /// so that every limit on space also protects the memory.
   uint64_t used_bytes = 0;
+  uint64_t index_bytes = 0;
+  uint64_t index_capacity_bytes = 0;
 
+  /// Returns true if not even a trim may add an extent.
+  bool is_index_exhausted() const { return index_bytes / 6 * 5 > index_capacity_bytes; }
   double get_used_share() const {
     return static_cast<double>(used_bytes) / static_cast<double>(capacity_bytes);
   }
+};
+
+/// What the machine can provide, apart from the storage's size.
+struct StoreLimits {
+  /// The index's capacity is 70% of this.
+  uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();
+  /// The prefix of the storage for which its file system has room.
+  uint64_t writable_bytes = std::numeric_limits<uint64_t>::max();
 };
 
 enum class MaintenanceNeed : uint8_t {
@@ -123,7 +138,8 @@ class BlockStore {
   virtual void set_label(std::string label) = 0;
 
   /// Replaces `extent.range`. `data` has `extent.range.length` bytes for `kData`, else none.
-  /// Requires `can_accept(extent.kind)`, which allows any number of calls for one fragment.
+  /// Requires `can_accept(extent.kind)`, which allows any number of calls for one fragment, or
+  /// `can_accept(ExtentKind::kZero)` if the usage does not grow.
   /// A `kLost` extent makes the retained data of its version current, where there is any.
   virtual void put(GroupId group, const Extent& extent, const Buffer& data) = 0;
   /// Stores `extent` as a retained version. Its sectors must have a newer current extent in doubt.
@@ -191,7 +207,10 @@ class BlockStore {
   /// Returns the ranges of the disk's in-doubt extents whose session is lower than `session`.
   virtual std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const = 0;
 
+  virtual void set_limits(StoreLimits limits) = 0;
   virtual SpaceUsage get_space_usage() const = 0;
+  /// Returns the disk's part of `SpaceUsage::used_bytes`.
+  virtual uint64_t get_disk_used_bytes(DiskId disk) const = 0;
   /// Makes maintenance rewrite the superblocks and all of the log that recovery would read.
   virtual void request_checkpoint() = 0;
   /// Compaction and checkpoints run only through these two calls, so that they are scheduled like

@@ -20,6 +20,10 @@ constexpr double kMaxVictimShare = 0.92;
 /// With plenty of free space, compaction only keeps a sparse file small, so it takes victims that
 /// cost at most 2% of the device time that filled them.
 constexpr double kCheapVictimShare = 0.01;
+/// Of `StoreLimits::memory_bytes`. Trims may take the index to 120% of its capacity.
+constexpr double kIndexCapacityShare = 0.7;
+/// Those of the smallest supported storage.
+constexpr uint64_t kMinWritableSegments = 32;
 /// Bounds the memory of the retained versions.
 constexpr uint64_t kMaxRetainedEntryCount = uint64_t{1} << 20;
 constexpr uint64_t kToleratedGarbageBytes = 192 * kMiB;
@@ -47,17 +51,46 @@ SpaceManager::SpaceManager(StoreState& state, CommitLog& log, BlockIo& block_io)
       checkpointer_(state, log),
       compactor_(state, log, block_io),
       segment_bytes_(log.get_superblock().geometry.segment_bytes),
-      storage_bytes_(segment_bytes_ * log.get_superblock().geometry.segment_count),
-      segment_payload_bytes_(segment_bytes_ - kMinCommitRoomBytes),
-      payload_bytes_((storage_bytes_ / segment_bytes_ - kOverheadSegments) *
-                     segment_payload_bytes_),
-      urgent_segments_(std::max<int64_t>(1, storage_bytes_ / segment_bytes_ / 100)) {}
+      segment_payload_bytes_(segment_bytes_ - kMinCommitRoomBytes) {
+  set_limits({});
+}
+
+void SpaceManager::set_limits(StoreLimits limits) {
+  const uint64_t total_count = log_.get_superblock().geometry.segment_count;
+  const uint64_t segment_count =
+      std::min(total_count, std::max(kMinWritableSegments, limits.writable_bytes / segment_bytes_));
+  unwritable_segments_ = static_cast<int64_t>(total_count - segment_count);
+  storage_bytes_ = segment_count * segment_bytes_;
+  payload_bytes_ = (segment_count - kOverheadSegments) * segment_payload_bytes_;
+  urgent_segments_ = std::max<int64_t>(1, segment_count / 100);
+  index_capacity_bytes_ =
+      std::max<uint64_t>(1, scale_bytes(limits.memory_bytes, kIndexCapacityShare));
+}
+
+uint64_t SpaceManager::get_stored_bytes() const {
+  // Metadata is stored three times at most: beside its data, and in two checkpoints.
+  return state_.get_index().get_data_bytes() + 3 * state_.get_max_checkpoint_bytes();
+}
 
 SpaceUsage SpaceManager::get_space_usage() const {
-  // Metadata is stored three times at most: beside its data, and in two checkpoints.
-  return {
-      .capacity_bytes = scale_bytes(payload_bytes_, kCapacityShare),
-      .used_bytes = state_.get_index().get_data_bytes() + 3 * state_.get_max_checkpoint_bytes()};
+  const uint64_t capacity_bytes = scale_bytes(payload_bytes_, kCapacityShare);
+  const uint64_t index_bytes = state_.get_index().estimate_memory_bytes();
+  // The bound keeps the product within 64 bits.
+  const double index_share =
+      std::min(2.0, static_cast<double>(index_bytes) / index_capacity_bytes_);
+  return {.capacity_bytes = capacity_bytes,
+          .used_bytes = std::max(get_stored_bytes(), scale_bytes(capacity_bytes, index_share)),
+          .index_bytes = index_bytes,
+          .index_capacity_bytes = index_capacity_bytes_};
+}
+
+uint64_t SpaceManager::get_disk_used_bytes(DiskId disk) const {
+  const ExtentIndex::Totals totals = state_.get_index().get_disk_totals(disk);
+  if (const uint64_t used_bytes = get_space_usage().used_bytes; used_bytes > get_stored_bytes()) {
+    return scale_bytes(
+        used_bytes, static_cast<double>(totals.entry_count) / state_.get_index().get_entry_count());
+  }
+  return totals.data_bytes + 3 * totals.entry_count * kMaxEntryLogBytes;
 }
 
 int64_t SpaceManager::get_spare_segments() const {
@@ -67,7 +100,7 @@ int64_t SpaceManager::get_spare_segments() const {
           segment_payload_bytes_ +
       1;
   return static_cast<int64_t>(state_.get_segments().get_free_count() - checkpoint_segments) -
-         kReservedSegments;
+         kReservedSegments - unwritable_segments_;
 }
 
 bool SpaceManager::can_accept(ExtentKind kind) const {
@@ -89,15 +122,14 @@ bool SpaceManager::can_accept_repair() const {
 bool SpaceManager::has_excess_history() const {
   const RetainedVersions& retained = state_.get_retained();
   return retained.get_entry_count() > kMaxRetainedEntryCount ||
-         (retained.get_entry_count() > 0 && get_space_usage().used_bytes +
-                                                    retained.get_data_bytes() +
-                                                    3 * get_retained_checkpoint_bytes() >
-                                                scale_bytes(payload_bytes_, kMaxShareWithHistory));
+         (retained.get_entry_count() > 0 &&
+          get_stored_bytes() + retained.get_data_bytes() + 3 * get_retained_checkpoint_bytes() >
+              scale_bytes(payload_bytes_, kMaxShareWithHistory));
 }
 
 bool SpaceManager::has_excess_garbage() const {
   return state_.get_segments().get_occupied_count() * segment_bytes_ >
-         2 * get_space_usage().used_bytes + std::min(kToleratedGarbageBytes, storage_bytes_ / 4);
+         2 * get_stored_bytes() + std::min(kToleratedGarbageBytes, storage_bytes_ / 4);
 }
 
 uint64_t SpaceManager::get_checkpoint_interval() const {

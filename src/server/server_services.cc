@@ -30,17 +30,19 @@ ServerServices::ServerServices(const ServerContext& context, Network& network,
       connections_(context, network, io_, monitor_, speed_),
       listeners_(context.loop, network,
                  std::bind_front(&ConnectionTable::add_connection, &connections_)),
-      manager_(
-          create_manager_link(context.loop, network, config.managers,
-                              {.on_connected = [this] { report_timer_.start_soon(); },
-                               .on_message =
-                                   [this](const pb::ControlMessage& message) {
-                                     if (message.has_orphan_request()) {
-                                       orphan_scanner_.start_scan(message.orphan_request());
-                                     }
-                                   },
-                               .get_pool_id = [this] { return context_.maps.get_map().pool_id(); },
-                               .revocations = config.revocations})) {
+      manager_(create_manager_link(
+          context.loop, network, config.managers,
+          {.on_connected = [this] { report_timer_.start_soon(); },
+           .on_message =
+               [this](const pb::ControlMessage& message) {
+                 if (message.has_orphan_request()) {
+                   orphan_scanner_.start_scan(message.orphan_request());
+                 } else if (message.has_disk_usage_request()) {
+                   space_balancer_.request_disk_usages(message.disk_usage_request());
+                 }
+               },
+           .get_pool_id = [this] { return context_.maps.get_map().pool_id(); },
+           .revocations = config.revocations})) {
   report_timer_.start_soon();
 }
 

@@ -60,7 +60,7 @@ void SpaceBalancer::update_data_limit() {
   context_.data_limit.set_share(rebuild_space_.get_limit_share(context_.maps.get_own_id()));
 }
 
-void SpaceBalancer::report_space(pb::ServerReport& report) const {
+void SpaceBalancer::report_space(pb::ServerReport& report) {
   const SpaceUsage usage = context_.store.get_space_usage();
   report.set_used_bytes(usage.used_bytes);
   report.set_capacity_bytes(usage.capacity_bytes);
@@ -81,6 +81,14 @@ void SpaceBalancer::report_space(pb::ServerReport& report) const {
   }
   report.set_complete_group_bytes(compute_metadata_factor() * complete_bytes);
   report.set_complete_group_count(complete_count);
+  if (const auto request = std::exchange(usage_request_, std::nullopt)) {
+    auto& usages = *report.mutable_disk_usages()->mutable_used_bytes();
+    for (const DiskId disk : request->disks()) {
+      if (const uint64_t used_bytes = context_.store.get_disk_used_bytes(disk); used_bytes > 0) {
+        usages[disk] = used_bytes;
+      }
+    }
+  }
 }
 
 void SpaceBalancer::review_space() {

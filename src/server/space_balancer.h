@@ -16,7 +16,9 @@ class SpaceBalancer {
   SpaceBalancer(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner);
 
   /// Sets the fields of `report` that describe this server's space.
-  void report_space(pb::ServerReport& report) const;
+  void report_space(pb::ServerReport& report);
+  /// The next report has the reply, so that it agrees with the totals.
+  void request_disk_usages(const pb::DiskUsageRequest& request) { usage_request_ = request; }
 
  private:
   void review_space();
@@ -32,6 +34,7 @@ class SpaceBalancer {
   PeerMonitor& monitor_;
   const SyncPlanner& planner_;
   RebuildSpace rebuild_space_;
+  std::optional<pb::DiskUsageRequest> usage_request_;
   /// The needed bytes at the last two reviews, oldest first.
   std::array<double, 2> earlier_needed_bytes_{};
   Timer timer_{context_.loop, [this] { review_space(); }};

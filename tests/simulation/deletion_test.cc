@@ -93,6 +93,42 @@ TEST_F(LongRetention, NearlyFullPoolPurgesOnlyTheOldestDisks) {
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("second"));
 }
 
+TEST_F(LongRetention, ALeaderWithAWrongDatePurgesNothing) {
+  add_deleted_disk({.name = "vm"});
+  for (ManagerNode* manager : cluster.get_managers()) {
+    manager->clock.wall_offset = 25h;
+    manager->restart();
+  }
+  cluster.run_for(15s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("vm"));
+}
+
+TEST_F(LongRetention, AFullPoolKeepsTheDisksThatWouldFreeNothing) {
+  add_deleted_disk({.name = "small"}, 4 * kKiB);
+  add_deleted_disk({.name = "large", .size_bytes = kGiB}, 3 * kMiB);
+  SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = kGiB});
+  for (uint64_t offset = 0; disk.write_range({offset, 256 * kKiB});) {
+    offset += 256 * kKiB;
+  }
+  cluster.run_for(20s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("small"));
+}
+
+TEST_F(LongRetention, SlowRebuildThatDoesNotFitPurgesOnlyAfterTenMinutes) {
+  add_deleted_disk({.name = "old", .size_bytes = kGiB}, 4 * kMiB);
+  SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = 16 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  disk.get_client().close();
+  for (const size_t server : {0, 1}) {
+    cluster.get_server(server).crash();
+    cluster.run_for(20s);
+  }
+  cluster.run_for(9min);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+  cluster.run_for(90s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), IsEmpty());
+}
+
 TEST_F(Deletion, ReusedNameNeedsAnIdentifierAndANewName) {
   add_deleted_disk({.name = "vm"});
   add_deleted_disk({.name = "vm"});

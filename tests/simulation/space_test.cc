@@ -262,5 +262,151 @@ TEST(Space, TrimsOfEmptyRangesTakeNoSpaceOnAFullSubstitute) {
   EXPECT_EQ(store.get_space_usage().used_bytes, used_bytes);
 }
 
+/// Returns a disk whose data takes `share` of the pool's capacity.
+SimDisk& add_filled_disk(SimCluster& cluster, double share) {
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const uint64_t byte_count = share * get_pool_capacity_bytes(cluster);
+  EXPECT_TRUE(disk.write_range({0, byte_count / (64 * kKiB) * (64 * kKiB)}));
+  cluster.run_for(1s);
+  return disk;
+}
+
+uint64_t count_errors(SimDisk& disk) {
+  return std::ranges::count(disk.get_record().requests, check::Outcome::kError,
+                            &check::Request::outcome);
+}
+
+void start_new_writes(SimDisk& disk) {
+  disk.start_workload({.rate = 10, .write_share = 1, .range = {kGiB / 2, kGiB / 2}});
+}
+
+TEST(Space, ALargerDeviceDoesNotMakeThePoolFull) {
+  SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
+  SimDisk& disk = add_filled_disk(cluster, 0.5);
+  start_new_writes(disk);
+  replace_device(cluster, 128 * kMiB);
+  EXPECT_TRUE(cluster.stop_workloads(10s));
+  EXPECT_EQ(count_errors(disk), 0);
+  EXPECT_EQ(get_status(cluster)["health"], "ok");
+}
+
+TEST(Space, AReturningServerGetsNoFurtherGroups) {
+  SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
+  add_filled_disk(cluster, 0.58);
+  for (const bool is_blank : {false, true}) {
+    const auto count_homes = [&] {
+      return std::ranges::count_if(cluster.get_map().groups(),
+                                   [](const pb::Group& group) { return is_home_server(group, 0); });
+    };
+    const auto home_count = count_homes();
+    cluster.get_server(0).crash();
+    cluster.run_for(10s);
+    if (is_blank) {
+      cluster.get_server(0).device.wipe();
+    }
+    cluster.get_server(0).start();
+    EXPECT_FALSE(cluster.wait_until([&] { return count_homes() > home_count + 1; }, 15s))
+        << is_blank;
+  }
+}
+
+TEST(Space, AServerCannotStopUnlessTheOthersHaveRoomForItsGroups) {
+  SimCluster cluster({.device_bytes = 32 * kMiB});
+  add_filled_disk(cluster, 0.6);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-2").body["can_stop"], true);
+  cluster.get_server(3).crash();
+  expect_intact_copies(cluster);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-2").body["can_stop"], false);
+}
+
+void expect_lack_of_space(const ApiResult& result) {
+  EXPECT_EQ(result.status, 409);
+  EXPECT_THAT(result.body.dump(), testing::HasSubstr("the remaining servers hold only"));
+}
+
+TEST(Space, NoDrainOrRemovalMakesThePoolNearlyFull) {
+  SimCluster cluster({.device_bytes = 32 * kMiB});
+  add_filled_disk(cluster, 0.5);
+  expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-3/drain"));
+  cluster.get_server(3).crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(3).is_up(); }));
+  expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-3/drain"));
+  expect_intact_copies(cluster);
+  expect_lack_of_space(cluster.call_api("DELETE", "/v1/servers/server-3"));
+  EXPECT_EQ(
+      cluster.call_api("POST", "/v1/servers/server-3/drain", {{"allow_overcommit", true}}).status,
+      200);
+  EXPECT_LT(cluster.call_api("DELETE", "/v1/servers/server-3").status, 300);
+}
+
+TEST(Space, ADrainNeedsRoomOnEachOfTwoMachines) {
+  SimCluster cluster(omit_rebuild_reserve({.servers_per_machine = 2, .device_bytes = 32 * kMiB}));
+  add_filled_disk(cluster, 0.55);
+  expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-0/drain"));
+}
+
+TEST(Space, AFailedServerIsDrainedOnlyOnceItCanBeRemoved) {
+  SimCluster cluster({.device_bytes = 32 * kMiB, .server = {.device_model = kSlowDevice}});
+  add_filled_disk(cluster, 0.2);
+  cluster.get_server(3).crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(3).is_up(); }));
+  EXPECT_EQ(cluster.call_api("POST", "/v1/servers/server-3/drain").body["mode"], "draining");
+  expect_intact_copies(cluster);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-3").body["mode"], "drained");
+  EXPECT_LT(cluster.call_api("DELETE", "/v1/servers/server-3").status, 300);
+}
+
+constexpr uint64_t kIndexMemoryBytes = 256 * kKiB;
+
+ClusterOptions limit_index_memory() {
+  return {.server_count = 3, .layout = {.group_count = 6}, .server = {.get_store_limits = [] {
+                                                             return StoreLimits{
+                                                                 .memory_bytes = kIndexMemoryBytes};
+                                                           }}};
+}
+
+uint64_t get_index_bytes(SimCluster& cluster, size_t server) {
+  return cluster.get_server(server).get_role().get_store()->get_space_usage().index_bytes;
+}
+
+TEST(Space, TheIndexKeepsMemoryForARebuild) {
+  SimCluster cluster(limit_index_memory());
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  uint64_t offset = 0;
+  while (disk.write_range({offset, kSectorBytes})) {
+    offset += 2 * kSectorBytes;
+    ASSERT_LT(get_index_bytes(cluster, 1), kIndexMemoryBytes / 2);
+  }
+  EXPECT_THAT(get_status(cluster)["problems"].dump(),
+              testing::HasSubstr("its memory is the limit"));
+  cluster.get_server(0).crash();
+  expect_intact_copies(cluster);
+  EXPECT_TRUE(disk.write_range({0, kSectorBytes}));
+  EXPECT_LT(get_index_bytes(cluster, 1), kIndexMemoryBytes);
+}
+
+/// The parameter is the share of trims among the requests that split extents.
+class FullIndex : public testing::TestWithParam<double> {};
+
+TEST_P(FullIndex, StopsGrowingWhileWholeExtentsAreStillOverwrittenAndTrimmed) {
+  SimCluster cluster(limit_index_memory());
+  SimDisk& other = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(other.write_range({0, kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = 32 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  disk.start_workload({.write_share = 1 - GetParam(),
+                       .trim_share = GetParam(),
+                       .sizes = {{kSectorBytes}},
+                       .alignment = kSectorBytes});
+  EXPECT_FALSE(
+      cluster.wait_until([&] { return get_index_bytes(cluster, 0) > kIndexMemoryBytes; }, 5s));
+  EXPECT_GT(get_index_bytes(cluster, 0), kIndexMemoryBytes / 2);
+  EXPECT_TRUE(other.write_range({0, kMiB}));
+  EXPECT_TRUE(other.get_client().execute_request(check::RequestType::kTrim, {0, kMiB}));
+}
+
+INSTANTIATE_TEST_SUITE_P(, FullIndex, testing::Values(0.0, 1.0));
+
 }  // namespace
 }  // namespace flowdisk::sim

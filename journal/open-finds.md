@@ -16,21 +16,6 @@ Model-labelled. Unchanged programs of 867dcea, on 3 cores of a busy machine, wit
 - **Cause:** src/manager/leader_state.cc:44 scans a server when it connects, so a blank or added one is scanned before it has data. No map change repeats the scan. **Same mistake (read only):** add, drain and remove, because `collect_orphans` drops a removed server's report.
 - **Fix:** scan a server again when its set of complete groups changes, and count its scan as incomplete until then.
 
-## SPACE-10: An accepted drain of a running server makes a half-empty pool full, and purges its deleted disks
-- **Cause:** `check_space`, src/manager/api_servers.cc:125, compares with the raw capacity. The drain lowers the data limit from 71% to 63% and raises the use to 70%.
-- **Fix:** apply `compute_rebuild_space` to the next map, as `finalize` does, and refuse above the purger's threshold.
-
-## SPACE-10: `server add` of an equal server makes the pool full, and purges its deleted disks
-- **Cause:** src/placement/rebuild_space.cc:43 lowers the share from 47% to 38% for every server, although the other domain's servers cannot shed data.
-- **Fix:** compute a limit per domain from the usable bytes. Test the fix of SPACE-2 with this case.
-
-## SPACE-11: The drain's space check ignores failure domains: the drain cannot end, and overwrites hang with no fault
-- **Cause:** `check_space` sums over the pool. `return_partial_copies` (src/placement/space_balance.cc) gives a group back only to an `ACTIVE` holder, so the full partial copy stays a member and blocks writes.
-- **Fix:** check each server's needed bytes in the next map. Drop a full server's partial copy while the group has two complete ones.
-
-## ADMIN-13: `CAN STOP` says yes although the stop makes overwrites hang
-- **Cause:** `can_stop`, src/manager/api_servers.cc:12, ignores space. **Fix:** require room for the server's groups on the others.
-
 ## MOVE-12: Bulk creations stall a migrated VM
 - **Cause:** src/manager/ownership.cc:75 puts the transfer in the one FIFO of src/manager/catalog_writer.cc:100. Forced attachments wait there too (read only).
 - **Fix:** run ownership changes before queued operations, and between the transactions of a bulk creation.

@@ -829,7 +829,7 @@ components:
         failure_domain: {type: string}
         state: {type: string, enum: [up, down]}
         mode: {type: string, enum: [active, draining, drained]}
-        can_stop: {type: boolean, description: Every group keeps a complete copy and stays writable if this server stops now.}
+        can_stop: {type: boolean, description: Every group keeps a complete copy and has room for a second one if this server stops now.}
         problem: {type: string, nullable: true}
         group_count: {type: integer}
         capacity_device_iops: {type: number}

@@ -131,6 +131,11 @@ void add_server_metrics(MetricSet& metrics, const LeaderState& state) {
                        "Device units of rebuild, scrub and compaction.", report->background_units(),
                        labels);
     metrics.add_sample("server_used_bytes", "Stored bytes.", report->used_bytes(), labels);
+    metrics.add_sample("server_index_bytes", "Memory of the server's index.", report->index_bytes(),
+                       labels);
+    metrics.add_sample("server_index_capacity_bytes",
+                       "The index memory at which the server is full.",
+                       report->index_capacity_bytes(), labels);
     metrics.add_sample("server_free_bytes", "New data that the server still accepts.",
                        get_free_bytes(*report), labels);
     metrics.add_sample("server_capacity_bytes", "Usable bytes.", report->capacity_bytes(), labels);

@@ -17,7 +17,7 @@ def main(is_control):
     with LocalPool("pool.group_count=96", servers=4, server_size="64M") as pool:
         _, handle, byte_count = fill_pool(pool)
         time.sleep(2)
-        pool.run("server", "drain", "server-0", "--wait")
+        pool.run("server", "drain", "server-0", "--wait", "--allow-overcommit")
         if not is_control:
             pool.control("stop", "server-1")
             wait_until(lambda: pool.get_status()["servers_up"] == 3, "server-1 is evicted")

@@ -135,7 +135,7 @@ class IoService::Job final : public DeviceJob {
                         .status = status_ ? *status_ : get_refusal(),
                         .is_full = (request_.flags & kIoFlagAllowsOverwrites) != 0
                                        ? service_.context_.data_limit.is_reached()
-                                       : is_full(store_),
+                                       : service_.context_.data_limit.is_store_full(),
                         .was_due = is_due,
                         .common_delay = ShortDuration(service_.context_.device.get_common_delay())};
     ++permit_.get_connection().io_reply_count;

@@ -41,9 +41,4 @@ class IoService {
   std::list<std::unique_ptr<Job>> merged_reads_;
 };
 
-inline bool is_full(const BlockStore& store) {
-  const SpaceUsage usage = store.get_space_usage();
-  return usage.used_bytes >= usage.capacity_bytes;
-}
-
 }  // namespace flowdisk

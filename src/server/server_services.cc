@@ -69,7 +69,7 @@ void ServerServices::handle_corruption(GroupId group, DiskId disk, ByteRange ran
 }
 
 void ServerServices::notify_hosts_of_changes() {
-  const std::pair fullness(is_full(context_.store), context_.data_limit.is_reached());
+  const std::pair fullness(context_.data_limit.is_store_full(), context_.data_limit.is_reached());
   const Duration delay = context_.queue_delay.get_delay();
   const pb::Resource resource = context_.queue_delay.get_resource();
   // Hosts only ask whether the delay is most of their own.

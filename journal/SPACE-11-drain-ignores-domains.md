@@ -3,6 +3,6 @@
 Found by an independent test of the operator's tools (model-labelled).
 
 - **Symptom and cause:** A drain could not end, and overwrites waited for a full partial copy. The check summed the capacity of all domains.
-- **Fix:** The check requires room for one copy outside each machine and domain.
+- **Fix:** The check requires room for one copy outside each machine and domain. A full server also gives a partial copy back to a draining holder.
 - **Test:** `Space.ADrainNeedsRoomOnEachOfTwoMachines`.
-- **Cost:** None known. A drain with `--allow-overcommit` can still make overwrites wait, until `server undrain`.
+- **Cost:** A drain that has filled the other servers must be repeated once they have room.

@@ -61,16 +61,16 @@ pb::ClusterMap& start_change(const pb::ClusterMap& map, std::optional<pb::Cluste
   return *next;
 }
 
-/// An overwrite takes new space on a partial copy, so it would wait for a full server.
+/// An overwrite takes new space on a partial copy, so it would wait for a full server. The holder
+/// may be draining: its drain then continues with the next `rebalance_homes`.
 std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, ServerId server) {
   std::optional<pb::ClusterMap> next;
   for (int index = 0; index < map.groups_size(); ++index) {
     const pb::Group& group = map.groups(index);
     const pb::Member* own_member = find_member(group, server);
     const auto holder = std::ranges::find_if(group.members(), [&](const pb::Member& member) {
-      const pb::ServerEntry& entry = map.servers(member.server());
-      return is_full_copy(member) && !is_home_server(group, member.server()) && entry.is_up() &&
-             entry.mode() == pb::ServerEntry::ACTIVE;
+      return is_full_copy(member) && !is_home_server(group, member.server()) &&
+             map.servers(member.server()).is_up();
     });
     if (own_member == nullptr || is_full_copy(*own_member)) {
       continue;

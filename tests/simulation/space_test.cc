@@ -341,8 +341,17 @@ TEST(Space, NoDrainOrRemovalMakesThePoolNearlyFull) {
 
 TEST(Space, ADrainNeedsRoomOnEachOfTwoMachines) {
   SimCluster cluster(omit_rebuild_reserve({.servers_per_machine = 2, .device_bytes = 32 * kMiB}));
-  add_filled_disk(cluster, 0.55);
+  SimDisk& disk = add_filled_disk(cluster, 0.6);
   expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-0/drain"));
+
+  const nlohmann::json overcommit = {{"allow_overcommit", true}};
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-0/drain", overcommit).status, 200);
+  cluster.run_for(20s);
+  const ByteRange range{0, get_pool_capacity_bytes(cluster) * 59 / 100 / kMiB * kMiB};
+  EXPECT_TRUE(disk.write_range(range));
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim, {0, 16 * kMiB}));
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-0/drain").status, 200);
+  EXPECT_TRUE(cluster.wait_until([&] { return count_memberships(cluster.get_map(), 0) == 0; }));
 }
 
 TEST(Space, AFailedServerIsDrainedOnlyOnceItCanBeRemoved) {

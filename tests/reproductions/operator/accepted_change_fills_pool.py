@@ -32,7 +32,10 @@ def run_test(arguments):
         if arguments.control:
             pass
         elif arguments.case == "drain":
-            cluster.run("server", "drain", "server-3", "--wait")
+            result = cluster.run("server", "drain", "server-3", "--wait", check=False)
+            if "the remaining servers hold only" in result.stderr:
+                return False, "expected a refused drain, got that"
+            assert result.returncode == 0, result.stderr
         else:
             add_server(
                 cluster, "server-9", "256M", "domain-0" if "failure_domains" in options else None

@@ -34,7 +34,7 @@ def run_test(arguments):
             if not arguments.control:
                 cluster.control("stop", "server-2")
         else:
-            cluster.run("server", "drain", "server-0", "--wait")
+            cluster.run("server", "drain", "server-0", "--wait", "--allow-overcommit")
             time.sleep(35)
             if (
                 not arguments.control

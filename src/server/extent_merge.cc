@@ -81,7 +81,7 @@ bool adds_extents(const BlockStore& store, GroupId group, DiskId disk,
   });
 }
 
-/// A write that adds neither data nor an extent needs only room in the log, at any usage.
+/// A write that adds neither data nor an extent passes beyond the limits for the others.
 bool has_room(const BlockStore& store, GroupId group, const Extent& extent,
               std::span<const ByteRange> replaced_ranges) {
   const bool is_data = extent.kind == ExtentKind::kData;
@@ -93,7 +93,7 @@ bool has_room(const BlockStore& store, GroupId group, const Extent& extent,
     return false;
   }
   return store.can_accept_overwrite() ||
-         (store.can_accept(ExtentKind::kZero) &&
+         ((is_data ? store.can_accept_replacement() : store.can_accept(extent.kind)) &&
           !adds_extents(store, group, extent.disk, replaced_ranges));
 }
 

@@ -110,6 +110,7 @@ class LogStructuredStore final : public BlockStore {
 
   bool can_accept(ExtentKind kind) const override { return space_.can_accept(kind); }
   bool can_accept_overwrite() const override { return space_.can_accept_overwrite(); }
+  bool can_accept_replacement() const override { return space_.can_accept_replacement(); }
   bool can_accept_repair() const override { return space_.can_accept_repair(); }
 
   void drop_group(GroupId group) override {

@@ -138,8 +138,7 @@ class BlockStore {
   virtual void set_label(std::string label) = 0;
 
   /// Replaces `extent.range`. `data` has `extent.range.length` bytes for `kData`, else none.
-  /// Requires `can_accept(extent.kind)`, which allows any number of calls for one fragment, or
-  /// `can_accept(ExtentKind::kZero)` if the usage does not grow.
+  /// Requires `can_accept(extent.kind)`, which allows any number of calls for one fragment.
   /// A `kLost` extent makes the retained data of its version current, where there is any.
   virtual void put(GroupId group, const Extent& extent, const Buffer& data) = 0;
   /// Stores `extent` as a retained version. Its sectors must have a newer current extent in doubt.
@@ -156,6 +155,9 @@ class BlockStore {
   /// Replaces `can_accept(ExtentKind::kData)` for a range without holes, which has a larger
   /// reserve.
   virtual bool can_accept_overwrite() const = 0;
+  /// Likewise, for an overwrite that adds no extent. It has the largest reserve, and needs no
+  /// memory.
+  virtual bool can_accept_replacement() const = 0;
   /// Replaces both for an extent that replaces an unreadable block. That block keeps its segment,
   /// so it may be the reason why the log has no room.
   virtual bool can_accept_repair() const = 0;

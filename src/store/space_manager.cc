@@ -15,6 +15,8 @@ constexpr double kCapacityShare = 0.80;
 /// The difference to `kMaxUsedShare` is for the extents that overwrites split.
 constexpr double kMaxNewDataShare = 0.875;
 constexpr double kMaxUsedShare = 0.89;
+/// An overwrite that adds nothing still needs room for the version that it replaces.
+constexpr double kMaxReplacementShare = 0.892;
 constexpr double kMaxShareWithHistory = 0.90;
 constexpr double kMaxVictimShare = 0.92;
 /// With plenty of free space, compaction only keeps a sparse file small, so it takes victims that
@@ -112,6 +114,11 @@ bool SpaceManager::can_accept(ExtentKind kind) const {
 bool SpaceManager::can_accept_overwrite() const {
   return get_spare_segments() > 0 &&
          get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare);
+}
+
+bool SpaceManager::can_accept_replacement() const {
+  return get_spare_segments() > 0 &&
+         get_stored_bytes() <= scale_bytes(payload_bytes_, kMaxReplacementShare);
 }
 
 bool SpaceManager::can_accept_repair() const {

@@ -16,6 +16,7 @@ class SpaceManager {
   uint64_t get_disk_used_bytes(DiskId disk) const;
   bool can_accept(ExtentKind kind) const;
   bool can_accept_overwrite() const;
+  bool can_accept_replacement() const;
   bool can_accept_repair() const;
   void request_checkpoint() {
     requested_checkpoint_count_ = checkpointer_.get_completed_count() + 1;

@@ -73,7 +73,7 @@ void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_
 }
 
 std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
-  if (!is_reported_) {
+  if (!is_reported_ && !detector_.has_recent_demand()) {
     return std::nullopt;
   }
   const bool was_active = peak_units_ > 0;
@@ -90,6 +90,10 @@ std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
   counters_.clear_throttle();
   previous_peak_units_ = std::exchange(peak_units_, pending_units_);
   is_reported_ = was_active || sample.unmet_rate;
+  // The end of a burst becomes a miss when the surplus of its start has left the window.
+  if (detector_.has_recent_demand()) {
+    context_.request_report(/*is_urgent=*/false);
+  }
   return is_reported_ ? std::optional(std::move(sample)) : std::nullopt;
 }
 

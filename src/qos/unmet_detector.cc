@@ -86,7 +86,7 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
   }
   arrived_ = arrived_ + cost;
   // A new slot proves that the queue had room, unless the client is still filling it.
-  if (queue_.record_arrival(now) && full_period_ && hidden_depth_ == 0 &&
+  if (queue_.record_arrival(now, is_closed_loop(now)) && full_period_ && hidden_depth_ == 0 &&
       full_period_->resumption.completed_count < totals_.completed_count) {
     end_full_period(now);
   }
@@ -194,7 +194,7 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
 
   mean_rate_ = (totals_.completed - owed.start.completed).units /
                to_seconds(std::max(now - owed.start.time, kOverdueTolerance));
-  queue_.limit_slots(owed.max_depth);
+  queue_.limit_slots(queue_.take_usual_peak().value_or(owed.max_depth));
   start_interval(now);
   while (intervals_.size() > 1 && intervals_[1].start.time <= now - kPolicyWindow) {
     intervals_.pop_front();
@@ -288,10 +288,20 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
   }
 }
 
+bool UnmetDetector::has_turned_over(const FullPeriod& period) const {
+  return totals_.completed_count - period.resumption.completed_count >=
+         kMinTurnoverCount * queue_.get_slot_count();
+}
+
+bool UnmetDetector::is_closed_loop(Time now) const {
+  return full_period_ && queue_.get_depth() == queue_.get_slot_count() &&
+         now > full_period_->resumption.time && has_turned_over(*full_period_) &&
+         compute_demand_fraction(full_period_->resumption, now) == 1;
+}
+
 void UnmetDetector::record_demand(FullPeriod& period, Time end_time) {
-  const bool is_long = end_time - period.resumption.time >= kOverdueTolerance ||
-                       totals_.completed_count - period.resumption.completed_count >=
-                           kMinTurnoverCount * queue_.get_slot_count();
+  const bool is_long =
+      end_time - period.resumption.time >= kOverdueTolerance || has_turned_over(period);
   if (!is_long || end_time <= period.demand_end.time || reservation_ == 0) {
     return;
   }

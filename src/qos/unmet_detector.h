@@ -63,8 +63,12 @@ class UnmetDetector {
   /// Returns true while the completions trail the dedicated device's by over the tolerance.
   bool is_overdue(Time now) const;
 
+  /// Returns true while a later window can be a miss without another request.
+  bool has_recent_demand() const { return !demands_.empty(); }
+
   /// Ends the current interval. If a window that ended in it is a miss, returns its delivered units
-  /// per second. Call it a few times per second while the flow is active.
+  /// per second. Call it a few times per second while the flow is active or
+  /// `has_recent_demand`.
   std::optional<double> evaluate_window(Time now);
 
  private:
@@ -122,6 +126,9 @@ class UnmetDetector {
   double compute_reachable_rate(const Totals& start, Time end_time) const;
   /// Detects a wait in a client that has asked for `demand` units per second, evenly spread.
   void detect_client_wait(const FullPeriod& period, double demand, Time end_time);
+  bool has_turned_over(const FullPeriod& period) const;
+  /// Returns true if the queue is full, and the client has refilled it at once for a while.
+  bool is_closed_loop(Time now) const;
   /// Extends `demands_` to `end_time`, if `period` is too long to be a coincidence of arrivals.
   void record_demand(FullPeriod& period, Time end_time);
   void end_full_period(Time end_time);

@@ -79,6 +79,19 @@ TEST_F(UnmetReport, Overcommitted) {
   expect_cause("overcommitted", 7s);
 }
 
+TEST_F(UnmetReport, MissAtTheEndOfABurstIsReportedDuringTheIdleTime) {
+  start_flow(3000, 0, 16);
+  cluster.run_for(1500ms);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->get_role().set_model_speed(0.25);
+  }
+  cluster.run_for(1500ms);
+  cluster.stop_workloads();
+  EXPECT_THAT(list_event_causes(), IsEmpty());
+  cluster.run_for(7s);
+  EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
+}
+
 TEST_F(UnmetReport, ThrottledRepliesAreNotAFailover) {
   cluster.add_disk({.reservation = 2000, .limit = 2000})
       .start_workload({.queue_depth = 1024, .sizes = {{kSectorBytes}}});

@@ -87,7 +87,15 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
       }
     }
   }
-  connection.send(MessageType::kClient, create_notice(context));
+  pb::ClientMessage reply = create_notice(context);
+  // On a direct route, the host has checked the server's certificate.
+  if (connection.channel->get_peer().role != Role::kHost) {
+    reply.mutable_notice()->set_server_name(context.maps.get_own_entry().name());
+  }
+  const size_t data_bytes = std::min<size_t>(ping.reply_data_bytes(), kMaxFragmentBytes);
+  connection.send(
+      MessageType::kClient, reply,
+      data_bytes > 0 ? Payload::create(Buffer::allocate_zeroed(data_bytes)) : Payload());
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "protocol/client.pb.h"
-#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -114,14 +113,16 @@ TEST_P(PartialRoute, AHostLeavesPathsThatDropLargeReplies) {
   for (const ServerNode* server : cluster.get_servers()) {
     drop_large_packets(server->get_name(), "host-0");
   }
-  expect_unless_open_bug("ROUTE-4", measure_max_latency(0), testing::Lt(Duration(10s)));
+  EXPECT_LT(measure_max_latency(0), 10s);
+  EXPECT_LT(measure_max_latency(0), 200ms);
 }
 
 TEST_P(PartialRoute, AHostLeavesCoordinatorsThatDropLargePackets) {
   for (const char* destination : {"host-0", "coordinator-0", "coordinator-1"}) {
     drop_large_packets("server-0", destination);
   }
-  expect_unless_open_bug("ROUTE-4", measure_max_latency(0), testing::Lt(Duration(10s)));
+  EXPECT_LT(measure_max_latency(0), 10s);
+  EXPECT_LT(measure_max_latency(0), 200ms);
 }
 
 TEST_P(PartialRoute, ARelayUsesTheOtherNetworkInItsSecondAttempt) {

@@ -58,7 +58,7 @@ void DiskTable::report_statuses() {
   }
 }
 
-void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
+void DiskTable::apply_update(const pb::AttachmentUpdate& update, bool releases_omitted_disks) {
   absl::btree_set<DiskId> removed_ids(update.removed_disks().begin(), update.removed_disks().end());
   if (update.is_complete()) {
     // It replaces what remains of earlier updates, as if those had been lost with a connection.
@@ -67,7 +67,9 @@ void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
     is_report_due_ |= !context_.store.get_problem().empty();
     flush_timer_.start_soon();
     for (const auto& [id, disk] : disks_) {
-      removed_ids.insert(id);
+      if (releases_omitted_disks) {
+        removed_ids.insert(id);
+      }
     }
     for (const pb::Attachment& attachment : update.attachments()) {
       removed_ids.erase(attachment.disk());

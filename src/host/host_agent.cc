@@ -148,7 +148,9 @@ class Agent final : public HostAgent {
         // The manager's attachments replace the file, as they would a lost one.
         finish_restore();
       }
-      disks_.apply_update(message.attachment_update());
+      // A manager of commit 6332a21 names no pool, and creates an empty one in an empty etcd.
+      disks_.apply_update(message.attachment_update(),
+                          manager_->is_leader_identified() || get_pool_id() == 0);
       context_.pacer.run_task([this] { sharing_.handle_attachments_changed(); });
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());

@@ -190,6 +190,21 @@ TEST_F(RestoreSafety, DeletedDiskIsNotAttachedInPlaceOfAnOrphan) {
   EXPECT_THAT(request_attachment("host-0"), HasSubstr("nbd_uri"));
 }
 
+TEST_F(RestoreSafety, OrphanStaysListedAfterEveryDeviceIsReplaced) {
+  detach_disk(add_written_disk());
+  restore_backup();
+  const Json orphans = call_api("GET", "/v1/orphans")["items"];
+  ASSERT_EQ(orphans.size(), 1);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->crash(CrashKind::kPowerLoss);
+    server->device.wipe();
+    server->start();
+    cluster.run_for(20s);
+    ASSERT_EQ(call_api("GET", "/v1/status")["ready"], true);
+    EXPECT_EQ(call_api("GET", "/v1/status")["orphan_count"], 1);
+  }
+}
+
 TEST_F(RestoreAfterPurge, PurgeSurvivesARestartOfEveryServer) {
   detach_disk(add_written_disk());
   backup = read_metadata(cluster);

@@ -138,6 +138,9 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
                                   const GenerationOptions& options) {
   const std::string text = read_file(cluster_file);
   const ClusterConfig cluster = parse_cluster_config(text, cluster_file);
+  if (const Result<> valid = check_device_locations(cluster); !valid) {
+    throw Failure("'{}': {}", cluster_file.string(), valid.error().message);
+  }
   const std::optional<ClusterConfig> previous = load_generated_cluster(output);
   if (const Result<> valid = previous ? check_edits(*previous, cluster) : Result<>();
       !valid && !options.is_forced) {

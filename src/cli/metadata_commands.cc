@@ -7,6 +7,7 @@
 #include "linux/socket_network.h"
 #include "manager/metadata_restore.h"
 #include "metadata/etcd_store.h"
+#include "node/etcd_membership.h"
 #include "protocol/channel.h"
 #include "protocol/client.pb.h"
 #include "protocol/metadata_keys.h"
@@ -220,6 +221,7 @@ void restore_metadata(const Arguments& arguments) {
   if (const size_t key_count = session.read_entries().size(); key_count > 0) {
     throw Failure("etcd holds {} keys; a restore requires an empty etcd", key_count);
   }
+  require_single_etcd_cluster(load_client_config(get_client_config_path(arguments)));
   const std::vector<std::string> lost_names = arguments.get_strings("--lost-server");
   const std::set<std::string> lost_servers(lost_names.begin(), lost_names.end());
   const pb::ClusterMap map = fetch_newest_map(session, extract_map(backup),

@@ -11,9 +11,33 @@
 namespace flowdisk {
 namespace {
 
+/// Longer than an eviction, and than a server's search for a new leader.
+constexpr Duration kServerSilenceTimeout = 5s;
+
+/// Only running servers with an etcd quorum record a failure in the map. Returns the map in which
+/// the servers are also down that neither this manager nor a host is known to reach.
+pb::ClusterMap compute_observed_map(const LeaderState& state) {
+  pb::ClusterMap map = state.pool.get_map();
+  if (std::ranges::any_of(state.flows.get_hosts(), [&](const auto& host) {
+        return state.peers.is_connected(Role::kHost, host.first) &&
+               state.flows.is_current(host.second) && !host.second.lacks_route &&
+               !state.catalog.get_host_disks(host.first).empty();
+      })) {
+    return map;
+  }
+  for (int server = 0; server < map.servers_size(); ++server) {
+    pb::ServerEntry& entry = *map.mutable_servers(server);
+    if (!state.peers.is_connected(Role::kServer, entry.name()) &&
+        std::max(state.start_time, state.pool.get_server(server).report_time) <=
+            state.loop.now() - kServerSilenceTimeout) {
+      entry.set_is_up(false);
+    }
+  }
+  return map;
+}
+
 /// Returns true if every server that holds data or should do so is healthy.
-bool add_servers(const LeaderState& state, PoolStatus& status) {
-  const pb::ClusterMap& map = state.pool.get_map();
+bool add_servers(const LeaderState& state, const pb::ClusterMap& map, PoolStatus& status) {
   bool are_healthy = true;
   for (const auto& [name, server] : index_servers(map)) {
     const pb::ServerEntry& entry = map.servers(server);
@@ -171,14 +195,15 @@ std::string find_server_problem(const LeaderState& state, ServerId server) {
 }
 
 PoolStatus collect_pool_status(const LeaderState& state) {
+  const pb::ClusterMap observed_map = compute_observed_map(state);
   PoolStatus status{.load = measure_pool(state.catalog, state.pool, state.capacity),
-                    .groups = summarize_groups(state.pool.get_map()),
+                    .groups = summarize_groups(observed_map),
                     .colocated_group_count = count_colocated_groups(state.pool.get_map()),
                     .reserved_iops = state.catalog.get_total_reservation()};
   status.capacity_iops = compute_capacity_iops(state);
   status.survives_machine_loss =
       status.groups.degraded_count == 0 && check_machine_loss(state).has_value();
-  const bool are_servers_healthy = add_servers(state, status);
+  const bool are_servers_healthy = add_servers(state, observed_map, status);
   state.damage.add_problems(status.problems);
   status.space = collect_space_status(state, status.problems);
   add_clients(state, status);
@@ -201,8 +226,9 @@ PoolStatus collect_pool_status(const LeaderState& state) {
                                           status.reserved_iops, status.capacity_iops));
   }
   status.is_ready = are_servers_healthy && status.groups.degraded_count == 0 &&
-                    status.connected_host_count == status.host_count &&
-                    status.connected_coordinator_count == status.coordinator_count;
+                    std::ranges::all_of(status.nodes, [](const NodeStatus& node) {
+                      return node.role == "server" || (node.is_connected && node.is_confirmed);
+                    });
   return status;
 }
 

@@ -34,10 +34,15 @@ def follow_steps(pool, text, pause_seconds=5, wait_seconds=15):
                 time.sleep(pause_seconds)
         elif line.startswith("Install the new files and restart"):
             for name in names:
-                run_step_command("wait", "--timeout", wait_seconds)
+                if "without 'flowdisk wait'" not in line:
+                    run_step_command("wait", "--timeout", wait_seconds)
                 pool.install_files(name)
                 pool.restart_node(name)
                 time.sleep(pause_seconds)
+        elif line.startswith("Install the new files, which apply at the next start"):
+            pool.install_files(*names)
+        elif match := re.fullmatch(r"Stop (\S+)", line):
+            pool.stop_node(match[1])
         elif line.startswith("Install the new etcd.crl"):
             for name in pool.list_names("etcd"):
                 shutil.copy(
@@ -47,7 +52,7 @@ def follow_steps(pool, text, pause_seconds=5, wait_seconds=15):
         elif match := re.match(r"Stop (\S+), install its files, and start it with an empty", line):
             pool.stop_node(match[1])
             pool.install_files(match[1])
-            shutil.rmtree(pool.get_state_directory(match[1]))
+            shutil.rmtree(pool.get_state_directory(match[1]) / "etcd")
             pool.start_node(match[1])
             time.sleep(pause_seconds)
         elif match := re.match(r"Stop (\S+), and run: flowdisk (.*)", line):

@@ -1,0 +1,22 @@
+"""The documented procedures, with every node on its own copy of its files."""
+
+import pytest
+from script_runner import check_script
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "admitted-losses/old_manager_ends_exports_after_etcd_loss.py",
+        "deployment/change_server_addresses_as_printed.py",
+        "deployment/grow_etcd_after_failed_start.py",
+        "deployment/rejoin_etcd_member_after_growth.py",
+        "deployment/rejoin_etcd_member_beside_down_member.py",
+        "deployment/remove_unstarted_etcd_member.py",
+        "deployment/replace_etcd_member_as_printed.py",
+        "deployment/restore_after_etcd_growth_splits_metadata.py",
+        "deployment/wait_ignores_etcd_and_managers.py",
+    ],
+)
+def test_procedure_works(script):
+    check_script(script)

@@ -39,7 +39,7 @@ void remove_etcd_member(const ClientConfig& admin, const std::string& name) {
     std::ranges::transform(members, std::back_inserter(names), &EtcdMember::get_display_name);
     throw Failure("NAME '{}': etcd has no such member; it has {}", name, fmt::join(names, ", "));
   }
-  const EtcdMember member = *entry;
+  const EtcdMember member = std::move(*entry);
   members.erase(entry);
   if (std::ranges::count(admin.etcd_urls, member.client_url) > 0) {
     throw Failure("NAME '{}': the cluster file still has {}; delete the member there and generate",

@@ -18,9 +18,10 @@ class ClientQueue {
  public:
   /// Returns true if the client has more slots than it has used so far. With `is_closed_loop`, a
   /// few requests beyond its slots are another task's, and leave no free slot behind.
-  bool record_arrival(Time now, bool is_closed_loop) {
+  bool record_arrival(Time now, Duration refill_delay, bool is_closed_loop) {
     ++depth_;
     arrival_time_ = now;
+    is_refill_ = is_rising_ ? is_refill_ : completion_time_ >= now - refill_delay;
     is_rising_ = true;
     if (vacancies_.empty()) {
       const bool is_extra = is_closed_loop && extra_count_ <= depth_ / kSlotsPerExtraRequest;
@@ -38,7 +39,7 @@ class ClientQueue {
   }
   void record_completion(Time now) {
     if (std::exchange(is_rising_, false)) {
-      peaks_.record_peak(depth_ - extra_count_);
+      peaks_.record_peak(is_refill_ ? depth_ - extra_count_ : 0);
     }
     --depth_;
     completion_time_ = now;
@@ -52,7 +53,7 @@ class ClientQueue {
   /// since the previous call, if there is one.
   std::optional<uint32_t> take_usual_peak() {
     const PeakVote peaks = std::exchange(peaks_, {});
-    return peaks.count >= kMinPeakCount && 2 * peaks.lead >= peaks.count
+    return peaks.depth > 0 && peaks.count >= kMinPeakCount && 2 * peaks.lead >= peaks.count
                ? std::optional(peaks.depth)
                : std::nullopt;
   }
@@ -112,7 +113,9 @@ class ClientQueue {
   uint32_t depth_ = 0;
   /// The part of `depth_` that has no slot.
   uint32_t extra_count_ = 0;
+  /// The latest event is an arrival, and the first of those has followed a completion at once.
   bool is_rising_ = false;
+  bool is_refill_ = false;
   PeakVote peaks_;
   std::deque<Vacancy> vacancies_;
   Time arrival_time_;

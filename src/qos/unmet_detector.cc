@@ -86,8 +86,8 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
   }
   arrived_ = arrived_ + cost;
   // A new slot proves that the queue had room, unless the client is still filling it.
-  if (queue_.record_arrival(now, is_closed_loop(now)) && full_period_ && hidden_depth_ == 0 &&
-      full_period_->resumption.completed_count < totals_.completed_count) {
+  if (queue_.record_arrival(now, refill_delay_, is_closed_loop(now)) && full_period_ &&
+      hidden_depth_ == 0 && full_period_->resumption.completed_count < totals_.completed_count) {
     end_full_period(now);
   }
   if (!full_period_ && queue_.get_full_end_time(refill_delay_) > now) {

@@ -40,6 +40,12 @@ void SpeedMonitor::run_round() {
   const std::vector<ServerId> peers = list_reference_peers();
   const bool is_slow = compare_speed(peers);
   slow_time_ = is_slow ? now : slow_time_;
+  // Without load, the device's capacity would be measured only every 5 s.
+  if (is_slow && !context_.maps.is_up() && capacity_time_ <= now - kIdleProbeInterval) {
+    capacity_time_ = Time::max();
+    context_.device.measure_capacity(
+        lifetime_.guard([this] { capacity_time_ = context_.loop.now(); }));
+  }
   if (is_slow || meter_.get_probe_latency() > kLateProbeLatency ||
       probe_time_ <= now - kIdleProbeInterval) {
     probe_time_ = now;

@@ -53,8 +53,11 @@ class SpeedMonitor {
   Time comparison_time_ = context_.loop.now();
   Time slow_time_ = Time::min();
   Time probe_time_ = Time::min();
+  /// The end of the latest measurement of the device, or `Time::max()` during one.
+  Time capacity_time_ = Time::min();
   Time round_deadline_;
   Timer round_timer_{context_.loop, [this] { run_round(); }};
+  Lifetime lifetime_;
 };
 
 }  // namespace flowdisk

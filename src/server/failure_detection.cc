@@ -66,13 +66,13 @@ Duration compute_failure_timeout(Duration mean_timer_delay) {
 }
 
 DeviceDiagnosis diagnose_device(const DeviceObservation& observation) {
+  const bool is_silent = std::min(observation.request_age, observation.silence_time) >
+                         compute_failure_timeout(observation.mean_timer_delay);
   // On a device that completes other jobs, a job of several writes may only be slow.
-  if (observation.request_age > kMaxFailureTimeout ||
-      std::min(observation.request_age, observation.silence_time) >
-          compute_failure_timeout(observation.mean_timer_delay)) {
+  if (is_silent || observation.request_age > kMaxFailureTimeout) {
     return {fmt::format("a device request has been incomplete for {:.1f} s",
                         to_seconds(observation.request_age)),
-            true};
+            is_silent || !observation.completes_commits};
   }
   if (observation.time_since_drop && *observation.time_since_drop < kDroppedRequestMemory) {
     return {"the server dropped requests"};

@@ -27,6 +27,8 @@ struct DeviceObservation {
   Duration request_age{};
   /// The time since the device last completed a job.
   Duration silence_time{};
+  /// No commit is overdue, so an old job is a read, perhaps of one bad sector.
+  bool completes_commits = false;
   Duration mean_timer_delay{};
   /// The time since a request reached the server's connection and vanished.
   std::optional<Duration> time_since_drop;
@@ -37,7 +39,8 @@ struct DeviceObservation {
 struct DeviceDiagnosis {
   /// Why the server should be evicted. Empty if it is healthy.
   std::string problem;
-  /// The problem is an I/O timeout, so an eviction helps even if the server holds a last copy.
+  /// The device completes no job or no commit, so an eviction helps even if the server holds a last
+  /// copy.
   bool is_stuck = false;
 };
 

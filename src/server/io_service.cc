@@ -10,6 +10,9 @@
 namespace flowdisk {
 namespace {
 
+/// Long enough for a partner whose device is as slow to have reported that.
+constexpr Duration kDeviceReadTimeout = 3s;
+
 Result<> validate_request(const IoRequest& request, size_t data_bytes, GroupId group_count) {
   const bool is_valid =
       request.operation <= Operation::kBlockStatus && request.group < group_count &&
@@ -126,6 +129,9 @@ class IoService::Job final : public DeviceJob {
   }
 
   void finish() override {
+    if (std::exchange(has_replied_, true)) {
+      return;
+    }
     const Duration residence = service_.context_.loop.now() - arrival_time_;
     const IoReply reply{.request_id = request_.request_id,
                         .map_epoch = service_.context_.maps.get_map().epoch(),
@@ -159,8 +165,25 @@ class IoService::Job final : public DeviceJob {
                          [](const Extent& extent) { return extent.kind != ExtentKind::kZero; });
   }
 
+  /// A drive may retry a bad sector for many seconds, and not every pool can evict its server.
+  void redirect_late_read() {
+    const MapKeeper& maps = service_.context_.maps;
+    const auto is_healthy_copy = [&](const pb::Member& member) {
+      return member.server() != maps.get_own_id() && member.state() == pb::Member::COMPLETE &&
+             service_.monitor_.is_responsive(member.server()) &&
+             service_.monitor_.get_peer(member.server()).reply.device_problem().empty();
+    };
+    if (std::ranges::any_of(maps.get_map().groups(request_.group).members(), is_healthy_copy)) {
+      status_ = IoStatus::kRetryLater;
+      finish();
+    }
+  }
+
   void read_data() {
+    read_timer_.emplace(service_.context_.loop, [this] { redirect_late_read(); });
+    read_timer_->start_after(kDeviceReadTimeout);
     store_.read(request_.group, request_.disk, get_range(), [this](Result<Buffer> data) {
+      read_timer_.reset();
       if (data) {
         result_ = Payload::create(std::move(*data));
       } else {
@@ -281,6 +304,8 @@ class IoService::Job final : public DeviceJob {
   Buffer data_;
   /// No value before `start`.
   std::optional<IoStatus> status_;
+  bool has_replied_ = false;
+  std::optional<Timer> read_timer_;
   Payload result_;
   Task on_done_;
   std::unique_ptr<MergedRead> merged_read_;

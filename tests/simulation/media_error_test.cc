@@ -100,6 +100,52 @@ TEST_F(MediaError, AServerWithADamagedLogChangesNothingUntilItIsWiped) {
   }
 }
 
+/// One block of server 0 takes 7 s to fail, and its partner is server 1.
+class DelayedMediaError : public testing::Test {
+ protected:
+  static constexpr ByteRange kBlock{0, kUnitBytes};
+
+  void start_cluster(uint32_t server_count) {
+    cluster.emplace(ClusterOptions{.server_count = server_count, .layout = {.group_count = 1}});
+    cold_disk = &cluster->add_disk();
+    ASSERT_TRUE(cold_disk->write_range(kBlock));
+    cluster->run_for(2s);
+    SimDevice& device = cluster->get_server(0).device;
+    device.get_options().media_error_delay = 7s;
+    device.set_unreadable(list_stored_sectors(device).front().device_offset);
+  }
+
+  std::optional<SimCluster> cluster;
+  SimDisk* cold_disk = nullptr;
+};
+
+TEST_F(DelayedMediaError, OfALastCopyStallsNoOtherDisk) {
+  start_cluster(4);
+  cluster->add_disk({.size_bytes = kMiB}).start_workload({.rate = 100});
+  cluster->get_server(1).crash();
+  cluster->record_failover("server-1 crashes");
+  cluster->run_for(60s);
+  EXPECT_LT(cluster->get_longest_stall(), 2);
+  EXPECT_TRUE(cluster->is_fully_replicated());
+}
+
+TEST_F(DelayedMediaError, MovesTheReadToTheOtherCopyInAPoolOfTwoServers) {
+  start_cluster(2);
+  const auto& counters = cluster->get_server(0).device.get_counters();
+  for (int count = 0; count < 100 && counters.failed_read_count == 0; ++count) {
+    for (int index = 0; index < 8; ++index) {
+      cold_disk->get_client().submit_request(check::RequestType::kRead, kBlock);
+    }
+    cluster->run_for(1s);
+  }
+  cluster->run_for(15s);
+  EXPECT_GT(counters.failed_read_count, 0U);
+  for (const check::Request& request : cold_disk->get_record().requests) {
+    ASSERT_EQ(request.outcome, check::Outcome::kSuccess);
+    ASSERT_LT(to_seconds(request.completed - request.issued), 5);
+  }
+}
+
 TEST(DamagedLog, IsKeptWhileItMayBeTheLastCopy) {
   SingleGroupCluster cluster;
   ServerNode& server = cluster.get_server(0);

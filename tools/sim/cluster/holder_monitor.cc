@@ -43,7 +43,8 @@ ExtentKind get_stored_kind(const ServerNode& server, DiskId disk,
 
 void HolderMonitor::record_durable_page(ServerId server, ByteSpan page) {
   const auto commit = store::load_value<store::CommitHeader>(page);
-  const store::Superblock superblock{.salt = commit.salt, .geometry = store::choose_geometry(servers_[server]->device.get_size())};
+  const store::Superblock superblock{
+      .salt = commit.salt, .geometry = store::choose_geometry(servers_[server]->device.get_size())};
   if (!commit.is_seal() && superblock.geometry.is_commit_offset(commit.position.offset) &&
       store::decode_commit_header(page, commit.position.offset, superblock) &&
       (new_commits_.empty() || new_commits_.back().second.checksum != commit.checksum)) {
@@ -76,9 +77,11 @@ void HolderMonitor::collect_lost_markers() {
   using namespace store;
   for (const auto& [server, header] : std::exchange(new_commits_, {})) {
     const SimDevice& device = servers_[server]->device;
-    const Buffer commit = device.read_now(header.position.offset, get_commit_bytes(header.data_bytes, header.record_bytes));
+    const Buffer commit = device.read_now(header.position.offset,
+                                          get_commit_bytes(header.data_bytes, header.record_bytes));
     const auto add_markers = [&](const RecordHeader& record, ByteSpan payload) {
-      const bool has_entries = record.type == RecordType::kEntries || record.type == RecordType::kRetainedEntries;
+      const bool has_entries =
+          record.type == RecordType::kEntries || record.type == RecordType::kRetainedEntries;
       for (size_t offset = 0; has_entries && offset < payload.size(); offset += sizeof(Entry)) {
         if (const auto entry = load_value<Entry>(payload, offset); entry.kind == EntryKind::kLost) {
           add_lost_marker(server, record.group, record.disk, entry.get_range());
@@ -98,7 +101,8 @@ void HolderMonitor::add_lost_marker(ServerId server, GroupId group, DiskId disk,
   }
   const Striping striping(disk, group_count_, stripe_bytes_);
   for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorBytes) {
-    const auto entry = sectors_.find({disk_key->second, striping.get_disk_offset(group, offset) / kSectorBytes});
+    const auto entry =
+        sectors_.find({disk_key->second, striping.get_disk_offset(group, offset) / kSectorBytes});
     if (entry != sectors_.end() && entry->second.disk != nullptr) {
       add_copy(entry->second, entry->second.value, server);
     }

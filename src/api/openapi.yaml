@@ -680,7 +680,7 @@ components:
       required: [disk, bottleneck, node, finding, remedy, mean_queue_depth, flow]
       properties:
         disk: {type: string}
-        bottleneck: {type: string, description: "The `reason` of an unmet or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, stalled, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
+        bottleneck: {type: string, description: "The `reason` of an unmet or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, stalled, pool_full, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
         node: {type: string, nullable: true, description: The responsible node.}
         finding: {type: string}
         remedy: {type: string}
@@ -787,7 +787,7 @@ components:
         reason:
           type: string
           description: Why the flow is unmet, throttled or unknown.
-          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving]
+          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, pool_full, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving]
         cause_node: {type: string, nullable: true, description: The node that is responsible for an unmet reservation.}
         path: {type: string, enum: [direct, redirected]}
         iops: {type: number}

@@ -2,6 +2,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "cli/api_client.h"
 #include "cli/commands.h"
 #include "config/certificate_authority.h"
@@ -126,12 +128,10 @@ libvirt::StopRecords open_stop_records(const Arguments& arguments, const Domain&
   return {get_client_config_path(arguments).parent_path() / "stopped", domain.get_uuid()};
 }
 
-/// Returns a text that changes whenever libvirt stores or deletes a definition.
-std::string get_definitions_version() {
-  std::error_code error;
-  return fmt::format(
-      ".{}",
-      std::filesystem::last_write_time(kDefinitionDirectory, error).time_since_epoch().count());
+/// libvirt stores a definition by writing this file and renaming it. So an empty file of this name
+/// remains until then, and its absence outlasts a deletion of the definition.
+Path get_definition_marker(const Domain& domain) {
+  return fmt::format("{}/{}.xml.new", kDefinitionDirectory, domain.get_name());
 }
 
 /// libvirt calls "prepare" alike for a start and for an incoming migration, so "migrate" leaves one
@@ -139,28 +139,19 @@ std::string get_definitions_version() {
 /// refuse the migration, and calls no hook then.
 void mark_migration(Domain& domain) {
   if (!domain.list_disks().empty()) {
-    domain.set_migration_token(
-        libvirt::create_migration_token(domain.get_uuid(), get_definitions_version()));
+    if (const Path marker = get_definition_marker(domain); !std::ofstream(marker, std::ios::app)) {
+      throw Failure("cannot create '{}': {}", marker.string(), describe_errno());
+    }
+    domain.set_migration_token(libvirt::create_migration_token(domain.get_uuid()));
     fmt::print("{}", domain.format_xml());
   }
 }
 
 bool take_migration_mark(const Domain& domain) {
   const std::string token = libvirt::take_migration_token(domain.get_uuid());
-  // An offline migration stores the marked XML and starts nothing. This is a later start.
-  const Path definition = fmt::format("{}/{}.xml", kDefinitionDirectory, domain.get_name());
-  if (token.empty() || token != domain.get_migration_token() ||
-      (std::filesystem::exists(definition) && read_file(definition).contains(token))) {
-    return false;
-  }
-  // That definition may have been copied and deleted.
-  if (!token.ends_with(get_definitions_version())) {
-    throw Failure(
-        "cannot tell whether domain '{}' starts or migrates, because the definitions in '{}' have "
-        "changed since its migration began; repeat the command",
-        domain.get_name(), kDefinitionDirectory);
-  }
-  return true;
+  // An offline migration stores the marked XML and starts nothing. This is then a later start.
+  return !token.empty() && std::filesystem::remove(get_definition_marker(domain)) &&
+         token == domain.get_migration_token();
 }
 
 /// A saved guest continues its I/O, so one that was fenced must not get a new attachment.

@@ -2,6 +2,35 @@
 
 namespace flowdisk::frontend {
 
+namespace {
+
+/// Other requests of a limited disk wait for one such write, as for the steps of a trim.
+constexpr uint64_t kFillStepBytes = 32 * kUnitBytes;
+
+/// Returns the write at `offset` of `request.fill_range`.
+Request make_fill_step(Request request, uint64_t offset) {
+  static const Buffer zeros = Buffer::allocate_zeroed(kFillStepBytes);
+  const uint64_t end =
+      std::min(request.fill_range.end(), (offset / kFillStepBytes + 1) * kFillStepBytes);
+  request.operation = Operation::kWrite;
+  request.range = {offset, end - offset};
+  request.data = zeros.slice(0, request.range.length);
+  return request;
+}
+
+/// The inverse of `make_fill_step`.
+Request get_fill_request(Request step) {
+  step.operation = Operation::kZero;
+  step.range = step.fill_range;
+  return step;
+}
+
+Error describe_newer_writer() {
+  return {ErrorCode::kPermissionDenied, "a newer connection has written to this disk"};
+}
+
+}  // namespace
+
 Client::Client(EventLoop& loop, ClientRegistry& registry)
     : registry_(registry),
       id_(++registry.last_client_id_),
@@ -16,8 +45,19 @@ Client::~Client() {
 }
 
 void Client::send_success(const Request& request, std::span<Buffer> data) {
-  finish_request(request.sequence);
-  deliver_success(request, data);
+  if (request.fill_range.length == 0) {
+    finish_request(request.sequence);
+    deliver_success(request, data);
+  } else if (request.range.end() == request.fill_range.end()) {
+    finish_request(request.sequence);
+    deliver_success(get_fill_request(request), data);
+  } else if (request.sequence <= discarded_sequence_ || !is_writer()) {
+    send_error(request, describe_newer_writer());
+  } else {
+    registry_.backend_.record_arrival(*this);
+    add_waiting_request(make_fill_step(request, request.range.end()));
+    schedule_start(request.sequence);
+  }
 }
 
 void Client::send_block_status(const Request& request,
@@ -28,7 +68,7 @@ void Client::send_block_status(const Request& request,
 
 void Client::send_error(const Request& request, const Error& error) {
   finish_request(request.sequence);
-  deliver_error(request, error);
+  deliver_error(request.fill_range.length == 0 ? request : get_fill_request(request), error);
 }
 
 void Client::submit_to_backend(Request request) {
@@ -40,12 +80,22 @@ void Client::submit_to_backend(Request request) {
   }
   registry_.backend_.record_arrival(*this);
   const uint64_t sequence = request.sequence = ++registry_.last_sequence_;
-  if (registry_.order_.add_request({sequence, this, request.range, request.operation})) {
+  const bool is_ready =
+      registry_.order_.add_request({sequence, this, request.range, request.operation});
+  if (request.fill_range.length > 0) {
+    request = make_fill_step(request, request.fill_range.offset);
+  }
+  if (is_ready) {
     registry_.backend_.submit(std::move(request));
   } else {
-    waiting_requests_.emplace(sequence, std::move(request));
-    registry_.backend_.set_blocked_count(++registry_.blocked_count_);
+    add_waiting_request(std::move(request));
   }
+}
+
+void Client::add_waiting_request(Request request) {
+  const uint64_t sequence = request.sequence;
+  waiting_requests_.emplace(sequence, std::move(request));
+  registry_.backend_.set_blocked_count(++registry_.blocked_count_);
 }
 
 void Client::finish_request(uint64_t sequence) {
@@ -77,6 +127,7 @@ void Client::record_close() {
 }
 
 void Client::discard_requests() {
+  discarded_sequence_ = registry_.last_sequence_;
   fail_waiting_requests(/*only_writes=*/false);
   registry_.backend_.discard_requests(id_, /*only_writes=*/false);
 }
@@ -84,8 +135,7 @@ void Client::discard_requests() {
 void Client::fail_waiting_requests(bool only_writes) {
   for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
     if (const auto entry = next++; !only_writes || changes_data(entry->second.operation)) {
-      send_error(take_waiting_request(entry->first),
-                 {ErrorCode::kPermissionDenied, "a newer connection has written to this disk"});
+      send_error(take_waiting_request(entry->first), describe_newer_writer());
     }
   }
 }

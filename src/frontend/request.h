@@ -29,6 +29,9 @@ struct Request {
   ByteRange range;
   /// For a write.
   Buffer data;
+  /// Equals `range` for zeros that must stay allocated. The backend gets those as a sequence of
+  /// writes, each with this field.
+  ByteRange fill_range;
   /// The position in the arrival order of all connections. `Client` sets it.
   uint64_t sequence = 0;
 };
@@ -123,6 +126,7 @@ class Client {
  private:
   bool acquire_write_permission();
   void finish_request(uint64_t sequence);
+  void add_waiting_request(Request request);
   /// The backend gets no request inside one of its own calls.
   void schedule_start(uint64_t sequence);
   void start_ready_requests();
@@ -132,6 +136,8 @@ class Client {
   ClientRegistry& registry_;
   const uint64_t id_;
   bool is_open_ = true;
+  /// The requests up to this one were discarded.
+  uint64_t discarded_sequence_ = 0;
   /// The requests that the backend does not have yet, by sequence.
   std::map<uint64_t, Request> waiting_requests_;
   std::vector<uint64_t> ready_sequences_;

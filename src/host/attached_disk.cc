@@ -192,7 +192,8 @@ void AttachedDisk::set_reservation_share(double share) {
 }
 
 std::optional<FlowMeter::Sample> AttachedDisk::take_sample() {
-  std::optional<FlowMeter::Sample> sample = pipeline_.take_sample(is_exclusive_);
+  std::optional<FlowMeter::Sample> sample =
+      pipeline_.take_sample(is_exclusive_, vhost_export_.find_space_wait_start());
   if (sample && get_attachment().has_shared_reservation()) {
     sample->report.set_reservation_share(static_cast<uint64_t>(get_share().reservation));
   }

@@ -236,6 +236,9 @@ Diagnosis CauseAnalyzer::diagnose_devices(const std::vector<DueTotals>& totals) 
 
 Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) const {
   const auto is_recent = [now](Time time) { return time >= now - kIncidentDuration; };
+  if (sample.report.throttle() == pb::FlowReport::THROTTLE_POOL_FULL) {
+    return {pb::CAUSE_POOL_FULL};
+  }
   if (sample.is_withheld) {
     return {pb::CAUSE_MANAGER_UNAVAILABLE};
   }

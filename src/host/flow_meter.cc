@@ -72,13 +72,18 @@ void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_
   counters_.set_completed_bytes(counters_.completed_bytes() + cost.bytes);
 }
 
-std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
+std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time space_wait_start, Time now) {
   if (!is_reported_ && !detector_.has_recent_demand()) {
     return std::nullopt;
   }
-  const bool was_active = peak_units_ > 0;
+  const bool was_active = peak_units_ > 0 || space_wait_start <= now;
   update_loop_lag(now);
   Sample sample{counters_, detector_.evaluate_window(now)};
+  if (space_wait_start > now) {
+    space_wait_totals_.clear();
+  } else if (const std::optional<double> rate = evaluate_space_wait(now)) {
+    sample.unmet_rate = rate;
+  }
   sample.miss_start_time = miss_start_time_.value_or(now);
   miss_start_time_ = sample.unmet_rate ? std::optional(sample.miss_start_time) : std::nullopt;
   unthrottled_time_ =
@@ -95,6 +100,20 @@ std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
     context_.request_report(/*is_urgent=*/false);
   }
   return is_reported_ ? std::optional(std::move(sample)) : std::nullopt;
+}
+
+std::optional<double> FlowMeter::evaluate_space_wait(Time now) {
+  const uint64_t total_units = counters_.read_units() + counters_.write_units();
+  space_wait_totals_.emplace_back(now, total_units);
+  while (space_wait_totals_.size() > 2 && space_wait_totals_[1].first <= now - kPolicyWindow) {
+    space_wait_totals_.pop_front();
+  }
+  const auto [start_time, start_units] = space_wait_totals_.front();
+  if (now - start_time < kOverdueTolerance) {
+    return std::nullopt;
+  }
+  const double rate = (total_units - start_units) / to_seconds(now - start_time);
+  return rate < reservation_ ? std::optional(rate) : std::nullopt;
 }
 
 Duration FlowMeter::update_loop_lag(Time now) {

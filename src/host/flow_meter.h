@@ -1,6 +1,7 @@
 // Counts one disk's requests for the demand reports, and detects its missed reservation windows.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "host/latency_recorder.h"
@@ -56,7 +57,8 @@ class FlowMeter {
   void record_throttle(pb::FlowReport::Throttle throttle) { counters_.set_throttle(throttle); }
 
   /// Ends a report period. Returns nothing if the flow was idle in it and is not unmet.
-  std::optional<Sample> take_sample(Time now);
+  /// A front end has held refused writes since `space_wait_start`, unless that is after `now`.
+  std::optional<Sample> take_sample(Time space_wait_start, Time now);
   /// Returns the units per second that the flow has asked for since the previous call, which was
   /// at `start_time`. That is unbounded if a higher reservation would have given it more.
   double take_demand(Time start_time, Time now);
@@ -64,6 +66,8 @@ class FlowMeter {
  private:
   /// Passes the agent's lag to the detector, and returns it.
   Duration update_loop_lag(Time now);
+  /// Like `UnmetDetector::evaluate_window`, which counts a refusal as a completion.
+  std::optional<double> evaluate_space_wait(Time now);
 
   MeterContext& context_;
   UnmetDetector detector_;
@@ -80,6 +84,8 @@ class FlowMeter {
   Time withheld_time_ = Time::min();
   Time unthrottled_time_ = Time::min();
   std::optional<Time> miss_start_time_;
+  /// The successful units at the samples of the present wait for space, over one window.
+  std::deque<std::pair<Time, uint64_t>> space_wait_totals_;
   /// When `pending_units_` last rose from 0, and the latest reply.
   Time busy_start_time_;
   Time departure_time_;

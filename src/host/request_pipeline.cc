@@ -100,13 +100,46 @@ void RequestPipeline::add_entry(frontend::Request request, RequestCost cost,
     recovery_time_ = now;
   }
   Queue& queue = can_serve(request) ? waiting_ : held_;
-  queue.push_back(
+  const frontend::Client& client = *request.client;
+  queue.insert(
+      &queue == &waiting_ ? find_fair_position(client) : queue.end(),
       {.request = std::move(request), .cost = cost, .arrival_time = now, .step = std::move(step)});
-  if (&queue == &held_) {
+  if (&queue == &held_ && !client.is_open()) {
+    advance_timer_.start_soon();
+  } else if (&queue == &held_) {
     on_request_held_();
   } else if (queue.size() == 1) {
     dispatch_requests();
   }
+}
+
+RequestPipeline::Queue::iterator RequestPipeline::find_fair_position(
+    const frontend::Client& client) {
+  if (connection_count_ <= 1) {
+    return waiting_.end();
+  }
+  uint64_t own_units = 0;
+  auto position = waiting_.begin();
+  for (auto entry = waiting_.begin(); entry != waiting_.end(); ++entry) {
+    if (entry->request.client == &client) {
+      own_units += entry->cost.units;
+      position = std::next(entry);
+    }
+  }
+  // It follows its own connection's requests, and more than as many units of the others.
+  uint64_t other_units = 0;
+  for (auto entry = waiting_.begin(); entry != position; ++entry) {
+    other_units += entry->request.client != &client ? entry->cost.units : 0;
+  }
+  for (; position != waiting_.end() && other_units <= own_units; ++position) {
+    other_units += position->cost.units;
+  }
+  return position;
+}
+
+void RequestPipeline::fail_orphaned_requests() {
+  fail_requests({&held_}, [](const auto& request) { return !request.client->is_open(); },
+                {ErrorCode::kIo, "the connection has closed"});
 }
 
 void RequestPipeline::move_entries(Queue& source, Queue& target, RequestPredicate predicate) {
@@ -122,6 +155,7 @@ bool RequestPipeline::can_serve(const frontend::Request& request) const {
 }
 
 void RequestPipeline::release_held_requests() {
+  fail_orphaned_requests();
   move_entries(held_, waiting_, [this](const auto& request) { return can_serve(request); });
   advance_timer_.start_soon();
 }
@@ -173,7 +207,9 @@ void RequestPipeline::set_connection_count(size_t connection_count) {
   if (std::exchange(is_reconnection_expected_, false)) {
     resend_end_time_ = context_.loop.now() + kOverdueTolerance;
   }
-  connection_count_ = connection_count;
+  if (std::exchange(connection_count_, connection_count) > connection_count) {
+    advance_timer_.start_soon();
+  }
   on_connection_count_changed_();
 }
 
@@ -229,24 +265,30 @@ bool RequestPipeline::is_drain_advancing() const {
          now - drain_start_time_ < kMaxDrainDuration;
 }
 
-std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_exclusive) {
+std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_exclusive,
+                                                              Time space_wait_start) {
   const Time now = context_.loop.now();
   detect_recovery(is_session_exclusive, now);
   // Records the throttle of a request that has waited for the whole period.
   dispatch_requests();
-  std::optional<FlowMeter::Sample> sample = meter_.take_sample(now);
+  std::optional<FlowMeter::Sample> sample = meter_.take_sample(space_wait_start, now);
   if (sample) {
     sample->recovery_time = recovery_time_;
-    sample->report.set_wait_ms(measure_wait(now) / 1ms);
+    sample->report.set_wait_ms(std::max(measure_wait(now), now - std::min(now, space_wait_start)) /
+                               1ms);
   }
   if (sample && flow_ != nullptr) {
     add_flow_statistics(sample->report, now);
+  }
+  if (sample && space_wait_start <= now) {
+    sample->report.set_throttle(pb::FlowReport::THROTTLE_POOL_FULL);
   }
   last_sample_time_ = now;
   return sample;
 }
 
 void RequestPipeline::advance_queues() {
+  fail_orphaned_requests();
   send_replies(context_.loop.now());
   dispatch_requests();
   if (on_drained_ && waiting_.empty() && dispatched_.empty() && completed_.empty()) {

@@ -68,7 +68,7 @@ class RequestPipeline final : public frontend::Backend {
   void revoke_writes();
 
   /// See `FlowMeter::take_sample`.
-  std::optional<FlowMeter::Sample> take_sample(bool is_session_exclusive);
+  std::optional<FlowMeter::Sample> take_sample(bool is_session_exclusive, Time space_wait_start);
 
  private:
   struct Step {
@@ -97,6 +97,11 @@ class RequestPipeline final : public frontend::Backend {
   void release_held_requests();
 
   void add_entry(frontend::Request request, RequestCost cost, std::unique_ptr<Step> step = nullptr);
+  /// Returns where in `waiting_` a request of `client` goes, so that the connections share a limit.
+  Queue::iterator find_fair_position(const frontend::Client& client);
+  /// The requests before an NBD disconnect outlive their client. One that has no session yet would
+  /// run after the writes of another host.
+  void fail_orphaned_requests();
   void advance_queues();
   /// Charges `entry` and returns true, or arranges a later `advance_queues`.
   bool pass_limiter(Limiter::Stage stage, const Entry& entry);

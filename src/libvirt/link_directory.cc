@@ -88,10 +88,9 @@ std::vector<std::string> list_claimed_disks(const std::string& uuid) {
   return disks;
 }
 
-std::string create_migration_token(const std::string& uuid, std::string_view suffix) {
+std::string create_migration_token(const std::string& uuid) {
   std::random_device device;
-  std::string token =
-      fmt::format("{:016x}{}", std::uniform_int_distribution<uint64_t>()(device), suffix);
+  std::string token = fmt::format("{:016x}", std::uniform_int_distribution<uint64_t>()(device));
   replace_entry(get_entry_path(uuid, kTokenExtension), token);
   return token;
 }

@@ -27,8 +27,8 @@ Path get_linked_socket(const std::string& disk);
 void release_disk(const std::string& disk);
 std::vector<std::string> list_claimed_disks(const std::string& uuid);
 
-/// Stores and returns a new random token that ends with `suffix`.
-std::string create_migration_token(const std::string& uuid, std::string_view suffix);
+/// Stores and returns a new random token.
+std::string create_migration_token(const std::string& uuid);
 /// Removes and returns the stored token, or returns an empty string.
 std::string take_migration_token(const std::string& uuid);
 

@@ -14,6 +14,8 @@ constexpr uint64_t kMaxSkippedPayloadBytes = 2 * kMaxRequestBytes;
 constexpr uint64_t kBlockStatusMemoryBytes = 1 * kMiB;
 /// No event announces a stall, or memory that another export has released.
 constexpr Duration kMemoryCheckInterval = 100ms;
+/// The allocation of a queued buffer, and its entry in the connection's queue.
+constexpr uint64_t kQueuedPieceBytes = 256;
 constexpr uint64_t kMinStatusSpanBytes = 1 * kMiB;
 constexpr uint64_t kStatusSpanGrowthFactor = 8;
 
@@ -61,9 +63,9 @@ Client::Client(std::unique_ptr<Connection> connection, ExportContext& context)
 
 void Client::deliver_success(const frontend::Request& request, std::span<Buffer> data) {
   if (connection_) {
-    connection_->send(encode_success_reply(request, features_).get_bytes());
+    send_piece(encode_success_reply(request, features_).get_bytes());
     for (Buffer& piece : data) {
-      connection_->send(std::move(piece));
+      send_piece(std::move(piece));
     }
   }
   release_request(request);
@@ -75,18 +77,36 @@ void Client::deliver_block_status(const frontend::Request& request,
   status_span_bytes_ =
       std::max(kMinStatusSpanBytes, kStatusSpanGrowthFactor * extents.front().length);
   if (connection_) {
-    connection_->send(encode_block_status_reply(request.tag, extents).get_bytes());
+    send_piece(encode_block_status_reply(request.tag, extents).get_bytes());
   }
   release_request(request);
 }
 
 void Client::deliver_error(const frontend::Request& request, const Error& error) {
   if (connection_) {
-    connection_->send(
-        encode_error_reply(request.tag, {get_errno(error.code), error.message}, features_)
-            .get_bytes());
+    send_piece(encode_error_reply(request.tag, {get_errno(error.code), error.message}, features_)
+                   .get_bytes());
   }
   release_request(request);
+}
+
+void Client::send_piece(ByteSpan bytes) {
+  sent_bytes_ += bytes.size();
+  connection_->send(bytes);
+}
+
+void Client::send_piece(Buffer buffer) {
+  queued_buffer_ends_.push_back(sent_bytes_ += buffer.size());
+  connection_->send(std::move(buffer));
+}
+
+uint64_t Client::count_reply_bytes() {
+  const uint64_t queued_bytes = connection_ ? connection_->get_queued_bytes() : 0;
+  while (!queued_buffer_ends_.empty() &&
+         queued_buffer_ends_.front() + queued_bytes <= sent_bytes_) {
+    queued_buffer_ends_.pop_front();
+  }
+  return queued_bytes + queued_buffer_ends_.size() * kQueuedPieceBytes;
 }
 
 bool Client::is_stalled() const {
@@ -200,7 +220,7 @@ bool Client::admit_request() {
                                   ? 0
                                   : count_memory_bytes(get_operation(incoming_header_.command),
                                                        incoming_header_.range.length);
-  memory_.set_usage(request_bytes_ + connection_->get_queued_bytes());
+  memory_.set_usage(request_bytes_ + count_reply_bytes());
   is_waiting_for_memory_ = false;
   if (request_count_ == frontend::kMaxConnectionRequestCount ||
       !memory_.is_within_maximum(byte_count) || !check_memory(byte_count)) {
@@ -244,7 +264,7 @@ void Client::submit_request() {
     record_local_reply();
   }
   if (incoming_error_) {
-    connection_->send(encode_error_reply(header.cookie, *incoming_error_, features_).get_bytes());
+    send_piece(encode_error_reply(header.cookie, *incoming_error_, features_).get_bytes());
     return;
   }
   ++request_count_;
@@ -257,6 +277,9 @@ void Client::submit_request() {
   if (header.command == Command::kFlush) {
     deliver_success(request, {});
     return;
+  }
+  if ((header.flags & kCommandNoHole) != 0) {
+    request.fill_range = header.range;
   }
   if ((header.flags & kCommandRequestOne) != 0) {
     // QEMU asks about 2 GiB to get one extent. The cost follows the range examined, so size that
@@ -281,7 +304,7 @@ void Client::release_request(const frontend::Request& request) {
 }
 
 void Client::update_memory_usage() {
-  memory_.set_usage(request_bytes_ + (connection_ ? connection_->get_queued_bytes() : 0));
+  memory_.set_usage(request_bytes_ + count_reply_bytes());
   if (state_ == State::kAdmission || state_ == State::kDisconnecting || is_finished() ||
       context_.has_memory_waiter) {
     context_.service_timer.start_soon();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -69,6 +70,11 @@ class Client final : public frontend::Client, private ConnectionHandler {
   void handle_drained() override;
   void handle_closed(const Error& error) override;
 
+  void send_piece(ByteSpan bytes);
+  void send_piece(Buffer buffer);
+  /// Returns the memory of the replies that are not in the socket yet.
+  uint64_t count_reply_bytes();
+
   /// Consumes `bytes` until they end or a request must wait.
   void consume(ByteSpan& bytes);
   Result<> consume_handshake(ByteSpan& bytes);
@@ -105,6 +111,9 @@ class Client final : public frontend::Client, private ConnectionHandler {
   /// Memory of those requests and of the incoming one.
   uint64_t request_bytes_ = 0;
   frontend::MemoryBudget memory_;
+  /// Of all replies, and its value after each buffer that may still be queued.
+  uint64_t sent_bytes_ = 0;
+  std::deque<uint64_t> queued_buffer_ends_;
   bool is_waiting_for_memory_ = false;
   /// Of the latest admission or reply.
   Time progress_time_;

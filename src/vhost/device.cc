@@ -260,8 +260,11 @@ Result<bool> Device::admit_request(Virtqueue& queue, uint16_t head) {
     release_budgets(entry);
     return true;
   }
-  taken_units_ += entry.taken_units = count_limit_units(entry.request);
-  taken_bytes_ += entry.taken_bytes = entry.request.count_data_bytes();
+  // A discard runs in steps between the other requests, which must not wait for its end.
+  entry.taken_bytes = entry.request.count_data_bytes();
+  entry.taken_units = entry.taken_bytes > 0 ? count_limit_units(entry.request) : 0;
+  taken_bytes_ += entry.taken_bytes;
+  taken_units_ += entry.taken_units;
   return begin_incoming_request(tag);
 }
 
@@ -329,11 +332,13 @@ Result<> Device::continue_incoming_request() {
 void Device::submit_request(uint64_t tag) {
   const Entry& entry = *entries_[tag];
   ++submitted_count_;
-  submit_to_backend({.client = this,
-                     .operation = *entry.request.operation,
-                     .tag = tag,
-                     .range = entry.request.range,
-                     .data = entry.write_data});
+  submit_to_backend(
+      {.client = this,
+       .operation = *entry.request.operation,
+       .tag = tag,
+       .range = entry.request.range,
+       .data = entry.write_data,
+       .fill_range = entry.request.needs_allocation ? entry.request.range : ByteRange()});
 }
 
 void Device::resume_write(uint64_t tag) {
@@ -373,6 +378,7 @@ void Device::deliver_error(const frontend::Request& request, const Error& error)
       stop_timer_.start_soon();
     }
     release_budgets(entry);
+    entry.first_refusal_time = std::min(entry.first_refusal_time, context_.loop.now());
     retry_tags_.push_back(request.tag);
     retry_timer_.start_no_later_than(context_.loop.now() + kSpaceRetryInterval);
     return;
@@ -466,6 +472,14 @@ void Device::release_entry(uint64_t tag) {
   if (is_write) {
     write_order_.remove_request(tag, [this](const auto& next) { resume_write(next.key); });
   }
+}
+
+Time Device::find_space_wait_start() const {
+  Time start_time = Time::max();
+  for (const std::unique_ptr<Entry>& entry : entries_) {
+    start_time = std::min(start_time, entry->first_refusal_time);
+  }
+  return start_time;
 }
 
 size_t Device::count_unread_replies() const {

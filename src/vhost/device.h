@@ -47,6 +47,8 @@ class Device final : public frontend::Client {
   void close();
   /// Returns true if the backend holds none of the requests.
   bool is_idle() const { return submitted_count_ == 0; }
+  /// Returns the earliest refusal of a write that still waits for space, or `Time::max()`.
+  Time find_space_wait_start() const;
 
   size_t count_unread_replies() const override;
   void deliver_success(const frontend::Request& request, std::span<Buffer> data) override;
@@ -66,6 +68,7 @@ class Device final : public frontend::Client {
     uint64_t taken_units = 0;
     uint64_t taken_bytes = 0;
     Buffer write_data;
+    Time first_refusal_time = Time::max();
     absl::InlinedVector<Buffer, 1> reply_data;
     /// Of the copy to the guest.
     size_t piece_index = 0;

@@ -51,6 +51,14 @@ void Export::set_traffic_class(TrafficClass traffic_class) {
   }
 }
 
+Time Export::find_space_wait_start() const {
+  Time start_time = Time::max();
+  for (const auto& client : clients_) {
+    start_time = std::min(start_time, client->find_space_wait_start());
+  }
+  return start_time;
+}
+
 size_t Export::count_open_connections() const {
   return std::ranges::count_if(clients_, &Client::is_open);
 }

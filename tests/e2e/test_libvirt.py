@@ -112,7 +112,7 @@ def test_second_guest_on_a_disk_is_refused(cluster, directory, hosts):
     marked = directory / "marked.xml"
     marked.write_text(second.run_virsh("dumpxml", "--inactive", "payments").stdout)
     second.run_virsh("undefine", "payments")
-    expect_refusal(second.run_virsh("create", marked, check=False), "starts or migrates")
+    expect_refusal(second.run_virsh("create", marked, check=False), 'attached to host "host-0"')
     copy.write_text(copy.read_text().replace("/run/flowdisk-", "/var/run/flowdisk-"))
     expect_refusal(first.run_virsh("create", copy, check=False), "is in use by domain")
     assert list_exports(cluster) == [("host-0", 1)]

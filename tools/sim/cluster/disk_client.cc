@@ -162,7 +162,11 @@ void DiskClient::send_queued_requests() {
     const auto type_index = std::to_underlying(request.type);
     Buffer data = request.type == check::RequestType::kWrite ? create_write_data(index) : Buffer{};
     if (guest_) {
-      guest_->submit_request({kVirtioTypes.at(type_index), index, range, data.span()});
+      // Like the NBD client's, its zeros allow a hole.
+      const uint32_t type = kVirtioTypes.at(type_index);
+      guest_->submit_request(
+          {type, index, range, data.span(),
+           type == VIRTIO_BLK_T_WRITE_ZEROES ? VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP : 0U});
     } else {
       connection_->send_request(kCommands.at(type_index), index, range, std::move(data));
     }

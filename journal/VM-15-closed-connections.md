@@ -1,6 +1,9 @@
-# Closed connections used up the slots
+# VM-15: closed connections and small replies exceeded their bounds
 
 Found by an independent test of the agent (model-labelled).
 
-Only open connections count now, and a closed one's memory counts in its export.
-Test: `ExportTest.ClosedConnectionsWithRequestsDoNotCountTowardsTheLimit`. Still open: small unread replies exceed the memory bound.
+- **Symptom and cause:** Closed connections with requests used up the 32 slots. Small unread replies took up to 20% more than the memory bound,
+  because only their bytes counted.
+- **Fix:** Only open connections count, and a closed one's memory counts in its export. Each queued buffer counts 256 bytes more.
+- **Test:** `ExportTest.ClosedConnectionsWithRequestsDoNotCountTowardsTheLimit`, `ExportTest.SmallUnreadRepliesCountWithTheirAllocations`.
+- **Cost:** None known.

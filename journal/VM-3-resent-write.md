@@ -1,11 +1,13 @@
-# A resent NBD write replaced a later one
+# VM-3: a resent NBD write replaced a later one
 
 Found by an independent test of admitted losses (model-labelled).
 
-Only vhost-user ordered overlapping writes. `frontend::RequestOrder` now does so for both front ends. The checkers treated a
-resend as a new write; they now merge the attempts that the simulator's and the audit's clients link.
-Test: `RequestOrder.ResentWriteDoesNotReplaceALaterWrite`. Cost: overlapping writes of a connection run one at a time.
-
-A first version also ordered a connection's reads. Five simulator tests failed, mostly of limits and reports; the
-meters do not see requests that wait in the front end. So, by reasoning, a client that reads a write in flight and later
-resends overlapping writes in another order can still see it twice. `flowdisk-load` does not link its resends.
+- **Symptom and cause:** Reads returned W1, W2 and W1 again after a crash of the agent. Only vhost-user ordered overlapping writes. The checkers
+  missed it, because they treated a resend as a new write.
+- **Fix:** `frontend::RequestOrder` runs a connection's overlapping writes one at a time, for both front ends. The simulator's client, the audit's and
+  `flowdisk-load` link their resends, and the checkers merge the attempts.
+- **Test:** `RequestOrder.ResentWriteDoesNotReplaceALaterWrite`, `ConsistencyTest.CatchesResendOfAVisibleWriteThatReplacesALaterOne`,
+  `test_resent_write_takes_effect_once`.
+- **Cost:** Overlapping writes lose their parallelism. Four simulator tests that needed overlapping writes of one connection in flight were adapted.
+- **Limits:** By reasoning, not shown: a client that reads a part of its own incomplete write, writes there again, and after a crash resends the two
+  writes in the opposite order gets its own order.

@@ -76,11 +76,6 @@ Each control held. The scripts of STALE-11 and VM-19 hold at 40f84e1, in 3 of 3 
 | ID | Cause | Fix to try |
 | --- | --- | --- |
 | STALE-10 | `AllocationMap` assumes that only its session changes the disk, and `RangePlan::take_step` skips its holes. An abandonment fills them. | Drop a group's runs when its epoch changes. |
-| VM-17 | `Device::send_error` parks a refused write where `measure_wait` and the flow meter do not see it. | Report parked writes to the backend, and diagnose a full pool. |
-| VM-18 | `RequestPipeline::waiting_` is one FIFO queue, and only the rings are bounded to 1 s of the limit. | Serve the connections in turn. |
-| VM-20 | `ExportListServer` listens only once. | Check `is_reachable` periodically, as for a disk. |
-| VM-21 | Each taken discard holds a unit of `taken_units_` for all its steps, and at the limit no request is taken. Counting its worst cost for VM-10 would make this worse. | Keep discards that have not started outside that budget. |
-| VM-22 | `get_definitions_version` is the modification time of the directory of all definitions. The fix of VM-2 added it. | Detect a change of this domain's definition only, or let the `migrate` hook record whether the domain was defined. |
 
 Not followed: in a pool of three servers with one evicted, the other two lose their devices together. The evicted one never joins, because
 `should_join` needs every peer that is up in the map, and `server abandon` answers "is up; drain it instead" (2 of 2 runs).

@@ -40,10 +40,6 @@ void ExportListServer::start_listening() {
   if (listener_ != nullptr && listener_->is_reachable()) {
     return;
   }
-  listen_timer_.start_after(host::kFileRetryInterval);
-  if (listener_ != nullptr && listener_->is_reachable()) {
-    return;
-  }
   if (auto listener =
           network_.listen_unix(path_, std::bind_front(&ExportListServer::send_list, this))) {
     listener_ = std::move(*listener);

@@ -9,8 +9,8 @@ namespace flowdisk {
 
 std::string get_export_list_path(std::string_view socket_directory);
 
-/// Writes one `pb::ExportList` to each connection, and closes it. Creates the socket again
-/// whenever it is missing.
+/// Writes one `pb::ExportList` to each connection, and closes it. Retries for as long as the socket
+/// cannot be created.
 class ExportListServer {
  public:
   ExportListServer(EventLoop& loop, Network& network, std::string_view socket_directory,

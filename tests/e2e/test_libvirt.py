@@ -178,6 +178,20 @@ def test_fenced_guest_reaches_no_later_attachment(cluster, directory, hosts):
     assert list_exports(cluster) == [("host-0", 1)]
 
 
+def test_other_definition_does_not_fail_a_migration(cluster, directory, hosts):
+    hosts[0].run_virsh("create", write_domain(directory))
+    other = directory / "other.xml"
+    other.write_text(
+        "<domain type='qemu'><name>other</name><memory>65536</memory>"
+        "<uuid>5d1c7a52-0f0e-4a55-9a0b-3f6d2f1b8c11</uuid><os><type>hvm</type></os></domain>"
+    )
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        migration = executor.submit(hosts[0].migrate, hosts[1], "--live")
+        while not migration.done():
+            hosts[1].run_virsh("define", other)
+        migration.result()
+
+
 def test_domain_migrates_from_a_host_that_was_fenced(cluster, directory, hosts):
     for host in ("host-0", "host-1", "host-0"):
         cluster.attach_disk("payments", host, force=True)

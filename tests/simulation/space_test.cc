@@ -159,6 +159,19 @@ TEST_P(FullPool, IsOverwrittenAndRebuiltAfterTheLossOfAMachine) {
 INSTANTIATE_TEST_SUITE_P(, FullPool,
                          testing::Values(std::pair(3, 1), std::pair(4, 2), std::pair(6, 2)));
 
+TEST(Space, AGuestWhoseWritesWaitForSpaceIsReported) {
+  SimCluster cluster({.server_count = 2, .device_bytes = 32 * kMiB});
+  SimDisk& guest = cluster.add_disk({.name = "vm", .reservation = 100});
+  guest.use_vhost_user();
+  fill_disk(cluster.add_disk({.size_bytes = kGiB}));
+  guest.start_workload({.write_share = 1, .sizes = {{kMiB}}});
+  cluster.run_for(15s);
+  const nlohmann::json diagnosis = cluster.call_api("GET", "/v1/disks/vm/diagnosis").body;
+  EXPECT_EQ(diagnosis["bottleneck"], "pool_full");
+  EXPECT_EQ(diagnosis["flow"]["status"], "unmet");
+  EXPECT_GT(diagnosis["flow"]["wait_seconds"], 10);
+}
+
 TEST(Space, AFailoverDoesNotLowerTheFreeSpace) {
   SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});

@@ -1,4 +1,6 @@
 // The promises, for a VM on vhost-user-blk. It sees one request across a restart of the agent.
+#include <filesystem>
+
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
@@ -129,6 +131,21 @@ TEST(VhostUser, FencedGuestDoesNotReachALaterAttachment) {
     ASSERT_TRUE(disk.read_range({0, kMiB}));
   }
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST(VhostUser, LimitedGuestDoesNotWaitForTheQueueOfABackup) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.limit = 100});
+  DiskClient& backup = disk.get_client();
+  DiskClient guest(cluster.get_client_environment(), disk.get_history(),
+                   std::filesystem::path(backup.get_socket_path())
+                       .replace_extension(DiskClient::kVhostUserExtension),
+                   0);
+  disk.start_workload({.queue_depth = 64, .write_share = 0, .sizes = {{256 * kKiB}}});
+  cluster.run_for(6s);
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_TRUE(guest.execute_request(check::RequestType::kWrite, {0, kUnitBytes}, 2s));
+  }
 }
 
 }  // namespace

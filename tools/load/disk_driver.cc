@@ -145,11 +145,16 @@ uint32_t DiskDriver::add_request(const Request& request) {
 
 void DiskDriver::resend_request(uint32_t index) {
   const Request& request = record_.requests[index];
-  backlog_.push_front(add_request({.scheduled = request.scheduled,
-                                   .offset = request.offset,
-                                   .length = request.length,
-                                   .type = request.type,
-                                   .original_value = request.get_original_value(index)}));
+  // The resends go first, in the order of their first attempts.
+  const auto position = std::ranges::find_if(backlog_, [&](uint32_t queued_index) {
+    const check::SectorValue value = record_.requests[queued_index].original_value;
+    return value == 0 || value > request.get_original_value(index);
+  });
+  backlog_.insert(position, add_request({.scheduled = request.scheduled,
+                                         .offset = request.offset,
+                                         .length = request.length,
+                                         .type = request.type,
+                                         .original_value = request.get_original_value(index)}));
 }
 
 void DiskDriver::record_replies(Connection& connection) {

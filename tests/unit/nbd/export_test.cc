@@ -138,6 +138,7 @@ TEST_F(ExportTest, RefusesInvalidRequestsAndKeepsTheConnection) {
            {Command::kWrite, {0, kMaxRequestBytes + 512}},
            {Command::kBlockStatus, {0, 512}},
            {Command::kRead, {0, 512}, EINVAL, kCommandNoHole},
+           {Command::kWriteZeroes, {0, 512}, ENOTSUP, kCommandNoHole | kCommandFastZero},
            {Command{77}, {0, 512}},
        }) {
     client.send_request(input.command, ++cookie, input.range, input.flags);
@@ -326,6 +327,31 @@ TEST_F(ExportTest, WaitingWriteNeverStartsAfterACloseOrANewerWrite) {
     }
     EXPECT_EQ(complete_requests_for(1s), is_closed ? 512 : 512 + 4096);
   }
+}
+
+TEST_F(ExportTest, WritesZerosWithoutAHoleAsDataUntilTheConnectionCloses) {
+  RawClient& client = connect_negotiated_client();
+  client.send_request(Command::kWriteZeroes, 1, {512, kMiB}, kCommandNoHole);
+  for (uint64_t offset = 512; offset < 512 + kMiB; backend.complete_requests()) {
+    simulation.run_for(10ms);
+    EXPECT_TRUE(client.received.empty());
+    ASSERT_EQ(backend.requests.size(), 1);
+    const Request& request = backend.requests[0];
+    ASSERT_EQ(request.operation, Operation::kWrite);
+    ASSERT_EQ(request.range.offset, std::exchange(offset, request.range.end()));
+    EXPECT_EQ(std::ranges::count(request.data.span(), std::byte{}), request.range.length);
+  }
+  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
+  client.send_request(Command::kWriteZeroes, 2, {0, kGiB}, kCommandNoHole);
+  simulation.run_for(10ms);
+  client.connection.reset();
+  EXPECT_LT(complete_requests_for(1s), kMiB);
+  EXPECT_EQ(server.get_connection_count(), 0);
+}
+
+TEST_F(ExportTest, SmallUnreadRepliesCountWithTheirAllocations) {
+  connect_client_that_never_reads(512, frontend::kMaxConnectionBytes / 512);
+  EXPECT_LT(complete_requests_for(5s), 0.75 * frontend::kMaxConnectionBytes);
 }
 
 TEST(BlockStatus, MergesAdjacentRangesAndClipsToTheRequest) {

@@ -338,5 +338,18 @@ TEST_F(LifeCycle, SilentConnectionsDoNotLockOutAGuest) {
   EXPECT_EQ(get_backend().connection_count, kMaxExportConnectionCount);
 }
 
+TEST_F(LifeCycle, ZerosWithoutUnmapAreWrittenAndDiscardsHoldUpNoRead) {
+  agent->server.set_limits(2, 0);
+  guest.driver.submit_request({VIRTIO_BLK_T_WRITE_ZEROES, 0, {0, 512}});
+  for (uint64_t tag = 1; tag < 3; ++tag) {
+    guest.driver.submit_request({VIRTIO_BLK_T_DISCARD, tag, {tag * kGiB, kGiB}});
+  }
+  guest.submit_read(3, {kMiB, 512});
+  run_turns();
+  ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0, kGiB, 2 * kGiB, kMiB));
+  EXPECT_EQ(get_backend().requests[0].operation, Operation::kWrite);
+  EXPECT_EQ(get_backend().requests[1].operation, Operation::kZero);
+}
+
 }  // namespace
 }  // namespace flowdisk::vhost

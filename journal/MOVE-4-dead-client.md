@@ -7,3 +7,5 @@ Found by an independent test of the host agent (model-labelled).
 - **Fix:** The close marks those requests, and they fail if they are fenced. A connection reports a close while it does not read.
 - **Test:** `MigrationFault.FencedWriteOfAClosedConnectionNeverRuns`.
 - **Cost:** None known.
+- **The same mistake:** The requests before an NBD disconnect are not discarded at the close. Those that wait for the ownership now fail then:
+  `test_write_before_a_disconnect_does_not_wait_for_the_ownership`.

@@ -198,6 +198,7 @@ Result<pb::ClusterMap> plan_drain(const ApiCall& call, const pb::ClusterMap& map
 }
 
 Result<pb::ClusterMap> plan_removal(const ApiCall& call, const pb::ClusterMap& map) {
+  FLOWDISK_RETURN_IF_ERROR(call.state.damage.check_not_awaited(call.name));
   Result<pb::ClusterMap> next = remove_server(map, call.name);
   // A failed server holds no group after the rebuild, and needs no drain.
   if (next && is_active(map, call.name)) {
@@ -210,6 +211,9 @@ Result<pb::ClusterMap> plan_abandonment(const ApiCall& call, const pb::ClusterMa
   FieldReader fields(call.input);
   const bool accepts_data_loss = fields.read_flag("accept_data_loss");
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  if (!accepts_data_loss) {
+    FLOWDISK_RETURN_IF_ERROR(call.state.damage.check_not_awaited(call.name));
+  }
   return abandon_server(map, call.name, accepts_data_loss);
 }
 

@@ -76,6 +76,18 @@ void DamageMonitor::add_problems(std::vector<std::string>& problems) const {
   }
 }
 
+Result<> DamageMonitor::check_not_awaited(std::string_view name) const {
+  for (const Damage& damage : list_damage(state_)) {
+    if (std::ranges::count(damage.data->awaited_servers(), name) > 0) {
+      return make_error(ErrorCode::kConflict,
+                        "server '{}' may hold the only intact copy of sectors of disk '{}'; start "
+                        "it and wait for their repair, or abandon it with accept_data_loss",
+                        name, damage.disk_name);
+    }
+  }
+  return {};
+}
+
 void DamageMonitor::add_events() {
   timer_.start_after(kCheckInterval);
   const auto earlier_damage = std::exchange(reported_damage_, {});

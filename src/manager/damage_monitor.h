@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/error.h"
 #include "base/types.h"
 #include "runtime/event_loop.h"
 
@@ -19,6 +20,8 @@ class DamageMonitor {
   explicit DamageMonitor(LeaderState& state);
 
   void add_problems(std::vector<std::string>& problems) const;
+  /// Fails while the repair of unreadable data waits for the server `name`.
+  Result<> check_not_awaited(std::string_view name) const;
 
  private:
   void add_events();

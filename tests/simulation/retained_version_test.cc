@@ -195,9 +195,9 @@ TEST_F(RetainedVersion, ReplacesATornWriteOnceItsPartnerIsAbandoned) {
   cluster.move_disk();
   cluster.run_for(5s);
   EXPECT_FALSE(cluster.read_block());
-  ASSERT_EQ(
-      cluster.call_api("POST", "/v1/servers/server-1/abandon", nlohmann::json::object()).status,
-      200);
+  const std::string path = "/v1/servers/server-1/abandon";
+  EXPECT_EQ(cluster.call_api("POST", path, nlohmann::json::object()).status, 409);
+  ASSERT_EQ(cluster.call_api("POST", path, {{"accept_data_loss", true}}).status, 200);
   EXPECT_TRUE(cluster.read_block());
 }
 

@@ -51,6 +51,18 @@ TEST(DelayedRepair, KeepsTheOnlyIntactCopy) {
   EXPECT_EQ(get_store(cluster, 2).get_group_bytes(0), 0);
 }
 
+TEST(DelayedRepair, RefusesTheRemovalOfTheServerWithTheOnlyIntactCopy) {
+  SingleGroupCluster cluster;
+  cluster.leave_intact_copy_on_down_substitute();
+  cluster.run_for(5s);
+  const auto reply = cluster.call_api("DELETE", "/v1/servers/server-2");
+  EXPECT_THAT(reply.body.dump(), HasSubstr("may hold the only intact copy"));
+  cluster.get_server(2).start();
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.call_api("DELETE", "/v1/servers/server-2").status / 100, 2);
+  EXPECT_TRUE(cluster.read_block());
+}
+
 TEST(DelayedRepair, FailsNoRead) {
   SingleGroupCluster cluster;
   cluster.leave_intact_copy_on_down_substitute();

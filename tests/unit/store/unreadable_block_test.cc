@@ -106,5 +106,25 @@ TEST_P(DamagedFullStoreTest, TakesOverwritesAndKeepsEveryUnreadableBlock) {
 
 INSTANTIATE_TEST_SUITE_P(UsedShare, DamagedFullStoreTest, testing::Values(0.5, 0.7, 0.85));
 
+class ExhaustedLogTest : public DamagedFullStoreTest {};
+
+TEST_P(ExhaustedLogTest, TakesTheRepairsThatFreeItsSegments) {
+  fill_store();
+  int write_count = 0;
+  for (; write_count < 100'000 && maintain_until([&] { return store->can_accept_overwrite(); }); ++write_count) {
+    overwrite_intact_sectors();
+  }
+  ASSERT_FALSE(store->can_accept_overwrite());
+  for (uint64_t stripe = 0; stripe < device_offsets.size(); ++stripe) {
+    ASSERT_TRUE(maintain_until([&] { return store->can_accept_repair(); })) << stripe;
+    put_data({stripe * kStripeBytes, kUnitBytes}, get_tag(stripe));
+    wait_until_durable();
+  }
+  EXPECT_TRUE(maintain_until([&] { return store->can_accept_overwrite(); }));
+  EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(UsedShare, ExhaustedLogTest, testing::Values(0.9, 0.95, 1.0));
+
 }  // namespace
 }  // namespace flowdisk

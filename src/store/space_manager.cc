@@ -6,6 +6,8 @@ namespace {
 /// Free segments that only compaction, fences, labels and drops may use, beside the room for one
 /// checkpoint.
 constexpr int64_t kReservedSegments = 3;
+/// Unreadable blocks keep their segments, so the work that frees them may use part of the reserve.
+constexpr int64_t kMinRepairSpareSegments = -1;
 /// Segments that do not count as capacity: the superblocks, the reserve, the rounding of a
 /// checkpoint's room, and the two ends of the log.
 constexpr uint64_t kOverheadSegments = 1 + kReservedSegments + 1 + 3;
@@ -122,8 +124,8 @@ bool SpaceManager::can_accept_replacement() const {
 }
 
 bool SpaceManager::can_accept_repair() const {
-  return get_spare_segments() >= 0 &&
-         get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare);
+  return get_spare_segments() >= kMinRepairSpareSegments &&
+         get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxShareWithHistory);
 }
 
 bool SpaceManager::has_excess_history() const {
@@ -169,8 +171,15 @@ uint64_t SpaceManager::get_victim_generation() const {
 }
 
 bool SpaceManager::is_log_exhausted() const {
-  return get_spare_segments() <= 0 && !checkpointer_.is_active() &&
-         log_.get_size_since_checkpoint().total_bytes < segment_payload_bytes_;
+  return get_spare_segments() <= 0 && !checkpointer_.is_active() && !has_releasable_log();
+}
+
+bool SpaceManager::has_releasable_log() const {
+  // While writes wait, even a little log is worth a checkpoint if it has entered another segment.
+  return log_.get_size_since_checkpoint().total_bytes >= segment_payload_bytes_ ||
+         (get_spare_segments() <= 0 && log_.get_log_segments().size() > 1 &&
+          log_.get_log_segments().back().first_sequence >
+              log_.get_superblock().checkpoint_end_sequence + 1);
 }
 
 bool SpaceManager::should_start_round() const {
@@ -183,7 +192,7 @@ bool SpaceManager::start_round() {
   // The rounds around damage may gain nothing, so they leave most of the reserve alone.
   return compactor_.start_round(scale_bytes(segment_payload_bytes_, max_share),
                                 choose_placement()) ||
-         (is_log_exhausted() && get_spare_segments() >= -1 &&
+         (is_log_exhausted() && get_spare_segments() >= kMinRepairSpareSegments &&
           compactor_.start_round_around_damage(/*may_use_segment=*/get_spare_segments() == 0));
 }
 
@@ -196,8 +205,7 @@ bool SpaceManager::can_step_checkpoint() const {
   return get_replay_cost() >= get_checkpoint_interval() ||
          (checkpointer_.get_completed_count() < requested_checkpoint_count_ &&
           get_spare_segments() > 0) ||
-         (is_log_in_the_way &&
-          log_.get_size_since_checkpoint().total_bytes >= segment_payload_bytes_);
+         (is_log_in_the_way && has_releasable_log());
 }
 
 MaintenanceNeed SpaceManager::get_maintenance_need() const {

@@ -35,6 +35,7 @@ class SpaceManager {
   bool is_space_low() const { return get_spare_segments() <= 2 * urgent_segments_; }
   /// Returns true if writes wait, and no checkpoint would free a segment.
   bool is_log_exhausted() const;
+  bool has_releasable_log() const;
   bool has_excess_garbage() const;
   uint64_t get_retained_checkpoint_bytes() const {
     return state_.get_retained().get_entry_count() * kMaxRetainedEntryLogBytes;

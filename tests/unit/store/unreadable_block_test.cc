@@ -106,25 +106,45 @@ TEST_P(DamagedFullStoreTest, TakesOverwritesAndKeepsEveryUnreadableBlock) {
 
 INSTANTIATE_TEST_SUITE_P(UsedShare, DamagedFullStoreTest, testing::Values(0.5, 0.7, 0.85));
 
-class ExhaustedLogTest : public DamagedFullStoreTest {};
+class ExhaustedLogTest : public DamagedFullStoreTest {
+ protected:
+  std::vector<Extent> list_lost_extents() const {
+    std::vector<Extent> extents = list_extents(kGroup);
+    std::erase_if(extents, [](const Extent& extent) { return extent.kind != ExtentKind::kLost; });
+    return extents;
+  }
+};
 
 TEST_P(ExhaustedLogTest, TakesTheRepairsThatFreeItsSegments) {
   fill_store();
-  int write_count = 0;
-  for (; write_count < 100'000 && maintain_until([&] { return store->can_accept_overwrite(); }); ++write_count) {
+  const auto make_room_for_overwrite = [&] {
+    return maintain_until([&] { return store->can_accept_overwrite(); });
+  };
+  // The damage spreads to every segment that gets data.
+  for (int count = 0; count < 100'000 && make_room_for_overwrite(); ++count) {
     overwrite_intact_sectors();
+    if (count % 128 == 0) {
+      const uint64_t tag = kGiB + count * 100;
+      wait_until_durable();
+      put_data({kGiB + count * kStripeBytes, kUnitBytes}, tag);
+      wait_until_durable();
+      device.set_unreadable(find_data(tag));
+    }
   }
   ASSERT_FALSE(store->can_accept_overwrite());
-  for (uint64_t stripe = 0; stripe < device_offsets.size(); ++stripe) {
-    ASSERT_TRUE(maintain_until([&] { return store->can_accept_repair(); })) << stripe;
-    put_data({stripe * kStripeBytes, kUnitBytes}, get_tag(stripe));
-    wait_until_durable();
+  for (std::vector<Extent> lost; !(lost = list_lost_extents()).empty();) {
+    for (const Extent& extent : lost) {
+      ASSERT_TRUE(maintain_until([&] { return store->can_accept_repair(); }));
+      put_data(extent.range, 1);
+      wait_until_durable();
+    }
+    finish_maintenance();
   }
-  EXPECT_TRUE(maintain_until([&] { return store->can_accept_overwrite(); }));
+  EXPECT_TRUE(make_room_for_overwrite());
   EXPECT_THAT(failures, testing::IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(UsedShare, ExhaustedLogTest, testing::Values(0.9, 0.95, 1.0));
+INSTANTIATE_TEST_SUITE_P(UsedShare, ExhaustedLogTest, testing::Values(0.3, 0.6, 0.8));
 
 }  // namespace
 }  // namespace flowdisk

@@ -6,7 +6,6 @@ The README has the symptoms, and `tests/reproductions` the scripts. Causes and f
 | ID | Cause | Fix to try |
 | --- | --- | --- |
 | MOVE-11 | An idle QEMU 7.2 does not reconnect, and `attached_disk.cc` forgets its client after 20 s. | Count a client that a restart disconnected until one connects. |
-| LIMIT-8 | `RangeRunner::fill_pipeline` starts no job while the newest has parts left. | Interleave the jobs. |
 
 Seven records under random faults, with 372,479 requests, had one violation, which was MOVE-1.
 Model-labelled. Unchanged programs of 867dcea, on 3 cores of a busy machine, with stores of 256 MiB in /dev/shm. Causes come from reading the code, and no fix was built.

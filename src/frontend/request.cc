@@ -48,13 +48,12 @@ void Client::send_success(const Request& request, std::span<Buffer> data) {
   if (request.fill_range.length == 0) {
     finish_request(request.sequence);
     deliver_success(request, data);
-  } else if (request.range.end() == request.fill_range.end()) {
+  } else if (!request.has_next_step()) {
     finish_request(request.sequence);
     deliver_success(get_fill_request(request), data);
   } else if (request.sequence <= discarded_sequence_ || !is_writer()) {
     send_error(request, describe_newer_writer());
   } else {
-    registry_.backend_.record_arrival(*this);
     add_waiting_request(make_fill_step(request, request.range.end()));
     schedule_start(request.sequence);
   }
@@ -98,6 +97,12 @@ void Client::add_waiting_request(Request request) {
   registry_.backend_.set_blocked_count(++registry_.blocked_count_);
 }
 
+void Client::record_deferral(const Request& request) {
+  registry_.order_.mark_applied(request.sequence, [](const RequestOrder::Entry& entry) {
+    entry.client->schedule_start(entry.key);
+  });
+}
+
 void Client::finish_request(uint64_t sequence) {
   registry_.order_.remove_request(
       sequence, [](const RequestOrder::Entry& entry) { entry.client->schedule_start(entry.key); });
@@ -123,6 +128,7 @@ Request Client::take_waiting_request(uint64_t sequence) {
 
 void Client::record_close() {
   is_open_ = false;
+  registry_.backend_.record_close(*this);
   registry_.backend_.set_connection_count(--registry_.connection_count_);
 }
 

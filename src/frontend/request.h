@@ -34,6 +34,9 @@ struct Request {
   ByteRange fill_range;
   /// The position in the arrival order of all connections. `Client` sets it.
   uint64_t sequence = 0;
+
+  /// Returns true for a write of `fill_range` whose success causes no reply.
+  bool has_next_step() const { return fill_range.length > 0 && range.end() < fill_range.end(); }
 };
 
 class Backend {
@@ -42,6 +45,9 @@ class Backend {
 
   /// Runs when `client` has received a request, which may wait for others before its `submit`.
   virtual void record_arrival(const Client& /*client*/) {}
+  /// `client` has a reply of this cost from an earlier connection, which its peer has not read.
+  virtual void record_inherited_reply(Client& /*client*/, uint64_t /*units*/, uint64_t /*bytes*/) {}
+  virtual void record_close(const Client& /*client*/) {}
   /// Receives the number of requests that wait for overlapping ones, whenever it changes.
   virtual void set_blocked_count(size_t /*request_count*/) {}
 
@@ -95,6 +101,18 @@ class Client {
 
   /// Returns a lower bound on the replies that the peer has not read. Makes no system call.
   virtual size_t count_unread_replies() const { return 0; }
+  /// May make a system call.
+  virtual bool has_unread_replies() const { return count_unread_replies() > 0; }
+  /// Returns true if replies may wait until the peer has read the earlier ones.
+  virtual bool can_defer_replies() const { return true; }
+  /// A front end that cannot defer replies takes no request from a queue with unread ones while
+  /// this is set.
+  virtual void set_backpressure(bool /*is_enabled*/) {}
+  /// Closes the connection, if that keeps unread replies from the peer.
+  virtual void recall_replies() {}
+
+  /// `request` has succeeded, and its reply waits for the peer. Other connections need not wait.
+  void record_deferral(const Request& request);
 
   /// `data` holds the consecutive pieces of a read.
   void send_success(const Request& request, std::span<Buffer> data);

@@ -26,6 +26,7 @@ class RequestOrder {
     ByteRange range;
     Operation operation = Operation::kRead;
     uint32_t predecessor_count = 0;
+    bool is_applied = false;
   };
 
   /// Returns true if the request may start now.
@@ -54,11 +55,25 @@ class RequestOrder {
     write_count_ -= changes_data(removed.operation) ? 1 : 0;
   }
 
+  /// The request has taken effect and has no reply yet, so only the writes of its own connection
+  /// still wait for it. `on_ready` is as in `remove_request`.
+  void mark_applied(uint64_t key, absl::FunctionRef<void(const Entry&)> on_ready) {
+    const auto position = std::ranges::find(entries_, key, &Entry::key);
+    for (auto entry = std::next(position); entry != entries_.end(); ++entry) {
+      if (entry->client != position->client && must_wait(*entry, *position) &&
+          --entry->predecessor_count == 0) {
+        on_ready(*entry);
+      }
+    }
+    position->is_applied = true;
+  }
+
  private:
   static bool must_wait(const Entry& later, const Entry& earlier) {
     // The backend orders the writes of different connections.
     return later.range.overlaps(earlier.range) && changes_data(earlier.operation) &&
-           changes_data(later.operation) == (later.client == earlier.client);
+           changes_data(later.operation) == (later.client == earlier.client) &&
+           (later.client == earlier.client || !earlier.is_applied);
   }
 
   /// In arrival order. A scan is faster than a tree at usual queue depths.

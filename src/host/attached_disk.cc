@@ -49,12 +49,7 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
       pipeline_(context, get_attachment().disk(),
                 {.on_request_held = [this] { request_ownership(); },
                  .on_connection_count_changed = [this] { handle_connection_count_changed(); },
-                 .on_lightness_changed = [this] { apply_traffic_class(); },
-                 .has_unread_replies =
-                     [this] {
-                       return nbd_export_.has_unread_replies() ||
-                              vhost_export_.has_unread_replies();
-                     }}),
+                 .on_lightness_changed = [this] { apply_traffic_class(); }}),
       nbd_export_(context.loop, clients_, {stored_.export_name(), get_attachment().size_bytes()},
                   context.client_memory),
       vhost_export_(context.loop, clients_, stored_.export_name(), get_attachment().size_bytes(),
@@ -259,7 +254,9 @@ void AttachedDisk::acquire_ownership() {
     return;
   }
   if (stored_.session_counter() == 0) {
-    pipeline_.get_gate().restart(get_predecessor_lead());
+    // A guest may have brought unread replies from a connection that the predecessor has forgotten.
+    LimitGate& gate = pipeline_.get_gate();
+    gate.restart(std::max(get_predecessor_lead(), gate.compute_lead()));
   }
   if (!stored_.has_covered_session_counter()) {
     stored_.set_covered_session_counter(stored_.session_counter());

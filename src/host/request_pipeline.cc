@@ -8,7 +8,7 @@ constexpr double kLightLocalReplyRate = 256;
 constexpr RequestCost kStepCost{.units = 1};
 /// Covers the wait for the read leases, and then that of an overdue request in a storm.
 constexpr Duration kMaxDrainServerWait = 10s;
-/// A client that reads no replies can make the limiter wait without an end.
+/// The limiter can make a large request wait for minutes.
 constexpr Duration kMaxDrainDuration = 20s;
 
 /// `result` is a `DiskReply::result` other than success.
@@ -52,23 +52,24 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks ca
       on_connection_count_changed_(std::move(callbacks.on_connection_count_changed)),
       lightness_timer_(context.loop, std::move(callbacks.on_lightness_changed)),
       advance_timer_(context.loop, [this] { advance_queues(); }),
-      gate_(context.loop, context.store, advance_timer_, std::move(callbacks.has_unread_replies)),
+      gate_(context.loop, context.store, advance_timer_),
       lease_(context.loop, context.pool, disk,
              [this](IoResult result) { handle_probe_result(result); }),
       meter_(context.meters, context.loop.now()),
-      range_runner_(context.pool, disk,
-                    {.submit_step =
-                         [this](const frontend::Request& request, const RangeStep& step,
-                                RangeRunner::StepCallback on_done) {
-                           add_entry(request, kStepCost,
-                                     std::make_unique<Step>(step, std::move(on_done)));
-                         },
-                     .on_success = [this] { gate_.record_reply(kStepCost); },
-                     .on_waiting_count =
-                         [this](size_t count) {
-                           waiting_range_count_ = count;
-                           update_hidden_depth();
-                         }}) {}
+      range_runner_(
+          context.pool, disk,
+          {.submit_step =
+               [this](const frontend::Request& request, const RangeStep& step,
+                      RangeRunner::StepCallback on_done) {
+                 add_entry(request, kStepCost, std::make_unique<Step>(step, std::move(on_done)));
+               },
+           .on_success =
+               [this](frontend::Client& client) { gate_.record_reply(client, kStepCost); },
+           .on_waiting_count =
+               [this](size_t count) {
+                 waiting_range_count_ = count;
+                 update_hidden_depth();
+               }}) {}
 
 void RequestPipeline::set_blocked_count(size_t request_count) {
   blocked_count_ = request_count;
@@ -101,14 +102,22 @@ void RequestPipeline::add_entry(frontend::Request request, RequestCost cost,
   }
   Queue& queue = can_serve(request) ? waiting_ : held_;
   const frontend::Client& client = *request.client;
-  queue.insert(
-      &queue == &waiting_ ? find_fair_position(client) : queue.end(),
+  auto position = queue.end();
+  // A request that has waited for an overlapping one does not wait for the whole queue again.
+  if (!step && request.fill_range.length == 0 && request.sequence < last_sequence_) {
+    position = std::ranges::find_if(queue, [&request](const Entry& entry) {
+      return entry.request.client == request.client && entry.request.sequence > request.sequence;
+    });
+  }
+  last_sequence_ = std::max(last_sequence_, request.sequence);
+  const auto entry = queue.insert(
+      &queue == &waiting_ && position == queue.end() ? find_fair_position(client) : position,
       {.request = std::move(request), .cost = cost, .arrival_time = now, .step = std::move(step)});
   if (&queue == &held_ && !client.is_open()) {
     advance_timer_.start_soon();
   } else if (&queue == &held_) {
     on_request_held_();
-  } else if (queue.size() == 1) {
+  } else if (entry == queue.begin()) {
     dispatch_requests();
   }
 }
@@ -179,6 +188,7 @@ void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
     return request.client->get_id() == client_id && (!only_writes || is_write(request));
   };
   cancel_requests(is_discarded, describe_failure(std::nullopt));
+  restore_replies(held_replies_, is_discarded, context_.loop.now());
   fail_requests({&held_replies_}, is_discarded, describe_failure(std::nullopt));
   if (flow_ != nullptr) {
     flow_->discard_requests(client_id, only_writes);
@@ -377,15 +387,54 @@ bool RequestPipeline::admit_reply(const Entry& entry) {
          pass_limiter(Limiter::Stage::kReply, entry);
 }
 
+bool RequestPipeline::defer_reply(Time now) {
+  const Entry& entry = completed_.front();
+  if (entry.step || entry.request.has_next_step() ||
+      !gate_.defer_reply(*entry.request.client, entry.cost)) {
+    return false;
+  }
+  meter_.record_departure(entry.request.operation, entry.cost, /*is_success=*/false, now);
+  entry.request.client->record_deferral(entry.request);
+  deferred_replies_.splice(deferred_replies_.end(), completed_, completed_.begin());
+  return true;
+}
+
+void RequestPipeline::restore_replies(Queue& target, RequestPredicate predicate, Time now) {
+  Queue restored;
+  move_entries(deferred_replies_, restored, predicate);
+  for (Entry& entry : restored) {
+    meter_.record_arrival(entry.cost, /*is_resent=*/false, now);
+    entry.dispatch_time = entry.completion_time = now;
+  }
+  target.splice(target.begin(), restored);
+}
+
 void RequestPipeline::send_replies(Time now) {
-  while (!completed_.empty() && admit_reply(completed_.front())) {
+  if (!deferred_replies_.empty()) {
+    const bool has_session = flow_ != nullptr && !is_fenced_;
+    restore_replies(
+        has_session ? completed_ : held_replies_,
+        [this](const auto& request) { return !gate_.is_deferring(*request.client); }, now);
+    if (!held_replies_.empty()) {
+      on_request_held_();
+    }
+  }
+  while (!completed_.empty()) {
+    if (defer_reply(now)) {
+      continue;
+    }
     Entry& entry = completed_.front();
+    if (!admit_reply(entry)) {
+      return;
+    }
     const frontend::Request& request = entry.request;
     meter_.record_departure(request.operation, entry.cost, /*is_success=*/true, now);
     if (entry.step) {
       entry.step->on_done(nullptr);
     } else {
-      gate_.record_reply(entry.cost);
+      if (!request.has_next_step()) {
+        gate_.record_reply(*request.client, entry.cost);
+      }
       record_latency(entry, now);
       request.client->send_success(request, entry.reply.data);
     }

@@ -26,12 +26,15 @@ class RequestPipeline final : public frontend::Backend {
     Task on_connection_count_changed;
     /// Runs soon after `is_light` has changed.
     Task on_lightness_changed;
-    Callback<bool()> has_unread_replies;
   };
 
   RequestPipeline(HostContext& context, DiskId disk, Callbacks callbacks);
 
   void record_arrival(const frontend::Client& client) override { gate_.record_arrival(client); }
+  void record_inherited_reply(frontend::Client& client, uint64_t units, uint64_t bytes) override {
+    gate_.record_inherited_reply(client, {units, bytes});
+  }
+  void record_close(const frontend::Client& client) override { gate_.record_close(client); }
   void set_blocked_count(size_t request_count) override;
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
@@ -110,6 +113,11 @@ class RequestPipeline final : public frontend::Backend {
   void handle_probe_result(IoResult result);
   /// Like `pass_limiter`, and also requires the lease of a limited disk.
   bool admit_reply(const Entry& entry);
+  /// Moves the first completed request to `deferred_replies_` and returns true, if the gate says
+  /// so.
+  bool defer_reply(Time now);
+  /// Puts the matching entries of `deferred_replies_` at the front of `target`.
+  void restore_replies(Queue& target, RequestPredicate predicate, Time now);
   void send_replies(Time now);
   void record_latency(const Entry& entry, Time now);
   void fail_request(Queue& queue, Queue::iterator entry, const Error& error);
@@ -144,6 +152,11 @@ class RequestPipeline final : public frontend::Backend {
   Queue completed_;
   /// Completed before a fence. Their replies need the budget of a later session.
   Queue held_replies_;
+  /// Their clients have too many unread replies. They delay no other request and no drain, and the
+  /// meter does not count them as demand.
+  Queue deferred_replies_;
+  /// The highest of any entry so far.
+  uint64_t last_sequence_ = 0;
   bool was_dispatch_limited_ = false;
   /// The requests that the meter has not seen: in the front ends, and in `range_runner_`.
   size_t blocked_count_ = 0;

@@ -115,6 +115,14 @@ bool Client::is_stalled() const {
          context_.loop.now() >= progress_time_ + kStallTimeout;
 }
 
+void Client::recall_replies() {
+  if (connection_ && connection_->get_queued_bytes() > 0) {
+    close_with_error({ErrorCode::kUnavailable,
+                      "its unread replies leave too little of the disk's limit for a request of "
+                      "another connection"});
+  }
+}
+
 void Client::close_with_error(const Error& error) {
   spdlog::warn("disk {}: closing NBD connection {}: {}", context_.description.name, get_id(),
                error.message);

@@ -39,7 +39,10 @@ class Client final : public frontend::Client, private ConnectionHandler {
   bool is_negotiating() const { return handshake_ != nullptr; }
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return connection_ == nullptr && request_count_ == 0; }
-  bool has_unread_replies() const { return connection_ && connection_->has_undelivered_bytes(); }
+  bool has_unread_replies() const override {
+    return connection_ && connection_->has_undelivered_bytes();
+  }
+  void recall_replies() override;
   void set_traffic_class(TrafficClass traffic_class) {
     if (connection_) {
       connection_->set_traffic_class(traffic_class);

@@ -53,10 +53,6 @@ void Export::set_traffic_class(TrafficClass traffic_class) {
   }
 }
 
-bool Export::has_unread_replies() const {
-  return std::ranges::any_of(clients_, &Client::has_unread_replies);
-}
-
 void Export::close_stalled_clients() {
   if (std::ranges::none_of(clients_, [](const auto& client) {
         return client->is_waiting_for_memory() && !client->is_stalled();

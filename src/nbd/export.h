@@ -27,7 +27,6 @@ class Export {
   /// Applies to the open connections and to later ones.
   void set_traffic_class(TrafficClass traffic_class);
   size_t get_connection_count() const { return clients_.size(); }
-  bool has_unread_replies() const;
 
  private:
   void service_clients();

@@ -18,7 +18,6 @@ class Client final : private IpcHandler {
   bool is_finished() const { return !is_open() && device_.is_idle(); }
   /// Returns true if the front end has not negotiated features.
   bool is_negotiating() const { return is_open() && !is_negotiated_; }
-  bool has_unread_replies() const { return device_.count_unread_replies() > 0; }
   Time find_space_wait_start() const { return device_.find_space_wait_start(); }
   void set_traffic_class(TrafficClass traffic_class);
 

@@ -71,7 +71,46 @@ Result<> Device::set_kick(Virtqueue& queue, std::unique_ptr<Event> kick) {
   kick->watch_signals([this, &queue] { mark_ready(queue); });
   mark_ready(queue);
   stop_timer_.cancel();
-  return queue.set_kick(std::move(kick));
+  const bool was_started = queue.is_started();
+  FLOWDISK_RETURN_IF_ERROR(queue.set_kick(std::move(kick)));
+  if (was_started) {
+    return {};
+  }
+  if (!queue.was_stopped()) {
+    record_inherited_replies(queue);
+  } else if (queue.was_reset()) {
+    // The firmware starts only the first queue.
+    for (auto& [index, other_queue] : queues_) {
+      other_queue.forget_unread_completions();
+    }
+  }
+  return {};
+}
+
+void Device::record_inherited_replies(const Virtqueue& queue) {
+  if (context_.limit_units == 0 && context_.limit_bytes == 0) {
+    return;
+  }
+  // The driver keeps a request's descriptors until it has read the completion.
+  for (const uint16_t head : queue.list_unread_heads()) {
+    DescriptorChain chain;
+    if (!queue.read_chain(head, chain)) {
+      continue;
+    }
+    if (const Result<BlockRequest> request = parse_block_request(chain, context_.disk_bytes)) {
+      context_.registry.get_backend().record_inherited_reply(*this, count_limit_units(*request),
+                                                             request->count_data_bytes());
+    }
+  }
+}
+
+void Device::set_backpressure(bool is_enabled) {
+  // The driver sends no kick when it reads its completions.
+  if (std::exchange(has_backpressure_, is_enabled)) {
+    for (auto& [index, queue] : queues_) {
+      mark_ready(queue);
+    }
+  }
 }
 
 void Device::mark_ready(Virtqueue& queue) {
@@ -203,8 +242,9 @@ Result<bool> Device::take_available_request() {
     }
     return true;
   };
+  const bool is_held = has_backpressure_ && queue.is_driver_behind();
   const Result<std::optional<uint16_t>> head =
-      queue.is_running() ? queue.peek_request() : std::nullopt;
+      queue.is_running() && !is_held ? queue.peek_request() : std::nullopt;
   if (!head || !*head) {
     return remove_queue(head ? nullptr : &head.error());
   }

@@ -51,6 +51,9 @@ class Device final : public frontend::Client {
   Time find_space_wait_start() const;
 
   size_t count_unread_replies() const override;
+  /// A stopping queue waits for its replies.
+  bool can_defer_replies() const override { return false; }
+  void set_backpressure(bool is_enabled) override;
   void deliver_success(const frontend::Request& request, std::span<Buffer> data) override;
   void deliver_block_status(const frontend::Request& request,
                             std::span<const ByteRange> allocated_ranges) override;
@@ -78,6 +81,8 @@ class Device final : public frontend::Client {
     bool is_write() const { return request.operation && changes_data(*request.operation); }
   };
 
+  /// Reports the completions that a restored or migrated guest has not read.
+  void record_inherited_replies(const Virtqueue& queue);
   /// Returns false while a queue with interrupted requests is not running.
   bool collect_interrupted_requests();
   /// These return false if no request can be taken now.
@@ -119,6 +124,7 @@ class Device final : public frontend::Client {
   Timer stop_timer_;
   /// The backend still holds returned requests. No request may overtake those.
   bool has_returned_requests_ = false;
+  bool has_backpressure_ = false;
   bool is_recovery_pending_ = false;
   /// In their original order. They go before all available requests.
   std::deque<InflightRequest> interrupted_requests_;

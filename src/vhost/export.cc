@@ -63,10 +63,6 @@ size_t Export::count_open_connections() const {
   return std::ranges::count_if(clients_, &Client::is_open);
 }
 
-bool Export::has_unread_replies() const {
-  return std::ranges::any_of(clients_, &Client::has_unread_replies);
-}
-
 void Export::add_connection(std::unique_ptr<IpcConnection> connection) {
   if (count_open_connections() == kMaxExportConnectionCount) {
     // Connections that never send a message must not lock out a reconnecting VM.

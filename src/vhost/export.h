@@ -39,7 +39,6 @@ class Export {
   Time find_space_wait_start() const;
   size_t get_connection_count() const { return clients_.size(); }
   size_t count_open_connections() const;
-  bool has_unread_replies() const;
 
  private:
   void add_connection(std::unique_ptr<IpcConnection> connection);

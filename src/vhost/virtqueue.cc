@@ -112,6 +112,9 @@ std::optional<uint16_t> Virtqueue::finish_stop() {
   }
   // A paused guest reads them when it continues.
   unread_count_at_stop_ = count_unread_completions();
+  if (is_started()) {
+    stop_position_ = get_used_position();
+  }
   is_stopping_ = has_failed_ = false;
   kick_.reset();
   rings_ = {};
@@ -155,6 +158,8 @@ Result<std::optional<uint16_t>> Virtqueue::peek_request() {
 
 void Virtqueue::take_request(uint16_t head) {
   ++next_available_index_;
+  is_polled_ = has_event_index() && load_word(get_used_event()) == 0 &&
+               (is_polled_ || was_completed_.test(head));
   is_taken_.set(head);
   incomplete_heads_.push_back(head);
   if (state_.inflight_region) {
@@ -226,6 +231,7 @@ void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
     state_.inflight_region->end_completion(index_, head);
   }
   is_taken_.reset(head);
+  was_completed_.set(head);
 }
 
 void Virtqueue::notify_driver() {
@@ -249,8 +255,21 @@ size_t Virtqueue::count_unread_completions() const {
     return 0;
   }
   // A driver that uses interrupts keeps this field at the next completion that it will read.
-  const uint16_t unread_count = used_index_ - load_word(get_used_event());
-  return unread_count <= size_ ? unread_count : 0;
+  const uint16_t used_event = load_word(get_used_event());
+  const uint16_t unread_count = used_index_ - used_event;
+  return unread_count <= size_ && (used_event != 0 || !is_polled_) ? unread_count : 0;
+}
+
+bool Virtqueue::is_driver_behind() const {
+  return is_started() && count_unread_completions() > 0 && load_word(get_used_event()) != 0;
+}
+
+std::vector<uint16_t> Virtqueue::list_unread_heads() const {
+  std::vector<uint16_t> heads;
+  for (size_t count = count_unread_completions(); count > 0; --count) {
+    heads.push_back(load_word(rings_.used->ring[(used_index_ - count) & (size_ - 1)].id));
+  }
+  return heads;
 }
 
 Result<> Virtqueue::map_rings() {

@@ -75,6 +75,16 @@ class Virtqueue {
   void notify_driver();
   /// Needs the event index feature, and returns 0 without it.
   size_t count_unread_completions() const;
+  /// Returns true if there are such completions, and the driver is known to report its progress.
+  bool is_driver_behind() const;
+  /// Returns their heads. Requires a started queue.
+  std::vector<uint16_t> list_unread_heads() const;
+  /// The guest has reset the device, and will not read what it left at the stop.
+  void forget_unread_completions() { unread_count_at_stop_ = 0; }
+  /// Returns true if the queue has been stopped on this connection.
+  bool was_stopped() const { return stop_position_.has_value(); }
+  /// Returns true if the started queue does not continue where it stopped.
+  bool was_reset() const { return stop_position_ && *stop_position_ != get_used_position(); }
 
  private:
   struct Rings {
@@ -85,6 +95,10 @@ class Virtqueue {
     uint64_t available_guest_address = 0;
   };
 
+  /// The address of the used ring, and its index.
+  using UsedPosition = std::pair<uint64_t, uint16_t>;
+
+  UsedPosition get_used_position() const { return {addresses_.used_user_addr, used_index_}; }
   Result<> map_rings();
   Result<> start_rings();
   void recover_requests();
@@ -118,8 +132,13 @@ class Virtqueue {
   size_t unread_count_at_stop_ = 0;
   /// Of the taken and the interrupted requests, whose slots precede `next_available_index_`.
   std::deque<uint16_t> incomplete_heads_;
+  std::optional<UsedPosition> stop_position_;
   /// By head.
   std::bitset<kMaxQueueSize> is_taken_;
+  std::bitset<kMaxQueueSize> was_completed_;
+  /// The driver has reused a head while its event index was 0. Linux leaves that index at 0 in a
+  /// queue that it polls, and sets no flag.
+  bool is_polled_ = false;
   std::vector<InflightRequest> interrupted_requests_;
 };
 

@@ -204,16 +204,51 @@ TEST_F(Requests, AreUnreadUntilTheDriverTakesTheirCompletions) {
   guest.driver.set_paused(true);
   guest.submit_read(1);
   run_turns();
-  EXPECT_FALSE(agent->server.has_unread_replies());
+  const frontend::Client& client = *get_backend().requests.at(0).client;
+  EXPECT_FALSE(client.has_unread_replies());
   complete_requests();
-  EXPECT_TRUE(agent->server.has_unread_replies());
+  EXPECT_TRUE(client.has_unread_replies());
   guest.front_end.stop_queues();
   run_turns();
-  EXPECT_TRUE(agent->server.has_unread_replies());
+  EXPECT_TRUE(client.has_unread_replies());
   guest.front_end.start_queues();
   guest.driver.set_paused(false);
   run_turns();
-  EXPECT_FALSE(agent->server.has_unread_replies());
+  EXPECT_FALSE(client.has_unread_replies());
+}
+
+TEST_F(Requests, AreNotUnreadInAQueueThatTheDriverPolls) {
+  const sim::GuestDriver::Queue& queue = guest.driver.get_queues()[0];
+  const frontend::Client* client = nullptr;
+  for (uint64_t tag = 1; tag <= 3; ++tag) {
+    guest.submit_read(tag);
+    run_turns();
+    client = get_backend().requests.at(0).client;
+    complete_requests();
+    // Linux never updates the event index of such a queue.
+    queue.available->ring[guest.driver.get_options().queue_size] = 0;
+  }
+  EXPECT_FALSE(client->has_unread_replies());
+}
+
+TEST_F(Requests, AreNotUnreadAfterAResetThatStartsOnlyTheFirstQueue) {
+  guest.submit_read(1);
+  complete_requests();
+  guest.driver.set_paused(true);
+  guest.submit_read(2, {0, kUnitBytes}, 1);
+  run_turns();
+  const frontend::Client& client = *get_backend().requests.at(0).client;
+  complete_requests();
+  guest.front_end.stop_queues();
+  run_turns();
+  EXPECT_TRUE(client.has_unread_replies());
+  const sim::GuestDriver::Queue& queue = guest.driver.get_queues()[0];
+  queue.used->idx = queue.available->idx = 0;
+  queue.available->ring[guest.driver.get_options().queue_size] = 0;
+  guest.front_end.send_message(MessageType::kSetRingBase, {}, vhost_vring_state{0, 0});
+  guest.front_end.send_message(MessageType::kSetRingKick, {queue.kick}, uint64_t{0});
+  run_turns();
+  EXPECT_FALSE(client.has_unread_replies());
 }
 
 TEST_F(Requests, WaitForSpaceAndFailOnOtherErrors) {

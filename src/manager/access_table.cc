@@ -15,8 +15,9 @@ void AccessTable::handle_report(const std::string& server, const pb::AccessRepor
     }
   }
   for (const pb::Revocation& deletion : report.deletions()) {
-    uint32_t& epoch = disks_[deletion.disk()].deletion_attach_epoch;
-    epoch = std::max(epoch, deletion.minimum_attach_epoch());
+    DiskAccess& access = disks_[deletion.disk()];
+    access.deletion_count = std::max(access.deletion_count, deletion.deletion_count());
+    access.is_purged |= deletion.is_deleted();
   }
 }
 

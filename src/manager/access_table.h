@@ -13,16 +13,15 @@ class AccessTable {
     uint32_t owner_attach_epoch = 0;
     /// Empty if no server knows it.
     std::string owner_name;
-    /// The disk was deleted before this attach epoch, and after the previous one. 0 means never.
-    uint32_t deletion_attach_epoch = 0;
+    uint32_t deletion_count = 0;
+    bool is_purged = false;
   };
 
   void handle_report(const std::string& server, const pb::AccessReport& report);
 
   DiskAccess get_access(DiskId disk) const;
-  /// A server of release 88abd4d or earlier sends no report.
-  bool has_any_report() const { return !reported_servers_.empty(); }
-  /// Returns true if each server that is up in `map` has reported.
+  /// Returns true if each server that is up in `map` has reported. One of release 88abd4d or
+  /// earlier never does.
   bool has_every_report(const pb::ClusterMap& map) const;
 
  private:

@@ -85,7 +85,9 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
           "would not survive a rollback");
     }
     FLOWDISK_RETURN_IF_ERROR(check_restore(request));
-    pb::DiskRecord disk = **stored;
+    const pb::DiskRecord before =
+        request.is_forced ? assume_unreported_owner(state_, **stored) : **stored;
+    pb::DiskRecord disk = before;
     const bool has_new_domain_state =
         client_.role == Role::kHook && record_domain(disk, request.host);
     if (client_.role == Role::kHook && request.is_migration) {
@@ -110,7 +112,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
         assign_owner(disk, request.host, change.get_revision());
       }
       disk.clear_standby_host();
-      record_fenced_hosts(**stored, disk);
+      record_fenced_hosts(before, disk);
       change.put_disk_and_revoke(disk, disk.attach_epoch());
       change.add_event(pb::EventRecord::DISK_FORCE_ATTACHED, client_.name, disk,
                        fmt::format("forced disk {} from host {} to host {}", disk.name(),

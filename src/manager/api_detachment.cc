@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "manager/api_handlers.h"
+#include "manager/restore_guard.h"
 
 namespace flowdisk {
 namespace {
@@ -70,7 +71,13 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   const std::string& host = request.host;
   const auto stored = resolve_disk(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(stored);
-  pb::DiskRecord disk = **stored;
+  pb::DiskRecord before = assume_unreported_owner(call.state, **stored);
+  if (!host.empty() && host != before.host()) {
+    before = **stored;
+  } else if (!request.is_forced && before.attach_epoch() != (*stored)->attach_epoch()) {
+    return check_no_unreported_owner(call.state, **stored);
+  }
+  pb::DiskRecord disk = before;
   const bool ends_export = !list_detached_hosts(&disk, request).empty();
   if (remove_fenced_host(disk, host) && !ends_export) {
     change.put_disk(disk);
@@ -81,6 +88,9 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
     return {};
   }
   if (disk.host().empty()) {
+    if (disk.attach_epoch() != (*stored)->attach_epoch()) {
+      change.put_disk_and_revoke(disk, disk.attach_epoch() + 1);
+    }
     return {};
   }
   if (!ends_export) {
@@ -96,14 +106,14 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   }
   disk.clear_standby_host();
   if (request.is_forced) {
-    record_fenced_hosts(**stored, disk);
+    record_fenced_hosts(before, disk);
   }
   change.put_disk_and_revoke(disk, disk.attach_epoch() + (disk.host().empty() ? 1 : 0));
   change.add_event(pb::EventRecord::DISK_DETACHED, call.client.name, disk,
                    fmt::format("detached disk {} from host {}{}", disk.name(),
-                               fmt::join(list_detached_hosts(*stored, request), " and host "),
+                               fmt::join(list_detached_hosts(&before, request), " and host "),
                                request.is_forced ? " by force" : ""),
-                   host.empty() ? (*stored)->host() : host);
+                   host.empty() ? before.host() : host);
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include "manager/export_generation.h"
 #include "manager/metadata_restore.h"
+#include "manager/migration_record.h"
 #include "protocol/attachment_token.h"
 
 namespace flowdisk {
@@ -129,7 +130,11 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
     attachment.set_write_access(get_write_access(disk, host));
     attachment.set_writer_export_generation(disk.writer_export_generation());
   }
+  attachment.set_deletion_count(disk.deletion_count());
   attachment.set_is_migrating(!disk.standby_host().empty());
+  if (attachment.is_migrating()) {
+    sign_migration_record(secret_, disk, attachment);
+  }
   *attachment.mutable_policy() = catalog_.get_enforced_rates(disk);
   attachment.set_event_token(compute_event_token(secret_, disk.id(), disk.name(), host));
   if (const uint64_t reservation = catalog_.get_configured_rates(disk).reservation();
@@ -144,7 +149,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   }
   attachment.set_token(compute_attachment_token(secret_, disk.id(), disk.attach_epoch(), host));
   const DiskState* state = find_value(states_, disk.id());
-  if ((state != nullptr ? state->released_attach_epoch : 0) + 1 == disk.attach_epoch()) {
+  if ((state != nullptr ? state->released_attach_epoch : 0) == get_previous_attach_epoch(disk)) {
     attachment.set_is_predecessor_released(true);
     attachment.set_predecessor_limiter_state(state != nullptr ? state->limiter_state : "");
   }
@@ -214,7 +219,8 @@ void AttachmentFeed::handle_status(const std::string& host, const pb::Attachment
   const bool has_no_session = status.state() == pb::AttachmentStatus::RELEASED ||
                               status.state() == pb::AttachmentStatus::STANDBY;
   // Only the previous owner can vouch for the previous attach epoch, and it never reopens that one.
-  const uint32_t previous_epoch = disk->attach_epoch() - (disk->host().empty() ? 0 : 1);
+  const uint32_t previous_epoch =
+      disk->host().empty() ? disk->attach_epoch() : get_previous_attach_epoch(*disk);
   if (has_no_session && host == disk->previous_host() && status.attach_epoch() >= previous_epoch) {
     if (status.released_attach_epoch() == previous_epoch) {
       state.released_attach_epoch = previous_epoch;

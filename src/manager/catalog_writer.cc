@@ -24,7 +24,7 @@ uint64_t CatalogChange::add_revocation(std::vector<Mutation>& mutations, const p
   revocation.set_disk(disk.id());
   revocation.set_minimum_attach_epoch(minimum_attach_epoch);
   revocation.set_is_deleted(is_deleted);
-  revocation.set_is_name_released(!is_deleted && disk.deletion_time_ms() != 0);
+  revocation.set_deletion_count(disk.deletion_count());
   const uint64_t sequence = leadership_.allocate_revision();
   mutations.push_back({make_key(kRevocationPrefix, sequence), revocation.SerializeAsString()});
   if (disk.revocation_sequence() != 0) {
@@ -55,6 +55,7 @@ void CatalogChange::rename_disk(pb::DiskRecord disk, const std::string& name) {
 
 void CatalogChange::delete_disk(pb::DiskRecord disk) {
   std::vector<Mutation>& mutations = get_open_transaction();
+  disk.set_deletion_count(disk.deletion_count() + 1);
   disk.set_revocation_sequence(add_revocation(mutations, disk, disk.attach_epoch() + 1, false));
   mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
   mutations.push_back(
@@ -68,11 +69,8 @@ void CatalogChange::finish_recovery(DiskId id) {
 
 void CatalogChange::purge_disk(const pb::DiskRecord& disk) {
   std::vector<Mutation>& mutations = get_open_transaction();
-  // A disk that was never attached has neither data nor tokens. A restored record cannot show that.
-  if (disk.attach_epoch() != 0 || disk.attach_epoch_floor() != 0 ||
-      disk.revocation_sequence() != 0) {
-    add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
-  }
+  // Also for a disk without data, which a metadata restore would put in the place of its successor.
+  add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
   // Another disk may have the name of a deleted one.
   mutations.push_back({disk.deletion_time_ms() != 0
                            ? make_key(kDeletedDiskPrefix, format_disk_id(disk.id()))

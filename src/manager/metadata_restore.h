@@ -36,6 +36,13 @@ inline bool has_restored_owner(const pb::DiskRecord& disk) {
   return disk.attach_epoch() < disk.attach_epoch_floor();
 }
 
+/// The first attachment after a restore skips to the floor.
+inline uint32_t get_previous_attach_epoch(const pb::DiskRecord& disk) {
+  return disk.has_restored_attach_epoch() && disk.attach_epoch() == disk.attach_epoch_floor() + 1
+             ? disk.restored_attach_epoch()
+             : disk.attach_epoch() - 1;
+}
+
 /// Returns true if the disk's name dates from before a restore, and no attachment has used it
 /// since.
 inline bool has_restored_name(const pb::DiskRecord& disk) {

@@ -96,6 +96,7 @@ void OrphanTable::send_request() {
                                   ? disk.attach_epoch() + (disk.host().empty() ? 1 : 0)
                                   : std::numeric_limits<uint32_t>::max());
   }
+  request.mutable_orphans()->Assign(queried_orphans_.begin(), queried_orphans_.end());
   peers_.send_to_peer(Role::kServer, server, message);
   if (!unasked_servers_.empty()) {
     request_timer_.start_after(kRequestInterval);
@@ -105,6 +106,14 @@ void OrphanTable::send_request() {
 void OrphanTable::handle_report(const std::string& server, const pb::OrphanReport& report) {
   if (Scan* scan = find_value(scans_, server)) {
     scan->report = report;
+  }
+  // A server that was down during a purge still has the data, and only the others know of it.
+  const size_t previous_count = queried_orphans_.size();
+  for (const auto& [disk, orphan] : collect_orphans()) {
+    queried_orphans_.insert(disk);
+  }
+  if (queried_orphans_.size() > previous_count) {
+    schedule_all_scans();
   }
 }
 

@@ -42,6 +42,7 @@ class OrphanTable {
   const bool is_restored_;
   NameMap<Scan> scans_;
   std::set<std::string> unasked_servers_;
+  std::set<DiskId> queried_orphans_;
   uint64_t request_count_ = 0;
   Timer request_timer_;
   Timer rescan_timer_;

@@ -1,6 +1,7 @@
 #include "manager/ownership.h"
 
 #include "manager/export_generation.h"
+#include "manager/metadata_restore.h"
 
 namespace flowdisk {
 namespace {
@@ -63,6 +64,10 @@ void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
   }
   disk.set_host(std::move(host));
   disk.clear_standby_host();
+  // The epoch 0 would pass for a release.
+  if (has_restored_owner(disk) && disk.attach_epoch() != 0) {
+    disk.set_restored_attach_epoch(disk.attach_epoch());
+  }
   disk.set_attach_epoch(std::max(disk.attach_epoch(), disk.attach_epoch_floor()) + 1);
   set_export_generation(disk, disk.host(), generation);
 }

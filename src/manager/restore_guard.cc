@@ -7,7 +7,7 @@
 namespace flowdisk {
 namespace {
 
-constexpr std::string_view kForceRemedy = "attach the disk with force (--force)";
+constexpr std::string_view kForceRemedy = "attach or detach the disk with force (--force)";
 
 Result<> check_host_reported(const LeaderState& state, const pb::DiskRecord& disk,
                              const std::string& host) {
@@ -46,24 +46,44 @@ Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecor
 
 Result<> check_restored_attachment(const LeaderState& state, const pb::DiskRecord& disk) {
   FLOWDISK_RETURN_IF_ERROR(check_no_unreported_owner(state, disk));
-  if (!has_restored_owner(disk) || !disk.host().empty()) {
+  if (!has_restored_owner(disk)) {
     return {};
   }
-  const bool is_name_released =
-      state.access.get_access(disk.id()).deletion_attach_epoch > disk.attach_epoch();
-  // Every server reads every revocation, so any report shows a deletion.
-  if (is_name_released || !state.access.has_any_report()) {
-    FLOWDISK_RETURN_IF_ERROR(state.orphans.check_scans_complete());
+  const AccessTable::DiskAccess access = state.access.get_access(disk.id());
+  if (access.is_purged) {
+    return make_error(ErrorCode::kConflict, "disk {} was purged after the restored backup",
+                      quote_text(disk.name()));
   }
   // An operator has chosen the name of a disk without `restored_name_revision`.
-  if (is_name_released && disk.restored_name_revision() != 0 &&
-      !state.orphans.collect_orphans().empty()) {
-    return make_error(ErrorCode::kConflict,
-                      "disk {} was deleted before the restore, and an orphan may have taken its "
-                      "name; delete it again and see 'flowdisk orphan list', or {}",
-                      quote_text(disk.name()), kForceRemedy);
+  if (access.deletion_count > disk.deletion_count() && disk.restored_name_revision() != 0) {
+    return make_error(
+        ErrorCode::kConflict,
+        "disk {} was deleted after the restored backup, and another disk or an orphan "
+        "may have taken its name; see 'flowdisk orphan list' and delete it again, or "
+        "if it is the expected disk, attach it with force (--force)",
+        quote_text(disk.name()));
   }
-  return {};
+  return state.feed.is_serving(disk, 0) || state.access.has_every_report(state.pool.get_map())
+             ? Result<>()
+             : state.orphans.check_scans_complete();
+}
+
+pb::DiskRecord assume_unreported_owner(const LeaderState& state, const pb::DiskRecord& stored) {
+  if (check_no_unreported_owner(state, stored)) {
+    return stored;
+  }
+  pb::DiskRecord disk = stored;
+  const AccessTable::DiskAccess access = state.access.get_access(disk.id());
+  if (access.owner_attach_epoch > disk.attach_epoch()) {
+    disk.set_host(access.owner_name);
+    disk.clear_standby_host();
+    record_fenced_hosts(stored, disk);
+    // No attachment from before the restore has a higher one.
+    disk.set_attach_epoch(disk.attach_epoch_floor() - 1);
+  } else if (disk.host().empty()) {
+    disk.set_attach_epoch(disk.attach_epoch_floor() - 1);
+  }
+  return disk;
 }
 
 }  // namespace flowdisk

@@ -12,5 +12,8 @@ struct LeaderState;
 Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecord& disk);
 /// Also fails if the name of `disk` may belong to an orphan.
 Result<> check_restored_attachment(const LeaderState& state, const pb::DiskRecord& disk);
+/// Returns the record against which a forced step is planned, so that it also fences an owner that
+/// `check_no_unreported_owner` suspects.
+pb::DiskRecord assume_unreported_owner(const LeaderState& state, const pb::DiskRecord& stored);
 
 }  // namespace flowdisk

@@ -6,6 +6,7 @@
 #include "manager/catalog_keys.h"
 #include "manager/export_generation.h"
 #include "manager/metadata_restore.h"
+#include "manager/migration_record.h"
 #include "manager/ownership.h"
 #include "protocol/attachment_token.h"
 
@@ -86,6 +87,10 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
     return;
   }
   queued_hosts_.insert(host);
+  const bool has_unknown_disk =
+      std::ranges::any_of(inventory.attachments(), [this](const pb::Attachment& attachment) {
+        return catalog_.find_disk(attachment.disk()) == nullptr;
+      });
   // Each step plans against the committed result of the previous one.
   for (const auto step :
        {&RestoreReconciler::plan_reconciliation, &RestoreReconciler::plan_name_releases}) {
@@ -102,10 +107,11 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
         plan_name_recovery(host, inventory, change);
         return {};
       },
-      [this, host](const Result<>&) {
+      [this, host, has_unknown_disk](const Result<>&) {
         feed_.handle_host_connected(host);
         // The host may have written to an orphan since the scans, and then lost its state file.
-        if (!orphans_.collect_orphans().empty()) {
+        // A disk that it has brought back may have been purged.
+        if (has_unknown_disk || !orphans_.collect_orphans().empty()) {
           orphans_.schedule_all_scans();
         }
       });
@@ -117,10 +123,13 @@ void RestoreReconciler::handle_orphan_report(const pb::OrphanReport& report) {
   }
   writer_.submit(
       [this, revocations = report.revocations()](CatalogChange& change) -> Result<> {
+        const std::map<DiskId, pb::Orphan> orphans = orphans_.collect_orphans();
         for (const pb::Revocation& revocation : revocations) {
           if (const pb::DiskRecord* disk = catalog_.find_disk(revocation.disk());
               disk != nullptr && has_restored_owner(*disk)) {
             repeat_revocation(*disk, revocation, change);
+          } else if (revocation.is_deleted() && orphans.contains(revocation.disk())) {
+            change.delete_orphan(revocation.disk());
           }
         }
         return {};
@@ -131,6 +140,18 @@ void RestoreReconciler::handle_orphan_report(const pb::OrphanReport& report) {
 bool RestoreReconciler::has_inventory(const std::string& host) const {
   return peers_.is_connected(Role::kHost, host) && !awaited_hosts_.contains(host) &&
          !queued_hosts_.contains(host);
+}
+
+bool RestoreReconciler::has_newer_migration(const pb::Attachment& attachment,
+                                            const std::string& host,
+                                            const pb::DiskRecord& disk) const {
+  // A migration begins and ends within one attach epoch. The owner's report decides.
+  return has_restored_name(disk) && !disk.host().empty() &&
+         attachment.attach_epoch() == disk.attach_epoch() &&
+         attachment.revision() > disk.restored_name_revision() &&
+         attachment.revision() < make_revision(restore_epoch_, 0) &&
+         (attachment.is_migrating() || !disk.standby_host().empty()) &&
+         (host == disk.host() || !has_inventory(disk.host()));
 }
 
 std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
@@ -213,26 +234,38 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
   for (const pb::Attachment& attachment : inventory.attachments()) {
     const DiskId id = attachment.disk();
     listed_ids.insert(id);
-    if (!verify_attachment_token(attachment.token(), secret_, id, attachment.attach_epoch(),
-                                 host) ||
+    const std::optional<pb::DiskRecord> migration =
+        verify_migration_record(secret_, attachment, host);
+    if ((!migration && !verify_attachment_token(attachment.token(), secret_, id,
+                                                attachment.attach_epoch(), host)) ||
         !owned_ids.insert(id).second) {
       continue;
     }
     const pb::DiskRecord* stored = catalog_.find_disk(id);
     std::optional<pb::DiskRecord> disk = stored != nullptr ? *stored : recover_disk(attachment);
-    if (disk && is_newer(attachment, host, *disk) && written_names.insert(disk->name()).second) {
-      disk->set_host(host);
-      disk->clear_standby_host();
+    if (disk &&
+        (is_newer(attachment, host, *disk) || has_newer_migration(attachment, host, *disk)) &&
+        written_names.insert(disk->name()).second) {
+      if (migration) {
+        copy_ownership(*migration, *disk);
+        remove_fenced_host(*disk, disk->host());
+        remove_fenced_host(*disk, disk->standby_host());
+      } else {
+        disk->set_host(host);
+        disk->clear_standby_host();
+        disk->set_attach_epoch(attachment.attach_epoch());
+      }
+      disk->set_restored_standby_host(disk->standby_host() == host ? "" : disk->standby_host());
       if (stored != nullptr) {
         // The move may have been forced.
         record_fenced_hosts(*stored, *disk);
       }
-      disk->set_attach_epoch(attachment.attach_epoch());
       disk->set_size_bytes(std::clamp(attachment.size_bytes(), disk->size_bytes(), kMaxDiskBytes));
       set_export_generation(*disk, host, attachment.export_generation());
       if (disk->name() == attachment.name()) {
         disk->set_restored_name_revision(attachment.revision());
       }
+      disk->set_deletion_count(std::max(disk->deletion_count(), attachment.deletion_count()));
       if (catalog_.is_aggregated(*disk)) {
         adopt_share(attachment, *disk);
       }

@@ -43,6 +43,9 @@ class RestoreReconciler {
   /// Gives the disks of those attachments the names that are free.
   void plan_name_recovery(const std::string& host, const pb::Inventory& inventory,
                           CatalogChange& change) const;
+  /// Returns true if `attachment` shows a later state of a migration in the record's attach epoch.
+  bool has_newer_migration(const pb::Attachment& attachment, const std::string& host,
+                           const pb::DiskRecord& disk) const;
   /// Returns the record of a disk that was created after the backup, or nothing.
   std::optional<pb::DiskRecord> recover_disk(const pb::Attachment& attachment) const;
 

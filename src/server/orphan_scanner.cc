@@ -25,10 +25,12 @@ void add_access(const ServerContext& context, DiskId disk, pb::AccessReport& rep
     owner.set_disk(disk);
     owner.set_attach_epoch(epoch);
     owner.set_host(context.access.get_owner_name(disk));
-  } else if (revocations.is_name_released(disk)) {
+  }
+  if (revocations.is_purged(disk) || revocations.get_deletion_count(disk) > 0) {
     pb::Revocation& deletion = *report.add_deletions();
     deletion.set_disk(disk);
-    deletion.set_minimum_attach_epoch(minimum);
+    deletion.set_is_deleted(revocations.is_purged(disk));
+    deletion.set_deletion_count(revocations.get_deletion_count(disk));
   }
 }
 
@@ -53,6 +55,13 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
     }
     if (request.attach_epochs(index) != std::numeric_limits<uint32_t>::max()) {
       add_access(context_, disk, access_report);
+    }
+  }
+  for (const DiskId disk : request.orphans()) {
+    if (context_.access.is_deleted(disk)) {
+      pb::Revocation& revocation = *report_.add_revocations();
+      revocation.set_disk(disk);
+      revocation.set_is_deleted(true);
     }
   }
   manager_.send(message);

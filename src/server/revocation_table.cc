@@ -7,9 +7,10 @@ namespace {
 
 /// The minimum attach epoch of a purged disk.
 constexpr uint32_t kPurgedEpoch = std::numeric_limits<uint32_t>::max();
-/// A host's counter follows the Unix time, and its nonce is random.
-constexpr uint32_t kNameReleasedCounter = std::numeric_limits<uint32_t>::max();
-constexpr uint32_t kRevokedCounter = kNameReleasedCounter - 1;
+constexpr uint32_t kMaxDeletionCount = 65'535;
+/// The saved counter is this plus the deletion count. A host's counter follows the Unix time, and
+/// its nonce is random.
+constexpr uint32_t kRevokedCounter = std::numeric_limits<uint32_t>::max() - kMaxDeletionCount;
 constexpr uint32_t kRevocationNonce = std::numeric_limits<uint32_t>::max();
 
 }  // namespace
@@ -29,7 +30,7 @@ RevocationTable::RevocationTable(BlockStore& store, SessionHistory& history)
 
 void RevocationTable::add_revocation(const pb::Revocation& revocation) {
   const Session entry{revocation.is_deleted() ? kPurgedEpoch : revocation.minimum_attach_epoch(),
-                      revocation.is_name_released() ? kNameReleasedCounter : kRevokedCounter,
+                      kRevokedCounter + std::min(revocation.deletion_count(), kMaxDeletionCount),
                       kRevocationNonce};
   const DiskId disk = revocation.disk();
   entries_[disk] = std::max(entry, get_entry(disk));
@@ -57,8 +58,8 @@ bool RevocationTable::is_purged(DiskId disk) const {
   return get_entry(disk).attach_epoch == kPurgedEpoch;
 }
 
-bool RevocationTable::is_name_released(DiskId disk) const {
-  return get_entry(disk).counter == kNameReleasedCounter;
+uint32_t RevocationTable::get_deletion_count(DiskId disk) const {
+  return std::max(get_entry(disk).counter, kRevokedCounter) - kRevokedCounter;
 }
 
 Session RevocationTable::get_entry(DiskId disk) const {

@@ -26,8 +26,8 @@ class RevocationTable {
   /// Returns 0 for a disk without a revocation.
   uint32_t get_minimum_attach_epoch(DiskId disk) const { return get_entry(disk).attach_epoch; }
   bool is_purged(DiskId disk) const;
-  /// See `pb::Revocation::is_name_released`.
-  bool is_name_released(DiskId disk) const;
+  /// See `pb::DiskRecord::deletion_count`.
+  uint32_t get_deletion_count(DiskId disk) const;
 
  private:
   Session get_entry(DiskId disk) const;

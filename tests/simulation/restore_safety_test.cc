@@ -183,11 +183,127 @@ TEST_F(RestoreSafety, DeletedDiskIsNotAttachedInPlaceOfAnOrphan) {
   lose_metadata();
   restart_servers();
   restore_backup();
-  ASSERT_THAT(request_attachment("host-0"), HasSubstr("an orphan may have taken its name"));
+  ASSERT_THAT(request_attachment("host-0"), HasSubstr("orphan may have taken its name"));
   call_api("DELETE", "/v1/disks/vm");
   call_api("POST", "/v1/orphans/" + format_disk_id(disk.get_id()) + "/recover",
            {{"name", "vm"}, {"size_bytes", disk.get_size()}});
   EXPECT_THAT(request_attachment("host-0"), HasSubstr("nbd_uri"));
+}
+
+TEST_F(RestoreSafety, ForcedDetachmentFencesAnUnreportedOwner) {
+  SimDisk& disk = add_written_disk();
+  detach_disk(disk);
+  backup = read_metadata(cluster);
+  ASSERT_TRUE(cluster.attach_disk(disk, 0) && disk.write_range(kRange));
+  for (const ManagerNode* manager : cluster.get_managers()) {
+    cluster.get_network().block_both_ways({"host-0", manager->get_name()});
+  }
+  restore_backup();
+  EXPECT_EQ(cluster.call_api("POST", "/v1/disks/vm/detach").status, 409);
+  EXPECT_EQ(call_api("POST", "/v1/disks/vm/detach", {{"force", true}})["fenced_hosts"],
+            Json::array({"host-0"}));
+  cluster.run_for(3s);
+  disk.start_workload({.write_share = 1});
+  EXPECT_EQ(measure_rate(cluster, disk, 3s), 0);
+}
+
+TEST_F(RestoreSafety, MigrationContinuesWhateverTheOrderOfTheReports) {
+  SimDisk& disk = add_written_disk();
+  backup = read_metadata(cluster);
+  DiskClient destination(cluster.get_client_environment(), disk.get_history(),
+                         start_migration(cluster, "vm", 1), 0);
+  for (const size_t late_host : {0, 1, 0, 1}) {
+    // A read of the destination moves the ownership, and leaves the VM on the standby host.
+    ASSERT_TRUE(late_host == 0 || destination.execute_request(check::RequestType::kRead, kRange));
+    cluster.get_host(late_host).set_paused(true);
+    restore_backup();
+    cluster.get_host(late_host).set_paused(false);
+    cluster.run_for(5s);
+    ASSERT_TRUE(disk.write_range(kRange));
+  }
+  EXPECT_TRUE(destination.execute_request(check::RequestType::kWrite, kRange));
+}
+
+TEST_F(RestoreSafety, FirstMigrationOfALimitedDiskDoesNotWait) {
+  SimDisk& disk = cluster.add_disk({.name = "vm", .limit = 500});
+  ASSERT_TRUE(disk.write_range(kRange));
+  backup = read_metadata(cluster);
+  restore_backup();
+  DiskClient destination(cluster.get_client_environment(), disk.get_history(),
+                         start_migration(cluster, "vm", 1), 0);
+  const double start = cluster.get_seconds();
+  ASSERT_TRUE(destination.execute_request(check::RequestType::kWrite, {0, kSectorBytes}));
+  EXPECT_LT(cluster.get_seconds() - start, 1);
+}
+
+TEST_F(RestoreSafety, DeletedDiskIsRefusedFromTheFirstMomentOfTheNewLeader) {
+  SimDisk& disk = add_written_disk();
+  backup = read_metadata(cluster);
+  detach_disk(disk);
+  call_api("DELETE", "/v1/disks/vm");
+  cluster.run_for(2s);
+  lose_metadata();
+  ASSERT_TRUE(restore_metadata(cluster, backup, cluster.get_map()));
+  cluster.get_manager(0).start();
+  ASSERT_TRUE(
+      cluster.wait_until([&] { return cluster.call_api("GET", "/v1/status").status == 200; }));
+  EXPECT_THAT(request_attachment("host-0"), HasSubstr("deleted after the restored backup"));
+}
+
+TEST_F(RestoreSafety, NameThatWasReleasedAfterTheBackupNeedsForce) {
+  SimDisk& disk = add_written_disk();
+  detach_disk(disk);
+  backup = read_metadata(cluster);
+  call_api("DELETE", "/v1/disks/vm");
+  call_api("POST", "/v1/deleted-disks/vm/recover", {{"name", "copy"}});
+  call_api("POST", "/v1/disks/copy/attach", {{"host", "host-0"}});
+  call_api("POST", "/v1/disks/copy/detach");
+  cluster.run_for(2s);
+  restore_backup();
+  EXPECT_THAT(request_attachment("host-0"), HasSubstr("deleted after the restored backup"));
+}
+
+TEST_F(RestoreSafety, DeletionBeforeTheBackupIsForgotten) {
+  detach_disk(add_written_disk());
+  call_api("DELETE", "/v1/disks/vm");
+  call_api("POST", "/v1/deleted-disks/vm/recover");
+  backup = read_metadata(cluster);
+  detach_disk(add_written_disk("orphan"));
+  cluster.run_for(2s);
+  restore_backup();
+  EXPECT_THAT(request_attachment("host-0"), HasSubstr("nbd_uri"));
+}
+
+TEST_F(RestoreSafety, PurgeOfAnUnusedDiskIsRecovered) {
+  call_api("POST", "/v1/disks", {{"name", "vm"}, {"size_bytes", kMiB}});
+  backup = read_metadata(cluster);
+  call_api("DELETE", "/v1/disks/vm?purge=true");
+  cluster.run_for(2s);
+  restore_backup();
+  EXPECT_THAT(request_attachment("host-0"), HasSubstr("does not exist"));
+}
+
+TEST_F(RestoreAfterPurge, DiskThatWasPurgedWhileAServerWasDownIsNoOrphan) {
+  detach_disk(add_written_disk());
+  cluster.get_server(0).crash();
+  call_api("DELETE", "/v1/disks/vm?purge=true");
+  cluster.run_for(2s);
+  lose_metadata();
+  cluster.get_server(0).start();
+  restore_backup();
+  EXPECT_THAT(call_api("GET", "/v1/orphans")["items"], IsEmpty());
+}
+
+TEST_F(RestoreAfterPurge, ReturningHostDoesNotReviveAPurgedDisk) {
+  add_written_disk();
+  cluster.get_host(0).crash();
+  call_api("POST", "/v1/disks/vm/detach", {{"force", true}});
+  call_api("DELETE", "/v1/disks/vm?purge=true");
+  cluster.run_for(2s);
+  restore_backup();
+  cluster.get_host(0).start();
+  cluster.run_for(5s);
+  EXPECT_THAT(call_api("GET", "/v1/disks")["items"], IsEmpty());
 }
 
 TEST_F(RestoreSafety, OrphanStaysListedAfterEveryDeviceIsReplaced) {

@@ -277,7 +277,7 @@ TEST_F(RestoreSafety, DeletionBeforeTheBackupIsForgotten) {
 TEST_F(RestoreSafety, PurgeOfAnUnusedDiskIsRecovered) {
   call_api("POST", "/v1/disks", {{"name", "vm"}, {"size_bytes", kMiB}});
   backup = read_metadata(cluster);
-  call_api("DELETE", "/v1/disks/vm?purge=true");
+  call_api("DELETE", "/v1/disks/vm", {{"purge", true}});
   cluster.run_for(2s);
   restore_backup();
   EXPECT_THAT(request_attachment("host-0"), HasSubstr("does not exist"));
@@ -286,7 +286,7 @@ TEST_F(RestoreSafety, PurgeOfAnUnusedDiskIsRecovered) {
 TEST_F(RestoreAfterPurge, DiskThatWasPurgedWhileAServerWasDownIsNoOrphan) {
   detach_disk(add_written_disk());
   cluster.get_server(0).crash();
-  call_api("DELETE", "/v1/disks/vm?purge=true");
+  call_api("DELETE", "/v1/disks/vm", {{"purge", true}});
   cluster.run_for(2s);
   lose_metadata();
   cluster.get_server(0).start();
@@ -298,7 +298,7 @@ TEST_F(RestoreAfterPurge, ReturningHostDoesNotReviveAPurgedDisk) {
   add_written_disk();
   cluster.get_host(0).crash();
   call_api("POST", "/v1/disks/vm/detach", {{"force", true}});
-  call_api("DELETE", "/v1/disks/vm?purge=true");
+  call_api("DELETE", "/v1/disks/vm", {{"purge", true}});
   cluster.run_for(2s);
   restore_backup();
   cluster.get_host(0).start();

@@ -363,6 +363,7 @@ void RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) 
       is_surplus(route) ? pb::CLASS_SURPLUS : pb::CLASS_PRIORITY;
   apply_connection_class(*route.channel, connection_class);
   message.mutable_ping()->set_connection_class(connection_class);
+  message.mutable_ping()->set_supports_echo(true);
   if (is_redirected && !is_surplus(route)) {
     send_large_ping(*route.channel, message);
   } else {
@@ -396,6 +397,11 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
         !name.empty() && name != description_.name) {
       return make_error(ErrorCode::kCorrupt, "the route to server '{}' leads to server '{}'",
                         description_.name, name);
+    }
+    if (message.notice().requests_echo()) {
+      pb::ClientMessage echo;
+      echo.mutable_ping()->set_is_echo(true);
+      route.channel->send(MessageType::kClient, echo, frame.payload);
     }
     if (route.is_suspect || !is_answer) {
       return callbacks_.on_frame(route, frame);

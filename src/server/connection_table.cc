@@ -89,15 +89,55 @@ uint32_t ConnectionTable::count_hosts() const {
   return names.size();
 }
 
+HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
+  constexpr Duration kEchoInterval = 1s;
+  // A host without `supports_echo` pings an idle route after 3.5 s at the latest.
+  constexpr Duration kEchoLifetime = 4s;
+  const Time now = context_.loop.now();
+  const auto index = std::to_underlying(size);
+  pb::ClientMessage request = create_notice(context_);
+  request.mutable_notice()->set_is_unsolicited(true);
+  request.mutable_notice()->set_requests_echo(true);
+  absl::flat_hash_set<std::string_view> connected_names;
+  absl::flat_hash_set<std::string_view> reached_names;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->host_name.empty()) {
+      continue;
+    }
+    connected_names.insert(connection->host_name);
+    if (connection->echo_times[index] >= std::max(start_time, now - kEchoLifetime)) {
+      reached_names.insert(connection->host_name);
+    }
+    if (connection->supports_echo &&
+        connection->echo_request_times[index] < std::max(start_time, now - kEchoInterval)) {
+      connection->echo_request_times[index] = now;
+      connection->send(MessageType::kClient, request,
+                       size == EchoSize::kLarge
+                           ? Payload::create(Buffer::allocate_zeroed(kProbeBytes))
+                           : Payload{});
+    }
+  }
+  return {connected_names.size(), reached_names.size()};
+}
+
 Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& connection,
                                        Frame& frame) {
   connection->has_received_since_sweep = true;
   connection->activity_number = ++activity_count_;
+  if (!connection->supports_echo) {
+    connection->echo_times[std::to_underlying(EchoSize::kSmall)] = context_.loop.now();
+  }
   if (frame.type == MessageType::kIoRequest && !connection->host_name.empty()) {
     speed_.record_request(frame.payload.data.size());
     return io_.handle_request(connection, frame);
   }
   if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
+    connection->supports_echo |= message.ping().supports_echo();
+    if (message.ping().is_echo()) {
+      const EchoSize size = frame.payload.data.empty() ? EchoSize::kSmall : EchoSize::kLarge;
+      connection->echo_times[std::to_underlying(size)] = context_.loop.now();
+      return {};
+    }
     return handle_client_message(id, connection, message);
   }
   if (pb::PeerMessage message; frame.type == MessageType::kPeer &&

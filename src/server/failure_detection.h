@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "placement/map_transitions.h"
+#include "server/host_reach.h"
 
 namespace flowdisk {
 
@@ -57,6 +58,8 @@ struct PeerObservation {
   /// These two are its latest reports.
   std::vector<ServerId> suspects;
   DeviceDiagnosis device;
+  /// Its process is known to have ended, so no partition is the cause of the suspicion.
+  bool has_exited = false;
 };
 
 struct PoolObservation {
@@ -65,7 +68,18 @@ struct PoolObservation {
   Duration oldest_job_age{};
   /// The other servers that are up.
   std::vector<PeerObservation> peers;
+  bool has_device_problem = false;
+  /// See `SpeedMonitor::is_network_suspect`.
+  bool is_network_suspect = false;
+  /// Only if `is_contested`: the hosts since the latest suspicion, and for how long the other side
+  /// has had the chance to evict the observer. That is negative while the observer has just joined.
+  HostReach hosts;
+  Duration contest_time{};
 };
+
+/// Returns true if the suspects may be the side of a partition that should stay: they have as many
+/// votes as the others, or a copy of every group.
+bool is_contested(const pb::ClusterMap& map, const PoolObservation& observation);
 
 std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
                                        const PoolObservation& observation);

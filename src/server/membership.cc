@@ -28,6 +28,8 @@ constexpr Duration kPositionRefreshInterval = 15s;
 constexpr Duration kWitnessTimeout = 200ms;
 constexpr Duration kProposalInterval = 20ms;
 constexpr Duration kRefusedJoinDelay = 2s;
+/// The peers of a server that has joined without reaching them have evicted it again by then.
+constexpr Duration kContestDelayAfterJoin = kMaxFailureTimeout + 3 * kPeerHeartbeatInterval;
 
 Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
   return kRejoinDelay *
@@ -50,8 +52,8 @@ Result<> check_addresses(const pb::ServerEntry& entry, const std::vector<std::st
 }  // namespace
 
 Membership::Membership(const ServerContext& context, PeerMonitor& monitor,
-                       const SpeedMonitor& speed)
-    : context_(context), monitor_(monitor), speed_(speed) {}
+                       const SpeedMonitor& speed, HostSurvey survey_hosts)
+    : context_(context), monitor_(monitor), speed_(speed), survey_hosts_(std::move(survey_hosts)) {}
 
 void Membership::review() {
   const bool is_up = context_.maps.is_up();
@@ -83,7 +85,9 @@ void Membership::review() {
     probation_time_ = context_.loop.now();
     probation_.restart();
   }
-  if (is_proposing_ || !(is_up ? !list_evictions().empty() || should_refresh() : should_join())) {
+  const bool needs_read = review_contest();
+  if (is_proposing_ ||
+      !(is_up ? needs_read || !list_evictions().empty() || should_refresh() : should_join())) {
     return;
   }
   is_proposing_ = true;
@@ -118,6 +122,11 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
       return std::nullopt;
     }
     return std::move(*next);
+  }
+  if (contest_) {
+    const Time now = context_.loop.now();
+    contest_->duration +=
+        std::min(now - std::exchange(contest_->read_time, now), 2 * kPeerHeartbeatInterval);
   }
   const std::vector<Eviction> evictions = list_evictions();
   if (evictions.empty()) {
@@ -211,10 +220,16 @@ bool Membership::is_needed_by_a_group() const {
       map.groups(), [&](const pb::Group& group) { return is_needed_by_group(map, group, own_id); });
 }
 
-std::vector<Eviction> Membership::list_evictions() const {
+PoolObservation Membership::observe_pool() const {
   const pb::ClusterMap& map = context_.maps.get_map();
-  PoolObservation observation{.observer = context_.maps.get_own_id(),
-                              .oldest_job_age = context_.device.get_statistics().oldest_job_age};
+  PoolObservation observation{
+      .observer = context_.maps.get_own_id(),
+      .oldest_job_age = context_.device.get_statistics().oldest_job_age,
+      .has_device_problem = !monitor_.get_device_problem().empty(),
+      .is_network_suspect = speed_.is_network_suspect(),
+      .hosts = contest_ ? contest_->hosts : HostReach{},
+      .contest_time = std::min(contest_ ? contest_->duration : Duration{},
+                               context_.loop.now() - state_change_time_ - kContestDelayAfterJoin)};
   for (const ServerId server : monitor_.list_up_peers()) {
     const PeerState& peer = monitor_.get_peer(server);
     observation.peers.push_back(
@@ -226,9 +241,36 @@ std::vector<Eviction> Membership::list_evictions() const {
          .reaches_observer = peer.heartbeat_time > peer.suspicion_time &&
                              peer.heartbeat_incarnation == map.servers(server).incarnation(),
          .suspects = peer.suspects,
-         .device = {peer.reply.device_problem(), peer.reply.is_stuck()}});
+         .device = {peer.reply.device_problem(), peer.reply.is_stuck()},
+         .has_exited = peer.has_exited});
   }
-  std::vector<Eviction> evictions = choose_evictions(map, observation);
+  return observation;
+}
+
+bool Membership::review_contest() {
+  const PoolObservation observation = observe_pool();
+  if (!context_.maps.is_up() || !is_contested(context_.maps.get_map(), observation)) {
+    contest_.reset();
+    return false;
+  }
+  Time suspicion_time = Time::min();
+  for (const PeerObservation& peer : observation.peers) {
+    if (peer.suspicion_age) {
+      suspicion_time = std::max(suspicion_time, monitor_.get_peer(peer.server).suspicion_time);
+    }
+  }
+  const Time now = context_.loop.now();
+  const HostReach hosts = survey_hosts_(EchoSize::kSmall, suspicion_time);
+  // At the end of an outage of the whole network, hosts may reconnect before the peers.
+  if (!contest_ || hosts.has_lost_all_hosts()) {
+    contest_ = Contest{.read_time = now};
+  }
+  contest_->hosts = hosts;
+  return now - contest_->read_time >= kPeerHeartbeatInterval / 2;
+}
+
+std::vector<Eviction> Membership::list_evictions() const {
+  std::vector<Eviction> evictions = choose_evictions(context_.maps.get_map(), observe_pool());
   return evictions.empty() ? choose_voluntary_eviction() : evictions;
 }
 

@@ -14,12 +14,21 @@ namespace flowdisk {
 
 class Membership {
  public:
-  Membership(const ServerContext& context, PeerMonitor& monitor, const SpeedMonitor& speed);
+  Membership(const ServerContext& context, PeerMonitor& monitor, const SpeedMonitor& speed,
+             HostSurvey survey_hosts);
 
   /// Schedules a decision.
   void request_review() { review_timer_.start_no_later_than(earliest_review_time_); }
 
  private:
+  /// See `is_contested`.
+  struct Contest {
+    HostReach hosts;
+    /// Grows only while etcd answers, because the other side cannot commit without it.
+    Duration duration{};
+    Time read_time;
+  };
+
   void review();
   std::optional<pb::ClusterMap> compute_next_map();
   bool should_join() const;
@@ -33,6 +42,9 @@ class Membership {
   bool has_full_substitute() const;
   /// Indexed by server. Zero for a server that is down.
   std::vector<ServerSpace> list_spaces() const;
+  PoolObservation observe_pool() const;
+  /// Updates `contest_`. Returns true if it is time to check that etcd answers.
+  bool review_contest();
   std::vector<Eviction> list_evictions() const;
   /// Returns one server at most.
   std::vector<Eviction> choose_voluntary_eviction() const;
@@ -42,6 +54,8 @@ class Membership {
   const ServerContext context_;
   PeerMonitor& monitor_;
   const SpeedMonitor& speed_;
+  const HostSurvey survey_hosts_;
+  std::optional<Contest> contest_;
   const Time start_time_ = context_.loop.now();
   DeviceProbation probation_{context_, monitor_};
   Time probation_time_ = Time::min();

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kStartTimeout = 6s;
 /// For a server of a new pool.
 constexpr Duration kFirstStartTimeout = 20s;
+/// A peer whose own heartbeats do not arrive has no read lease. If it reaches etcd, it has acted on
+/// that within these 3.5 s.
+constexpr int kMaxOneWayRoundCount = 14;
 
 /// A server of release d64d0fd gives up complete copies to less loaded peers, which can lose
 /// writes. One peer that reports this load stops that in the whole pool for the rest of the
@@ -114,6 +117,7 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
                                                      const pb::PeerHeartbeat& heartbeat) {
   peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
   peers_[sender].heartbeat_time = context_.loop.now();
+  peers_[sender].one_way_round_count = 0;
   if (heartbeat.has_dropping_server() &&
       heartbeat.dropping_server() == context_.maps.get_own_id()) {
     drop_report_time_ = context_.loop.now();
@@ -166,6 +170,7 @@ void PeerMonitor::handle_map() {
       peer = {};
     }
     peer.process = process;
+    peer.has_exited = false;
     peer.reply.clear_device_problem();
     peer.reply.clear_slowness();
     peer.suspicion_time = context_.loop.now() + timeout;
@@ -187,6 +192,13 @@ void PeerMonitor::send_heartbeats() {
   }
   watchdog_.observe_device(now - round_time_);
   round_time_ = now;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    Peer& peer = peers_[server];
+    peer.one_way_round_count = is_responsive(server) ? peer.one_way_round_count + 1 : 0;
+    if (peer.one_way_round_count > kMaxOneWayRoundCount) {
+      peer.suspicion_time = std::min(peer.suspicion_time, now);
+    }
+  }
   has_requested_map_ = false;
   round_timer_.start_after(kPeerHeartbeatInterval);
   links_.broadcast_heartbeat(create_heartbeat());
@@ -240,7 +252,10 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
                                          {reply.saved_epoch(), reply.durable_position()});
   }
   peer.reply_time = context_.loop.now();
-  peer.suspicion_time = peer.reply_time + watchdog_.get_failure_timeout();
+  peer.has_exited = false;
+  if (peer.one_way_round_count <= kMaxOneWayRoundCount) {
+    peer.suspicion_time = peer.reply_time + watchdog_.get_failure_timeout();
+  }
   if (!reply.device_problem().empty() || !context_.maps.is_up()) {
     callbacks_.on_health_update();
   }
@@ -253,6 +268,7 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
 }
 
 void PeerMonitor::handle_process_exit(ServerId server) {
+  peers_[server].has_exited = true;
   // A process that never answered may be starting, and gets its whole timeout.
   if (is_responsive(server)) {
     peers_[server].reply_time = Time::min();

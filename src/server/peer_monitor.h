@@ -23,6 +23,8 @@ struct PeerState {
   Time confirmation_time = Time::min();
   /// The servers that the peer suspects.
   std::vector<ServerId> suspects;
+  /// Its machine has refused a connection, or another process has answered, since the latest reply.
+  bool has_exited = false;
 };
 
 class PeerMonitor {
@@ -38,7 +40,8 @@ class PeerMonitor {
 
   PeerLinks& get_links() { return links_; }
   const PeerState& get_peer(ServerId server) const { return peers_[server]; }
-  /// Returns true for another server that is up in the map, but silent or crashed.
+  /// Returns true for another server that is up in the map, but silent, crashed or unable to reach
+  /// this one.
   bool is_suspected(ServerId server) const;
   Duration get_suspicion_age(ServerId server) const {
     return round_time_ - peers_[server].suspicion_time;
@@ -81,6 +84,8 @@ class PeerMonitor {
     /// From the map.
     std::optional<std::pair<bool, uint64_t>> process;
     bool needs_confirmation = false;
+    /// The consecutive rounds in which it has answered heartbeats, but none of its own has arrived.
+    int one_way_round_count = 0;
     /// The send time of the latest heartbeat that a read asked for.
     Time request_time = Time::min();
   };

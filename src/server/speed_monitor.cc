@@ -19,10 +19,11 @@ constexpr int kMaxUnansweredProbeCount = 12;
 }  // namespace
 
 SpeedMonitor::SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor,
-                           std::function<Duration()> get_cpu_time)
+                           std::function<Duration()> get_cpu_time, HostSurvey survey_hosts)
     : context_(context),
       network_(network),
       monitor_(monitor),
+      survey_hosts_(std::move(survey_hosts)),
       meter_(context, network, std::move(get_cpu_time)),
       round_deadline_(context.loop.now() + kPeerHeartbeatInterval) {
   round_timer_.start_at(round_deadline_);
@@ -35,9 +36,13 @@ void SpeedMonitor::run_round() {
   round_timer_.start_at(round_deadline_);
   peak_capacity_ = std::max(peak_capacity_, own.device_capacity());
   const int unanswered_count = meter_.get_network_probe().get_unanswered_count();
-  monitor_.set_drops_large_messages(unanswered_count >= kMaxUnansweredProbeCount);
-  probe_successor(unanswered_count < kMaxUnansweredProbeCount / 3);
+  const bool is_answered = unanswered_count < kMaxUnansweredProbeCount / 3;
   const std::vector<ServerId> peers = list_reference_peers();
+  answered_time_ = is_answered ? now : answered_time_;
+  is_network_suspect_ = !is_answered && !is_cleared_by_hosts(peers);
+  monitor_.set_drops_large_messages(is_network_suspect_ &&
+                                    unanswered_count >= kMaxUnansweredProbeCount);
+  probe_successor(is_answered);
   const bool is_slow = compare_speed(peers);
   slow_time_ = is_slow ? now : slow_time_;
   // Without load, the device's capacity would be measured only every 5 s.
@@ -51,6 +56,15 @@ void SpeedMonitor::run_round() {
     probe_time_ = now;
     send_probes(peers);
   }
+}
+
+bool SpeedMonitor::is_cleared_by_hosts(const std::vector<ServerId>& peers) const {
+  const auto has_probed_peer = [&](const std::vector<ServerId>& machine) {
+    return std::ranges::count(machine, context_.maps.get_own_id()) == 0 &&
+           std::ranges::find_first_of(machine, peers) != machine.end();
+  };
+  return std::ranges::count_if(list_machines(context_.maps.get_map()), has_probed_peer) <= 1 &&
+         survey_hosts_(EchoSize::kLarge, answered_time_).has_most_hosts();
 }
 
 bool SpeedMonitor::answers_probes(ServerId peer) const {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/host_reach.h"
 #include "server/peer_monitor.h"
 #include "server/speed_meter.h"
 
@@ -12,7 +13,7 @@ namespace flowdisk {
 class SpeedMonitor {
  public:
   SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor,
-               std::function<Duration()> get_cpu_time);
+               std::function<Duration()> get_cpu_time, HostSurvey survey_hosts);
 
   void record_request(size_t data_bytes) { meter_.record_request(data_bytes); }
   void record_reply(size_t data_bytes) { meter_.record_reply(data_bytes); }
@@ -24,9 +25,13 @@ class SpeedMonitor {
   bool has_proved_recovery() const {
     return meter_.get_network_probe().get_fast_reply_time() > slow_time_;
   }
+  /// Returns true if large packets are being lost, and this server's network may be the cause.
+  bool is_network_suspect() const { return is_network_suspect_; }
 
  private:
   void run_round();
+  /// Probes of a single other machine cannot tell which of the two drops large packets.
+  bool is_cleared_by_hosts(const std::vector<ServerId>& peers) const;
   bool answers_probes(ServerId peer) const;
   /// Returns the next server in index order that answers probes, even if it is down.
   std::optional<ServerId> find_successor() const;
@@ -41,11 +46,15 @@ class SpeedMonitor {
   const ServerContext context_;
   Network& network_;
   PeerMonitor& monitor_;
+  const HostSurvey survey_hosts_;
   SpeedMeter meter_;
   std::optional<ServerId> successor_;
   std::optional<NetworkProbe> successor_probe_;
   Time successor_probe_time_ = Time::min();
   double peak_capacity_ = 0;
+  /// Of the latest round in which this server's probes were answered.
+  Time answered_time_ = context_.loop.now();
+  bool is_network_suspect_ = false;
   /// In the latest round in which this server was out.
   bool was_starved_ = false;
   /// Grows while this server is too slow, and otherwise falls at the same rate.

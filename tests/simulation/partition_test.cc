@@ -1,0 +1,139 @@
+// Faults after which the servers alone cannot tell which of them should be evicted.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "sim/cluster/cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using Names = std::vector<std::string>;
+using testing::IsEmpty;
+using testing::UnorderedElementsAreArray;
+
+constexpr size_t kLargePacketBytes = 1501;
+
+/// The parameter is the seed. It also selects the faulty side.
+class Partition : public testing::TestWithParam<uint64_t> {
+ protected:
+  void start_cluster(ClusterOptions options) {
+    options.seed = GetParam();
+    options.layout.group_count = 12;
+    cluster.emplace(options);
+    SimDisk& disk = cluster->add_disk({.size_bytes = 2 * kMiB});
+    ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+    disk.start_workload({.rate = 50});
+    cluster->on_map_change = [this](const pb::ClusterMap&) {
+      for (const pb::ServerEntry& server : cluster->get_map().servers()) {
+        if (!server.is_up()) {
+          evicted_names.insert(server.name());
+        }
+      }
+    };
+    cluster->run_for(3s + GetParam() * 70ms);
+  }
+
+  Names start_two_machines() {
+    start_cluster({.server_count = 4, .servers_per_machine = 2});
+    return GetParam() % 2 == 0 ? Names{"server-0", "server-1"} : Names{"server-2", "server-3"};
+  }
+
+  std::string start_three_servers() {
+    start_cluster({.server_count = 3});
+    return fmt::format("server-{}", GetParam() % 3);
+  }
+
+  void cut_storage_networks(const Names& names, size_t min_packet_bytes = 0) {
+    for (LinkFilter link : cluster->list_outgoing_links(names)) {
+      if (link.destination != SimMetadata::kMachine) {
+        link.min_packet_bytes = min_packet_bytes;
+        cluster->get_network().block_both_ways(link);
+      }
+    }
+  }
+
+  void expect_evictions(const Names& names) {
+    cluster->run_for(45s);
+    EXPECT_THAT(evicted_names, UnorderedElementsAreArray(names));
+    EXPECT_LT(cluster->get_longest_stall(), 10);
+    EXPECT_EQ(summarize_groups(cluster->get_map()).degraded_count, 0);
+    EXPECT_THAT(cluster->list_safety_violations(), IsEmpty());
+  }
+
+  std::set<std::string> evicted_names;
+  std::optional<SimCluster> cluster;
+};
+
+TEST_P(Partition, AnIsolatedMachineOfTwoEvictsNoServer) {
+  const Names names = start_two_machines();
+  cut_storage_networks(names);
+  expect_evictions(names);
+}
+
+TEST_P(Partition, AnIsolatedServerEvictsNoServerAfterAnOutageOfEtcd) {
+  const std::string name = start_three_servers();
+  cluster->get_metadata().set_available(false);
+  cut_storage_networks({name});
+  cluster->run_for(4s);
+  cluster->get_metadata().set_available(true);
+  expect_evictions({name});
+}
+
+TEST_P(Partition, AServerThatIsIsolatedWithTheHostsWaitsForTheMajorityAfterAnOutageOfEtcd) {
+  const std::string name = start_three_servers();
+  cluster->get_metadata().set_available(false);
+  for (const ServerNode* peer : cluster->get_servers()) {
+    cluster->get_network().block_both_ways({name, peer->get_name()});
+  }
+  cluster->run_for(4s);
+  cluster->get_metadata().set_available(true);
+  expect_evictions({name});
+}
+
+TEST_P(Partition, AnOutageOfAllStorageNetworksEvictsNoServer) {
+  start_three_servers();
+  for (const ServerNode* server : cluster->get_servers()) {
+    cut_storage_networks({server->get_name()});
+  }
+  cluster->run_for(5s + GetParam() * 1300ms);
+  cluster->get_network().heal_all();
+  cluster->run_for(10s);
+  EXPECT_THAT(evicted_names, IsEmpty());
+}
+
+TEST_P(Partition, PeersEvictAServerThatReachesNeitherThemNorEtcd) {
+  const std::string name = start_three_servers();
+  cluster->get_network().set_connects_hanging(name, true);
+  cluster->get_network().reset_connections({name});
+  cluster->get_network().block_both_ways({name, SimMetadata::kMachine});
+  expect_evictions({name});
+}
+
+TEST_P(Partition, AMachineOfTwoWithStuckDevicesIsEvicted) {
+  const Names names = start_two_machines();
+  for (ServerNode* server : cluster->get_servers()) {
+    server->device.set_stuck(std::ranges::count(names, server->get_name()) > 0);
+  }
+  expect_evictions(names);
+}
+
+TEST_P(Partition, AMachineOfTwoThatDropsLargePacketsIsEvicted) {
+  const Names names = start_two_machines();
+  cut_storage_networks(names, kLargePacketBytes);
+  expect_evictions(names);
+}
+
+TEST_P(Partition, AFailoverAvoidsANetworkThatDropsLargePackets) {
+  start_cluster({});
+  cluster->get_network().block_both_ways(
+      {.path = GetParam() % kMaxPathCount, .min_packet_bytes = kLargePacketBytes});
+  cluster->run_for(5s);
+  cluster->get_server(3).crash();
+  expect_evictions({"server-3"});
+}
+
+INSTANTIATE_TEST_SUITE_P(, Partition, testing::Range<uint64_t>(1, 7));
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -39,6 +39,8 @@ pb::ClusterMap create_restored_map(const pb::ClusterMap& map, uint32_t restore_e
   next.set_restore_epoch(restore_epoch);
   for (pb::Group& group : *next.mutable_groups()) {
     group.set_epoch(next.epoch());
+    // A later map may have ended it.
+    group.clear_unused_epoch();
   }
   reconcile_groups(map, next);
   return next;

@@ -1,6 +1,9 @@
 #include "manager/pool_status.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <set>
 
 #include "manager/admission.h"
 #include "manager/node_status.h"
@@ -102,6 +105,19 @@ void add_flows(const LeaderState& state, PoolStatus& status) {
   if (shallow_count > 0) {
     status.problems.push_back(fmt::format("reservations beyond their disks' queue depth: {}; {}",
                                           shallow_count, get_cause_remedy(pb::CAUSE_QUEUE_DEPTH)));
+  }
+}
+
+void add_awaited_servers(const pb::ClusterMap& map, PoolStatus& status) {
+  std::set<std::string_view> names;
+  for (const pb::Group& group : map.groups()) {
+    for (const ServerId server : list_awaited_servers(map, group)) {
+      names.insert(map.servers(server).name());
+    }
+  }
+  if (!names.empty()) {
+    status.problems.push_back(
+        fmt::format("servers that are down and that I/O waits for: {}", fmt::join(names, ", ")));
   }
 }
 
@@ -210,6 +226,7 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   add_flows(state, status);
   status.orphan_count = state.orphans.collect_orphans().size();
   add_counted_problems(state.pool.get_map(), status);
+  add_awaited_servers(state.pool.get_map(), status);
   status.nodes = collect_nodes(state);
   add_node_problems(state, status.nodes, status.problems);
   if (std::string problem = state.certificates.find_problem(status.nodes); !problem.empty()) {

@@ -6,6 +6,7 @@
 #include "placement/home_assignment.h"
 #include "placement/machines.h"
 #include "placement/merge.h"
+#include "placement/unused_epoch.h"
 
 namespace flowdisk {
 namespace {
@@ -162,10 +163,16 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
     pb::Group& group = *next.mutable_groups(index);
     const pb::Group& previous_group = previous.groups(index);
     drop_unreliable_holdings(next, group);
-    drop_redundant_holdings(group);
     if (list_members(group) != list_members(previous_group)) {
       group.set_epoch(next.epoch());
     }
+    if (!is_epoch_unused(group)) {
+      if (is_epoch_unused(previous_group) && group.unused_epoch() != 0) {
+        extend_holdings(group, group.unused_epoch());
+      }
+      group.clear_unused_epoch();
+    }
+    drop_redundant_holdings(group);
     if (group.SerializeAsString() != previous_group.SerializeAsString()) {
       group.set_revision(next.epoch());
       group.set_holdings_revision(group.holdings().empty() ? 0 : next.epoch());

@@ -147,6 +147,16 @@ void forget_holdings(pb::Group& group, ServerId server) {
   set_former_holdings(group, std::move(holdings));
 }
 
+void extend_holdings(pb::Group& group, Epoch unused_epoch) {
+  std::vector<Holding> holdings = list_former_holdings(group);
+  for (Holding& holding : holdings) {
+    if (holding.until_epoch == unused_epoch) {
+      holding.until_epoch = group.epoch();
+    }
+  }
+  set_former_holdings(group, std::move(holdings));
+}
+
 void drop_unreliable_holdings(const pb::ClusterMap& map, pb::Group& group) {
   if (group.holdings().empty()) {
     return;

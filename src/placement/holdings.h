@@ -48,6 +48,8 @@ void remove_member(const pb::ClusterMap& map, pb::Group& group, ServerId server)
 void remove_down_members(const pb::ClusterMap& map, pb::Group& group);
 /// Forgets what `server` held in its earlier memberships.
 void forget_holdings(pb::Group& group, ServerId server);
+/// Lets the holdings that end at `unused_epoch` end at the group's present epoch instead.
+void extend_holdings(pb::Group& group, Epoch unused_epoch);
 /// Forgets the holdings that an older release may have invalidated. Precedes their use.
 void drop_unreliable_holdings(const pb::ClusterMap& map, pb::Group& group);
 /// Forgets the holdings whose writes are all on two other servers.

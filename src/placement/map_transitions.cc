@@ -290,7 +290,8 @@ pb::ClusterMap start_merges(const pb::ClusterMap& map, std::span<const MergeStar
   pb::ClusterMap next = advance_epoch(map);
   for (const MergeStart& start : starts) {
     pb::Group& group = *next.mutable_groups(static_cast<int>(start.group));
-    if (group.epoch() == start.group_epoch && plan_merge(map, group) == start.servers) {
+    if (group.epoch() == start.group_epoch && plan_merge(map, group) == start.servers &&
+        (!start.has_disputes || can_arbitrate(map, group, start.servers.front()))) {
       start_merge(next, group, start.servers,
                   start.has_disputes ? list_merged_servers(group) : std::vector<ServerId>{});
     }

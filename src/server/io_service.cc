@@ -2,6 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "placement/merge.h"
+#include "placement/unused_epoch.h"
 #include "protocol/session_codec.h"
 #include "server/extent_merge.h"
 #include "server/merged_read.h"
@@ -83,10 +84,17 @@ class IoService::Job final : public DeviceJob {
 
   /// A block status is also a host's probe of its ownership, which no evicted server may answer.
   bool check_lease() {
-    return changes_data(request_.operation) ||
-           service_.monitor_.check_read_lease(
-               service_.context_.maps.get_map().groups(request_.group), arrival_time_,
-               request_.operation == Operation::kBlockStatus);
+    if (changes_data(request_.operation)) {
+      return true;
+    }
+    const pb::Group& group = service_.context_.maps.get_map().groups(request_.group);
+    // No other member could report that a merge has replaced this server.
+    if (is_epoch_unused(group) && is_enforced(SafetyRule::kActivateBeforeRead)) {
+      service_.activator_.request_activation();
+      return false;
+    }
+    return service_.monitor_.check_read_lease(group, arrival_time_,
+                                              request_.operation == Operation::kBlockStatus);
   }
 
   JobTag create_tag() const { return create_job_tag(request_, !data_.empty(), arrival_time_); }

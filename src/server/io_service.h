@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/client.pb.h"
+#include "server/epoch_activator.h"
 #include "server/inbound_connection.h"
 #include "server/peer_monitor.h"
 #include "server/repair_queue.h"
@@ -26,6 +27,7 @@ class IoService {
                              const pb::OverdueReport& report) const;
   /// Checks the reads that wait for a lease again.
   void resume_reads();
+  EpochActivator& get_activator() { return activator_; }
 
  private:
   class Job;
@@ -37,6 +39,7 @@ class IoService {
   PeerMonitor& monitor_;
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
+  EpochActivator activator_{context_};
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
   std::list<std::unique_ptr<Job>> merged_reads_;
 };

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "placement/merge.h"
+#include "placement/unused_epoch.h"
 #include "placement/voluntary_eviction.h"
 #include "server/storage_server.h"
 
@@ -121,6 +122,7 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
       earliest_review_time_ = context_.loop.now() + kRefusedJoinDelay;
       return std::nullopt;
     }
+    mark_unused_epochs(*next, context_.maps.get_own_id());
     return std::move(*next);
   }
   if (contest_) {
@@ -136,6 +138,7 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
     spdlog::warn("proposing to evict {}: {}", map.servers(eviction.server).name(), eviction.reason);
   }
   pb::ClusterMap next = evict_servers(map, evictions);
+  mark_unused_epochs(next, context_.maps.get_own_id());
   monitor_.record_positions(next);
   return next;
 }

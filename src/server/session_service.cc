@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "placement/map_delta.h"
+#include "placement/unused_epoch.h"
 #include "protocol/pool_id.h"
 #include "protocol/session_codec.h"
 #include "server/io_service.h"
@@ -31,7 +32,8 @@ void send_open_replies(InboundConnection& connection, pb::ClientMessage message,
   connection.send(MessageType::kClient, message);
 }
 
-void answer_open(const ServerContext& context, const std::shared_ptr<InboundConnection>& connection,
+void answer_open(const ServerContext& context, EpochActivator& activator,
+                 const std::shared_ptr<InboundConnection>& connection,
                  const pb::OpenRequest& request) {
   pb::ClientMessage message;
   pb::OpenReply& reply = *message.mutable_open_reply();
@@ -42,6 +44,15 @@ void answer_open(const ServerContext& context, const std::shared_ptr<InboundConn
     reply.set_status(pb::OpenReply::RETRY_LATER);
     connection->send(MessageType::kClient, message);
     return;
+  }
+  if (has_unused_epoch(context.maps.get_map(), context.maps.get_own_id()) &&
+      is_enforced(SafetyRule::kActivateBeforeFence)) {
+    // This reply fences no group. Only a session that still has to fence one asks again.
+    reply.set_map_epoch(0);
+    if (context.access.check_session(request.disk(), decode_session(request.session()),
+                                     connection->host_name) == IoStatus::kOk) {
+      activator.request_activation();
+    }
   }
   const Session previous_fence = context.store.get_fence(request.disk());
   if (const Result<> opened = context.access.open_session(request, connection->host_name);
@@ -100,7 +111,7 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
 
 }  // namespace
 
-Result<> answer_client_message(const ServerContext& context,
+Result<> answer_client_message(const ServerContext& context, EpochActivator& activator,
                                const std::shared_ptr<InboundConnection>& connection,
                                const pb::ClientMessage& message) {
   const Role role = connection->channel->get_peer().role;
@@ -114,7 +125,7 @@ Result<> answer_client_message(const ServerContext& context,
     }
     connection->send(MessageType::kClient, reply);
   } else if (is_host && message.has_open_request()) {
-    answer_open(context, connection, message.open_request());
+    answer_open(context, activator, connection, message.open_request());
   } else if (is_host && message.has_ping()) {
     answer_ping(context, *connection, message.ping());
   } else {

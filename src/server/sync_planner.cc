@@ -371,7 +371,10 @@ std::optional<pb::ClusterMap> SyncPlanner::compute_next_map() {
     };
     const pb::Group& state = map.groups(static_cast<int>(group));
     if (entry.progress.is_done && entry.plan.task == SyncTask::kPrepareMerge) {
-      starts.push_back({group, entry.plan.group_epoch, entry.plan.merge_servers, has_disputes()});
+      if (const bool is_disputed = has_disputes();
+          !is_disputed || can_arbitrate(map, state, own_id)) {
+        starts.push_back({group, entry.plan.group_epoch, entry.plan.merge_servers, is_disputed});
+      }
     } else if (entry.progress.is_done) {
       promotions.push_back({group, entry.plan.group_epoch});
     } else if (is_merge_base(state, own_id) && has_arbiters(state) && !has_disputes()) {

@@ -205,6 +205,72 @@ TEST_F(Merge, ADisputeHoldsUpOnlyItsOwnSectorsUntilTheArbiterReturns) {
   expect_service();
 }
 
+TEST_F(Merge, TheArbiterTakesOverWhenTheBaseFailsWithTheDisputedWrite) {
+  hide_write(1);
+  cluster.crash_and_evict(0);
+  restart_server(1);
+  ASSERT_TRUE(has_arbiters(get_group()));
+  ASSERT_TRUE(disk.write_range(kSecondBlock));
+  EXPECT_THAT(cluster.call_api("GET", "/v1/status").body["problems"],
+              testing::Contains("servers that are down and that I/O waits for: server-0"));
+  cluster.crash_and_evict(1);
+  restart_server(0);
+  expect_service();
+}
+
+TEST_F(Merge, AServerIsTheBaseOfTwoMergesInARow) {
+  cluster.crash_and_evict(3);
+  miss_write();
+  restart_server(1);
+  cluster.crash_and_evict(0);
+  restart_server(0);
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(disk.write_range(kSecondBlock));
+  ASSERT_THAT(get_group().merge().servers(), ElementsAre(0, 2));
+  restart_server(1);
+  cluster.crash_and_evict(2);
+  expect_service();
+  EXPECT_TRUE(is_merge_base(get_group(), 0));
+}
+
+/// The merge of servers 1 and 2 disputes a write that only the substitute 2 has received.
+class MergeWithDisputeOnSubstitute : public Merge {
+ protected:
+  MergeWithDisputeOnSubstitute() {
+    miss_write();
+    SingleGroupCluster::delay_messages(cluster.get_server(0), &Message::is_write);
+    cluster.start_write();
+    cluster.crash_owner();
+    cluster.crash_and_evict(2);
+    block_synchronizations(cluster);
+    cluster.move_disk();
+    EXPECT_TRUE(cluster.read_block());
+    restart_server(1);
+    cluster.crash_and_evict(0);
+    restart_server(2);
+    EXPECT_TRUE(has_arbiters(get_group()));
+  }
+};
+
+TEST_F(MergeWithDisputeOnSubstitute, TheWriteStaysHiddenWhenTheBaseFails) {
+  cluster.crash_and_evict(1);
+  restart_server(0);
+  const Epoch epoch = cluster.get_map().epoch();
+  cluster.read_block();
+  EXPECT_LE(cluster.get_map().epoch(), epoch + 1);
+}
+
+TEST_F(MergeWithDisputeOnSubstitute, TheWriteStaysHiddenAfterTheBaseHasCopiedIt) {
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = nullptr;
+  }
+  cluster.get_network().reset_connections({});
+  cluster.run_for(10s);
+  cluster.crash_and_evict(2);
+  restart_server(0);
+  cluster.read_block();
+}
+
 TEST_F(Merge, AnArbiterCannotRejoinWithAnEmptyDevice) {
   hide_write(1);
   cluster.crash_and_evict(0);

@@ -110,6 +110,45 @@ void write_with_one_server(SingleGroupCluster& cluster) {
   cluster.write_block();
 }
 
+void read_from_isolated_last_server(SingleGroupCluster& cluster) {
+  for (const ServerId server : {3, 2, 1}) {
+    cluster.crash_and_evict(server);
+  }
+  cluster.isolate_machines({"host-0", "server-0"});
+  cluster.get_server(1).start();
+  cluster.get_server(2).start();
+  cluster.wait_until_up(0, false);
+  DiskClient& old_client = cluster.move_disk();
+  EXPECT_TRUE(cluster.write_block());
+  old_client.submit_request(kRead, kBlock);
+  cluster.run_for(1s);
+}
+
+void fence_with_last_server(SingleGroupCluster& cluster) {
+  cluster.crash_and_evict(3);
+  cluster.crash_and_evict(2);
+  cluster.leave_write_in_doubt(1);
+  cluster.crash_and_evict(1);
+  cluster.move_disk();
+  cluster.run_for(5s);
+  cluster.get_server(0).crash();
+  const auto partition = cluster.get_network().block_both_ways({"host-1"});
+  cluster.block_backfill(2);
+  for (const ServerId server : {1, 2}) {
+    cluster.get_server(server).start();
+    cluster.wait_until_up(server);
+  }
+  cluster.wait_until_up(0, false);
+  cluster.run_for(2s);
+  cluster.get_network().heal(partition);
+  cluster.read_block();
+  cluster.crash_and_evict(1);
+  cluster.get_server(2).frame_filter = nullptr;
+  cluster.get_server(0).start();
+  cluster.wait_until_up(0);
+  cluster.read_block();
+}
+
 void change_members_during_write(SingleGroupCluster& cluster) {
   cluster.block_backfill(2);
   cluster.start_partial_write(0);
@@ -358,6 +397,8 @@ constexpr Counterexample kCounterexamples[] = {
     {kVerifyAfterRestart, "VerifyAfterRestart", restart_with_old_image},
     {kDetectStaleStore, "DetectStaleStore", restart_empty_while_partner_is_down},
     {kKeepLastCopy, "KeepLastCopy", lose_source_during_rebuild},
+    {kActivateBeforeRead, "ActivateBeforeRead", read_from_isolated_last_server},
+    {kActivateBeforeFence, "ActivateBeforeFence", fence_with_last_server},
     {kDisputeHiddenWrites, "DisputeHiddenWritesOnFormerMember",
      merge_former_member_with_write_in_doubt},
     {kDisputeHiddenWrites, "DisputeHiddenWritesOnSuccessor", merge_successor_with_write_in_doubt},

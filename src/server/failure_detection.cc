@@ -167,19 +167,17 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
       return is_voter(voter) && std::ranges::count(voter.suspects, peer.server) > 0;
     });
     const bool is_agreed = has_quorum && 2 * vote_weight > voter_weight;
-    if (!is_agreed && *peer.suspicion_age <= kUnsharedSuspicionTimeout) {
+    if ((!is_agreed && *peer.suspicion_age <= kUnsharedSuspicionTimeout) ||
+        (has_contest && !has_won_contest(observation, is_agreed))) {
       continue;
     }
     // The peers still reach the observer, which is the one at fault.
     if (!has_quorum && peer.reaches_observer) {
       return {{observation.observer, "cannot reach most servers"}};
     }
-    if (!has_contest || peer.has_exited || has_won_contest(observation, is_agreed)) {
-      evictions.push_back(
-          {peer.server,
-           fmt::format("{} {}", peer.is_responsive ? "cannot reach" : "does not answer",
-                       map.servers(observation.observer).name())});
-    }
+    evictions.push_back(
+        {peer.server, fmt::format("{} {}", peer.is_responsive ? "cannot reach" : "does not answer",
+                                  map.servers(observation.observer).name())});
   }
   return evictions;
 }

@@ -72,7 +72,7 @@ struct PoolObservation {
   /// See `SpeedMonitor::is_network_suspect`.
   bool is_network_suspect = false;
   /// Only if `is_contested`: the hosts since the latest suspicion, and for how long the other side
-  /// has had the chance to evict the observer. That is negative while the observer has just joined.
+  /// has had the chance to evict the observer.
   HostReach hosts;
   Duration contest_time{};
 };

@@ -31,6 +31,10 @@ constexpr Duration kProposalInterval = 20ms;
 constexpr Duration kRefusedJoinDelay = 2s;
 /// The peers of a server that has joined without reaching them have evicted it again by then.
 constexpr Duration kContestDelayAfterJoin = kMaxFailureTimeout + 3 * kPeerHeartbeatInterval;
+/// A server that no host has answered for this long takes itself for isolated.
+constexpr Duration kEchoTimeout = 1s;
+/// At the end of an outage of the whole network, the connections return in any order.
+constexpr Duration kReconnectionTime = 1500ms;
 
 Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
   return kRejoinDelay *
@@ -225,14 +229,12 @@ bool Membership::is_needed_by_a_group() const {
 
 PoolObservation Membership::observe_pool() const {
   const pb::ClusterMap& map = context_.maps.get_map();
-  PoolObservation observation{
-      .observer = context_.maps.get_own_id(),
-      .oldest_job_age = context_.device.get_statistics().oldest_job_age,
-      .has_device_problem = !monitor_.get_device_problem().empty(),
-      .is_network_suspect = speed_.is_network_suspect(),
-      .hosts = contest_ ? contest_->hosts : HostReach{},
-      .contest_time = std::min(contest_ ? contest_->duration : Duration{},
-                               context_.loop.now() - state_change_time_ - kContestDelayAfterJoin)};
+  PoolObservation observation{.observer = context_.maps.get_own_id(),
+                              .oldest_job_age = context_.device.get_statistics().oldest_job_age,
+                              .has_device_problem = !monitor_.get_device_problem().empty(),
+                              .is_network_suspect = speed_.is_network_suspect(),
+                              .hosts = contest_ ? contest_->hosts : HostReach{},
+                              .contest_time = contest_ ? contest_->duration : Duration{}};
   for (const ServerId server : monitor_.list_up_peers()) {
     const PeerState& peer = monitor_.get_peer(server);
     observation.peers.push_back(
@@ -264,7 +266,9 @@ bool Membership::review_contest() {
   }
   const Time now = context_.loop.now();
   const HostReach hosts = survey_hosts_(EchoSize::kSmall, suspicion_time);
-  // At the end of an outage of the whole network, hosts may reconnect before the peers.
+  if (hosts.has_lost_all_hosts() && now - suspicion_time > kEchoTimeout) {
+    isolation_time_ = now;
+  }
   if (!contest_ || hosts.has_lost_all_hosts()) {
     contest_ = Contest{.read_time = now};
   }
@@ -273,6 +277,11 @@ bool Membership::review_contest() {
 }
 
 std::vector<Eviction> Membership::list_evictions() const {
+  const Time now = context_.loop.now();
+  if (isolation_time_ > now - kReconnectionTime ||
+      (contest_ && state_change_time_ > now - kContestDelayAfterJoin)) {
+    return {};
+  }
   std::vector<Eviction> evictions = choose_evictions(context_.maps.get_map(), observe_pool());
   return evictions.empty() ? choose_voluntary_eviction() : evictions;
 }

@@ -56,6 +56,8 @@ class Membership {
   const SpeedMonitor& speed_;
   const HostSurvey survey_hosts_;
   std::optional<Contest> contest_;
+  /// When this server last reached neither the hosts nor enough of its peers.
+  Time isolation_time_ = Time::min();
   const Time start_time_ = context_.loop.now();
   DeviceProbation probation_{context_, monitor_};
   Time probation_time_ = Time::min();

@@ -238,6 +238,7 @@ class MergeWithDisputeOnSubstitute : public Merge {
  protected:
   MergeWithDisputeOnSubstitute() {
     miss_write();
+    cluster.block_backfill(3);
     SingleGroupCluster::delay_messages(cluster.get_server(0), &Message::is_write);
     cluster.start_write();
     cluster.crash_owner();
@@ -253,6 +254,7 @@ class MergeWithDisputeOnSubstitute : public Merge {
 };
 
 TEST_F(MergeWithDisputeOnSubstitute, TheWriteStaysHiddenWhenTheBaseFails) {
+  cluster.crash_and_evict(3);
   cluster.crash_and_evict(1);
   restart_server(0);
   const Epoch epoch = cluster.get_map().epoch();
@@ -266,6 +268,7 @@ TEST_F(MergeWithDisputeOnSubstitute, TheWriteStaysHiddenAfterTheBaseHasCopiedIt)
   }
   cluster.get_network().reset_connections({});
   cluster.run_for(10s);
+  cluster.crash_and_evict(3);
   cluster.crash_and_evict(2);
   restart_server(0);
   cluster.read_block();

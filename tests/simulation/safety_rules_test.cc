@@ -134,7 +134,7 @@ void fence_with_last_server(SingleGroupCluster& cluster) {
   cluster.get_server(0).crash();
   const auto partition = cluster.get_network().block_both_ways({"host-1"});
   cluster.block_backfill(2);
-  for (const ServerId server : {1, 2}) {
+  for (const ServerId server : {2, 1}) {
     cluster.get_server(server).start();
     cluster.wait_until_up(server);
   }

@@ -121,6 +121,9 @@ class FaultInjector {
   bool starve_server();
   bool slow_link();
   bool drop_large_packets();
+  bool fail_machine();
+  bool block_outgoing_connections();
+  bool fail_network();
   bool restart_without_address();
   bool fail_sync();
   bool flip_bit();

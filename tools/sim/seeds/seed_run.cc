@@ -22,7 +22,7 @@ constexpr Duration kProgressTimeout = from_seconds(check::kMaxStallSeconds);
 constexpr Duration kReplicationTimeout = 600s;
 constexpr uint64_t kDeviceBytes = 16 * kMiB;
 
-ClusterOptions choose_cluster(Random& random) {
+ClusterOptions choose_cluster(Random& random, bool has_two_machines) {
   const auto choose_count = [&](uint32_t minimum, uint32_t maximum) {
     return static_cast<uint32_t>(random.generate_between(minimum, maximum));
   };
@@ -49,13 +49,18 @@ ClusterOptions choose_cluster(Random& random) {
     options.server.read_lease = 0s;
   }
   options.server.has_rebuild_reserve = random.generate_bool(0.7);
+  if (has_two_machines) {
+    options.servers_per_machine = (options.server_count + 1) / 2;
+  }
   return options;
 }
 
 class SeedRun {
  public:
   explicit SeedRun(uint64_t seed)
-      : random_(seed), cluster_(choose_cluster(random_)), has_migrations_(seed % 4 == 0) {
+      : random_(seed),
+        cluster_(choose_cluster(random_, seed % 5 == 0)),
+        has_migrations_(seed % 4 == 0) {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       guests_.emplace_back(cluster_, random_.generate());
     }

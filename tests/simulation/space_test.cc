@@ -329,6 +329,7 @@ TEST(Space, AServerCannotStopUnlessTheOthersHaveRoomForItsGroups) {
   EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-2").body["can_stop"], true);
   cluster.get_server(3).crash();
   expect_intact_copies(cluster);
+  ASSERT_EQ(get_status(cluster)["degraded_groups"], 0);
   EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-2").body["can_stop"], false);
 }
 

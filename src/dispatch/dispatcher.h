@@ -36,6 +36,8 @@ struct DiskRequest {
   Buffer data;
   /// The request has waited for the disk's limit or bandwidth cap.
   bool was_limited = false;
+  /// Its wait for overlapping requests, which counts towards its being overdue.
+  Duration earlier_wait{};
   /// Identifies the client connection.
   uint64_t client_id = 0;
   /// May submit requests, but must not destroy the flow.

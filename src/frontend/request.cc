@@ -12,6 +12,7 @@ Request make_fill_step(Request request, uint64_t offset) {
   static const Buffer zeros = Buffer::allocate_zeroed(kFillStepBytes);
   const uint64_t end =
       std::min(request.fill_range.end(), (offset / kFillStepBytes + 1) * kFillStepBytes);
+  request.blocked_time.reset();
   request.operation = Operation::kWrite;
   request.range = {offset, end - offset};
   request.data = zeros.slice(0, request.range.length);
@@ -32,7 +33,8 @@ Error describe_newer_writer() {
 }  // namespace
 
 Client::Client(EventLoop& loop, ClientRegistry& registry)
-    : registry_(registry),
+    : loop_(loop),
+      registry_(registry),
       id_(++registry.last_client_id_),
       start_timer_(loop, [this] { start_ready_requests(); }) {
   registry_.backend_.set_connection_count(++registry_.connection_count_);
@@ -87,6 +89,7 @@ void Client::submit_to_backend(Request request) {
   if (is_ready) {
     registry_.backend_.submit(std::move(request));
   } else {
+    request.blocked_time = loop_.now();
     add_waiting_request(std::move(request));
   }
 }
@@ -98,6 +101,9 @@ void Client::add_waiting_request(Request request) {
 }
 
 void Client::record_deferral(const Request& request) {
+  if (request.range.end() < request.fill_range.end()) {
+    return;
+  }
   registry_.order_.mark_applied(request.sequence, [](const RequestOrder::Entry& entry) {
     entry.client->schedule_start(entry.key);
   });
@@ -116,7 +122,9 @@ void Client::schedule_start(uint64_t sequence) {
 void Client::start_ready_requests() {
   for (const uint64_t sequence : std::exchange(ready_sequences_, {})) {
     if (waiting_requests_.contains(sequence)) {
-      registry_.backend_.submit(take_waiting_request(sequence));
+      Request request = take_waiting_request(sequence);
+      request.is_queue_shallow = request.blocked_time && registry_.order_.is_shallow();
+      registry_.backend_.submit(std::move(request));
     }
   }
 }

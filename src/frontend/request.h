@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -32,6 +33,10 @@ struct Request {
   /// Equals `range` for zeros that must stay allocated. The backend gets those as a sequence of
   /// writes, each with this field.
   ByteRange fill_range;
+  /// Set if it has waited for overlapping requests since then.
+  std::optional<Time> blocked_time;
+  /// With `blocked_time`: `RequestOrder::is_shallow` at the end of that wait.
+  bool is_queue_shallow = false;
   /// The position in the arrival order of all connections. `Client` sets it.
   uint64_t sequence = 0;
 
@@ -151,6 +156,7 @@ class Client {
   Request take_waiting_request(uint64_t sequence);
   void fail_waiting_requests(bool only_writes);
 
+  EventLoop& loop_;
   ClientRegistry& registry_;
   const uint64_t id_;
   bool is_open_ = true;

@@ -68,6 +68,15 @@ class RequestOrder {
     position->is_applied = true;
   }
 
+  /// Returns true if the requests add up to at most 1 MiB, so that each is owed a reply in 10 s.
+  bool is_shallow() const {
+    uint64_t units = 0;
+    return std::ranges::all_of(entries_, [&units](const Entry& entry) {
+      units += count_device_units(entry.operation, entry.range.length);
+      return units <= count_units(kMiB);
+    });
+  }
+
  private:
   static bool must_wait(const Entry& later, const Entry& earlier) {
     // The backend orders the writes of different connections.

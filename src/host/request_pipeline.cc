@@ -331,6 +331,9 @@ void RequestPipeline::dispatch_requests() {
         .was_limited = std::exchange(was_dispatch_limited_, false),
         .client_id = entry->request.client->get_id(),
         .on_done = [this, entry](DiskReply reply) { handle_completion(entry, std::move(reply)); }};
+    if (entry->request.is_queue_shallow && !entry->step) {
+      request.earlier_wait = entry->arrival_time - *entry->request.blocked_time;
+    }
     if (entry->step) {
       const RangeStep& step = entry->step->step;
       request.range = step.location.range;

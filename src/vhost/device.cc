@@ -296,7 +296,8 @@ Result<bool> Device::admit_request(Virtqueue& queue, uint16_t head) {
   entry.chain = std::move(chain);
   entry.request = std::move(*request);
   if (entry.is_write() &&
-      !write_order_.add_request({tag, this, entry.request.range, Operation::kWrite})) {
+      !write_order_.add_request({tag, this, entry.request.range, *entry.request.operation})) {
+    entry.blocked_time = context_.loop.now();
     release_budgets(entry);
     return true;
   }
@@ -370,7 +371,8 @@ Result<> Device::continue_incoming_request() {
 }
 
 void Device::submit_request(uint64_t tag) {
-  const Entry& entry = *entries_[tag];
+  Entry& entry = *entries_[tag];
+  const std::optional<Time> blocked_time = std::exchange(entry.blocked_time, std::nullopt);
   ++submitted_count_;
   submit_to_backend(
       {.client = this,
@@ -378,7 +380,9 @@ void Device::submit_request(uint64_t tag) {
        .tag = tag,
        .range = entry.request.range,
        .data = entry.write_data,
-       .fill_range = entry.request.needs_allocation ? entry.request.range : ByteRange()});
+       .fill_range = entry.request.needs_allocation ? entry.request.range : ByteRange(),
+       .blocked_time = blocked_time,
+       .is_queue_shallow = blocked_time && write_order_.is_shallow()});
 }
 
 void Device::resume_write(uint64_t tag) {

@@ -71,6 +71,8 @@ class Device final : public frontend::Client {
     uint64_t taken_units = 0;
     uint64_t taken_bytes = 0;
     Buffer write_data;
+    /// See `frontend::Request`.
+    std::optional<Time> blocked_time;
     Time first_refusal_time = Time::max();
     absl::InlinedVector<Buffer, 1> reply_data;
     /// Of the copy to the guest.

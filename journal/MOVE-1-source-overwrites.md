@@ -7,6 +7,8 @@ Found by independent tests of histories, guests and field failures (model-labell
 - **Fix:** The destination holds its first write until the manager has recorded it as the writer. The source's writes then fail, until
   the destination is detached. They fail rather than wait, because waiting writes would run after that detachment. The record also reaches
   a source that missed the whole migration, which used to close its connections, so that QEMU resent its writes. A VM that returns to such a source gets a new export.
+  A hook's migration also waits until the source has confirmed it, because a source that is cut off would let a second guest start
+  (`MigrationFault.HookStartsNoMigrationThatTheSourceHasNotSeen`; a lead that was not tried with libvirt).
 - **Test:** `MigrationFault.SourceCannotWriteAfterTheDestinationAcrossRestarts`, `SourceThatMissesTheWholeMigrationRepeatsNoWrite` and
   `MigrationBackToARevokedSourceGetsANewExport`. `Migration.TwoActiveClientsTakeTurnsAndStayLinearizable` asserted the bug. Its replacement has a reader and a writer, in both directions.
   In `ExportIdentity.SocketsOfAMigrationSurviveTransfersAndLostStateFiles`, the destination now moves the ownership with a read.

@@ -63,6 +63,8 @@ class Backend {
   virtual void discard_requests(uint64_t client_id, bool only_writes) = 0;
   /// A front end has answered a request by itself, such as a flush or an invalid one.
   virtual void record_local_reply() {}
+  /// A front end closes each new connection while this returns false.
+  virtual bool is_accepting_connections() { return true; }
   /// A connection has been opened or closed. The count covers all front ends.
   virtual void set_connection_count(size_t /*connection_count*/) {}
 };

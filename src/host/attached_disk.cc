@@ -14,8 +14,6 @@ constexpr Duration kOwnershipRequestInterval = 100ms;
 constexpr double kShareTolerance = 0.02;
 /// The event of an outage starts at most this long before the previous process ended.
 constexpr Duration kActivitySaveInterval = 2s;
-/// QEMU's NBD client waits for up to 16 s between two attempts.
-constexpr Duration kReconnectionTimeout = 20s;
 /// How far two sessions within one second can put a counter above the Unix time.
 constexpr uint32_t kMaxCounterLead = 2;
 /// Applies if the wall clock has stepped back.
@@ -29,6 +27,12 @@ bool is_lower_limit(uint64_t new_limit, uint64_t old_limit) {
 Duration compute_counter_wait(const EventLoop& loop, uint32_t counter) {
   return std::clamp<Duration>(counter * 1s - loop.get_wall_time().time_since_epoch(),
                               Duration::zero(), kMaxCounterWait);
+}
+
+bool are_all_servers_up(const PoolClient& pool) {
+  return std::ranges::all_of(pool.get_map()->servers(), [](const pb::ServerEntry& server) {
+    return server.is_up() || server.mode() == pb::ServerEntry::REMOVED;
+  });
 }
 
 pb::StoredDisk complete_export_name(pb::StoredDisk stored) {
@@ -49,7 +53,8 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
       pipeline_(context, get_attachment().disk(),
                 {.on_request_held = [this] { request_ownership(); },
                  .on_connection_count_changed = [this] { handle_connection_count_changed(); },
-                 .on_lightness_changed = [this] { apply_traffic_class(); }}),
+                 .on_lightness_changed = [this] { apply_traffic_class(); },
+                 .is_accepting_connections = [this] { return is_accepting_connections(); }}),
       nbd_export_(context.loop, clients_, {stored_.export_name(), get_attachment().size_bytes()},
                   context.client_memory),
       vhost_export_(context.loop, clients_, stored_.export_name(), get_attachment().size_bytes(),
@@ -76,8 +81,8 @@ void AttachedDisk::start() {
   pipeline_.get_gate().restart(std::chrono::microseconds(stored_.max_lead_us()));
   if (stored_.has_clients()) {
     pipeline_.expect_reconnection();
-    reconnection_timer_.start_after(kReconnectionTimeout);
   }
+  expected_clients_.start();
   // This object may replace one that had clients.
   context_.on_clients_changed();
   if (!get_attachment().is_standby()) {
@@ -87,6 +92,7 @@ void AttachedDisk::start() {
 }
 
 void AttachedDisk::restore_sockets() {
+  update_expected_clients();
   listen_timer_.start_after(kSocketCheckInterval);
   const Result<> result = create_sockets();
   const std::string error = result ? "" : result.error().message;
@@ -142,6 +148,15 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
     pipeline_.revoke_writes();
   }
   const bool is_new_epoch = attachment.attach_epoch() != previous.attach_epoch();
+  const bool is_renewal = !attachment.is_standby() && !previous.is_standby() &&
+                          attachment.attach_epoch() == previous.attach_epoch() + 1;
+  if (is_renewal && is_exclusive_ && stored_.is_fenced()) {
+    // The fence may be that of another process of this host.
+    pipeline_.fail_fenced_writes();
+  }
+  if (is_new_epoch) {
+    stored_.clear_is_counter_uncertain();
+  }
   if (!previous.is_standby() && (attachment.is_standby() || is_new_epoch)) {
     pending_open_.reset();
     open_timer_.cancel();
@@ -149,10 +164,21 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
     is_draining_ = true;
     ownership_timer_.start_after(kOwnershipRequestInterval);
     pipeline_.drain([this] { handle_drained(); });
+    if (is_renewal) {
+      // No other host would end a drain that waits for the server that is down.
+      pipeline_.abandon_session();
+      flow_.reset();
+      session_.reset();
+    }
   }
   if (!attachment.is_standby() && (previous.is_standby() || is_new_epoch)) {
-    stored_.clear_session_counter();
-    stored_.clear_covered_session_counter();
+    if (is_renewal && stored_.exclusive_attach_epoch() == previous.attach_epoch()) {
+      // As after a restart, the next session waits for no lease and keeps the limiter's state.
+      stored_.set_exclusive_attach_epoch(attachment.attach_epoch());
+    } else {
+      stored_.clear_session_counter();
+      stored_.clear_covered_session_counter();
+    }
     // A held write may still need its access.
     ownership_timer_.start_soon();
     if (!is_draining_) {
@@ -240,7 +266,10 @@ void AttachedDisk::apply_reservation() {
 const pb::StoredDisk& AttachedDisk::get_stored_state() {
   if (is_listening_) {
     stored_.set_max_lead_us(pipeline_.get_gate().get_lead_bound() / 1us);
-    stored_.set_has_clients(pipeline_.get_connection_count() > 0);
+    stored_.set_has_clients(get_client_count() > 0);
+    std::set<std::string> processes = nbd_export_.list_processes(/*includes_closed=*/false);
+    processes.merge(std::set(expected_clients_.get_processes()));
+    stored_.mutable_client_processes()->Assign(processes.begin(), processes.end());
   }
   return stored_;
 }
@@ -263,6 +292,9 @@ void AttachedDisk::acquire_ownership() {
   }
   // A server that is down and knows a forgotten counter would refuse a lower one too late.
   const bool may_have_forgotten = stored_.session_counter() == 0 && may_be_resumed_;
+  if (may_have_forgotten) {
+    stored_.set_is_counter_uncertain(true);
+  }
   const uint32_t min_counter =
       may_have_forgotten ? context_.start_counter + kMaxCounterLead : stored_.session_counter() + 1;
   stored_.set_session_counter(std::max(min_counter, choose_first_counter(context_.loop)));
@@ -371,6 +403,11 @@ void AttachedDisk::handle_exclusive() {
   is_exclusive_ = true;
   stored_.set_exclusive_attach_epoch(session_->get_session().attach_epoch);
   stored_.clear_covered_session_counter();
+  if (are_all_servers_up(context_.pool)) {
+    stored_.clear_is_counter_uncertain();
+  } else if (stored_.is_counter_uncertain()) {
+    report_status();
+  }
   context_.store.save_state();
   raise_session_counter();
 }
@@ -416,18 +453,27 @@ void AttachedDisk::handle_drained() {
 }
 
 size_t AttachedDisk::get_client_count() const {
-  const bool is_expected = is_listening_ ? reconnection_timer_.is_pending()
-                                         : listen_error_.empty() && stored_.has_clients();
-  return is_expected ? 1 : pipeline_.get_connection_count();
+  const bool is_expected =
+      expected_clients_.has_clients() && (is_listening_ || listen_error_.empty());
+  return std::max<size_t>(is_expected ? 1 : 0, pipeline_.get_connection_count());
 }
 
 void AttachedDisk::handle_connection_count_changed() {
-  reconnection_timer_.cancel();
+  update_expected_clients();
+  report_clients();
+}
+
+void AttachedDisk::update_expected_clients() {
+  // A front end lists a connection only after this call for its opening, and until after the one
+  // for its close.
+  expected_clients_.record_connections(
+      nbd_export_.list_processes(/*includes_closed=*/true),
+      clients_.get_writer() != nullptr || vhost_export_.get_connection_count() > 0);
+}
+
+void AttachedDisk::report_clients() {
   context_.on_clients_changed();
-  if (pipeline_.get_connection_count() <= 1) {
-    // `has_clients` may have changed.
-    context_.store.save_state_lazily();
-  }
+  context_.store.save_state_lazily();
 }
 
 void AttachedDisk::request_ownership() {
@@ -479,6 +525,8 @@ pb::AttachmentStatus AttachedDisk::make_status(pb::AttachmentStatus::State state
   status.set_revision(get_attachment().revision());
   status.set_state(state);
   status.set_export_generation(stored_.export_generation());
+  status.set_needs_new_attach_epoch(stored_.is_counter_uncertain() &&
+                                    (is_exclusive_ || stored_.is_fenced()));
   if (state == pb::AttachmentStatus::FAILED) {
     status.set_error(listen_error_);
     return status;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/lifetime.h"
+#include "host/expected_clients.h"
 #include "host/export_address.h"
 #include "host/host_context.h"
 #include "host/request_pipeline.h"
@@ -48,6 +49,9 @@ class AttachedDisk {
   const ExportAddress& get_address() const { return address_; }
   /// Counts the open connections, or 1 while a client of the previous process may reconnect.
   size_t get_client_count() const;
+  bool is_accepting_connections() const {
+    return !get_attachment().is_detaching() || get_client_count() > 0;
+  }
   size_t get_connection_count() const { return pipeline_.get_connection_count(); }
   /// These two are fields of `pb::ExportList::Export`.
   bool has_guest() const {
@@ -86,6 +90,8 @@ class AttachedDisk {
   void handle_fenced();
   void handle_drained();
   void handle_connection_count_changed();
+  void update_expected_clients();
+  void report_clients();
   void request_ownership();
   Duration get_predecessor_lead() const;
   FlowShare get_share() const;
@@ -108,6 +114,7 @@ class AttachedDisk {
   uint64_t invalidation_count_ = 0;
   bool has_sample_ = false;
   double reservation_share_ = 0;
+  ExpectedClients expected_clients_{context_, stored_, [this] { report_clients(); }};
   RequestPipeline pipeline_;
   frontend::ClientRegistry clients_{pipeline_};
   nbd::Export nbd_export_;
@@ -120,8 +127,6 @@ class AttachedDisk {
   Timer listen_timer_{context_.loop, [this] { is_listening_ ? restore_sockets() : start(); }};
   /// Pending while a session waits for the wall clock to reach its counter.
   Timer open_timer_{context_.loop, [this] { schedule_session_open(); }};
-  /// Pending from the start of the export until a client of the previous process has reconnected.
-  Timer reconnection_timer_{context_.loop, [this] { context_.on_clients_changed(); }};
   Timer raise_timer_{context_.loop, [this] { raise_session_counter(); }};
   /// Exists while a session waits for its counter to become durable.
   std::optional<Lifetime> pending_open_;

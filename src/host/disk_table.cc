@@ -91,6 +91,10 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
   pb::StoredDisk stored;
   *stored.mutable_attachment() = attachment;
   stored.set_export_generation(attachment.export_generation());
+  // An earlier process may have served the export, and lost its state file. The socket of
+  // generation 0 returns with the next attachment.
+  stored.set_has_clients(may_be_resumed && attachment.export_generation() != 0 &&
+                         !disks_.contains(attachment.disk()));
   if (const auto entry = disks_.find(attachment.disk()); entry != disks_.end()) {
     AttachedDisk& disk = *entry->second;
     if (disk.can_apply(attachment)) {
@@ -102,6 +106,8 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
                                  attachment.attach_epoch() == disk.get_attachment().attach_epoch());
     if (is_same_export) {
       const pb::StoredDisk& previous = disk.get_stored_state();
+      stored.set_has_clients(previous.has_clients());
+      *stored.mutable_client_processes() = previous.client_processes();
       stored.set_export_name(previous.export_name());
       stored.set_export_generation(previous.export_generation());
     } else if (!attachment.is_migrating() || !disk.get_attachment().is_migrating()) {

@@ -1,6 +1,7 @@
 // The host agent role: serves this machine's attached disks over NBD and enforces their policies.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -28,6 +29,8 @@ struct HostConfig {
   std::vector<NodeAddress> coordinators;
   /// The process's list, which its network enforces. The manager adds to it.
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
+  /// Takes the peer's name of a connection to a Unix socket.
+  std::function<bool(const std::string&)> is_process_running = [](const auto&) { return false; };
 };
 
 class HostAgent {

@@ -21,6 +21,8 @@ struct HostContext {
   ManagerLink& manager;
   StateStore& store;
   std::string socket_directory;
+  /// See `HostConfig`.
+  Callback<bool(const std::string&)> is_process_running;
   MeterContext meters{LoopLagMeter(loop)};
   /// Sends a status to the manager once the current state is durable, or cannot be saved.
   Callback<void(pb::AttachmentStatus)> report_status;

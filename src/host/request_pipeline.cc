@@ -1,5 +1,7 @@
 #include "host/request_pipeline.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace flowdisk::host {
 namespace {
 
@@ -50,6 +52,7 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks ca
       disk_(disk),
       on_request_held_(std::move(callbacks.on_request_held)),
       on_connection_count_changed_(std::move(callbacks.on_connection_count_changed)),
+      is_accepting_connections_(std::move(callbacks.is_accepting_connections)),
       lightness_timer_(context.loop, std::move(callbacks.on_lightness_changed)),
       advance_timer_(context.loop, [this] { advance_queues(); }),
       gate_(context.loop, context.store, advance_timer_),
@@ -183,6 +186,17 @@ void RequestPipeline::revoke_writes() {
   advance_timer_.start_soon();
 }
 
+void RequestPipeline::fail_fenced_writes() {
+  absl::flat_hash_set<uint64_t> sequences;
+  for (const Entry& entry : held_) {
+    if (is_write(entry.request) && entry.dispatch_time != Time{}) {
+      sequences.insert(entry.request.sequence);
+    }
+  }
+  cancel_requests([&](const auto& request) { return sequences.contains(request.sequence); },
+                  describe_failure(IoResult::kFenced));
+}
+
 void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
   const auto is_discarded = [&](const frontend::Request& request) {
     return request.client->get_id() == client_id && (!only_writes || is_write(request));
@@ -266,6 +280,15 @@ void RequestPipeline::handle_fenced() {
         completed_.front().get_operation() == Operation::kBlockStatus ? held_ : held_replies_;
     queue.splice(queue.end(), completed_, completed_.begin());
   }
+}
+
+void RequestPipeline::abandon_session() {
+  handle_fenced();
+  flow_ = nullptr;
+  while (!dispatched_.empty()) {
+    handle_completion(std::prev(dispatched_.end()), {.result = IoResult::kFenced});
+  }
+  range_runner_.set_allocation_map(nullptr);
 }
 
 bool RequestPipeline::is_drain_advancing() const {

@@ -26,6 +26,7 @@ class RequestPipeline final : public frontend::Backend {
     Task on_connection_count_changed;
     /// Runs soon after `is_light` has changed.
     Task on_lightness_changed;
+    Callback<bool()> is_accepting_connections;
   };
 
   RequestPipeline(HostContext& context, DiskId disk, Callbacks callbacks);
@@ -39,6 +40,7 @@ class RequestPipeline final : public frontend::Backend {
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
   void record_local_reply() override;
+  bool is_accepting_connections() override { return is_accepting_connections_(); }
   void set_connection_count(size_t connection_count) override;
 
   size_t get_connection_count() const { return connection_count_; }
@@ -62,6 +64,8 @@ class RequestPipeline final : public frontend::Backend {
   bool is_drain_advancing() const;
   /// Holds every request and reply from now until `start`, because the session is fenced.
   void handle_fenced();
+  /// Treats every dispatched request as fenced. The caller then destroys the flow and the session.
+  void abandon_session();
   bool has_held_requests() const { return !held_.empty() || !held_replies_.empty(); }
   bool has_held_writes() const;
 
@@ -69,6 +73,8 @@ class RequestPipeline final : public frontend::Backend {
   /// Another host may write. Fails each incomplete write that the current session does not
   /// complete.
   void revoke_writes();
+  /// Fails the held writes that a fenced session may have applied.
+  void fail_fenced_writes();
 
   /// See `FlowMeter::take_sample`.
   std::optional<FlowMeter::Sample> take_sample(bool is_session_exclusive, Time space_wait_start);
@@ -138,6 +144,7 @@ class RequestPipeline final : public frontend::Backend {
   const DiskId disk_;
   Task on_request_held_;
   Task on_connection_count_changed_;
+  Callback<bool()> is_accepting_connections_;
   bool is_serving_ = false;
   pb::Attachment::WriteAccess write_access_ = pb::Attachment::WRITE_ALLOWED;
   Flow* flow_ = nullptr;

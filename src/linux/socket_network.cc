@@ -5,6 +5,7 @@
 
 #include "linux/network_context.h"
 #include "linux/outgoing_connection.h"
+#include "linux/peer_process.h"
 #include "linux/socket_ipc.h"
 #include "linux/socket_listener.h"
 
@@ -41,7 +42,8 @@ class SocketNetwork final : public Network {
         context_.loop, path, config_.unix_socket_mode,
         [this, path, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
           setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(int));
-          on_accept(context_.create_connection({std::move(socket), nullptr, {}, path}));
+          const Identity peer{.name = identify_peer_process(socket.get())};
+          on_accept(context_.create_connection({std::move(socket), nullptr, peer, path}));
         });
   }
 

@@ -197,6 +197,16 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                            [self = shared_from_this()](bool) { self->send_reply(); });
   }
 
+  /// A hook starts a domain without a manager, unless its agent knows that the disk has migrated.
+  bool has_seen_revision(const pb::DiskRecord& disk, const std::string& host,
+                         uint64_t revision) const {
+    const pb::AttachmentStatus* status = state_.feed.find_status(disk, host);
+    // An agent that cannot save its state confirms no revision, and its VMs must be able to leave.
+    return (status != nullptr && status->revision() >= revision) ||
+           (state_.peers.is_connected(Role::kHost, host) &&
+            state_.feed.get_state_problems().contains(host));
+  }
+
   /// Returns the export, or `ErrorCode::kUnavailable` while the host has yet to confirm.
   Result<Json> find_export(const AttachRequest& request) const {
     const pb::DiskRecord* disk = state_.catalog.find_disk(request.disk_name);
@@ -217,6 +227,17 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     }
     if (has_state(status, *disk, pb::AttachmentStatus::FAILED)) {
       return fail(ErrorCode::kIo, "the export failed: " + status->error());
+    }
+    if (client_.role == Role::kHook && request.is_migration) {
+      for (const std::string& host : list_export_hosts(*disk)) {
+        if (host != request.host &&
+            !has_seen_revision(*disk, host, get_export_generation(*disk, request.host))) {
+          return fail(ErrorCode::kUnavailable,
+                      fmt::format("host {} has not confirmed the migration; start its agent, or "
+                                  "connect it to the manager",
+                                  quote_text(host)));
+        }
+      }
     }
     if (status != nullptr &&
         (!disk->standby_host().empty() || state_.feed.is_serving(disk->id()))) {

@@ -20,6 +20,8 @@ struct DetachRequest {
   bool is_forced = false;
   /// Of the request for the hosts' client reports.
   uint64_t report_request_id = 0;
+  /// Runs once the detachment is committed or refused.
+  std::function<void()> on_finished = [] {};
 };
 
 /// Returns the hosts whose exports `request` ends.
@@ -145,8 +147,13 @@ void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyC
         *ended_socket = find_vhost_user_socket(call, request);
         return plan_detachment(call, request, change);
       },
-      describe_after_success(
-          call, show_disk, delay_reply(call, is_released, kDetachTimeout, std::move(send_reply))));
+      [request,
+       on_done = describe_after_success(
+           call, show_disk, delay_reply(call, is_released, kDetachTimeout, std::move(send_reply)))](
+          const Result<>& result) mutable {
+        request.on_finished();
+        on_done(result);
+      });
 }
 
 }  // namespace
@@ -158,8 +165,16 @@ void detach_disk(const ApiCall& call, ReplyCallback reply) {
   if (const Result<> valid = fields.finish(); !valid) {
     return reply(std::unexpected(valid.error()));
   }
-  request.report_request_id = call.state.clients.request_reports(
-      list_detached_hosts(call.state.catalog.find_disk(call.name), request));
+  const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+  const std::vector<std::string> hosts = list_detached_hosts(disk, request);
+  if (!hosts.empty() && !request.is_forced) {
+    // The commit may come long after the reports.
+    call.state.feed.begin_detachment(disk->id(), hosts);
+    request.on_finished = [&feed = call.state.feed, id = disk->id(), hosts] {
+      feed.end_detachment(id, hosts);
+    };
+  }
+  request.report_request_id = call.state.clients.request_reports(hosts);
   const Time close_deadline = call.state.loop.now() + kClientCloseTimeout;
   const auto is_decided = [&call, request, close_deadline] {
     return check_no_clients(call, request).has_value() ||

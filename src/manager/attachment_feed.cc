@@ -82,6 +82,24 @@ void AttachmentFeed::mark_changed(const std::string& host, DiskId disk) {
   }
 }
 
+void AttachmentFeed::begin_detachment(DiskId disk, const std::vector<std::string>& hosts) {
+  for (const std::string& host : hosts) {
+    detaching_exports_.emplace(disk, host);
+    mark_changed(host, disk);
+  }
+  flush_changes();
+}
+
+void AttachmentFeed::end_detachment(DiskId disk, const std::vector<std::string>& hosts) {
+  const pb::DiskRecord* record = catalog_.find_disk(disk);
+  for (const std::string& host : hosts) {
+    detaching_exports_.extract({disk, host});
+    if (record != nullptr && is_exported_by(*record, host)) {
+      mark_changed(host, disk);
+    }
+  }
+}
+
 void AttachmentFeed::extend_release(const std::string& host, const pb::DiskEpoch& progress) {
   const DiskId disk = progress.disk();
   DiskState* state = find_value(states_, disk);
@@ -135,6 +153,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   if (attachment.is_migrating()) {
     sign_migration_record(secret_, disk, attachment);
   }
+  attachment.set_is_detaching(detaching_exports_.contains({disk.id(), host}));
   *attachment.mutable_policy() = catalog_.get_enforced_rates(disk);
   attachment.set_event_token(compute_event_token(secret_, disk.id(), disk.name(), host));
   if (const uint64_t reservation = catalog_.get_configured_rates(disk).reservation();

@@ -21,6 +21,11 @@ class AttachmentFeed {
   /// Ignores statuses of disks that are not, and were not last, attached to `host`.
   void handle_report(const std::string& host, const pb::AttachmentStatusReport& report);
 
+  /// Sends `pb::Attachment::is_detaching` to `hosts` before this call returns. Calls may overlap,
+  /// and each needs its `end_detachment`.
+  void begin_detachment(DiskId disk, const std::vector<std::string>& hosts);
+  void end_detachment(DiskId disk, const std::vector<std::string>& hosts);
+
   /// Returns the latest status from the disk's host or standby host, or null.
   const pb::AttachmentStatus* find_status(const pb::DiskRecord& disk,
                                           const std::string& host) const;
@@ -82,6 +87,7 @@ class AttachmentFeed {
   NameMap<DiskIdSet> changed_disks_;
   NameMap<std::string> state_problems_;
   std::set<std::pair<Time, DiskId>> release_deadlines_;
+  std::multiset<std::pair<DiskId, std::string>> detaching_exports_;
   std::list<Waiter> waiters_;
   Timer flush_timer_{loop_, [this] { flush_changes(); }};
   Timer waiter_timer_{loop_, [this] { run_waiters(); }};

@@ -76,6 +76,7 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (is_host && message.has_attachment_status_report()) {
     feed.handle_report(peer.name, message.attachment_status_report());
     exports.handle_report(peer.name, message.attachment_status_report());
+    renewer.handle_report(message.attachment_status_report());
   } else if (is_host && message.has_client_report()) {
     clients.handle_report(peer.name, message.client_report());
   } else if (is_host && message.has_inventory()) {

@@ -10,6 +10,7 @@
 #include "manager/copy_separator.h"
 #include "manager/damage_monitor.h"
 #include "manager/disk_purger.h"
+#include "manager/epoch_renewer.h"
 #include "manager/event_log.h"
 #include "manager/export_generation.h"
 #include "manager/flow_table.h"
@@ -54,6 +55,7 @@ struct LeaderState {
   ShareBalancer shares;
   MigrationArbiter migrations;
   ExportRecorder exports{catalog, writer};
+  EpochRenewer renewer{catalog, writer, feed};
   RateHistory history;
   LatencyTable latencies{loop, catalog, flows, pool};
   RevocationStore revocation_store;

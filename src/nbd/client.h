@@ -36,6 +36,7 @@ class Client final : public frontend::Client, private ConnectionHandler {
  public:
   Client(std::unique_ptr<Connection> connection, ExportContext& context);
 
+  const std::string& get_process() const { return process_; }
   bool is_negotiating() const { return handshake_ != nullptr; }
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return connection_ == nullptr && request_count_ == 0; }
@@ -94,6 +95,7 @@ class Client final : public frontend::Client, private ConnectionHandler {
   ExportContext& context_;
   /// Null after the close.
   std::unique_ptr<Connection> connection_;
+  const std::string process_ = connection_->get_peer().name;
   /// Null after the handshake.
   std::unique_ptr<Handshake> handshake_;
   NegotiatedFeatures features_;

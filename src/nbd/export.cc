@@ -31,6 +31,9 @@ Result<> Export::listen(Network& network, const std::string& socket_path) {
 }
 
 void Export::add_connection(std::unique_ptr<Connection> connection) {
+  if (!context_.registry.get_backend().is_accepting_connections()) {
+    return;
+  }
   if (std::ranges::count_if(clients_, &Client::is_open) == kMaxExportConnectionCount) {
     // Connections that never finish the handshake must not lock out a reconnecting VM.
     const auto evicted = std::ranges::find_if(clients_, &Client::is_negotiating);
@@ -51,6 +54,16 @@ void Export::set_traffic_class(TrafficClass traffic_class) {
   for (const auto& client : clients_) {
     client->set_traffic_class(traffic_class);
   }
+}
+
+std::set<std::string> Export::list_processes(bool includes_closed) const {
+  std::set<std::string> processes;
+  for (const auto& client : clients_) {
+    if ((includes_closed || client->is_open()) && !client->get_process().empty()) {
+      processes.insert(client->get_process());
+    }
+  }
+  return processes;
 }
 
 void Export::close_stalled_clients() {

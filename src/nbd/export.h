@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ class Export {
   /// Applies to the open connections and to later ones.
   void set_traffic_class(TrafficClass traffic_class);
   size_t get_connection_count() const { return clients_.size(); }
+  /// Returns the peers that are known. `includes_closed` adds those that have just closed.
+  std::set<std::string> list_processes(bool includes_closed) const;
 
  private:
   void service_clients();

@@ -23,6 +23,7 @@
 #include "linux/heap_trimmer.h"
 #include "linux/memory_limit.h"
 #include "linux/path_fault_network.h"
+#include "linux/peer_process.h"
 #include "linux/socket_network.h"
 #include "linux/state_file.h"
 #include "manager/manager.h"
@@ -211,7 +212,8 @@ class NodeProcess {
                           .managers = cluster_.list_addresses(NodeRole::kManager),
                           .servers = cluster_.list_servers(),
                           .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
-                          .revocations = revocations_->get_list()},
+                          .revocations = revocations_->get_list(),
+                          .is_process_running = is_process_running},
                          [this](const Error& error) { stop_with_error(error); });
     Timer directory_timer(*loop_, [&] {
       directory_timer.start_after(1s);

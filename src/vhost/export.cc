@@ -64,6 +64,9 @@ size_t Export::count_open_connections() const {
 }
 
 void Export::add_connection(std::unique_ptr<IpcConnection> connection) {
+  if (!context_->registry.get_backend().is_accepting_connections()) {
+    return;
+  }
   if (count_open_connections() == kMaxExportConnectionCount) {
     // Connections that never send a message must not lock out a reconnecting VM.
     const auto evicted = std::ranges::find_if(clients_, &Client::is_negotiating);

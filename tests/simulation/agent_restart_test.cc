@@ -1,7 +1,7 @@
 // A restart of an agent, with a damaged or lost state file too, costs a running VM time only.
-#include "protocol/host_state.pb.h"
+#include <ranges>
+
 #include "simulation/host_support.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -29,10 +29,9 @@ class AgentRestart : public testing::Test {
   int try_detachment() { return cluster.call_api("POST", "/v1/disks/vm/detach").status; }
 
   void expect_delayed_detachment() {
-    const int status = try_detachment();
+    EXPECT_EQ(try_detachment(), 409);
     cluster.run_for(20s);
     EXPECT_EQ(try_detachment(), 200);
-    expect_unless_open_bug("MOVE-8", status, testing::Eq(409));
   }
 
   SimCluster cluster;
@@ -94,17 +93,19 @@ TEST_F(AgentRestart, ClientsSeeOnlyASizeThatSurvivesARestart) {
 TEST_F(AgentRestart, ForgottenCounterOfAReturningServerDoesNotFenceTheOwner) {
   // Only server-0 learns a counter that is one hour ahead.
   host.crash();
-  for (const auto& node : cluster.get_nodes()) {
-    if (node->get_name() != "server-0") {
-      cluster.get_network().block_both_ways({"host-0", node->get_name()});
-    }
+  for (ServerNode* server : cluster.get_servers() | std::views::drop(1)) {
+    server->frame_filter = [](const Identity&, const Frame& frame) {
+      return frame.type == MessageType::kPeer ? kDeliverFrame : kDropFrame;
+    };
   }
   host.clock.wall_offset += 1h;
   host.start();
   cluster.run_for(3s);
   host.crash();
   cluster.get_server(0).crash();
-  cluster.get_network().heal_all();
+  for (ServerNode* server : cluster.get_servers() | std::views::drop(1)) {
+    server->frame_filter = nullptr;
+  }
   cluster.run_for(5s);
 
   host.clock.wall_offset -= 1h;
@@ -115,9 +116,8 @@ TEST_F(AgentRestart, ForgottenCounterOfAReturningServerDoesNotFenceTheOwner) {
   cluster.get_server(0).start();
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_map().servers(0).is_up(); }));
   cluster.run_for(5s);
-  const bool is_written = write_sector();
+  EXPECT_TRUE(disk.write_range({0, disk.get_size()}));
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
-  expect_unless_open_bug("AGENT-3", is_written, testing::IsTrue());
 }
 
 }  // namespace

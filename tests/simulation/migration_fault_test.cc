@@ -246,6 +246,27 @@ TEST_F(MigrationFault, SourceThatMissesAnAbortedMigrationContinues) {
   EXPECT_EQ(wait_for_source_errno(), 0);
 }
 
+TEST_F(MigrationFault, HookStartsNoMigrationThatTheSourceHasNotSeen) {
+  cluster.add_disk({.name = "vm"});
+  const auto attach_as_hook = [this] {
+    std::optional<ApiResponse> response;
+    cluster.find_leader()->get_role().handle_request(
+        {.method = "POST",
+         .path = "/v1/disks/vm/attach",
+         .body = R"({"host": "host-1", "migrate": true})",
+         .role = Role::kHook,
+         .client_name = "host-1"},
+        [&](ApiResponse result) { response = std::move(result); });
+    cluster.wait_until([&] { return response.has_value(); });
+    return response.value();
+  };
+  block_manager_link("host-0");
+  EXPECT_THAT(attach_as_hook().body, testing::HasSubstr("has not confirmed the migration"));
+  cluster.get_host(0).state_file.is_unwritable = true;
+  cluster.get_network().heal_all();
+  EXPECT_EQ(attach_as_hook().status, 200);
+}
+
 TEST_F(MigrationFault, DestinationServesWithoutAManager) {
   attach_both_hosts();
   crash_managers(cluster);

@@ -14,4 +14,5 @@ Found by independent tests of histories, guests and field failures (model-labell
   In `ExportIdentity.SocketsOfAMigrationSurviveTransfersAndLostStateFiles`, the destination now moves the ownership with a read.
   Every fourth random seed now migrates its VMs. For those runs, the checker orders an in-doubt write before a later connection's writes only within one
   owner, because a source may reconnect and write while the destination's first write waits.
+  In `record_history.py` the hosts still take turns, but the destination writes only after the final switch.
 - **Cost:** One more etcd transaction if the destination reads before it writes. A destination or manager of 88abd4d does not enforce the rule.

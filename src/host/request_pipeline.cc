@@ -182,6 +182,7 @@ void RequestPipeline::set_write_access(pb::Attachment::WriteAccess write_access)
 }
 
 void RequestPipeline::revoke_writes() {
+  fail_fenced_writes();
   cancel_requests(is_write, describe_revocation());
   advance_timer_.start_soon();
 }

@@ -115,6 +115,18 @@ TEST_F(MigrationFault, SourceThatMissesTheWholeMigrationRepeatsNoWrite) {
   EXPECT_TRUE(write_sector(*source));
 }
 
+TEST_F(MigrationFault, RevokedWriteThatMayHaveBeenAppliedGetsAnIoError) {
+  attach_both_hosts();
+  cluster.isolate_machines({"host-0"});
+  submit_source_write();
+  overwrite_on_destination();
+  cluster.get_network().heal_all();
+  block_manager_link("host-0");
+  cluster.run_for(5s);
+  cluster.get_network().heal_all();
+  EXPECT_EQ(wait_for_source_errno(), EIO);
+}
+
 TEST_F(MigrationFault, ForcedAttachmentToTheOwnerFencesTheOtherHost) {
   attach_both_hosts();
   call_api_checked(cluster, "POST", "/v1/disks/vm/attach", {{"host", "host-0"}, {"force", true}});

@@ -142,6 +142,7 @@ class Client:
         )
         self.transport, self.is_open, self.connection = None, False, 0
         self.pending, self.is_active, self.reconnects, self.expiry = {}, True, True, None
+        self.is_read_only = False
         self.retry_time = self.poll_time = self.next_request_time = 0
         self.disconnect_time = time.monotonic()
 
@@ -319,11 +320,15 @@ class DiskRecorder:
         if output:
             other = self.add_client(json.loads(output))
             other.is_active = self.random.random() < 0.3
+            # The hosts take turns, but the destination writes only after the final switch. An even
+            # count of turns aborts the migration.
+            other.is_read_only = True
             for _ in range(self.random.choice([1, 1, 2, 3, 6])):
                 yield from self.wait_seconds(self.random.uniform(0, 1.2))
                 yield from self.drain_client(source)
                 source, other = other, source
                 source.is_active, self.primary = True, source
+            source.is_read_only = False
             yield from self.wait_seconds(self.random.choice([0, 0.5]))
             self.remove_client(other)
             host = other.export["host"]
@@ -478,6 +483,8 @@ class DiskRecorder:
                 or now < self.read_only_until
                 and "status" not in kind
                 and not client.expiry
+                or client.is_read_only
+                and "status" not in kind
             ):
                 kind = "read"
             first, length = rng.choice(self.regions)

@@ -54,8 +54,10 @@ std::optional<json> EtcdPeers::fetch_document(const std::string& url, Duration t
 }
 
 json EtcdPeers::call_peer(const NodeEntry& peer, const std::string& operation, const json& body,
-                          Duration timeout) {
+                          Duration timeout) try {
   return call_etcd(client_, peer.endpoints.front().to_url(), operation, body, timeout);
+} catch (const Failure& failure) {
+  throw Failure("on {}: {}", peer.name, failure.what());
 }
 
 EtcdMembers EtcdPeers::fetch_members(const NodeEntry& peer, Duration timeout) {

@@ -254,10 +254,21 @@ void AttachedDisk::apply_traffic_class() {
 
 void AttachedDisk::apply_reservation() {
   const FlowShare share = get_share();
-  const bool is_withheld =
-      clamp_to_limit(reservation_share_) < (1 - kShareTolerance) * reservation_share_ &&
-      !context_.manager.is_connected();
-  pipeline_.get_meter().set_policy(get_attachment().policy(), share.reservation, is_withheld);
+  const pb::FlowPolicy& policy = get_attachment().policy();
+  const pb::SharedReservation& shared = get_attachment().shared_reservation();
+  const auto is_below = [](double value, double owed) {
+    return value < (1 - kShareTolerance) * owed;
+  };
+  const double bandwidth =
+      reservation_share_ > 0 ? reservation_share_ / shared.reservation() * shared.bandwidth_bytes()
+                             : 0;
+  pipeline_.get_meter().set_policy(
+      policy, share.reservation,
+      {.exceeds_limit = is_below(clamp_to_limit(reservation_share_), reservation_share_),
+       .bandwidth = policy.bandwidth_bytes() != 0 && is_below(policy.bandwidth_bytes(), bandwidth)
+                        ? bandwidth
+                        : 0,
+       .has_manager = context_.manager.is_connected()});
   if (flow_) {
     flow_->set_share(share);
   }

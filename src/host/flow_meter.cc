@@ -23,13 +23,14 @@ constexpr double kSaturatedFraction = 0.9;
 
 }  // namespace
 
-void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, bool is_withheld) {
+void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, const Claim& claim) {
   reservation_ = policy.limit() == 0
                      ? reservation
                      : std::min(reservation, kReportedLimitFraction * policy.limit());
-  is_withheld_ = is_withheld;
-  detector_.set_reservation(is_withheld ? kOwedLimitFraction * reservation : reservation_);
-  detector_.set_bandwidth(kOwedLimitFraction * policy.bandwidth_bytes());
+  claim_ = claim;
+  detector_.set_reservation(claim.exceeds_limit ? kOwedLimitFraction * reservation : reservation_);
+  detector_.set_bandwidth(kOwedLimitFraction *
+                          std::max<double>(policy.bandwidth_bytes(), claim.bandwidth));
 }
 
 void FlowMeter::record_arrival(RequestCost cost, bool is_resent, Time now) {
@@ -41,6 +42,7 @@ void FlowMeter::record_arrival(RequestCost cost, bool is_resent, Time now) {
     busy_units_ = 0;
   }
   pending_units_ += cost.units;
+  pending_bytes_ += cost.bytes;
   const uint64_t jump_units = std::max(kMinJumpUnits, kJumpFactor * previous_peak_units_);
   if (peak_units_ < jump_units && pending_units_ >= jump_units) {
     context_.request_report(/*is_urgent=*/true);
@@ -58,6 +60,7 @@ void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_
       is_success ? context_.idle_latency.get_allowance(operation, cost.units) : kOverdueTolerance,
       now);
   pending_units_ -= cost.units;
+  pending_bytes_ -= cost.bytes;
   recent_units_ += cost.units;
   busy_units_ += cost.units;
   departure_time_ = now;
@@ -88,10 +91,17 @@ std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time space_wait_start, T
   miss_start_time_ = sample.unmet_rate ? std::optional(sample.miss_start_time) : std::nullopt;
   unthrottled_time_ =
       counters_.throttle() == pb::FlowReport::THROTTLE_NONE ? now : unthrottled_time_;
-  withheld_time_ = is_withheld_ ? now : withheld_time_;
+  if ((claim_.exceeds_limit && counters_.throttle() == pb::FlowReport::THROTTLE_LIMIT) ||
+      (claim_.bandwidth > 0 && counters_.throttle() == pb::FlowReport::THROTTLE_BANDWIDTH)) {
+    withheld_time_ = now;
+    unmanaged_time_ = claim_.has_manager ? unmanaged_time_ : now;
+  }
+  sample.report.set_pending_units(pending_units_);
+  sample.report.set_pending_bytes(pending_bytes_);
   sample.is_limit_bound = unthrottled_time_ < now - kPolicyWindow;
   // A returning manager needs up to two seconds to raise the share.
   sample.is_withheld = withheld_time_ > now - kPolicyWindow - 2s;
+  sample.lacks_manager = unmanaged_time_ > now - kPolicyWindow - 2s;
   counters_.clear_throttle();
   previous_peak_units_ = std::exchange(peak_units_, pending_units_);
   is_reported_ = was_active || sample.unmet_rate;

@@ -38,12 +38,23 @@ class FlowMeter {
     bool is_limit_bound = false;
     /// During the window, the flow was owed more than its share of an aggregated limit.
     bool is_withheld = false;
+    /// The same, and no manager could raise the share.
+    bool lacks_manager = false;
   };
 
   FlowMeter(MeterContext& context, Time now) : context_(context), detector_(now) {}
 
-  /// `reservation` replaces that of `policy`. With `is_withheld` it is owed in spite of the limit.
-  void set_policy(const pb::FlowPolicy& policy, double reservation, bool is_withheld);
+  /// What a disk is owed of an aggregated policy, in spite of its shares of the limit and the cap.
+  struct Claim {
+    /// The share of the IOPS limit is below the reservation.
+    bool exceeds_limit = false;
+    /// The disk's part of the policy's cap, if its share is lower; otherwise 0.
+    double bandwidth = 0;
+    bool has_manager = true;
+  };
+
+  /// `reservation` replaces that of `policy`.
+  void set_policy(const pb::FlowPolicy& policy, double reservation, const Claim& claim);
 
   /// Each request arrives and departs. One that `is_resent` has waited for a previous agent
   /// process.
@@ -75,13 +86,16 @@ class FlowMeter {
   /// True while the flow appears in the reports.
   bool is_reported_ = false;
   uint64_t pending_units_ = 0;
+  uint64_t pending_bytes_ = 0;
   /// The maximum of `pending_units_` in this period and in the previous one.
   uint64_t peak_units_ = 0;
   uint64_t previous_peak_units_ = 0;
   double reservation_ = 0;
-  bool is_withheld_ = false;
-  /// The ends of the latest periods with `is_withheld_`, and without a wait for a limit.
+  Claim claim_;
+  /// The ends of the latest periods with a wait for a share below `claim_`, with one while there
+  /// was no manager, and without a wait for a limit.
   Time withheld_time_ = Time::min();
+  Time unmanaged_time_ = Time::min();
   Time unthrottled_time_ = Time::min();
   std::optional<Time> miss_start_time_;
   /// The successful units at the samples of the present wait for space, over one window.

@@ -4,6 +4,8 @@
 #include "manager/metadata_restore.h"
 #include "manager/migration_record.h"
 #include "protocol/attachment_token.h"
+#include "protocol/host_state.pb.h"
+#include "qos/rate_budget.h"
 
 namespace flowdisk {
 namespace {
@@ -161,6 +163,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
     pb::SharedReservation& shared = *attachment.mutable_shared_reservation();
     shared.set_policy_token(compute_policy_token(secret_, disk.policy_name()));
     shared.set_reservation(reservation);
+    shared.set_bandwidth_bytes(catalog_.get_configured_rates(disk).bandwidth_bytes());
   }
   if (!is_owner || is_held) {
     attachment.set_is_standby(true);
@@ -280,9 +283,15 @@ bool AttachmentFeed::is_release_pending(DiskId disk) const {
   return state != nullptr && !state->releasing_host.empty();
 }
 
-bool AttachmentFeed::is_released(const pb::DiskRecord& disk) const {
+std::optional<Duration> AttachmentFeed::find_released_lead(const pb::DiskRecord& disk) const {
   const DiskState* state = find_value(states_, disk.id());
-  return state != nullptr && state->released_attach_epoch == disk.attach_epoch();
+  pb::LimiterState limiter_state;
+  if (state == nullptr || state->released_attach_epoch != disk.attach_epoch() ||
+      !limiter_state.ParseFromString(state->limiter_state)) {
+    return std::nullopt;
+  }
+  return std::chrono::microseconds(
+      std::min<uint64_t>(limiter_state.lead_us(), kLedgerWindow / 1us));
 }
 
 void AttachmentFeed::wait_until(Callback<bool()> condition, Duration timeout,

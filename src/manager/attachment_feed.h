@@ -39,8 +39,9 @@ class AttachmentFeed {
   bool is_release_pending(DiskId disk) const;
   /// Gives `host` more time for its pending release. See `pb::ControlMessage::drain_progress`.
   void extend_release(const std::string& host, const pb::DiskEpoch& progress);
-  /// Returns true if the last host of the detached `disk` has confirmed its release.
-  bool is_released(const pb::DiskRecord& disk) const;
+  /// Returns the lead (see `RateBudget`) with which the last host of the detached `disk` has
+  /// confirmed its release, or nothing if it has not.
+  std::optional<Duration> find_released_lead(const pb::DiskRecord& disk) const;
   /// Returns, by host, why its agent could not use its state file at its latest report.
   const NameMap<std::string>& get_state_problems() const { return state_problems_; }
 

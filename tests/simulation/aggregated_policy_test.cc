@@ -192,5 +192,68 @@ TEST(AggregatedPolicy, ReportsAReservationThatAFrozenLimitShareWithholds) {
   EXPECT_THAT(unmet_seconds, testing::AllOf(testing::Gt(1), testing::Lt(15)));
 }
 
+/// The parameter tells whether the disk is also deleted.
+class DetachedMember : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, DetachedMember, testing::Bool());
+
+TEST_P(DetachedMember, KeepsItsShareForItsLead) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, "limit", 200);
+  SimDisk& detached = *cluster.get_disks()[0];
+  const double start = cluster.run_period(7s).start;
+  ASSERT_TRUE(detached.get_client().execute_request(check::RequestType::kRead, {0, 3 * kMiB}));
+  detached.get_client().close();
+  cluster.run_for(100ms);
+  call_api_checked(cluster, "POST", "/v1/disks/" + detached.get_name() + "/detach", Json::object());
+  if (GetParam()) {
+    call_api_checked(cluster, "DELETE", "/v1/disks/" + detached.get_name());
+  }
+  cluster.get_disks()[1]->start_workload(kSectorFlood);
+  const double highest = measure_window_range(cluster, {start, cluster.run_period(13s).end}).max;
+  EXPECT_THAT(highest, testing::AllOf(testing::Le(200), testing::Ge(195)));
+}
+
+TEST(AggregatedPolicy, ShortBurstsOfOtherDisksLeaveABusyOneTheReservation) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, "limit", 2000);
+  call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"reservation", 1500}});
+  for (size_t index = 0; index < 20; ++index) {
+    cluster.add_disk({.host = index % 2, .policy = "tenant"})
+        .start_workload({.rate = 2, .is_poisson = true, .batch_size = 4, .write_share = 0});
+  }
+  cluster.get_disks()[0]->start_workload({.write_share = 0, .sizes = {{kSectorBytes}}});
+  cluster.run_for(3s);
+  const auto [lowest, highest] = measure_window_range(cluster, cluster.run_period(20s));
+  RecordProperty("lowest_window", std::to_string(lowest));
+  EXPECT_GE(lowest, 1500);
+  EXPECT_LE(highest, 2000);
+}
+
+/// The parameter names the rate that the policy limits.
+class WithheldReservation : public testing::TestWithParam<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, WithheldReservation,
+                         testing::Values("limit", "bandwidth"));
+
+TEST_P(WithheldReservation, IsReportedWhileASilentHostHoldsTheShare) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, GetParam(), GetParam() == "limit" ? 2000 : 2000 * kUnitBytes);
+  call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"reservation", 1000}});
+  const auto& disks = cluster.get_disks();
+  disks[0]->start_workload({.write_share = 0});
+  cluster.run_for(3s);
+  cluster.get_host(0).crash();
+  cluster.run_for(8s);
+  disks[1]->start_workload({.write_share = 0});
+  ASSERT_LT(measure_rate(cluster, *disks[1], 8s), 1000);
+  const Json page = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  ASSERT_THAT(page.at("items"), testing::Not(testing::IsEmpty()));
+  for (const Json& event : page.at("items")) {
+    EXPECT_EQ(event.at("disk"), disks[1]->get_name());
+    EXPECT_EQ(event.at("cause"), "limit");
+  }
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

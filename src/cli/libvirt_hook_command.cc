@@ -45,7 +45,7 @@ class HostAttachments {
   }
 
   /// Returns the path of the disk's vhost-user socket.
-  Path attach_disk(const std::string& disk, bool is_migration) {
+  Path attach_disk(const std::string& disk, const std::string& domain_uuid, bool is_migration) {
     const Export existing = fetch_idle_export(disk);
     if (existing.is_migrating() && !is_migration) {
       throw Failure("disk '{}' is also attached to another host, which may run its VM", disk);
@@ -56,8 +56,16 @@ class HostAttachments {
       return existing.vhost_user_socket();
     }
     client_.set_leader_timeout(is_usable ? Duration::zero() : ApiClient::kDefaultLeaderTimeout);
-    const Result<std::string> reply = send_request(
-        disk, "attach", {{"host", host_}, {"migrate", is_migration}, {"protocol", "vhost-user"}});
+    Document body{{"host", host_},
+                  {"migrate", is_migration},
+                  {"protocol", "vhost-user"},
+                  {"domain_uuid", domain_uuid}};
+    Result<std::string> reply = send_request(disk, "attach", body);
+    // From a manager of version 0.2.0.
+    if (!reply && reply.error().message.starts_with("unknown parameter")) {
+      body.erase("domain_uuid");
+      reply = send_request(disk, "attach", body);
+    }
     // Only a manager knows whether a rollback, which would end the guest's I/O, is still possible.
     if (!reply && is_usable && !reply.error().message.contains("upgrade finalize")) {
       return existing.vhost_user_socket();
@@ -178,7 +186,7 @@ void attach_disks(const Arguments& arguments, const Domain& domain) {
   HostAttachments attachments(arguments);
   for (const std::string& disk : disks) {
     libvirt::claim_disk(disk, domain.get_uuid());
-    libvirt::link_socket(disk, attachments.attach_disk(disk, is_migration));
+    libvirt::link_socket(disk, attachments.attach_disk(disk, domain.get_uuid(), is_migration));
   }
 }
 

@@ -17,6 +17,8 @@ struct AttachRequest {
   bool is_forced = false;
   bool is_migration = false;
   bool needs_vhost_user = false;
+  /// From a hook.
+  std::string domain_uuid;
 };
 
 bool has_state(const pb::AttachmentStatus* status, const pb::DiskRecord& disk,
@@ -88,10 +90,13 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     const pb::DiskRecord before =
         request.is_forced ? assume_unreported_owner(state_, **stored) : **stored;
     pb::DiskRecord disk = before;
-    const bool has_new_domain_state =
-        client_.role == Role::kHook && record_domain(disk, request.host);
+    const bool has_new_domain_state = client_.role == Role::kHook && record_domain(disk, request);
     if (client_.role == Role::kHook && request.is_migration) {
       FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));
+    }
+    // The other requests create no export.
+    if (client_.role == Role::kHook && (request.is_migration || disk.host().empty())) {
+      FLOWDISK_RETURN_IF_ERROR(authorize_hook(**stored, request));
     }
     const bool is_owner = disk.host() == request.host;
     const std::string other_host = is_owner ? disk.standby_host() : disk.host();
@@ -141,6 +146,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       return make_error(ErrorCode::kConflict, "disk {} is migrating between hosts {} and {}",
                         quote_text(disk.name()), quote_text(disk.host()),
                         quote_text(disk.standby_host()));
+    } else if (has_new_domain_state) {
+      change.put_disk(disk);
     }
     return {};
   }
@@ -154,12 +161,36 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                      request.host);
   }
 
-  /// The hook lets one domain per host use a disk, so `host` has no fenced one. Returns true if
-  /// `disk` has changed.
-  static bool record_domain(pb::DiskRecord& disk, const std::string& host) {
-    const bool is_first_domain = !disk.has_libvirt_domain();
+  /// The hook lets one domain per host use a disk, so `request.host` has no fenced one. Returns
+  /// true if `disk` has changed.
+  static bool record_domain(pb::DiskRecord& disk, const AttachRequest& request) {
+    bool is_new_domain = !disk.has_libvirt_domain();
     disk.set_has_libvirt_domain(true);
-    return remove_fenced_host(disk, host) || is_first_domain;
+    if (!request.domain_uuid.empty() && request.domain_uuid != disk.libvirt_domain_uuid()) {
+      disk.set_libvirt_domain_uuid(request.domain_uuid);
+      is_new_domain = true;
+    }
+    return remove_fenced_host(disk, request.host) || is_new_domain;
+  }
+
+  /// No hook runs on the source of a migration, so the proof that a host was given the disk's
+  /// domain is the domain's random UUID. The other cases show the host no data that it has not had.
+  static Result<> authorize_hook(const pb::DiskRecord& disk, const AttachRequest& request) {
+    const bool is_blank = disk.attach_epoch() == 0 && disk.attach_epoch_floor() == 0;
+    const bool is_last_host = disk.host().empty() && disk.previous_host() == request.host &&
+                              std::ranges::count(disk.fenced_hosts(), request.host) == 0;
+    if (is_blank || is_last_host || disk.host() == request.host ||
+        disk.standby_host() == request.host ||
+        (!request.domain_uuid.empty() && request.domain_uuid == disk.libvirt_domain_uuid())) {
+      return {};
+    }
+    return make_error(
+        ErrorCode::kPermissionDenied,
+        "the hook certificate of host {0} cannot attach disk {1}, whose last recorded "
+        "domain does not have this UUID; run 'flowdisk disk attach {2} --host {3}{4}' "
+        "as an admin, and repeat the command",
+        quote_text(request.host), quote_text(disk.name()), disk.name(), request.host,
+        request.is_migration ? " --migrate" : "");
   }
 
   /// A hook does not learn from which host a VM arrives, so no fenced VM may exist anywhere.
@@ -291,6 +322,9 @@ Result<AttachRequest> parse_request(const ApiCall& call) {
   fields.require_fields({"host"});
   AttachRequest request{call.name, fields.read_name("host"), fields.read_flag("force"),
                         fields.read_flag("migrate"), read_needs_vhost_user(fields)};
+  if (call.client.role == Role::kHook) {
+    request.domain_uuid = fields.read_name("domain_uuid");
+  }
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   if (request.is_forced && request.is_migration) {
     return make_error(ErrorCode::kInvalidArgument, "force and migrate exclude each other");

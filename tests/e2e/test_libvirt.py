@@ -5,6 +5,7 @@ import contextlib
 import socket
 import tempfile
 import time
+import uuid
 from pathlib import Path
 
 import pytest
@@ -248,6 +249,44 @@ def test_hook_needs_no_configuration_for_other_domains(directory):
         assert run_program(FLOWDISK, "libvirt-hook", operation, input=domain).stdout == ""
 
 
+def test_hook_credential_needs_the_domain_of_a_used_disk(cluster, directory, hosts):
+    def attach_as_third_hook(**body):
+        context = cluster.create_tls_context("../hooks/host-2")
+        body["host"] = "host-2"
+        return cluster.send_request("POST", "/v1/disks/payments/attach", body, context=context)[0]
+
+    other_uuid = str(uuid.uuid4())
+    domain = write_domain(directory)
+    hosts[0].run_virsh("create", domain)
+    assert attach_as_third_hook(migrate=True) == 403
+    assert attach_as_third_hook(migrate=True, domain_uuid=other_uuid) == 403
+    hosts[0].run_virsh("destroy", "payments")
+    assert attach_as_third_hook() == 403
+    assert attach_as_third_hook(domain_uuid=other_uuid) == 403
+    hosts[1].run_virsh("create", domain)
+    hosts[1].run_virsh("destroy", "payments")
+
+    # An admin gives the disk to another domain, which ends the access of the first.
+    successor = write_domain(directory, "successor")
+    expect_refusal(hosts[2].run_virsh("create", successor, check=False), "as an admin")
+    cluster.attach_disk("payments", "host-2")
+    hosts[2].run_virsh("create", successor)
+    hosts[2].run_virsh("destroy", "successor")
+    expect_refusal(hosts[1].run_virsh("create", domain, check=False), "as an admin")
+
+
+def test_domain_without_a_record_migrates_where_an_admin_has_attached(cluster, directory, hosts):
+    cluster.attach_disk("payments")
+    cluster.control("kill", "manager-0")
+    hosts[0].run_virsh("create", write_domain(directory))
+    cluster.control("start", "manager-0")
+    expect_refusal(hosts[0].migrate(hosts[1], "--live", check=False), "host-1 --migrate' as an")
+    cluster.attach_disk("payments", "host-1", migrate=True)
+    hosts[0].migrate(hosts[1], "--live")
+    hosts[1].migrate(hosts[2], "--live")
+    assert list_exports(cluster) == [("host-2", 1)]
+
+
 def test_hook_credential_acts_on_its_own_host_only(cluster):
     def run_as_hook(*arguments, **options):
         config = cluster.directory / "hooks/host-0/client.toml"
@@ -270,6 +309,9 @@ def test_hook_credential_acts_on_its_own_host_only(cluster):
     assert cluster.send_request("POST", "/v1/bulk/attach", bulk, context=context)[0] == 403
     assert list_exports(cluster) == [("host-1", 0)]
 
+    cluster.run("disk", "detach", "payments")
+    expect_refusal(run_as_hook("disk", "attach", "payments", host="host-0"), "as an admin")
+    cluster.attach_disk("payments", "host-0")
     cluster.run("disk", "detach", "payments")
     assert run_as_hook("disk", "attach", "payments", host="host-0").returncode == 0
     assert run_as_hook("disk", "detach", "payments", host="host-0").returncode == 0

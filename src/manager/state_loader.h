@@ -7,6 +7,7 @@
 #include "manager/catalog.h"
 #include "manager/leadership.h"
 #include "manager/manager.h"
+#include "runtime/range_pager.h"
 
 namespace flowdisk {
 
@@ -39,7 +40,7 @@ class StateLoader {
   Callback<void(StoredState)> on_loaded_;
   StoredState state_;
   /// The ranges that remain to be read; the last is read first.
-  std::vector<MetadataRange> ranges_;
+  std::vector<RangePager> ranges_;
   Timer retry_timer_{loop_, [this] { read_page(); }};
   Lifetime lifetime_;
 };

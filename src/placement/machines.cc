@@ -1,5 +1,6 @@
 #include "placement/machines.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
@@ -39,12 +40,17 @@ bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second) {
          addresses.end();
 }
 
+std::string get_normalized_domain(const pb::ServerEntry& server) {
+  return absl::AsciiStrToLower(absl::StripAsciiWhitespace(server.failure_domain()));
+}
+
 Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second) {
   if (first == second) {
     return Overlap::kSameServer;
   }
-  const std::string& domain = map.servers(first).failure_domain();
-  const bool is_same_domain = !domain.empty() && domain == map.servers(second).failure_domain();
+  const std::string domain = get_normalized_domain(map.servers(first));
+  const bool is_same_domain =
+      !domain.empty() && domain == get_normalized_domain(map.servers(second));
   if (share_machine(map, first, second)) {
     return is_same_domain ? Overlap::kMachineAndDomain : Overlap::kMachine;
   }

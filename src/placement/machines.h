@@ -2,6 +2,7 @@
 // the cluster map needs no field for it.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/types.h"
@@ -14,6 +15,9 @@ enum class Overlap : uint8_t { kNone, kDomain, kMachine, kMachineAndDomain, kSam
 
 /// Returns true for the same server too.
 bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second);
+/// Returns the server's failure domain in lower case and without surrounding white space. Another
+/// spelling is more likely a mistake than another domain.
+std::string get_normalized_domain(const pb::ServerEntry& server);
 Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second);
 
 /// Returns the servers of each machine, without removed servers.

@@ -34,7 +34,7 @@ std::vector<Partition> list_partitions(const pb::ClusterMap& map, Partition all_
       return map.servers(server).mode() != pb::ServerEntry::ACTIVE;
     });
     for (const ServerId server : machine) {
-      const std::string& domain = map.servers(server).failure_domain();
+      const std::string domain = get_normalized_domain(map.servers(server));
       domains[{domain, domain.empty() ? machine.front() : 0}].push_back(server);
       servers.push_back({server});
     }

@@ -49,6 +49,16 @@ TEST(Colocation, AServerThatReturnsKeepsTheSubstituteOfAnotherDomain) {
   }
 }
 
+TEST(Colocation, IgnoresTheCaseAndTheSurroundingSpacesOfADomain) {
+  pb::ClusterMap map = create_pool(kServerCount);
+  map.mutable_servers(1)->set_failure_domain("rack-0 ");
+  map.mutable_servers(2)->set_failure_domain("Rack-0");
+  EXPECT_EQ(get_overlap(map, 0, 1), Overlap::kDomain);
+  EXPECT_EQ(get_overlap(map, 2, 1), Overlap::kDomain);
+  EXPECT_EQ(get_overlap(map, 0, 3), Overlap::kNone);
+  EXPECT_GT(count_colocated_groups(map), 0);
+}
+
 TEST(Colocation, CountsASharedDomainAndASharedKernel) {
   EXPECT_EQ(count_colocated_groups(create_pool(3)), 0);
   EXPECT_EQ(count_colocated_groups(create_pool(1)), 480);

@@ -72,6 +72,8 @@ class Agent final : public HostAgent {
 
   bool is_manager_connected() const override { return manager_->is_connected(); }
 
+  void run_after_exports(Task task) override { context_.pacer.run_task(std::move(task)); }
+
  private:
   Result<> restore_state() {
     const Result<pb::HostState> state = store_.load_state();

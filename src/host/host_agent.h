@@ -41,6 +41,8 @@ class HostAgent {
   virtual bool is_exporting(std::string_view disk_name) const = 0;
   virtual pb::ExportList list_exports() const = 0;
   virtual bool is_manager_connected() const = 0;
+  /// Runs `task` once the exports that the agent has restored or received so far have started.
+  virtual void run_after_exports(Task task) = 0;
 };
 
 /// `on_fatal_error` reports a state file of another host or format version, never inside this call.

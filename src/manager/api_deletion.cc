@@ -92,6 +92,7 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_revocation_sequence(deleted->revocation_sequence());
   *disk.mutable_fenced_hosts() = deleted->fenced_hosts();
   disk.set_has_libvirt_domain(deleted->has_libvirt_domain());
+  disk.set_libvirt_domain_uuid(deleted->libvirt_domain_uuid());
   FLOWDISK_RETURN_IF_ERROR(plan_disk_creation(call, input, std::move(disk), change));
   change.finish_recovery(deleted->id());
   return deleted->id();
@@ -134,7 +135,8 @@ void recover_disk(const ApiCall& call, ReplyCallback reply) {
         *id = *planned;
         return {};
       },
-      [&state = call.state, id, reply = std::move(reply)](const Result<>& result) mutable {
+      [&state = call.state, id,
+       reply = add_admission_warning(call, std::move(reply))](const Result<>& result) mutable {
         reply(result ? show_disk({state, state.catalog.find_disk(*id)->name()})
                      : std::unexpected(result.error()));
       });

@@ -23,6 +23,7 @@ EventLog::EventLog(EventLoop& loop, Leadership& leadership, PeerTable& peers, st
     (event.client_name().empty() ? other_sequences_ : change_sequences_).push_back(sequence);
     if (event.has_unmet()) {
       unmet_ids_[event.unmet().id()] = true;
+      last_unmet_time_ms_ = std::max<int64_t>(last_unmet_time_ms_, event.time_ms());
     }
   }
 }
@@ -169,6 +170,7 @@ void EventLog::handle_committed(std::map<uint64_t, pb::EventRecord> added,
   for (const auto& [sequence, event] : added) {
     if (event.has_unmet()) {
       ++unmet_count_;
+      last_unmet_time_ms_ = loop_.get_wall_time().time_since_epoch() / 1ms;
       unmet_ids_[event.unmet().id()] = true;
       replies[event.node_name()].mutable_event_acknowledgement()->add_ids(event.unmet().id());
     }

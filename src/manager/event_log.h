@@ -40,6 +40,9 @@ class EventLog {
   const std::map<uint64_t, pb::EventRecord>& get_events() const { return events_; }
   /// Counts the unmet events that this leader has stored.
   uint64_t get_unmet_count() const { return unmet_count_; }
+  /// Returns the Unix time at which this leader stored its latest unmet event, or else the time of
+  /// the latest stored one, or 0.
+  int64_t get_last_unmet_time_ms() const { return last_unmet_time_ms_; }
 
  private:
   /// `time` is on the loop's monotonic clock.
@@ -65,6 +68,7 @@ class EventLog {
   absl::flat_hash_map<uint64_t, bool> unmet_ids_;
   uint64_t next_sequence_;
   uint64_t unmet_count_ = 0;
+  int64_t last_unmet_time_ms_ = 0;
   bool is_committing_ = false;
 };
 

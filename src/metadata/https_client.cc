@@ -66,7 +66,7 @@ struct HttpsClient::Transfer {
 };
 
 HttpsClient::HttpsClient(TlsFiles tls, const std::vector<std::string>& headers)
-    : tls_(std::move(tls)) {
+    : credentials_(std::move(tls)) {
   curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_ = curl_multi_init();
   FLOWDISK_CHECK(multi_ != nullptr);
@@ -189,10 +189,7 @@ void HttpsClient::start_transfer(HttpsRequest request, const std::string& resolv
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, long{transfer.request.connect_timeout / 1ms});
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, long{transfer.request.timeout / 1ms});
   curl_easy_setopt(handle, CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
-  curl_easy_setopt(handle, CURLOPT_CAINFO, tls_.ca_file.c_str());
-  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
-  curl_easy_setopt(handle, CURLOPT_SSLCERT, tls_.certificate_file.c_str());
-  curl_easy_setopt(handle, CURLOPT_SSLKEY, tls_.key_file.c_str());
+  set_credentials(handle);
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error.data());
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer.response);
@@ -204,6 +201,26 @@ void HttpsClient::start_transfer(HttpsRequest request, const std::string& resolv
     curl_easy_setopt(handle, CURLOPT_SSL_SESSIONID_CACHE, 0L);
   }
   curl_multi_add_handle(multi_, handle);
+}
+
+void HttpsClient::set_credentials(CURL* handle) {
+  if (const Time now = std::chrono::steady_clock::now(); now >= next_reload_time_) {
+    next_reload_time_ = now + kCertificateReadInterval;
+    credentials_.reload_certificate();
+  }
+  const auto set_file = [handle](CURLoption path_option, const std::string& path,
+                                 CURLoption blob_option, const std::string& text) {
+    // For a file that was unusable at the start, libcurl names the path and the cause.
+    curl_easy_setopt(handle, path_option, text.empty() ? path.c_str() : nullptr);
+    curl_blob blob{const_cast<char*>(text.data()), text.size(), CURL_BLOB_COPY};
+    curl_easy_setopt(handle, blob_option, text.empty() ? nullptr : &blob);
+  };
+  const TlsFiles& paths = credentials_.get_paths();
+  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  set_file(CURLOPT_CAINFO, paths.ca_file, CURLOPT_CAINFO_BLOB, credentials_.get_authority().text);
+  set_file(CURLOPT_SSLCERT, paths.certificate_file, CURLOPT_SSLCERT_BLOB,
+           credentials_.get_certificate().text);
+  set_file(CURLOPT_SSLKEY, paths.key_file, CURLOPT_SSLKEY_BLOB, credentials_.get_key_text());
 }
 
 void HttpsClient::finish_transfer(CURL* handle, CURLcode result) {

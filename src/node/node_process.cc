@@ -101,11 +101,11 @@ class NodeProcess {
     revocations_.emplace(*loop_, config,
                          self_.role == NodeRole::kHost ? nullptr : connect_metadata(),
                          [this](const Error& error) { stop_with_error(error); });
-    std::vector<std::string> etcd_certificates;
+    std::vector<TlsFiles> etcd_files;
     if (self_.role != NodeRole::kHost) {
-      etcd_certificates = {credentials_.etcd_certificate, credentials_.etcd_authority};
+      etcd_files = {credentials_.get_etcd_files()};
     }
-    certificate_.emplace(*loop_, credentials_.get_cluster_files(), std::move(etcd_certificates));
+    certificate_.emplace(*loop_, credentials_.get_cluster_files(), etcd_files);
     NetworkConfig network_config{.tls = credentials_.get_cluster_files(),
                                  .certificate = &*certificate_,
                                  .revocations = revocations_->get_list(),
@@ -226,14 +226,16 @@ class NodeProcess {
     });
     directory_timer.start_after(1s);
     ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
-    run_loop([&](const InjectedFaults& faults) {
-      if (faults.cut_paths.empty()) {
-        fault_network->restore_paths();
-      }
-      for (const auto& [path, fault] : faults.cut_paths) {
-        fault_network->cut_path(path, fault);
-      }
-    });
+    run_loop(
+        [&](const InjectedFaults& faults) {
+          if (faults.cut_paths.empty()) {
+            fault_network->restore_paths();
+          }
+          for (const auto& [path, fault] : faults.cut_paths) {
+            fault_network->cut_path(path, fault);
+          }
+        },
+        agent.get());
   }
 
   void run_coordinator() {
@@ -313,8 +315,12 @@ class NodeProcess {
   }
 
   void create_socket_directory() {
-    create_directory_tree(self_.socket_directory,
-                          std::filesystem::perms(self_.has_group_access ? 0750 : 0700));
+    const std::filesystem::perms permissions{self_.has_group_access ? 0750U : 0700U};
+    create_directory_tree(self_.socket_directory, permissions);
+    // It may date from a start without socket_group_access. Another owner keeps its own mode.
+    std::error_code error;
+    std::filesystem::permissions(self_.socket_directory, permissions,
+                                 std::filesystem::perm_options::add, error);
   }
 
   void stop_with_error(const Error& error) {
@@ -323,7 +329,8 @@ class NodeProcess {
   }
 
   /// Calls `apply_faults` in a test cluster only.
-  void run_loop(const FaultHandler& apply_faults = [](const InjectedFaults&) {}) {
+  void run_loop(
+      const FaultHandler& apply_faults = [](const InjectedFaults&) {}, HostAgent* agent = nullptr) {
     std::unique_ptr<Listener> control_listener;
     if (cluster_.is_test_cluster) {
       create_socket_directory();
@@ -339,7 +346,10 @@ class NodeProcess {
     }
     spdlog::info("started as {}", get_role_name(self_.role));
     // Follows the `Timer::start_soon` in which an agent restores its exports.
-    Timer readiness_timer(*loop_, [] { sd_notify(/*unset_environment=*/0, "READY=1"); });
+    Timer readiness_timer(*loop_, [agent] {
+      const auto notify_systemd = [] { sd_notify(/*unset_environment=*/0, "READY=1"); };
+      agent != nullptr ? agent->run_after_exports(notify_systemd) : notify_systemd();
+    });
     readiness_timer.start_after(0s);
     loop_->run();
     if (socket_holder_) {

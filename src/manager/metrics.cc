@@ -96,7 +96,7 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
                      state.events.get_unmet_count());
   metrics.add_sample("last_unmet_event_timestamp_seconds",
                      "Unix time at which the latest unmet reservation event was stored, or 0.",
-                     state.events.get_last_unmet_time_ms() / 1000);
+                     static_cast<double>(state.events.get_last_unmet_time_ms()) / 1000);
   metrics.add_sample("longest_wait_seconds", "Age of the oldest request that waits for the pool.",
                      status.longest_wait_seconds);
   metrics.add_sample("stalled_flows", "Flows with a request that has waited over 10 s.",

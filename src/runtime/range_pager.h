@@ -31,8 +31,8 @@ class RangePager {
       widening_bytes_ *= 2;
     }
     page_.end_key = end_key_;
-    if (!prefix_.empty() && prefix_.back() != '\xff') {
-      std::string prefix_end = prefix_;
+    std::string prefix_end = prefix_.substr(0, prefix_.find_last_not_of('\xff') + 1);
+    if (!prefix_end.empty()) {
       ++prefix_end.back();
       if (prefix_end > page_.start_key) {
         page_.end_key = std::min(prefix_end, end_key_);

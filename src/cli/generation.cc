@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "cli/api_client.h"
+#include "config/certificate_authority.h"
 #include "config/cluster_edits.h"
 #include "config/failure.h"
+#include "node/etcd_revocations.h"
 
 namespace flowdisk {
 namespace {
@@ -107,7 +109,33 @@ void adopt_minimums(const MinimumGenerations& minimums, KeyRegistry& registry) {
   }
 }
 
-Result<> send_revocations(const ClusterDirectory& output, KeyRegistry& registry) {
+std::vector<KeyOwner> find_replaced_etcd_owners(const KeyRegistry& registry) {
+  std::vector<KeyOwner> owners;
+  for (const auto& [owner, record] : registry.records) {
+    if (record.has_replaced_etcd_key()) {
+      owners.push_back(owner);
+    }
+  }
+  return owners;
+}
+
+/// A member among the `revoked` cannot confirm the list before its restart.
+Result<> send_etcd_revocations(const ClusterDirectory& output, const ClusterConfig& cluster,
+                               const std::vector<KeyOwner>& revoked) try {
+  std::vector<const NodeEntry*> members = cluster.list_nodes(NodeRole::kEtcd);
+  const std::string list =
+      read_file(CredentialPaths(output.get_node_directory(members.front()->name)).etcd_revocations);
+  std::erase_if(members, [&](const NodeEntry* member) {
+    return std::ranges::count(revoked,
+                              KeyOwner{std::string(get_role_name(member->role)), member->name}) > 0;
+  });
+  publish_etcd_revocations(load_client_config(output.get_client_file()), list, members);
+  return {};
+} catch (const Failure& failure) {
+  return make_error(ErrorCode::kUnavailable, "{}", failure.what());
+}
+
+Result<> send_pool_revocations(const ClusterDirectory& output, const KeyRegistry& registry) {
   Document entries = Document::array();
   for (const auto& [owner, record] : registry.records) {
     // An etcd member has a certificate for etcd only.
@@ -124,11 +152,9 @@ Result<> send_revocations(const ClusterDirectory& output, KeyRegistry& registry)
           Document::parse(*reply).value("outdated_nodes", std::vector<std::string>());
       !names.empty()) {
     return make_error(ErrorCode::kConflict,
-                      "first upgrade these nodes, which enforce no revocation: {}",
+                      "first upgrade these nodes, which enforce no revocation or are down: {}",
                       fmt::join(names, ", "));
   }
-  registry.has_unsent_revocations = false;
-  save_key_registry(output.get_key_registry_file(), registry);
   return {};
 }
 
@@ -152,7 +178,9 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   std::vector<KeyOwner> revoked = find_reissued_owners(cluster, registry, options.reissued_names);
   const std::vector<KeyOwner> removed = find_removed_owners(cluster, registry);
   const Result<PoolState> pool =
-      revoked.empty() && removed.empty() ? PoolState() : fetch_pool_state(output);
+      revoked.empty() && removed.empty() && find_replaced_etcd_owners(registry).empty()
+          ? PoolState()
+          : fetch_pool_state(output);
   if (pool && !options.is_forced) {
     check_unused(removed, *pool);
   }
@@ -169,6 +197,10 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
     }
   }
 
+  if (registry.list_revoked_etcd_certificates().size() > revoked_etcd_count) {
+    registry.has_unsent_revocations = true;
+  }
+
   generate_cluster(text, cluster_file, output, registry);
   // Before any failure below, because a repetition finds no change.
   if (previous) {
@@ -176,8 +208,12 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
       fmt::print("{}\n", step);
     }
   }
-  if (registry.list_revoked_etcd_certificates().size() > revoked_etcd_count) {
-    fmt::print("Install the new etcd.crl of each etcd member; that needs no restart\n");
+  for (const KeyOwner& owner : find_replaced_etcd_owners(registry)) {
+    // The pool sees no key of an etcd member.
+    fmt::print("etcd accepts the earlier key of {} until 'config generate' runs {}\n",
+               format_owners({owner}),
+               owner.role == get_role_name(NodeRole::kEtcd) ? "with --reissue " + owner.name
+                                                            : "after the new key's first use");
   }
   if (!pool && !options.is_forced && !removed.empty()) {
     throw Failure(
@@ -186,12 +222,19 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
         format_owners(removed), pool.error().message);
   }
   if (registry.has_unsent_revocations) {
-    if (const Result<> sent = send_revocations(output, registry); !sent) {
+    Result<> sent = send_pool_revocations(output, registry);
+    if (!registry.list_revoked_etcd_certificates().empty()) {
+      const Result<> published = send_etcd_revocations(output, cluster, revoked);
+      sent = sent ? published : sent;
+    }
+    if (!sent) {
       throw Failure(
           "the files are written, but the pool still accepts revoked keys; run 'config generate' "
           "again, without --reissue: {}",
           sent.error().message);
     }
+    registry.has_unsent_revocations = false;
+    save_key_registry(output.get_key_registry_file(), registry);
     fmt::print("The pool has the revocations{}\n",
                revoked.empty() ? "" : " of " + format_owners(revoked));
   }

@@ -31,6 +31,14 @@ std::string format_addresses(const ClusterConfig& cluster, NodeRole role) {
   return text;
 }
 
+std::string format_api_urls(const ClusterConfig& cluster) {
+  std::string text;
+  for (const NodeEntry* manager : cluster.list_nodes(NodeRole::kManager)) {
+    text += manager->get_api_endpoint().to_url() + ";";
+  }
+  return text;
+}
+
 std::string format_own_settings(const NodeEntry& node) {
   const DeviceModelConfig model =
       node.device_model.value_or(DeviceModelConfig{.units_per_second = 0});
@@ -64,6 +72,7 @@ std::string format_shared_settings(const ClusterConfig& cluster, NodeRole role) 
   } else if (role == NodeRole::kManager) {
     text += fmt::format("{};{};{};{}", cluster.deletion_retention / 1ms, cluster.report_delay / 1ms,
                         cluster.is_granting, cluster.has_rebuild_reserve);
+    text += format_api_urls(cluster);
   }
   return text;
 }
@@ -243,6 +252,29 @@ void add_data_node_steps(const ClusterConfig& previous, const ClusterConfig& cur
   }
 }
 
+/// Each client.toml lists the managers. An admin's also lists etcd, and a hook's its sockets.
+void add_client_steps(const ClusterConfig& previous, const ClusterConfig& current,
+                      std::vector<std::string>& steps) {
+  const bool has_new_managers = format_api_urls(previous) != format_api_urls(current);
+  const bool has_new_admin_settings = previous.list_etcd_urls() != current.list_etcd_urls() ||
+                                      previous.is_data_plaintext != current.is_data_plaintext;
+  std::vector<std::string> directories;
+  for (const NodeEntry* host : current.list_nodes(NodeRole::kHost)) {
+    const NodeEntry* before = find_counterpart(previous, *host);
+    if (host->has_libvirt_hook &&
+        (has_new_managers || before == nullptr || !before->has_libvirt_hook ||
+         before->socket_directory != host->socket_directory)) {
+      directories.push_back("hooks/" + host->name);
+    }
+  }
+  for (const ClientEntry& client : current.clients) {
+    if (has_new_managers || (client.is_admin && has_new_admin_settings)) {
+      directories.push_back("clients/" + client.name);
+    }
+  }
+  add_step(steps, "Replace every copy of these directories", directories);
+}
+
 }  // namespace
 
 Result<> check_device_locations(const ClusterConfig& cluster) {
@@ -315,6 +347,14 @@ std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
     }
     add_step(steps, "Install the new files, which apply at the next start", names);
   }
+  // A manager misses a host that is down and has no disk unless its own file lists it.
+  if (!classify_nodes(previous, current, NodeRole::kHost).new_names.empty()) {
+    std::vector<std::string> names;
+    std::ranges::transform(current.list_nodes(NodeRole::kManager), std::back_inserter(names),
+                           &NodeEntry::name);
+    add_step(steps, "Install the new files, which apply at the next start", names);
+  }
+  add_client_steps(previous, current, steps);
   if (previous.is_data_plaintext != current.is_data_plaintext) {
     steps.emplace_back(
         "Nodes with different plaintext_data cannot connect, so I/O waits until all have "

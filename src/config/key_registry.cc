@@ -23,6 +23,12 @@ uint32_t KeyRecord::get_next_generation() const {
   return (lowest + kGenerationStep - 1) / kGenerationStep * kGenerationStep;
 }
 
+bool KeyRecord::has_replaced_etcd_key() const {
+  return std::ranges::any_of(etcd_certificates, [this](const auto& entry) {
+    return entry.second >= minimum_generation && entry.second < generation;
+  });
+}
+
 void KeyRegistry::revoke_keys(const KeyOwner& owner, bool is_removed) {
   KeyRecord& record = records.at(owner);
   record.minimum_generation =

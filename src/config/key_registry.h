@@ -20,6 +20,8 @@ struct KeyRecord {
 
   bool has_valid_key() const { return generation >= minimum_generation; }
   uint32_t get_next_generation() const;
+  /// Returns true if an earlier key still has access to etcd.
+  bool has_replaced_etcd_key() const;
 };
 
 struct KeyRegistry {

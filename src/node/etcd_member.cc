@@ -13,6 +13,7 @@
 #include "config/failure.h"
 #include "config/generator.h"
 #include "node/etcd_admission.h"
+#include "node/etcd_revocations.h"
 
 namespace flowdisk {
 namespace {
@@ -79,7 +80,8 @@ bool has_stable_options() {
   throw Failure("cannot execute 'etcd' (Debian package etcd-server): 'etcd --version' failed");
 }
 
-std::vector<std::string> list_options(const NodeConfig& config) {
+std::vector<std::string> list_options(const NodeConfig& config,
+                                      const std::optional<Path>& revocations) {
   const CredentialPaths credentials(config.directory);
   const Endpoint& client = config.self.endpoints.front();
   const Endpoint& peer = config.self.get_peer_endpoint();
@@ -113,10 +115,9 @@ std::vector<std::string> list_options(const NodeConfig& config) {
     options.push_back(prefix + "cert-file=" + credentials.etcd_certificate.string());
     options.push_back(prefix + "key-file=" + credentials.key.string());
   }
-  // Release 0.1.0 generated no list, and etcd refuses every connection if the file is missing.
-  if (std::filesystem::exists(credentials.etcd_revocations)) {
-    options.push_back("--client-crl-file=" + credentials.etcd_revocations.string());
-    options.push_back("--peer-crl-file=" + credentials.etcd_revocations.string());
+  if (revocations) {
+    options.push_back("--client-crl-file=" + revocations->string());
+    options.push_back("--peer-crl-file=" + revocations->string());
   }
   return options;
 }
@@ -137,7 +138,7 @@ void execute_etcd_member(const NodeConfig& config) {
   // A member that waited for a quorum would block the start of the others, and of libvirt.
   sd_notify(/*unset_environment=*/1, "READY=1");
   // Fails without the program, before this member becomes a voter.
-  std::vector<std::string> options = list_options(config);
+  std::vector<std::string> options = list_options(config, start_etcd_revocation_follower(config));
   const auto [members, token] = obtain_admission(config);
   const bool had_marker = std::filesystem::remove(get_bootstrap_marker(config));
   options.push_back("--initial-cluster=" + format_members(config.self, members));

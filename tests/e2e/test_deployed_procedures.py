@@ -8,6 +8,11 @@ from script_runner import check_script
     "script",
     [
         "admitted-losses/old_manager_ends_exports_after_etcd_loss.py",
+        "deployment/agent_ready_before_sockets.py",
+        "deployment/finalize_with_added_host_down.py",
+        "deployment/foreign_etcd_certificate.py",
+        "deployment/replaced_key_keeps_etcd_access.py",
+        "deployment/socket_group_access_edit.py",
         "deployment/change_server_addresses_as_printed.py",
         "deployment/grow_etcd_after_failed_start.py",
         "deployment/rejoin_etcd_member_after_growth.py",

@@ -170,6 +170,41 @@ def test_administrators_lose_the_api_and_etcd(start_cluster):
     cluster.run("status", config=cluster.directory / "clients/alice/client.toml")
 
 
+def test_etcd_members_with_their_own_files_refuse_revoked_keys(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, managers=1, coordinators=0, etcd=3)
+    edit_cluster_file(cluster, "\n[[hosts]]", ADDED_CLIENT + "\n[[hosts]]")
+    generate(cluster)
+    context = load_etcd_context(cluster.directory / "clients/alice")
+
+    def open_connection(index):
+        connection = http.client.HTTPConnection("etcd")
+        connection.sock = connect_tls(cluster, "etcd", "address", context, index)
+        return connection
+
+    def read_key(connection):
+        connection.request("POST", "/v3/kv/range", '{"key": "AA=="}')
+        assert b"header" in connection.getresponse().read()
+
+    cluster.control("stop", "etcd-2")
+    connections = [open_connection(index) for index in range(2)]
+    for connection in connections:
+        read_key(connection)
+    # The members' own files stay as they are.
+    output = tmp_path / "authority"
+    output.mkdir()
+    for name in ("authority", "nodes", "clients"):
+        shutil.copytree(cluster.directory / name, output / name)
+    for name in ("cluster.toml", "client.toml", ".generated.toml"):
+        shutil.copy(cluster.directory / name, output)
+    with VerifiedWorkload(cluster.create_attached_disk("data")):
+        cluster.run("config", "generate", output / "cluster.toml", output=output, reissue="alice")
+        assert not any(can_call(lambda: read_key(connection)) for connection in connections)
+        assert not any(can_call(lambda: read_key(open_connection(index))) for index in range(2))
+        cluster.control("start", "etcd-2")
+        cluster.wait_until_ready()
+        wait_until(lambda: not can_call(lambda: read_key(open_connection(2))), "etcd-2 refuses")
+
+
 def test_reissued_nodes_stop_until_they_have_their_new_keys(start_cluster):
     cluster = start_cluster(servers=3, managers=2, coordinators=1, etcd=1)
     names = ["server-0", "coordinator-0", cluster.get_status()["leader"]]

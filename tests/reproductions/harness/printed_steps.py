@@ -43,6 +43,9 @@ def follow_steps(pool, text, pause_seconds=5, wait_seconds=15):
             pool.install_files(*names)
         elif match := re.fullmatch(r"Stop (\S+)", line):
             pool.stop_node(match[1])
+        elif line.startswith("Replace every copy of these directories"):
+            # The pool's commands use the generated directories themselves.
+            continue
         elif line.startswith("Install the new etcd.crl"):
             for name in pool.list_names("etcd"):
                 shutil.copy(

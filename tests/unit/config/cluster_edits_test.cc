@@ -55,15 +55,37 @@ TEST(ClusterEdits, SeveralAtOnceGiveAllStepsInOrder) {
                   EndsWith("flowdisk wait"), EndsWith("server update server-1"),
                   EndsWith("start, one at a time: server-1"), EndsWith(": server-0"),
                   EndsWith("server add server-2"), EndsWith(": coordinator"),
-                  EndsWith("next start: coordinator, host")));
+                  EndsWith("next start: coordinator, host"), EndsWith(": clients/admin")));
 }
 
 TEST(ClusterEdits, RemoveAnEtcdMemberFirstAndRenewTheFilesOfTheOthers) {
   EXPECT_THAT(list_steps({{"etcd-{0..2}", "etcd-{0,1,3}"}, {"{a,b,c}", "{a,b,d}"}}),
               ElementsAre(EndsWith("etcd remove etcd-2"), EndsWith("start, one at a time: etcd-3"),
                           EndsWith("wait': manager"), EndsWith(": etcd-0, etcd-1"),
-                          EndsWith(": server-0, server-1"), EndsWith(": coordinator")));
+                          EndsWith(": server-0, server-1"), EndsWith(": coordinator"),
+                          EndsWith(": clients/admin")));
   EXPECT_EQ(list_steps({{"etcd-{0..2}", "etcd-{0,1,3}"}}).front(), "Stop etcd-2");
+}
+
+TEST(ClusterEdits, NameTheHooksAndClientsWhoseFilesChange) {
+  const auto list_steps_with_hook = [](const std::string& old_text, const std::string& new_text) {
+    const std::string text = absl::StrReplaceAll(
+        kClusterText,
+        {{"priority_dscp = 0", "libvirt_hook = true"},
+         {R"(managers = { name = "manager", address = "m" })",
+          R"(managers = [{ name = "m0", address = "m" }, { name = "m1", address = "n" }])"}});
+    return list_edit_steps(
+        parse_cluster_config(text, "cluster.toml"),
+        parse_cluster_config(absl::StrReplaceAll(text, {{old_text, new_text}}), "cluster.toml"));
+  };
+  EXPECT_THAT(
+      list_steps_with_hook(R"("n")", R"("n", api_address = "n:8443")"),
+      ElementsAre(EndsWith(": m0, m1"), EndsWith(": hooks/host, clients/admin, clients/viewer")));
+  EXPECT_THAT(list_steps_with_hook(R"("host")", R"("host", socket_directory = "/run/a")").back(),
+              EndsWith(": hooks/host"));
+  EXPECT_THAT(
+      list_steps_with_hook(R"("host")", R"("{host,added}")"),
+      ElementsAre(EndsWith(": added"), EndsWith("next start: m0, m1"), EndsWith(": hooks/added")));
 }
 
 TEST(ClusterEdits, AreRefusedIfNoPoolCanApplyThem) {

@@ -186,6 +186,7 @@ void attach_disks(const Arguments& arguments, const Domain& domain) {
   HostAttachments attachments(arguments);
   for (const std::string& disk : disks) {
     libvirt::claim_disk(disk, domain.get_uuid());
+    libvirt::link_pid_file(disk, domain.get_pid_file());
     libvirt::link_socket(disk, attachments.attach_disk(disk, domain.get_uuid(), is_migration));
   }
 }

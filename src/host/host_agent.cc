@@ -53,6 +53,15 @@ class Agent final : public HostAgent {
     });
   }
 
+  std::string find_disk_name(std::string_view path) const override {
+    for (const auto& [id, disk] : disks_.get_disks()) {
+      if (path == disk->get_address().socket_path || path == disk->get_address().vhost_user_path) {
+        return disk->get_attachment().name();
+      }
+    }
+    return {};
+  }
+
   pb::ExportList list_exports() const override {
     pb::ExportList list;
     for (const auto& [id, disk] : disks_.get_disks()) {

@@ -39,6 +39,8 @@ class HostAgent {
 
   /// Returns true while the agent listens on the socket of the disk named `disk_name`.
   virtual bool is_exporting(std::string_view disk_name) const = 0;
+  /// Returns the disk that has the socket `path`, or an empty string.
+  virtual std::string find_disk_name(std::string_view path) const = 0;
   virtual pb::ExportList list_exports() const = 0;
   virtual bool is_manager_connected() const = 0;
   /// Runs `task` once the exports that the agent has restored or received so far have started.

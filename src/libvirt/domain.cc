@@ -65,6 +65,10 @@ Domain::Domain(const std::string& xml) {
 
 std::string Domain::get_name() const { return root_.child_value("name"); }
 
+std::string Domain::get_pid_file() const {
+  return fmt::format("{}/{}.pid", kStatusDirectory, get_name());
+}
+
 std::string Domain::get_uuid() const {
   std::string uuid = root_.child_value("uuid");
   if (!validate_name(uuid)) {

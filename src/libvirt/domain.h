@@ -14,6 +14,8 @@ class Domain {
 
   std::string get_name() const;
   std::string get_uuid() const;
+  /// libvirt writes it before it executes QEMU.
+  std::string get_pid_file() const;
   /// Returns the names of the disks whose socket is in `kLinkDirectory`.
   std::vector<std::string> list_disks() const;
 

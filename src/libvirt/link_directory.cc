@@ -46,6 +46,8 @@ void replace_entry(const Path& path, const Path& value) {
 
 Path get_link_path(std::string_view disk) { return get_entry_path(disk, ".sock"); }
 
+Path get_pid_link_path(std::string_view disk) { return get_entry_path(disk, ".pid"); }
+
 void claim_disk(const std::string& disk, const std::string& uuid) {
   const Path path = get_entry_path(disk, kClaimExtension);
   create_directory_tree(kLinkDirectory, kDirectoryPermissions);
@@ -68,12 +70,17 @@ void claim_disk(const std::string& disk, const std::string& uuid) {
 
 Path get_linked_socket(const std::string& disk) { return read_entry(get_link_path(disk)); }
 
+void link_pid_file(const std::string& disk, const Path& pid_file) {
+  replace_entry(get_pid_link_path(disk), pid_file);
+}
+
 void link_socket(const std::string& disk, const Path& socket_path) {
   replace_entry(get_link_path(disk), socket_path);
 }
 
 void release_disk(const std::string& disk) {
   std::filesystem::remove(get_link_path(disk));
+  std::filesystem::remove(get_pid_link_path(disk));
   std::filesystem::remove(get_entry_path(disk, kClaimExtension));
 }
 

@@ -249,8 +249,8 @@ void reserve_descriptor_table() {
 
 class SocketIpc final : public Ipc {
  public:
-  SocketIpc(LinuxLoop& loop, TransferExecutor& executor, mode_t socket_mode, SocketHolder* holder)
-      : context_{loop, executor, holder}, socket_mode_(socket_mode) {}
+  SocketIpc(LinuxLoop& loop, TransferExecutor& executor, const NetworkConfig& config)
+      : context_{loop, executor, config.socket_holder}, config_(config) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& path,
                                            AcceptCallback on_accept) override {
@@ -258,24 +258,26 @@ class SocketIpc final : public Ipc {
       reserve_descriptor_table();
     }
     return create_unix_listener(
-        context_.loop, path, socket_mode_,
-        [this, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
-          on_accept(std::make_unique<LinuxIpcConnection>(context_, std::move(socket)));
+        context_.loop, path, config_.unix_socket_mode,
+        [this, path, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
+          if (!config_.admit_unix_client || config_.admit_unix_client(path, socket.get())) {
+            on_accept(std::make_unique<LinuxIpcConnection>(context_, std::move(socket)));
+          }
         },
         context_.holder);
   }
 
  private:
   IpcContext context_;
-  const mode_t socket_mode_;
+  const NetworkConfig& config_;
   bool has_listened_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<Ipc> create_socket_ipc(LinuxLoop& loop, TransferExecutor& executor,
-                                       mode_t socket_mode, SocketHolder* holder) {
-  return std::make_unique<SocketIpc>(loop, executor, socket_mode, holder);
+                                       const NetworkConfig& config) {
+  return std::make_unique<SocketIpc>(loop, executor, config);
 }
 
 }  // namespace flowdisk

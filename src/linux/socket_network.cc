@@ -41,6 +41,9 @@ class SocketNetwork final : public Network {
     return create_unix_listener(
         context_.loop, path, config_.unix_socket_mode,
         [this, path, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
+          if (config_.admit_unix_client && !config_.admit_unix_client(path, socket.get())) {
+            return;
+          }
           setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(int));
           const Identity peer{.name = identify_peer_process(socket.get())};
           on_accept(context_.create_connection({std::move(socket), nullptr, peer, path}));
@@ -67,8 +70,7 @@ class SocketNetwork final : public Network {
   TransferExecutor executor_;
   BackgroundThread handshake_thread_;
   NetworkContext context_;
-  const std::unique_ptr<Ipc> ipc_ =
-      create_socket_ipc(context_.loop, executor_, config_.unix_socket_mode, config_.socket_holder);
+  const std::unique_ptr<Ipc> ipc_ = create_socket_ipc(context_.loop, executor_, config_);
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <memory>
 
 #include "linux/credentials.h"
@@ -39,6 +40,8 @@ struct NetworkConfig {
   uint8_t priority_dscp = 0;
   /// The permissions of Unix socket files.
   mode_t unix_socket_mode = 0600;
+  /// Optional: returns false to close a socket that was accepted at a Unix socket's path.
+  std::function<bool(const std::string& path, int socket)> admit_unix_client;
   /// Optional: inherits the sockets of `Network::get_ipc`. It outlives the network.
   SocketHolder* socket_holder = nullptr;
   /// Bounds the TLS handshake, from the moment that TCP is established.

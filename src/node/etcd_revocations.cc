@@ -7,7 +7,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
+#include <functional>
 #include <thread>
 
 #include "base/polling.h"
@@ -111,7 +113,7 @@ class EnforcedList {
 };
 
 /// Runs `step`, and logs its failure unless that equals `last_message`.
-void run_logged(std::string& last_message, absl::FunctionRef<void()> step) {
+void run_logged(std::string& last_message, const auto& step) {
   try {
     step();
     last_message.clear();

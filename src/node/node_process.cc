@@ -18,6 +18,7 @@
 #include "coordinator/coordinator.h"
 #include "host/export_list_server.h"
 #include "host/host_agent.h"
+#include "libvirt/link_directory.h"
 #include "linux/file_allocation.h"
 #include "linux/file_storage.h"
 #include "linux/heap_trimmer.h"
@@ -34,6 +35,7 @@
 #include "node/node_prober.h"
 #include "node/orphaned_guests.h"
 #include "node/revocation_keeper.h"
+#include "node/socket_guard.h"
 #include "server/storage_server.h"
 
 namespace flowdisk {
@@ -121,6 +123,9 @@ class NodeProcess {
     }
     if (self_.role == NodeRole::kHost) {
       network_config.offload_threshold = kHostOffloadThreshold;
+    }
+    if (self_.has_group_access) {
+      network_config.admit_unix_client = std::bind_front(&NodeProcess::admit_unix_client, this);
     }
     network_ = get_or_throw(create_socket_network(*loop_, network_config));
   }
@@ -225,17 +230,16 @@ class NodeProcess {
       }
     });
     directory_timer.start_after(1s);
+    agent_ = agent.get();
     ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
-    run_loop(
-        [&](const InjectedFaults& faults) {
-          if (faults.cut_paths.empty()) {
-            fault_network->restore_paths();
-          }
-          for (const auto& [path, fault] : faults.cut_paths) {
-            fault_network->cut_path(path, fault);
-          }
-        },
-        agent.get());
+    run_loop([&](const InjectedFaults& faults) {
+      if (faults.cut_paths.empty()) {
+        fault_network->restore_paths();
+      }
+      for (const auto& [path, fault] : faults.cut_paths) {
+        fault_network->cut_path(path, fault);
+      }
+    });
   }
 
   void run_coordinator() {
@@ -314,6 +318,20 @@ class NodeProcess {
     spdlog::warn("cannot record the store's last position: {}", revision.error().message);
   }
 
+  bool admit_unix_client(const std::string& path, int socket) {
+    ucred peer{.uid = static_cast<uid_t>(-1)};
+    socklen_t size = sizeof(peer);
+    getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
+    const std::string disk = agent_ != nullptr ? agent_->find_disk_name(path) : "";
+    const Result<> admitted = socket_guard_.admit_client(
+        path, socket, peer, disk.empty() ? Path() : libvirt::get_pid_link_path(disk));
+    if (!admitted && loop_->now() >= next_refusal_log_time_) {
+      next_refusal_log_time_ = loop_->now() + 1s;
+      spdlog::warn("{}", admitted.error().message);
+    }
+    return admitted.has_value();
+  }
+
   void create_socket_directory() {
     const std::filesystem::perms permissions{self_.has_group_access ? 0750U : 0700U};
     create_directory_tree(self_.socket_directory, permissions);
@@ -329,8 +347,7 @@ class NodeProcess {
   }
 
   /// Calls `apply_faults` in a test cluster only.
-  void run_loop(
-      const FaultHandler& apply_faults = [](const InjectedFaults&) {}, HostAgent* agent = nullptr) {
+  void run_loop(const FaultHandler& apply_faults = [](const InjectedFaults&) {}) {
     std::unique_ptr<Listener> control_listener;
     if (cluster_.is_test_cluster) {
       create_socket_directory();
@@ -346,9 +363,9 @@ class NodeProcess {
     }
     spdlog::info("started as {}", get_role_name(self_.role));
     // Follows the `Timer::start_soon` in which an agent restores its exports.
-    Timer readiness_timer(*loop_, [agent] {
+    Timer readiness_timer(*loop_, [this] {
       const auto notify_systemd = [] { sd_notify(/*unset_environment=*/0, "READY=1"); };
-      agent != nullptr ? agent->run_after_exports(notify_systemd) : notify_systemd();
+      agent_ != nullptr ? agent_->run_after_exports(notify_systemd) : notify_systemd();
     });
     readiness_timer.start_after(0s);
     loop_->run();
@@ -374,6 +391,10 @@ class NodeProcess {
   std::optional<RenewableCertificate> certificate_;
   std::unique_ptr<Network> network_;
   std::optional<Error> fatal_error_;
+  /// Valid while a host's loop runs.
+  HostAgent* agent_ = nullptr;
+  SocketGuard socket_guard_{geteuid()};
+  Time next_refusal_log_time_;
 };
 
 }  // namespace

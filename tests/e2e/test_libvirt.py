@@ -99,6 +99,17 @@ def test_domain_starts_without_a_manager_where_its_disk_is_attached(cluster, dir
     expect_refusal(result, "no leading manager")
 
 
+def test_hook_links_the_pid_file_of_qemu(directory, hosts):
+    hosts[0].run_virsh("create", write_domain(directory))
+    link = hosts[0].get_link_path().with_suffix(".pid")
+    pid_file = hosts[0].directory / link.readlink().relative_to("/")
+    status = (pid_file.parent / "payments.xml").read_text()
+    assert f"pid='{int(pid_file.read_text())}'" in status.partition("<domstatus")[2].split(">")[0]
+    assert pid_file.stat().st_mode & 0o004 and pid_file.parent.stat().st_mode & 0o001
+    hosts[0].run_virsh("destroy", "payments")
+    assert not link.is_symlink()
+
+
 def test_second_guest_on_a_disk_is_refused(cluster, directory, hosts):
     first, second, _ = hosts
     first.run_virsh("define", write_domain(directory))

@@ -66,7 +66,9 @@ Domain::Domain(const std::string& xml) {
 std::string Domain::get_name() const { return root_.child_value("name"); }
 
 std::string Domain::get_pid_file() const {
-  return fmt::format("{}/{}.pid", kStatusDirectory, get_name());
+  // Only a libvirtd without privileges has that directory.
+  const bool is_session = std::filesystem::is_directory(Path(kStatusDirectory) / "run");
+  return fmt::format("{}/{}{}.pid", kStatusDirectory, is_session ? "run/" : "", get_name());
 }
 
 std::string Domain::get_uuid() const {

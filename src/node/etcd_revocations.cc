@@ -24,6 +24,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kPollInterval = 500ms;
+/// A node whose key is revoked reads that over its open connection within a second, and exits.
+constexpr Duration kCloseDelay = 1500ms;
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kPublicationTimeout = 15s;
 
@@ -149,6 +151,7 @@ void run_logged(std::string& last_message, const auto& step) {
     run_logged(messages[2], [&] {
       // etcd checks a certificate in the handshake only, and does not tell whose a connection is.
       if (closed_version != enforced.get_version()) {
+        std::this_thread::sleep_for(kCloseDelay);
         get_or_throw(close_foreign_connections(
             etcd, {self.endpoints.front().port, self.get_peer_endpoint().port}));
         closed_version = enforced.get_version();

@@ -97,7 +97,7 @@ paths:
                 host: {type: string}
                 force: {type: boolean, description: Fence the current owner.}
                 protocol: {$ref: "#/components/schemas/Protocol"}
-                domain_uuid: {type: string, description: Only with a hook's certificate. The UUID of the libvirt domain.}
+                domain_uuid: {type: string, description: The UUID of the libvirt domain. Ignored unless the certificate is a hook's.}
                 migrate: {type: boolean, description: Export the disk on `host` as well. Ownership follows the requests until one of the two hosts is detached.}
       responses:
         "200": {description: The export., content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}

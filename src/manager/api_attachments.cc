@@ -17,7 +17,7 @@ struct AttachRequest {
   bool is_forced = false;
   bool is_migration = false;
   bool needs_vhost_user = false;
-  /// From a hook.
+  /// Counts only from a hook.
   std::string domain_uuid;
 };
 
@@ -322,9 +322,7 @@ Result<AttachRequest> parse_request(const ApiCall& call) {
   fields.require_fields({"host"});
   AttachRequest request{call.name, fields.read_name("host"), fields.read_flag("force"),
                         fields.read_flag("migrate"), read_needs_vhost_user(fields)};
-  if (call.client.role == Role::kHook) {
-    request.domain_uuid = fields.read_name("domain_uuid");
-  }
+  request.domain_uuid = fields.read_name("domain_uuid");
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   if (request.is_forced && request.is_migration) {
     return make_error(ErrorCode::kInvalidArgument, "force and migrate exclude each other");

@@ -31,12 +31,12 @@ class RangePager {
       widening_bytes_ *= 2;
     }
     page_.end_key = end_key_;
-    std::string prefix_end = prefix_.substr(0, prefix_.find_last_not_of('\xff') + 1);
-    if (!prefix_end.empty()) {
+    // The largest byte has no successor.
+    prefix_.resize(prefix_.find_last_not_of('\xff') + 1);
+    if (!prefix_.empty()) {
+      std::string prefix_end = prefix_;
       ++prefix_end.back();
-      if (prefix_end > page_.start_key) {
-        page_.end_key = std::min(prefix_end, end_key_);
-      }
+      page_.end_key = std::min(prefix_end, end_key_);
     }
     return true;
   }

@@ -125,10 +125,12 @@ bool FaultInjector::schedule_undo(const std::string& description, Task undo,
       (is_single_ ? 1h : min_duration) +
       (random_.generate_bool(0.5) ? choose_duration(1ms, 2s) : random_.generate_duration({1s, 8s}));
   spdlog::info("{} for {:.3f} s", description, to_seconds(duration));
+  recorded_time_ = get_recorded_time();
   undo_tasks_.emplace(next_undo_id_, std::move(undo));
   process_.schedule_after(duration, [this, description, id = next_undo_id_++] {
     if (auto entry = undo_tasks_.extract(id)) {
       spdlog::info("ended: {}", description);
+      undo_time_ = cluster_.get_simulation().get_elapsed();
       entry.mapped()();
     }
   });
@@ -137,8 +139,19 @@ bool FaultInjector::schedule_undo(const std::string& description, Task undo,
 
 void FaultInjector::undo_faults() {
   for (auto& [id, undo] : std::exchange(undo_tasks_, {})) {
+    undo_time_ = cluster_.get_simulation().get_elapsed();
     undo();
   }
+}
+
+Duration FaultInjector::get_recorded_time() const {
+  // Any fault may keep a server from etcd, and a call that it has hit must first time out.
+  constexpr Duration kRetryTime = 2s;
+  // The interval of the records, with clock drift and etcd's latency.
+  constexpr Duration kMaxRecordAge = 300ms;
+  const Duration now = cluster_.get_simulation().get_elapsed();
+  return undo_tasks_.empty() && now - undo_time_ >= kRetryTime ? now - kMaxRecordAge
+                                                               : recorded_time_;
 }
 
 Duration FaultInjector::choose_duration(Duration minimum, Duration maximum) {

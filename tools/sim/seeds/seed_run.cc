@@ -90,6 +90,14 @@ class SeedRun {
       check_final_contents();
     }
     check_safety();
+    if (filler_ == nullptr && result_.violations.empty() && random_.generate_bool(0.2) &&
+        injector_->roll_back_without_partner()) {
+      ++result_.counters[Counter::kRollbackRuns];
+      if (check_progress()) {
+        check_final_contents();
+      }
+      check_safety();
+    }
     for (const Guest& guest : guests_) {
       check_replies(guest.get_disk().get_record());
     }
@@ -278,7 +286,7 @@ class SeedRun {
   void check_safety() {
     const FaultExcuses& excuses = injector_->get_excuses();
     if (excuses.has_rollback() && !cluster_.list_safety_violations().empty()) {
-      ++result_.counters[Counter::kStaleImageRuns];
+      result_.counters[Counter::kStaleImageRuns] = 1;
       for (const Guest& guest : guests_) {
         excuses.remove_rolled_back_observations(guest.get_disk());
       }

@@ -389,6 +389,9 @@ void RouteSet::send_ping(Route& route) {
 }
 
 Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
+  const Time now = loop_.now();
+  route.was_silent = route.has_silence(now);
+  route.frame_time = now;
   if (frame.type != MessageType::kIoReply) {
     // `on_frame` refuses a malformed frame.
     pb::ClientMessage message;
@@ -407,7 +410,7 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
       return callbacks_.on_frame(route, frame);
     }
   }
-  route.activity_time = loop_.now();
+  route.activity_time = now;
   if (route.ping_time && route.has_answered) {
     if (is_surplus(route) && route.request_count > 0) {
       throttle_end_time_ = route.activity_time + kCloseTimeout;

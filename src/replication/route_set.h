@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "protocol/channel.h"
+#include "protocol/lease.h"
 #include "replication/pool_client.h"
 
 namespace flowdisk {
@@ -42,6 +43,10 @@ struct Route {
   uint32_t request_count = 0;
   /// The time of the latest frame, or of the first request after none was outstanding.
   Time activity_time;
+  /// The time of the latest frame of any kind.
+  Time frame_time = Time::min();
+  /// A frame has ended a silence of `kMaxLeaseSilence` since the latest request.
+  bool was_silent = false;
   /// The send time of a ping after which no frame has arrived.
   std::optional<Time> ping_time;
   /// While closed: when to connect. While open: when to prefer it to a forwarder.
@@ -49,6 +54,8 @@ struct Route {
   int failure_count = 0;
 
   bool is_responsive() const { return has_answered && !is_silent; }
+  /// Returns true if the route is, or has been since the latest request, without frames for long.
+  bool has_silence(Time now) const { return was_silent || frame_time <= now - kMaxLeaseSilence; }
 };
 
 class RouteSet {

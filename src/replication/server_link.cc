@@ -128,6 +128,8 @@ void ServerLink::transmit_io(Call& call, IoCall& io) {
   request.headroom = io.schedule.headroom;
   request.hints = io.schedule.hints;
   request.hints.is_surplus_delay = report && report->is_surplus;
+  request.hints.follows_silence = call.route->has_silence(now);
+  call.route->was_silent = false;
   call.awaits_credit = false;
   // Only the server can bound the light disks together, so their larger writes need credit too.
   const bool is_exempt =

@@ -34,6 +34,8 @@ class InboundConnection {
   /// These two are indexed by `EchoSize`.
   std::array<Time, 2> echo_times{Time::min(), Time::min()};
   std::array<Time, 2> echo_request_times{Time::min(), Time::min()};
+  /// Earlier heartbeats give this connection no read lease. See `RequestHints::follows_silence`.
+  Time lease_start_time = Time::min();
   /// Sorted. See `pb::ResendNotice`.
   std::vector<uint64_t> resent_request_ids;
 

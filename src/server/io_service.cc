@@ -71,7 +71,13 @@ class IoService::Job final : public DeviceJob {
         permit_(connection, has_data(request.operation) ? request.length : 0),
         request_(request),
         arrival_time_(service.context_.loop.now()),
-        data_(std::move(data)) {}
+        data_(std::move(data)) {
+    if (request.hints.follows_silence) {
+      connection->lease_start_time = arrival_time_;
+    }
+    lease_start_time_ =
+        request.operation == Operation::kBlockStatus ? arrival_time_ : connection->lease_start_time;
+  }
 
   /// Returns the cause for which the request is refused now, or `kOk`.
   IoStatus check_request() const {
@@ -93,8 +99,7 @@ class IoService::Job final : public DeviceJob {
       service_.activator_.request_activation();
       return false;
     }
-    return service_.monitor_.check_read_lease(group, arrival_time_,
-                                              request_.operation == Operation::kBlockStatus);
+    return service_.monitor_.check_read_lease(group, arrival_time_, lease_start_time_);
   }
 
   JobTag create_tag() const { return create_job_tag(request_, !data_.empty(), arrival_time_); }
@@ -309,6 +314,7 @@ class IoService::Job final : public DeviceJob {
   RequestPermit permit_;
   const IoRequest request_;
   const Time arrival_time_;
+  Time lease_start_time_;
   Buffer data_;
   /// No value before `start`.
   std::optional<IoStatus> status_;

@@ -68,8 +68,8 @@ void PeerMonitor::set_drops_large_messages(bool value) {
                                      drop_report_time_ > context_.loop.now() - kMinFailureTimeout);
 }
 
-bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, bool needs_confirmation) {
-  const Time earliest_time = needs_confirmation ? time : time - read_lease_;
+bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, Time start_time) {
+  const Time earliest_time = std::max(start_time, time - read_lease_);
   bool is_valid = true;
   for (const pb::Member& member : group.members()) {
     Peer& peer = peers_[member.server()];

@@ -149,6 +149,33 @@ TEST_P(UndetectedRollback, IsUndoneByThePartnersConfirmedVersions) {
 
 INSTANTIATE_TEST_SUITE_P(, UndetectedRollback, testing::Bool());
 
+/// The parameter is the length of the pause. The host closes its connections during a long one.
+class HiddenPause : public StaleStore, public testing::WithParamInterface<Duration> {};
+
+TEST_P(HiddenPause, DoesNotExtendAReadLease) {
+  // Such a clock all but stands still during the pause.
+  server.clock.drift = -0.9;
+  server.restart();
+  ASSERT_TRUE(cluster.wait_until([&] { return server.is_serving(); }));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_TRUE(cluster.write_block());
+  cluster.disk.start_workload({.rate = 100, .write_share = 0, .range = SingleGroupCluster::kBlock});
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.is_fully_replicated());
+
+  server.set_paused(true);
+  cluster.isolate_machines({"host-0", "server-1"});
+  cluster.run_for(GetParam());
+  server.set_paused(false);
+  cluster.move_disk();
+  ASSERT_TRUE(cluster.disk.write_range(SingleGroupCluster::kBlock));
+  cluster.run_for(3s);
+  cluster.disk.stop_workloads();
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, HiddenPause, testing::Values(1500ms, 6s));
+
 TEST_F(StaleStore, ASecondProcessWaitsWhileTheFirstAnswers) {
   ServerConfig config = server.config;
   config.listen_addresses = {"other-machine:7400"};

@@ -91,6 +91,7 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
   map_ = std::move(map);
   // A commit before the join would raise the durable position, and could hide a rollback.
   if (has_joined()) {
+    store_.allow_writes();
     const auto is_new_membership = [this](const pb::Group& group) {
       return group.epoch() > saved_epoch_ && find_member(group, own_id_) != nullptr;
     };

@@ -59,7 +59,8 @@ void StoreOpener::open_store() {
       lifetime_.guard(std::bind_front(&StoreOpener::handle_store, this)),
       {.check_store = guard(check_store),
        .damage_code = ErrorCode::kUnavailable,
-       .permit_truncation = guard(std::bind_front(&StoreOpener::permit_truncation, this))});
+       .permit_truncation = guard(std::bind_front(&StoreOpener::permit_truncation, this)),
+       .defers_writes = true});
 }
 
 Result<> StoreOpener::permit_truncation(const Error& damage) {

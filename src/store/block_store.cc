@@ -66,11 +66,13 @@ class LogStructuredStore final : public BlockStore {
              std::move(observer.on_failure)),
         block_io_(storage_, *state_, log_, std::move(observer.on_corruption)),
         space_(*state_, log_, block_io_) {
+    log_.defer_writes(std::move(recovered.write_repairs));
     for (const IndexedEntry& correction : recovered.corrections) {
       put_marker(correction);
     }
   }
 
+  void allow_writes() override { log_.allow_writes(); }
   uint64_t get_store_id() const override { return log_.get_superblock().store_id; }
   uint64_t get_durable_position() const override { return log_.get_durable_sequence(); }
   const std::string& get_label() const override { return state_->get_label(); }

@@ -128,6 +128,9 @@ class BlockStore {
 
   virtual ~BlockStore() = default;
 
+  /// Ends `OpenPolicy::defers_writes`. The store fails if another process has committed to the
+  /// storage since the recovery.
+  virtual void allow_writes() = 0;
   /// Random and non-zero, chosen when the storage was formatted.
   virtual uint64_t get_store_id() const = 0;
   /// Grows with every durable commit, across restarts. A lower value than one seen earlier proves
@@ -236,6 +239,10 @@ struct OpenPolicy {
   /// The log ends at an unreadable page, which a power loss can leave. Success erases the commit
   /// that the page may belong to.
   Callback<Result<>(const Error& damage)> permit_truncation;
+  /// Until `BlockStore::allow_writes`, nothing but a probe writes to an existing store, which
+  /// another machine may be using. The caller makes no mutation until then. The store's own marks
+  /// of damage count as durable, because the next process would find that damage again.
+  bool defers_writes = false;
 };
 
 /// Recovers the store on `storage`, or formats `storage` if it is blank. Refuses storage that holds

@@ -39,6 +39,20 @@ CommitLog::CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, 
   open_commit(state.tail);
 }
 
+void CommitLog::defer_writes(Callback<void(CompletionCallback)> prepare) {
+  prepare_writes_ = std::move(prepare);
+  is_writing_ = prepare_writes_ != nullptr;
+}
+
+void CommitLog::allow_writes() {
+  if (prepare_writes_) {
+    std::exchange(prepare_writes_, nullptr)(continue_on_success([this] {
+      is_writing_ = false;
+      write_next_commit();
+    }));
+  }
+}
+
 void CommitLog::open_commit(LogPosition position) {
   segments_.set_open_sequence(position.sequence);
   commits_.push_back({.header = {.salt = superblock_.salt, .position = position}});
@@ -161,7 +175,7 @@ uint64_t CommitLog::flush() {
 }
 
 void CommitLog::wait_for_commit(uint64_t sequence, Task task) {
-  if (sequence <= durable_sequence_) {
+  if (sequence <= durable_sequence_ || prepare_writes_) {
     ready_tasks_.push_back(std::move(task));
     ready_timer_.start_soon();
     return;

@@ -59,6 +59,11 @@ class CommitLog {
   CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, LogState state,
             Callback<void(const Error&)> on_failure);
 
+  /// Unless `prepare` is null, nothing is written until `allow_writes` has run it, and no task
+  /// waits for a commit before that call. Precedes the first append.
+  void defer_writes(Callback<void(CompletionCallback)> prepare);
+  void allow_writes();
+
   /// Ensures that the next `data_bytes` of blocks and `record_bytes` of records go into one commit.
   void reserve_room(uint64_t data_bytes, uint64_t record_bytes);
   /// Returns the device offset of `block`. Requires `reserve_room`.
@@ -144,6 +149,8 @@ class CommitLog {
   /// The commits after `durable_sequence_`. Only the last one accepts appends.
   std::deque<Commit> commits_;
   bool is_writing_ = false;
+  /// See `defer_writes`.
+  Callback<void(CompletionCallback)> prepare_writes_;
   size_t pending_part_count_ = 0;
   /// `durable_sequence_` when `seal_timer_` started.
   uint64_t idle_sequence_ = 0;

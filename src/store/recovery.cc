@@ -100,7 +100,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                       .salt = loop_.generate_random() | 1,
                       .geometry = geometry,
                       .replay_start = {1, geometry.get_start(1)}});
-    repair_superblocks();
+    queue_superblock_repairs();
+    write_next_pages();
   }
 
   /// Ends a recovery that has found `damage_`. The label may be missing or outdated.
@@ -425,10 +426,15 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         {log_.tail.offset, corrections_.empty()
                                ? encode_seal(log_.superblock.salt, log_.tail)
                                : Buffer::allocate_zeroed(kPageBytes, kStorageAlignment)});
-    repair_superblocks();
+    queue_superblock_repairs();
+    if (policy_.defers_writes) {
+      defer_writes();
+    } else {
+      write_next_pages();
+    }
   }
 
-  void repair_superblocks() {
+  void queue_superblock_repairs() {
     const Buffer page = encode_superblock(log_.superblock);
     for (uint64_t offset = 0; offset < kSuperblockCount * kPageBytes; offset += kPageBytes) {
       if (std::memcmp(page.data(), superblock_pages_.data() + offset, kPageBytes) != 0) {
@@ -437,7 +443,35 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     writes_.push_back(
         {kSyncMarkOffset, encode_sync_mark(log_.superblock.salt, log_.tail.sequence - 1)});
-    write_next_pages();
+  }
+
+  void defer_writes() {
+    window_ = {};
+    batch_.reset();
+    auto write_repairs = [self = shared_from_this(), salt = log_.superblock.salt,
+                          sequence = std::max(marked_sequence_.value_or(0),
+                                              log_.tail.sequence - 1)](CompletionCallback on_done) {
+      self->on_done_ = [on_done = std::move(on_done)](Result<RecoveredStore> result) mutable {
+        on_done(result ? Result<>() : std::unexpected(std::move(result.error())));
+      };
+      self->write_unless_changed(salt, sequence);
+    };
+    std::exchange(on_done_, nullptr)(RecoveredStore{
+        std::move(state_), std::move(log_), std::move(corrections_), std::move(write_repairs)});
+  }
+
+  /// `sequence` is the last commit that the recovery knew of.
+  void write_unless_changed(uint64_t salt, uint64_t sequence) {
+    read_window({kSyncMarkOffset, kPageBytes}, [this, salt, sequence]() -> Result<> {
+      if (const auto marked = decode_sync_mark(window_.span(), salt); marked > sequence) {
+        return make_error(ErrorCode::kConflict,
+                          "another process has written commit {} to the device, which ended at "
+                          "commit {} when this process opened it; let only one machine use it",
+                          *marked, sequence);
+      }
+      write_next_pages();
+      return {};
+    });
   }
 
   void write_next_pages() {

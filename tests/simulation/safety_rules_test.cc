@@ -95,8 +95,11 @@ void lose_fence_with_power(SingleGroupCluster& cluster) {
 }
 
 void read_from_isolated_replica(SingleGroupCluster& cluster) {
-  cluster.isolate_machines({"host-0", "server-1"});
   cluster.disk.start_workload({.rate = 100, .write_share = 0, .range = kBlock});
+  // An idle connection has no lease. With two paths, these reads use each connection to server 1.
+  cluster.get_network().block_both_ways({"host-0", "server-0"});
+  cluster.run_for(2s);
+  cluster.isolate_machines({"host-0", "server-1"});
   cluster.move_disk();
   cluster.write_block();
   cluster.run_for(1s);

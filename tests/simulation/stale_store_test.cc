@@ -187,6 +187,33 @@ TEST_F(StaleStore, ASecondProcessWaitsWhileTheFirstAnswers) {
   duplicate.crash();
 }
 
+TEST_F(StaleStore, ASecondProcessWritesNothingToASharedVolume) {
+  ServerConfig config = server.config;
+  config.listen_addresses = {"other-machine:7400"};
+  ServerNode duplicate({cluster.get_simulation(), cluster.get_network(), cluster.get_metadata()},
+                       config, cluster.get_options().device_bytes, {});
+  duplicate.foreign_device = &server.device;
+  cluster.disk.start_workload({.rate = 1000, .write_share = 1});
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    duplicate.restart();
+    cluster.run_for(100ms);
+  }
+  cluster.disk.stop_workloads();
+  cluster.run_for(1s);
+  duplicate.restart();
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.write_block());
+
+  // The second process joins, and finds that its recovery is outdated.
+  server.crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return !duplicate.get_fatal_errors().empty(); }));
+  EXPECT_THAT(duplicate.get_fatal_errors()[0].message, testing::HasSubstr("another process"));
+  duplicate.crash();
+  server.start();
+  EXPECT_TRUE(cluster.wait_until([&] { return server.is_serving(); }));
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 TEST_F(StaleStore, AnEvictionDoesNotReplaceARestoredMapOfTheSameRevision) {
   SimMetadata& metadata = cluster.get_metadata();
   metadata.get_options().latency = {400ms, 400ms};

@@ -141,6 +141,7 @@ bool FaultInjector::roll_back_without_partner() {
   if (corrupted_server_ != nullptr || !cluster_.wait_until(is_at_home)) {
     return false;
   }
+  std::ranges::for_each(guests_, &Guest::start_workload);
   cluster_.run_for(2s);
   const pb::Group group = random_.choose_element(cluster_.get_map().groups());
   const int member_index = random_.generate_bool(0.5) ? 0 : 1;
@@ -172,12 +173,16 @@ bool FaultInjector::roll_back_without_partner() {
   undo_faults();
   spdlog::info("{} stays down", partner.get_name());
   partner.crash(CrashKind::kPowerLoss);
+  // Further writes would replace the sectors that the image lacks.
+  for (const Guest& guest : guests_) {
+    guest.get_disk().stop_workloads();
+  }
   cluster_.run_for(8s);
   for (const Guest& guest : guests_) {
     guest.get_disk().read_range({0, guest.get_disk().get_size()}, 1s);
   }
   if (random_.generate_bool(0.5)) {
-    submit_bursts(1s);
+    std::ranges::for_each(guests_, &Guest::start_workload);
   }
 
   spdlog::info("{} starts", partner.get_name());

@@ -64,7 +64,7 @@ void Guest::reboot() {
     other_client_->close();
   }
   disk_.connect_client(cluster_.get_host(host_index_).get_name(), client.get_socket_path());
-  workload_ = &disk_.start_workload(workload_options_);
+  start_workload();
 }
 
 void Guest::move_to_other_host(Duration timeout) {
@@ -76,7 +76,7 @@ void Guest::move_to_other_host(Duration timeout) {
   if (cluster_.attach_disk(disk_, host_index_, timeout)) {
     is_moving_ = false;
     is_move_requested_ = false;
-    workload_ = &disk_.start_workload(workload_options_);
+    start_workload();
   }
 }
 

@@ -16,6 +16,8 @@ class Guest {
   /// Attaches the disk by force to another host, or retries an attachment whose outcome is
   /// unknown. The VM on the old host keeps running.
   void move_to_other_host(Duration timeout);
+  /// Must follow `SimDisk::stop_workloads`, before the next burst.
+  void start_workload() { workload_ = &disk_.start_workload(workload_options_); }
   void request_move() { is_move_requested_ = true; }
   /// Starts a live migration to another host, or runs or retries its next step.
   void advance_migration(Duration timeout);

@@ -207,6 +207,21 @@ Result<pb::ClusterMap> plan_removal(const ApiCall& call, const pb::ClusterMap& m
   return next;
 }
 
+/// Returns false if no server is left to evict the others. One that is down does not rejoin then.
+bool has_running_server(const LeaderState& state, const pb::ClusterMap& map) {
+  constexpr Duration kConnectTimeout = 10s;
+  return state.loop.now() - state.start_time < kConnectTimeout ||
+         std::ranges::any_of(
+             index_servers(map),
+             [&](const auto& entry) {
+               const auto& [name, server] = entry;
+               const auto& report = state.pool.get_server(server).report;
+               return map.servers(server).is_up() &&
+                      state.peers.is_connected(Role::kServer, name) &&
+                      !(report && report->is_starting());
+             });
+}
+
 Result<pb::ClusterMap> plan_abandonment(const ApiCall& call, const pb::ClusterMap& map) {
   FieldReader fields(call.input);
   const bool accepts_data_loss = fields.read_flag("accept_data_loss");
@@ -214,7 +229,18 @@ Result<pb::ClusterMap> plan_abandonment(const ApiCall& call, const pb::ClusterMa
   if (!accepts_data_loss) {
     FLOWDISK_RETURN_IF_ERROR(call.state.damage.check_not_awaited(call.name));
   }
-  return abandon_server(map, call.name, accepts_data_loss);
+  const std::optional<ServerId> server = find_server(map, call.name);
+  if (!server || !map.servers(*server).is_up() || has_running_server(call.state, map)) {
+    return abandon_server(map, call.name, accepts_data_loss);
+  }
+  if (!accepts_data_loss) {
+    return make_error(ErrorCode::kConflict,
+                      "no running server can confirm that server '{}' is down; abandoning it "
+                      "requires accept_data_loss",
+                      call.name);
+  }
+  return abandon_server(evict_servers(map, std::array{Eviction{*server, "abandoned"}}), call.name,
+                        accepts_data_loss);
 }
 
 void change_map_and_reply(const ApiCall& call,

@@ -95,6 +95,15 @@ std::vector<Fragment> Replicator::abandon_fragments() {
 
 void Replicator::handle_map() {
   servers_.resize(pool_.links.size());
+  for (int index = 0; index < pool_.map->groups_size(); ++index) {
+    // The host may learn only later of the abandonment that ends a group's outage.
+    if (const pb::Group& group = pool_.map->groups(index);
+        allocation_map_.get_generation(index) != 0 &&
+        (group.revision() > map_epoch_ || !has_live_data(*pool_.map, group))) {
+      allocation_map_.drop_group(index);
+    }
+  }
+  map_epoch_ = pool_.map->epoch();
   // A substitute passes the watermark on to the server that has missed it, even after this session.
   if (has_down_server(*pool_.map)) {
     for (int server = 0; server < pool_.map->servers_size(); ++server) {

@@ -115,6 +115,8 @@ class Replicator {
   /// Answered reads that may have seen an unacknowledged write.
   TransferList held_reads_;
   uint64_t next_sequence_ = 1;
+  /// Of the map that `allocation_map_` is valid for.
+  Epoch map_epoch_ = pool_.map->epoch();
   std::vector<uint32_t> group_write_counts_;
   std::vector<ServerUsage> servers_;
   Timer expiry_timer_{pool_.loop, [this] { allocation_map_.clear(); }};

@@ -55,6 +55,72 @@ TEST(LastCopy, AbandoningBothMembersNeedsConsentAndRestoresService) {
   expect_intact_copies(cluster);
 }
 
+TEST(LastCopy, AZeroingAfterAnAbandonmentDoesNotSkipAFormerHole) {
+  SimCluster cluster({.layout = {.group_count = 1}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  const auto zero_disk = [&] {
+    return disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB}).has_value();
+  };
+  ASSERT_TRUE(disk.write_range({0, kMiB}));
+  cluster.run_for(2s);
+  SingleGroupCluster::delay_messages(cluster.get_server(2), [](const Message& message) {
+    return message.peer.sync_reply().has_end();
+  });
+  cluster.get_server(1).crash();
+  ASSERT_TRUE(zero_disk());
+  cluster.get_server(0).crash();
+  cluster.get_server(2).crash();
+  cluster.run_for(3s);
+  cluster.get_server(1).start();
+  for (const ServerId server : {0, 2}) {
+    ASSERT_EQ(abandon_server(cluster, server, true), 200);
+  }
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  const auto get_stored_bytes = [&] {
+    return cluster.get_server(1).get_role().get_store()->get_group_bytes(0);
+  };
+  ASSERT_EQ(get_stored_bytes(), kMiB);
+
+  ASSERT_TRUE(zero_disk());
+  EXPECT_EQ(get_stored_bytes(), 0);
+}
+
+/// The parameter tells whether the lost servers run again, with empty devices.
+class LossOfEveryUpServer : public testing::TestWithParam<bool> {};
+
+TEST_P(LossOfEveryUpServer, EndsWithTheirAbandonment) {
+  SimCluster cluster({.server_count = 3, .layout = {.group_count = 6}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(disk.write_range({0, kMiB}));
+  for (const ServerId server : {1, 2}) {
+    SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
+      return message.peer.sync_reply().has_end();
+    });
+  }
+  cluster.get_server(0).crash();
+  cluster.run_for(12s);
+  EXPECT_EQ(abandon_server(cluster, 1, true), 409);
+  for (const ServerId server : {1, 2}) {
+    cluster.get_server(server).crash();
+    cluster.get_server(server).frame_filter = nullptr;
+    cluster.get_server(server).device.wipe();
+    if (GetParam()) {
+      cluster.get_server(server).start();
+    }
+  }
+  cluster.get_server(0).start();
+  cluster.add_server();
+  cluster.run_for(10s);
+
+  EXPECT_EQ(abandon_server(cluster, 1), 409);
+  ASSERT_EQ(abandon_server(cluster, 1, true), 200);
+  ASSERT_TRUE(cluster.wait_until([&] { return abandon_server(cluster, 2, true) == 200; }));
+  EXPECT_TRUE(cluster.wait_until_replicated());
+  EXPECT_TRUE(disk.write_range({0, kMiB}));
+}
+
+INSTANTIATE_TEST_SUITE_P(, LossOfEveryUpServer, testing::Bool());
+
 TEST(LastCopy, TwoLostServersWithPartsOfEachOthersGroupsCanBeAbandoned) {
   SimCluster cluster;
   SimDisk& disk = cluster.add_disk({.size_bytes = 3 * kMiB});

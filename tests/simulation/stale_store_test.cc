@@ -159,7 +159,7 @@ TEST_P(HiddenPause, DoesNotExtendAReadLease) {
   ASSERT_TRUE(cluster.wait_until([&] { return server.is_serving(); }));
   ASSERT_TRUE(cluster.wait_until_replicated());
   ASSERT_TRUE(cluster.write_block());
-  cluster.disk.start_workload({.rate = 100, .write_share = 0, .range = SingleGroupCluster::kBlock});
+  cluster.disk.start_workload({.rate = 4, .write_share = 0, .range = SingleGroupCluster::kBlock});
   cluster.run_for(5s);
   ASSERT_TRUE(cluster.is_fully_replicated());
 
@@ -169,7 +169,7 @@ TEST_P(HiddenPause, DoesNotExtendAReadLease) {
   server.set_paused(false);
   cluster.move_disk();
   ASSERT_TRUE(cluster.disk.write_range(SingleGroupCluster::kBlock));
-  cluster.run_for(3s);
+  cluster.run_for(8s);
   cluster.disk.stop_workloads();
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }

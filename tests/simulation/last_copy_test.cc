@@ -59,7 +59,7 @@ TEST(LastCopy, AZeroingAfterAnAbandonmentDoesNotSkipAFormerHole) {
   SimCluster cluster({.layout = {.group_count = 1}});
   SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
   const auto zero_disk = [&] {
-    return disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB}).has_value();
+    return disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB});
   };
   ASSERT_TRUE(disk.write_range({0, kMiB}));
   cluster.run_for(2s);

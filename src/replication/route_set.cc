@@ -6,6 +6,7 @@
 
 #include "protocol/client.pb.h"
 #include "protocol/connection_class.h"
+#include "protocol/lease.h"
 
 namespace flowdisk {
 namespace {
@@ -137,6 +138,11 @@ Route* RouteSet::assign_request(bool has_priority) {
     }
   }
   return route;
+}
+
+bool RouteSet::record_request(Route& route, Time now) const {
+  return std::exchange(route.request_time, now) <= silence_end_time_ ||
+         frame_time_ <= now - kMaxLeaseSilence;
 }
 
 void RouteSet::ping_idle_routes() {
@@ -390,8 +396,9 @@ void RouteSet::send_ping(Route& route) {
 
 Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
   const Time now = loop_.now();
-  route.was_silent = route.has_silence(now);
-  route.frame_time = now;
+  if (std::exchange(frame_time_, now) <= now - kMaxLeaseSilence) {
+    silence_end_time_ = now;
+  }
   if (frame.type != MessageType::kIoReply) {
     // `on_frame` refuses a malformed frame.
     pb::ClientMessage message;

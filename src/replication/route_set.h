@@ -11,7 +11,6 @@
 #include <optional>
 
 #include "protocol/channel.h"
-#include "protocol/lease.h"
 #include "replication/pool_client.h"
 
 namespace flowdisk {
@@ -43,10 +42,8 @@ struct Route {
   uint32_t request_count = 0;
   /// The time of the latest frame, or of the first request after none was outstanding.
   Time activity_time;
-  /// The time of the latest frame of any kind.
-  Time frame_time = Time::min();
-  /// A frame has ended a silence of `kMaxLeaseSilence` since the latest request.
-  bool was_silent = false;
+  /// The send time of the latest I/O request.
+  Time request_time = Time::min();
   /// The send time of a ping after which no frame has arrived.
   std::optional<Time> ping_time;
   /// While closed: when to connect. While open: when to prefer it to a forwarder.
@@ -54,8 +51,6 @@ struct Route {
   int failure_count = 0;
 
   bool is_responsive() const { return has_answered && !is_silent; }
-  /// Returns true if the route is, or has been since the latest request, without frames for long.
-  bool has_silence(Time now) const { return was_silent || frame_time <= now - kMaxLeaseSilence; }
 };
 
 class RouteSet {
@@ -88,6 +83,8 @@ class RouteSet {
   bool is_throttled(const Route& route) const {
     return is_surplus(route) && loop_.now() < throttle_end_time_;
   }
+  /// Records an I/O request on `route`. Returns its `RequestHints::follows_silence`.
+  bool record_request(Route& route, Time now) const;
   /// Pings each open route that has had neither a frame nor a ping recently.
   void ping_idle_routes();
 
@@ -133,6 +130,9 @@ class RouteSet {
 
   EventLoop& loop_;
   Network& network_;
+  /// The time of the latest frame on any route, and of the latest one that ended a silence.
+  Time frame_time_ = Time::min();
+  Time silence_end_time_ = Time::min();
   const ServerId server_;
   Callbacks callbacks_;
   ServerDescription description_;

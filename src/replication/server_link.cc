@@ -128,8 +128,7 @@ void ServerLink::transmit_io(Call& call, IoCall& io) {
   request.headroom = io.schedule.headroom;
   request.hints = io.schedule.hints;
   request.hints.is_surplus_delay = report && report->is_surplus;
-  request.hints.follows_silence = call.route->has_silence(now);
-  call.route->was_silent = false;
+  request.hints.follows_silence = routes_.record_request(*call.route, now);
   call.awaits_credit = false;
   // Only the server can bound the light disks together, so their larger writes need credit too.
   const bool is_exempt =

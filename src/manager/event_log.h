@@ -4,15 +4,17 @@
 #include <deque>
 #include <map>
 
+#include "manager/event_retention.h"
 #include "manager/flow_table.h"
 #include "manager/leadership.h"
 #include "manager/peer_table.h"
 
 namespace flowdisk {
 
-/// The changes of the catalog count separately, so that neither kind displaces the other.
+/// The changes of the catalog and the misses count separately, so that no kind displaces another.
 inline constexpr size_t kMaxEventCount = 10'000;
 inline constexpr size_t kMaxChangeEventCount = 30'000;
+inline constexpr size_t kMaxMissEventCount = 30'000;
 /// An event takes one mutation, and one to displace an old event.
 inline constexpr size_t kEventMutationCount = 2;
 
@@ -50,6 +52,8 @@ class EventLog {
                              const std::string& disk_name) const;
   /// Drops `event` while `kMaxEventCount` events wait for their commit.
   void queue_event(pb::EventRecord event);
+  EventRetention& select_retention(const pb::EventRecord& event);
+  void retain_event(uint64_t sequence, const pb::EventRecord& event);
   void commit_batch();
   void handle_committed(std::map<uint64_t, pb::EventRecord> added,
                         const std::vector<uint64_t>& removed);
@@ -60,8 +64,9 @@ class EventLog {
   const std::string secret_;
   std::map<uint64_t, pb::EventRecord> events_;
   /// The sequence numbers of each kind, as they are once the commits in progress have ended.
-  std::deque<uint64_t> change_sequences_;
-  std::deque<uint64_t> other_sequences_;
+  EventRetention changes_{kMaxChangeEventCount};
+  EventRetention misses_{kMaxMissEventCount};
+  EventRetention others_{kMaxEventCount};
   std::deque<pb::EventRecord> queue_;
   /// The identifiers of the unmet events that are stored or on their way, and whether each is
   /// durable.

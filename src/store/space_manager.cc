@@ -171,7 +171,8 @@ uint64_t SpaceManager::get_victim_generation() const {
 }
 
 bool SpaceManager::is_log_exhausted() const {
-  return get_spare_segments() <= 0 && !checkpointer_.is_active() && !has_releasable_log();
+  return get_spare_segments() <= 0 && !checkpointer_.is_active() &&
+         log_.get_size_since_checkpoint().total_bytes < segment_payload_bytes_;
 }
 
 bool SpaceManager::has_releasable_log() const {

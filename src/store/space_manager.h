@@ -33,7 +33,7 @@ class SpaceManager {
   /// Returns the free segments that clients may use; negative once the reserve is in use.
   int64_t get_spare_segments() const;
   bool is_space_low() const { return get_spare_segments() <= 2 * urgent_segments_; }
-  /// Returns true if writes wait, and no checkpoint would free a segment.
+  /// Returns true if writes wait, and the log since the checkpoint is shorter than a segment.
   bool is_log_exhausted() const;
   bool has_releasable_log() const;
   bool has_excess_garbage() const;

@@ -97,6 +97,8 @@ TEST_P(DamagedFullStoreTest, TakesOverwritesAndKeepsEveryUnreadableBlock) {
       wait_until_durable();
     }
   }
+  // Without the free pages of the damaged segments, each few writes would need a checkpoint.
+  EXPECT_LT(device.get_counters().written_bytes, 4 * kGiB);
   for (uint64_t stripe = 0; stripe < device_offsets.size(); ++stripe) {
     device.set_unreadable(device_offsets[stripe], false);
     EXPECT_TRUE(has_data({stripe * kStripeBytes, kUnitBytes}, get_tag(stripe))) << stripe;

@@ -97,3 +97,26 @@ Causes and fixes come from reading the code.
 - **Cause:** servers report purges only for the disks of the catalog (src/server/orphan_scanner.cc), and peers do not copy saved revocations. The server that was
   down reports its data, and the others refuse every session.
 - **Fix:** ask all servers for the revocations of each reported orphan, and repeat a purge.
+
+An independent test of the store and its space (model-labelled) showed the next four on unchanged programs. Each held without its trigger.
+Causes and fixes come from reading the code.
+
+## STALE-12: After an accepted loss, an old copy replaces acknowledged zeros
+- **Cause:** a regression from STALE-1. `has_no_outdated_copy` (src/placement/group_reconciler.cc) ends `has_accepted_loss` once the members are complete, although an old
+  image, or the copy that a former member keeps for 30 s, still has versions from before the loss. `list_rolled_back_versions` (src/server/rollback_repair.cc) offers them,
+  and they replace the holes, because a write-zeroes of a hole leaves no tombstone. **Same mistake (read only):** a sector that the loss returned to older data changes again.
+- **Fix:** keep the epoch of the loss in the group for good. A store offers nothing from a copy that it has not synchronized since that epoch, and never if it joined as stale.
+
+## SPACE-12: A restart without one large server purges deleted disks
+- **Cause:** `SpaceBalancer::update_data_limit` knows a peer's capacity only from its heartbeats, and `estimate_unknown_capacities` assumes the mean. With sizes of 1, 1, 2 and 2,
+  the other large server's limit falls by 29%. `DiskPurger` takes that for a shortage of home groups, and purges after 2 s.
+- **Fix:** store each capacity in the map at the join. Report no `data_limit_bytes` while one is unknown.
+
+## SPACE-13: `server update`, `add` and `abandon` make the pool full
+- **Cause:** only a drain and a removal call `check_space` (src/manager/api_servers.cc). A larger or a second failure domain lowers the limit at once, as does an abandonment.
+- **Fix:** call it for every change of the servers that lowers the limit, with `allow_overcommit`.
+
+## SPACE-14: A restart on a nearly full file system stops overwrites and trims
+- **Cause:** a regression from SPACE-4. With under 5% free, `find_writable_prefix` (src/linux/file_allocation.cc) returns the bytes that a sparse file has allocated. The capacity is 80% of
+  that, so the store is at 133% and has no spare segment. The purger sees a shortage too. Shown in a test cluster; other servers use the same prefix if their file is sparse.
+- **Fix:** let the prefix take the free space that the stored data and its reserves need, before the 5%.

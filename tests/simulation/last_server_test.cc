@@ -1,6 +1,7 @@
 // The pool is down to one server, which then fails too.
 #include <gmock/gmock.h>
 
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -54,6 +55,13 @@ TEST_F(LastServer, ServesANewOwnerAndIsThenAwaitedByName) {
   EXPECT_FALSE(cluster.read_block());
   EXPECT_THAT(cluster.call_api("GET", "/v1/status").body["problems"],
               testing::Contains("servers that are down and that I/O waits for: server-0"));
+}
+
+TEST_F(LastServer, IsNotAwaitedAfterItHasServedARead) {
+  stop_other_servers();
+  ASSERT_TRUE(cluster.read_block());
+  replace_last_server();
+  expect_unless_open_bug("FAIL-6", cluster.read_block(), testing::IsTrue());
 }
 
 TEST_F(LastServer, ServesAReadOnceEtcdHasReturned) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sim/cluster/cluster.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -100,6 +101,18 @@ TEST_P(Partition, AnOutageOfAllStorageNetworksEvictsNoServer) {
   cluster->get_network().heal_all();
   cluster->run_for(10s);
   EXPECT_THAT(evicted_names, IsEmpty());
+}
+
+TEST_P(Partition, IoContinuesIfHostsReachTwoHalvesThatBothHoldLastCopies) {
+  start_cluster({});
+  for (const char* first : {"server-0", "server-1"}) {
+    for (const char* second : {"server-2", "server-3"}) {
+      cluster->get_network().block_both_ways({first, second});
+    }
+  }
+  cluster->run_for(90s);
+  EXPECT_THAT(cluster->list_safety_violations(), IsEmpty());
+  expect_unless_open_bug("FAIL-2", cluster->get_longest_stall(), testing::Lt(10));
 }
 
 TEST_P(Partition, PeersEvictAServerThatReachesNeitherThemNorEtcd) {

@@ -18,6 +18,8 @@ constexpr Duration kDroppedRequestMemory = 60s;
 constexpr Duration kUnsharedSuspicionTimeout = 2s;
 /// Longer than `kUnsharedSuspicionTimeout`, so that the hosts weigh more than the servers' votes.
 constexpr Duration kHostRankDelay = 3s;
+/// Devices that stall together usually share a cause, and recover together.
+constexpr Duration kSharedStallTimeout = 3s;
 
 bool has_device_problem(const PeerObservation& peer) { return !peer.device.problem.empty(); }
 
@@ -32,11 +34,15 @@ bool is_replaceable(const pb::ClusterMap& map, ServerId server) {
   return summarize_groups(evict_servers(map, {&eviction, 1})).unavailable_count == 0;
 }
 
-/// Returns true if every group can serve reads without any of the peers that have a device problem.
+/// Returns true if every group can serve reads without any of the peers that have a device problem,
+/// and their stalls have lasted.
 bool can_spare_faulty_devices(const pb::ClusterMap& map, const PoolObservation& observation) {
   std::vector<Eviction> evictions;
   for (const PeerObservation& peer : observation.peers) {
     if (has_device_problem(peer)) {
+      if (peer.device.is_stuck && peer.problem_age < kSharedStallTimeout) {
+        return false;
+      }
       evictions.push_back({peer.server});
     }
   }

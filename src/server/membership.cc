@@ -247,7 +247,8 @@ PoolObservation Membership::observe_pool() const {
                              peer.heartbeat_incarnation == map.servers(server).incarnation(),
          .suspects = peer.suspects,
          .device = {peer.reply.device_problem(), peer.reply.is_stuck()},
-         .has_exited = peer.has_exited});
+         .has_exited = peer.has_exited,
+         .problem_age = context_.loop.now() - peer.problem_time});
   }
   return observation;
 }

@@ -246,6 +246,9 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
     return;
   }
   Peer& peer = peers_[server];
+  if (peer.reply.device_problem().empty()) {
+    peer.problem_time = context_.loop.now();
+  }
   peer.reply = reply;
   if (reply.is_position_overdue()) {
     context_.positions.add_peer_position(reply.incarnation(),

@@ -16,6 +16,8 @@ struct PeerState {
   /// The peer is suspected from this time on, unless it answers first.
   Time suspicion_time;
   Time reply_time = Time::min();
+  /// Of the first of the consecutive replies that have a `device_problem`.
+  Time problem_time;
   /// The arrival and the sender of the peer's latest own heartbeat.
   Time heartbeat_time = Time::min();
   uint64_t heartbeat_incarnation = 0;

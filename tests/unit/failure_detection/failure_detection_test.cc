@@ -172,6 +172,10 @@ TEST_F(EvictionChoice, StuckDevicesWithHalfOfTheVotesAreEvictedIfOtherServersHav
   for (const ServerId server : {1, 2, 3}) {
     get_peer(server).device = {"timeout", true};
   }
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+  for (const ServerId server : {1, 2, 3}) {
+    get_peer(server).problem_age = 3s;
+  }
   EXPECT_THAT(list_evicted_servers(), ElementsAre(1, 2, 3));
   observation.has_device_problem = true;
   EXPECT_THAT(list_evicted_servers(), IsEmpty());

@@ -120,3 +120,9 @@ Causes and fixes come from reading the code.
 - **Cause:** a regression from SPACE-4. With under 5% free, `find_writable_prefix` (src/linux/file_allocation.cc) returns the bytes that a sparse file has allocated. The capacity is 80% of
   that, so the store is at 133% and has no spare segment. The purger sees a shortage too. Shown in a test cluster; other servers use the same prefix if their file is sparse.
 - **Fix:** let the prefix take the free space that the stored data and its reserves need, before the 5%.
+
+## SPACE-15: The addition of a smaller server gives `ENOSPC`
+- **Found by:** the same test (model-labelled), in 3 of 3 runs. A server of equal size held.
+- **Cause:** `rebalance_homes` gives the new server an equal number of groups, and it copies them up to its capacity. It then gives groups back, but `GroupCollector` keeps
+  their copies for about 10 s, and `DataLimit` counts those, so the server refuses new data for the groups that stay.
+- **Fix:** give an added server groups in proportion to its capacity, or stop its copying at the data limit.

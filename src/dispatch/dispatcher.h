@@ -36,8 +36,10 @@ struct DiskRequest {
   Buffer data;
   /// The request has waited for the disk's limit or bandwidth cap.
   bool was_limited = false;
-  /// Its wait for overlapping requests, which counts towards its being overdue.
+  /// Its wait for overlapping requests, during which it keeps its turn.
   Duration earlier_wait{};
+  /// That wait counts towards its being overdue, because the disk queues at most 1 MiB.
+  bool is_queue_shallow = false;
   /// Identifies the client connection.
   uint64_t client_id = 0;
   /// May submit requests, but must not destroy the flow.

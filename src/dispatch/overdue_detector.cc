@@ -52,7 +52,7 @@ void OverdueDetector::update_requests(Time now) {
 bool OverdueDetector::is_shallow() const { return total_units_ <= kMaxShallowQueueUnits; }
 
 Time OverdueDetector::get_start_time(const SplitRequest& request) const {
-  return (is_shallow() ? request.get_wait_start_time() : oldest_since_) + kTrendTime;
+  return (is_shallow() ? request.get_overdue_start_time() : oldest_since_) + kTrendTime;
 }
 
 }  // namespace flowdisk

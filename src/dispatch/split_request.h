@@ -29,6 +29,9 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
   uint64_t get_length() const { return has_data() ? request_.range.length : kUnitBytes; }
   Time get_arrival_time() const { return arrival_time_; }
   Time get_wait_start_time() const { return arrival_time_ - request_.earlier_wait; }
+  Time get_overdue_start_time() const {
+    return request_.is_queue_shallow ? get_wait_start_time() : arrival_time_;
+  }
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint32_t get_outstanding_count() const { return outstanding_count_; }
   bool has_unsent_fragments() const { return sent_bytes_ < get_length(); }

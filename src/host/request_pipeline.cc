@@ -355,7 +355,8 @@ void RequestPipeline::dispatch_requests() {
         .was_limited = std::exchange(was_dispatch_limited_, false),
         .client_id = entry->request.client->get_id(),
         .on_done = [this, entry](DiskReply reply) { handle_completion(entry, std::move(reply)); }};
-    if (entry->request.is_queue_shallow && !entry->step) {
+    if (entry->request.blocked_time && !entry->step) {
+      request.is_queue_shallow = entry->request.is_queue_shallow;
       request.earlier_wait = entry->arrival_time - *entry->request.blocked_time;
     }
     if (entry->step) {

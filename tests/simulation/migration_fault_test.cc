@@ -260,23 +260,27 @@ TEST_F(MigrationFault, SourceThatMissesAnAbortedMigrationContinues) {
 
 TEST_F(MigrationFault, HookStartsNoMigrationThatTheSourceHasNotSeen) {
   cluster.add_disk({.name = "vm"});
-  const auto attach_as_hook = [this] {
+  const auto attach_as_hook = [this](const std::string& host) {
     std::optional<ApiResponse> response;
     cluster.find_leader()->get_role().handle_request(
         {.method = "POST",
          .path = "/v1/disks/vm/attach",
-         .body = R"({"host": "host-1", "migrate": true})",
+         .body = nlohmann::json{{"host", host},
+                                {"migrate", host == "host-1"},
+                                {"domain_uuid", "5d1c7a52-0f0e-4a55-9a0b-3f6d2f1b8c11"}}
+                     .dump(),
          .role = Role::kHook,
-         .client_name = "host-1"},
+         .client_name = host},
         [&](ApiResponse result) { response = std::move(result); });
     cluster.wait_until([&] { return response.has_value(); });
     return response.value();
   };
+  ASSERT_EQ(attach_as_hook("host-0").status, 200);
   block_manager_link("host-0");
-  EXPECT_THAT(attach_as_hook().body, testing::HasSubstr("has not confirmed the migration"));
+  EXPECT_THAT(attach_as_hook("host-1").body, testing::HasSubstr("has not confirmed the migration"));
   cluster.get_host(0).state_file.is_unwritable = true;
   cluster.get_network().heal_all();
-  EXPECT_EQ(attach_as_hook().status, 200);
+  EXPECT_EQ(attach_as_hook("host-1").status, 200);
 }
 
 TEST_F(MigrationFault, DestinationServesWithoutAManager) {

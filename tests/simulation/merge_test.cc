@@ -238,15 +238,20 @@ class MergeWithDisputeOnSubstitute : public Merge {
  protected:
   MergeWithDisputeOnSubstitute() {
     miss_write();
-    cluster.block_backfill(3);
-    SingleGroupCluster::delay_messages(cluster.get_server(0), &Message::is_write);
+    // The base is a member before the next session, so it would take a copy of the write for
+    // listed.
+    restart_server(1);
+    for (const ServerId server : {0, 1}) {
+      SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
+        return message.is_write || message.peer.sync_reply().has_end();
+      });
+    }
     cluster.start_write();
     cluster.crash_owner();
     cluster.crash_and_evict(2);
     block_synchronizations(cluster);
     cluster.move_disk();
     EXPECT_TRUE(cluster.read_block());
-    restart_server(1);
     cluster.crash_and_evict(0);
     restart_server(2);
     EXPECT_TRUE(has_arbiters(get_group()));

@@ -118,15 +118,6 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   add_backfilling_members(map, group, group.home_servers());
 }
 
-/// Returns true if no server can still bring data from before an accepted loss into the group.
-bool has_no_outdated_copy(const pb::ClusterMap& map, const pb::Group& group) {
-  return std::ranges::all_of(map.servers(),
-                             [](const pb::ServerEntry& entry) {
-                               return entry.is_up() || entry.mode() == pb::ServerEntry::REMOVED;
-                             }) &&
-         count_live_copies(map, group) == group.members_size();
-}
-
 void add_substitutes(pb::ClusterMap& map) {
   PlacementLoad load = count_members(map);
   for (pb::Group& group : *map.mutable_groups()) {
@@ -156,7 +147,6 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
   for (pb::Group& group : *next.mutable_groups()) {
     drop_unreliable_holdings(next, group);
     update_members(next, group);
-    group.set_has_accepted_loss(group.has_accepted_loss() && !has_no_outdated_copy(next, group));
   }
   add_substitutes(next);
   for (int index = 0; index < next.groups_size(); ++index) {

@@ -85,6 +85,34 @@ TEST(LastCopy, AZeroingAfterAnAbandonmentDoesNotSkipAFormerHole) {
   EXPECT_EQ(get_stored_bytes(), 0);
 }
 
+TEST(LastCopy, AnImageFromBeforeAnAcceptedLossDoesNotReplaceZeros) {
+  SimCluster cluster({.layout = {.group_count = 1}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(disk.write_range({0, kMiB}));
+  cluster.run_for(2s);
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  ServerNode& server = cluster.get_server(1);
+  const DeviceImage image = server.device.get_durable_image();
+  cluster.get_server(0).crash();
+  server.crash();
+  server.device.wipe();
+  server.start();
+  cluster.run_for(8s);
+  ASSERT_EQ(abandon_server(cluster, 0, true), 200);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB}));
+
+  server.crash();
+  server.device.restore_image(image);
+  server.start();
+  cluster.run_for(20s);
+  ASSERT_TRUE(cluster.is_fully_replicated());
+  ASSERT_NE(find_member(cluster.get_map().groups(0), 1), nullptr);
+  for (const pb::Member& member : cluster.get_map().groups(0).members()) {
+    EXPECT_EQ(cluster.get_server(member.server()).get_role().get_store()->get_group_bytes(0), 0);
+  }
+}
+
 /// The parameter tells whether the lost servers run again, with empty devices.
 class LossOfEveryUpServer : public testing::TestWithParam<bool> {};
 

@@ -42,11 +42,16 @@ void GroupSync::scan_page() {
   uint64_t digest = 0;
   uint64_t local_bytes = 0;
   ExtentKey end = kLastExtentKey;
+  const bool has_loss = context_.maps.get_map().groups(plan_.source.group).has_accepted_loss();
+  confirmed_versions_.clear();
   context_.store.visit_extents(
       plan_.source.group, page_start_, kLastExtentKey, [&](const Extent& extent) {
         if (extent_count++ == kPageExtents) {
           end = {extent.disk, extent.range.offset};
           return false;
+        }
+        if (has_loss && !extent.is_in_doubt) {
+          confirmed_versions_.emplace(extent.disk, extent.version);
         }
         // The source may have the same torn write, which is no evidence of what it has replaced.
         digest += compute_extent_digest(extent) + (extent.is_torn ? 1 : 0);
@@ -299,7 +304,9 @@ bool GroupSync::should_replace(const Extent& incoming, const Extent& local) cons
          // A complete source has every acknowledged write, and the host resends any other.
          (plan_.mode == SyncMode::kAuthoritative && local.is_torn) ||
          (plan_.mode == SyncMode::kAuthoritative && local.version > incoming.version &&
-          is_superseded(*fences_, local) && is_enforced(SafetyRule::kReplaceSuperseded) &&
+          (is_superseded(*fences_, local) ||
+           confirmed_versions_.contains({local.disk, local.version})) &&
+          is_enforced(SafetyRule::kReplaceSuperseded) &&
           !replaces_confirmed_version(context_, plan_.source.group, incoming, local));
 }
 

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "server/extent_merge.h"
@@ -87,6 +88,9 @@ class GroupSync {
   std::deque<Extent> lost_writes_;
   /// See server/rollback_repair.h. A write that is confirmed during a scan is among them too.
   std::vector<Extent> offered_extents_;
+  /// In a group with an accepted loss: the versions of this page that were confirmed before its
+  /// scan. One that the source lacks was given up, even if its session still runs.
+  std::set<std::pair<DiskId, Version>> confirmed_versions_;
   std::unique_ptr<LostWriteResolver> resolver_;
   /// A lost write needs a witness that is down. Everything else is still copied.
   bool is_waiting_for_witness_ = false;

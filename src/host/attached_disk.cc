@@ -268,7 +268,8 @@ void AttachedDisk::apply_reservation() {
        .bandwidth = policy.bandwidth_bytes() != 0 && is_below(policy.bandwidth_bytes(), bandwidth)
                         ? bandwidth
                         : 0,
-       .has_manager = context_.manager.is_connected()});
+       .has_manager = context_.manager.is_connected()},
+      context_.loop.now());
   if (flow_) {
     flow_->set_share(share);
   }

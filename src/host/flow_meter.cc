@@ -20,10 +20,23 @@ constexpr double kReportedLimitFraction = 0.992;
 /// reservation.
 constexpr Duration kMinBusyTime = 10ms;
 constexpr double kSaturatedFraction = 0.9;
+/// Another disk's limiter may pause for its burst, which frees the reservation for up to three more
+/// rounds of the exchange.
+constexpr Duration kMinWithheldTime = kLimitBurst + 150ms;
 
 }  // namespace
 
-void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, const Claim& claim) {
+void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, const Claim& claim,
+                           Time now) {
+  // The reservation of a disk that takes turns with others is low in some part of every window.
+  if (!claim_.exceeds_limit && claim_.bandwidth == 0) {
+    claim_start_time_ = now;
+  } else if (now - claim_start_time_ >= kMinWithheldTime) {
+    detector_.record_withholding(now);
+  }
+  if (claim_start_time_ < now || withheld_time_ > now - kPolicyWindow) {
+    detector_.extend_demand(now);
+  }
   reservation_ = policy.limit() == 0
                      ? reservation
                      : std::min(reservation, kReportedLimitFraction * policy.limit());

@@ -54,7 +54,7 @@ class FlowMeter {
   };
 
   /// `reservation` replaces that of `policy`.
-  void set_policy(const pb::FlowPolicy& policy, double reservation, const Claim& claim);
+  void set_policy(const pb::FlowPolicy& policy, double reservation, const Claim& claim, Time now);
 
   /// Each request arrives and departs. One that `is_resent` has waited for a previous agent
   /// process.
@@ -92,6 +92,8 @@ class FlowMeter {
   uint64_t previous_peak_units_ = 0;
   double reservation_ = 0;
   Claim claim_;
+  /// Since when `claim_` has exceeded the shares.
+  Time claim_start_time_;
   /// The ends of the latest periods with a wait for a share below `claim_`, with one while there
   /// was no manager, and without a wait for a limit.
   Time withheld_time_ = Time::min();

@@ -207,7 +207,7 @@ ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
     member.is_rescaled = is_decreasing && disk.is_share_rescaled();
   }
   const FlowActivity* flow = flows_.find_flow(disk.id());
-  if (flow != nullptr && flow->is_active()) {
+  if (flow != nullptr && flow->is_active() && !flow->is_idle) {
     const bool is_limited = flow->throttle == pb::FlowReport::THROTTLE_LIMIT ||
                             flow->throttle == pb::FlowReport::THROTTLE_BANDWIDTH;
     member.has_backlog = is_limited && flow->pending_units != 0;

@@ -65,6 +65,13 @@ void UnmetDetector::set_reservation(double reservation) {
   intervals_.back().reservation = std::min(intervals_.back().reservation, reservation);
 }
 
+void UnmetDetector::extend_demand(Time now) {
+  advance_time(now);
+  if (full_period_) {
+    record_demand(*full_period_, queue_.get_depth() > 0 ? now : queue_.get_completion_time());
+  }
+}
+
 void UnmetDetector::set_loop_lag(Duration latest_lag, Duration mean_lag) {
   refill_delay_ = client_delay_ + std::max(kRefillLagFactor * mean_lag, 2 * latest_lag);
 }
@@ -154,10 +161,7 @@ bool UnmetDetector::is_overdue(Time now) const {
 }
 
 std::optional<double> UnmetDetector::evaluate_window(Time now) {
-  advance_time(now);
-  if (full_period_) {
-    record_demand(*full_period_, queue_.get_depth() > 0 ? now : queue_.get_completion_time());
-  }
+  extend_demand(now);
   if (full_period_ && now - full_period_->start.time > kMaxEstimationDelay) {
     detect_client_wait(*full_period_, full_period_->earlier_rate, now);
     // `history_` must reach the period's start.
@@ -167,6 +171,14 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   }
   const Interval owed = merge_intervals();
   std::optional<double> shortfall = find_shortfall(demands_, owed, onset_time_, now);
+  if (!shortfall && withheld_time_ > now - kPolicyWindow && !demands_.empty()) {
+    Interval bounds = owed;
+    bounds.reservation = std::ranges::max(demands_, {}, &Demand::rate).rate;
+    // A short pause of another disk lends this one the reservation for a round or two.
+    bounds.max_cost.units +=
+        static_cast<uint64_t>(bounds.reservation * to_seconds(kOverdueTolerance));
+    shortfall = find_shortfall(demands_, bounds, onset_time_, now);
+  }
   // Its earlier surplus can hide a busy client's delay until that surplus has left the window.
   const Time busy_time = queue_.get_depth() > 0 ? now : queue_.get_completion_time();
   const bool is_busy_since_delay = busy_time > now - kOverdueTolerance &&

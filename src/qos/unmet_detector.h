@@ -48,6 +48,11 @@ class UnmetDetector {
 
   /// Units per second; 0 means none. A window is held to the lowest value in it.
   void set_reservation(double reservation);
+  /// Records that a full queue has been owed the present reservation until `now`.
+  void extend_demand(Time now);
+  /// For the next window's length, a full queue is owed the reservation of each moment instead of
+  /// the lowest. Call `extend_demand` before each change in that time.
+  void record_withholding(Time now) { withheld_time_ = now; }
   /// The flow is owed at most this many bytes per second; 0 means no bound.
   void set_bandwidth(double bandwidth) { bandwidth_ = bandwidth; }
 
@@ -142,6 +147,7 @@ class UnmetDetector {
 
   double reservation_ = 0;
   double bandwidth_ = 0;
+  Time withheld_time_ = Time::min();
   Totals totals_;
   RequestCost arrived_;
   /// Those that overlap the window. The last is current.

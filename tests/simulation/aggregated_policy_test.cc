@@ -255,5 +255,27 @@ TEST_P(WithheldReservation, IsReportedWhileASilentHostHoldsTheShare) {
   }
 }
 
+/// The parameter is the limit. Only the lower one leaves a disk that wakes up too small a share.
+class AlternatingLoad : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, AlternatingLoad, testing::Values(1100, 100'000));
+
+TEST_P(AlternatingLoad, HasEventsExactlyIfThePolicyMissesItsReservation) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, "limit", GetParam());
+  call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"reservation", 1000}});
+  const double start = cluster.run_period(6s).end;
+  for (size_t turn = 0; turn < 6; ++turn) {
+    SimDisk& disk = *cluster.get_disks()[turn % 2];
+    disk.start_workload({.write_share = 0, .sizes = {{kSectorBytes}}});
+    cluster.run_for(2s);
+    disk.stop_workloads();
+  }
+  const bool is_missed = measure_window_range(cluster, {start, cluster.get_seconds()}).min < 1000;
+  cluster.run_for(3s);
+  const Json page = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  EXPECT_EQ(page.at("items").empty(), !is_missed) << page;
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

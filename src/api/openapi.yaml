@@ -530,6 +530,7 @@ components:
             code: {type: string, enum: [invalid_argument, permission_denied, not_found, method_not_allowed, conflict, too_large, not_leader, overloaded, outcome_unknown, internal]}
             message: {type: string}
             leader_url: {type: string}
+            loaded_record_count: {type: integer, description: From an elected manager that still reads the metadata.}
     Manager:
       type: object
       additionalProperties: false

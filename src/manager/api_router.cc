@@ -160,7 +160,8 @@ ApiResponse ApiRouter::describe_manager(bool is_leader) const {
        {"leader_url", make_nullable(is_leader ? config_.api_url : get_leader_url())}});
 }
 
-void ApiRouter::handle_request(LeaderState* state, const ApiRequest& request, ApiCallback on_done) {
+void ApiRouter::handle_request(LeaderState* state, size_t loaded_record_count,
+                               const ApiRequest& request, ApiCallback on_done) {
   if (const Result<> authorized = authorize_request(request); !authorized) {
     return on_done(convert_error(authorized.error()));
   }
@@ -185,6 +186,15 @@ void ApiRouter::handle_request(LeaderState* state, const ApiRequest& request, Ap
     return on_done(std::ranges::any_of(kRoutes, has_path)
                        ? make_error_response(405, "method_not_allowed", message)
                        : make_error_response(404, "not_found", message));
+  }
+  if (state == nullptr && loaded_record_count > 0) {
+    const std::string message =
+        fmt::format("manager {} does not lead yet: it has loaded {} records", config_.name,
+                    loaded_record_count);
+    return on_done(make_json_response(421, {{"error",
+                                             {{"code", "not_leader"},
+                                              {"message", message},
+                                              {"loaded_record_count", loaded_record_count}}}}));
   }
   if (state == nullptr) {
     const std::string& problem = leadership_.get_election_problem();

@@ -61,6 +61,7 @@ void StateLoader::handle_page(const Result<std::vector<MetadataEntry>>& entries)
       return;
     }
   }
+  record_count_ += entries->size();
   if (!ranges_.back().advance_page(*entries, entries->size() == kPageEntryCount)) {
     ranges_.pop_back();
   }
@@ -107,6 +108,7 @@ void StateLoader::restart_after_error(const Error& error) {
   spdlog::error("{}: cannot load the pool: {}", config_.name, error.message);
   ranges_ = list_ranges(leadership_.get_leader());
   state_ = {};
+  record_count_ = 0;
   retry_timer_.start_after(kErrorDelay);
 }
 

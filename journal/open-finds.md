@@ -46,26 +46,9 @@ and held without its trigger. Causes and fixes come from reading the code.
 - **Cause:** `RestoreReconciler::recover_disk` trusts the inventory. Servers report revocations only for the disks of the last `OrphanRequest`, and no scan follows unless an orphan exists.
 - **Fix:** schedule the scans after each inventory that added a disk, or ask the servers before adding it.
 
-## ADMIN-14: The printed steps for a change of the managers omit the hooks and the other managers
-- **Cause:** `list_edit_steps` (src/config/cluster_edits.cc) has no step for any `client.toml`, and `format_shared_settings` omits `api_address`. `ApiClient::try_request` ignores `leader_url`.
-  **Same mistake (read only):** a hook's `client.toml` also holds `socket_directory`.
-- **Fix:** print a step for each changed `client.toml`, restart the managers for a new `api_address`, and follow `leader_url`.
-
-## ADMIN-15: `disk recover` gives no admission warning
-- **Cause:** `recover_disk` (src/manager/api_deletion.cc) bypasses `admit_and_reply`, and the command prints no `warning`. **Fix:** use both.
-
-## ADMIN-16: No alert fires for misses that a new leader stores before its first scrape
-- **Cause:** followers do not export `unmet_events_total`, so the new leader's series starts above 0, and `increase` in packaging/prometheus/alerts.yml sees nothing.
-  **Same mistake (read only):** `FlowdiskCorruptData`.
-- **Fix:** export the time at which the latest miss was stored, and alert on its age.
-
 ## RESTORE-17: After a restore, each disk's first live migration waits as after a failed host
 - **Cause:** `assign_owner` skips to the epoch floor, and `AttachmentFeed` (`handle_status`, `add_attachment`) accepts a release only of `attach_epoch - 1`.
 - **Fix:** store the previous owner's attach epoch in the record, and compare with that.
-
-## ADMIN-17: A trailing space or a capital in `failure_domain` puts both copies into one rack
-- **Cause:** `parse_servers` (src/config/cluster_config.cc) accepts any string, and placement compares bytes. The tables pad their cells, so they hide the space.
-- **Fix:** refuse surrounding white space, and two domains that differ only in case.
 
 ## Bugs of the clients and the hook
 

@@ -90,10 +90,10 @@ Causes and fixes come from reading the code.
   and they replace the holes, because a write-zeroes of a hole leaves no tombstone. **Same mistake (read only):** a sector that the loss returned to older data changes again.
 - **Fix:** keep the epoch of the loss in the group for good. A store offers nothing from a copy that it has not synchronized since that epoch, and never if it joined as stale.
 
-## SPACE-12: A restart without one large server purges deleted disks
+## SPACE-12: A restart without one large server lowers the data limit
 - **Cause:** `SpaceBalancer::update_data_limit` knows a peer's capacity only from its heartbeats, and `estimate_unknown_capacities` assumes the mean. With sizes of 1, 1, 2 and 2,
-  the other large server's limit falls by 29%. `DiskPurger` takes that for a shortage of home groups, and purges after 2 s.
-- **Fix:** store each capacity in the map at the join. Report no `data_limit_bytes` while one is unknown.
+  the other large server's limit falls by 29%. It no longer causes a purge, but can refuse new data (from the code; the script covers only the purge).
+- **Fix:** store each capacity in the map at the join.
 
 ## SPACE-13: `server update`, `add` and `abandon` make the pool full
 - **Cause:** only a drain and a removal call `check_space` (src/manager/api_servers.cc). A larger or a second failure domain lowers the limit at once, as does an abandonment.
@@ -109,3 +109,6 @@ Causes and fixes come from reading the code.
 - **Cause:** `rebalance_homes` gives the new server an equal number of groups, and it copies them up to its capacity. It then gives groups back, but `GroupCollector` keeps
   their copies for about 10 s, and `DataLimit` counts those, so the server refuses new data for the groups that stay.
 - **Fix:** give an added server groups in proportion to its capacity, or stop its copying at the data limit.
+## SPACE-14: A restart on a nearly full file system purges deleted disks
+- **Cause:** with under 5% free, a server with a sparse file that does not fit gets a capacity near its stored data. It refuses new data, and `DiskPurger` sees a shortage.
+- **Fix:** report the reduced capacity as such, and do not purge for it.

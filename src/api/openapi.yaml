@@ -368,6 +368,7 @@ paths:
                 name: {type: string}
                 addresses: {type: array, items: {type: string}, description: One `host:port` per network.}
                 failure_domain: {type: string}
+                allow_overcommit: {type: boolean}
       responses:
         "201": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}
@@ -391,6 +392,7 @@ paths:
               properties:
                 addresses: {type: array, items: {type: string}, description: One `host:port` per network.}
                 failure_domain: {type: string}
+                allow_overcommit: {type: boolean}
       responses:
         "200": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}
@@ -414,6 +416,10 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       summary: Make a draining or drained server active again.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {allow_overcommit: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}
@@ -424,7 +430,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {accept_data_loss: {type: boolean, description: Required if the other servers may lack acknowledged writes.}}}
+            schema: {type: object, additionalProperties: false, properties: {accept_data_loss: {type: boolean, description: Required if the other servers may lack acknowledged writes.}, allow_overcommit: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}

@@ -25,21 +25,30 @@ uint64_t get_missing_bytes(const struct stat& status) {
 
 }  // namespace
 
-Result<std::optional<uint64_t>> find_writable_prefix(const std::string& path) {
+uint64_t compute_prefix_bytes(FileSystemSpace space, uint64_t allocated_bytes,
+                              uint64_t needed_bytes) {
+  const double spare_bytes = std::max(0.0, space.free_bytes - kMinFreeShare * space.total_bytes);
+  const uint64_t max_bytes =
+      allocated_bytes + static_cast<uint64_t>(kMaxFreeSpaceFraction * space.free_bytes);
+  return std::max(allocated_bytes + static_cast<uint64_t>(spare_bytes),
+                  std::min(needed_bytes, max_bytes));
+}
+
+Result<std::optional<uint64_t>> find_writable_prefix(const std::string& path,
+                                                     uint64_t needed_bytes) {
   struct stat status{};
   struct statvfs file_system{};
   if (stat(path.c_str(), &status) != 0 || statvfs(path.c_str(), &file_system) != 0) {
     return make_system_error(errno, "cannot inspect", path);
   }
   const uint64_t missing_bytes = get_missing_bytes(status);
-  const double free_bytes = file_system.f_bavail * file_system.f_frsize;
+  const uint64_t free_bytes = file_system.f_bavail * file_system.f_frsize;
   // A tmpfs without a size limit reports no blocks.
   if (missing_bytes <= kMaxFreeSpaceFraction * free_bytes || file_system.f_blocks == 0) {
     return std::nullopt;
   }
-  const double spare_bytes =
-      free_bytes - kMinFreeShare * file_system.f_blocks * file_system.f_frsize;
-  return status.st_size - missing_bytes + static_cast<uint64_t>(std::max(0.0, spare_bytes));
+  return compute_prefix_bytes({file_system.f_blocks * file_system.f_frsize, free_bytes},
+                              status.st_size - missing_bytes, needed_bytes);
 }
 
 Result<> allocate_file(const std::string& path, std::optional<uint64_t> prefix_bytes) {

@@ -133,49 +133,74 @@ ServerDescription read_server(FieldReader& fields, std::string name, const pb::C
   return server;
 }
 
-Result<pb::ClusterMap> plan_addition(const ApiCall& call, const pb::ClusterMap& map) {
-  FieldReader fields(call.input);
-  fields.require_fields({"name"});
-  const ServerDescription server = read_server(fields, fields.read_name("name"), map);
-  FLOWDISK_RETURN_IF_ERROR(fields.finish());
-  return add_server(map, server);
-}
-
-Result<pb::ClusterMap> plan_update(const ApiCall& call, const pb::ClusterMap& map) {
-  FieldReader fields(call.input);
-  const ServerDescription server = read_server(fields, call.name, map);
-  FLOWDISK_RETURN_IF_ERROR(fields.finish());
-  if (server.addresses.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "addresses must have 1 or 2 elements, got 0");
-  }
-  return update_server(map, server);
-}
-
-Result<pb::ClusterMap> plan_undrain(const ApiCall& call, const pb::ClusterMap& map) {
-  return undrain_server(map, call.name);
+/// Returns the bytes of both copies that the active servers of `map` accept.
+double compute_open_bytes(const LeaderState& state, const pb::ClusterMap& map,
+                          std::vector<double> capacity_bytes) {
+  capacity_bytes.resize(map.servers_size());
+  return state.config.has_rebuild_reserve && map.pool_version() >= kSecondPoolVersion
+             ? compute_rebuild_space(map, capacity_bytes).data_limit_bytes
+             : compute_mirrored_capacity(map, list_machines(map), capacity_bytes);
 }
 
 /// Fails if the pool's data would make the active servers of `next` nearly full.
-Result<> check_space(const LeaderState& state, const pb::ClusterMap& next) {
+Result<> check_space(const LeaderState& state, const pb::ClusterMap& next,
+                     std::string_view action = "drain this one") {
   const std::optional<PoolSize> size = estimate_pool_size(state.pool);
   if (!size) {
     return make_error(ErrorCode::kConflict,
                       "no server has reported its used space; retry, or drain the server with "
                       "allow_overcommit (--allow-overcommit)");
   }
-  const bool has_reserve =
-      state.config.has_rebuild_reserve && next.pool_version() >= kSecondPoolVersion;
-  const double open_bytes =
-      has_reserve ? compute_rebuild_space(next, size->capacity_bytes).data_limit_bytes
-                  : compute_mirrored_capacity(next, list_machines(next), size->capacity_bytes);
+  const double open_bytes = compute_open_bytes(state, next, size->capacity_bytes);
   if (size->data_bytes > kNearlyFullFraction * open_bytes) {
     return make_error(ErrorCode::kConflict,
                       "the pool stores {:.0f} bytes, but the remaining servers hold only {:.0f} "
                       "before they are nearly full and deleted disks are purged; add a server, or "
-                      "drain this one with allow_overcommit (--allow-overcommit)",
-                      size->data_bytes, kNearlyFullFraction * open_bytes);
+                      "{} with allow_overcommit (--allow-overcommit)",
+                      size->data_bytes, kNearlyFullFraction * open_bytes, action);
   }
   return {};
+}
+
+/// Returns `next`, unless it lowers the data limit of `map` and fails `check_space`. Without any
+/// report it passes, because the change may be what lets the servers start.
+Result<pb::ClusterMap> check_lowered_limit(const LeaderState& state, const pb::ClusterMap& map,
+                                           Result<pb::ClusterMap> next, bool allows_overcommit) {
+  constexpr double kRoundingBytes = kMiB;
+  const std::optional<PoolSize> size = estimate_pool_size(state.pool);
+  if (next && size && !allows_overcommit &&
+      compute_open_bytes(state, *next, size->capacity_bytes) + kRoundingBytes <
+          compute_open_bytes(state, map, size->capacity_bytes)) {
+    FLOWDISK_RETURN_IF_ERROR(check_space(state, *next, "repeat this change"));
+  }
+  return next;
+}
+
+Result<pb::ClusterMap> plan_addition(const ApiCall& call, const pb::ClusterMap& map) {
+  FieldReader fields(call.input);
+  fields.require_fields({"name"});
+  const ServerDescription server = read_server(fields, fields.read_name("name"), map);
+  const bool allows_overcommit = fields.read_flag("allow_overcommit");
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  return check_lowered_limit(call.state, map, add_server(map, server), allows_overcommit);
+}
+
+Result<pb::ClusterMap> plan_update(const ApiCall& call, const pb::ClusterMap& map) {
+  FieldReader fields(call.input);
+  const ServerDescription server = read_server(fields, call.name, map);
+  const bool allows_overcommit = fields.read_flag("allow_overcommit");
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  if (server.addresses.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "addresses must have 1 or 2 elements, got 0");
+  }
+  return check_lowered_limit(call.state, map, update_server(map, server), allows_overcommit);
+}
+
+Result<pb::ClusterMap> plan_undrain(const ApiCall& call, const pb::ClusterMap& map) {
+  FieldReader fields(call.input);
+  const bool allows_overcommit = fields.read_flag("allow_overcommit");
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  return check_lowered_limit(call.state, map, undrain_server(map, call.name), allows_overcommit);
 }
 
 bool is_active(const pb::ClusterMap& map, std::string_view name) {
@@ -225,13 +250,15 @@ bool has_running_server(const LeaderState& state, const pb::ClusterMap& map) {
 Result<pb::ClusterMap> plan_abandonment(const ApiCall& call, const pb::ClusterMap& map) {
   FieldReader fields(call.input);
   const bool accepts_data_loss = fields.read_flag("accept_data_loss");
+  const bool allows_overcommit = fields.read_flag("allow_overcommit");
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   if (!accepts_data_loss) {
     FLOWDISK_RETURN_IF_ERROR(call.state.damage.check_not_awaited(call.name));
   }
   const std::optional<ServerId> server = find_server(map, call.name);
   if (!server || !map.servers(*server).is_up() || has_running_server(call.state, map)) {
-    return abandon_server(map, call.name, accepts_data_loss);
+    return check_lowered_limit(call.state, map, abandon_server(map, call.name, accepts_data_loss),
+                               allows_overcommit || accepts_data_loss);
   }
   if (!accepts_data_loss) {
     return make_error(ErrorCode::kConflict,

@@ -37,6 +37,7 @@
 #include "node/revocation_keeper.h"
 #include "node/socket_guard.h"
 #include "server/storage_server.h"
+#include "store/format.h"
 
 namespace flowdisk {
 namespace {
@@ -130,9 +131,20 @@ class NodeProcess {
     network_ = get_or_throw(create_socket_network(*loop_, network_config));
   }
 
+  /// Returns the size of the device's prefix in which `store`, which has no limits yet, takes
+  /// overwrites and trims.
+  static uint64_t compute_needed_bytes(const BlockStore& store, uint64_t device_bytes) {
+    // Twice the segments that do not count as capacity.
+    constexpr uint64_t kReserveSegmentCount = 16;
+    return static_cast<uint64_t>(store.get_space_usage().get_used_share() * device_bytes) +
+           kReserveSegmentCount * store::choose_geometry(device_bytes).segment_bytes;
+  }
+
   /// Returns `StoreLimits::writable_bytes` and `ServerConfig::device_warning`.
-  std::pair<uint64_t, std::string> allocate_device(uint64_t device_bytes) const {
-    const std::optional<uint64_t> prefix_bytes = get_or_throw(find_writable_prefix(self_.device));
+  std::pair<uint64_t, std::string> allocate_device(uint64_t device_bytes,
+                                                   uint64_t needed_bytes = 0) const {
+    const std::optional<uint64_t> prefix_bytes =
+        get_or_throw(find_writable_prefix(self_.device, needed_bytes));
     // The servers of a test cluster share one file system, which their files may exceed.
     if (cluster_.is_test_cluster) {
       return {prefix_bytes.value_or(device_bytes), ""};
@@ -163,7 +175,8 @@ class NodeProcess {
     create_directory_tree(self_.device.parent_path());
     const auto storage =
         get_or_throw(open_file_storage(*loop_, self_.device, self_.device_size.value_or(0)));
-    const auto [writable_bytes, device_warning] = allocate_device(storage->get_size());
+    const uint64_t device_bytes = storage->get_size();
+    auto [writable_bytes, device_warning] = allocate_device(device_bytes);
     const auto metadata = connect_metadata();
     // Two host names with one port share the wildcard address.
     std::set<std::string> addresses;
@@ -171,25 +184,35 @@ class NodeProcess {
       addresses.insert(endpoint.get_listen_address());
     }
     const MemoryLimit memory(count_local_servers());
+    std::unique_ptr<StorageServer> server;
+    bool is_prefix_final = false;
     const auto get_store_limits = [&] {
+      // The first call follows the recovery of the store, which tells the size of its data.
+      if (server && !std::exchange(is_prefix_final, true)) {
+        const uint64_t needed_bytes =
+            std::min(device_bytes, compute_needed_bytes(*server->get_store(), device_bytes));
+        if (needed_bytes > writable_bytes) {
+          writable_bytes = allocate_device(device_bytes, needed_bytes).first;
+        }
+      }
       return StoreLimits{memory.compute_available_bytes(), writable_bytes};
     };
-    auto server = start_storage_server(*loop_, *network_, *storage, *metadata,
-                                       {.name = self_.name,
-                                        .listen_addresses = {addresses.begin(), addresses.end()},
-                                        .addresses = self_.describe_server().addresses,
-                                        .boot_id = read_boot_id(),
-                                        .managers = cluster_.list_addresses(NodeRole::kManager),
-                                        .device_model = self_.device_model,
-                                        .scrub_period = cluster_.scrub_period,
-                                        .read_lease = cluster_.read_lease,
-                                        .device_warning = device_warning,
-                                        .has_rebuild_reserve = cluster_.has_rebuild_reserve,
-                                        .get_store_limits = get_store_limits,
-                                        .get_busy_time = [this] { return loop_->get_busy_time(); },
-                                        .get_cpu_time = read_thread_cpu_time,
-                                        .revocations = revocations_->get_list()},
-                                       [this](const Error& error) { stop_with_error(error); });
+    server = start_storage_server(*loop_, *network_, *storage, *metadata,
+                                  {.name = self_.name,
+                                   .listen_addresses = {addresses.begin(), addresses.end()},
+                                   .addresses = self_.describe_server().addresses,
+                                   .boot_id = read_boot_id(),
+                                   .managers = cluster_.list_addresses(NodeRole::kManager),
+                                   .device_model = self_.device_model,
+                                   .scrub_period = cluster_.scrub_period,
+                                   .read_lease = cluster_.read_lease,
+                                   .device_warning = device_warning,
+                                   .has_rebuild_reserve = cluster_.has_rebuild_reserve,
+                                   .get_store_limits = get_store_limits,
+                                   .get_busy_time = [this] { return loop_->get_busy_time(); },
+                                   .get_cpu_time = read_thread_cpu_time,
+                                   .revocations = revocations_->get_list()},
+                                  [this](const Error& error) { stop_with_error(error); });
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {
         server->set_model_speed(faults.device_speed);

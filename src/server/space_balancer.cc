@@ -47,10 +47,14 @@ SpaceBalancer::SpaceBalancer(const ServerContext& context, PeerMonitor& monitor,
 void SpaceBalancer::update_data_limit() {
   const pb::ClusterMap& map = context_.maps.get_map();
   std::vector<double> capacity_bytes(map.servers_size());
+  is_limit_estimated_ = false;
   for (ServerId server = 0; server < capacity_bytes.size(); ++server) {
     capacity_bytes[server] = server == context_.maps.get_own_id()
                                  ? context_.store.get_space_usage().capacity_bytes
                                  : monitor_.get_peer(server).reply.capacity_bytes();
+    if (capacity_bytes[server] == 0 && map.servers(server).mode() == pb::ServerEntry::ACTIVE) {
+      is_limit_estimated_ = true;
+    }
   }
   if (context_.data_limit.has_rebuild_reserve()) {
     rebuild_space_ = compute_rebuild_space(map, std::move(capacity_bytes));
@@ -69,7 +73,9 @@ void SpaceBalancer::report_space(pb::ServerReport& report) {
   report.set_needed_bytes(monitor_.get_own_report().needed_bytes());
   report.set_free_bytes(context_.data_limit.compute_free_bytes());
   report.set_home_bytes(context_.data_limit.compute_home_share() * usage.capacity_bytes);
-  report.set_data_limit_bytes(context_.data_limit.get_share() * usage.capacity_bytes);
+  // A purge is irreversible, so the manager gets the limit's upper bound instead of an estimate.
+  report.set_data_limit_bytes((is_limit_estimated_ ? 1 : context_.data_limit.get_share()) *
+                              usage.capacity_bytes);
   uint64_t complete_bytes = 0;
   uint32_t complete_count = 0;
   for (int group = 0; group < context_.maps.get_map().groups_size(); ++group) {

@@ -93,6 +93,32 @@ TEST_F(LongRetention, NearlyFullPoolPurgesOnlyTheOldestDisks) {
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("second"));
 }
 
+TEST_F(LongRetention, RestartWithoutOneLargeServerPurgesNothing) {
+  for (const size_t index : {2, 3}) {
+    ServerNode& server = cluster.get_server(index);
+    server.crash();
+    server.device.wipe();
+    server.device.set_size(64 * kMiB);
+    server.start();
+    cluster.run_for(10s);
+    ASSERT_TRUE(cluster.wait_until_replicated());
+  }
+  const uint64_t free_bytes = call_api("GET", "/v1/status").at("free_bytes");
+  add_deleted_disk({.name = "old", .size_bytes = kGiB}, 4 * kMiB);
+  SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = kGiB, .limit = 100});
+  ASSERT_TRUE(disk.write_range({0, (free_bytes / 2 * 3 / 4 / kMiB - 4) * kMiB}));
+  cluster.run_for(20s);
+  ASSERT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+  for (ServerNode* server : cluster.get_servers()) {
+    server->crash();
+  }
+  for (const size_t index : {0, 1, 2}) {
+    cluster.get_server(index).start();
+  }
+  cluster.run_for(60s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+}
+
 TEST_F(LongRetention, ALeaderWithAWrongDatePurgesNothing) {
   add_deleted_disk({.name = "vm"});
   for (ManagerNode* manager : cluster.get_managers()) {

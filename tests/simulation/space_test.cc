@@ -353,6 +353,32 @@ TEST(Space, NoDrainOrRemovalMakesThePoolNearlyFull) {
   EXPECT_LT(cluster.call_api("DELETE", "/v1/servers/server-3").status, 300);
 }
 
+TEST(Space, NoUpdateAdditionOrAbandonmentMakesThePoolNearlyFull) {
+  SimCluster cluster({.device_bytes = 32 * kMiB});
+  add_filled_disk(cluster, 0.5);
+  const auto set_domain = [&](int server, bool allows_overcommit) {
+    const std::string target = fmt::format("/v1/servers/server-{}", server);
+    return cluster.call_api("PUT", target,
+                            {{"addresses", cluster.call_api("GET", target).body["addresses"]},
+                             {"failure_domain", "rack-a"},
+                             {"allow_overcommit", allows_overcommit}});
+  };
+  ASSERT_EQ(set_domain(0, false).status, 200);
+  expect_lack_of_space(set_domain(1, false));
+
+  cluster.get_server(3).crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(3).is_up(); }));
+  expect_intact_copies(cluster);
+  expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-3/abandon"));
+
+  for (const int server : {1, 2, 3}) {
+    ASSERT_EQ(set_domain(server, true).status, 200);
+  }
+  expect_lack_of_space(cluster.call_api(
+      "POST", "/v1/servers",
+      {{"name", "server-4"}, {"addresses", {"server-4:7400"}}, {"failure_domain", "rack-b"}}));
+}
+
 TEST(Space, ADrainNeedsRoomOnEachOfTwoMachines) {
   SimCluster cluster(omit_rebuild_reserve({.servers_per_machine = 2, .device_bytes = 32 * kMiB}));
   SimDisk& disk = add_filled_disk(cluster, 0.6);

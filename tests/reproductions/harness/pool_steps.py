@@ -27,7 +27,7 @@ def wait_until_settled(cluster):
     wait_until(is_settled, "no degraded or moving group", 120)
 
 
-def add_server(cluster, name, size, failure_domain=None):
+def add_server(cluster, name, size, failure_domain=None, check=True):
     path = cluster.directory / "cluster.toml"
     text = path.read_text()
     host = re.search(r'"(127[.\d]+):', text)[1]
@@ -41,7 +41,7 @@ def add_server(cluster, name, size, failure_domain=None):
     path.write_text(text)
     cluster.run("config", "generate", path, "--output", cluster.directory)
     cluster.control("start", name)
-    cluster.run("server", "add", name)
+    return cluster.run("server", "add", name, check=check)
 
 
 def measure_writes(client, start_mib, end_mib, duration):

@@ -55,7 +55,10 @@ def run_test(arguments):
             assert result.returncode == 0, result.stderr
         else:
             for server in ("server-8", "server-9"):
-                add_server(cluster, server, "256M", "domain-1")
+                result = add_server(cluster, server, "256M", "domain-1", check=False)
+                if "the pool stores" in result.stderr:
+                    return False, "expected a refused addition, got that"
+                assert result.returncode == 0, result.stderr
         time.sleep(2.5)
         early = measure_writes(client, 2048, 2049, 2)
         wait_until_settled(cluster)

@@ -79,6 +79,14 @@ TEST_P(StorageTest, AllocationFillsTheHolesAndKeepsTheData) {
   EXPECT_EQ(contents, "data");
 }
 
+TEST(WritablePrefix, TakesTheLastFreeSpaceOnlyForTheStoredData) {
+  constexpr FileSystemSpace kSpace{.total_bytes = 1000 * kMiB, .free_bytes = 40 * kMiB};
+  EXPECT_EQ(compute_prefix_bytes(kSpace, 60 * kMiB, 0), 60 * kMiB);
+  EXPECT_EQ(compute_prefix_bytes(kSpace, 60 * kMiB, 80 * kMiB), 80 * kMiB);
+  EXPECT_NEAR(compute_prefix_bytes(kSpace, 60 * kMiB, 200 * kMiB), 98 * kMiB, 1);
+  EXPECT_NEAR(compute_prefix_bytes({1000 * kMiB, 150 * kMiB}, 60 * kMiB, 80 * kMiB), 160 * kMiB, 1);
+}
+
 TEST_P(StorageTest, AFileThatExceedsTheFreeSpaceHasAWritablePrefix) {
   const std::string path = get_path("device");
   std::ofstream(path).close();

@@ -90,11 +90,6 @@ Causes and fixes come from reading the code.
   and they replace the holes, because a write-zeroes of a hole leaves no tombstone. **Same mistake (read only):** a sector that the loss returned to older data changes again.
 - **Fix:** keep the epoch of the loss in the group for good. A store offers nothing from a copy that it has not synchronized since that epoch, and never if it joined as stale.
 
-## SPACE-12: A restart without one large server lowers the data limit
-- **Cause:** `SpaceBalancer::update_data_limit` knows a peer's capacity only from its heartbeats, and `estimate_unknown_capacities` assumes the mean. With sizes of 1, 1, 2 and 2,
-  the other large server's limit falls by 29%. It no longer causes a purge, but can refuse new data (from the code; the script covers only the purge).
-- **Fix:** store each capacity in the map at the join.
-
 ## SPACE-13: `server update`, `add` and `abandon` make the pool full
 - **Cause:** only a drain and a removal call `check_space` (src/manager/api_servers.cc). A larger or a second failure domain lowers the limit at once, as does an abandonment.
 - **Fix:** call it for every change of the servers that lowers the limit, with `allow_overcommit`.

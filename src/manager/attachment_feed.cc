@@ -66,6 +66,8 @@ void AttachmentFeed::handle_disk_changed(const pb::DiskRecord* before,
     const bool is_forced = !after->host().empty() && !is_exported_by(*after, before->host());
     state->release_deadline = loop_.now() + (is_forced ? kForcedReleaseTimeout : kReleaseTimeout);
     release_deadlines_.emplace(state->release_deadline, after->id());
+    // Neither host may be getting updates yet.
+    flush_timer_.start_no_later_than(state->release_deadline);
   }
 }
 

@@ -38,6 +38,8 @@ class FaultInjector {
 
  private:
   static constexpr const char* kNoSuperblockMessage = "no superblock is readable";
+  /// `SlowErrorCache` repeats a read error of the device with this.
+  static constexpr const char* kCachedErrorMessage = "has an unreadable page";
 
   struct FaultKind {
     Counter counter;

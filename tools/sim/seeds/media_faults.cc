@@ -180,8 +180,8 @@ bool FaultInjector::fail_reads() {
   const double probability = random_.generate_bool(0.3) ? 1 : 0.1;
   server.device.set_read_failure_probability(probability);
   // A device that returns none of its reference pages has failed.
-  Task end_allowance =
-      excuses_.allow_exits(server, {SimDevice::kReadErrorMessage, kNoSuperblockMessage});
+  Task end_allowance = excuses_.allow_exits(
+      server, {SimDevice::kReadErrorMessage, kNoSuperblockMessage, kCachedErrorMessage});
   return schedule_undo(
       fmt::format("{} fails reads with probability {}", server.get_name(), probability),
       [this, &server, end_allowance = std::move(end_allowance)]() mutable {

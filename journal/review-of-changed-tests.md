@@ -1,0 +1,51 @@
+# Review of the tests that the fixes changed
+
+An independent review (model-labelled) of commit 940cf46, against 88abd4d and, for the reproduction scripts, 422c626; from reading alone, with no test run.
+
+## Weakened
+
+The first eight passed at 88abd4d and are now expected to fail: a miss of the bound only skips the test. Seeds 2 and 3 and the other
+assertions do not replace that bound. [The journal](QOS-12-to-16-bounds-that-depend-on-the-seed.md) has their results at 88abd4d.
+
+| Check | What it no longer catches | How to restore it |
+| --- | --- | --- |
+| `SlowServerCase`, CPU at 20% (QOS-17) | Any number of missed windows. It now misses 336, at the seed that passed. | Fix the cause. Until then, fail above 336. |
+| `SlowQosNetwork.FourHundredHostsStartAStormAtOnce` (QOS-19) | Any number and depth of missed windows. It now misses 10, at the seed that passed. | Fix the cause. Until then, fail above 10 or below a share of 0.94. |
+| `SlowQosSlowMachine.ThatLosesHalfOfItsThroughputInAStormKeepsReservations` (QOS-18) | The same. It now misses 2, at the seed that passed. | Fix the cause. Until then, fail above 2 or below a share of 0.99. |
+| `SlowServerCase/device20`, now `SlowServerDevice` (QOS-12) | Any number of missed windows. All three seeds held at 88abd4d. | Assert the bound at each seed that holds, and cap the others. |
+| `SlowSkew.AHotStripeCostsOnlyItsOwnDisk` (QOS-13) | Any number of the neighbors' misses. All three seeds held at 88abd4d. | The same. |
+| `SlowQosReservation.DuringRebuild`, now `SlowQosRebuild` (QOS-16) | Any loss of utilization: the enforced minimum fell from 0.93 to 0. All three seeds held at 88abd4d. | The same, with a minimum just below the measured value. |
+| `SlowRedirection.SurvivesTheLossOfAServerACoordinatorAndTheLeaderAtOnce` (QOS-14) | A stall of 2.5 to 10 s, also at the original seed. | Assert 2.5 s at each seed that holds, and cap the others. |
+| `SlowOverlappingFaults.ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringARebuild` (QOS-15) | A latency of 4 to 10 s. That includes the 5 s without `kIoFlagAhead`, for which the test exists. | Assert 4 s at each seed that holds. |
+| The seeds' excuse for a rollback, `FaultExcuses::is_rolled_back` | **Old data after an acknowledged trim or write-zeroes.** Any later mutation used to end the excuse. Now only a write does, and a later zeroing extends it past the partner's return, until the next write. It hides a wrong answer that the fix of STALE-1 added, which `docs/protocol.md` admits, but no known issue lists. The excuse is narrower otherwise. | End the excuse at any later mutation, and store a tombstone for such a zeroing. Until then, excuse only a hole of the image after the partner's return, and add a known issue with an expected failure. |
+| `DiagnosisTest.DeepQueueInABusyPoolIsNoStall` | A wrong diagnosis of a deep queue of overlapping writes. Random writes to 16 MiB became sequential ones to 64 MiB with the fix of VM-3. The old test asserted no bug. | Keep the old workload as a second case. |
+| `ExportTest.BoundsTheRequestCount` and `BusyConnectionDoesNotStarveALargeRequest` | Overlapping requests that escape the limits of count and memory, or starve another connection. Their ranges are now disjoint, and overlapping ones wait in a new queue. | Add a case with one range that checks how many requests the export has read. |
+| The simulator's vhost-user client | Faults in write-zeroes without `UNMAP`. It now always sets that flag, and the other form has become a separate path (VM-11), which the consistency checker never sees. | Choose the flag at random, and allow `ENOSPC` without it. |
+| Seven `RetainedVersion` tests, `AskAboutTornWrite` and two `LastCommitTest` tests | They clear the sync mark's flag, so they test only commits of earlier releases. `TornCommit` and `DamagedLastCommit` cover the current format, but not its two cases with a substitute, nor a crash during the recovery of a damaged commit. | Run those three with the current format too. |
+| The mix of the random seeds | In every fourth seed, migrations take 80% or more of the steps that forced attachments, additions and drains had. `lose_metadata` is skipped during a migration, because a restore can end it; no known issue lists that. | Run migrations in additional seeds. Add an expected failure for that restore. |
+| `history/disk_recorder.py` | MOVE-1 itself. The destination writes only after the final switch, and the source never tries to write after that. | Let the source write after the switch, and require an error. |
+| `transient_media_error_beside_torn_write.py` | A loss in the resolution of a damaged write. It now rewinds the sync mark, so recovery discards the commit first. `cases.tsv` does not list it. | Keep the flipped bit as a variant, and list the script. |
+
+## Accepted
+
+| Check | Why it is as strict |
+| --- | --- |
+| `Migration.TwoActiveClients*`, `ExportIdentity.SocketsOfAMigration*` | They asserted MOVE-1. Both directions keep a reader and a writer, and `MigrationFault` tests the refusal. |
+| `HostAgentTest.FencedDisk*`, `LifeCycle.StopDoesNotWaitForSpace` | They asserted the errors of MOVE-6 and VM-8. They now require no reply, and then a close or a success. |
+| `SlowFencing.APausedHostCompletesNoNewRequest*` | It required the error of MOVE-6. It now requires unusable exports, and two new requests for each disk that do not succeed. |
+| `LastCopy.AbandoningTheSource*`, `RetainedVersion.ReplacesATornWriteOnceItsPartnerIsAbandoned` | They asserted STALE-5. They add the refusal, and keep the other assertions. |
+| `Rebuild.LeavesRoom*`, and three scripts with a drain | The drain is now refused (SPACE-9, SPACE-10). They expect that, or override it in their set-up. |
+| `restore_test.cc`, `test_status.py`, `test_prometheus.py`, `reporting_test.cc`, `file_test.cc` | They asserted RESTORE-3, MOVE-9, ADMIN-16, QOS-10 and SPACE-4. The new assertions are as exact. |
+| `test_etcd_bootstrap.py`, `test_manager_failover.py`, `test_operations.py`, `cluster_edits_test.cc`, `printed_steps.py` | `wait` succeeded with an etcd member down (ADMIN-3), and the steps changed (ADMIN-7, 8 and 14). The other nodes must still be ready. |
+| `test_upgrade.py`, `machines_test.cc`, `machine_test.cc` | The status now also counts domains and kernels (FAIL-1). They compute the former count themselves, or follow the new text. |
+| `test_devices.py`, `DamagedLog`, `MediaError`, `StoreOwner`, `RetainedVersion.AnUnreadableLastCommit*` | One lost page is now repaired (REPAIR-1), so they damage the trailer too. `LostPageTest` has the former fault. |
+| `CrashModelTest`, the store's `device_fault_test.cc` and `media_error_test.cc`, `ATornMove*` | Stricter: no excuse for pending writes, no refused store, and both formats. |
+| `BlockStoreTest.ConcurrentPuts*`, two scripts with `tear_block` | The sync mark adds exactly one write, and a real torn write leaves the earlier mark. |
+| `ReadLease`, `WaitForLeases`, `TombstoneOverPendingWrite`, `AWriteThatOvertakesAZeroIsNoHole` | Another set-up reaches the same race. The first three must still fail without their rule. |
+| `UnwritableState.SourceOfAMigration*` | It adds a wait of at most 1 s for a write that VM-3 orders. |
+| `EvictionChoice` | Its fixture starts after the new delay of contested evictions, which has its own test. |
+| Merged attempts in both checkers | Stricter: a resent write takes effect once (VM-3). |
+| `must_precede` | It no longer orders a newer owner's write in doubt before an older owner's write, which was never promised. This applies to every run, not only to those with migrations. |
+| `HolderMonitor` | A lost marker already counted as a copy. It is now read from the durable commits. |
+| The simulator's sockets, `erase_metadata`, and the new faults | A connection got another machine's faults. The others only add faults, though each seed now has another schedule. |
+| `test_libvirt.py`, `test_security.py`, `test_revocation.py`, `test_unread_replies.py`, `request_test.cc`, the vhost fuzzer, `map_size_test.cc`, `disk_api_test.cc`, the scripts' runner and helpers | They follow a changed API, move code, or add assertions. |

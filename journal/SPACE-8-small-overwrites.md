@@ -6,5 +6,5 @@ Found by an independent test of the admitted stalls (model-labelled).
 - **Fix:** An overwrite that adds neither data nor an extent passes up to 111.5%, which only trims can exceed. One that splits an extent still waits at 111%, until a trim or a purge.
 - **Not attempted:** A larger reserve cannot cover it: extents of 512 B at the capacity need 106% of the device's payload. Charging that at allocation takes a quarter
   of the capacity from existing pools. Coalescing extents changes the versions that merges and repairs compare.
-- **Test:** `FullIndex.*` for the fixed part. `small_overwrites_stall_full_pool.py` in `tests/reproductions` still fails.
+- **Test:** `SlowFullIndex.*` for the fixed part. `small_overwrites_stall_full_pool.py` in `tests/reproductions` still fails.
 - **Cost:** None known.

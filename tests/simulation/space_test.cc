@@ -419,7 +419,7 @@ uint64_t get_index_bytes(SimCluster& cluster, size_t server) {
   return cluster.get_server(server).get_role().get_store()->get_space_usage().index_bytes;
 }
 
-TEST(Space, TheIndexKeepsMemoryForARebuild) {
+TEST(SlowIndexMemory, TheIndexKeepsMemoryForARebuild) {
   SimCluster cluster(limit_index_memory());
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
   uint64_t offset = 0;
@@ -436,9 +436,9 @@ TEST(Space, TheIndexKeepsMemoryForARebuild) {
 }
 
 /// The parameter is the share of trims among the requests that split extents.
-class FullIndex : public testing::TestWithParam<double> {};
+class SlowFullIndex : public testing::TestWithParam<double> {};
 
-TEST_P(FullIndex, StopsGrowingWhileWholeExtentsAreStillOverwrittenAndTrimmed) {
+TEST_P(SlowFullIndex, StopsGrowingWhileWholeExtentsAreStillOverwrittenAndTrimmed) {
   SimCluster cluster(limit_index_memory());
   SimDisk& other = cluster.add_disk({.size_bytes = kMiB});
   ASSERT_TRUE(other.write_range({0, kMiB}));
@@ -455,7 +455,7 @@ TEST_P(FullIndex, StopsGrowingWhileWholeExtentsAreStillOverwrittenAndTrimmed) {
   EXPECT_TRUE(other.get_client().execute_request(check::RequestType::kTrim, {0, kMiB}));
 }
 
-INSTANTIATE_TEST_SUITE_P(, FullIndex, testing::Values(0.0, 1.0));
+INSTANTIATE_TEST_SUITE_P(, SlowFullIndex, testing::Values(0.0, 1.0));
 
 }  // namespace
 }  // namespace flowdisk::sim

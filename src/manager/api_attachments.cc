@@ -372,7 +372,18 @@ void attach_disk(const ApiCall& call, ReplyCallback reply) {
   auto on_done = [reply = std::move(reply)](const Result<Json>& exports) mutable {
     reply(exports ? Result<Json>(exports->front()) : exports);
   };
-  std::make_shared<AttachOperation>(call, std::vector{*request}, std::move(on_done))->start();
+  auto start_attachment = [&call, request = *request,
+                           on_done = std::move(on_done)](const Result<Json>& detached) mutable {
+    if (!detached) {
+      return on_done(detached);
+    }
+    std::make_shared<AttachOperation>(call, std::vector{request}, std::move(on_done))->start();
+  };
+  if (request->is_migration) {
+    detach_former_source(call, request->host, std::move(start_attachment));
+  } else {
+    start_attachment(describe_nothing(call));
+  }
 }
 
 void attach_disks(const ApiCall& call, ReplyCallback reply) {

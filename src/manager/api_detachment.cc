@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "manager/api_handlers.h"
+#include "manager/export_generation.h"
 #include "manager/restore_guard.h"
 
 namespace flowdisk {
@@ -18,17 +19,27 @@ struct DetachRequest {
   /// Empty selects every host of the disk.
   std::string host;
   bool is_forced = false;
+  /// The request has no effect unless `is_writable_source` holds for `host`.
+  bool is_for_return_migration = false;
   /// Of the request for the hosts' client reports.
   uint64_t report_request_id = 0;
   /// Runs once the detachment is committed or refused.
   std::function<void()> on_finished = [] {};
 };
 
+/// Returns true if `host` loses its write access with the first write of the disk's other host.
+bool is_writable_source(const pb::DiskRecord& disk, const std::string& host) {
+  return (host == disk.host() || host == disk.standby_host()) &&
+         get_write_access(disk, host == disk.host() ? disk.standby_host() : disk.host()) ==
+             pb::Attachment::WRITE_ON_REQUEST;
+}
+
 /// Returns the hosts whose exports `request` ends.
 std::vector<std::string> list_detached_hosts(const pb::DiskRecord* disk,
                                              const DetachRequest& request) {
   std::vector<std::string> hosts;
-  if (disk != nullptr) {
+  if (disk != nullptr &&
+      (!request.is_for_return_migration || is_writable_source(*disk, request.host))) {
     hosts = list_export_hosts(*disk);
   }
   std::erase_if(hosts,
@@ -44,6 +55,12 @@ Result<> check_no_clients(const ApiCall& call, const DetachRequest& request) {
     const auto count = state.clients.find_client_count(host, disk->id(), request.report_request_id);
     if (request.is_forced || count == 0U) {
       continue;
+    }
+    if (request.is_for_return_migration) {
+      return make_error(ErrorCode::kConflict,
+                        "disk {} is migrating from host {}, which may still have a client; end "
+                        "the client and detach that host before a migration to it",
+                        quote_text(call.name), quote_text(host));
     }
     if (count) {
       return make_error(ErrorCode::kConflict,
@@ -73,6 +90,9 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   const std::string& host = request.host;
   const auto stored = resolve_disk(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(stored);
+  if (request.is_for_return_migration && !is_writable_source(**stored, host)) {
+    return {};
+  }
   pb::DiskRecord before = assume_unreported_owner(call.state, **stored);
   if (!host.empty() && host != before.host()) {
     before = **stored;
@@ -81,7 +101,7 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   }
   pb::DiskRecord disk = before;
   const bool ends_export = !list_detached_hosts(&disk, request).empty();
-  if (remove_fenced_host(disk, host) && !ends_export) {
+  if (!request.is_for_return_migration && remove_fenced_host(disk, host) && !ends_export) {
     change.put_disk(disk);
     change.add_event(
         pb::EventRecord::DISK_DETACHED, call.client.name, disk,
@@ -156,15 +176,7 @@ void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyC
       });
 }
 
-}  // namespace
-
-void detach_disk(const ApiCall& call, ReplyCallback reply) {
-  FieldReader fields(call.input);
-  DetachRequest request{fields.read_name("host"), fields.read_flag("force")};
-  fields.add_result(authorize_host(call, request.host, request.is_forced));
-  if (const Result<> valid = fields.finish(); !valid) {
-    return reply(std::unexpected(valid.error()));
-  }
+void start_detachment(const ApiCall& call, DetachRequest request, ReplyCallback reply) {
   const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
   const std::vector<std::string> hosts = list_detached_hosts(disk, request);
   if (!hosts.empty() && !request.is_forced) {
@@ -184,6 +196,26 @@ void detach_disk(const ApiCall& call, ReplyCallback reply) {
                              [&call, request, reply = std::move(reply)](bool) mutable {
                                commit_detachment(call, request, std::move(reply));
                              });
+}
+
+}  // namespace
+
+void detach_disk(const ApiCall& call, ReplyCallback reply) {
+  FieldReader fields(call.input);
+  DetachRequest request{fields.read_name("host"), fields.read_flag("force")};
+  fields.add_result(authorize_host(call, request.host, request.is_forced));
+  if (const Result<> valid = fields.finish(); !valid) {
+    return reply(std::unexpected(valid.error()));
+  }
+  start_detachment(call, std::move(request), std::move(reply));
+}
+
+void detach_former_source(const ApiCall& call, const std::string& host, ReplyCallback reply) {
+  DetachRequest request{.host = host, .is_for_return_migration = true};
+  if (list_detached_hosts(call.state.catalog.find_disk(call.name), request).empty()) {
+    return reply(describe_nothing(call));
+  }
+  start_detachment(call, std::move(request), std::move(reply));
 }
 
 }  // namespace flowdisk

@@ -32,6 +32,9 @@ void attach_disks(const ApiCall& call, ReplyCallback reply);
 
 // api_detachment.cc
 void detach_disk(const ApiCall& call, ReplyCallback reply);
+/// Detaches `host` if it is the source of a migration whose destination has not written. A VM that
+/// returned to that export would lose its write access by a write on the other host.
+void detach_former_source(const ApiCall& call, const std::string& host, ReplyCallback reply);
 
 // api_orphans.cc
 Result<Json> list_orphans(const ApiCall& call);

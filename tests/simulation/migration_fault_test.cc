@@ -148,6 +148,23 @@ TEST_F(MigrationFault, MigrationBackToARevokedSourceGetsANewExport) {
   EXPECT_FALSE(write_sector(*source));
 }
 
+TEST_F(MigrationFault, MigrationBackBeforeTheFirstWriteGetsANewExport) {
+  attach_both_hosts();
+  EXPECT_TRUE(read_sector(*destination));
+  EXPECT_THAT(
+      cluster.call_api("POST", "/v1/disks/vm/attach", {{"host", "host-0"}, {"migrate", true}})
+          .body.dump(),
+      testing::HasSubstr("may still have a client"));
+  EXPECT_TRUE(write_sector(*source));
+  source->close();
+  const std::string path = start_migration(cluster, "vm", 0);
+  EXPECT_EQ(start_migration(cluster, "vm", 0), path);
+  DiskClient& returned = disk->connect_client("host-0", path);
+  EXPECT_TRUE(write_sector(*destination));
+  EXPECT_TRUE(write_sector(returned));
+  EXPECT_FALSE(write_sector(*destination));
+}
+
 TEST_F(MigrationFault, ForcedAttachmentToARevokedSourceEndsItsExport) {
   attach_both_hosts();
   overwrite_on_destination();

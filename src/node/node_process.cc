@@ -126,6 +126,8 @@ class NodeProcess {
       network_config.offload_threshold = kHostOffloadThreshold;
     }
     if (self_.has_group_access) {
+      socket_guard_.emplace(geteuid(), self_.socket_directory);
+      socket_guard_timer_.emplace(*loop_, [this] { check_unix_clients(); }).start_soon();
       network_config.admit_unix_client = std::bind_front(&NodeProcess::admit_unix_client, this);
     }
     network_ = get_or_throw(create_socket_network(*loop_, network_config));
@@ -341,13 +343,25 @@ class NodeProcess {
     spdlog::warn("cannot record the store's last position: {}", revision.error().message);
   }
 
+  void check_unix_clients() {
+    socket_guard_->remove_closed_clients();
+    socket_guard_timer_->start_after(1s);
+  }
+
+  bool has_guest(const std::string& disk) const {
+    return std::ranges::any_of(agent_->list_exports().exports(), [&](const auto& entry) {
+      return entry.disk_name() == disk && entry.has_guest();
+    });
+  }
+
   bool admit_unix_client(const std::string& path, int socket) {
     ucred peer{.uid = static_cast<uid_t>(-1)};
     socklen_t size = sizeof(peer);
     getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
     const std::string disk = agent_ != nullptr ? agent_->find_disk_name(path) : "";
-    const Result<> admitted = socket_guard_.admit_client(
-        path, socket, peer, disk.empty() ? Path() : libvirt::get_pid_link_path(disk));
+    const Result<> admitted = socket_guard_->admit_client(
+        path, socket, peer, disk.empty() ? Path() : libvirt::get_pid_link_path(disk),
+        !disk.empty() && has_guest(disk));
     if (!admitted && loop_->now() >= next_refusal_log_time_) {
       next_refusal_log_time_ = loop_->now() + 1s;
       spdlog::warn("{}", admitted.error().message);
@@ -416,7 +430,9 @@ class NodeProcess {
   std::optional<Error> fatal_error_;
   /// Valid while a host's loop runs.
   HostAgent* agent_ = nullptr;
-  SocketGuard socket_guard_{geteuid()};
+  /// These two exist with `socket_group_access`.
+  std::optional<SocketGuard> socket_guard_;
+  std::optional<Timer> socket_guard_timer_;
   Time next_refusal_log_time_;
 };
 

@@ -16,30 +16,37 @@ namespace flowdisk {
 class SocketGuard {
  public:
   /// Admits every process of root and of `trusted_user`, which can read the agent's key anyway.
-  explicit SocketGuard(uid_t trusted_user) : trusted_user_(trusted_user) {}
+  /// Links in `socket_directory` tell the next agent process which process had which disk.
+  SocketGuard(uid_t trusted_user, Path socket_directory);
 
   /// Fails if the disk belongs to another process than `peer`. `socket` is accepted at
   /// `socket_path`, and stays the caller's. `pid_link` is a symbolic link to the PID file of the
-  /// disk's domain, if it exists.
+  /// disk's domain, if it exists. See `pb::ExportList::Export` for `has_guest`.
   Result<> admit_client(const Path& socket_path, int socket, const ucred& peer,
-                        const Path& pid_link);
+                        const Path& pid_link, bool has_guest);
+  /// Also removes their links.
+  void remove_closed_clients();
 
  private:
   struct Client {
     pid_t process;
-    int socket;
+    /// From `identify_peer_process`.
+    std::string process_name;
+    bool is_trusted = false;
+    /// -1 for a client of an earlier agent process, which counts until it reconnects or exits.
+    int socket = -1;
     /// Tells the socket from a later one with its descriptor.
-    uint64_t cookie;
+    uint64_t cookie = 0;
 
     bool is_closed() const;
   };
 
-  void remove_closed_clients();
+  void store_holder(const std::string& export_name) const;
 
   const uid_t trusted_user_;
-  /// By the path that a disk's sockets have without their extension.
-  std::map<Path, std::vector<Client>> clients_;
-  size_t disk_count_after_removal_ = 0;
+  const Path socket_directory_;
+  /// By the name that a disk's sockets have without their extension.
+  std::map<std::string, std::vector<Client>> clients_;
 };
 
 }  // namespace flowdisk

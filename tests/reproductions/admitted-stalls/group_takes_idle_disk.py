@@ -2,7 +2,7 @@
 """With `socket_group_access`, any user of the group reads an attached disk that has no libvirt
 domain and no client (X4). Needs root for setpriv.
 
---control connects a client first.
+--control connects a writer first.
 """
 
 import os
@@ -17,6 +17,8 @@ def run_scenario(pool, is_control):
     pool.start_pool()
     address = pool.create_attached_disk("payments")
     clients = [NbdConnection(address, 20)] if is_control else []
+    for client in clients:
+        client.execute_request(NbdConnection.WRITE, 0, 512, bytes(512))
     (path,) = (pool.root / "run/host-0").glob("payments.*.sock")
     command = ["setpriv", "--reuid=65534", f"--regid={os.getgid()}", "--clear-groups"]
     command += ["qemu-io", "-f", "raw", "-c", "read 0 4k", f"nbd+unix:///?socket={path}"]

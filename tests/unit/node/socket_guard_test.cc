@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 
 #include "linux/file_descriptor.h"
 
@@ -24,12 +25,19 @@ class SocketGuardTest : public testing::Test {
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
     agent_sockets.emplace_back(ends[0]);
     client_sockets.emplace_back(ends[1]);
-    return guard.admit_client(path, ends[0], {.pid = process, .uid = user}, pid_link).has_value();
+    return guard->admit_client(path, ends[0], {.pid = process, .uid = user}, pid_link, has_guest)
+        .has_value();
+  }
+
+  void restart_agent() {
+    agent_sockets.clear();
+    guard.emplace(kAgentUser, directory);
   }
 
   const Path directory = Path(testing::TempDir()) / ("socket-guard-" + std::to_string(getpid()));
   const Path pid_link = directory / "disk.pid";
-  SocketGuard guard{kAgentUser};
+  bool has_guest = false;
+  std::optional<SocketGuard> guard{std::in_place, kAgentUser, directory};
   std::deque<FileDescriptor> agent_sockets;
   std::deque<FileDescriptor> client_sockets;
 };
@@ -49,6 +57,41 @@ TEST_F(SocketGuardTest, KeepsADiskForItsConnectedProcess) {
   agent_sockets.clear();
   EXPECT_TRUE(try_connection("b.2-1.sock", 5));
   EXPECT_TRUE(try_connection("a.1-1.sock", 6));
+}
+
+TEST_F(SocketGuardTest, CountsATrustedClientOnlyAsAGuest) {
+  EXPECT_TRUE(try_connection("a.sock", 1, 0));
+  has_guest = true;
+  EXPECT_FALSE(try_connection("a.vblk", 2));
+  has_guest = false;
+  EXPECT_TRUE(try_connection("a.vblk", 2));
+  has_guest = true;
+  EXPECT_TRUE(try_connection("a.sock", 2));
+  EXPECT_FALSE(try_connection("a.sock", 3));
+}
+
+TEST_F(SocketGuardTest, KeepsADiskForItsProcessAcrossRestarts) {
+  EXPECT_TRUE(try_connection("a.1-1.vblk", getpid()));
+  restart_agent();
+  EXPECT_FALSE(try_connection("a.1-1.sock", getpid() + 1));
+  EXPECT_TRUE(try_connection("a.1-1.sock", getpid() + 2, 0));
+  guard->remove_closed_clients();
+  restart_agent();
+  EXPECT_FALSE(try_connection("a.1-1.sock", getpid() + 1));
+  EXPECT_TRUE(try_connection("a.1-1.vblk", getpid()));
+
+  client_sockets.clear();
+  guard->remove_closed_clients();
+  EXPECT_TRUE(std::filesystem::is_empty(directory));
+  restart_agent();
+  EXPECT_TRUE(try_connection("a.1-1.sock", getpid() + 1));
+}
+
+TEST_F(SocketGuardTest, IgnoresAProcessThatHasExitedDuringARestart) {
+  // This process has the same id and a later start time.
+  std::filesystem::create_symlink(std::to_string(getpid()) + ":0", directory / "a.holder");
+  restart_agent();
+  EXPECT_TRUE(try_connection("a.sock", getpid() + 1));
 }
 
 TEST_F(SocketGuardTest, TellsNoTwoProcessesOfOtherNamespacesApart) {

@@ -40,12 +40,6 @@ Causes and fixes come from reading the code, and no fix was built.
   so `Device::admit_request` does not count it in the second that it takes from the rings. All of them advance in turn, so none completes for hours.
 - **Fix:** run the fill steps of one request per disk at a time.
 
-## VM-25: A backup locks a VM out after an agent's restart
-- **Runs:** 2 of 2 over vhost-user, where the guest still hung 28 s after the backup's end, and 1 of 1 over NBD, where it waited until then (B3, D11).
-- **Cause:** a regression from ADMIN-6. `SocketGuard::admit_client` (src/node/socket_guard.cc) counts the connections of root and the agent's user as another process.
-  QEMU 7.2 stops reconnecting after a vhost-user connection that closes at once. **Same mistake (read only):** a VM cannot start during such a backup.
-- **Fix:** record only the connections of untrusted users, and trusted ones that have written or use vhost-user.
-
 ## LIMIT-9: The queue of one limited disk stalls the other disks of its host
 - **Runs:** 2 of 2 for each variant: a disk that reserves 200 completed 0 to 47 reads in 5 s, with gaps of up to 8.4 s (B5, B7). 88abd4d gave over 43,000.
 - **Cause:** a regression from VM-18. `RequestPipeline::find_fair_position` scans the whole list `waiting_` at each arrival, on the agent's event loop (three of three stack samples).
@@ -56,9 +50,3 @@ Causes and fixes come from reading the code, and no fix was built.
 - **Runs:** 2 of 2: no reply in 25 s (B3). 88abd4d replied at once.
 - **Cause:** LIMIT-1 defers the reply to a write, VM-3 makes the connection's next overlapping write wait for that reply, and VM-4 makes the read wait for the second write.
 - **Fix:** let a read pass a write of an open connection that has not been submitted, and wait only for those of closed connections.
-
-## MOVE-13: A VM that migrates back gets `EPERM`
-- **Runs:** 2 of 2, with NBD clients in the order of a migration, and no QEMU (B3, C12). 88abd4d held.
-- **Cause:** a regression from MOVE-1. `plan_attachment` (src/manager/api_attachments.cc) gives the former source a new export only if it is revoked already. Otherwise it keeps the older
-  generation, so the VM's first write on the present source revokes the destination, until that source is detached.
-- **Fix:** give a new export to the host with the older generation when `--migrate` names it and it has no client.

@@ -147,6 +147,9 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
       std::max(previous.writer_export_generation(), attachment.export_generation())) {
     pipeline_.revoke_writes();
   }
+  // A manager of release 88abd4d omits it, and its return must not revoke later writes.
+  stored_.mutable_attachment()->set_writer_export_generation(
+      std::max(previous.writer_export_generation(), attachment.writer_export_generation()));
   const bool is_new_epoch = attachment.attach_epoch() != previous.attach_epoch();
   const bool is_renewal = !attachment.is_standby() && !previous.is_standby() &&
                           attachment.attach_epoch() == previous.attach_epoch() + 1;

@@ -178,6 +178,22 @@ TEST_F(HostAgentTest, SocketOfGenerationZeroDoesNotReturnAfterAMissedOwner) {
   EXPECT_EQ(manager->status.export_generation(), attachment.revision());
 }
 
+TEST_F(HostAgentTest, OlderManagerRepeatsNoRevocationOfAnAbortedMigration) {
+  attachment.mutable_policy()->set_limit(100);
+  attachment.set_writer_export_generation(5);
+  send_update();
+  simulation.run_for(6s);
+  RawClient& client = connect_and_write({0, 2 * kMiB});
+  EXPECT_EQ(client.receive_reply(10ms), (SimpleReply{1, 0}));
+  client.send_request(Command::kWrite, 2, {0, 512});
+  // A manager of release 88abd4d omits the field.
+  for (const uint64_t generation : {0, 5}) {
+    attachment.set_writer_export_generation(generation);
+    send_update();
+  }
+  EXPECT_EQ(client.receive_reply(10s), (SimpleReply{2, 0}));
+}
+
 TEST_F(HostAgentTest, RestartsWithoutAManagerUnderTheNextSessionCounter) {
   attachment.set_is_predecessor_released(false);
   send_update();

@@ -110,9 +110,22 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}}}
+            schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}, has_saved_vm: {type: boolean, description: Keep `host` among the fenced hosts.}}}
       responses:
         "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/check-restore:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Check that a saved VM of the disk may continue on `host`. Changes nothing.
+      description: Answers 409 while the disk has fenced hosts, unless `host` has used it last and has saved its VM.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}, has_saved_vm: {type: boolean, description: The disk's latest VM on `host` was saved.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
   /v1/deleted-disks:
     get:
@@ -767,7 +780,7 @@ components:
       type: object
       additionalProperties: false
       required: [disk, host, nbd_uri, vhost_user_socket]
-      properties: {disk: {type: string}, host: {type: string}, nbd_uri: {type: string}, vhost_user_socket: {type: string, nullable: true}}
+      properties: {disk: {type: string}, host: {type: string}, nbd_uri: {type: string}, vhost_user_socket: {type: string, nullable: true}, warning: {type: string}}
     Policy:
       type: object
       additionalProperties: false

@@ -84,6 +84,7 @@ void attach_disk(const Arguments& arguments) {
     body["protocol"] = "vhost-user";
   }
   const Document disk_export = send_disk_action(arguments, "attach", body);
+  print_warning(disk_export);
   print_result(
       arguments, disk_export,
       format_value(disk_export.at(is_vhost_user ? "vhost_user_socket" : "nbd_uri")) + "\n");

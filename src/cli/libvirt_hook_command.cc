@@ -56,16 +56,12 @@ class HostAttachments {
       return existing.vhost_user_socket();
     }
     client_.set_leader_timeout(is_usable ? Duration::zero() : ApiClient::kDefaultLeaderTimeout);
-    Document body{{"host", host_},
-                  {"migrate", is_migration},
-                  {"protocol", "vhost-user"},
-                  {"domain_uuid", domain_uuid}};
-    Result<std::string> reply = send_request(disk, "attach", body);
-    // From a manager of version 0.2.0.
-    if (!reply && reply.error().message.starts_with("unknown parameter")) {
-      body.erase("domain_uuid");
-      reply = send_request(disk, "attach", body);
-    }
+    const Result<std::string> reply = send_compatible_request(disk, "attach",
+                                                              {{"host", host_},
+                                                               {"migrate", is_migration},
+                                                               {"protocol", "vhost-user"},
+                                                               {"domain_uuid", domain_uuid}},
+                                                              "domain_uuid");
     // Only a manager knows whether a rollback, which would end the guest's I/O, is still possible.
     if (!reply && is_usable && !reply.error().message.contains("upgrade finalize")) {
       return existing.vhost_user_socket();
@@ -80,10 +76,24 @@ class HostAttachments {
            existing.vhost_user_socket() == socket_path;
   }
 
+  /// Fails if another host may have saved a fenced VM of `disk`.
+  void check_fenced_hosts(const std::string& disk, bool has_saved_vm) {
+    const Result<std::string> reply =
+        send_request(disk, "check-restore", {{"host", host_}, {"has_saved_vm", has_saved_vm}});
+    // A manager of version 0.2.0 has no such operation.
+    if (!reply && !reply.error().message.ends_with("needs an admin certificate")) {
+      throw Failure("{}", reply.error().message);
+    }
+  }
+
   /// Returns true if this call has ended the export with `socket_path`.
-  bool detach_disk(const std::string& disk, const Path& socket_path) {
+  bool detach_disk(const std::string& disk, const Path& socket_path, bool has_saved_vm) {
+    const auto send_detachment = [&] {
+      return send_compatible_request(
+          disk, "detach", {{"host", host_}, {"has_saved_vm", has_saved_vm}}, "has_saved_vm");
+    };
     const bool did_socket_exist = std::filesystem::exists(socket_path);
-    Result<std::string> reply = send_request(disk, "detach", {{"host", host_}});
+    Result<std::string> reply = send_detachment();
     if (!reply && !is_manager_unavailable_) {
       libvirt::fetch_export(config_.socket_directory, disk, kDetachmentTimeout,
                             [&](const Export& entry) {
@@ -91,7 +101,7 @@ class HostAttachments {
                                   entry.connection_count() > 0) {
                                 return true;
                               }
-                              reply = send_request(disk, "detach", {{"host", host_}});
+                              reply = send_detachment();
                               return reply.has_value() || is_manager_unavailable_;
                             });
     }
@@ -122,6 +132,17 @@ class HostAttachments {
     if (is_manager_unavailable_) {
       // The domain's other disks do not wait for an election again.
       client_.set_leader_timeout(Duration::zero());
+    }
+    return reply;
+  }
+
+  /// Omits `new_parameter` from `body` for a manager of version 0.2.0.
+  Result<std::string> send_compatible_request(const std::string& disk, std::string_view operation,
+                                              Document body, const std::string& new_parameter) {
+    Result<std::string> reply = send_request(disk, operation, body);
+    if (!reply && reply.error().message.starts_with("unknown parameter")) {
+      body.erase(new_parameter);
+      reply = send_request(disk, operation, body);
     }
     return reply;
   }
@@ -166,8 +187,10 @@ bool take_migration_mark(const Domain& domain) {
 void check_restore(const Arguments& arguments, const Domain& domain) {
   for (const std::string& disk : domain.list_disks()) {
     const libvirt::StopRecords records = open_stop_records(arguments, domain);
-    if (const auto socket_path = records.find_socket(disk);
-        socket_path && !HostAttachments(arguments).has_export(disk, *socket_path)) {
+    HostAttachments attachments(arguments);
+    if (const auto socket_path = records.find_socket(disk); !socket_path) {
+      attachments.check_fenced_hosts(disk, records.has_save_mark(disk));
+    } else if (!attachments.has_export(disk, *socket_path)) {
       throw Failure(
           "the saved VM may be fenced, because its attachment of disk '{}' has ended; discard the "
           "saved state, or if no other VM has used the disk since, delete '{}'",
@@ -191,6 +214,18 @@ void attach_disks(const Arguments& arguments, const Domain& domain) {
   }
 }
 
+/// Runs for "stopped", because libvirt deletes the domain's status before "release".
+void record_save(const Arguments& arguments, const Domain& domain) {
+  for (const std::string& disk : libvirt::list_claimed_disks(domain.get_uuid())) {
+    const std::optional<std::string> job = libvirt::find_async_job(domain.get_uuid());
+    if (job == "save") {
+      open_stop_records(arguments, domain).store_save_mark(disk);
+    } else if (job && job != "start" && job != "migration in") {
+      open_stop_records(arguments, domain).remove_save_mark(disk);
+    }
+  }
+}
+
 void detach_disks(const Arguments& arguments, const Domain& domain) {
   const std::vector<std::string> disks = libvirt::list_claimed_disks(domain.get_uuid());
   if (disks.empty()) {
@@ -209,7 +244,8 @@ void detach_disks(const Arguments& arguments, const Domain& domain) {
   std::vector<std::string> problems;
   for (const std::string& disk : disks) {
     try {
-      if (attachments.detach_disk(disk, libvirt::get_linked_socket(disk))) {
+      if (attachments.detach_disk(disk, libvirt::get_linked_socket(disk),
+                                  records.has_save_mark(disk))) {
         records.remove_socket(disk);
       }
     } catch (const Failure& failure) {
@@ -223,7 +259,7 @@ void detach_disks(const Arguments& arguments, const Domain& domain) {
 
 void run_hook(const Arguments& arguments) {
   const std::string& operation =
-      arguments.get_choice("OPERATION", {"migrate", "restore", "prepare", "release"});
+      arguments.get_choice("OPERATION", {"migrate", "restore", "prepare", "stopped", "release"});
   Domain domain(read_file("/dev/stdin"));
   if (operation == "migrate") {
     mark_migration(domain);
@@ -231,6 +267,8 @@ void run_hook(const Arguments& arguments) {
     check_restore(arguments, domain);
   } else if (operation == "prepare") {
     attach_disks(arguments, domain);
+  } else if (operation == "stopped") {
+    record_save(arguments, domain);
   } else {
     detach_disks(arguments, domain);
   }
@@ -239,10 +277,11 @@ void run_hook(const Arguments& arguments) {
 }  // namespace
 
 Command create_libvirt_hook_command() {
-  return {"libvirt-hook",
-          "Attach or detach the disks of the domain on standard input; libvirt runs this",
-          {{"OPERATION", "migrate, restore, prepare or release", Parameter::Kind::kRequired}},
-          run_hook};
+  return {
+      "libvirt-hook",
+      "Attach or detach the disks of the domain on standard input; libvirt runs this",
+      {{"OPERATION", "migrate, restore, prepare, stopped or release", Parameter::Kind::kRequired}},
+      run_hook};
 }
 
 }  // namespace flowdisk

@@ -1,6 +1,7 @@
 #include "libvirt/domain.h"
 
 #include <algorithm>
+#include <fstream>
 #include <sstream>
 
 #include "config/failure.h"
@@ -25,7 +26,9 @@ std::string parse_disk(const pugi::xml_node& disk, const Path& path) {
     throw Failure("disk '{}': expected <disk type='vhostuser'>, got type='{}'", name,
                   disk.attribute("type").value());
   }
-  if (!disk.child("source").child("reconnect").attribute("enabled").as_bool()) {
+  // QEMU does not reconnect with a timeout of 0.
+  const pugi::xml_node reconnect = disk.child("source").child("reconnect");
+  if (!reconnect.attribute("enabled").as_bool() || reconnect.attribute("timeout").as_uint() == 0) {
     throw Failure(
         "disk '{}': expected <reconnect enabled='yes' timeout='1'/> in <source>, without which "
         "the disk stops when the host agent restarts",
@@ -51,6 +54,28 @@ Path resolve_link_path(Path path) {
   return {};
 }
 
+Path get_status_directory() {
+  // Only a libvirtd without privileges has this directory.
+  const Path session_directory = Path(kStatusDirectory) / "run";
+  return std::filesystem::is_directory(session_directory) ? session_directory : kStatusDirectory;
+}
+
+std::optional<std::string> find_status_xml(const std::string& uuid) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(get_status_directory(), error)) {
+    if (entry.path().extension() != ".xml") {
+      continue;
+    }
+    // The file of another domain may vanish at any time.
+    std::string xml;
+    std::getline(std::ifstream(entry.path()), xml, '\0');
+    if (xml.contains("<domstatus") && Domain(xml).get_uuid() == uuid) {
+      return xml;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Domain::Domain(const std::string& xml) {
@@ -65,10 +90,10 @@ Domain::Domain(const std::string& xml) {
 
 std::string Domain::get_name() const { return root_.child_value("name"); }
 
-std::string Domain::get_pid_file() const {
-  // Only a libvirtd without privileges has that directory.
-  const bool is_session = std::filesystem::is_directory(Path(kStatusDirectory) / "run");
-  return fmt::format("{}/{}{}.pid", kStatusDirectory, is_session ? "run/" : "", get_name());
+std::string Domain::get_pid_file() const { return get_status_directory() / (get_name() + ".pid"); }
+
+std::string Domain::get_async_job() const {
+  return root_.parent().child("job").attribute("async").value();
 }
 
 std::string Domain::get_uuid() const {
@@ -121,17 +146,13 @@ std::string Domain::format_xml() const {
 }
 
 bool has_unplugged_disk(const std::string& uuid, const std::string& disk) {
-  std::error_code error;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(kStatusDirectory, error)) {
-    if (entry.path().extension() != ".xml") {
-      continue;
-    }
-    if (const std::string xml = read_file(entry.path());
-        xml.contains("<domstatus") && Domain(xml).get_uuid() == uuid) {
-      return std::ranges::count(Domain(xml).list_disks(), disk) == 0;
-    }
-  }
-  return false;
+  const std::optional<std::string> xml = find_status_xml(uuid);
+  return xml && std::ranges::count(Domain(*xml).list_disks(), disk) == 0;
+}
+
+std::optional<std::string> find_async_job(const std::string& uuid) {
+  const std::optional<std::string> xml = find_status_xml(uuid);
+  return xml ? std::optional(Domain(*xml).get_async_job()) : std::nullopt;
 }
 
 }  // namespace flowdisk::libvirt

@@ -28,7 +28,22 @@ class StopRecords {
 
   void remove_socket(const std::string& disk) const { std::filesystem::remove(get_path(disk)); }
 
+  /// The mark says that the domain's last run on this host ended in a save. A failed start keeps
+  /// it.
+  void store_save_mark(const std::string& disk) const {
+    create_directory_tree(directory_);
+    write_private_file(get_save_mark_path(disk), "saved\n");
+  }
+  bool has_save_mark(const std::string& disk) const {
+    return std::filesystem::exists(get_save_mark_path(disk));
+  }
+  void remove_save_mark(const std::string& disk) const {
+    std::filesystem::remove(get_save_mark_path(disk));
+  }
+
  private:
+  Path get_save_mark_path(const std::string& disk) const { return get_path(disk + "+saved"); }
+
   const Path directory_;
   const std::string uuid_;
 };

@@ -1,6 +1,7 @@
 // Attaching disks.
 #include "manager/api_handlers.h"
 #include "manager/export_generation.h"
+#include "manager/metadata_restore.h"
 #include "manager/restore_guard.h"
 
 namespace flowdisk {
@@ -313,6 +314,36 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   Json::array_t exports_;
 };
 
+/// Only the last host of a disk knows of a resize after the restored backup.
+bool is_size_unconfirmed(const LeaderState& state, const pb::DiskRecord& disk) {
+  return has_restored_owner(disk) &&
+         ((!disk.host().empty() && !state.reconciler.has_inventory(disk.host())) ||
+          !check_no_unreported_owner(state, disk));
+}
+
+/// The image of a saved VM does not name its attachment, so it may be that of any fenced host.
+Result<Json> check_saved_vm(const ApiCall& call) {
+  FieldReader fields(call.input);
+  fields.require_fields({"host"});
+  const std::string host = fields.read_name("host");
+  const bool has_saved_vm = fields.read_flag("has_saved_vm");
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  FLOWDISK_RETURN_IF_ERROR(authorize_host(call, host, /*is_forced=*/false));
+  const auto stored = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(stored);
+  const pb::DiskRecord& disk = **stored;
+  if (disk.fenced_hosts().empty() ||
+      (has_saved_vm && host == (disk.host().empty() ? disk.previous_host() : disk.host()))) {
+    return describe_nothing(call);
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the saved VM may be fenced, because host {0} has lost disk {1} by force; "
+                    "delete every image of that host's VM, and run 'flowdisk disk detach {2} "
+                    "--host {3}'",
+                    quote_text(disk.fenced_hosts(0)), quote_text(disk.name()), disk.name(),
+                    disk.fenced_hosts(0));
+}
+
 bool read_needs_vhost_user(FieldReader& fields) {
   return fields.read_choice("protocol", kProtocols) == "vhost-user";
 }
@@ -369,7 +400,15 @@ void attach_disk(const ApiCall& call, ReplyCallback reply) {
   if (!request) {
     return reply(std::unexpected(request.error()));
   }
-  auto on_done = [reply = std::move(reply)](const Result<Json>& exports) mutable {
+  const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+  const bool needs_warning =
+      request->is_forced && disk != nullptr && is_size_unconfirmed(call.state, *disk);
+  auto on_done = [needs_warning, reply = std::move(reply)](Result<Json> exports) mutable {
+    if (exports && needs_warning) {
+      exports->front()["warning"] =
+          "the disk has the size of the restored backup until its previous host connects; repeat "
+          "any later resize before its VM starts";
+    }
     reply(exports ? Result<Json>(exports->front()) : exports);
   };
   auto start_attachment = [&call, request = *request,
@@ -385,6 +424,8 @@ void attach_disk(const ApiCall& call, ReplyCallback reply) {
     start_attachment(describe_nothing(call));
   }
 }
+
+void check_vm_restore(const ApiCall& call, ReplyCallback reply) { reply(check_saved_vm(call)); }
 
 void attach_disks(const ApiCall& call, ReplyCallback reply) {
   auto requests = parse_bulk_requests(call.input);

@@ -21,6 +21,8 @@ struct DetachRequest {
   bool is_forced = false;
   /// The request has no effect unless `is_writable_source` holds for `host`.
   bool is_for_return_migration = false;
+  /// A fenced VM of `host` may continue from its image, so `host` stays fenced.
+  bool has_saved_vm = false;
   /// Of the request for the hosts' client reports.
   uint64_t report_request_id = 0;
   /// Runs once the detachment is committed or refused.
@@ -101,7 +103,11 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   }
   pb::DiskRecord disk = before;
   const bool ends_export = !list_detached_hosts(&disk, request).empty();
-  if (!request.is_for_return_migration && remove_fenced_host(disk, host) && !ends_export) {
+  if (request.has_saved_vm && !ends_export) {
+    return {};
+  }
+  if (!request.is_for_return_migration && !request.has_saved_vm && remove_fenced_host(disk, host) &&
+      !ends_export) {
     change.put_disk(disk);
     change.add_event(
         pb::EventRecord::DISK_DETACHED, call.client.name, disk,
@@ -203,6 +209,7 @@ void start_detachment(const ApiCall& call, DetachRequest request, ReplyCallback 
 void detach_disk(const ApiCall& call, ReplyCallback reply) {
   FieldReader fields(call.input);
   DetachRequest request{fields.read_name("host"), fields.read_flag("force")};
+  request.has_saved_vm = fields.read_flag("has_saved_vm");
   fields.add_result(authorize_host(call, request.host, request.is_forced));
   if (const Result<> valid = fields.finish(); !valid) {
     return reply(std::unexpected(valid.error()));

@@ -22,6 +22,18 @@ bool is_newer(const pb::Attachment& attachment, const std::string& host,
            (attachment.size_bytes() > disk.size_bytes() || disk.is_awaiting_share())));
 }
 
+/// Returns true if `attachment` may be the last one before the restore, and has a larger size. It
+/// may have ended by force since.
+bool has_lost_resize(const pb::Attachment& attachment, const pb::DiskRecord& disk) {
+  const uint32_t last_epoch =
+      has_restored_owner(disk) ? disk.attach_epoch() : disk.restored_attach_epoch();
+  // See `assume_unreported_owner`.
+  const bool is_last_epoch_unknown = last_epoch + 1 == disk.attach_epoch_floor();
+  return attachment.size_bytes() > disk.size_bytes() &&
+         attachment.attach_epoch() < disk.attach_epoch_floor() &&
+         (attachment.attach_epoch() >= last_epoch || is_last_epoch_unknown);
+}
+
 /// The host enforces a share of an aggregated policy already, and must not wait for a new one.
 void adopt_share(const pb::Attachment& attachment, pb::DiskRecord& disk) {
   // Below every policy's revision, so that the share is computed again.
@@ -270,6 +282,14 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
         adopt_share(attachment, *disk);
       }
       change.put_disk_and_revoke(*disk, disk->attach_epoch());
+    } else if (disk && has_lost_resize(attachment, *disk) &&
+               written_names.insert(disk->name()).second) {
+      disk->set_size_bytes(std::min(attachment.size_bytes(), kMaxDiskBytes));
+      change.put_disk(*disk);
+      change.add_event(pb::EventRecord::DISK_CHANGED, manager_name_, *disk,
+                       fmt::format("resized disk {} to {} bytes, as it was before the restore",
+                                   disk->name(), disk->size_bytes()),
+                       host);
     }
   }
   // The servers miss a revocation that etcd held for less than their poll interval.

@@ -148,6 +148,41 @@ def test_saved_domain_is_restored_unless_it_was_fenced(cluster, directory, hosts
     hosts[0].run_virsh("start", "payments", "--force-boot")
 
 
+def test_image_of_a_fenced_vm_is_refused_on_another_host(cluster, directory, hosts):
+    fenced, successor, third = hosts
+    domain = write_domain(directory)
+    fenced.run_virsh("create", domain)
+    cluster.attach_disk("payments", "host-1", force=True)
+    successor.run_virsh("create", domain)
+    fenced.run_virsh("save", "payments", directory / "fenced.image")
+    expect_refusal(fenced.run_virsh("create", domain, check=False), 'attached to host "host-1"')
+    successor.run_virsh("save", "payments", directory / "successor.image")
+    successor.run_virsh("restore", directory / "successor.image")
+    successor.run_virsh("destroy", "payments")
+    for host in (successor, third):
+        result = host.run_virsh("restore", directory / "fenced.image", check=False)
+        expect_refusal(result, "may be fenced")
+
+    cluster.run("disk", "detach", "payments", host="host-0")
+    successor.run_virsh("create", domain)
+    successor.run_virsh("save", "payments", directory / "successor.image")
+    third.run_virsh("restore", directory / "successor.image")
+    assert list_exports(cluster) == [("host-2", 1)]
+
+
+def test_restore_without_a_manager_needs_the_host_that_saved(cluster, directory, hosts):
+    image = directory / "payments.image"
+    hosts[0].run_virsh("create", write_domain(directory))
+    cluster.control("kill", "manager-0")
+    hosts[0].run_virsh("save", "payments", image)
+    hosts[0].run_virsh("restore", image)
+    cluster.control("start", "manager-0")
+    cluster.attach_disk("payments", "host-1", force=True)
+    cluster.control("kill", "manager-0")
+    hosts[0].run_virsh("save", "payments", image)
+    expect_refusal(hosts[1].run_virsh("restore", image, check=False), "no leading manager")
+
+
 def test_aborted_migration_leaves_the_disk_on_the_source(cluster, directory, hosts):
     first, second, _ = hosts
     first.run_virsh("create", write_domain(directory))
@@ -242,6 +277,7 @@ def test_release_waits_until_a_restarted_agent_expects_no_client(cluster, direct
     "old, new, message",
     [
         ('enabled="yes"', 'enabled="no"', "expected <reconnect enabled='yes'"),
+        ('timeout="1"', 'timeout="0"', "expected <reconnect enabled='yes' timeout='1'/>"),
         ('type="vhostuser"', 'type="network"', "expected <disk type='vhostuser'>"),
         ("payments.sock", "payments.vblk", "expected /run/flowdisk-libvirt/DISK.sock"),
         ("payments.sock", "a/b.sock", "expected /run/flowdisk-libvirt/DISK.sock"),

@@ -92,6 +92,22 @@ TEST_F(RestoreSafety, ServerSavesAGroupEpochBeforeItStoresDataOfIt) {
   }
 }
 
+TEST_F(RestoreSafety, ForcedAttachmentKeepsALaterResize) {
+  SimDisk& disk = add_written_disk();
+  backup = read_metadata(cluster);
+  call_api("POST", "/v1/disks/vm/resize", {{"size_bytes", 64 * kMiB}});
+  cluster.run_for(1s);
+  disk.get_client().close();
+  cluster.get_host(0).crash();
+  restore_backup();
+  const Json reply = call_api("POST", "/v1/disks/vm/attach", {{"host", "host-1"}, {"force", true}});
+  EXPECT_THAT(reply.value("warning", ""), HasSubstr("repeat any later resize"));
+  cluster.get_host(0).start();
+  cluster.run_for(5s);
+  EXPECT_EQ(call_api("GET", "/v1/disks/vm").at("size_bytes"), 64 * kMiB);
+  EXPECT_EQ(call_api("GET", "/v1/disks/vm").at("host"), "host-1");
+}
+
 TEST_F(RestoreSafety, HostAcceptsTheRestoredMapAlthoughItHoldsALaterOneThanTheServers) {
   SimDisk& disk = add_written_disk();
   backup = read_metadata(cluster);

@@ -10,5 +10,4 @@ Found by an independent test of guests (model-labelled).
   `test_domain_migrates_from_a_host_that_was_fenced`.
 - **Cost:** A start asks the manager once even if the disk is attached. A domain that started without a manager on a formerly fenced host must restart
   before it migrates.
-- **Limits:** The deletion is refused only after a domain of the disk has started or migrated under this version. An image of `virsh save` carries no
-  identity of its attachment, so its restore on another host is not checked.
+- **Limits:** The deletion is refused only after a domain of the disk has started or migrated under this version. [VM-27](VM-27-fenced-image-on-another-host.md) covers a restore on another host.

@@ -26,7 +26,6 @@ None of these has been run or traced.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.
 - One simulator seed of 1,500 had an attachment that never completed.
 - `PUT /v1/servers` accepts a port with a leading zero as another address.
-- `record_history.py` gets `ENOSPC` without a fault, probably because its write-zeroes now allocate (VM-11).
 
 # Regressions from the fixes of guests, limits and migrations
 
@@ -49,3 +48,23 @@ Causes and fixes come from reading the code, and no fix was built.
 - **Runs:** 2 of 2: no reply in 25 s (B3). 88abd4d replied at once.
 - **Cause:** LIMIT-1 defers the reply to a write, VM-3 makes the connection's next overlapping write wait for that reply, and VM-4 makes the read wait for the second write.
 - **Fix:** let a read pass a write of an open connection that has not been submitted, and wait only for those of closed connections.
+
+## FAIL-8: An MTU mismatch on one rack's uplink evicts the healthy rack
+- **Found by:** an independent test of replication (model-labelled).
+- **Runs:** 3 of 6 faults in both directions stalled I/O until they ended, after 25 to 30 s (B3, A11). The others took 8 to 11 s. 88abd4d has it too. An uplink that dropped everything cost 1.3 s, 11 times.
+- **Cause:** `NetworkProbe` moves on to a peer in its own rack, so every server finds its own network healthy. `probe_successor` (src/server/speed_monitor.cc) then blames the next
+  server across the uplink, on both sides. The hosts' echo of FAIL-4 applies only with two machines, and never to `drop_report_time_`. A rack's servers are evicted one by one, 4 s apart.
+- **Fix:** a server that most hosts reach with large echoes ignores such a report, and one that they do not reach makes none and reports itself.
+
+## FAIL-9: A rack behind a firewall that sends resets evicts the healthy rack
+- **Found by:** an independent test of replication (model-labelled).
+- **Runs:** 2 of 2 runs of the script, and about one fault in four, stalled until the fault ended after 30 s (B3, A1). 88abd4d has it too. A firewall that dropped cost 1.3 s.
+- **Cause:** a refused connection sets `has_exited`, and `is_contested` (src/server/failure_detection.cc) skips such peers. The hosts are not asked, and the first commit wins, as in FAIL-2.
+- **Fix:** contest these evictions too. A side that the hosts reach loses only one echo's round trip.
+
+## FAIL-10: A read that hangs on a last full copy prevents the merge
+- **Found by:** an independent test of replication (model-labelled).
+- **Runs:** 2 of 2 waited for the whole 40 s of the media error (B3, A1, A7). 88abd4d has it too. With that server paused as well, the read took 2.1 s.
+- **Cause:** `is_replaceable` (src/server/failure_detection.cc) counts a group that needs a merge as unavailable, and `redirect_late_read` needs a complete member. The catch-up
+  waits for the same sector, and the substitute yields to the catch-up, so neither becomes complete.
+- **Fix:** count a group for which `plan_merge` succeeds as available, and let the evicted server rejoin only if that merge has not started after a timeout.

@@ -159,6 +159,9 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
   }
   if (is_new_epoch) {
     stored_.clear_is_counter_uncertain();
+  } else if (!previous.is_standby() && !is_draining_ && attachment.is_predecessor_released() &&
+             !previous.is_predecessor_released()) {
+    pipeline_.get_gate().correct_lead(get_predecessor_lead());
   }
   if (!previous.is_standby() && (attachment.is_standby() || is_new_epoch)) {
     pending_open_.reset();
@@ -300,7 +303,8 @@ void AttachedDisk::acquire_ownership() {
   if (stored_.session_counter() == 0) {
     // A guest may have brought unread replies from a connection that the predecessor has forgotten.
     LimitGate& gate = pipeline_.get_gate();
-    gate.restart(std::max(get_predecessor_lead(), gate.compute_lead()));
+    gate.restart(gate.compute_lead());
+    gate.assume_lead(get_predecessor_lead());
   }
   if (!stored_.has_covered_session_counter()) {
     stored_.set_covered_session_counter(stored_.session_counter());
@@ -430,8 +434,7 @@ void AttachedDisk::handle_exclusive() {
 void AttachedDisk::resume_replies() {
   LimitGate& gate = pipeline_.get_gate();
   if (gate.is_suspended() && gate.is_limited()) {
-    gate.restart(std::max(gate.compute_lead(),
-                          OwnershipLease::compute_remaining_lead(gate.compute_worst_lead())));
+    gate.assume_lead(OwnershipLease::compute_remaining_lead(gate.compute_worst_lead()));
   }
   gate.set_suspended(false);
 }

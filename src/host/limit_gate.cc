@@ -29,7 +29,22 @@ void LimitGate::restart(Duration lead) {
   const Time now = loop_.now();
   limiter_.restart(lead, now);
   start_time_ = wait_end_time_ = now + lead;
+  known_start_time_ = start_time_;
   lead_bound_.start_countdown(lead);
+}
+
+void LimitGate::assume_lead(Duration lead) {
+  const std::optional<Time> known_start_time = known_start_time_;
+  restart(std::max(lead, compute_lead()));
+  known_start_time_ = known_start_time;
+}
+
+void LimitGate::correct_lead(Duration lead) {
+  lead = std::max(lead, known_start_time_ ? *known_start_time_ - loop_.now() : compute_lead());
+  if (is_suspended_ || loop_.now() + lead < start_time_) {
+    restart(lead);
+    set_suspended(false);
+  }
 }
 
 void LimitGate::set_suspended(bool is_suspended) {
@@ -98,6 +113,9 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   if (is_reply && (is_suspended_ || !lead_bound_.ensure_covers(compute_max_lead(cost)))) {
     return pb::FlowReport::THROTTLE_LIMIT;
   }
+  if (is_reply) {
+    known_start_time_.reset();
+  }
   limiter_.charge(stage, cost, now);
   return pb::FlowReport::THROTTLE_NONE;
 }
@@ -140,6 +158,7 @@ void LimitGate::record_reply(frontend::Client& client, RequestCost cost) {
 
 void LimitGate::record_inherited_reply(frontend::Client& client, RequestCost cost) {
   const Time now = loop_.now();
+  known_start_time_.reset();
   limiter_.postpone_replies(cost, now - 2 * kLedgerWindow, now);
   record_reply(client, cost);
 }
@@ -178,6 +197,7 @@ void LimitGate::postpone_unseen_replies(Delivery& delivery, Time now) {
   if (delivery.unseen_replies.empty() || delivery.unseen_replies.front().time >= now - kMargin) {
     return;
   }
+  known_start_time_.reset();
   for (Reply& reply : delivery.unseen_replies) {
     limiter_.postpone_replies(reply.cost, std::exchange(reply.time, now), now);
   }

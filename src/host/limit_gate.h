@@ -21,6 +21,10 @@ class LimitGate {
   bool is_limited() const { return limiter_.is_limited(); }
   /// Empties the budgets, and admits nothing for `lead`.
   void restart(Duration lead);
+  /// Like `restart` with at least the present lead, for a predecessor whose lead is unknown.
+  void assume_lead(Duration lead);
+  /// Replaces the assumed leads since `restart` by the predecessor's `lead`. Ends a suspension.
+  void correct_lead(Duration lead);
   /// Returns the end of the delay that `restart` imposed.
   Time get_start_time() const { return start_time_; }
 
@@ -95,6 +99,8 @@ class LimitGate {
   Limiter limiter_;
   LeadBound lead_bound_;
   Time start_time_;
+  /// `start_time_` without the assumed leads. No value once another charge has followed those.
+  std::optional<Time> known_start_time_;
   /// The end of the latest wait that the limiter imposed on replies.
   Time wait_end_time_;
   /// Of the latest reply at the limiter, if that refused it.

@@ -247,8 +247,12 @@ void AttachmentFeed::handle_status(const std::string& host, const pb::Attachment
       disk->host().empty() ? disk->attach_epoch() : get_previous_attach_epoch(*disk);
   if (has_no_session && host == disk->previous_host() && status.attach_epoch() >= previous_epoch) {
     if (status.released_attach_epoch() == previous_epoch) {
-      state.released_attach_epoch = previous_epoch;
       state.limiter_state = status.limiter_state();
+      // A release after the timeout still shortens the new owner's wait.
+      if (std::exchange(state.released_attach_epoch, previous_epoch) != previous_epoch &&
+          host == disk->standby_host()) {
+        mark_changed(disk->host(), disk->id());
+      }
     }
     if (host == state.releasing_host) {
       end_release(disk->id());

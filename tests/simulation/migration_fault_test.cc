@@ -1,6 +1,7 @@
 // A live migration keeps one writer, applies each write once and never fails the running VM.
 #include <cerrno>
 
+#include "check/limits.h"
 #include "simulation/host_support.h"
 #include "simulation/open_bug.h"
 
@@ -238,6 +239,33 @@ TEST_F(MigrationFault, DrainThatWaitsForTheLimitIsNotFenced) {
   EXPECT_EQ(show_disk().at("attach_epoch"), 3);
 }
 
+TEST_F(MigrationFault, LimitedDiskContinuesBetweenPausesOfBothAgents) {
+  attach_both_hosts(/*limit=*/500);
+  destination->submit_request(RequestType::kRead, kSector);
+  submit_source_write();
+  pause_node(cluster, cluster.get_host(0), 4s);
+  cluster.run_for(2s);
+  pause_node(cluster, cluster.get_host(1), 4s);
+  EXPECT_TRUE(destination->is_idle());
+  EXPECT_EQ(source_errno, 0);
+}
+
+TEST_F(MigrationFault, LateReleasePassesOnTheLeadOfTheLimit) {
+  attach_both_hosts(/*limit=*/400);
+  Workload workload(cluster.get_client_environment().process, *destination,
+                    {.queue_depth = 16, .write_share = 0, .range = {0, kMiB}});
+  cluster.get_host(0).set_paused(true);
+  source->submit_request(RequestType::kRead, {0, 14 * kMiB});
+  cluster.run_for(2900ms);
+  cluster.get_host(1).set_paused(true);
+  pause_node(cluster, cluster.get_host(0), 200ms);
+  pause_node(cluster, cluster.get_host(1), 500ms);
+  ASSERT_TRUE(source->is_idle());
+  EXPECT_GT(measure_rate(cluster, *disk, 5s), 0);
+  cluster.run_for(5s);
+  EXPECT_EQ(check::check_limits(disk->get_record()).exceeded_count, 0);
+}
+
 TEST_F(MigrationFault, DelayedSessionOpensBeforeTheOwnershipMovesAgain) {
   attach_both_hosts();
   cluster.get_host(1).state_file.save_latency = {1s, 1001ms};
@@ -307,6 +335,33 @@ TEST_F(MigrationFault, DestinationServesWithoutAManager) {
   cluster.get_manager(0).start();
   EXPECT_TRUE(cluster.wait_until([&] { return destination->is_idle(); }, 10s));
   expect_unless_open_bug("MOVE-7", is_served, testing::IsTrue());
+}
+
+TEST_F(MigrationFault, OnlyOneHostWritesAcrossAManagerOutage) {
+  attach_both_hosts();
+  crash_managers(cluster);
+  const bool has_destination_written = write_sector(*destination);
+  EXPECT_NE(write_sector(*source), has_destination_written);
+  cluster.get_manager(0).start();
+  EXPECT_TRUE(cluster.wait_until([&] { return destination->is_idle(); }, 10s));
+  EXPECT_FALSE(write_sector(*source));
+}
+
+TEST_F(MigrationFault, DetachedSourceWithoutAManagerLeavesTheDiskToTheDestination) {
+  attach_both_hosts();
+  overwrite_on_destination();
+  block_manager_link("host-0");
+  call_api_checked(cluster, "POST", "/v1/disks/vm/detach", {{"host", "host-0"}, {"force", true}});
+  EXPECT_FALSE(read_sector(*source));
+  EXPECT_TRUE(write_sector(*destination));
+}
+
+TEST_F(MigrationFault, DestinationReadWithoutAManagerLeavesTheSourceWriting) {
+  attach_both_hosts();
+  block_manager_link("host-1");
+  destination->submit_request(RequestType::kRead, kSector);
+  cluster.run_for(10s);
+  EXPECT_TRUE(write_sector(*source));
 }
 
 TEST(MigrationUnderLoad, TransferOvertakesABulkCreation) {

@@ -85,6 +85,17 @@ Result<> DamageMonitor::check_not_awaited(std::string_view name) const {
                         name, damage.disk_name);
     }
   }
+  const pb::ClusterMap& map = state_.pool.get_map();
+  for (const auto& [other_name, server] : index_servers(map)) {
+    const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+    if (other_name != name && entry.is_up() && entry.store_id() != 0 &&
+        find_report(state_.pool, server) == nullptr) {
+      return make_error(ErrorCode::kConflict,
+                        "server '{}' has not reported to this manager whether a repair waits for "
+                        "server '{}'; retry, or abandon that server with accept_data_loss",
+                        other_name, name);
+    }
+  }
   return {};
 }
 

@@ -20,7 +20,8 @@ class DamageMonitor {
   explicit DamageMonitor(LeaderState& state);
 
   void add_problems(std::vector<std::string>& problems) const;
-  /// Fails while the repair of unreadable data waits for the server `name`.
+  /// Fails while the repair of unreadable data waits for the server `name`, or a server that is
+  /// up has not reported.
   Result<> check_not_awaited(std::string_view name) const;
 
  private:

@@ -63,6 +63,25 @@ TEST(DelayedRepair, RefusesTheRemovalOfTheServerWithTheOnlyIntactCopy) {
   EXPECT_TRUE(cluster.read_block());
 }
 
+TEST(DelayedRepair, ANewLeaderGivesUpNoServerBeforeEveryOtherHasReported) {
+  SingleGroupCluster cluster;
+  cluster.leave_intact_copy_on_down_substitute();
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-2/drain").status, 200);
+  for (const char* name : {"server-0", "server-3"}) {
+    cluster.get_network().block_both_ways({name, "manager-0"});
+  }
+  cluster.get_manager(0).restart();
+  EXPECT_THAT(cluster.call_api("DELETE", "/v1/servers/server-2").body.dump(),
+              HasSubstr("server 'server-0' has not reported"));
+  EXPECT_THAT(cluster.call_api("POST", "/v1/servers/server-2/abandon").body.dump(),
+              HasSubstr("server 'server-0' has not reported"));
+  cluster.get_network().heal_all();
+  cluster.get_server(2).start();
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.call_api("DELETE", "/v1/servers/server-2").status / 100, 2);
+  EXPECT_TRUE(cluster.read_block());
+}
+
 TEST(DelayedRepair, FailsNoRead) {
   SingleGroupCluster cluster;
   cluster.leave_intact_copy_on_down_substitute();

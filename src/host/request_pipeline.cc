@@ -529,9 +529,18 @@ Time RequestPipeline::get_server_wait_start_time(Time now) const {
 }
 
 Duration RequestPipeline::measure_wait(Time now) const {
-  return now - std::min({held_.empty() ? now : held_.front().arrival_time,
-                         held_replies_.empty() ? now : held_replies_.front().dispatch_time,
-                         get_server_wait_start_time(now)});
+  Time start_time = held_.empty() ? now : held_.front().arrival_time;
+  // With limits, a wait for an overlapping request may be one for the limit.
+  if (!gate_.is_limited()) {
+    for (const Entry& entry : dispatched_) {
+      if (!entry.step) {
+        start_time = std::min(start_time, entry.request.blocked_time.value_or(now));
+      }
+    }
+  }
+  return now -
+         std::min({start_time, held_replies_.empty() ? now : held_replies_.front().dispatch_time,
+                   get_server_wait_start_time(now)});
 }
 
 void RequestPipeline::add_flow_statistics(pb::FlowReport& report, Time now) {

@@ -108,6 +108,13 @@ TEST_F(DiagnosisTest, DeepQueueInABusyPoolIsNoStall) {
   EXPECT_EQ(diagnosis["bottleneck"], "fair_share");
 }
 
+TEST_F(DiagnosisTest, DeepQueueOfOverlappingWritesInABusyPoolIsNoStall) {
+  cluster.add_disk({.host = 1}).start_workload({.queue_depth = 32, .sizes = {{64 * kKiB}}});
+  const Json diagnosis = run_workload({.queue_depth = 64, .write_share = 1, .sizes = {{kMiB}}});
+  EXPECT_GT(diagnosis["flow"]["wait_seconds"], 2) << diagnosis;
+  EXPECT_EQ(diagnosis["bottleneck"], "fair_share") << diagnosis;
+}
+
 TEST_F(DiagnosisTest, SlowDevice) {
   cluster.get_server(2).get_role().set_model_speed(0.55);
   const Json diagnosis = run_workload({.queue_depth = 32, .write_share = 1});

@@ -4,6 +4,7 @@
 #include "sim/cluster/stored_data.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
+#include "store/format.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -222,6 +223,42 @@ TEST(DamagedLog, ATransientErrorOfItsSealErasesNoCommitWithACorruptBlock) {
   EXPECT_TRUE(server.is_serving());
   cluster.move_disk();
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+// The procedure of docs/operations.md.
+TEST(DamagedLog, AnUnreadableLastCommitOnBothPartnersCostsOnlyThatCommit) {
+  SimCluster cluster({.layout = {.group_count = 1}});
+  SimDisk& intact_disk = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(intact_disk.write_range({0, kMiB}));
+  cluster.run_for(2s);
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(cluster.add_disk({.host = 1}).write_range({0, kUnitBytes}));
+  const std::array servers{&cluster.get_server(0), &cluster.get_server(1)};
+  for (ServerNode* server : servers) {
+    ASSERT_TRUE(
+        cluster.get_metadata().commit_now(server->get_role().create_final_transaction().value()));
+    server->crash();
+    // The operator has zeroed each page that the server has named.
+    const ByteRange commit = list_log_tail(server->device)[1];
+    DeviceImage image = server->device.get_durable_image();
+    for (const uint64_t offset :
+         {commit.offset, commit.end() - kStorageAlignment, store::kSyncMarkOffset}) {
+      ASSERT_EQ(image.erase(offset / kStorageAlignment), 1);
+    }
+    server->device.restore_image(image);
+  }
+  for (ServerNode* server : servers) {
+    server->start();
+    cluster.run_for(15s);
+  }
+  ASSERT_FALSE(servers[1]->is_serving());
+  EXPECT_FALSE(intact_disk.read_range({0, kUnitBytes}, 5s));
+  const ApiResult reply =
+      cluster.call_api("POST", "/v1/servers/server-1/abandon", {{"accept_data_loss", true}});
+  ASSERT_EQ(reply.status / 100, 2) << reply.body;
+  EXPECT_TRUE(intact_disk.read_range({0, kMiB}));
+  EXPECT_TRUE(cluster.wait_until_replicated());
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST(TransientMediaError, OnTheLastCopyLosesNothing) {

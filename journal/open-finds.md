@@ -23,6 +23,7 @@ None of these has been run or traced.
 - A second process that recovers a live shared volume might mark the running server's store as outdated (`permit_truncation`).
 - `check_not_awaited` has no reports just after a manager's failover.
 - The recorded positions may refuse the documented repair of an unreadable end of the log.
+- A fenced VM's `virsh save` image is not checked when it is restored on another host (VM-1). The hook accepts `<reconnect timeout='0'>`.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.
 - One simulator seed of 1,500 had an attachment that never completed.
 - `PUT /v1/servers` accepts a port with a leading zero as another address.

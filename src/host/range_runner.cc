@@ -93,7 +93,7 @@ bool RangeRunner::start_step(JobList::iterator job) {
   if (!job->plan || (job->plan->uses_allocation_map() && !job->is_confirmed)) {
     return start_query(job);
   }
-  const std::optional<RangeStep> step = job->plan->take_step(allocation_map_);
+  const std::optional<RangeStep> step = job->plan->take_step(*pool_.get_map(), allocation_map_);
   if (step) {
     submit_step(job, *step);
   }

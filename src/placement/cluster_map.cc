@@ -188,6 +188,12 @@ std::vector<ServerDescription> describe_servers(const pb::ClusterMap& map) {
   return servers;
 }
 
+bool has_down_server(const pb::ClusterMap& map) {
+  return std::ranges::any_of(map.servers(), [](const pb::ServerEntry& server) {
+    return !server.is_up() && server.mode() != pb::ServerEntry::REMOVED;
+  });
+}
+
 bool has_joined_server(const pb::ClusterMap& map) {
   return std::ranges::any_of(map.servers(),
                              [](const auto& entry) { return entry.store_id() != 0; });

@@ -111,11 +111,22 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   remove_down_members(map, group);
   if (std::ranges::count_if(group.members(), is_full_copy) == 1) {
     // No other copy is left to verify against.
-    std::ranges::find_if(*group.mutable_members(), is_full_copy)->set_state(pb::Member::COMPLETE);
+    pb::Member& member = *std::ranges::find_if(*group.mutable_members(), is_full_copy);
+    if (member.state() == pb::Member::UNVERIFIED) {
+      member.set_state(pb::Member::COMPLETE);
+      group.set_needs_tombstones(true);
+    }
   }
   remove_surplus_members(map, group);
   remove_leaving_partial_copies(map, group);
   add_backfilling_members(map, group, group.home_servers());
+}
+
+/// Returns true while a server may still offer writes that the complete members lack. Any server
+/// that is down may return as a member, and a member offers its writes before it is complete.
+bool may_restore_writes(const pb::ClusterMap& map, const pb::Group& group) {
+  return !group.has_accepted_loss() &&
+         (count_live_copies(map, group) < group.members_size() || has_down_server(map));
 }
 
 void add_substitutes(pb::ClusterMap& map) {
@@ -163,6 +174,7 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
       group.clear_unused_epoch();
     }
     drop_redundant_holdings(group);
+    group.set_needs_tombstones(group.needs_tombstones() && may_restore_writes(next, group));
     if (group.SerializeAsString() != previous_group.SerializeAsString()) {
       group.set_revision(next.epoch());
       group.set_holdings_revision(group.holdings().empty() ? 0 : next.epoch());

@@ -265,6 +265,9 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
     entry.set_merging_incarnation(request.incarnation);
     set_store_position(entry, request.recovered_position);
     entry.set_boot_id(request.boot_id);
+  } else if (entry.durable_position() == kUnreachablePosition) {
+    // Another process has failed to read the log on a shared volume. This one has lost nothing.
+    set_store_position(entry, request.recovered_position);
   }
   entry.set_is_up(true);
   entry.clear_down_reason();

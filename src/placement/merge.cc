@@ -141,6 +141,7 @@ void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<
   }
   group.mutable_merge()->mutable_servers()->Assign(servers.begin(), servers.end());
   group.mutable_merge()->mutable_arbiters()->Assign(arbiters.begin(), arbiters.end());
+  group.set_needs_tombstones(true);
   group.set_epoch(map.epoch());
 }
 

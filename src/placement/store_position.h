@@ -6,6 +6,10 @@
 
 namespace flowdisk {
 
+/// A durable position that no store reaches, so that the next join takes the store for an old
+/// image.
+inline constexpr uint64_t kUnreachablePosition = uint64_t{1} << 62;
+
 /// A durable state of a store. A store that was rolled back uses its commit sequences again. But it
 /// saves a newer map after each join, before it acknowledges anything, so `saved_epoch` separates
 /// it from every image of the history that it has left.

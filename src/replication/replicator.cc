@@ -36,12 +36,6 @@ bool can_accept_writes(const pb::ClusterMap& map, const pb::Group& group) {
          has_live_data(map, group);
 }
 
-bool has_down_server(const pb::ClusterMap& map) {
-  return std::ranges::any_of(map.servers(), [](const pb::ServerEntry& server) {
-    return !server.is_up() && server.mode() != pb::ServerEntry::REMOVED;
-  });
-}
-
 }  // namespace
 
 Replicator::Replicator(PoolView& pool, DiskId disk, Session session, AllocationMap& allocation_map,

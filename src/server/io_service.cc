@@ -302,11 +302,12 @@ class IoService::Job final : public DeviceJob {
     });
   }
 
-  /// On any other member, backfill could still bring older data into the range.
+  /// Otherwise, backfill or the repair of a rollback could still bring older data into the range.
   bool can_omit_tombstone() const {
     const pb::Member* member = service_.context_.maps.find_own_member(request_.group);
     return (request_.flags & kIoFlagSparseZero) != 0 && member != nullptr &&
-           member->state() == pb::Member::COMPLETE;
+           member->state() == pb::Member::COMPLETE &&
+           !service_.context_.maps.get_map().groups(request_.group).needs_tombstones();
   }
 
   IoService& service_;

@@ -1,7 +1,9 @@
 // A server that starts on an older image of its store, or beside another process of its name.
 #include <gmock/gmock.h>
 
+#include "placement/store_position.h"
 #include "protocol/metadata_keys.h"
+#include "sim/cluster/stored_data.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -149,6 +151,51 @@ TEST_P(UndetectedRollback, IsUndoneByThePartnersConfirmedVersions) {
 
 INSTANTIATE_TEST_SUITE_P(, UndetectedRollback, testing::Bool());
 
+/// The parameter is the length of the write-zeroes. The host skips the holes of a long one.
+class ZeroingAfterRollback : public StaleStore, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(ZeroingAfterRollback, IsNotReplacedByThePartnersOlderWrite) {
+  SimDisk& disk = cluster.add_disk({.name = "zeroed", .host = 1, .size_bytes = kMiB});
+  constexpr ByteRange kLastBlock{kMiB - kUnitBytes, kUnitBytes};
+  ASSERT_TRUE(disk.write_range(kLastBlock));
+  cluster.run_for(1s);
+  const DeviceImage image = server.device.get_durable_image();
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  // Confirms the previous write.
+  ASSERT_TRUE(disk.write_range(kLastBlock));
+  start_without_partner(image);
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {0, GetParam()}));
+  ASSERT_TRUE(disk.write_range(kLastBlock));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  ASSERT_TRUE(disk.read_range({0, kUnitBytes}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+  EXPECT_FALSE(cluster.get_map().groups(0).needs_tombstones());
+}
+
+INSTANTIATE_TEST_SUITE_P(, ZeroingAfterRollback, testing::Values(kUnitBytes, kMiB / 2));
+
+TEST_F(StaleStore, MergedTombstonesDoNotHideAWriteThatThePartnerRestores) {
+  const auto get_block = [](uint64_t index) { return ByteRange{index * kUnitBytes, kUnitBytes}; };
+  ASSERT_TRUE(cluster.disk.write_range({2 * kUnitBytes, 3 * kUnitBytes}));
+  cluster.run_for(1s);
+  const DeviceImage image = server.device.get_durable_image();
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(cluster.disk.write_range(get_block(1)));
+  // Confirms the previous write.
+  ASSERT_TRUE(cluster.disk.write_range(get_block(3)));
+  start_without_partner(image);
+  for (const uint64_t index : {0, 2, 3, 4}) {
+    ASSERT_TRUE(
+        cluster.disk.get_client().execute_request(check::RequestType::kZero, get_block(index)));
+    cluster.run_for(2s);
+  }
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 /// The parameter is the length of the pause. The host closes its connections during a long one.
 class HiddenPause : public StaleStore, public testing::WithParamInterface<Duration> {};
 
@@ -211,6 +258,33 @@ TEST_F(StaleStore, ASecondProcessWritesNothingToASharedVolume) {
   duplicate.crash();
   server.start();
   EXPECT_TRUE(cluster.wait_until([&] { return server.is_serving(); }));
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST_F(StaleStore, ASecondProcessDoesNotOutdateTheStoreOfAServerThatRejoins) {
+  cluster.run_for(2s);
+  server.set_paused(true);
+  cluster.wait_until_up(1, false);
+  ServerConfig config = server.config;
+  config.addresses = config.listen_addresses = {"other-machine:7400"};
+  ServerNode duplicate({cluster.get_simulation(), cluster.get_network(), cluster.get_metadata()},
+                       config, cluster.get_options().device_bytes, {});
+  // Only the second machine fails to read the seal.
+  duplicate.device.restore_image(server.device.get_durable_image());
+  duplicate.device.set_unreadable(list_log_tail(server.device).front().offset);
+  duplicate.start();
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return cluster.get_map().servers(1).durable_position() == kUnreachablePosition; }));
+  duplicate.crash();
+  server.set_paused(false);
+  cluster.wait_until_up(1);
+  cluster.run_for(10s);
+
+  cluster.block_backfill(2);
+  cluster.crash_and_evict(0);
+  ASSERT_TRUE(cluster.write_block());
+  server.restart();
+  EXPECT_TRUE(cluster.disk.read_range(SingleGroupCluster::kBlock, 10s));
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 

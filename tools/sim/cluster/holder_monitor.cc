@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "placement/holdings.h"
-#include "server/store_opener.h"
+#include "placement/store_position.h"
 
 namespace flowdisk::sim {
 namespace {

@@ -15,19 +15,14 @@ bool has_sector(const Request& request, uint64_t offset) {
          ByteRange{request.offset, request.length}.overlaps({offset, kSectorBytes});
 }
 
-/// Returns true if a request of the sector at `offset` that satisfies `predicate` succeeded after
-/// `time` and before `read`.
-bool has_request_between(const check::DiskRecord& record, uint64_t offset, Duration time,
-                         const Request& read, absl::FunctionRef<bool(const Request&)> predicate) {
+/// Returns true if a mutation of the sector at `offset` succeeded after `time` and before `read`.
+bool has_mutation_between(const check::DiskRecord& record, uint64_t offset, Duration time,
+                          const Request& read) {
   return std::ranges::any_of(record.requests, [&](const Request& request) {
     return request.outcome == Outcome::kSuccess && has_sector(request, offset) &&
-           predicate(request) && request.completed <= read.issued && request.issued > time;
+           request.is_mutation() && request.completed <= read.issued && request.issued > time;
   });
 }
-
-bool is_write(const Request& request) { return request.type == check::RequestType::kWrite; }
-
-bool is_zeroing(const Request& request) { return request.is_mutation() && !is_write(request); }
 
 }  // namespace
 
@@ -57,14 +52,11 @@ bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t o
              request.issued <= rollback.restore_time &&
              (request.completed >= rollback.start_time || request.outcome != Outcome::kSuccess);
     };
-    const auto has_later = [&](absl::FunctionRef<bool(const Request&)> predicate) {
-      return has_request_between(record, offset, rollback.restore_time, read, predicate);
-    };
     const auto end = rollback.end_times.find(disk.get_id());
-    // A trim stores nothing where the image has a hole, so the partner's write returns.
     return rollback.group == group && read.completed >= rollback.restore_time &&
-           std::ranges::any_of(record.requests, is_missing) && !has_later(is_write) &&
-           (end == rollback.end_times.end() || read.issued < end->second || has_later(is_zeroing));
+           std::ranges::any_of(record.requests, is_missing) &&
+           !has_mutation_between(record, offset, rollback.restore_time, read) &&
+           (end == rollback.end_times.end() || read.issued < end->second);
   });
 }
 

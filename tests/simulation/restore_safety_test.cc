@@ -3,6 +3,7 @@
 #include "manager/metadata_restore.h"
 #include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -238,6 +239,24 @@ TEST_F(RestoreSafety, MigrationContinuesWhateverTheOrderOfTheReports) {
     ASSERT_TRUE(disk.write_range(kRange));
   }
   EXPECT_TRUE(destination.execute_request(check::RequestType::kWrite, kRange));
+}
+
+TEST_F(RestoreSafety, MigrationContinuesIfTheStandbyHostHasLostItsStateFile) {
+  SimDisk& disk = add_written_disk();
+  DiskClient destination(cluster.get_client_environment(), disk.get_history(),
+                         start_migration(cluster, "vm", 1), 0);
+  cluster.run_for(2s);
+  backup = read_metadata(cluster);
+  HostNode& standby = cluster.get_host(1);
+  standby.crash();
+  standby.state_file.contents.clear();
+  restore_backup();
+  standby.start();
+  cluster.run_for(5s);
+  ASSERT_TRUE(disk.write_range(kRange));
+  expect_unless_open_bug("RESTORE-22",
+                         destination.execute_request(check::RequestType::kWrite, kRange),
+                         testing::IsTrue());
 }
 
 TEST_F(RestoreSafety, FirstMigrationOfALimitedDiskDoesNotWait) {

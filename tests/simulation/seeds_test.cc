@@ -19,8 +19,13 @@ class SlowSeeds : public testing::TestWithParam<uint64_t> {};
 TEST_P(SlowSeeds, Pass) { expect_seeds_pass(GetParam(), kSeedsPerTest); }
 
 INSTANTIATE_TEST_SUITE_P(, SlowSeeds, testing::Range<uint64_t>(100, 600, kSeedsPerTest));
+INSTANTIATE_TEST_SUITE_P(Migrations, SlowSeeds,
+                         testing::Range(kFirstMigrationSeed,
+                                        kFirstMigrationSeed + 3 * kSeedsPerTest, kSeedsPerTest));
 
 TEST(Seeds, Pass) { expect_seeds_pass(1, 20); }
+
+TEST(Seeds, PassWithMigrations) { expect_seeds_pass(kFirstMigrationSeed, 5); }
 
 TEST(Seeds, ASeedReproducesItsRunAndAnotherSeedDoesNot) {
   std::vector<uint64_t> trace_hashes;

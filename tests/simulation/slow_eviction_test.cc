@@ -18,6 +18,7 @@ class EvictionTest : public testing::Test {
   /// By default, four servers of 2,000 units/s with 24 groups each.
   explicit EvictionTest(ClusterOptions options = {}) : cluster(std::move(options)) {
     cluster.on_map_change = [this](const pb::ClusterMap& previous) {
+      unavailable_count += summarize_groups(cluster.get_map()).unavailable_count;
       for (int server = 0; server < previous.servers_size(); ++server) {
         if (previous.servers(server).is_up() && !cluster.get_map().servers(server).is_up()) {
           evicted_servers.push_back(server);
@@ -88,6 +89,7 @@ class EvictionTest : public testing::Test {
 
   void expect_promises() {
     EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+    EXPECT_EQ(unavailable_count, 0);
     expect_intact_copies(cluster);
   }
 
@@ -95,6 +97,7 @@ class EvictionTest : public testing::Test {
   std::vector<ServerId> evicted_servers;
   /// Just before the latest eviction.
   uint32_t degraded_count = 0;
+  uint32_t unavailable_count = 0;
 };
 
 TEST_F(EvictionTest, ADeviceAtOnePercentLeavesAPoolWithoutReservations) {
@@ -286,6 +289,30 @@ TEST_F(EvictionTest, AnEvictedServerReturnsAtOnceWhenItsPartnerFails) {
   EXPECT_TRUE(cluster.stop_workloads());
   EXPECT_LT(cluster.get_longest_stall(), 10);
   expect_intact_copies(cluster);
+}
+
+TEST_F(EvictionTest, KeepsEveryPromiseIfThePartnerFailsAsTheDeviceRecovers) {
+  start_writer(1600);
+  cluster.run_for(2s);
+  set_device_speed(0.2);
+  ASSERT_TRUE(wait_until_evicted(6s));
+  cluster.run_for(100ms);
+  cluster.get_server(0).crash();
+  set_device_speed(1);
+  cluster.run_for(15s);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  expect_intact_copies(cluster);
+}
+
+TEST_F(EvictionTest, KeepsEveryPromiseIfOneWriterExceedsADeviceAtAQuarter) {
+  cluster.add_disk().start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});
+  start_writer(400);
+  set_device_speed(0.25);
+  cluster.run_for(10s);
+  start_writer(1200);
+  cluster.record_failover("the demand exceeds the slow server's capacity");
+  cluster.run_for(21s);
+  expect_promises();
 }
 
 class SixServers : public EvictionTest {

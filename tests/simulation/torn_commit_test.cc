@@ -72,6 +72,20 @@ TEST_F(TornCommit, CostsNoSectorOnBothServers) {
   expect_io_without_stall();
 }
 
+TEST_F(TornCommit, CostsNoSectorOnASubstituteAndItsSource) {
+  cluster.block_backfill(2);
+  cluster.crash_and_evict(1);
+  tear_write({0, 2});
+  cluster.get_server(2).frame_filter = nullptr;
+  for (const ServerId server : {0, 2, 3}) {
+    cluster.get_server(server).start();
+  }
+  cluster.run_for(20s);
+  read_every_copy(cluster, cluster.disk);
+  cluster.move_disk();
+  expect_io_without_stall();
+}
+
 /// Whether an earlier release has written the commits, and the fate of the former member.
 class TornMergeCommit : public TornCommit,
                         public testing::WithParamInterface<std::tuple<bool, std::string>> {};
@@ -150,6 +164,16 @@ TEST_F(DamagedLastCommit, FailsItsReadsIfBothCopiesAreDamaged) {
 TEST_F(DamagedLastCommit, WaitsForThePartnerThatStatusNames) {
   damage_last_write({0});
   expect_wait_for_partner();
+}
+
+TEST_F(DamagedLastCommit, WaitsForALateSubstituteThatHoldsTheWrite) {
+  cluster.block_backfill(2);
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.write_block());
+  damage_last_write({0});
+  restart_pool({0, 1, 3});
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.read_block());
 }
 
 TEST_F(DamagedLastCommit, WaitsForThePartnerIfTheSyncMarkIsDamagedToo) {

@@ -145,6 +145,19 @@ TEST_F(UnmetReport, AgentRestart) {
   expect_cause("failover", 2s);
 }
 
+TEST_F(UnmetReport, SlowCoordinatorLinks) {
+  start_flow(2000, 0, 8);
+  cluster.cut_direct_paths(0);
+  cluster.run_for(10s);
+  for (const CoordinatorNode* coordinator : cluster.get_coordinators()) {
+    cluster.get_network().get_link(coordinator->get_name()).options = {.bytes_per_second = 1e9,
+                                                                       .jitter = {2ms, 3ms}};
+  }
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return get_flow_state() == "unmet coordinator_capacity"; }, 7s))
+      << get_flow_state();
+}
+
 TEST_F(UnmetReport, SlowForwarders) {
   start_flow(2000, 0, 8);
   cluster.cut_direct_paths(0);
@@ -336,6 +349,25 @@ TEST_F(UnmetReport, ManagerStoresTheMissOfAHostThatLosesPower) {
   ASSERT_TRUE(cluster.wait_until([&] { return get_flow_state().starts_with("unmet"); }, 1s));
   cluster.get_host(0).crash(CrashKind::kPowerLoss);
   cluster.run_for(3s);
+  EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
+}
+
+TEST_F(UnmetReport, MissInAPauseOfAllServersSurvivesAPowerLossOfItsHost) {
+  start_flow(1000, 800);
+  cluster.run_for(8s);
+  crash_managers(cluster);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(true);
+  }
+  cluster.run_for(400ms);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(false);
+  }
+  cluster.get_host(0).crash(CrashKind::kPowerLoss);
+  cluster.get_disks()[0]->close_clients(cluster.get_host(0).config.socket_directory);
+  cluster.get_host(0).start();
+  cluster.get_manager(0).start();
+  cluster.run_for(8s);
   EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
 }
 

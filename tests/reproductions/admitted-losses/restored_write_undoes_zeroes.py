@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """After an undetected rollback, the partner's restored writes replace later zeros (B1, B2).
 
-A snapshot of server-0's device is taken, and a client writes while etcd is down, so that no position
-is recorded. The pool crashes, and server-0 returns from the snapshot. The client zeroes the disk
-before server-1 starts.
+A snapshot of server-0's device is taken, and a client writes while etcd is down, so that no
+position is recorded. The pool crashes, and server-0 returns from the snapshot. The client zeroes
+the disk before server-1 starts.
 
 --case small zeroes each block by itself. --control keeps the current device.
 """

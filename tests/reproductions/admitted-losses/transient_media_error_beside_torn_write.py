@@ -6,6 +6,7 @@ A write reaches only A, and a crash tears it. The acknowledged version is then u
 beyond the resolver's 1 s. By default that error is on A, and B has a blank device. With
 --error-on-partner it is on B, and A's retained version is corrupt. Needs root for FUSE.
 
+--flip-bit damages the write after its sync mark, so that recovery keeps the commit.
 --control has no media error.
 """
 
@@ -52,7 +53,10 @@ def main(is_control):
         commit, offset = find_unsealed_commit(path), find_block(path, create_block("torn"))
         if not commit or not commit[0] < offset < commit[1]:
             raise SetupError(f"the write is not in an unsealed last commit of {server_a}")
-        tear_block(path, offset, sync_mark)
+        if "--flip-bit" in sys.argv:
+            flip_bit(path, offset + 100)
+        else:
+            tear_block(path, offset, sync_mark)
         if "--error-on-partner" in sys.argv:
             flip_bit(path, find_block(path, block) + 100)
             device = MediaErrorDevice(pool, server_b)

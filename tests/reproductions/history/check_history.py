@@ -202,7 +202,7 @@ class Checker:
         revoked = {
             event["client"]: event
             for event in disk["events"]
-            if event["kind"] in ("fenced", "superseded")
+            if event["kind"] in ("fenced", "superseded", "migrated")
         }
         protocols = {
             event["client"]: event["protocol"]
@@ -211,11 +211,20 @@ class Checker:
         }
         for request in disk["requests"]:
             self.counts["requests_" + protocols[request.client]] += not request.error
+            event = revoked.get(request.client)
+            if (
+                event
+                and event["kind"] == "migrated"
+                and request.start > event["time"]
+                and not request.error
+            ):
+                self.report(
+                    "former_source_wrote", "B3/C5", f"{disk['name']} {self.format_request(request)}"
+                )
             if request.error in (0, NO_REPLY):
                 continue
-            event = revoked.get(request.client)
             is_nbd_takeover = (
-                event and event["kind"] == "superseded" and protocols[request.client] == "nbd"
+                event and event["kind"] != "fenced" and protocols[request.client] == "nbd"
             )
             if (
                 event

@@ -143,7 +143,7 @@ class Client:
         )
         self.transport, self.is_open, self.connection = None, False, 0
         self.pending, self.is_active, self.reconnects, self.expiry = {}, True, True, None
-        self.is_read_only = False
+        self.is_read_only = self.is_write_only = False
         self.retry_time = self.poll_time = self.next_request_time = 0
         self.disconnect_time = time.monotonic()
 
@@ -312,6 +312,23 @@ class DiskRecorder:
         previous.expiry = time.monotonic() + 15
         self.remember_doubtful_ranges(previous)
 
+    def write_on_former_source(self, source, destination):
+        """Submits writes that must fail, because `destination` has written."""
+        first_index = len(self.requests)
+
+        def has_destination_written():
+            return any(
+                request.client == destination.id and request.kind == "write" and not request.error
+                for request in self.requests[first_index:]
+            )
+
+        yield from self.wait_until(has_destination_written, 2)
+        if has_destination_written():
+            self.log_event("migrated", client=source.id)
+            source.is_active = source.is_write_only = True
+            yield from self.wait_seconds(0.1)
+            yield from self.drain_client(source)
+
     def run_migrate(self):
         source, host = self.primary, self.random.choice(self.list_other_hosts())
         start = time.monotonic()
@@ -329,7 +346,9 @@ class DiskRecorder:
                 yield from self.drain_client(source)
                 source, other = other, source
                 source.is_active, self.primary = True, source
-            source.is_read_only = False
+            if source.is_read_only:
+                source.is_read_only = False
+                yield from self.write_on_former_source(other, source)
             yield from self.wait_seconds(self.random.choice([0, 0.5]))
             self.remove_client(other)
             host = other.export["host"]
@@ -488,6 +507,8 @@ class DiskRecorder:
                 and "status" not in kind
             ):
                 kind = "read"
+            if client.is_write_only:
+                kind = "write"
             first, length = rng.choice(self.regions)
             sector, count = first + rng.randrange(length), rng.randint(
                 1, rng.choice(self.style["sizes"])

@@ -202,6 +202,23 @@ TEST_F(ExportTest, BoundsTheRequestCount) {
   EXPECT_EQ(backend.requests.size(), 10);
 }
 
+TEST_F(ExportTest, BoundsTheCountOfOverlappingRequests) {
+  constexpr uint64_t kExcessCount = 10;
+  RawClient& client = connect_negotiated_client();
+  for (uint64_t cookie = 0; cookie < kMaxConnectionRequestCount + kExcessCount; ++cookie) {
+    client.send_request(Command::kTrim, cookie, {0, 512});
+  }
+  // Overlaps no trim, so it reaches the backend as soon as the export has read it.
+  client.send_request(Command::kRead, UINT64_MAX, {kMiB, 512});
+  for (uint64_t completed_count = 0; completed_count <= kExcessCount; ++completed_count) {
+    simulation.run_for(1s);
+    ASSERT_EQ(backend.requests.size(), 1) << completed_count;
+    backend.complete_requests();
+  }
+  simulation.run_for(1s);
+  EXPECT_EQ(std::ranges::count(backend.requests, Operation::kRead, &Request::operation), 1);
+}
+
 TEST_F(ExportTest, BoundsTheMemoryOfAClientThatDoesNotRead) {
   RawClient& client = connect_negotiated_client();
   client.connection->set_reading(false);
@@ -277,6 +294,31 @@ TEST_F(ExportTest, BusyConnectionDoesNotStarveALargeRequest) {
   EXPECT_TRUE(std::ranges::any_of(backend.requests, [](const Request& request) {
     return request.operation == Operation::kRead;
   }));
+}
+
+TEST_F(ExportTest, OverlappingWritesAreBoundedAndDoNotStarveALargeRequest) {
+  constexpr uint64_t kWriteCount = 100;
+  constexpr uint64_t kAdmittedCount = frontend::kGuaranteedExportBytes / kMiB;
+  memory.set_usage(frontend::kMaxBorrowedProcessBytes);
+  RawClient& busy_client = connect_negotiated_client();
+  RawClient& client = connect_negotiated_client();
+  for (uint64_t cookie = 0; cookie < kWriteCount; ++cookie) {
+    busy_client.send_request(Command::kWrite, cookie, {kMaxRequestBytes, kMiB});
+  }
+  simulation.run_for(1s);
+  ASSERT_EQ(memory.get_usage(), frontend::kMaxBorrowedProcessBytes);
+
+  // The read waits at most for the writes that the export has already admitted.
+  client.send_request(Command::kRead, 1, {0, kMaxRequestBytes});
+  simulation.run_for(1s);
+  const auto count_reads = [&] {
+    return std::ranges::count(backend.requests, Operation::kRead, &Request::operation);
+  };
+  for (uint64_t count = 0; count < kAdmittedCount && count_reads() == 0; ++count) {
+    backend.complete_requests();
+    simulation.run_for(1s);
+  }
+  EXPECT_EQ(count_reads(), 1);
 }
 
 TEST_F(ExportTest, EvictsAnUnfinishedHandshakeAtTheConnectionLimit) {

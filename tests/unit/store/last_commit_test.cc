@@ -90,6 +90,22 @@ TEST_F(LastCommitTest, ACrashDuringTheRecoveryKeepsTheBlockTorn) {
   }
 }
 
+TEST_F(LastCommitTest, ACrashDuringTheRecoveryKeepsAnAcknowledgedBlockLost) {
+  device.flip_bit(write_last_commit() + kPageBytes);
+  const sim::DeviceImage image = device.get_durable_image();
+  for (Duration delay = 0us; delay < 1500us; delay += 10us) {
+    SCOPED_TRACE(to_seconds(delay));
+    device.restore_image(image);
+    start_open();
+    simulation.run_for(delay);
+    ASSERT_TRUE(reopen());
+    ASSERT_FALSE(read(kGroup, kDisk, kBlock));
+    ASSERT_THAT(store->list_torn_ranges(), testing::IsEmpty());
+    ASSERT_TRUE(has_data(kOtherBlock, 300));
+    crash();
+  }
+}
+
 TEST_F(LastCommitTest, ATornMoveLeavesTheBlockWhereItWas) {
   put_data(kBlock, 100);
   wait_until_durable();

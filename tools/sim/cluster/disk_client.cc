@@ -161,14 +161,15 @@ void DiskClient::send_queued_requests() {
     const ByteRange range{request.offset, request.length};
     const auto type_index = std::to_underlying(request.type);
     Buffer data = request.type == check::RequestType::kWrite ? create_write_data(index) : Buffer{};
+    const bool is_zero = request.type == check::RequestType::kZero;
+    // The export then writes the zeros as data.
+    const bool forbids_hole = is_zero && index % 2 == 1 && (guest_ || history_.mixes_zero_flags);
     if (guest_) {
-      // Like the NBD client's, its zeros allow a hole.
-      const uint32_t type = kVirtioTypes.at(type_index);
-      guest_->submit_request(
-          {type, index, range, data.span(),
-           type == VIRTIO_BLK_T_WRITE_ZEROES ? VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP : 0U});
+      guest_->submit_request({kVirtioTypes.at(type_index), index, range, data.span(),
+                              is_zero && !forbids_hole ? VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP : 0U});
     } else {
-      connection_->send_request(kCommands.at(type_index), index, range, std::move(data));
+      connection_->send_request(kCommands.at(type_index), index, range, std::move(data),
+                                forbids_hole ? nbd::kCommandNoHole : 0);
     }
   }
 }

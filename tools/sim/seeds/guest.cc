@@ -37,7 +37,9 @@ Guest::Guest(SimCluster& cluster, uint64_t seed)
       host_index_(random_.generate_below(cluster.get_hosts().size())),
       disk_(cluster.add_disk(choose_disk(random_, host_index_))),
       workload_options_(choose_workload(random_)),
-      workload_(&disk_.start_workload(workload_options_)) {}
+      workload_(&disk_.start_workload(workload_options_)) {
+  disk_.get_history().mixes_zero_flags = true;
+}
 
 void Guest::submit_burst() {
   if (workload_ != nullptr) {

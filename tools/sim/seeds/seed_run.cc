@@ -60,7 +60,7 @@ class SeedRun {
   explicit SeedRun(uint64_t seed)
       : random_(seed),
         cluster_(choose_cluster(random_, seed % 5 == 0)),
-        has_migrations_(seed % 4 == 0) {
+        has_migrations_(seed >= kFirstMigrationSeed) {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       guests_.emplace_back(cluster_, random_.generate());
     }

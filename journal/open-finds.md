@@ -115,3 +115,37 @@ Causes and fixes come from reading the code, and no fix was built.
 - **Runs:** 3 of 3 (O19, O24). 88abd4d only refuses the removal. A new `address` held.
 - **Cause:** `publish_etcd_revocations` awaits the new name's confirmation from the old process. `remove_etcd_member` takes the reused client URL for the old member's.
 - **Fix:** await only the members that etcd lists, and compare names in the removal.
+
+# Guests, migrations and the upgrade from 88abd4d
+
+An independent test of clients (model-labelled) showed these on the unchanged programs of 6ca976f. Causes and fixes come from reading the code.
+
+## VM-34: A migration that ends just after a restart of the source's agent corrupts guest memory
+- **Runs:** 2 of 2 each with SIGTERM and SIGKILL: 34 to 36 MiB of a completed `O_DIRECT` read of 48 MiB were wrong, with no error (B2, C6). The same restart 4 s before the end held (2 of 2).
+  88abd4d has it too (1 of 1), but its docs said to cancel a migration while the source's agent is down. That warning is gone.
+- **Cause:** `OrphanedGuest::serve_connection` (src/node/orphaned_guests.cc) closes a running device's connection once the next agent listens. QEMU discards the dirty log unread, and only
+  `Client::set_log_base` on the next connection marks all memory. The window is QEMU's `reconnect` time. **Same mistake (read only):** any close by the agent, and the whole outage of an agent of 88abd4d, as in the upgrade.
+- **Fix:** while logging is enabled, pass the connection to the next agent, or keep it until QEMU stops the device or ends the logging. Restore the warning, also in the upgrade steps.
+
+## MOVE-16: A reader hangs on a migration's source that runs 88abd4d
+- **Runs:** 2 of 2: no reply in 30 s (B3, D11, U1). An upgraded source held. The documented order of the upgrade passes through this state.
+- **Cause:** a regression from MOVE-1. `ignores_revocation` in `MigrationArbiter::can_grant` (src/manager/ownership.cc) drops every ownership request of such a source, for reads too.
+- **Fix:** add an upgrade step: end the readers of a disk before it migrates from an agent of 88abd4d.
+
+## MOVE-17: A leader of 88abd4d between two newer ones fails a former source's writes
+- **Runs:** 2 of 2 on a limited disk that no longer migrates (B3, U2). Two restarts of a current manager held.
+- **Cause:** a regression from MOVE-1. `writer_export_generation` outlasts the migration, and a manager of 88abd4d sends 0. `AttachedDisk::apply_attachment` (src/host/attached_disk.cc)
+  compares it with the previous message only, and calls `revoke_writes` again.
+- **Fix:** keep the highest value that the agent has seen.
+
+## VM-35: The hook refuses the restore of a domain that was never fenced
+- **Runs:** 3 of 3 with the leader and 2 of 2 with the backup (C13, C17). Both controls held, and so did 88abd4d. An orderly stop of the leader at a random time showed it once too.
+- **Cause:** a regression from VM-1. `detach_disks` (src/cli/libvirt_hook_command.cc) removes the stop record only after a reply that names the ended socket. A lost reply or an admin's
+  detachment leaves it until the domain next stops on that host.
+- **Fix:** let the manager say whether the recorded export ended by force.
+
+## ADMIN-33: The upgrade breaks `virsh` commands without a step in the changelog
+- **Runs:** 2 of 2 for each variant, one of them in a pool that 88abd4d had created, where all three worked before the upgrade (U1, U2, C13). The controls held.
+- **Cause:** `authorize_hook` (src/manager/api_attachments.cc) needs a recorded UUID, which an imported disk lacks and a hook of 88abd4d never sends. The changelog's step covers only domains
+  that ran before the upgrade. `HostAttachments::detach_disk` (src/cli/libvirt_hook_command.cc) reads the absent `connection_count` of an older agent as 0, and retries for 30 s.
+- **Fix:** add both steps to the changelog, and make `connection_count` optional.

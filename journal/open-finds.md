@@ -91,6 +91,11 @@ Causes and fixes come from reading the code, and no fix was built.
 - **Cause:** a regression from ADMIN-5. The published list is in no backup, and `generate_and_revoke` (src/cli/generation.cc) publishes only with `has_unsent_revocations`.
 - **Fix:** let a member publish its list if etcd has none, and tell the operator to install the files of a member that missed the restore.
 
+## ADMIN-34: A rollback lets revoked keys into etcd
+- **Runs:** 4 of 4: the revoked admin key was accepted (X9, U2). It was refused with the current files, which 88abd4d had the operator install.
+- **Cause:** a regression from ADMIN-5. The members keep the list in `enforced-etcd.crl`, and 88abd4d reads only the installed `etcd.crl`.
+- **Fix:** add the installation of the members' files to the rollback in docs/operations.md.
+
 ## RESTORE-25: A forced attachment after a restore shrinks a disk
 - **Runs:** 3 of 3, also after that host's return (O27, B1). 88abd4d has it too. It held if the host failed after its report.
 - **Cause:** only the host knows the size, and `is_newer` (src/manager/restore_reconciler.cc) ignores its inventory once the disk has a new owner.

@@ -154,3 +154,9 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Cause:** `authorize_hook` (src/manager/api_attachments.cc) needs a recorded UUID, which an imported disk lacks and a hook of 88abd4d never sends. The changelog's step covers only domains
   that ran before the upgrade. `HostAttachments::detach_disk` (src/cli/libvirt_hook_command.cc) reads the absent `connection_count` of an older agent as 0, and retries for 30 s.
 - **Fix:** add both steps to the changelog, and make `connection_count` optional.
+
+## SPACE-19: A restart while larger servers are down gives `ENOSPC`
+- **Found by:** an independent test of replication (model-labelled).
+- **Runs:** 2 of 2: 88 and 97 of 100 new writes failed (S2, B3). 88abd4d has it too. Without the restart, none failed.
+- **Cause:** `SpaceBalancer::update_data_limit` knows a peer's capacity only from its heartbeats, and assumes the mean for the others. SPACE-12 removed only the purge that followed.
+- **Fix:** keep the capacities in the cluster map.

@@ -78,7 +78,7 @@ Causes and fixes come from reading the code, and no fix was built.
 ## RESTORE-24: A name attaches a deleted disk that had been an orphan
 - **Runs:** 3 of 3 read the deleted disk (O27, X5). 88abd4d has it too. An attachment before the deletion gave the refusal.
 - **Cause:** `plan_recovery` (src/manager/api_orphans.cc) starts the record at attach epoch 0, so the deletion's revocation is below the saved one, and `RevocationTable::add_revocation` drops its deletion count.
-  Neither it nor `attach --force` copies the servers' count. In one random run, a second restore therefore refused the migration of a running disk as deleted.
+  Neither it nor `attach --force` copies the servers' count. In two random runs, a later restore therefore refused the migration of a running disk as deleted.
 - **Fix:** take the maximum of the epoch and of the count separately, and copy the servers' count into the record.
 
 ## ADMIN-28: A revoked etcd member keeps replicating
@@ -110,6 +110,11 @@ Causes and fixes come from reading the code, and no fix was built.
 - **Runs:** 3 of 3 (O29). 88abd4d has it too. It held without the host's state file.
 - **Cause:** the record has attach epoch 0, as in RESTORE-24, so `is_newer` accepts the revoked attachment. No scan follows unless another orphan exists.
 - **Fix:** give the record the orphan's attach epoch if the servers have revoked it.
+
+## ADMIN-35: An abandonment ignores that the other copy is down
+- **Runs:** 4 of 4 (docs/operations.md promises a refusal). No data was lost, and the second abandonment needs the option. 88abd4d has it too.
+- **Cause:** `abandon_server` (src/placement/map_transitions.cc) checks for servers that are down only in `replace_last_copy`, which it skips while the group has another full copy.
+- **Fix:** require the option if no remaining full copy of a group is up.
 
 ## ADMIN-31: The printed steps wait for a host that starts later
 - **Runs:** 3 of 3 (O18, O19). 88abd4d has it too. The addition of only a manager held. A new coordinator is awaited too.

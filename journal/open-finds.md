@@ -165,3 +165,10 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Runs:** 2 of 2: 88 and 97 of 100 new writes failed (S2, B3). 88abd4d has it too. Without the restart, none failed.
 - **Cause:** `SpaceBalancer::update_data_limit` knows a peer's capacity only from its heartbeats, and assumes the mean for the others. SPACE-12 removed only the purge that followed.
 - **Fix:** keep the capacities in the cluster map.
+
+## STALE-15: After an accepted loss, a merge with an old copy replaces acknowledged zeros
+- **Found by:** an independent test of replication (model-labelled).
+- **Runs:** 3 of 3: the zeroed 1 MiB read as its old data, at health `ok` (B1, B2). 88abd4d has it too. If the rebuild ended first, it read as zeros, in 2 of 2.
+- **Cause:** a complete member omits the tombstone of a hole (`can_omit_tombstone`, src/server/io_service.cc). STALE-12 removes the old versions only in a synchronization
+  with a complete source. Merged reads and the base's synchronization take the newest version, so the old data wins against the hole.
+- **Fix:** record the epoch of the loss in the group, and let a server drop a copy from before that epoch when it becomes a backfilling member, before it takes a write.

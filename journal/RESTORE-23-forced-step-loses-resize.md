@@ -9,3 +9,5 @@ Found by a review of the code (model-labelled), and reproduced in the simulator.
 - **Test:** `RestoreSafety.ForcedAttachmentKeepsALaterResize`.
 - **Limit:** If the host never returns, the operator repeats the resize, as for a detached disk. The servers keep the data meanwhile. They know only where it ends,
   which is below the size that the guest's file system needs.
+
+An independent test found it on the programs as RESTORE-25 (`forced_attachment_after_restore_shrinks_disk.py`).

@@ -91,7 +91,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     const pb::DiskRecord before =
         request.is_forced ? assume_unreported_owner(state_, **stored) : **stored;
     pb::DiskRecord disk = before;
-    const bool has_new_domain_state = client_.role == Role::kHook && record_domain(disk, request);
+    bool has_changed = adopt_deletion_count(state_, disk);
+    has_changed |= client_.role == Role::kHook && record_domain(disk, request);
     if (client_.role == Role::kHook && request.is_migration) {
       FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));
     }
@@ -128,7 +129,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       if (is_fenced) {
         assign_owner(disk, request.host, change.get_revision());
         put_attachment(disk, request, change);
-      } else if (has_new_domain_state) {
+      } else if (has_changed) {
         change.put_disk(disk);
       }
     } else if (!request.is_migration) {
@@ -147,7 +148,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       return make_error(ErrorCode::kConflict, "disk {} is migrating between hosts {} and {}",
                         quote_text(disk.name()), quote_text(disk.host()),
                         quote_text(disk.standby_host()));
-    } else if (has_new_domain_state) {
+    } else if (has_changed) {
       change.put_disk(disk);
     }
     return {};

@@ -61,6 +61,7 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
   *disk.mutable_rates() = state.catalog.get_configured_rates(**stored);
   disk.set_deletion_time_ms(
       std::max<int64_t>(1, state.loop.get_wall_time().time_since_epoch() / 1ms));
+  adopt_deletion_count(state, disk);
   change.delete_disk(disk);
   change.add_event(pb::EventRecord::DISK_DELETED, call.client.name, disk,
                    "deleted disk " + disk.name());

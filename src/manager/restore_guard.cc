@@ -68,6 +68,12 @@ Result<> check_restored_attachment(const LeaderState& state, const pb::DiskRecor
              : state.orphans.check_scans_complete();
 }
 
+bool adopt_deletion_count(const LeaderState& state, pb::DiskRecord& disk) {
+  const uint32_t count = disk.deletion_count();
+  disk.set_deletion_count(std::max(count, state.access.get_access(disk.id()).deletion_count));
+  return disk.deletion_count() != count;
+}
+
 pb::DiskRecord assume_unreported_owner(const LeaderState& state, const pb::DiskRecord& stored) {
   if (check_no_unreported_owner(state, stored)) {
     return stored;

@@ -16,6 +16,15 @@ constexpr Duration kSliceInterval = 1ms;
 /// Keeps the report within one frame.
 constexpr size_t kMaxOrphanCount = 250'000;
 
+void add_deletion(const RevocationTable& revocations, DiskId disk, pb::AccessReport& report) {
+  if (revocations.is_purged(disk) || revocations.get_deletion_count(disk) > 0) {
+    pb::Revocation& deletion = *report.add_deletions();
+    deletion.set_disk(disk);
+    deletion.set_is_deleted(revocations.is_purged(disk));
+    deletion.set_deletion_count(revocations.get_deletion_count(disk));
+  }
+}
+
 void add_access(const ServerContext& context, DiskId disk, pb::AccessReport& report) {
   const RevocationTable& revocations = context.access.get_revocations();
   const uint32_t minimum = revocations.get_minimum_attach_epoch(disk);
@@ -26,12 +35,7 @@ void add_access(const ServerContext& context, DiskId disk, pb::AccessReport& rep
     owner.set_attach_epoch(epoch);
     owner.set_host(context.access.get_owner_name(disk));
   }
-  if (revocations.is_purged(disk) || revocations.get_deletion_count(disk) > 0) {
-    pb::Revocation& deletion = *report.add_deletions();
-    deletion.set_disk(disk);
-    deletion.set_is_deleted(revocations.is_purged(disk));
-    deletion.set_deletion_count(revocations.get_deletion_count(disk));
-  }
+  add_deletion(revocations, disk, report);
 }
 
 }  // namespace
@@ -64,7 +68,6 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
       revocation.set_is_deleted(true);
     }
   }
-  manager_.send(message);
   orphans_.clear();
   // A disk has no extent without a fence.
   context_.store.visit_fences([&](DiskId disk, Session fence) {
@@ -79,6 +82,10 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
   while (orphans_.size() > kMaxOrphanCount) {
     orphans_.erase(std::prev(orphans_.end()));
   }
+  for (const auto& [disk, orphan] : orphans_) {
+    add_deletion(context_.access.get_revocations(), disk, access_report);
+  }
+  manager_.send(message);
   group_ = 0;
   cursor_ = {};
   timer_.start_soon();

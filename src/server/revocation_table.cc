@@ -29,11 +29,14 @@ RevocationTable::RevocationTable(BlockStore& store, SessionHistory& history)
 }
 
 void RevocationTable::add_revocation(const pb::Revocation& revocation) {
-  const Session entry{revocation.is_deleted() ? kPurgedEpoch : revocation.minimum_attach_epoch(),
-                      kRevokedCounter + std::min(revocation.deletion_count(), kMaxDeletionCount),
-                      kRevocationNonce};
   const DiskId disk = revocation.disk();
-  entries_[disk] = std::max(entry, get_entry(disk));
+  const uint32_t epoch = revocation.is_deleted() ? kPurgedEpoch : revocation.minimum_attach_epoch();
+  const uint32_t count = std::min(revocation.deletion_count(), kMaxDeletionCount);
+  // After a restore, either value may be outdated by itself.
+  const Session entry{std::max(epoch, get_minimum_attach_epoch(disk)),
+                      kRevokedCounter + std::max(count, get_deletion_count(disk)),
+                      kRevocationNonce};
+  entries_[disk] = entry;
   unsaved_disks_.insert(disk);
 }
 

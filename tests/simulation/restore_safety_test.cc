@@ -37,6 +37,11 @@ class RestoreSafety : public testing::Test {
     call_api("POST", "/v1/disks/" + disk.get_name() + "/detach");
   }
 
+  void recover_orphan(const SimDisk& disk, const std::string& name) {
+    call_api("POST", fmt::format("/v1/orphans/{:016x}/recover", disk.get_id()),
+             {{"name", name}, {"size_bytes", 16 * kMiB}, {"force", true}});
+  }
+
   void lose_metadata() {
     crash_managers(cluster);
     erase_metadata(cluster);
@@ -307,6 +312,54 @@ TEST_F(RestoreSafety, DeletionBeforeTheBackupIsForgotten) {
   cluster.run_for(2s);
   restore_backup();
   EXPECT_THAT(request_attachment("host-0"), HasSubstr("nbd_uri"));
+}
+
+TEST_F(RestoreSafety, RecoveredOrphanKeepsCountingItsDeletions) {
+  SimDisk& disk = add_written_disk();
+  detach_disk(disk);
+  call_api("DELETE", "/v1/disks/vm");
+  cluster.run_for(2s);
+  restore_backup();
+  recover_orphan(disk, "vm");
+  backup = read_metadata(cluster);
+  restore_backup();
+  EXPECT_THAT(request_attachment("host-0"), HasSubstr("nbd_uri"));
+}
+
+TEST_F(RestoreSafety, DeletionOfARecoveredOrphanNeedsForce) {
+  SimDisk& disk = add_written_disk();
+  disk.get_client().close();
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  disk.get_client().close();
+  cluster.run_for(2s);
+  cluster.get_host(1).crash();
+  restore_backup();
+  recover_orphan(disk, "vm");
+  backup = read_metadata(cluster);
+  cluster.get_host(1).state_file.contents.clear();
+  cluster.get_host(1).start();
+  call_api("DELETE", "/v1/disks/vm");
+  cluster.run_for(2s);
+  restore_backup();
+  EXPECT_THAT(request_attachment("host-0"), HasSubstr("deleted after the restored backup"));
+
+  call_api("POST", "/v1/disks/vm/attach", {{"host", "host-0"}, {"force", true}});
+  backup = read_metadata(cluster);
+  restore_backup();
+  EXPECT_THAT(request_attachment("host-0"), HasSubstr("nbd_uri"));
+}
+
+TEST_F(RestoreSafety, FencedHostDoesNotRenameARecoveredOrphan) {
+  SimDisk& disk = add_written_disk();
+  disk.get_client().close();
+  cluster.get_host(0).crash();
+  call_api("POST", "/v1/disks/vm/detach", {{"force", true}});
+  cluster.run_for(2s);
+  restore_backup();
+  recover_orphan(disk, "chosen");
+  cluster.get_host(0).start();
+  cluster.run_for(5s);
+  EXPECT_EQ(call_api("GET", "/v1/disks/chosen").value("host", Json()), Json());
 }
 
 TEST_F(RestoreSafety, PurgeOfAnUnusedDiskIsRecovered) {

@@ -6,6 +6,7 @@
 #include "config/certificate_authority.h"
 #include "config/cluster_edits.h"
 #include "config/failure.h"
+#include "node/etcd_removal.h"
 #include "node/etcd_revocations.h"
 
 namespace flowdisk {
@@ -119,6 +120,29 @@ std::vector<KeyOwner> find_replaced_etcd_owners(const KeyRegistry& registry) {
   return owners;
 }
 
+/// Removes the members that are among the `revoked`, or have no valid key.
+Result<> remove_etcd_members(const ClusterDirectory& output, const KeyRegistry& registry,
+                             const std::vector<KeyOwner>& revoked) {
+  Result<> result;
+  for (const auto& [owner, record] : registry.records) {
+    if (owner.role != get_role_name(NodeRole::kEtcd) ||
+        (record.has_valid_key() && std::ranges::count(revoked, owner) == 0)) {
+      continue;
+    }
+    try {
+      if (remove_revoked_etcd_member(load_client_config(output.get_client_file()), owner.name) &&
+          record.has_valid_key()) {
+        fmt::print("{}\n", format_etcd_rejoin_step(owner.name));
+      }
+    } catch (const Failure& failure) {
+      result = make_error(ErrorCode::kUnavailable,
+                          "stop {}, which replicates for as long as it runs with its old key: {}",
+                          format_owners({owner}), failure.what());
+    }
+  }
+  return result;
+}
+
 /// A member among the `revoked` cannot confirm the list before its restart.
 Result<> send_etcd_revocations(const ClusterDirectory& output, const ClusterConfig& cluster,
                                const std::vector<KeyOwner>& revoked) try {
@@ -224,8 +248,10 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   if (registry.has_unsent_revocations) {
     Result<> sent = send_pool_revocations(output, registry);
     if (!registry.list_revoked_etcd_certificates().empty()) {
+      const Result<> removal = remove_etcd_members(output, registry, revoked);
       const Result<> published = send_etcd_revocations(output, cluster, revoked);
       sent = sent ? published : sent;
+      sent = removal ? sent : removal;
     }
     if (!sent) {
       throw Failure(

@@ -123,7 +123,11 @@ std::string find_special_step(const NodeEntry& before, const NodeEntry& after) {
 }
 
 bool has_moved(const NodeEntry& before, const NodeEntry& after) {
-  return before.describe_server().addresses != after.describe_server().addresses;
+  if (after.role == NodeRole::kManager) {
+    return before.endpoints.front().to_string() != after.endpoints.front().to_string();
+  }
+  return after.role == NodeRole::kServer &&
+         before.describe_server().addresses != after.describe_server().addresses;
 }
 
 /// The running nodes reach only the nodes of their own files.
@@ -164,7 +168,7 @@ RoleEdits classify_nodes(const ClusterConfig& previous, const ClusterConfig& cur
     if (before == nullptr) {
       edits.new_names.push_back(node->name);
     } else if (role == NodeRole::kEtcd ? needs_new_identity(*before, *node)
-                                       : role == NodeRole::kServer && has_moved(*before, *node)) {
+                                       : has_moved(*before, *node)) {
       edits.moved_names.push_back(node->name);
     } else if (is_role_affected || format_own_settings(*before) != format_own_settings(*node)) {
       edits.restarted_names.push_back(node->name);
@@ -189,36 +193,28 @@ void add_command(std::vector<std::string>& steps, std::string_view arguments) {
 
 void add_etcd_and_manager_steps(const ClusterConfig& previous, const ClusterConfig& current,
                                 std::vector<std::string>& steps) {
-  // A member that is down would count against the quorum of every later step.
+  // The revocation of such a member's key removes it from etcd.
   for (const NodeEntry* member : previous.list_nodes(NodeRole::kEtcd)) {
-    if (find_counterpart(current, *member) != nullptr) {
-      continue;
+    if (find_counterpart(current, *member) == nullptr) {
+      steps.push_back("Stop " + member->name);
     }
-    // A new member removes the entry that has its peer address.
-    const bool is_renamed =
-        std::ranges::any_of(current.list_nodes(NodeRole::kEtcd), [&](const NodeEntry* other) {
-          return other->get_peer_endpoint().to_string() == member->get_peer_endpoint().to_string();
-        });
-    steps.push_back("Stop " + member->name +
-                    (is_renamed ? "" : ", and run: flowdisk etcd remove " + member->name));
   }
   const RoleEdits members = classify_nodes(previous, current, NodeRole::kEtcd);
-  for (const std::string& name : members.moved_names) {
-    steps.push_back(fmt::format(
-        "Stop {}, install its files, and start it with an empty directory 'etcd' in its "
-        "state_directory",
-        name));
-  }
+  std::ranges::transform(members.moved_names, std::back_inserter(steps), format_etcd_rejoin_step);
   add_step(steps, kStartStep, members.new_names);
-  // 'flowdisk wait' awaits the members and managers of the leader's file. A manager at a new
-  // address must not lead before the other nodes know it, so it starts last.
-  RoleEdits managers = classify_nodes(previous, current, NodeRole::kManager);
-  std::ranges::sort(managers.restarted_names, {}, [&](const std::string& name) {
-    return std::pair(has_moved(*previous.find_node(name), *current.find_node(name)), name);
-  });
+  const RoleEdits managers = classify_nodes(previous, current, NodeRole::kManager);
+  // A manager at a new address must not lead before the other nodes know it. The command waits for
+  // another leader.
+  for (const std::string& name : managers.moved_names) {
+    steps.push_back(fmt::format("Stop {}, and run: flowdisk status", name));
+  }
   add_step(steps, fmt::format("{} and without 'flowdisk wait'", kRestartStep),
            managers.restarted_names);
-  add_step(steps, kStartStep, managers.new_names);
+  add_step(steps, kStartStep, managers.moved_names);
+  // 'flowdisk wait' awaits the nodes of the leader's file, except servers that are not in the pool.
+  for (const NodeRole role : {NodeRole::kManager, NodeRole::kCoordinator, NodeRole::kHost}) {
+    add_step(steps, kStartStep, classify_nodes(previous, current, role).new_names);
+  }
   add_step(steps, kRestartStep, members.restarted_names);
 }
 
@@ -232,7 +228,9 @@ void add_data_node_steps(const ClusterConfig& previous, const ClusterConfig& cur
     }
   }
   const RoleEdits edits = classify_nodes(previous, current, role);
-  add_step(steps, kStartStep, edits.new_names);
+  if (role == NodeRole::kServer) {
+    add_step(steps, kStartStep, edits.new_names);
+  }
   // A server is unreachable while its address differs from the cluster map's.
   for (const std::string& name : edits.moved_names) {
     add_command(steps, "wait");
@@ -325,6 +323,13 @@ Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current
   }
   FLOWDISK_RETURN_IF_ERROR(check_kept_addresses(previous, current));
   return check_server_addresses(previous, current);
+}
+
+std::string format_etcd_rejoin_step(const std::string& name) {
+  return fmt::format(
+      "Stop {}, install its files, and start it with an empty directory 'etcd' in its "
+      "state_directory",
+      name);
 }
 
 std::vector<std::string> list_edit_steps(const ClusterConfig& previous,

@@ -14,5 +14,7 @@ Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current
 /// Returns what the operator must do once the files are generated, in order, one sentence each.
 std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
                                          const ClusterConfig& current);
+/// Returns the step with which the etcd member `name` joins under a new identity.
+std::string format_etcd_rejoin_step(const std::string& name);
 
 }  // namespace flowdisk

@@ -90,6 +90,15 @@ class EnforcedList {
     }
   }
 
+  /// Returns true if this list has every entry of `list`, which may be empty, and more.
+  bool extends_list(const std::string& list) const {
+    const std::set<std::string> serial_numbers =
+        list.empty() ? std::set<std::string>()
+                     : parse_revocations(list, credentials_.etcd_authority);
+    return serial_numbers_.size() > serial_numbers.size() &&
+           std::ranges::includes(serial_numbers_, serial_numbers);
+  }
+
   /// Returns true if every entry of `list` is enforced afterwards.
   bool adopt_list(const std::string& list, bool may_drop_entries) {
     std::set<std::string> serial_numbers = parse_revocations(list, credentials_.etcd_authority);
@@ -136,12 +145,14 @@ void run_logged(std::string& last_message, const auto& step) {
     std::this_thread::sleep_for(kPollInterval);
     std::string published;
     bool is_confirmed = true;
+    bool has_answer = true;
     try {
       published = store.read_list(url);
       is_confirmed = published.empty() || store.read_list(url, self.name) == published;
     } catch (const std::exception&) {
       // etcd is starting, or has just lost this connection. The next round reads again.
       published.clear();
+      has_answer = false;
     }
     bool is_adopted = false;
     run_logged(messages[0], [&] { enforced.adopt_installed_file(); });
@@ -156,7 +167,10 @@ void run_logged(std::string& last_message, const auto& step) {
             etcd, {self.endpoints.front().port, self.get_peer_endpoint().port}));
         closed_version = enforced.get_version();
       }
-      if (is_adopted && !is_confirmed) {
+      if (has_answer && enforced.extends_list(published)) {
+        // A restore erases the published list, and a member that was down may lack it.
+        store.write_list(url, read_file(enforced.get_path()));
+      } else if (is_adopted && !is_confirmed) {
         store.write_list(url, published, self.name);
       }
     });

@@ -12,6 +12,8 @@ from script_runner import check_script
         "deployment/finalize_with_added_host_down.py",
         "deployment/foreign_etcd_certificate.py",
         "deployment/replaced_key_keeps_etcd_access.py",
+        "deployment/revoked_etcd_member_keeps_replicating.py",
+        "deployment/late_etcd_member_accepts_revoked_key.py",
         "deployment/socket_group_access_edit.py",
         "deployment/change_server_addresses_as_printed.py",
         "deployment/grow_etcd_after_failed_start.py",

@@ -220,7 +220,7 @@ def test_several_edits_of_the_cluster_file_take_effect_by_the_printed_steps(star
     assert names == ["manager-0", "etcd-0", "etcd-1", *servers, "coordinator-0"]
     commands = re.findall(": flowdisk (.*)", steps)
     updates = ["wait", "server update server-0", "wait", "server update server-1"]
-    assert commands == ["etcd remove etcd-2", *updates]
+    assert commands == updates
     cluster.control("stop", *names)
     cluster.control("start", *names)
     for command in commands:

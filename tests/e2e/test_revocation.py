@@ -205,6 +205,32 @@ def test_etcd_members_with_their_own_files_refuse_revoked_keys(start_cluster, tm
         wait_until(lambda: not can_call(lambda: read_key(open_connection(2))), "etcd-2 refuses")
 
 
+def test_reissued_etcd_members_join_again_in_turn(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, coordinators=0, etcd=3)
+    with VerifiedWorkload(cluster.create_attached_disk("data")):
+        for name in ("etcd-0", "etcd-1", "etcd-2"):
+            assert f"Stop {name}, install its files" in generate(cluster, reissue=name).stdout
+            cluster.control("stop", name)
+            shutil.rmtree(cluster.get_state_directory(name) / "etcd")
+            cluster.control("start", name)
+            wait_until(lambda: count_started_etcd_members(cluster) == 3, f"{name} has joined")
+            cluster.wait_until_ready()
+    cluster.run("disk", "create", "later", size="1M")
+
+
+def count_started_etcd_members(cluster):
+    connection = http.client.HTTPConnection("etcd")
+    context = load_etcd_context(cluster.directory / "clients/admin")
+    try:
+        connection.sock = connect_tls(cluster, "etcd", "address", context, 0)
+        connection.request("POST", "/v3/cluster/member/list", "{}")
+        return connection.getresponse().read().count(b"clientURLs")
+    except OSError:
+        return 0
+    finally:
+        connection.close()
+
+
 def test_reissued_nodes_stop_until_they_have_their_new_keys(start_cluster):
     cluster = start_cluster(servers=3, managers=2, coordinators=1, etcd=1)
     names = ["server-0", "coordinator-0", cluster.get_status()["leader"]]

@@ -22,7 +22,7 @@ def run_scenario(pool, is_control):
         return False, f"expected a quorum or a refusal, got the refusal {result.stderr.strip()}"
     steps = result.stdout.splitlines()
     if is_control:
-        steps.sort(key=lambda step: "etcd remove" not in step)
+        steps.sort(key=lambda step: "Stop etcd-2" not in step)
     failures = follow_steps(pool, "\n".join(steps))
     has_quorum = bool(wait_until(lambda: pool.has_quorum("etcd-0"), 20))
     log_message(

@@ -17,7 +17,7 @@ def run_scenario(pool, is_control):
         del pool.sections["etcd"]["etcd-2"]
         pool.generate_files()
         time.sleep(5)
-        pool.run_command("etcd", "remove", "etcd-2")
+        pool.run_command("etcd", "remove", "etcd-2", check=False)
     else:
         log_message(pool.generate_files("--reissue", "etcd-2").stdout)
     time.sleep(15)

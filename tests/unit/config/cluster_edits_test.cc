@@ -60,7 +60,7 @@ TEST(ClusterEdits, SeveralAtOnceGiveAllStepsInOrder) {
 
 TEST(ClusterEdits, RemoveAnEtcdMemberFirstAndRenewTheFilesOfTheOthers) {
   EXPECT_THAT(list_steps({{"etcd-{0..2}", "etcd-{0,1,3}"}, {"{a,b,c}", "{a,b,d}"}}),
-              ElementsAre(EndsWith("etcd remove etcd-2"), EndsWith("start, one at a time: etcd-3"),
+              ElementsAre("Stop etcd-2", EndsWith("start, one at a time: etcd-3"),
                           EndsWith("wait': manager"), EndsWith(": etcd-0, etcd-1"),
                           EndsWith(": server-0, server-1"), EndsWith(": coordinator"),
                           EndsWith(": clients/admin")));
@@ -86,6 +86,19 @@ TEST(ClusterEdits, NameTheHooksAndClientsWhoseFilesChange) {
   EXPECT_THAT(
       list_steps_with_hook(R"("host")", R"("{host,added}")"),
       ElementsAre(EndsWith(": added"), EndsWith("next start: m0, m1"), EndsWith(": hooks/added")));
+}
+
+TEST(ClusterEdits, StartEveryAwaitedNodeBeforeTheFirstWaitAndAMovedManagerAsAFollower) {
+  const auto parse_managers = [](const std::string& addresses, const std::string& hosts) {
+    return parse_edited(
+        {{R"("manager")", R"("m{0,1}")"}, {R"("m")", addresses}, {R"("host")", hosts}});
+  };
+  std::vector<std::string> steps = list_edit_steps(
+      parse_managers(R"("{m,n}")", R"("host")"), parse_managers(R"("{o,n}")", R"("{host,added}")"));
+  steps.resize(5);
+  EXPECT_THAT(steps,
+              ElementsAre("Stop m0, and run: flowdisk status", EndsWith("wait': m1"),
+                          EndsWith(": m0"), EndsWith(": added"), EndsWith(": server-0, server-1")));
 }
 
 TEST(ClusterEdits, AreRefusedIfNoPoolCanApplyThem) {

@@ -75,56 +75,15 @@ Causes and fixes come from reading the code, and no fix was built.
 An independent test of the operator's tools (model-labelled) showed these on the unchanged programs of 6ca976f.
 Causes and fixes come from reading the code, and no fix was built.
 
-## RESTORE-24: A name attaches a deleted disk that had been an orphan
-- **Runs:** 3 of 3 read the deleted disk (O27, X5). 88abd4d has it too. An attachment before the deletion gave the refusal.
-- **Cause:** `plan_recovery` (src/manager/api_orphans.cc) starts the record at attach epoch 0, so the deletion's revocation is below the saved one, and `RevocationTable::add_revocation` drops its deletion count.
-  Neither it nor `attach --force` copies the servers' count. In two random runs, a later restore therefore refused the migration of a running disk as deleted.
-- **Fix:** take the maximum of the epoch and of the count separately, and copy the servers' count into the record.
-
-## ADMIN-28: A revoked etcd member keeps replicating
-- **Runs:** 3 of 3: it received a write 10 to 15 s after `--reissue` had reported success (X9). 88abd4d has it too. `etcd remove` ended it.
-- **Cause:** etcd applies `--peer-crl-file` (src/node/etcd_member.cc) only to the connections that it accepts. The other members keep connecting to the revoked one.
-- **Fix:** remove the member in `generate`, so that it joins again with its new key, or state the limit in docs/security.md.
-
-## ADMIN-29: An etcd member that missed a restore accepts revoked keys
-- **Runs:** 2 of 2: the revoked admin key wrote to etcd (X9). It was refused without the restore. 88abd4d had the operator copy `etcd.crl` to each member.
-- **Cause:** a regression from ADMIN-5. The published list is in no backup, and `generate_and_revoke` (src/cli/generation.cc) publishes only with `has_unsent_revocations`.
-- **Fix:** let a member publish its list if etcd has none, and tell the operator to install the files of a member that missed the restore.
-
 ## ADMIN-34: A rollback lets revoked keys into etcd
 - **Runs:** 4 of 4: the revoked admin key was accepted (X9, U2). It was refused with the current files, which 88abd4d had the operator install.
 - **Cause:** a regression from ADMIN-5. The members keep the list in `enforced-etcd.crl`, and 88abd4d reads only the installed `etcd.crl`.
 - **Fix:** add the installation of the members' files to the rollback in docs/operations.md.
 
-## RESTORE-25: A forced attachment after a restore shrinks a disk
-- **Runs:** 3 of 3, also after that host's return (O27, B1). 88abd4d has it too. It held if the host failed after its report.
-- **Cause:** only the host knows the size, and `is_newer` (src/manager/restore_reconciler.cc) ignores its inventory once the disk has a new owner.
-- **Fix:** let the servers report the end of such a disk's data, warn in `attach --force`, and adopt a larger size from a late inventory.
-
-## ADMIN-30: A leader at a new address loses every node
-- **Runs:** 3 of 3 (O10, O18, O19). The steps of 88abd4d fail too. A follower's new address held.
-- **Cause:** `add_etcd_and_manager_steps` (src/config/cluster_edits.cc) restarts the moved manager last among the managers, but it then leads again, before the other nodes have their new files.
-- **Fix:** stop it first, and start it after all other nodes, which then restart without waiting for it.
-
-## RESTORE-26: A fenced host renames a recovered orphan
-- **Runs:** 3 of 3 (O29). 88abd4d has it too. It held without the host's state file.
-- **Cause:** the record has attach epoch 0, as in RESTORE-24, so `is_newer` accepts the revoked attachment. No scan follows unless another orphan exists.
-- **Fix:** give the record the orphan's attach epoch if the servers have revoked it.
-
 ## ADMIN-35: An abandonment ignores that the other copy is down
 - **Runs:** 4 of 4 (docs/operations.md promises a refusal). No data was lost, and the second abandonment needs the option. 88abd4d has it too.
 - **Cause:** `abandon_server` (src/placement/map_transitions.cc) checks for servers that are down only in `replace_last_copy`, which it skips while the group has another full copy.
 - **Fix:** require the option if no remaining full copy of a group is up.
-
-## ADMIN-31: The printed steps wait for a host that starts later
-- **Runs:** 3 of 3 (O18, O19). 88abd4d has it too. The addition of only a manager held. A new coordinator is awaited too.
-- **Cause:** `list_edit_steps` (src/config/cluster_edits.cc) first restarts the managers with files that list the new nodes.
-- **Fix:** start new coordinators and hosts before the first restart that waits.
-
-## ADMIN-32: A renamed etcd member fails its steps
-- **Runs:** 3 of 3 (O19, O24). 88abd4d only refuses the removal. A new `address` held.
-- **Cause:** `publish_etcd_revocations` awaits the new name's confirmation from the old process. `remove_etcd_member` takes the reused client URL for the old member's.
-- **Fix:** await only the members that etcd lists, and compare names in the removal.
 
 # Guests, migrations and the upgrade from 88abd4d
 

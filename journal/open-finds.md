@@ -131,3 +131,10 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Cause:** a complete member omits the tombstone of a hole (`can_omit_tombstone`, src/server/io_service.cc). STALE-12 removes the old versions only in a synchronization
   with a complete source. Merged reads and the base's synchronization take the newest version, so the old data wins against the hole.
 - **Fix:** record the epoch of the loss in the group, and let a server drop a copy from before that epoch when it becomes a backfilling member, before it takes a write.
+
+## STALE-16: After an upgrade, an old copy replaces the zeros that followed an accepted loss
+- **Found by:** an independent test of replication (model-labelled).
+- **Runs:** 3 of 3: the zeroed 1 MiB read as its old data, and status reported a rollback (B1, U1). Without the upgrade, 88abd4d held in 2 of 2.
+- **Cause:** earlier releases do not set `has_accepted_loss`, so `list_rolled_back_versions` (src/server/rollback_repair.cc) offers the lost versions, as in STALE-12.
+  **Same mistake (read only):** an abandonment by an older leader during a rolling upgrade.
+- **Fix:** offer versions only if the store's saved map shows that it has run this release. Or add a step to the changelog: wipe a server that has been down since such a loss.

@@ -9,5 +9,6 @@
   The seeds' excuse ends at any later mutation again.
 - **Cost:** While the mark lasts, a trim of holes costs one step and one extent per 8 MiB of each marked group. It lasts until no server is down, so remove a server
   that is gone. Earlier releases ignore it.
-- **Limit (from reading):** A partner that returns without rejoining the group keeps its copy for 30 s after the mark has ended. If a further failure makes it a
-  member in that time, its write can still replace zeros of those 30 s. The map does not know when a copy is dropped.
+- **Second part:** A partner that returns without rejoining the group keeps its copy for 30 s after the mark has ended. When further failures made it a member,
+  its write still replaced zeros (`StaleStore.APartnerThatRejoinsItsGroupLateDoesNotReplaceZeros`). Without the mark, a write is therefore not restored into a hole.
+  It then stays lost, as it does without those failures. So does one whose rollback a server of an earlier release has let pass without the mark.

@@ -42,7 +42,7 @@ void GroupSync::scan_page() {
   uint64_t digest = 0;
   uint64_t local_bytes = 0;
   ExtentKey end = kLastExtentKey;
-  const bool has_loss = context_.maps.get_map().groups(plan_.source.group).has_accepted_loss();
+  const pb::Group& group = context_.maps.get_map().groups(plan_.source.group);
   confirmed_versions_.clear();
   context_.store.visit_extents(
       plan_.source.group, page_start_, kLastExtentKey, [&](const Extent& extent) {
@@ -50,7 +50,9 @@ void GroupSync::scan_page() {
           end = {extent.disk, extent.range.offset};
           return false;
         }
-        if (has_loss && !extent.is_in_doubt) {
+        if (!extent.is_in_doubt &&
+            (group.has_accepted_loss() ||
+             (extent.kind != ExtentKind::kZero && !group.needs_tombstones()))) {
           confirmed_versions_.emplace(extent.disk, extent.version);
         }
         // The source may have the same torn write, which is no evidence of what it has replaced.

@@ -88,8 +88,8 @@ class GroupSync {
   std::deque<Extent> lost_writes_;
   /// See server/rollback_repair.h. A write that is confirmed during a scan is among them too.
   std::vector<Extent> offered_extents_;
-  /// In a group with an accepted loss: the versions of this page that were confirmed before its
-  /// scan. One that the source lacks was given up, even if its session still runs.
+  /// The versions of this page that were confirmed before its scan, and that may not be restored.
+  /// One that the source lacks is then given up, even if its session still runs.
   std::set<std::pair<DiskId, Version>> confirmed_versions_;
   std::unique_ptr<LostWriteResolver> resolver_;
   /// A lost write needs a witness that is down. Everything else is still copied.

@@ -25,8 +25,10 @@ bool may_be_merged_over(const Extent& offered, const Extent& local) {
 
 std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
                                               const Extent& complete) {
-  if (context.maps.get_map().groups(group).has_accepted_loss() ||
-      context.access.is_deleted(complete.disk)) {
+  const pb::Group& entry = context.maps.get_map().groups(group);
+  // Without `needs_tombstones`, a later zeroing may have left the version of a hole unchanged.
+  if (entry.has_accepted_loss() || context.access.is_deleted(complete.disk) ||
+      (complete.kind == ExtentKind::kZero && !entry.needs_tombstones())) {
     return {};
   }
   std::vector<Extent> extents = list_versions(context.store, group, complete.disk, complete.range);

@@ -177,6 +177,34 @@ TEST_P(ZeroingAfterRollback, IsNotReplacedByThePartnersOlderWrite) {
 
 INSTANTIATE_TEST_SUITE_P(, ZeroingAfterRollback, testing::Values(kUnitBytes, kMiB / 2));
 
+TEST_F(StaleStore, APartnerThatRejoinsItsGroupLateDoesNotReplaceZeros) {
+  SimDisk& disk = cluster.add_disk({.name = "zeroed", .host = 1, .size_bytes = kMiB});
+  constexpr ByteRange kFirstBlock{0, kUnitBytes};
+  constexpr ByteRange kLastBlock{kMiB - kUnitBytes, kUnitBytes};
+  ASSERT_TRUE(disk.write_range(kLastBlock));
+  cluster.run_for(1s);
+  const DeviceImage image = server.device.get_durable_image();
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(disk.write_range(kFirstBlock) && disk.write_range(kLastBlock));
+  start_without_partner(image);
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-0/drain").status, 200);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.get_server(0).start();
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().groups(0).needs_tombstones(); }));
+  cluster.run_for(1s);
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, kFirstBlock));
+  // Server 0 still has its copy, and is the only possible substitute.
+  cluster.crash_and_evict(2);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.crash_and_evict(3);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.run_for(2s);
+
+  ASSERT_TRUE(disk.read_range(kFirstBlock));
+  read_every_copy(cluster, disk);
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 TEST_F(StaleStore, MergedTombstonesDoNotHideAWriteThatThePartnerRestores) {
   const auto get_block = [](uint64_t index) { return ByteRange{index * kUnitBytes, kUnitBytes}; };
   ASSERT_TRUE(cluster.disk.write_range({2 * kUnitBytes, 3 * kUnitBytes}));

@@ -24,6 +24,8 @@ struct [[gnu::packed]] Notice {
   int socket = 0;
   /// Of a socket that is removed.
   IpcState state = IpcState::kNew;
+  /// The descriptor is instead the dirty log of `socket`.
+  bool is_dirty_log = false;
 };
 
 void add_orphan(std::vector<OrphanedSocket>& orphans, OrphanedSocket orphan) {
@@ -68,13 +70,21 @@ std::vector<OrphanedSocket> SocketInbox::take_orphans() {
     }
     if (received.size == 0) {
       channel_ = {};
-      for (auto& [number, socket] : std::exchange(sockets_, {})) {
-        add_orphan(orphans, {std::move(socket), states_[number], /*has_parent_ended=*/true});
+      for (auto& [number, orphan] : std::exchange(sockets_, {})) {
+        orphan.state = states_[number];
+        orphan.has_parent_ended = true;
+        add_orphan(orphans, std::move(orphan));
+      }
+    } else if (notice.is_dirty_log) {
+      if (const auto entry = sockets_.find(int{notice.socket});
+          entry != sockets_.end() && !received.descriptors.empty()) {
+        entry->second.dirty_log = std::move(received.descriptors.front());
       }
     } else if (!received.descriptors.empty()) {
-      sockets_[int{notice.socket}] = std::move(received.descriptors.front());
+      sockets_[int{notice.socket}] = {std::move(received.descriptors.front())};
     } else if (const auto entry = sockets_.extract(int{notice.socket})) {
-      add_orphan(orphans, {std::move(entry.mapped()), notice.state});
+      entry.mapped().state = notice.state;
+      add_orphan(orphans, std::move(entry.mapped()));
     }
   }
   return orphans;
@@ -86,19 +96,25 @@ SocketHolder::Registration::Registration(SocketHolder* holder, int socket)
       socket_(socket) {
   if (holder_ != nullptr) {
     set_state(IpcState::kNew);
-    holder_->send_notice(socket_, /*is_added=*/true);
+    holder_->send_notice(socket_, socket_);
   }
 }
 
 SocketHolder::Registration::~Registration() {
   if (holder_ != nullptr && !holder_->is_exiting_) {
-    holder_->send_notice(socket_, /*is_added=*/false);
+    holder_->send_notice(socket_, /*descriptor=*/-1);
   }
 }
 
 void SocketHolder::Registration::set_state(IpcState state) {
   if (holder_ != nullptr) {
     holder_->states_[socket_] = state;
+  }
+}
+
+void SocketHolder::Registration::set_dirty_log(int descriptor) {
+  if (holder_ != nullptr) {
+    holder_->send_notice(socket_, descriptor);
   }
 }
 
@@ -131,13 +147,13 @@ Result<std::unique_ptr<SocketHolder>> SocketHolder::start_process(
   return std::unique_ptr<SocketHolder>(new SocketHolder(child, std::move(channel), states));
 }
 
-void SocketHolder::send_notice(int socket, bool is_added) {
+void SocketHolder::send_notice(int socket, int descriptor) {
   if (!channel_.is_open()) {
     return;
   }
-  const Notice notice{socket, states_[socket]};
-  if (const Result<> result = send_with_descriptor(channel_.get(), view_bytes(notice),
-                                                   is_added ? socket : -1, /*may_block=*/true);
+  const Notice notice{socket, states_[socket], descriptor >= 0 && descriptor != socket};
+  if (const Result<> result =
+          send_with_descriptor(channel_.get(), view_bytes(notice), descriptor, /*may_block=*/true);
       !result) {
     spdlog::error("flowdisk-holder has failed, so a restart may hang paused or booting VMs: {}",
                   result.error().message);

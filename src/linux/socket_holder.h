@@ -20,6 +20,8 @@ struct OrphanedSocket {
   IpcState state = IpcState::kNew;
   /// False if the parent has closed it and continues to run.
   bool has_parent_ended = false;
+  /// The latest one, if any. It is current only in `IpcState::kLogging`.
+  FileDescriptor dirty_log;
 };
 
 /// The child's side of a `SocketHolder`.
@@ -37,7 +39,7 @@ class SocketInbox {
   FileDescriptor channel_;
   const std::span<const IpcState> states_;
   /// By the parent's descriptor number.
-  std::map<int, FileDescriptor> sockets_;
+  std::map<int, OrphanedSocket> sockets_;
 };
 
 class SocketHolder {
@@ -53,6 +55,7 @@ class SocketHolder {
 
     /// Makes no system call.
     void set_state(IpcState state);
+    void set_dirty_log(int descriptor);
 
    private:
     SocketHolder* const holder_;
@@ -70,7 +73,8 @@ class SocketHolder {
   SocketHolder(pid_t child, FileDescriptor channel, std::span<IpcState> states)
       : child_(child), channel_(std::move(channel)), states_(states) {}
 
-  void send_notice(int socket, bool is_added);
+  /// `descriptor` is `socket` to add that, its dirty log, or -1 to remove it.
+  void send_notice(int socket, int descriptor);
 
   const pid_t child_;
   /// Closed if the child has failed.

@@ -159,6 +159,10 @@ class LinuxIpcConnection final : public IpcConnection {
 
   void set_state(IpcState state) override { registration_.set_state(state_ = state); }
 
+  void set_dirty_log(const Descriptor& descriptor) override {
+    registration_.set_dirty_log(static_cast<const LinuxDescriptor&>(descriptor).get_number());
+  }
+
   void schedule_receive_turn() override {
     if (!std::exchange(receive_turn_->is_scheduled, true)) {
       context_.executor.schedule_receive(receive_turn_, is_surplus_);

@@ -23,6 +23,8 @@ using vhost::MessageType;
 constexpr std::chrono::milliseconds kCheckInterval = 20ms;
 /// QEMU sends its first message as soon as it has connected.
 constexpr Duration kFirstMessageTimeout = 1s;
+/// Per check. Covers 32 GiB of guest addresses.
+constexpr size_t kLogScanBytes = kMiB;
 
 /// The result is closed if nothing listens on `path`.
 FileDescriptor connect_socket(const std::string& path) {
@@ -51,11 +53,12 @@ class OrphanedGuest {
  public:
   explicit OrphanedGuest(OrphanedSocket orphan)
       : socket_(std::move(orphan.socket)),
+        dirty_log_(std::move(orphan.dirty_log)),
         state_(orphan.state),
         has_agent_ended_(orphan.has_parent_ended) {}
 
   int get_descriptor() const { return socket_.get(); }
-  bool is_started() const { return state_ == IpcState::kStarted; }
+  bool is_started() const { return state_ == IpcState::kStarted || state_ == IpcState::kLogging; }
 
   /// Returns false if the connection must close now.
   bool serve_connection(bool has_next_agent) {
@@ -69,6 +72,9 @@ class OrphanedGuest {
     if (state_ == IpcState::kNew) {
       return Clock::now() < start_time_ + kFirstMessageTimeout;
     }
+    if (state_ == IpcState::kLogging && (!has_agent_ended_ || scan_dirty_log())) {
+      state_ = IpcState::kStarted;
+    }
     if (state_ == IpcState::kStarted) {
       return has_agent_ended_ && !has_next_agent;
     }
@@ -79,6 +85,16 @@ class OrphanedGuest {
   }
 
  private:
+  /// Scans a further part of the log. Returns true once QEMU has read and cleared all of it.
+  bool scan_dirty_log() {
+    std::vector<uint8_t> bytes(kLogScanBytes);
+    const ssize_t size = pread(dirty_log_.get(), bytes.data(), bytes.size(), log_offset_);
+    bytes.resize(std::max<ssize_t>(size, 0));
+    log_offset_ +=
+        std::ranges::find_if(bytes, [](uint8_t bits) { return bits != 0; }) - bytes.begin();
+    return bytes.empty();
+  }
+
   bool receive_message() {
     const bool has_header = frame_size_ >= sizeof(frame_.header);
     const std::span bytes =
@@ -135,6 +151,9 @@ class OrphanedGuest {
   }
 
   const FileDescriptor socket_;
+  const FileDescriptor dirty_log_;
+  /// Each earlier byte of `dirty_log_` has been zero since the agent's last write.
+  off_t log_offset_ = 0;
   const std::string path_ = get_socket_path(socket_);
   const Clock::time_point start_time_ = Clock::now();
   IpcState state_;

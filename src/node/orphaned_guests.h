@@ -3,6 +3,8 @@
 // QEMU before 9.1 notices no further connection or close once its socket has closed while the
 // device was not started: during a pause, a boot, an incoming migration or the handshake. Any QEMU
 // that reconnects starts the rings even of a paused VM, whose saved image then does not load.
+// At a close QEMU also discards the dirty log unread, and a migration that completes before the
+// reconnection would lose those pages.
 #pragma once
 
 #include "linux/socket_holder.h"

@@ -67,6 +67,8 @@ enum class IpcState : uint8_t {
   kUnknown,
   kStopped,
   kStarted,
+  /// Started, and the peer reads the dirty log.
+  kLogging,
   /// The peer waits for the reply to a stop.
   kStopping,
 };
@@ -81,6 +83,8 @@ class IpcConnection {
   virtual void set_traffic_class(TrafficClass traffic_class) = 0;
   /// Makes no system call. `receive` sets `IpcState::kUnknown` when it takes bytes.
   virtual void set_state(IpcState /*state*/) {}
+  /// Passes a result of `receive` to the process that inherits the connection.
+  virtual void set_dirty_log(const Descriptor& /*descriptor*/) {}
   virtual void schedule_receive_turn() = 0;
   virtual void schedule_send_turn() = 0;
 

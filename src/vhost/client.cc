@@ -109,7 +109,10 @@ Result<> Client::receive_messages() {
     FLOWDISK_RETURN_IF_ERROR(send_number(0));
   }
   message_ = {};
-  connection_->set_state(device_.has_started_queue() ? IpcState::kStarted : IpcState::kStopped);
+  const IpcState started_state = (device_.get_state().features & kFeatureLogAll) != 0
+                                     ? IpcState::kLogging
+                                     : IpcState::kStarted;
+  connection_->set_state(device_.has_started_queue() ? started_state : IpcState::kStopped);
   announce_size();
   // A message may cost several system calls, so each has a turn of its own.
   connection_->schedule_receive_turn();
@@ -231,8 +234,12 @@ Result<> Client::set_log_base() {
       return make_error(ErrorCode::kInvalidArgument, "log size {} exceeds {}", description->size,
                         kMaxLogBytes);
     }
-    auto bitmap = map_descriptor(0, description->file_offset, description->size);
+    const auto descriptor = message_.take_descriptor();
+    FLOWDISK_RETURN_IF_ERROR(descriptor);
+    auto bitmap =
+        context_.mappings.map_memory(**descriptor, description->file_offset, description->size);
     FLOWDISK_RETURN_IF_ERROR(bitmap);
+    connection_->set_dirty_log(**descriptor);
     // The migration began before this connection. QEMU discards the log of a lost connection
     // unread, so any page may have changed since it was sent.
     is_message_deferred_ = log.is_missing();

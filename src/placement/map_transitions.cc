@@ -215,14 +215,22 @@ Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_vie
       }
       group.mutable_merge()->clear_arbiters();
     }
+    const bool was_holder = is_holder(group, server);
     const bool is_in_merge =
         find_merge(group) != nullptr && std::ranges::count(group.merge().servers(), server) > 0;
     if (find_member(group, server) != nullptr) {
       remove_member(*next, group, server);
     }
     forget_holdings(group, server);
-    if (is_in_merge || list_merged_servers(group).empty()) {
+    const auto copies = list_merged_servers(group);
+    const auto is_up = [&map](ServerId copy) { return map.servers(copy).is_up(); };
+    if (is_in_merge || copies.empty()) {
       FLOWDISK_RETURN_IF_ERROR(replace_last_copy(*next, group, name, accepts_data_loss));
+    } else if (was_holder && !accepts_data_loss && std::ranges::none_of(copies, is_up)) {
+      return make_error(ErrorCode::kConflict,
+                        "server '{}' has the other copy of data of server '{}' and is down; start "
+                        "it first, or use accept_data_loss",
+                        map.servers(copies.front()).name(), name);
     }
   }
   mark_removed(*next->mutable_servers(server));

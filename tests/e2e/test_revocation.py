@@ -189,7 +189,7 @@ def test_etcd_members_with_their_own_files_refuse_revoked_keys(start_cluster, tm
     connections = [open_connection(index) for index in range(2)]
     for connection in connections:
         read_key(connection)
-    # The members' own files stay as they are.
+    # The command does not write the members' own files.
     output = tmp_path / "authority"
     output.mkdir()
     for name in ("authority", "nodes", "clients"):
@@ -200,6 +200,8 @@ def test_etcd_members_with_their_own_files_refuse_revoked_keys(start_cluster, tm
         cluster.run("config", "generate", output / "cluster.toml", output=output, reissue="alice")
         assert not any(can_call(lambda: read_key(connection)) for connection in connections)
         assert not any(can_call(lambda: read_key(open_connection(index))) for index in range(2))
+        path = "nodes/etcd-0/etcd.crl"
+        assert (cluster.directory / path).read_bytes() == (output / path).read_bytes()
         cluster.control("start", "etcd-2")
         cluster.wait_until_ready()
         wait_until(lambda: not can_call(lambda: read_key(open_connection(2))), "etcd-2 refuses")

@@ -45,12 +45,13 @@ TEST(LastCopy, AbandoningBothMembersNeedsConsentAndRestoresService) {
   cluster.get_server(0).crash();
   cluster.crash_and_evict(1);
   cluster.wait_until_up(0, false);
-  const int first_status = abandon_server(cluster, 0);
-  const int second_status = abandon_server(cluster, 1);
-  ASSERT_THAT(std::vector({first_status, second_status}), testing::UnorderedElementsAre(200, 409));
+  ASSERT_EQ(abandon_server(cluster, 0), 409);
+  ASSERT_EQ(abandon_server(cluster, 1), 409);
   ASSERT_FALSE(cluster.write_block());
 
-  ASSERT_EQ(abandon_server(cluster, first_status == 409 ? 0 : 1, true), 200);
+  ASSERT_EQ(abandon_server(cluster, 0, true), 200);
+  ASSERT_EQ(abandon_server(cluster, 1), 409);
+  ASSERT_EQ(abandon_server(cluster, 1, true), 200);
   EXPECT_TRUE(cluster.write_block());
   expect_intact_copies(cluster);
 }

@@ -75,16 +75,6 @@ Causes and fixes come from reading the code, and no fix was built.
 An independent test of the operator's tools (model-labelled) showed these on the unchanged programs of 6ca976f.
 Causes and fixes come from reading the code, and no fix was built.
 
-## ADMIN-34: A rollback lets revoked keys into etcd
-- **Runs:** 4 of 4: the revoked admin key was accepted (X9, U2). It was refused with the current files, which 88abd4d had the operator install.
-- **Cause:** a regression from ADMIN-5. The members keep the list in `enforced-etcd.crl`, and 88abd4d reads only the installed `etcd.crl`.
-- **Fix:** add the installation of the members' files to the rollback in docs/operations.md.
-
-## ADMIN-35: An abandonment ignores that the other copy is down
-- **Runs:** 4 of 4 (docs/operations.md promises a refusal). No data was lost, and the second abandonment needs the option. 88abd4d has it too.
-- **Cause:** `abandon_server` (src/placement/map_transitions.cc) checks for servers that are down only in `replace_last_copy`, which it skips while the group has another full copy.
-- **Fix:** require the option if no remaining full copy of a group is up.
-
 # Guests, migrations and the upgrade from 88abd4d
 
 An independent test of clients (model-labelled) showed these on the unchanged programs of 6ca976f. Causes and fixes come from reading the code.

@@ -128,3 +128,11 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Cause:** earlier releases do not set `has_accepted_loss`, so `list_rolled_back_versions` (src/server/rollback_repair.cc) offers the lost versions, as in STALE-12.
   **Same mistake (read only):** an abandonment by an older leader during a rolling upgrade.
 - **Fix:** offer versions only if the store's saved map shows that it has run this release. Or add a step to the changelog: wipe a server that has been down since such a loss.
+
+## SPACE-20: A trim of holes fills the pool, and deleted disks are purged
+- **Found by:** an independent test of replication (model-labelled).
+- **Runs:** 2 of 2: a trim of an empty disk of 3 TiB took 30 s and 71 MiB of a small pool, all new writes failed, and a recoverable disk was purged (S1, S3, O25).
+  88abd4d, and the loss of that server without the restart, took 2 to 3 s and no space.
+- **Cause:** a regression from STALE-13. With `needs_tombstones`, `SpaceGate::try_resolve` passes trims of holes even in a full pool, and `can_omit_tombstone` also turns
+  `merge_tombstones` off. The end of the mark merges nothing. The tombstones also take index memory, and every merge of a group sets the mark.
+- **Fix:** merge adjacent tombstones in a marked group too, which covers no hole.

@@ -136,3 +136,10 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Cause:** a regression from STALE-13. With `needs_tombstones`, `SpaceGate::try_resolve` passes trims of holes even in a full pool, and `can_omit_tombstone` also turns
   `merge_tombstones` off. The end of the mark merges nothing. The tombstones also take index memory, and every merge of a group sets the mark.
 - **Fix:** merge adjacent tombstones in a marked group too, which covers no hole.
+
+## VM-37: A running guest hangs if it migrates just after its agent's upgrade
+- **Found by:** an independent test of clients (model-labelled).
+- **Runs:** 4 of 4: no completion in 40 s, although the migration began after the restart (B3, C6, U1). A migration 4 s later held, and so did a restart of a current agent (2 of 2 each).
+- **Cause:** VM-9's fix needs the incomplete requests in the available ring. An agent of 88abd4d does not store them there, and `Virtqueue::recover_requests` (src/vhost/virtqueue.cc) does so only
+  after QEMU's reconnection. The docs name only paused, booting and arriving VMs.
+- **Fix:** add an upgrade step: no VM leaves a host or is saved from the agent's stop until its QEMU has reconnected.

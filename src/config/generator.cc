@@ -59,6 +59,14 @@ class Generator {
         cluster_authority_(output.get_authority_directory(), "cluster"),
         etcd_authority_(output.get_authority_directory(), "etcd") {}
 
+  void write_etcd_revocations() const {
+    for (const NodeEntry* member : config_.list_nodes(NodeRole::kEtcd)) {
+      etcd_authority_.export_revocations(
+          registry_.list_revoked_etcd_certificates(),
+          CredentialPaths(output_.get_node_directory(member->name)).etcd_revocations);
+    }
+  }
+
   void generate_node(const NodeEntry& node, std::string_view cluster_text) const {
     const Path directory = output_.get_node_directory(node.name);
     create_directory_tree(directory);
@@ -71,8 +79,6 @@ class Generator {
       endpoints.push_back({"127.0.0.1"});
       issue_etcd_credentials({role, std::string(kEtcdMemberCommonName), endpoints, generation},
                              directory);
-      etcd_authority_.export_revocations(registry_.list_revoked_etcd_certificates(),
-                                         CredentialPaths(directory).etcd_revocations);
     } else {
       issue_cluster_credentials({role, node.name, node.endpoints, generation}, directory);
       if (node.role != NodeRole::kHost) {
@@ -261,6 +267,9 @@ ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source
   }
   generator.write_client_file(output.get_client_file(), true, "clients/admin");
   save_key_registry(output.get_key_registry_file(), registry);
+  // Last, because a member that runs from `output` closes its connections 1.5 s later, and a
+  // revoked node must have read the pool's revocation by then.
+  generator.write_etcd_revocations();
   return config;
 }
 

@@ -17,14 +17,19 @@ assertions do not replace that bound. [The journal](QOS-12-to-16-bounds-that-dep
 | `SlowQosReservation.DuringRebuild`, now `SlowQosRebuild` (QOS-16) | Any loss of utilization: the enforced minimum fell from 0.93 to 0. All three seeds held at 88abd4d. | The same, with a minimum just below the measured value. |
 | `SlowRedirection.SurvivesTheLossOfAServerACoordinatorAndTheLeaderAtOnce` (QOS-14) | A stall of 2.5 to 10 s, also at the original seed. | Assert 2.5 s at each seed that holds, and cap the others. |
 | `SlowOverlappingFaults.ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringARebuild` (QOS-15) | A latency of 4 to 10 s. That includes the 5 s without `kIoFlagAhead`, for which the test exists. | Assert 4 s at each seed that holds. |
-| The seeds' excuse for a rollback, `FaultExcuses::is_rolled_back` | **Old data after an acknowledged trim or write-zeroes.** Any later mutation used to end the excuse. Now only a write does, and a later zeroing extends it past the partner's return, until the next write. It hides a wrong answer that the fix of STALE-1 added, which `docs/protocol.md` admits, but no known issue lists. The excuse is narrower otherwise. | End the excuse at any later mutation, and store a tombstone for such a zeroing. Until then, excuse only a hole of the image after the partner's return, and add a known issue with an expected failure. |
-| `DiagnosisTest.DeepQueueInABusyPoolIsNoStall` | A wrong diagnosis of a deep queue of overlapping writes. Random writes to 16 MiB became sequential ones to 64 MiB with the fix of VM-3. The old test asserted no bug. | Keep the old workload as a second case. |
-| `ExportTest.BoundsTheRequestCount` and `BusyConnectionDoesNotStarveALargeRequest` | Overlapping requests that escape the limits of count and memory, or starve another connection. Their ranges are now disjoint, and overlapping ones wait in a new queue. | Add a case with one range that checks how many requests the export has read. |
-| The simulator's vhost-user client | Faults in write-zeroes without `UNMAP`. It now always sets that flag, and the other form has become a separate path (VM-11), which the consistency checker never sees. | Choose the flag at random, and allow `ENOSPC` without it. |
-| Seven `RetainedVersion` tests, `AskAboutTornWrite` and two `LastCommitTest` tests | They clear the sync mark's flag, so they test only commits of earlier releases. `TornCommit` and `DamagedLastCommit` cover the current format, but not its two cases with a substitute, nor a crash during the recovery of a damaged commit. | Run those three with the current format too. |
-| The mix of the random seeds | In every fourth seed, migrations take 80% or more of the steps that forced attachments, additions and drains had. `lose_metadata` is skipped during a migration, because a restore can end it; no known issue lists that. | Run migrations in additional seeds. Add an expected failure for that restore. |
-| `history/disk_recorder.py` | MOVE-1 itself. The destination writes only after the final switch, and the source never tries to write after that. | Let the source write after the switch, and require an error. |
-| `transient_media_error_beside_torn_write.py` | A loss in the resolution of a damaged write. It now rewinds the sync mark, so recovery discards the commit first. `cases.tsv` does not list it. | Keep the flipped bit as a variant, and list the script. |
+
+## Weakened, and since restored
+
+| Check | What it had stopped catching | Now |
+| --- | --- | --- |
+| The seeds' excuse for a rollback | Old data after an acknowledged trim or write-zeroes | Any later mutation ends it. It hid [STALE-13](STALE-13-restored-write-replaces-zeros.md). |
+| `DiagnosisTest.DeepQueueInABusyPoolIsNoStall` | A wrong diagnosis of overlapping writes | The former workload is a second test. It failed: [VM-29](VM-29-wait-of-overlapping-writes.md). |
+| `ExportTest.BoundsTheRequestCount`, `BusyConnectionDoesNotStarveALargeRequest` | Overlapping requests that escape the limits, or starve another connection | Each has a second test with one range. |
+| The simulator's vhost-user client | Faults in write-zeroes without `UNMAP` | Half of them lack the flag, and half of the seeds' NBD write-zeroes have `NO_HOLE`. |
+| `RetainedVersion`, `AskAboutTornWrite`, `LastCommitTest` | With the current format: two cases with a substitute, and a crash during the recovery of a damaged commit | `TornCommit`, `DamagedLastCommit` and `LastCommitTest` each have one of them. |
+| The mix of the random seeds | Forced attachments, additions and drains in every fourth seed; a restore during a migration | Migrations have their own seeds, from 1,000,000. That restore is RESTORE-22, with its own test. |
+| `history/disk_recorder.py` | MOVE-1 | The source writes after the switch, and a success is a violation. |
+| `transient_media_error_beside_torn_write.py` | A loss in the resolution of a damaged write | `--flip-bit` keeps the commit, and `cases.tsv` lists it. |
 
 ## Accepted
 

@@ -125,6 +125,14 @@ class OrphanedGuest {
     switch (type) {
       case MessageType::kGetRingBase:
         return answer_stop();
+      // The next agent gets the whole table.
+      case MessageType::kSetMemoryTable:
+      case MessageType::kAddMemoryRegion:
+      case MessageType::kRemoveMemoryRegion:
+        if (state_ != IpcState::kLogging) {
+          return false;
+        }
+        [[fallthrough]];
       case MessageType::kSetRingEnable:
       case MessageType::kSetOwner:
       case MessageType::kSetProtocolFeatures:

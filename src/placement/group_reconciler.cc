@@ -124,9 +124,10 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
 
 /// Returns true while a server may still offer writes that the complete members lack. Any server
 /// that is down may return as a member, and a member offers its writes before it is complete.
+/// A copy from before an accepted loss offers nothing, but may join a merge at any later time.
 bool may_restore_writes(const pb::ClusterMap& map, const pb::Group& group) {
-  return !group.has_accepted_loss() &&
-         (count_live_copies(map, group) < group.members_size() || has_down_server(map));
+  return group.has_accepted_loss() || count_live_copies(map, group) < group.members_size() ||
+         has_down_server(map);
 }
 
 void add_substitutes(pb::ClusterMap& map) {

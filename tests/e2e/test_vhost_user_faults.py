@@ -110,6 +110,7 @@ def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_clust
         cluster.control("start", "host-0")
         cluster.wait_until_ready()
         if is_migrating:
+            front_end.send_message(SET_MEM_TABLE, bytes(8))
             assert not select.select([front_end.socket], [], [], 3)[0]
             os.pwrite(log.fileno(), b"\0", log_bytes - 1)
         assert front_end.socket.recv(1) == b""

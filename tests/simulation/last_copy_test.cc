@@ -1,6 +1,7 @@
 // A group whose last full copy never returns.
 #include <gmock/gmock.h>
 
+#include "placement/merge.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
@@ -112,6 +113,40 @@ TEST(LastCopy, AnImageFromBeforeAnAcceptedLossDoesNotReplaceZeros) {
   for (const pb::Member& member : cluster.get_map().groups(0).members()) {
     EXPECT_EQ(cluster.get_server(member.server()).get_role().get_store()->get_group_bytes(0), 0);
   }
+}
+
+TEST(LastCopy, AMergeWithACopyFromBeforeAnAcceptedLossDoesNotReplaceZeros) {
+  SimCluster cluster({.server_count = 5, .layout = {.group_count = 1}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(disk.write_range({0, kMiB}));
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-1/drain").status, 200);
+  cluster.run_for(5s);
+  const auto list_copies = [&] { return list_merged_servers(cluster.get_map().groups(0)); };
+  const std::vector<ServerId> lost_servers = list_copies();
+  ServerNode& old_server = cluster.get_server(1);
+  old_server.crash();
+  for (const ServerId server : lost_servers) {
+    cluster.get_server(server).crash();
+  }
+  cluster.run_for(8s);
+  for (const ServerId server : lost_servers) {
+    ASSERT_EQ(abandon_server(cluster, server, true), 200);
+  }
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  SingleGroupCluster::delay_messages(
+      old_server, [](const Message& message) { return message.peer.sync_reply().has_end(); });
+  old_server.start();
+  ASSERT_TRUE(cluster.wait_until([&] { return old_server.is_serving(); }));
+  cluster.run_for(1s);
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB}));
+
+  const std::vector<ServerId> members = list_copies();
+  cluster.get_server(members[0]).crash();
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  cluster.get_server(members[1]).crash();
+  cluster.get_server(members[0]).start();
+  ASSERT_TRUE(disk.read_range({0, kMiB}));
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
 }
 
 /// The parameter tells whether the lost servers run again, with empty devices.

@@ -5,9 +5,11 @@ server-1 is drained and stopped with its copy. Both members are lost and abandon
 zeroed. server-1 later becomes the substitute of a failed member. The other member fails during
 that rebuild, the first one returns, and the merge takes the old copy for the newest version.
 
+--skip-zeroing only reads the zeros that the loss has left.
 --control lets the rebuild end before the second failure.
 """
 
+import sys
 import time
 
 from local_pool import MIB, LocalPool, SetupError, reconnect_nbd, run_script, wait_until
@@ -36,7 +38,8 @@ def main(is_control):
         pool.wait_for_rebuild(2)
 
         handle = reconnect_nbd(pool.attach_disk("vm"))
-        handle.zero(MIB, ZEROED_OFFSET)
+        if "--skip-zeroing" not in sys.argv:
+            handle.zero(MIB, ZEROED_OFFSET)
         # These extents keep the rebuild from reaching ZEROED_OFFSET for several seconds.
         for offset in range(0, ZEROED_OFFSET, 8192):
             handle.pwrite(b"B" * 4096, offset)

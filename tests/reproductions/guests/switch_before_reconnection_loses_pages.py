@@ -5,7 +5,7 @@ The guest reads the disk into its page cache late in the migration. QEMU discard
 the old connection closes, and switches before it has reconnected.
 --control switches after the reconnection.
 --variant stall instead expects a read within 10 s, while QEMU does not read the log. With
---control, it does.
+--control, it does. The variants cancel and pause expect that read after those commands.
 """
 
 import contextlib
@@ -18,6 +18,7 @@ import nbd
 from guest_harness import MIB, run_scenario, wait_until
 
 DISK_BYTES = 8 * MIB
+QMP_COMMANDS = {"stall": [], "cancel": ["migrate_cancel"], "pause": ["stop", "cont"]}
 
 
 def is_disconnected(guest):
@@ -69,8 +70,10 @@ def run_test(environment, arguments):
     restart.start()
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: is_disconnected(source), "the old connection closes", 3)
-    if arguments.variant == "stall":
+    if arguments.variant in QMP_COMMANDS:
         restart.join()
+        for command in QMP_COMMANDS[arguments.variant]:
+            source.execute_qmp(command)
         return measure_stall(source, arguments.control)
     time.sleep(5 if arguments.control else 0)
     source.execute_qmp(
@@ -83,4 +86,4 @@ def run_test(environment, arguments):
     return checksum != expected, f"expected the cached disk's checksum {expected}, got {checksum}"
 
 
-run_scenario(run_test, ("memory", "stall"))
+run_scenario(run_test, ("memory", *QMP_COMMANDS))

@@ -1,4 +1,4 @@
-# VM-32: A migration just after an agent's restart corrupted guest memory
+# VM-34: A migration just after an agent's restart corrupted guest memory
 
 - **Found by:** a lead of an independent test of guests (model-labelled), and then shown with QEMU 7.2, also at 88abd4d.
 - **Symptom:** The destination's page cache had wrong contents, without any error.

@@ -79,13 +79,6 @@ Causes and fixes come from reading the code, and no fix was built.
 
 An independent test of clients (model-labelled) showed these on the unchanged programs of 6ca976f. Causes and fixes come from reading the code.
 
-## VM-34: A migration that ends just after a restart of the source's agent corrupts guest memory
-- **Runs:** 2 of 2 each with SIGTERM and SIGKILL: 34 to 36 MiB of a completed `O_DIRECT` read of 48 MiB were wrong, with no error (B2, C6). The same restart 4 s before the end held (2 of 2).
-  88abd4d has it too (1 of 1), but its docs said to cancel a migration while the source's agent is down. That warning is gone.
-- **Cause:** `OrphanedGuest::serve_connection` (src/node/orphaned_guests.cc) closes a running device's connection once the next agent listens. QEMU discards the dirty log unread, and only
-  `Client::set_log_base` on the next connection marks all memory. The window is QEMU's `reconnect` time. **Same mistake (read only):** any close by the agent, and the whole outage of an agent of 88abd4d, as in the upgrade.
-- **Fix:** while logging is enabled, pass the connection to the next agent, or keep it until QEMU stops the device or ends the logging. Restore the warning, also in the upgrade steps.
-
 ## MOVE-16: A reader hangs on a migration's source that runs 88abd4d
 - **Runs:** 2 of 2: no reply in 30 s (B3, D11, U1). An upgraded source held. The documented order of the upgrade passes through this state.
 - **Cause:** a regression from MOVE-1. `ignores_revocation` in `MigrationArbiter::can_grant` (src/manager/ownership.cc) drops every ownership request of such a source, for reads too.
@@ -114,20 +107,6 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Runs:** 2 of 2: 88 and 97 of 100 new writes failed (S2, B3). 88abd4d has it too. Without the restart, none failed.
 - **Cause:** `SpaceBalancer::update_data_limit` knows a peer's capacity only from its heartbeats, and assumes the mean for the others. SPACE-12 removed only the purge that followed.
 - **Fix:** keep the capacities in the cluster map.
-
-## STALE-15: After an accepted loss, a merge with an old copy replaces acknowledged zeros
-- **Found by:** an independent test of replication (model-labelled).
-- **Runs:** 3 of 3: the zeroed 1 MiB read as its old data, at health `ok` (B1, B2). 88abd4d has it too. If the rebuild ended first, it read as zeros, in 2 of 2.
-- **Cause:** a complete member omits the tombstone of a hole (`can_omit_tombstone`, src/server/io_service.cc). STALE-12 removes the old versions only in a synchronization
-  with a complete source. Merged reads and the base's synchronization take the newest version, so the old data wins against the hole.
-- **Fix:** record the epoch of the loss in the group, and let a server drop a copy from before that epoch when it becomes a backfilling member, before it takes a write.
-
-## STALE-16: After an upgrade, an old copy replaces the zeros that followed an accepted loss
-- **Found by:** an independent test of replication (model-labelled).
-- **Runs:** 3 of 3: the zeroed 1 MiB read as its old data, and status reported a rollback (B1, U1). Without the upgrade, 88abd4d held in 2 of 2.
-- **Cause:** earlier releases do not set `has_accepted_loss`, so `list_rolled_back_versions` (src/server/rollback_repair.cc) offers the lost versions, as in STALE-12.
-  **Same mistake (read only):** an abandonment by an older leader during a rolling upgrade.
-- **Fix:** offer versions only if the store's saved map shows that it has run this release. Or add a step to the changelog: wipe a server that has been down since such a loss.
 
 ## SPACE-20: A trim of holes fills the pool, and deleted disks are purged
 - **Found by:** an independent test of replication (model-labelled).

@@ -264,6 +264,26 @@ TEST_F(RestoreSafety, MigrationContinuesIfTheStandbyHostHasLostItsStateFile) {
                          testing::IsTrue());
 }
 
+// The backup and both inventories equal those of the previous test.
+TEST_F(RestoreSafety, FencedStandbyHostWithoutAStateFileGetsNoExport) {
+  SimDisk& disk = add_written_disk();
+  DiskClient destination(cluster.get_client_environment(), disk.get_history(),
+                         start_migration(cluster, "vm", 1), 0);
+  cluster.run_for(2s);
+  backup = read_metadata(cluster);
+  HostNode& standby = cluster.get_host(1);
+  standby.crash();
+  standby.state_file.contents.clear();
+  cluster.get_host(0).crash();
+  call_api("POST", "/v1/disks/vm/detach", {{"host", "host-1"}, {"force", true}});
+  restore_backup();
+  cluster.get_host(0).start();
+  standby.start();
+  cluster.run_for(5s);
+  EXPECT_FALSE(destination.execute_request(check::RequestType::kWrite, kRange));
+  EXPECT_TRUE(disk.write_range(kRange));
+}
+
 TEST_F(RestoreSafety, FirstMigrationOfALimitedDiskDoesNotWait) {
   SimDisk& disk = cluster.add_disk({.name = "vm", .limit = 500});
   ASSERT_TRUE(disk.write_range(kRange));

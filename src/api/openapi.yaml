@@ -125,7 +125,11 @@ paths:
           application/json:
             schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}, has_saved_vm: {type: boolean, description: The disk's latest VM on `host` was saved.}}}
       responses:
-        "200": {$ref: "#/components/responses/Empty"}
+        "200":
+          description: The latest export of `host` that ended without force.
+          content:
+            application/json:
+              schema: {type: object, required: [disk_id, detached_export_generation], properties: {disk_id: {type: string}, detached_export_generation: {type: integer, nullable: true, description: Null unless a hook has attached the disk and `host` is among the last 32 that were detached.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/deleted-disks:
     get:

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "config/certificate_authority.h"
 #include "config/failure.h"
+#include "host/export_address.h"
 #include "libvirt/agent_client.h"
 #include "libvirt/domain.h"
 #include "libvirt/link_directory.h"
@@ -76,14 +77,30 @@ class HostAttachments {
            existing.vhost_user_socket() == socket_path;
   }
 
-  /// Fails if another host may have saved a fenced VM of `disk`.
-  void check_fenced_hosts(const std::string& disk, bool has_saved_vm) {
+  /// Fails if another host may have saved a fenced VM of `disk`. Returns the manager's reply.
+  Document check_fenced_hosts(const std::string& disk, bool has_saved_vm) {
     const Result<std::string> reply =
         send_request(disk, "check-restore", {{"host", host_}, {"has_saved_vm", has_saved_vm}});
     // A manager of version 0.2.0 has no such operation.
     if (!reply && !reply.error().message.ends_with("needs an admin certificate")) {
       throw Failure("{}", reply.error().message);
     }
+    return reply ? Document::parse(*reply) : Document::object();
+  }
+
+  /// Returns true if the export with `socket_path` has ended without force. Fails as
+  /// `check_fenced_hosts` does.
+  bool was_detached_without_force(const std::string& disk, const Path& socket_path,
+                                  bool has_saved_vm) {
+    const Document reply = check_fenced_hosts(disk, has_saved_vm);
+    const Document generation = reply.value("detached_export_generation", Document());
+    if (generation.is_null()) {
+      return false;
+    }
+    const DiskId id = std::stoull(reply.at("disk_id").get<std::string>(), nullptr, /*base=*/16);
+    return host::make_export_address(socket_path.parent_path().native(), disk, id,
+                                     generation.get<uint64_t>())
+               .vhost_user_path == socket_path;
   }
 
   /// Returns true if this call has ended the export with `socket_path`.
@@ -98,7 +115,7 @@ class HostAttachments {
       libvirt::fetch_export(config_.socket_directory, disk, kDetachmentTimeout,
                             [&](const Export& entry) {
                               if (socket_path.empty() || entry.vhost_user_socket() != socket_path ||
-                                  entry.connection_count() > 0) {
+                                  !entry.has_connection_count() || entry.connection_count() > 0) {
                                 return true;
                               }
                               reply = send_detachment();
@@ -188,9 +205,12 @@ void check_restore(const Arguments& arguments, const Domain& domain) {
   for (const std::string& disk : domain.list_disks()) {
     const libvirt::StopRecords records = open_stop_records(arguments, domain);
     HostAttachments attachments(arguments);
-    if (const auto socket_path = records.find_socket(disk); !socket_path) {
-      attachments.check_fenced_hosts(disk, records.has_save_mark(disk));
-    } else if (!attachments.has_export(disk, *socket_path)) {
+    const bool has_saved_vm = records.has_save_mark(disk);
+    if (const auto record = records.find_socket(disk); !record) {
+      attachments.check_fenced_hosts(disk, has_saved_vm);
+    } else if (!attachments.has_export(disk, record->socket_path) &&
+               (!record->did_socket_exist ||
+                !attachments.was_detached_without_force(disk, record->socket_path, has_saved_vm))) {
       throw Failure(
           "the saved VM may be fenced, because its attachment of disk '{}' has ended; discard the "
           "saved state, or if no other VM has used the disk since, delete '{}'",

@@ -1,5 +1,6 @@
 // The exports that a stopped domain had and did not end itself. The domain may have been fenced, so
-// its saved state may continue only on those exports. The records survive a reboot.
+// its saved state may continue only on those exports, or if they outlasted the domain and ended
+// without force. The records survive a reboot.
 #pragma once
 
 #include <optional>
@@ -7,6 +8,12 @@
 #include "config/files.h"
 
 namespace flowdisk::libvirt {
+
+struct StopRecord {
+  Path socket_path;
+  /// At the domain's stop.
+  bool did_socket_exist = false;
+};
 
 /// The methods throw.
 class StopRecords {
@@ -18,12 +25,19 @@ class StopRecords {
 
   void store_socket(const std::string& disk, const Path& socket_path) const {
     create_directory_tree(directory_);
-    write_private_file(get_path(disk), socket_path.native());
+    write_private_file(
+        get_path(disk),
+        socket_path.native() + (std::filesystem::exists(socket_path) ? "\nexisted\n" : ""));
   }
 
-  std::optional<std::string> find_socket(const std::string& disk) const {
+  std::optional<StopRecord> find_socket(const std::string& disk) const {
     const Path path = get_path(disk);
-    return std::filesystem::exists(path) ? std::optional(read_file(path)) : std::nullopt;
+    if (!std::filesystem::exists(path)) {
+      return std::nullopt;
+    }
+    const std::string contents = read_file(path);
+    const size_t line_end = contents.find('\n');
+    return StopRecord{contents.substr(0, line_end), line_end != std::string::npos};
   }
 
   void remove_socket(const std::string& disk) const { std::filesystem::remove(get_path(disk)); }

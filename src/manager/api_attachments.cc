@@ -335,7 +335,13 @@ Result<Json> check_saved_vm(const ApiCall& call) {
   const pb::DiskRecord& disk = **stored;
   if (disk.fenced_hosts().empty() ||
       (has_saved_vm && host == (disk.host().empty() ? disk.previous_host() : disk.host()))) {
-    return describe_nothing(call);
+    Json reply{{"disk_id", format_disk_id(disk.id())}, {"detached_export_generation", nullptr}};
+    for (const pb::DiskRecord::DetachedExport& entry : disk.detached_exports()) {
+      if (entry.host() == host) {
+        reply["detached_export_generation"] = entry.generation();
+      }
+    }
+    return reply;
   }
   return make_error(ErrorCode::kConflict,
                     "the saved VM may be fenced, because host {0} has lost disk {1} by force; "

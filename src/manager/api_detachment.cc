@@ -14,6 +14,8 @@ constexpr Duration kClientReportTimeout = 3s;
 constexpr Duration kClientCloseTimeout = 1s;
 /// `AttachmentFeed` ends a release sooner than this.
 constexpr Duration kDetachTimeout = 5s;
+/// Bounds the size of a disk's record.
+constexpr int kMaxDetachedExportCount = 32;
 
 struct DetachRequest {
   /// Empty selects every host of the disk.
@@ -88,6 +90,21 @@ bool has_all_reports(const ApiCall& call, const DetachRequest& request) {
   });
 }
 
+/// A hook that gets no reply to its detachment, or is refused, learns from this record that its VM
+/// was not fenced.
+void record_detached_export(pb::DiskRecord& disk, const std::string& host, uint64_t generation) {
+  auto& exports = *disk.mutable_detached_exports();
+  if (const auto entry = std::ranges::find(exports, host, &pb::DiskRecord::DetachedExport::host);
+      entry != exports.end()) {
+    exports.erase(entry);
+  } else if (exports.size() >= kMaxDetachedExportCount) {
+    exports.erase(exports.begin());
+  }
+  pb::DiskRecord::DetachedExport& added = *exports.Add();
+  added.set_host(host);
+  added.set_generation(generation);
+}
+
 Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, CatalogChange& change) {
   const std::string& host = request.host;
   const auto stored = resolve_disk(call.state.catalog, call.name);
@@ -135,6 +152,10 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   disk.clear_standby_host();
   if (request.is_forced) {
     record_fenced_hosts(before, disk);
+  } else if (disk.has_libvirt_domain()) {
+    for (const std::string& detached_host : list_detached_hosts(&before, request)) {
+      record_detached_export(disk, detached_host, get_export_generation(before, detached_host));
+    }
   }
   change.put_disk_and_revoke(disk, disk.attach_epoch() + (disk.host().empty() ? 1 : 0));
   change.add_event(pb::EventRecord::DISK_DETACHED, call.client.name, disk,

@@ -148,6 +148,26 @@ def test_saved_domain_is_restored_unless_it_was_fenced(cluster, directory, hosts
     hosts[0].run_virsh("start", "payments", "--force-boot")
 
 
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_restore_after_an_admin_detachment_depends_on_force(cluster, directory, hosts, is_forced):
+    hosts[0].run_virsh("define", write_domain(directory))
+    for command in ("start", "destroy", "start"):
+        hosts[0].run_virsh(command, "payments")
+    # The reader makes the manager refuse the hook's detachment.
+    with connect_nbd(cluster.attach_disk("payments")):
+        hosts[0].run_virsh("managedsave", "payments")
+    if is_forced:
+        cluster.run("disk", "detach", "payments", force=True)
+        cluster.run("disk", "detach", "payments", host="host-0")
+        expect_refusal(hosts[0].run_virsh("start", "payments", check=False), "may be fenced")
+        # A later export that ends without force does not clear the earlier one.
+        cluster.attach_disk("payments")
+    cluster.run("disk", "detach", "payments")
+    result = hosts[0].run_virsh("start", "payments", check=not is_forced)
+    if is_forced:
+        expect_refusal(result, "may be fenced")
+
+
 def test_image_of_a_fenced_vm_is_refused_on_another_host(cluster, directory, hosts):
     fenced, successor, third = hosts
     domain = write_domain(directory)

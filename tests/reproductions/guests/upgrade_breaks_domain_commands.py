@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""`virsh` commands that work with 88abd4d fail or stall, and the changelog has no step (U1, U2).
+"""`virsh` commands that work with 88abd4d fail or stall despite the changelog's steps (U1, U2).
 
 import: an image is imported on host-0 and detached, and its new domain starts on host-1.
 --control imports it on host-1.
@@ -7,6 +7,7 @@ rollback: the package of 88abd4d is installed again, and the managers have not r
 --control keeps this release's hook.
 reader: a domain with a connected backup migrates from an agent of 88abd4d, with this release's
 hook. --control restarts the agent with this release.
+The first two take the changelog's step: an admin attaches the disk to the domain's next host.
 """
 
 import os
@@ -34,6 +35,8 @@ def run_test(environment, arguments):
         uri = cluster.attach_disk("host-1" if arguments.control else "host-0", protocol="nbd")
         run_program("qemu-io", "-f", "raw", "-c", "write 0 1M", uri)
         cluster.run_command("disk", "detach", "payments")
+        if not arguments.control:
+            cluster.attach_disk("host-1")
     result = hosts[1].run_virsh("create", environment.write_domain(), check=False)
     duration_seconds = 0
     if arguments.variant == "reader":
@@ -45,6 +48,7 @@ def run_test(environment, arguments):
         reader.connect_uri(cluster.attach_disk("host-1", protocol="nbd"))
     elif arguments.variant == "rollback" and not arguments.control:
         install_program(link_path, old_program)
+        cluster.attach_disk("host-0", "--migrate")
     if arguments.variant != "import":
         hosts[1].wait_for_boot()
         start_time = time.monotonic()

@@ -101,6 +101,12 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Cause:** `authorize_hook` (src/manager/api_attachments.cc) needs a recorded UUID, which an imported disk lacks and a hook of 88abd4d never sends. The changelog's step covers only domains
   that ran before the upgrade. `HostAttachments::detach_disk` (src/cli/libvirt_hook_command.cc) reads the absent `connection_count` of an older agent as 0, and retries for 30 s.
 - **Fix:** add both steps to the changelog, and make `connection_count` optional.
+## VM-34: A migration that ends just after a restart of the source's agent corrupts guest memory
+- **Runs:** 2 of 2 each with SIGTERM and SIGKILL: 34 to 36 MiB of a completed `O_DIRECT` read of 48 MiB were wrong, with no error (B2, C6). The same restart 4 s before the end held (2 of 2).
+  88abd4d has it too (1 of 1), but its docs said to cancel a migration while the source's agent is down. That warning is gone.
+- **Cause:** `OrphanedGuest::serve_connection` (src/node/orphaned_guests.cc) closes a running device's connection once the next agent listens. QEMU discards the dirty log unread, and only
+  `Client::set_log_base` on the next connection marks all memory. The window is QEMU's `reconnect` time. **Same mistake (read only):** any close by the agent, and the whole outage of an agent of 88abd4d, as in the upgrade.
+- **Fix:** while logging is enabled, pass the connection to the next agent, or keep it until QEMU stops the device or ends the logging. Restore the warning, also in the upgrade steps.
 
 ## SPACE-19: A restart while larger servers are down gives `ENOSPC`
 - **Found by:** an independent test of replication (model-labelled).

@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kReviewInterval = 1s;
 /// Lets a server move groups away, and remove the disks that an operator has just purged.
 constexpr Duration kShortageDelay = 2s;
-/// A rebuild or a move takes space for a while: until servers return or the old copies go.
+/// A rebuild or a move takes space for a while: until servers return or the old copies go. So do
+/// other files on a server's file system.
 constexpr Duration kTemporaryShortageDelay = 10min;
 /// Covers the servers' poll of the revocations and their removal of the data.
 constexpr Duration kRequestInterval = 5s;
@@ -99,7 +100,7 @@ std::optional<ServerId> DiskPurger::update_shortages() {
     if (!shortage) {
       shortage_starts_.erase(server);
     } else if (review_time_ - shortage_starts_.emplace(server, review_time_).first->second >=
-               (shortage->is_of_home_groups && !is_moving ? kShortageDelay
+               (shortage->is_of_home_groups && !is_moving && !report->is_limit_reduced() ? kShortageDelay
                                                           : kTemporaryShortageDelay)) {
       full_server = server;
     }
@@ -179,6 +180,10 @@ void DiskPurger::plan_space_purges(const pb::ServerReport& report, CatalogChange
       used_bytes + deleted_bytes - kNearlyFullFraction * shortage->limit_bytes;
   const double relief_bytes = kReliefShare * shortage->limit_bytes;
   if (excess_bytes <= 0 || deleted_bytes < relief_bytes) {
+    return;
+  }
+  // If the other disks alone exceed a reduced limit, only room in the file system ends the shortage.
+  if (report.is_limit_reduced() && used_bytes >= shortage->limit_bytes) {
     return;
   }
   // Keeps the newest disks that fit, and so also an old one that is too small to matter.

@@ -48,12 +48,15 @@ void SpaceBalancer::update_data_limit() {
   const pb::ClusterMap& map = context_.maps.get_map();
   std::vector<double> capacity_bytes(map.servers_size());
   is_limit_estimated_ = false;
+  is_limit_reduced_ = context_.store.get_space_usage().is_capacity_reduced;
   for (ServerId server = 0; server < capacity_bytes.size(); ++server) {
     capacity_bytes[server] = server == context_.maps.get_own_id()
                                  ? context_.store.get_space_usage().capacity_bytes
                                  : monitor_.get_peer(server).reply.capacity_bytes();
-    if (capacity_bytes[server] == 0 && map.servers(server).mode() == pb::ServerEntry::ACTIVE) {
-      is_limit_estimated_ = true;
+    if (server != context_.maps.get_own_id() &&
+        map.servers(server).mode() == pb::ServerEntry::ACTIVE) {
+      is_limit_estimated_ |= capacity_bytes[server] == 0;
+      is_limit_reduced_ |= monitor_.get_peer(server).reply.is_capacity_reduced();
     }
   }
   if (context_.data_limit.has_rebuild_reserve()) {
@@ -76,6 +79,7 @@ void SpaceBalancer::report_space(pb::ServerReport& report) {
   // A purge is irreversible, so the manager gets the limit's upper bound instead of an estimate.
   report.set_data_limit_bytes((is_limit_estimated_ ? 1 : context_.data_limit.get_share()) *
                               usage.capacity_bytes);
+  report.set_is_limit_reduced(is_limit_reduced_);
   uint64_t complete_bytes = 0;
   uint32_t complete_count = 0;
   for (int group = 0; group < context_.maps.get_map().groups_size(); ++group) {
@@ -142,6 +146,7 @@ std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
   own_report.set_needed_bytes(std::reduce(group_bytes.begin(), group_bytes.end()));
   own_report.set_used_bytes(context_.store.get_space_usage().used_bytes);
   own_report.set_capacity_bytes(context_.store.get_space_usage().capacity_bytes);
+  own_report.set_is_capacity_reduced(context_.store.get_space_usage().is_capacity_reduced);
 
   const pb::ClusterMap& map = context_.maps.get_map();
   const ServerId own_id = context_.maps.get_own_id();

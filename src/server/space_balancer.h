@@ -36,6 +36,8 @@ class SpaceBalancer {
   RebuildSpace rebuild_space_;
   /// An active server has not reported its capacity since this process started.
   bool is_limit_estimated_ = true;
+  /// See `pb::ServerReport`.
+  bool is_limit_reduced_ = false;
   std::optional<pb::DiskUsageRequest> usage_request_;
   /// The needed bytes at the last two reviews, oldest first.
   std::array<double, 2> earlier_needed_bytes_{};

@@ -85,6 +85,8 @@ struct SpaceUsage {
   uint64_t used_bytes = 0;
   uint64_t index_bytes = 0;
   uint64_t index_capacity_bytes = 0;
+  /// `StoreLimits::writable_bytes` excludes a part of the storage.
+  bool is_capacity_reduced = false;
 
   /// Returns true if not even a trim may add an extent.
   bool is_index_exhausted() const { return index_bytes / 6 * 5 > index_capacity_bytes; }

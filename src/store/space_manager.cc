@@ -85,7 +85,8 @@ SpaceUsage SpaceManager::get_space_usage() const {
   return {.capacity_bytes = capacity_bytes,
           .used_bytes = std::max(get_stored_bytes(), scale_bytes(capacity_bytes, index_share)),
           .index_bytes = index_bytes,
-          .index_capacity_bytes = index_capacity_bytes_};
+          .index_capacity_bytes = index_capacity_bytes_,
+          .is_capacity_reduced = unwritable_segments_ > 0};
 }
 
 uint64_t SpaceManager::get_disk_used_bytes(DiskId disk) const {

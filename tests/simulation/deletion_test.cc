@@ -119,6 +119,45 @@ TEST_F(LongRetention, RestartWithoutOneLargeServerPurgesNothing) {
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
 }
 
+class ReducedCapacity : public LongRetention {
+ protected:
+  /// Halves the files of the first `server_count` servers, beside a deleted disk of 6 MiB.
+  void reduce_capacity(size_t server_count, uint64_t live_bytes) {
+    add_deleted_disk({.name = "old", .size_bytes = kGiB}, 6 * kMiB);
+    SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = live_bytes});
+    ASSERT_TRUE(disk.write_range({0, live_bytes}));
+    disk.get_client().close();
+    for (size_t index = 0; index < server_count; ++index) {
+      cluster.get_server(index).config.get_store_limits = [] {
+        return StoreLimits{.writable_bytes = 16 * kMiB};
+      };
+      cluster.get_server(index).restart();
+    }
+  }
+};
+
+using SlowReducedCapacity = ReducedCapacity;
+
+TEST_F(ReducedCapacity, OfOtherServersPurgesNothingAtOnce) {
+  reduce_capacity(3, 6 * kMiB);
+  cluster.run_for(60s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+}
+
+TEST_F(SlowReducedCapacity, PurgesNothingIfTheOtherDisksExceedTheLimit) {
+  reduce_capacity(4, 14 * kMiB);
+  cluster.run_for(11min);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+}
+
+TEST_F(SlowReducedCapacity, PurgesAfterTenMinutesIfThatMakesRoomForNewData) {
+  reduce_capacity(4, 6 * kMiB);
+  cluster.run_for(9min);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+  cluster.run_for(2min);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), IsEmpty());
+}
+
 TEST_F(LongRetention, ALeaderWithAWrongDatePurgesNothing) {
   add_deleted_disk({.name = "vm"});
   for (ManagerNode* manager : cluster.get_managers()) {

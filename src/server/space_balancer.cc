@@ -38,7 +38,7 @@ void add_unreported_groups(const pb::ClusterMap& map, std::span<const double> gr
 }  // namespace
 
 SpaceBalancer::SpaceBalancer(const ServerContext& context, PeerMonitor& monitor,
-                             const SyncPlanner& planner)
+                             SyncPlanner& planner)
     : context_(context), monitor_(monitor), planner_(planner) {
   update_data_limit();
   timer_.start_after(kReviewInterval);
@@ -106,6 +106,7 @@ void SpaceBalancer::review_space() {
   const auto schedule_review = [this] { timer_.start_after(kReviewInterval); };
   if (!compute_next_map()) {
     context_.data_limit.set_needed_bytes(monitor_.get_own_report().needed_bytes());
+    planner_.approve_copies();
     schedule_review();
     return;
   }

@@ -13,7 +13,7 @@ namespace flowdisk {
 
 class SpaceBalancer {
  public:
-  SpaceBalancer(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner);
+  SpaceBalancer(const ServerContext& context, PeerMonitor& monitor, SyncPlanner& planner);
 
   /// Sets the fields of `report` that describe this server's space.
   void report_space(pb::ServerReport& report);
@@ -32,7 +32,7 @@ class SpaceBalancer {
 
   const ServerContext context_;
   PeerMonitor& monitor_;
-  const SyncPlanner& planner_;
+  SyncPlanner& planner_;
   RebuildSpace rebuild_space_;
   /// An active server has not reported its capacity since this process started.
   bool is_limit_estimated_ = true;

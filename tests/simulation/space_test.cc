@@ -303,6 +303,22 @@ TEST(Space, ALargerDeviceDoesNotMakeThePoolFull) {
   EXPECT_EQ(get_status(cluster)["health"], "ok");
 }
 
+TEST(Space, ASmallerAddedServerDoesNotMakeThePoolFull) {
+  SimCluster cluster({.device_bytes = 64 * kMiB});
+  SimDisk& disk = add_filled_disk(cluster, 0.6);
+  start_new_writes(disk);
+  ServerNode& server = cluster.add_server();
+  server.crash();
+  server.device.wipe();
+  server.device.set_size(32 * kMiB);
+  server.start();
+  cluster.run_for(20s);
+  EXPECT_TRUE(cluster.stop_workloads(10s));
+  EXPECT_EQ(count_errors(disk), 0);
+  EXPECT_GT(count_memberships(cluster.get_map(), 4), 0);
+  expect_intact_copies(cluster);
+}
+
 TEST(Space, AReturningServerGetsNoFurtherGroups) {
   SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
   add_filled_disk(cluster, 0.58);

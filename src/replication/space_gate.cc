@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/write_padding.h"
+
 namespace flowdisk {
 namespace {
 
@@ -63,13 +65,74 @@ bool SpaceGate::try_resolve(Fragment& fragment) {
     on_failure_(std::move(fragment), IoResult::kNoSpace);
     return true;
   }
-  if (!is_write && !changes_allocation) {
+  if (is_write) {
+    return try_submit_overwrite(fragment);
+  }
+  if (!changes_allocation) {
     // A backfilling member would store a tombstone. A block status only confirms the ownership.
     fragment.operation = Operation::kBlockStatus;
     fragment.location.range.length = kSectorBytes;
   }
   replicator_.submit(std::move(fragment));
   return true;
+}
+
+bool SpaceGate::try_submit_overwrite(Fragment& write) {
+  const GroupId group = write.location.group;
+  const ByteRange aligned = align_range(write.location.range);
+  // The copies of a sector in doubt may differ, and only its repair may choose one.
+  const bool may_be_in_doubt =
+      allocation_map_.is_group_repairing(group) || deferred_repair_.overlaps({group, aligned});
+  const std::optional<ByteRange> range =
+      may_be_in_doubt ? write.location.range : find_padded_range(allocation_map_, write.location);
+  if (!range) {
+    start_query(write, aligned.offset);
+    return false;
+  }
+  if (*range == write.location.range) {
+    replicator_.submit(std::move(write));
+    return true;
+  }
+  std::vector<PendingWrite> pending_writes = replicator_.list_pending_writes({group, *range});
+  if (std::ranges::any_of(pending_writes, [&](const PendingWrite& pending) {
+        return pending.range.offset <= range->offset && pending.range.end() >= range->end();
+      })) {
+    submit_writes(pad_write(std::move(write), *range, {}, pending_writes));
+    return true;
+  }
+  start_padding_read(write, *range, std::move(pending_writes));
+  return false;
+}
+
+// The group's later writes wait in its queue, so only `pending_writes` can change `range` meanwhile.
+void SpaceGate::start_padding_read(const Fragment& write, ByteRange range,
+                                   std::vector<PendingWrite> pending_writes) {
+  const GroupId group = write.location.group;
+  Fragment read{.location = {group, range},
+                .schedule = write.schedule,
+                .weight = write.weight,
+                .flags = write.flags};
+  read.on_done = [this, group, range, pending_writes = std::move(pending_writes),
+                  generation = allocation_map_.get_generation(group)](IoResult result, const Buffer& data) {
+    if (result == IoResult::kFenced) {
+      return;
+    }
+    std::deque<Fragment>& queue = queues_.at(group);
+    if (result == IoResult::kOk && generation == allocation_map_.get_generation(group)) {
+      submit_writes(pad_write(std::move(queue.front()), range, data, pending_writes));
+    } else {
+      replicator_.submit(std::move(queue.front()));
+    }
+    queue.pop_front();
+    resume_group(group);
+  };
+  replicator_.submit_padding_read(std::move(read));
+}
+
+void SpaceGate::submit_writes(std::vector<Fragment> writes) {
+  for (Fragment& write : writes) {
+    replicator_.submit(std::move(write));
+  }
 }
 
 void SpaceGate::start_query(const Fragment& fragment, uint64_t offset) {

@@ -1,12 +1,13 @@
 // Decides `ENOSPC` before a write gets its sequence. While a member of a group is full, only
 // requests that take no more space pass: overwrites, and zeroes over data. A write cannot be
 // refused later, so the gate also bounds the writes in flight to a server with little space.
+// It pads the overwrites, so that they add few extents.
 #pragma once
 
 #include <deque>
 #include <map>
 
-#include "replication/replicator.h"
+#include "replication/deferred_repair.h"
 
 namespace flowdisk {
 
@@ -14,10 +15,11 @@ class SpaceGate {
  public:
   /// `on_failure` completes a fragment later, outside the call.
   SpaceGate(const PoolView& pool, Replicator& replicator, AllocationMap& allocation_map,
-            Callback<void(Fragment, IoResult)> on_failure)
+            const DeferredRepair& deferred_repair, Callback<void(Fragment, IoResult)> on_failure)
       : pool_(pool),
         replicator_(replicator),
         allocation_map_(allocation_map),
+        deferred_repair_(deferred_repair),
         on_failure_(std::move(on_failure)) {}
 
   /// Keeps the order of each group's writes.
@@ -31,6 +33,11 @@ class SpaceGate {
   bool has_credit(const Fragment& write) const;
   /// Passes on or fails `fragment` and returns true, or arranges a later `resume_group`.
   bool try_resolve(Fragment& fragment);
+  /// The same for a write that is known to change no allocation.
+  bool try_submit_overwrite(Fragment& write);
+  /// `write` is the first fragment of its group's queue when the read completes.
+  void start_padding_read(const Fragment& write, ByteRange range, std::vector<PendingWrite> pending_writes);
+  void submit_writes(std::vector<Fragment> writes);
   void start_query(const Fragment& fragment, uint64_t offset);
   void resume_group(GroupId group);
   void retry_writes();
@@ -38,9 +45,10 @@ class SpaceGate {
   const PoolView& pool_;
   Replicator& replicator_;
   AllocationMap& allocation_map_;
+  const DeferredRepair& deferred_repair_;
   Callback<void(Fragment, IoResult)> on_failure_;
   std::map<GroupId, std::deque<Fragment>> queues_;
-  /// The groups whose first fragment waits for credit. That of any other has a query in flight.
+  /// The groups whose first fragment waits for credit. That of any other awaits a query or read.
   std::vector<GroupId> groups_without_credit_;
   Timer retry_timer_{pool_.loop, [this] { retry_writes(); }};
 };

@@ -220,6 +220,42 @@ TEST(Space, OverwritesSucceedAfterNewDataHasUsedTheWholeReserve) {
   EXPECT_TRUE(disk.write_range(kRange));
 }
 
+TEST(SlowSmallOverwrites, DoNotUseUpTheReserveOfAFullPool) {
+  SimCluster cluster(omit_rebuild_reserve({.server_count = 2, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const ByteRange range = fill_disk(disk);
+  disk.start_workload({.queue_depth = 64,
+                       .write_share = 1,
+                       .sizes = {{kSectorBytes}},
+                       .range = range,
+                       .alignment = kSectorBytes});
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return disk.get_record().requests.size() > range.length / kSectorBytes; }, 120s));
+  EXPECT_LT(cluster.get_server(0).get_role().get_store()->get_space_usage().get_used_share(), 1.05);
+  EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
+}
+
+TEST(Space, PaddedOverwritesKeepTheAdjacentSectors) {
+  SimCluster cluster({.server_count = 3,
+                      .layout = {.group_count = 3, .stripe_bytes = 128 * kKiB},
+                      .device_bytes = 32 * kMiB});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  constexpr ByteRange kRange{kSectorBytes, 200 * kKiB};
+  ASSERT_TRUE(disk.write_range(kRange));
+  fill_disk(cluster.add_disk({.size_bytes = kGiB}));
+  disk.start_workload({.queue_depth = 32,
+                       .write_share = 0.6,
+                       .sizes = {{kSectorBytes, 10}, {1536, 10}, {64 * kKiB, 1}},
+                       .range = kRange,
+                       .alignment = kSectorBytes});
+  cluster.run_for(3s);
+  cluster.get_server(0).restart();
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.stop_workloads(10s));
+  expect_intact_copies(cluster);
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
 /// The parameter keeps server-0 out for a minute or more, and then ends its fault.
 class FullSubstitute : public testing::TestWithParam<void (*)(SimCluster&)> {};
 

@@ -1,4 +1,5 @@
 // Listing, adding, draining and removing storage servers.
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
 #include "manager/admission.h"
@@ -112,9 +113,16 @@ Result<> validate_address(const pb::ClusterMap& map, const std::string& server_n
     return make_error(ErrorCode::kInvalidArgument, "addresses must be \"host:port\", got {}",
                       quote_text(address));
   }
+  // Addresses are compared as text, so a port has one spelling.
+  if (address.substr(colon + 1) != std::to_string(port)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "addresses must have a port without a leading zero, sign or space, got {}",
+                      quote_text(address));
+  }
+  const auto is_same = [&](const std::string& other) { return absl::EqualsIgnoreCase(other, address); };
   for (const pb::ServerEntry& entry : map.servers()) {
     if (entry.mode() != pb::ServerEntry::REMOVED && entry.name() != server_name &&
-        std::ranges::count(entry.addresses(), address) > 0) {
+        std::ranges::any_of(entry.addresses(), is_same)) {
       return make_error(ErrorCode::kConflict, "address {} belongs to server {}",
                         quote_text(address), quote_text(entry.name()));
     }

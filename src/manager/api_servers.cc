@@ -119,7 +119,9 @@ Result<> validate_address(const pb::ClusterMap& map, const std::string& server_n
                       "addresses must have a port without a leading zero, sign or space, got {}",
                       quote_text(address));
   }
-  const auto is_same = [&](const std::string& other) { return absl::EqualsIgnoreCase(other, address); };
+  const auto is_same = [&](const std::string& other) {
+    return absl::EqualsIgnoreCase(other, address);
+  };
   for (const pb::ServerEntry& entry : map.servers()) {
     if (entry.mode() != pb::ServerEntry::REMOVED && entry.name() != server_name &&
         std::ranges::any_of(entry.addresses(), is_same)) {

@@ -100,8 +100,9 @@ std::optional<ServerId> DiskPurger::update_shortages() {
     if (!shortage) {
       shortage_starts_.erase(server);
     } else if (review_time_ - shortage_starts_.emplace(server, review_time_).first->second >=
-               (shortage->is_of_home_groups && !is_moving && !report->is_limit_reduced() ? kShortageDelay
-                                                          : kTemporaryShortageDelay)) {
+               (shortage->is_of_home_groups && !is_moving && !report->is_limit_reduced()
+                    ? kShortageDelay
+                    : kTemporaryShortageDelay)) {
       full_server = server;
     }
   }
@@ -182,7 +183,8 @@ void DiskPurger::plan_space_purges(const pb::ServerReport& report, CatalogChange
   if (excess_bytes <= 0 || deleted_bytes < relief_bytes) {
     return;
   }
-  // If the other disks alone exceed a reduced limit, only room in the file system ends the shortage.
+  // If the other disks alone exceed a reduced limit, only room in the file system ends the
+  // shortage.
   if (report.is_limit_reduced() && used_bytes >= shortage->limit_bytes) {
     return;
   }

@@ -74,10 +74,12 @@ void Replicator::submit(Fragment fragment, bool is_repair) {
 }
 
 void Replicator::submit_padding_read(Fragment read) {
-  start_transfer(reads_.insert(reads_.end(), {.fragment = std::move(read), .is_padding_read = true}));
+  start_transfer(
+      reads_.insert(reads_.end(), {.fragment = std::move(read), .is_padding_read = true}));
 }
 
-std::vector<PendingWrite> Replicator::list_pending_writes(const Striping::Location& location) const {
+std::vector<PendingWrite> Replicator::list_pending_writes(
+    const Striping::Location& location) const {
   std::vector<PendingWrite> pending_writes;
   for (const Transfer& write : writes_) {
     const auto [group, range] = write.fragment.location;

@@ -35,7 +35,7 @@ class Replicator {
   /// instead of waiting.
   void submit(Fragment fragment, bool is_repair = false);
   /// Like `submit`, but `read` fails with `IoResult::kDataLost` at the first refusal, and does not
-  /// wait for the writes in flight. 
+  /// wait for the writes in flight.
   void submit_padding_read(Fragment read);
   /// Returns the writes in flight that overlap `location` and have data, in sequence order.
   std::vector<PendingWrite> list_pending_writes(const Striping::Location& location) const;

@@ -104,7 +104,8 @@ bool SpaceGate::try_submit_overwrite(Fragment& write) {
   return false;
 }
 
-// The group's later writes wait in its queue, so only `pending_writes` can change `range` meanwhile.
+// The group's later writes wait in its queue, so only `pending_writes` can change `range`
+// meanwhile.
 void SpaceGate::start_padding_read(const Fragment& write, ByteRange range,
                                    std::vector<PendingWrite> pending_writes) {
   const GroupId group = write.location.group;
@@ -113,7 +114,8 @@ void SpaceGate::start_padding_read(const Fragment& write, ByteRange range,
                 .weight = write.weight,
                 .flags = write.flags};
   read.on_done = [this, group, range, pending_writes = std::move(pending_writes),
-                  generation = allocation_map_.get_generation(group)](IoResult result, const Buffer& data) {
+                  generation = allocation_map_.get_generation(group)](IoResult result,
+                                                                      const Buffer& data) {
     if (result == IoResult::kFenced) {
       return;
     }

@@ -36,7 +36,8 @@ class SpaceGate {
   /// The same for a write that is known to change no allocation.
   bool try_submit_overwrite(Fragment& write);
   /// `write` is the first fragment of its group's queue when the read completes.
-  void start_padding_read(const Fragment& write, ByteRange range, std::vector<PendingWrite> pending_writes);
+  void start_padding_read(const Fragment& write, ByteRange range,
+                          std::vector<PendingWrite> pending_writes);
   void submit_writes(std::vector<Fragment> writes);
   void start_query(const Fragment& fragment, uint64_t offset);
   void resume_group(GroupId group);

@@ -76,7 +76,9 @@ bool SyncPlanner::will_exceed_data_limit() const {
     }
   }
   return missing_bytes > 0 &&
-         context_.data_limit.compute_home_share() + missing_bytes / context_.store.get_space_usage().capacity_bytes > context_.data_limit.get_share();
+         context_.data_limit.compute_home_share() +
+                 missing_bytes / context_.store.get_space_usage().capacity_bytes >
+             context_.data_limit.get_share();
 }
 
 void SyncPlanner::approve_copies() {

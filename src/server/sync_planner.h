@@ -26,8 +26,8 @@ class SyncPlanner {
   uint64_t estimate_remaining_bytes() const;
   /// Returns by how much the source's copy of `group` was larger than the local one is.
   uint64_t estimate_missing_bytes(GroupId group) const;
-  /// Permits the copies that wait because they would exceed the data limit. Call it when none of the
-  /// present groups can move away.
+  /// Permits the copies that wait because they would exceed the data limit. Call it when none of
+  /// the present groups can move away.
   void approve_copies();
   void handle_map();
 

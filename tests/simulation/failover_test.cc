@@ -173,7 +173,9 @@ bool set_server_addresses(SimCluster& cluster, const std::vector<std::string>& a
 
 TEST(ServerAddresses, AnotherSpellingOfAPeersAddressIsRefused) {
   SimCluster cluster;
-  ASSERT_LT(cluster.call_api("POST", "/v1/servers", {{"name", "new"}, {"addresses", {"new:7400"}}}).status, 300);
+  ASSERT_LT(cluster.call_api("POST", "/v1/servers", {{"name", "new"}, {"addresses", {"new:7400"}}})
+                .status,
+            300);
   for (const char* address : {"new:07400", "new:+7400", "new: 7400", "new:7400 ", "NEW:7400"}) {
     EXPECT_FALSE(set_server_addresses(cluster, {address})) << address;
   }

@@ -62,6 +62,9 @@ void Replicator::submit(Fragment fragment, bool is_repair) {
       fragment.operation == Operation::kZero && !is_repair &&
       (!has_overlapping_write(fragment.location, next_sequence_, /*needs_data=*/true) ||
        !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
+  const bool is_repair_write = fragment.operation == Operation::kWrite && is_repair;
+  const uint8_t flags =
+      (is_sparse ? kIoFlagSparseZero : 0) | (is_repair_write ? kIoFlagRepairWrite : 0);
   allocation_map_.assign(fragment.location, get_pending_state(fragment));
   ++group_write_counts_[fragment.location.group];
   const uint64_t generation = allocation_map_.get_generation(fragment.location.group);
@@ -69,7 +72,7 @@ void Replicator::submit(Fragment fragment, bool is_repair) {
   start_transfer(writes_.insert(writes_.end(), {.fragment = std::move(fragment),
                                                 .payload = std::move(payload),
                                                 .sequence = next_sequence_++,
-                                                .flags = is_sparse ? kIoFlagSparseZero : uint8_t{0},
+                                                .flags = flags,
                                                 .generation = generation}));
 }
 

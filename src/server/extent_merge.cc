@@ -186,12 +186,13 @@ bool release_replaced_versions(BlockStore& store, GroupId group, const Extent& e
 }
 
 bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const Buffer& data,
-                  ExtentPredicate should_replace) {
+                  ExtentPredicate should_replace, bool may_use_reserve) {
   const MergePlan plan = plan_merge(store, group, extent, should_replace);
   const auto replaces_unreadable_block = [&](const Extent& local) {
     return local.has_unreadable_block && should_replace(local);
   };
   if ((!plan.replaced_ranges.empty() && !has_room(store, group, extent, plan.replaced_ranges) &&
+       !(may_use_reserve && store.can_accept_overwrite()) &&
        !(store.can_accept_repair() &&
          !select_ranges(store, group, extent.disk, extent.range, replaces_unreadable_block)
               .empty())) ||

@@ -280,8 +280,10 @@ class IoService::Job final : public DeviceJob {
       has_stored = has_stored || is_replaced;
       return is_replaced;
     };
+    const bool is_repair =
+        extent.kind == ExtentKind::kData && (request_.flags & kIoFlagRepairWrite) != 0;
     if (extent.range.length > 0 &&
-        !merge_extent(store_, request_.group, extent, data_, should_replace)) {
+        !merge_extent(store_, request_.group, extent, data_, should_replace, is_repair)) {
       status_ = IoStatus::kRetryLater;
     }
     // The host had this group epoch at its watermark, so a complete member has all earlier writes.

@@ -293,6 +293,25 @@ TEST_P(FullSubstitute, EndsTheRejoinDelayOfTheHomeServer) {
   expect_intact_copies(cluster);
 }
 
+TEST(Space, ARestartedHostReadsTheRangeOfAWriteThatWaitedForAFullSubstitute) {
+  SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const ByteRange filled_range = fill_disk(disk);
+  cluster.get_server(0).crash();
+  cluster.run_for(10s);
+  ByteRange range{0, 64 * kKiB};
+  while (disk.write_range(range)) {
+    range.offset += range.length;
+    ASSERT_LE(range.end(), filled_range.end());
+  }
+  disk.get_client().close();
+  cluster.get_host(0).restart();
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.attach_disk(disk, 0));
+  EXPECT_TRUE(disk.read_range(range, 10s));
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
 TEST(Space, TrimsOfEmptyRangesTakeNoSpaceOnAFullSubstitute) {
   SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});

@@ -54,9 +54,9 @@ enum class SafetyRule : uint8_t {
   kDetectStaleStore,
   /// The map never drops a group's last full copy.
   kKeepLastCopy,
-  /// A group's only member ends its unused epoch before it serves a read.
-  kActivateBeforeRead,
-  /// It also does so before a session can count its fence.
+  /// In an unused epoch, a group's only member takes its read lease from etcd.
+  kLeaseFromEtcd,
+  /// It ends that epoch before a session can count its fence.
   kActivateBeforeFence,
   /// A merge lets its arbiters decide an in-doubt write that a later session may have read past.
   kDisputeHiddenWrites,

@@ -1,5 +1,5 @@
-// A group epoch with one member acknowledges no write. While that member has also served no read
-// and fenced no session, the epoch is *unused*, and a merge needs no holder of it. See
+// A group epoch with one member acknowledges no write. While that member has also fenced no
+// session, the epoch is *unused*, and a merge needs no holder of it. See
 // journal/FAIL-6-last-running-server.md.
 #pragma once
 

@@ -6,6 +6,7 @@
 #include "protocol/session_codec.h"
 #include "server/extent_merge.h"
 #include "server/merged_read.h"
+#include "server/storage_server.h"
 #include "server/tombstone_merge.h"
 
 namespace flowdisk {
@@ -95,9 +96,8 @@ class IoService::Job final : public DeviceJob {
     }
     const pb::Group& group = service_.context_.maps.get_map().groups(request_.group);
     // No other member could report that a merge has replaced this server.
-    if (is_epoch_unused(group) && is_enforced(SafetyRule::kActivateBeforeRead)) {
-      service_.activator_.request_activation();
-      return false;
+    if (is_epoch_unused(group) && is_enforced(SafetyRule::kLeaseFromEtcd)) {
+      return service_.check_etcd_lease(arrival_time_, lease_start_time_);
     }
     return service_.monitor_.check_read_lease(group, arrival_time_, lease_start_time_);
   }
@@ -361,6 +361,22 @@ void IoService::resume_reads() {
   for (std::unique_ptr<Job>& job : std::exchange(reads_without_lease_, {})) {
     admit_job(std::move(job));
   }
+}
+
+bool IoService::check_etcd_lease(Time time, Time start_time) {
+  if (context_.maps.get_confirmation_time() >=
+      std::max(start_time, time - context_.config.read_lease)) {
+    return true;
+  }
+  if (!std::exchange(is_confirming_map_, true)) {
+    // A proposal without a change only reads the map.
+    context_.maps.propose([] { return std::optional<pb::ClusterMap>(); },
+                          [this] {
+                            is_confirming_map_ = false;
+                            resume_reads();
+                          });
+  }
+  return false;
 }
 
 void IoService::admit_job(std::unique_ptr<Job> job) {

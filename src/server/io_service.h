@@ -32,6 +32,8 @@ class IoService {
  private:
   class Job;
 
+  /// Like `PeerMonitor::check_read_lease`, with etcd as the only other member.
+  bool check_etcd_lease(Time time, Time start_time);
   void admit_job(std::unique_ptr<Job> job);
   IoStatus check_request(const IoRequest& request, const std::string& host_name) const;
 
@@ -40,6 +42,7 @@ class IoService {
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
   EpochActivator activator_{context_};
+  bool is_confirming_map_ = false;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
   std::list<std::unique_ptr<Job>> merged_reads_;
 };

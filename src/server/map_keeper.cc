@@ -134,7 +134,7 @@ void MapKeeper::poll() {
 void MapKeeper::read_map(Callback<void(std::optional<Condition>)> on_done) {
   metadata_.read(
       {.start_key = std::string(kMapKey)},
-      lifetime_.guard([this, on_done = std::move(on_done)](
+      lifetime_.guard([this, send_time = loop_.now(), on_done = std::move(on_done)](
                           Result<std::vector<MetadataEntry>> entries) mutable {
         if (!entries || entries->empty()) {
           on_done(std::nullopt);
@@ -153,6 +153,9 @@ void MapKeeper::read_map(Callback<void(std::optional<Condition>)> on_done) {
           callbacks_.on_pool_confirmed();
         }
         const bool is_adopted = map_ && identity == std::pair(map_->pool_id(), map_->epoch());
+        if (is_adopted) {
+          confirmation_time_ = std::max(confirmation_time_, send_time);
+        }
         on_done(is_adopted ? std::optional(create_map_condition(entries->front())) : std::nullopt);
       }));
 }

@@ -48,6 +48,8 @@ class MapKeeper {
   bool is_pool_confirmed() const { return is_pool_confirmed_; }
   /// Returns true if the map lists this process as up.
   bool is_up() const;
+  /// Returns the latest time at which etcd is known to have had no newer map.
+  Time get_confirmation_time() const { return confirmation_time_; }
   /// Returns null unless this process is up and a member of `group`.
   const pb::Member* find_own_member(GroupId group) const;
 
@@ -85,6 +87,7 @@ class MapKeeper {
   Epoch durable_epoch_ = 0;
   ServerId own_id_ = 0;
   bool is_pool_confirmed_ = false;
+  Time confirmation_time_ = Time::min();
   uint64_t refused_pool_id_ = 0;
   /// Each caller has at most one proposal here.
   std::deque<Proposal> proposals_;

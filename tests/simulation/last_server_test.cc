@@ -61,6 +61,15 @@ TEST_F(LastServer, IsNotAwaitedAfterItHasServedARead) {
   stop_other_servers();
   ASSERT_TRUE(cluster.read_block());
   replace_last_server();
+  EXPECT_TRUE(cluster.read_block());
+  EXPECT_TRUE(cluster.write_block());
+}
+
+TEST_F(LastServer, IsNotAwaitedAfterItHasServedANewOwner) {
+  stop_other_servers();
+  cluster.move_disk();
+  ASSERT_TRUE(cluster.read_block());
+  replace_last_server();
   expect_unless_open_bug("FAIL-6", cluster.read_block(), testing::IsTrue());
 }
 

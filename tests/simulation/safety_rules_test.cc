@@ -400,7 +400,7 @@ constexpr Counterexample kCounterexamples[] = {
     {kVerifyAfterRestart, "VerifyAfterRestart", restart_with_old_image},
     {kDetectStaleStore, "DetectStaleStore", restart_empty_while_partner_is_down},
     {kKeepLastCopy, "KeepLastCopy", lose_source_during_rebuild},
-    {kActivateBeforeRead, "ActivateBeforeRead", read_from_isolated_last_server},
+    {kLeaseFromEtcd, "LeaseFromEtcd", read_from_isolated_last_server},
     {kActivateBeforeFence, "ActivateBeforeFence", fence_with_last_server},
     {kDisputeHiddenWrites, "DisputeHiddenWritesOnFormerMember",
      merge_former_member_with_write_in_doubt},

@@ -204,6 +204,15 @@ std::string find_server_problem(const LeaderState& state, ServerId server) {
   if (!state.peers.is_connected(Role::kServer, entry.name())) {
     return "is not connected to the manager";
   }
+  std::vector<std::string_view> unreachable_names;
+  for (const ServerId peer : entry.unreachable_servers()) {
+    if (std::cmp_less(peer, state.pool.get_map().servers_size())) {
+      unreachable_names.push_back(state.pool.get_map().servers(peer).name());
+    }
+  }
+  if (!unreachable_names.empty()) {
+    return fmt::format("cannot reach {}", fmt::join(unreachable_names, ", "));
+  }
   if (state.pool.get_capacity(server) == 0) {
     return "has not measured its capacity yet";
   }

@@ -6,6 +6,7 @@
 #include "placement/home_assignment.h"
 #include "placement/machines.h"
 #include "placement/merge.h"
+#include "placement/partition.h"
 #include "placement/unused_epoch.h"
 
 namespace flowdisk {
@@ -78,12 +79,38 @@ void remove_leaving_partial_copies(const pb::ClusterMap& map, pb::Group& group) 
   }
 }
 
+/// A member that cannot reach a full copy would neither copy the fences nor confirm a read lease.
+void remove_partitioned_partial_copies(const pb::ClusterMap& map, pb::Group& group) {
+  for (const ServerId server : list_members(group)) {
+    const auto is_unreachable_copy = [&](const pb::Member& member) {
+      return is_full_copy(member) && are_partitioned(map, member.server(), server);
+    };
+    if (!is_full_copy(*find_member(group, server)) &&
+        std::ranges::any_of(group.members(), is_unreachable_copy)) {
+      remove_member(map, group, server);
+    }
+  }
+}
+
+void add_home_servers(const pb::ClusterMap& map, pb::Group& group) {
+  for (const ServerId server : group.home_servers()) {
+    if (!is_partitioned_from_group(map, group, server)) {
+      add_backfilling_members(map, group, {server});
+    }
+  }
+}
+
 /// The members of a group without live data stay, whether they are up or not.
 void update_members_without_full_copy(const pb::ClusterMap& map, pb::Group& group) {
   if (has_live_data(map, group)) {
     remove_down_members(map, group);
     add_backfilling_members(map, group, group.merge().arbiters());
-    add_backfilling_members(map, group, group.home_servers());
+    add_home_servers(map, group);
+  } else if (is_epoch_unused(group)) {
+    // A new member ends the epoch, and so extends the holdings across it.
+    for (const Holding& holding : list_holdings(group)) {
+      add_backfilling_members(map, group, {holding.server});
+    }
   } else if (const std::optional<std::vector<ServerId>> servers = plan_merge(map, group)) {
     add_backfilling_members(map, group, *servers);
   } else if (find_successor(group) != nullptr &&
@@ -119,7 +146,8 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   }
   remove_surplus_members(map, group);
   remove_leaving_partial_copies(map, group);
-  add_backfilling_members(map, group, group.home_servers());
+  remove_partitioned_partial_copies(map, group);
+  add_home_servers(map, group);
 }
 
 /// Returns true while a server may still offer writes that the complete members lack. Any server
@@ -137,13 +165,15 @@ void add_substitutes(pb::ClusterMap& map) {
       continue;
     }
     const ServerId survivor = group.members(0).server();
+    const auto is_usable = [&](ServerId server) {
+      return map.servers(server).is_up() && !are_partitioned(map, survivor, server);
+    };
     std::optional<ServerId> substitute = load.choose_partner(survivor, [&](ServerId server) {
-      return map.servers(server).is_up() && map.servers(server).mode() == pb::ServerEntry::ACTIVE;
+      return is_usable(server) && map.servers(server).mode() == pb::ServerEntry::ACTIVE;
     });
     if (!substitute) {
       // A draining server is better than no second copy.
-      substitute = load.choose_partner(
-          survivor, [&](ServerId server) { return map.servers(server).is_up(); });
+      substitute = load.choose_partner(survivor, is_usable);
     }
     if (substitute) {
       add_backfilling_members(map, group, {*substitute});

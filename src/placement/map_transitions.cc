@@ -277,8 +277,20 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
     // Another process has failed to read the log on a shared volume. This one has lost nothing.
     set_store_position(entry, request.recovered_position);
   }
+  if (!entry.is_up()) {
+    entry.mutable_unreachable_servers()->Assign(request.unreachable_servers.begin(),
+                                                request.unreachable_servers.end());
+  }
   entry.set_is_up(true);
   entry.clear_down_reason();
+  reconcile_groups(map, next);
+  return next;
+}
+
+pb::ClusterMap set_unreachable_servers(const pb::ClusterMap& map, ServerId server,
+                                       std::span<const ServerId> peers) {
+  pb::ClusterMap next = advance_epoch(map);
+  next.mutable_servers(server)->mutable_unreachable_servers()->Assign(peers.begin(), peers.end());
   reconcile_groups(map, next);
   return next;
 }

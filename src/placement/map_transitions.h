@@ -37,6 +37,8 @@ struct JoinRequest {
   /// A position that the server's previous process made durable, according to its peers or etcd.
   StorePosition witnessed_position;
   uint64_t boot_id = 0;
+  /// See `pb::ServerEntry`. A server that is still up in the map keeps its list.
+  std::vector<ServerId> unreachable_servers;
 };
 
 StorePosition get_store_position(const pb::ServerEntry& entry);
@@ -46,6 +48,10 @@ void set_store_position(pb::ServerEntry& entry, StorePosition position);
 /// still count. Fails if the store was replaced or rolled back while a group has no other copy of
 /// some of its data, so that the right store can still return.
 Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request);
+
+/// Replaces `pb::ServerEntry::unreachable_servers` of `server`.
+pb::ClusterMap set_unreachable_servers(const pb::ClusterMap& map, ServerId server,
+                                       std::span<const ServerId> peers);
 
 struct Eviction {
   ServerId server = 0;

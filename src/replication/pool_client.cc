@@ -162,6 +162,16 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     return select_forwarder(config_, pool_, server, attempt);
   }
 
+  std::vector<ServerId> list_reached_servers() const override {
+    std::vector<ServerId> servers;
+    for (ServerId server = 0; pool_.map && server < pool_.links.size(); ++server) {
+      if (get_server_state(server).route != RouteKind::kNone) {
+        servers.push_back(server);
+      }
+    }
+    return servers;
+  }
+
   void send_watermarks(const std::vector<ReplicatedSession*>& sessions) {
     for (ServerId server = 0; pool_.map && server < pool_.links.size(); ++server) {
       pb::ClientMessage message;

@@ -411,6 +411,8 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
     if (message.notice().requests_echo()) {
       pb::ClientMessage echo;
       echo.mutable_ping()->set_is_echo(true);
+      const std::vector<ServerId> servers = callbacks_.list_reached_servers();
+      echo.mutable_ping()->mutable_reached_servers()->Assign(servers.begin(), servers.end());
       route.channel->send(MessageType::kClient, echo, frame.payload);
     }
     if (route.is_suspect || !is_answer) {

@@ -68,6 +68,8 @@ class RouteSet {
     Callback<void(const Route&)> send_audit;
     /// Returns the forwarder to use in the given attempt, counted from 0, if there is any.
     Callback<std::optional<RouteTarget>(size_t attempt)> choose_forwarder;
+    /// Returns `pb::Ping::reached_servers`.
+    Callback<std::vector<ServerId>()> list_reached_servers;
   };
 
   RouteSet(EventLoop& loop, Network& network, ServerId server, Callbacks callbacks);

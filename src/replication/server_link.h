@@ -40,6 +40,7 @@ class ServerLink {
     virtual void handle_route_failure() = 0;
     virtual void handle_overdue_ping() = 0;
     virtual std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) = 0;
+    virtual std::vector<ServerId> list_reached_servers() const = 0;
   };
 
   ServerLink(EventLoop& loop, Network& network, ServerId server, Observer& observer);

@@ -99,14 +99,18 @@ HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
   request.mutable_notice()->set_is_unsolicited(true);
   request.mutable_notice()->set_requests_echo(true);
   absl::flat_hash_set<std::string_view> connected_names;
-  absl::flat_hash_set<std::string_view> reached_names;
+  // By host name: the connection with the latest echo.
+  std::map<std::string_view, const InboundConnection*> reached_hosts;
   for (const auto& [id, connection] : connections_) {
     if (connection->host_name.empty()) {
       continue;
     }
     connected_names.insert(connection->host_name);
     if (connection->echo_times[index] >= std::max(start_time, now - kEchoLifetime)) {
-      reached_names.insert(connection->host_name);
+      const InboundConnection*& latest = reached_hosts[connection->host_name];
+      if (latest == nullptr || latest->echo_times[index] < connection->echo_times[index]) {
+        latest = connection.get();
+      }
     }
     if (connection->supports_echo &&
         connection->echo_request_times[index] < std::max(start_time, now - kEchoInterval)) {
@@ -117,7 +121,17 @@ HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
                            : Payload{});
     }
   }
-  return {connected_names.size(), reached_names.size()};
+  HostReach reach{connected_names.size(), reached_hosts.size()};
+  for (int server = 0; server < context_.maps.get_map().servers_size(); ++server) {
+    const size_t host_count = std::ranges::count_if(reached_hosts, [&](const auto& host) {
+      const std::vector<bool>& is_reached = host.second->is_server_reached;
+      return server < std::ssize(is_reached) && is_reached[server];
+    });
+    if (2 * host_count > reach.connected_count) {
+      reach.reached_servers.insert(server);
+    }
+  }
+  return reach;
 }
 
 Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& connection,
@@ -136,6 +150,12 @@ Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& conn
     if (message.ping().is_echo()) {
       const EchoSize size = frame.payload.data.empty() ? EchoSize::kSmall : EchoSize::kLarge;
       connection->echo_times[std::to_underlying(size)] = context_.loop.now();
+      connection->is_server_reached.assign(context_.maps.get_map().servers_size(), false);
+      for (const ServerId server : message.ping().reached_servers()) {
+        if (server < connection->is_server_reached.size()) {
+          connection->is_server_reached[server] = true;
+        }
+      }
       return {};
     }
     return handle_client_message(id, connection, message);

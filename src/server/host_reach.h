@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/types.h"
 
@@ -11,6 +12,8 @@ struct HostReach {
   /// The hosts that have a connection, direct or forwarded, which may have fallen silent.
   size_t connected_count = 0;
   size_t reached_count = 0;
+  /// The servers to which most of the connected hosts report a route.
+  std::set<ServerId> reached_servers;
 
   bool has_most_hosts() const { return 2 * reached_count > connected_count; }
   bool has_lost_all_hosts() const { return reached_count == 0 && connected_count > 0; }

@@ -34,6 +34,8 @@ class InboundConnection {
   /// These two are indexed by `EchoSize`.
   std::array<Time, 2> echo_times{Time::min(), Time::min()};
   std::array<Time, 2> echo_request_times{Time::min(), Time::min()};
+  /// Indexed by server: `pb::Ping::reached_servers` of the latest echo.
+  std::vector<bool> is_server_reached;
   /// Earlier heartbeats give this connection no read lease. See `RequestHints::follows_silence`.
   Time lease_start_time = Time::min();
   /// Sorted. See `pb::ResendNotice`.

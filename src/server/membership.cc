@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "placement/merge.h"
+#include "placement/partition.h"
 #include "placement/unused_epoch.h"
 #include "placement/voluntary_eviction.h"
 #include "server/storage_server.h"
@@ -90,9 +91,11 @@ void Membership::review() {
     probation_time_ = context_.loop.now();
     probation_.restart();
   }
+  review_partition();
   const bool needs_read = review_contest();
-  if (is_proposing_ ||
-      !(is_up ? needs_read || !list_evictions().empty() || should_refresh() : should_join())) {
+  if (is_proposing_ || !(is_up ? needs_read || !list_evictions().empty() ||
+                                     has_partition_shrunk() || should_refresh()
+                               : should_join())) {
     return;
   }
   is_proposing_ = true;
@@ -113,9 +116,10 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
       return std::nullopt;
     }
     Result<pb::ClusterMap> next = join_server(
-        map, {context_.maps.get_own_id(), context_.store.get_store_id(),
-              context_.maps.get_incarnation(), context_.positions.get_recovered_position(),
-              monitor_.get_witnessed_position(), context_.config.boot_id});
+        map,
+        {context_.maps.get_own_id(), context_.store.get_store_id(), context_.maps.get_incarnation(),
+         context_.positions.get_recovered_position(), monitor_.get_witnessed_position(),
+         context_.config.boot_id, list_partitioned_peers()});
     if (const Result<> checked =
             check_addresses(context_.maps.get_own_entry(), context_.config.addresses);
         !checked) {
@@ -135,6 +139,10 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
         std::min(now - std::exchange(contest_->read_time, now), 2 * kPeerHeartbeatInterval);
   }
   const std::vector<Eviction> evictions = list_evictions();
+  if (evictions.empty() && has_partition_shrunk()) {
+    return set_unreachable_servers(map, context_.maps.get_own_id(),
+                                   list_remaining_unreachable_servers());
+  }
   if (evictions.empty()) {
     return should_refresh() ? compute_refresh() : std::nullopt;
   }
@@ -169,9 +177,11 @@ bool Membership::should_join() const {
   }
   const bool has_waited = context_.loop.now() - stable_since_ >= compute_rejoin_delay(entry);
   if (is_needed_by_a_group()) {
+    const bool is_partitioned =
+        !list_partitioned_peers().empty() && context_.loop.now() - stable_since_ >= kRejoinDelay;
     // A slow device is better than none.
-    return has_waited ||
-           (reaches_all && context_.device.get_statistics().oldest_job_age < kHealthyJobAge);
+    return has_waited || ((reaches_all || is_partitioned) &&
+                          context_.device.get_statistics().oldest_job_age < kHealthyJobAge);
   }
   if (has_full_substitute() && reaches_all && monitor_.get_device_problem().empty() &&
       context_.loop.now() - state_change_time_ >= kRejoinDelay) {
@@ -227,6 +237,53 @@ bool Membership::is_needed_by_a_group() const {
       map.groups(), [&](const pb::Group& group) { return is_needed_by_group(map, group, own_id); });
 }
 
+void Membership::review_partition() {
+  const auto is_affected = [&](ServerId peer) {
+    return context_.maps.get_own_entry().is_up()
+               ? are_partitioned(context_.maps.get_map(), context_.maps.get_own_id(), peer)
+               : !monitor_.is_responsive(peer);
+  };
+  servers_reached_by_hosts_.clear();
+  if (std::ranges::any_of(monitor_.list_up_peers(), is_affected) &&
+      (context_.maps.get_own_entry().is_up() || is_needed_by_a_group())) {
+    servers_reached_by_hosts_ = survey_hosts_(EchoSize::kSmall, Time::min()).reached_servers;
+  }
+}
+
+std::vector<ServerId> Membership::list_partitioned_peers() const {
+  std::vector<ServerId> peers = monitor_.list_up_peers();
+  std::erase_if(peers, [&](ServerId peer) {
+    return monitor_.is_responsive(peer) || !servers_reached_by_hosts_.contains(peer);
+  });
+  return peers;
+}
+
+std::vector<ServerId> Membership::list_remaining_unreachable_servers() const {
+  std::vector<ServerId> peers = monitor_.list_up_peers();
+  std::erase_if(peers, [&](ServerId peer) {
+    // A peer that still suspects this server would evict it at once.
+    const PeerState& state = monitor_.get_peer(peer);
+    const bool has_cleared_suspicion =
+        state.heartbeat_time > context_.loop.now() - kMinFailureTimeout &&
+        std::ranges::count(state.suspects, context_.maps.get_own_id()) == 0;
+    return std::ranges::count(context_.maps.get_own_entry().unreachable_servers(), peer) == 0 ||
+           (monitor_.is_responsive(peer) && !monitor_.is_suspected(peer) && has_cleared_suspicion);
+  });
+  return peers;
+}
+
+bool Membership::has_partition_shrunk() const {
+  const size_t listed_count = context_.maps.get_own_entry().unreachable_servers_size();
+  return listed_count > 0 && list_remaining_unreachable_servers().size() < listed_count;
+}
+
+bool Membership::is_serving_beyond_partition(ServerId peer) const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const ServerId own_id = context_.maps.get_own_id();
+  return servers_reached_by_hosts_.contains(peer) && are_partitioned(map, own_id, peer) &&
+         !share_group(map, own_id, peer);
+}
+
 PoolObservation Membership::observe_pool() const {
   const pb::ClusterMap& map = context_.maps.get_map();
   PoolObservation observation{.observer = context_.maps.get_own_id(),
@@ -236,6 +293,9 @@ PoolObservation Membership::observe_pool() const {
                               .hosts = contest_ ? contest_->hosts : HostReach{},
                               .contest_time = contest_ ? contest_->duration : Duration{}};
   for (const ServerId server : monitor_.list_up_peers()) {
+    if (is_serving_beyond_partition(server)) {
+      continue;
+    }
     const PeerState& peer = monitor_.get_peer(server);
     observation.peers.push_back(
         {.server = server,

@@ -42,6 +42,16 @@ class Membership {
   bool has_full_substitute() const;
   /// Indexed by server. Zero for a server that is down.
   std::vector<ServerSpace> list_spaces() const;
+  /// Updates `servers_reached_by_hosts_`.
+  void review_partition();
+  /// Returns the peers that are up and reached by the hosts, but do not answer this server.
+  std::vector<ServerId> list_partitioned_peers() const;
+  /// Returns this server's `unreachable_servers` without those that are down or answer again.
+  std::vector<ServerId> list_remaining_unreachable_servers() const;
+  bool has_partition_shrunk() const;
+  /// Returns true if `peer` serves other groups on the other side of a partition.
+  bool is_serving_beyond_partition(ServerId peer) const;
+  /// Omits those peers.
   PoolObservation observe_pool() const;
   /// Updates `contest_`. Returns true if it is time to check that etcd answers.
   bool review_contest();
@@ -56,6 +66,8 @@ class Membership {
   const SpeedMonitor& speed_;
   const HostSurvey survey_hosts_;
   std::optional<Contest> contest_;
+  /// Empty unless this server is partitioned from another, or is needed and may be.
+  std::set<ServerId> servers_reached_by_hosts_;
   /// When this server last reached neither the hosts nor enough of its peers.
   Time isolation_time_ = Time::min();
   const Time start_time_ = context_.loop.now();

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "sim/cluster/cluster.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -52,6 +51,24 @@ class Partition : public testing::TestWithParam<uint64_t> {
         cluster->get_network().block_both_ways(link);
       }
     }
+  }
+
+  void separate_first_two_servers() {
+    for (const char* first : {"server-0", "server-1"}) {
+      for (size_t second = 2; second < cluster->get_servers().size(); ++second) {
+        cluster->get_network().block_both_ways({first, cluster->get_server(second).get_name()});
+      }
+    }
+  }
+
+  void expect_recovery() {
+    evicted_names.clear();
+    cluster->get_network().heal_all();
+    cluster->run_for(20s);
+    EXPECT_THAT(evicted_names, IsEmpty());
+    EXPECT_EQ(cluster->call_api("GET", "/v1/status").body["health"], "ok");
+    EXPECT_LT(cluster->get_longest_stall(), 10);
+    EXPECT_THAT(cluster->list_safety_violations(), IsEmpty());
   }
 
   void expect_evictions(const Names& names) {
@@ -105,14 +122,32 @@ TEST_P(Partition, AnOutageOfAllStorageNetworksEvictsNoServer) {
 
 TEST_P(Partition, IoContinuesIfHostsReachTwoHalvesThatBothHoldLastCopies) {
   start_cluster({});
-  for (const char* first : {"server-0", "server-1"}) {
-    for (const char* second : {"server-2", "server-3"}) {
-      cluster->get_network().block_both_ways({first, second});
-    }
-  }
+  separate_first_two_servers();
   cluster->run_for(90s);
-  EXPECT_THAT(cluster->list_safety_violations(), IsEmpty());
-  expect_unless_open_bug("FAIL-2", cluster->get_longest_stall(), testing::Lt(10));
+  EXPECT_THAT(cluster->call_api("GET", "/v1/status").body["problems"].dump(),
+              testing::HasSubstr(": cannot reach server-"));
+  expect_recovery();
+}
+
+TEST_P(Partition, IoContinuesIfHostsReachAMinorityThatHoldsLastCopies) {
+  start_cluster({.server_count = 5});
+  separate_first_two_servers();
+  cluster->run_for(20s);
+  cluster->get_server(GetParam() % 5).restart();
+  cluster->run_for(20s);
+  expect_recovery();
+}
+
+TEST_P(Partition, ASideThatHostsNoLongerReachIsEvicted) {
+  start_cluster({});
+  separate_first_two_servers();
+  cluster->run_for(20s);
+  const Names names =
+      GetParam() % 2 == 0 ? Names{"server-0", "server-1"} : Names{"server-2", "server-3"};
+  evicted_names.clear();
+  cut_storage_networks(names);
+  cluster->run_for(10s);
+  EXPECT_THAT(evicted_names, UnorderedElementsAreArray(names));
 }
 
 TEST_P(Partition, PeersEvictAServerThatReachesNeitherThemNorEtcd) {

@@ -12,17 +12,27 @@ namespace {
 
 constexpr Duration kReviewInterval = 500ms;
 
+/// Indexed by server: it is a member without a full copy in some group.
+std::vector<bool> find_copying_servers(const pb::ClusterMap& map) {
+  std::vector<bool> is_copying(map.servers_size());
+  for (const pb::Group& group : map.groups()) {
+    for (const pb::Member& member : group.members()) {
+      is_copying[member.server()] = is_copying[member.server()] || !is_full_copy(member);
+    }
+  }
+  return is_copying;
+}
+
 /// A server learns the size of a group only once it copies it, and its report is older than the
 /// map. So a server that has yet to copy a group counts as needing at least the mean size of
 /// `group_bytes` for each of its groups.
 void add_unreported_groups(const pb::ClusterMap& map, std::span<const double> group_bytes,
-                           ServerId own_id, std::vector<ServerSpace>& spaces) {
+                           ServerId own_id, const std::vector<bool>& is_copying,
+                           std::vector<ServerSpace>& spaces) {
   std::vector<int> group_counts(spaces.size());
-  std::vector<bool> is_copying(spaces.size());
   for (const pb::Group& group : map.groups()) {
     for (const pb::Member& member : group.members()) {
       group_counts[member.server()] += is_staying_member(map, group, member.server()) ? 1 : 0;
-      is_copying[member.server()] = is_copying[member.server()] || !is_full_copy(member);
     }
   }
   const double mean_bytes =
@@ -151,7 +161,9 @@ std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
 
   const pb::ClusterMap& map = context_.maps.get_map();
   const ServerId own_id = context_.maps.get_own_id();
-  // The peers' reports are up to two reviews old, and their groups grow as this server's do.
+  // The peers' reports are up to two reviews old, and their groups grow as this server's do,
+  // unless this server alone has got new groups.
+  const std::vector<bool> is_copying = find_copying_servers(map);
   const double growth_bytes =
       std::max(0.0, own_report.needed_bytes() - earlier_needed_bytes_.front());
   std::vector<ServerSpace> spaces(map.servers_size());
@@ -161,12 +173,13 @@ std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
       if (report.capacity_bytes() == 0) {
         return std::nullopt;
       }
-      spaces[server] = {report.needed_bytes() + (server == own_id ? 0 : growth_bytes),
+      const bool has_grown = server != own_id && (is_copying[server] || !is_copying[own_id]);
+      spaces[server] = {report.needed_bytes() + (has_grown ? growth_bytes : 0),
                         report.capacity_bytes(), report.used_bytes(),
                         rebuild_space_.usable_shares[server]};
     }
   }
-  add_unreported_groups(map, group_bytes, own_id, spaces);
+  add_unreported_groups(map, group_bytes, own_id, is_copying, spaces);
   const OwnSpace own{.server = own_id,
                      .group_bytes = std::move(group_bytes),
                      .limit_share = rebuild_space_.data_limit_share,

@@ -81,13 +81,16 @@ void Replicator::submit_padding_read(Fragment read) {
       reads_.insert(reads_.end(), {.fragment = std::move(read), .is_padding_read = true}));
 }
 
-std::vector<PendingWrite> Replicator::list_pending_writes(
+std::optional<std::vector<RangeData>> Replicator::list_pending_writes(
     const Striping::Location& location) const {
-  std::vector<PendingWrite> pending_writes;
+  std::vector<RangeData> pending_writes;
   for (const Transfer& write : writes_) {
     const auto [group, range] = write.fragment.location;
     if (write.fragment.operation == Operation::kWrite && group == location.group &&
         range.overlaps(location.range)) {
+      if (write.is_overwritten) {
+        return std::nullopt;
+      }
       pending_writes.push_back({range, write.payload.data});
     }
   }
@@ -345,7 +348,13 @@ void Replicator::complete_read(TransferHandle transfer, Buffer data) {
 
 void Replicator::complete_write(TransferHandle transfer) {
   const GroupId group = transfer->fragment.location.group;
-  --group_write_counts_[group];
+  if (--group_write_counts_[group] > 0) {
+    for (auto earlier = writes_.begin(); earlier != transfer; ++earlier) {
+      const Striping::Location& other = earlier->fragment.location;
+      earlier->is_overwritten |=
+          other.group == group && other.range.overlaps(transfer->fragment.location.range);
+    }
+  }
   transfer->payload = {};
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);

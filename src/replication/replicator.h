@@ -12,7 +12,7 @@
 
 namespace flowdisk {
 
-struct PendingWrite {
+struct RangeData {
   ByteRange range;
   Buffer data;
 };
@@ -38,7 +38,9 @@ class Replicator {
   /// wait for the writes in flight.
   void submit_padding_read(Fragment read);
   /// Returns the writes in flight that overlap `location` and have data, in sequence order.
-  std::vector<PendingWrite> list_pending_writes(const Striping::Location& location) const;
+  /// Returns nothing if a later write that is complete has replaced a part of one.
+  std::optional<std::vector<RangeData>> list_pending_writes(
+      const Striping::Location& location) const;
   /// Stops and returns the incomplete fragments. The replicator is unusable afterwards.
   std::vector<Fragment> abandon_fragments();
   bool is_idle() const { return writes_.empty() && reads_.empty() && held_reads_.empty(); }
@@ -71,6 +73,8 @@ class Replicator {
     uint64_t sequence = 0;
     uint8_t flags = 0;
     bool is_padding_read = false;
+    /// A later write that overlaps this one is complete.
+    bool is_overwritten = false;
     /// For a query or zero: the group's generation in the allocation map at the start.
     uint64_t generation = 0;
     Epoch group_epoch = 0;

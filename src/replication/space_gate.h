@@ -8,6 +8,7 @@
 #include <map>
 
 #include "replication/deferred_repair.h"
+#include "replication/write_padding.h"
 
 namespace flowdisk {
 
@@ -35,9 +36,8 @@ class SpaceGate {
   bool try_resolve(Fragment& fragment);
   /// The same for a write that is known to change no allocation.
   bool try_submit_overwrite(Fragment& write);
-  /// `write` is the first fragment of its group's queue when the read completes.
-  void start_padding_read(const Fragment& write, ByteRange range,
-                          std::vector<PendingWrite> pending_writes);
+  /// `write` is the first fragment of its group's queue when the reads complete.
+  void start_padding_reads(const Fragment& write, Padding padding);
   void submit_writes(std::vector<Fragment> writes);
   void start_query(const Fragment& fragment, uint64_t offset);
   void resume_group(GroupId group);

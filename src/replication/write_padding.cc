@@ -69,13 +69,25 @@ std::optional<ByteRange> find_padded_range(const AllocationMap& allocation_map,
   return padded;
 }
 
-std::vector<Fragment> pad_write(Fragment write, ByteRange range, const Buffer& stored_data,
-                                std::span<const PendingWrite> pending_writes) {
-  Buffer data = stored_data.empty() ? Buffer::allocate_zeroed(range.length)
-                                    : Buffer::copy_from(stored_data.span());
-  FLOWDISK_CHECK(data.size() == range.length);
-  for (const PendingWrite& pending : pending_writes) {
-    copy_overlap(pending.range, pending.data, range, data);
+std::vector<ByteRange> list_padding_reads(ByteRange write_range, const Padding& padding) {
+  std::vector<ByteRange> ranges{{padding.range.offset, write_range.offset - padding.range.offset},
+                                {write_range.end(), padding.range.end() - write_range.end()}};
+  std::erase_if(ranges, [&](ByteRange range) {
+    return range.length == 0 || std::ranges::any_of(padding.sources, [&](const RangeData& source) {
+             return source.range.offset <= range.offset && source.range.end() >= range.end();
+           });
+  });
+  if (ranges.size() == 2 && padding.range.length <= kUnitBytes) {
+    return {padding.range};
+  }
+  return ranges;
+}
+
+std::vector<Fragment> pad_write(Fragment write, const Padding& padding) {
+  const ByteRange range = padding.range;
+  Buffer data = Buffer::allocate_zeroed(range.length);
+  for (const RangeData& source : padding.sources) {
+    copy_overlap(source.range, source.data, range, data);
   }
   copy_overlap(write.location.range, write.data, range, data);
   write.location.range = range;

@@ -2,8 +2,6 @@
 // extent takes space, so smaller overwrites could use up the reserve of a full pool.
 #pragma once
 
-#include <span>
-
 #include "replication/replicator.h"
 
 namespace flowdisk {
@@ -16,9 +14,17 @@ ByteRange align_range(ByteRange range);
 std::optional<ByteRange> find_padded_range(const AllocationMap& allocation_map,
                                            const Striping::Location& location);
 
-/// Returns the one or two fragments that replace `write` and cover `range`. `stored_data` is the
-/// result of a read of `range`, at whose start `pending_writes` were in flight.
-std::vector<Fragment> pad_write(Fragment write, ByteRange range, const Buffer& stored_data,
-                                std::span<const PendingWrite> pending_writes);
+struct Padding {
+  ByteRange range;
+  /// The results of the reads, then the writes that were in flight at their start, in sequence
+  /// order. Any other sector is zero.
+  std::vector<RangeData> sources;
+};
+
+/// Returns the ends of `padding.range` that neither `write_range` nor one source covers.
+std::vector<ByteRange> list_padding_reads(ByteRange write_range, const Padding& padding);
+
+/// Returns the one or two fragments that replace `write` and cover `padding.range`.
+std::vector<Fragment> pad_write(Fragment write, const Padding& padding);
 
 }  // namespace flowdisk

@@ -114,6 +114,11 @@ ByteRange fill_disk(SimDisk& disk) {
   return range;
 }
 
+uint64_t count_errors(SimDisk& disk) {
+  return std::ranges::count(disk.get_record().requests, check::Outcome::kError,
+                            &check::Request::outcome);
+}
+
 nlohmann::json get_status(SimCluster& cluster) {
   cluster.run_for(1s);
   return cluster.call_api("GET", "/v1/status").body;
@@ -232,7 +237,10 @@ TEST(SlowSmallOverwrites, DoNotUseUpTheReserveOfAFullPool) {
   EXPECT_TRUE(cluster.wait_until(
       [&] { return disk.get_record().requests.size() > range.length / kSectorBytes; }, 120s));
   EXPECT_LT(cluster.get_server(0).get_role().get_store()->get_space_usage().get_used_share(), 1.05);
-  EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
+  EXPECT_TRUE(cluster.stop_workloads(1s));
+  // The one error has ended `fill_disk`.
+  EXPECT_EQ(count_errors(disk), 1);
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
 }
 
 TEST(Space, PaddedOverwritesKeepTheAdjacentSectors) {
@@ -243,16 +251,39 @@ TEST(Space, PaddedOverwritesKeepTheAdjacentSectors) {
   constexpr ByteRange kRange{kSectorBytes, 200 * kKiB};
   ASSERT_TRUE(disk.write_range(kRange));
   fill_disk(cluster.add_disk({.size_bytes = kGiB}));
-  disk.start_workload({.queue_depth = 32,
-                       .write_share = 0.6,
-                       .sizes = {{kSectorBytes, 10}, {1536, 10}, {64 * kKiB, 1}},
-                       .range = kRange,
-                       .alignment = kSectorBytes});
-  cluster.run_for(3s);
-  cluster.get_server(0).restart();
-  cluster.run_for(3s);
-  EXPECT_TRUE(cluster.stop_workloads(10s));
+  for (const bool has_restart : {false, true}) {
+    disk.start_workload({.queue_depth = 32,
+                         .write_share = 0.6,
+                         .sizes = {{kSectorBytes, 10}, {1536, 10}, {64 * kKiB, 1}},
+                         .range = kRange,
+                         .alignment = kSectorBytes});
+    cluster.run_for(500ms);
+    if (has_restart) {
+      cluster.get_server(0).restart();
+      cluster.run_for(3s);
+    }
+    ASSERT_TRUE(cluster.stop_workloads(1s));
+  }
   expect_intact_copies(cluster);
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
+TEST(Space, PaddingDoesNotRestoreAWriteInFlightThatALaterOneHasReplaced) {
+  SimCluster cluster({.server_count = 2, .device_bytes = 32 * kMiB});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  constexpr ByteRange kRange{0, 4 * kKiB};
+  ASSERT_TRUE(disk.write_range(kRange));
+  fill_disk(cluster.add_disk({.size_bytes = kGiB}));
+  bool has_delayed = false;
+  cluster.get_server(0).frame_filter = [&](const Identity&, const Frame& frame) {
+    const bool is_write = frame.type == MessageType::kIoRequest && !frame.payload.data.empty();
+    return is_write && !std::exchange(has_delayed, true) ? 100ms : kDeliverFrame;
+  };
+  disk.get_client().submit_request(check::RequestType::kWrite, {0, kSectorBytes});
+  ASSERT_TRUE(disk.write_range({kSectorBytes, kSectorBytes}));
+  ASSERT_TRUE(disk.write_range({2 * kSectorBytes, kSectorBytes}));
+  ASSERT_FALSE(disk.get_client().is_idle());
+  EXPECT_TRUE(disk.read_range(kRange));
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
 }
 
@@ -337,11 +368,6 @@ SimDisk& add_filled_disk(SimCluster& cluster, double share) {
   EXPECT_TRUE(disk.write_range({0, byte_count / (64 * kKiB) * (64 * kKiB)}));
   cluster.run_for(1s);
   return disk;
-}
-
-uint64_t count_errors(SimDisk& disk) {
-  return std::ranges::count(disk.get_record().requests, check::Outcome::kError,
-                            &check::Request::outcome);
 }
 
 void start_new_writes(SimDisk& disk) {

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -550,6 +551,7 @@ TEST_P(SlowFullIndex, StopsGrowingWhileWholeExtentsAreStillOverwrittenAndTrimmed
   EXPECT_GT(get_index_bytes(cluster, 0), kIndexMemoryBytes / 2);
   EXPECT_TRUE(other.write_range({0, kMiB}));
   EXPECT_TRUE(other.get_client().execute_request(check::RequestType::kTrim, {0, kMiB}));
+  expect_unless_open_bug("SPACE-18", cluster.stop_workloads(1s), testing::IsTrue());
 }
 
 INSTANTIATE_TEST_SUITE_P(, SlowFullIndex, testing::Values(0.0, 1.0));

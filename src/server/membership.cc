@@ -130,6 +130,8 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
       earliest_review_time_ = context_.loop.now() + kRefusedJoinDelay;
       return std::nullopt;
     }
+    next->mutable_servers(context_.maps.get_own_id())
+        ->set_capacity_bytes(context_.store.get_space_usage().capacity_bytes);
     mark_unused_epochs(*next, context_.maps.get_own_id());
     return std::move(*next);
   }

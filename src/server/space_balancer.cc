@@ -68,6 +68,9 @@ void SpaceBalancer::update_data_limit() {
       is_limit_estimated_ |= capacity_bytes[server] == 0;
       is_limit_reduced_ |= monitor_.get_peer(server).reply.is_capacity_reduced();
     }
+    if (capacity_bytes[server] == 0) {
+      capacity_bytes[server] = map.servers(server).capacity_bytes();
+    }
   }
   if (context_.data_limit.has_rebuild_reserve()) {
     rebuild_space_ = compute_rebuild_space(map, std::move(capacity_bytes));

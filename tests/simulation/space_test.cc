@@ -52,9 +52,9 @@ INSTANTIATE_TEST_SUITE_P(StormAlignment, SlowSpace, testing::Values(kSectorBytes
 constexpr DeviceModelConfig kSlowDevice{.units_per_second = 200};
 constexpr uint64_t kSmallDeviceBytes = 64 * kMiB;
 
-/// Gives server 0 a blank device, and waits until the pool has settled.
-void replace_device(SimCluster& cluster, uint64_t device_bytes) {
-  ServerNode& server = cluster.get_server(0);
+/// Gives a server a blank device, and waits until the pool has settled.
+void replace_device(SimCluster& cluster, uint64_t device_bytes, size_t server_index = 0) {
+  ServerNode& server = cluster.get_server(server_index);
   server.crash();
   server.device.wipe();
   server.device.set_size(device_bytes);
@@ -399,6 +399,20 @@ TEST(Space, ASmallerAddedServerDoesNotMakeThePoolFull) {
   EXPECT_EQ(count_errors(disk), 0);
   EXPECT_GT(count_memberships(cluster.get_map(), 4), 0);
   expect_intact_copies(cluster);
+}
+
+TEST(Space, ARestartWithoutALargeServerKeepsTheDataLimit) {
+  SimCluster cluster({.device_bytes = 32 * kMiB});
+  replace_device(cluster, 64 * kMiB);
+  replace_device(cluster, 64 * kMiB, 1);
+  cluster.get_server(0).crash();
+  cluster.run_for(10s);
+  const double expected_bytes = get_status(cluster)["free_bytes"];
+  for (const size_t server : {1, 2, 3}) {
+    cluster.get_server(server).restart();
+    cluster.run_for(10s);
+  }
+  EXPECT_NEAR(get_status(cluster)["free_bytes"].get<double>(), expected_bytes, 64 * kKiB);
 }
 
 TEST(Space, AReturningServerGetsNoFurtherGroups) {

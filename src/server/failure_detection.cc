@@ -28,10 +28,10 @@ bool is_voter(const PeerObservation& peer) { return peer.is_responsive && !peer.
 
 bool may_be_partitioned(const PeerObservation& peer) { return !is_voter(peer) && !peer.has_exited; }
 
-/// Returns true if every group is available without `server`. Otherwise it might rejoin at once.
+/// Returns true if no group needs `server` to be available. Otherwise it might rejoin at once.
 bool is_replaceable(const pb::ClusterMap& map, ServerId server) {
   const Eviction eviction{server};
-  return summarize_groups(evict_servers(map, {&eviction, 1})).unavailable_count == 0;
+  return will_all_groups_be_available(evict_servers(map, {&eviction, 1}));
 }
 
 /// Returns true if every group can serve reads without any of the peers that have a device problem,
@@ -119,6 +119,14 @@ DeviceDiagnosis diagnose_device(const DeviceObservation& observation) {
     return {"its networks pass heartbeats but drop large packets; check the MTU"};
   }
   return {};
+}
+
+bool will_all_groups_be_available(const pb::ClusterMap& map) {
+  return std::ranges::all_of(map.groups(), [&](const pb::Group& group) {
+    const std::optional<std::vector<ServerId>> servers = plan_merge(map, group);
+    return servers ? servers->size() >= 2 && can_arbitrate(map, group, servers->front())
+                   : has_live_data(map, group) && group.members_size() >= 2;
+  });
 }
 
 bool is_contested(const pb::ClusterMap& map, const PoolObservation& observation) {

@@ -99,6 +99,7 @@ HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
   request.mutable_notice()->set_is_unsolicited(true);
   request.mutable_notice()->set_requests_echo(true);
   absl::flat_hash_set<std::string_view> connected_names;
+  absl::flat_hash_set<std::string_view> echoing_names;
   // By host name: the connection with the latest echo.
   std::map<std::string_view, const InboundConnection*> reached_hosts;
   for (const auto& [id, connection] : connections_) {
@@ -106,6 +107,9 @@ HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
       continue;
     }
     connected_names.insert(connection->host_name);
+    if (connection->supports_echo) {
+      echoing_names.insert(connection->host_name);
+    }
     if (connection->echo_times[index] >= std::max(start_time, now - kEchoLifetime)) {
       const InboundConnection*& latest = reached_hosts[connection->host_name];
       if (latest == nullptr || latest->echo_times[index] < connection->echo_times[index]) {
@@ -122,6 +126,7 @@ HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
     }
   }
   HostReach reach{connected_names.size(), reached_hosts.size()};
+  reach.unsupported_count = connected_names.size() - echoing_names.size();
   for (int server = 0; server < context_.maps.get_map().servers_size(); ++server) {
     const size_t host_count = std::ranges::count_if(reached_hosts, [&](const auto& host) {
       const std::vector<bool>& is_reached = host.second->is_server_reached;

@@ -116,7 +116,7 @@ DeviceDiagnosis diagnose_device(const DeviceObservation& observation) {
     return {"the server dropped requests"};
   }
   if (observation.drops_large_messages) {
-    return {"its networks pass heartbeats but drop large packets; check the MTU"};
+    return {std::string(kLargePacketProblem)};
   }
   return {};
 }

@@ -18,6 +18,9 @@ inline constexpr Duration kMaxFailureTimeout = 1700ms;
 /// A server whose own device is this late does not judge other devices.
 inline constexpr Duration kHealthyJobAge = 500ms;
 
+inline constexpr std::string_view kLargePacketProblem =
+    "its networks pass heartbeats but drop large packets; check the MTU";
+
 /// Returns the time after which a silent server or device counts as failed. It grows with the mean
 /// lateness of the observer's timers: on a busy machine, healthy peers are late too.
 Duration compute_failure_timeout(Duration mean_timer_delay);

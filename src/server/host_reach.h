@@ -14,6 +14,8 @@ struct HostReach {
   size_t reached_count = 0;
   /// The servers to which most of the connected hosts report a route.
   std::set<ServerId> reached_servers;
+  /// The connected hosts that do not answer requests for an echo.
+  size_t unsupported_count = 0;
 
   bool has_most_hosts() const { return 2 * reached_count > connected_count; }
   bool has_lost_all_hosts() const { return reached_count == 0 && connected_count > 0; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "placement/machines.h"
+#include "server/failure_detection.h"
 #include "server/speed_comparison.h"
 
 namespace flowdisk {
@@ -15,6 +16,8 @@ constexpr Duration kIdleProbeInterval = 1s;
 constexpr Duration kSuccessorProbeInterval = 2s;
 /// 3 s, in which every path has been tried twice.
 constexpr int kMaxUnansweredProbeCount = 12;
+/// Ends before this server would report its successor.
+constexpr Duration kLargeEchoTimeout = 1500ms;
 
 }  // namespace
 
@@ -40,9 +43,14 @@ void SpeedMonitor::run_round() {
   const std::vector<ServerId> peers = list_reference_peers();
   answered_time_ = is_answered ? now : answered_time_;
   is_network_suspect_ = !is_answered && !is_cleared_by_hosts(peers);
-  monitor_.set_drops_large_messages(is_network_suspect_ &&
-                                    unanswered_count >= kMaxUnansweredProbeCount);
   probe_successor(is_answered);
+  const bool drops_large_echoes = check_large_echoes();
+  monitor_.set_drops_large_messages(
+      drops_large_echoes || (is_network_suspect_ && unanswered_count >= kMaxUnansweredProbeCount));
+  if (drops_large_echoes) {
+    is_network_suspect_ = true;
+    monitor_.set_dropping_peer(std::nullopt);
+  }
   const bool is_slow = compare_speed(peers);
   slow_time_ = is_slow ? now : slow_time_;
   // Without load, the device's capacity would be measured only every 5 s.
@@ -65,6 +73,25 @@ bool SpeedMonitor::is_cleared_by_hosts(const std::vector<ServerId>& peers) const
   };
   return std::ranges::count_if(list_machines(context_.maps.get_map()), has_probed_peer) <= 1 &&
          survey_hosts_(EchoSize::kLarge, answered_time_).has_most_hosts();
+}
+
+bool SpeedMonitor::check_large_echoes() {
+  bool has_loss =
+      successor_ && successor_probe_->get_unanswered_count() >= kMaxUnansweredProbeCount / 3;
+  for (int server = 0; server < context_.maps.get_map().servers_size(); ++server) {
+    has_loss |= monitor_.is_responsive(server) &&
+                monitor_.get_peer(server).reply.device_problem() == kLargePacketProblem;
+  }
+  const Time now = context_.loop.now();
+  if (!has_loss) {
+    lossless_time_ = now;
+    return false;
+  }
+  // A large echo blocks its connection, so the small one goes first.
+  const HostReach small = survey_hosts_(EchoSize::kSmall, lossless_time_);
+  const HostReach large = survey_hosts_(EchoSize::kLarge, lossless_time_);
+  return now - lossless_time_ >= kLargeEchoTimeout && small.has_most_hosts() &&
+         2 * (large.reached_count + large.unsupported_count) < large.connected_count;
 }
 
 bool SpeedMonitor::answers_probes(ServerId peer) const {

@@ -32,6 +32,9 @@ class SpeedMonitor {
   void run_round();
   /// Probes of a single other machine cannot tell which of the two drops large packets.
   bool is_cleared_by_hosts(const std::vector<ServerId>& peers) const;
+  /// Behind a rack's faulty uplink, the probes of a neighbor pass. So while any server loses large
+  /// packets, this asks the hosts, and returns true if most of them return only small echoes.
+  bool check_large_echoes();
   bool answers_probes(ServerId peer) const;
   /// Returns the next server in index order that answers probes, even if it is down.
   std::optional<ServerId> find_successor() const;
@@ -55,6 +58,8 @@ class SpeedMonitor {
   /// Of the latest round in which this server's probes were answered.
   Time answered_time_ = context_.loop.now();
   bool is_network_suspect_ = false;
+  /// Of the latest round in which no server seemed to lose large packets.
+  Time lossless_time_ = context_.loop.now();
   /// In the latest round in which this server was out.
   bool was_starved_ = false;
   /// Grows while this server is too slow, and otherwise falls at the same rate.

@@ -39,6 +39,28 @@ class Partition : public testing::TestWithParam<uint64_t> {
     return GetParam() % 2 == 0 ? Names{"server-0", "server-1"} : Names{"server-2", "server-3"};
   }
 
+  /// Each rack has two or three machines.
+  Names start_two_racks() {
+    const uint32_t rack_size = GetParam() <= 3 ? 2 : 3;
+    start_cluster({.server_count = 2 * rack_size});
+    Names names;
+    for (uint32_t index = 0; index < 2 * rack_size; ++index) {
+      const std::string name = cluster->get_server(index).get_name();
+      const std::string target = "/v1/servers/" + name;
+      EXPECT_EQ(cluster
+                    ->call_api("PUT", target,
+                               {{"addresses", cluster->call_api("GET", target).body["addresses"]},
+                                {"failure_domain", fmt::format("rack-{}", index / rack_size)}})
+                    .status,
+                200);
+      if (index / rack_size == GetParam() % 2) {
+        names.push_back(name);
+      }
+    }
+    cluster->run_for(10s);
+    return names;
+  }
+
   std::string start_three_servers() {
     start_cluster({.server_count = 3});
     return fmt::format("server-{}", GetParam() % 3);
@@ -168,6 +190,12 @@ TEST_P(Partition, AMachineOfTwoWithStuckDevicesIsEvicted) {
 
 TEST_P(Partition, AMachineOfTwoThatDropsLargePacketsIsEvicted) {
   const Names names = start_two_machines();
+  cut_storage_networks(names, kLargePacketBytes);
+  expect_evictions(names);
+}
+
+TEST_P(Partition, ARackWhoseUplinkDropsLargePacketsIsEvicted) {
+  const Names names = start_two_racks();
   cut_storage_networks(names, kLargePacketBytes);
   expect_evictions(names);
 }

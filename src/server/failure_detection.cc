@@ -26,7 +26,8 @@ bool has_device_problem(const PeerObservation& peer) { return !peer.device.probl
 /// A suspect that answers cannot send its suspicions.
 bool is_voter(const PeerObservation& peer) { return peer.is_responsive && !peer.suspicion_age; }
 
-bool may_be_partitioned(const PeerObservation& peer) { return !is_voter(peer) && !peer.has_exited; }
+/// A refused connection is no proof of an exit: a firewall may have sent the reset.
+bool may_be_partitioned(const PeerObservation& peer) { return !is_voter(peer); }
 
 /// Returns true if no group needs `server` to be available. Otherwise it might rejoin at once.
 bool is_replaceable(const pb::ClusterMap& map, ServerId server) {
@@ -132,7 +133,7 @@ bool will_all_groups_be_available(const pb::ClusterMap& map) {
 bool is_contested(const pb::ClusterMap& map, const PoolObservation& observation) {
   std::vector<ServerId> suspects;
   for (const PeerObservation& peer : observation.peers) {
-    if (peer.suspicion_age && !peer.has_exited) {
+    if (peer.suspicion_age) {
       suspects.push_back(peer.server);
     }
   }

@@ -61,8 +61,6 @@ struct PeerObservation {
   /// These two are its latest reports.
   std::vector<ServerId> suspects;
   DeviceDiagnosis device;
-  /// Its process is known to have ended, so no partition is the cause of the suspicion.
-  bool has_exited = false;
   /// For how long it has reported a problem in `device`.
   Duration problem_age{};
 };

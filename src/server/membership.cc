@@ -315,7 +315,6 @@ PoolObservation Membership::observe_pool() const {
                              peer.heartbeat_incarnation == map.servers(server).incarnation(),
          .suspects = peer.suspects,
          .device = {peer.reply.device_problem(), peer.reply.is_stuck()},
-         .has_exited = peer.has_exited,
          .problem_age = context_.loop.now() - peer.problem_time});
   }
   return observation;
@@ -347,8 +346,12 @@ bool Membership::review_contest() {
 
 std::vector<Eviction> Membership::list_evictions() const {
   const Time now = context_.loop.now();
+  const auto is_silent = [&](ServerId peer) {
+    return monitor_.is_suspected(peer) && !monitor_.get_peer(peer).has_exited;
+  };
   if (isolation_time_ > now - kReconnectionTime ||
-      (contest_ && state_change_time_ > now - kContestDelayAfterJoin)) {
+      (contest_ && state_change_time_ > now - kContestDelayAfterJoin &&
+       std::ranges::any_of(monitor_.list_up_peers(), is_silent))) {
     return {};
   }
   std::vector<Eviction> evictions = choose_evictions(context_.maps.get_map(), observe_pool());

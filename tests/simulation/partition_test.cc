@@ -200,6 +200,21 @@ TEST_P(Partition, ARackWhoseUplinkDropsLargePacketsIsEvicted) {
   expect_evictions(names);
 }
 
+// To that rack, the exits look like the resets of a firewall that isolates it.
+TEST_P(Partition, ARackThatReachesNoHostEvictsNoServerForRefusedConnections) {
+  const Names names = start_two_racks();
+  for (ServerNode* server : cluster->get_servers()) {
+    if (std::ranges::count(names, server->get_name()) == 0) {
+      server->crash();
+    }
+    for (const char* host : {"host-0", "host-1"}) {
+      cluster->get_network().block_both_ways({host, server->get_name()});
+    }
+  }
+  cluster->run_for(5s);
+  EXPECT_THAT(evicted_names, IsEmpty());
+}
+
 TEST_P(Partition, AFailoverAvoidsANetworkThatDropsLargePackets) {
   start_cluster({});
   cluster->get_network().block_both_ways(

@@ -154,8 +154,6 @@ TEST_F(EvictionChoice, AContestedEvictionWaitsByTheShareOfHostsThatAnswer) {
   }
   observation.hosts = {4, 0};
   EXPECT_THAT(list_evicted_servers(), IsEmpty());
-  get_peer(1).has_exited = get_peer(2).has_exited = true;
-  EXPECT_THAT(list_evicted_servers(), ElementsAre(1, 2, 3));
 }
 
 TEST_F(EvictionChoice, AMinorityWithACopyOfEveryGroupContestsItsEviction) {

@@ -81,6 +81,17 @@ TEST_F(Merge, AnEvictedServerReturnsWhenItsPartnerFails) {
   EXPECT_THAT(get_group().merge().servers(), ElementsAre(1, 2));
 }
 
+TEST_F(Merge, ReplacesALastCopyWhoseReadHangs) {
+  miss_write();
+  restart_server(1);
+  SimDevice& device = cluster.get_server(0).device;
+  const uint64_t offset = list_stored_sectors(device).back().device_offset;
+  device.get_options().media_error_delay = 20s;
+  device.set_unreadable(offset);
+  expect_service();
+  device.set_unreadable(offset, false);
+}
+
 TEST_F(Merge, AChainOfSubstitutesHoldsEveryWrite) {
   miss_write();
   cluster.crash_and_evict(2);

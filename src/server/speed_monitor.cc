@@ -87,11 +87,14 @@ bool SpeedMonitor::check_large_echoes() {
     lossless_time_ = now;
     return false;
   }
-  // A large echo blocks its connection, so the small one goes first.
-  const HostReach small = survey_hosts_(EchoSize::kSmall, lossless_time_);
-  const HostReach large = survey_hosts_(EchoSize::kLarge, lossless_time_);
-  return now - lossless_time_ >= kLargeEchoTimeout && small.has_most_hosts() &&
-         2 * (large.reached_count + large.unsupported_count) < large.connected_count;
+  const HostReach hosts = survey_hosts_(EchoSize::kLarge, lossless_time_);
+  // A TLS handshake has large packets too, so the hosts may be unable to connect.
+  size_t host_count = hosts.connected_count;
+  for (const ServerId peer : list_reference_peers()) {
+    host_count = std::max<size_t>(host_count, monitor_.get_peer(peer).reply.host_count());
+  }
+  return now - lossless_time_ >= kLargeEchoTimeout &&
+         2 * (hosts.reached_count + hosts.unsupported_count) < host_count;
 }
 
 bool SpeedMonitor::answers_probes(ServerId peer) const {

@@ -33,7 +33,7 @@ class SpeedMonitor {
   /// Probes of a single other machine cannot tell which of the two drops large packets.
   bool is_cleared_by_hosts(const std::vector<ServerId>& peers) const;
   /// Behind a rack's faulty uplink, the probes of a neighbor pass. So while any server loses large
-  /// packets, this asks the hosts, and returns true if most of them return only small echoes.
+  /// packets, this asks the hosts, and returns true if most of them return no large echo.
   bool check_large_echoes();
   bool answers_probes(ServerId peer) const;
   /// Returns the next server in index order that answers probes, even if it is down.

@@ -207,9 +207,9 @@ TEST_P(Partition, ARackThatReachesNoHostEvictsNoServerForRefusedConnections) {
     if (std::ranges::count(names, server->get_name()) == 0) {
       server->crash();
     }
-    for (const char* host : {"host-0", "host-1"}) {
-      cluster->get_network().block_both_ways({host, server->get_name()});
-    }
+  }
+  for (const char* host : {"host-0", "host-1"}) {
+    cluster->get_network().block_both_ways({host});
   }
   cluster->run_for(5s);
   EXPECT_THAT(evicted_names, IsEmpty());

@@ -277,7 +277,8 @@ TEST(Space, PaddingDoesNotRestoreAWriteInFlightThatALaterOneHasReplaced) {
   fill_disk(cluster.add_disk({.size_bytes = kGiB}));
   bool has_delayed = false;
   cluster.get_server(0).frame_filter = [&](const Identity&, const Frame& frame) {
-    const bool is_write = frame.type == MessageType::kIoRequest && !frame.payload.data.empty();
+    const bool is_write = frame.type == MessageType::kIoRequest &&
+                          frame.decode<IoRequest>()->operation == Operation::kWrite;
     return is_write && !std::exchange(has_delayed, true) ? 100ms : kDeliverFrame;
   };
   disk.get_client().submit_request(check::RequestType::kWrite, {0, kSectorBytes});

@@ -20,6 +20,7 @@ constexpr Duration kUnsharedSuspicionTimeout = 2s;
 constexpr Duration kHostRankDelay = 3s;
 /// Devices that stall together usually share a cause, and recover together.
 constexpr Duration kSharedStallTimeout = 3s;
+constexpr std::string_view kLateRequestProblem = "a device request has been incomplete";
 
 bool has_device_problem(const PeerObservation& peer) { return !peer.device.problem.empty(); }
 
@@ -30,9 +31,17 @@ bool is_voter(const PeerObservation& peer) { return peer.is_responsive && !peer.
 bool may_be_partitioned(const PeerObservation& peer) { return !is_voter(peer); }
 
 /// Returns true if no group needs `server` to be available. Otherwise it might rejoin at once.
-bool is_replaceable(const pb::ClusterMap& map, ServerId server) {
-  const Eviction eviction{server};
-  return will_all_groups_be_available(evict_servers(map, {&eviction, 1}));
+bool is_replaceable(const pb::ClusterMap& map, const PeerObservation& peer) {
+  const Eviction eviction{peer.server};
+  const pb::ClusterMap next = evict_servers(map, {&eviction, 1});
+  // Only a late device request keeps a needed server out while a merge starts.
+  const bool stays_out = peer.device.problem.starts_with(kLateRequestProblem);
+  return std::ranges::all_of(next.groups(), [&](const pb::Group& group) {
+    const std::optional<std::vector<ServerId>> servers = plan_merge(next, group);
+    return servers
+               ? stays_out && servers->size() >= 2 && can_arbitrate(next, group, servers->front())
+               : has_live_data(next, group) && group.members_size() >= 2;
+  });
 }
 
 /// Returns true if every group can serve reads without any of the peers that have a device problem,
@@ -109,9 +118,9 @@ DeviceDiagnosis diagnose_device(const DeviceObservation& observation) {
                          compute_failure_timeout(observation.mean_timer_delay);
   // On a device that completes other jobs, a job of several writes may only be slow.
   if (is_silent || observation.request_age > kMaxFailureTimeout) {
-    return {fmt::format("a device request has been incomplete for {:.1f} s",
-                        to_seconds(observation.request_age)),
-            is_silent || !observation.completes_commits};
+    return {
+        fmt::format("{} for {:.1f} s", kLateRequestProblem, to_seconds(observation.request_age)),
+        is_silent || !observation.completes_commits};
   }
   if (observation.time_since_drop && *observation.time_since_drop < kDroppedRequestMemory) {
     return {"the server dropped requests"};
@@ -120,14 +129,6 @@ DeviceDiagnosis diagnose_device(const DeviceObservation& observation) {
     return {std::string(kLargePacketProblem)};
   }
   return {};
-}
-
-bool will_all_groups_be_available(const pb::ClusterMap& map) {
-  return std::ranges::all_of(map.groups(), [&](const pb::Group& group) {
-    const std::optional<std::vector<ServerId>> servers = plan_merge(map, group);
-    return servers ? servers->size() >= 2 && can_arbitrate(map, group, servers->front())
-                   : has_live_data(map, group) && group.members_size() >= 2;
-  });
 }
 
 bool is_contested(const pb::ClusterMap& map, const PoolObservation& observation) {
@@ -173,7 +174,7 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
     if (!peer.suspicion_age) {
       if (can_judge_devices && has_device_problem(peer) &&
           (peer.device.is_stuck ||
-           (!observation.is_network_suspect && is_replaceable(map, peer.server)))) {
+           (!observation.is_network_suspect && is_replaceable(map, peer)))) {
         evictions.push_back({peer.server, peer.device.problem});
       }
       continue;

@@ -80,9 +80,6 @@ struct PoolObservation {
   Duration contest_time{};
 };
 
-/// Returns true if each group takes writes now, or after the start of a merge that it can have.
-bool will_all_groups_be_available(const pb::ClusterMap& map);
-
 /// Returns true if the suspects may be the side of a partition that should stay: they have as many
 /// votes as the others, or a copy of every group.
 bool is_contested(const pb::ClusterMap& map, const PoolObservation& observation);

@@ -179,12 +179,6 @@ bool Membership::should_join() const {
   }
   const bool has_waited = context_.loop.now() - stable_since_ >= compute_rejoin_delay(entry);
   if (is_needed_by_a_group()) {
-    // The return would undo the merge that is about to replace this server.
-    if (!monitor_.get_device_problem().empty() &&
-        context_.loop.now() - state_change_time_ < kRejoinDelay &&
-        will_all_groups_be_available(context_.maps.get_map())) {
-      return false;
-    }
     const bool is_partitioned =
         !list_partitioned_peers().empty() && context_.loop.now() - stable_since_ >= kRejoinDelay;
     // A slow device is better than none.

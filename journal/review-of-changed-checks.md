@@ -46,7 +46,7 @@ This also covers the checks that changed between that review and 88abd4d.
 | --- | --- |
 | `Repair.KeepsARewrittenBlockOfWhichASubstituteHasCopiedOneSector` | Restored. |
 | Failures in turn (9d25a3e) | Restored: the next server fails without a wait for the disks. [LIMIT-4](LIMIT-4-repeated-waits.md) fixed the cause. The runs still avoid lasting disputes (FAIL-7). |
-| The audit's exemption of a fault while groups are degraded | Removed, except after a wipe that is not yet rebuilt. Its other exemptions stay. |
+| The audit's exemption of a fault while groups are degraded | Removed, except after a wipe that is not yet rebuilt. Its other exemptions stay. P1 to P5 held in 222 s with 31 faults of servers and hosts (seed 5, time scale 0.7). Two disks had misses without a report, while their host was wiped; that was not traced. |
 | `UnmetReport.SlowForwarders`, `MissSurvivesAPowerLoss*` | Restored as `SlowCoordinatorLinks` and `MissInAPauseOfAllServersSurvivesAPowerLossOfItsHost`. Both pass. |
 | `SlowPlannedCapacity.KeepsANetworkLimitUntilItIsReset` | Its former rate is restored as `FindsALinkAtFortyPercentOfTheDevice`. It reported 40,000 instead of 16,000, and is an expected failure of QOS-6. |
 | `EvictionTest` | Restored: no unavailable group, every promise after the partner's crash, and the overload by one writer. The bounds of 3 s and 8 s belonged to shedding, and stay at 6 s and 15 s. |

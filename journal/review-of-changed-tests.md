@@ -28,7 +28,7 @@ assertions do not replace that bound. [The journal](QOS-12-to-16-bounds-that-dep
 | The simulator's vhost-user client | Faults in write-zeroes without `UNMAP` | Half of them lack the flag, and half of the seeds' NBD write-zeroes have `NO_HOLE`. |
 | `RetainedVersion`, `AskAboutTornWrite`, `LastCommitTest` | With the current format: two cases with a substitute, and a crash during the recovery of a damaged commit | `TornCommit`, `DamagedLastCommit` and `LastCommitTest` each have one of them. |
 | The mix of the random seeds | Forced attachments, additions and drains in every fourth seed; a restore during a migration | Migrations have their own seeds, from 1,000,000. That restore is RESTORE-22, with its own test. |
-| `history/disk_recorder.py` | MOVE-1 | The source writes after the switch, and a success is a violation. |
+| `history/disk_recorder.py` | MOVE-1 | The source writes after the switch, and a success is a violation: 52 in a run at 88abd4d, and none now. |
 | `transient_media_error_beside_torn_write.py` | A loss in the resolution of a damaged write | `--flip-bit` keeps the commit, and `cases.tsv` lists it. |
 
 ## Accepted

@@ -9,8 +9,7 @@ Found by an independent test of admitted losses (model-labelled).
 - **Test:** `RequestOrder.ResentWriteDoesNotReplaceALaterWrite`, `ConsistencyTest.CatchesResendOfAVisibleWriteThatReplacesALaterOne`,
   `test_resent_write_takes_effect_once`.
 - **Cost:** Overlapping writes lose their parallelism. Four simulator tests that needed overlapping writes of one connection in flight were adapted.
-- **Limits:** By reasoning, not shown: a client that reads a part of its own incomplete write, writes there again, and after a crash resends the two
-  writes in the opposite order gets its own order.
+- **Limits:** [VM-26](VM-26-reordered-resends.md) covers resends in another order.
 - **Failed attempt:** At first a write that had waited went to the end of the limiter's queue, and waited again to become overdue. Three
   slow simulator tests then had waits of 10.6 to 16.7 s. It now keeps its turn in both. Its wait counts towards
   being overdue only if the disk queues at most 1 MiB, so that a chain of writes cannot take the guaranteed rate.

@@ -30,18 +30,12 @@ struct Request {
   ByteRange range;
   /// For a write.
   Buffer data;
-  /// Equals `range` for zeros that must stay allocated. The backend gets those as a sequence of
-  /// writes, each with this field.
-  ByteRange fill_range;
   /// Set if it has waited for overlapping requests since then.
   std::optional<Time> blocked_time;
   /// With `blocked_time`: `RequestOrder::is_shallow` at the end of that wait.
   bool is_queue_shallow = false;
   /// The position in the arrival order of all connections. `Client` sets it.
   uint64_t sequence = 0;
-
-  /// Returns true for a write of `fill_range` whose success causes no reply.
-  bool has_next_step() const { return fill_range.length > 0 && range.end() < fill_range.end(); }
 };
 
 class Backend {
@@ -151,9 +145,8 @@ class Client {
  private:
   bool acquire_write_permission();
   void finish_request(uint64_t sequence);
-  void add_waiting_request(Request request);
   /// The backend gets no request inside one of its own calls.
-  void schedule_start(uint64_t sequence);
+  static void schedule_start(Client& client, uint64_t sequence);
   void start_ready_requests();
   Request take_waiting_request(uint64_t sequence);
   void fail_waiting_requests(bool only_writes);
@@ -162,8 +155,6 @@ class Client {
   ClientRegistry& registry_;
   const uint64_t id_;
   bool is_open_ = true;
-  /// The requests up to this one were discarded.
-  uint64_t discarded_sequence_ = 0;
   /// The requests that the backend does not have yet, by sequence.
   std::map<uint64_t, Request> waiting_requests_;
   std::vector<uint64_t> ready_sequences_;

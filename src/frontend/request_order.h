@@ -1,15 +1,19 @@
 // Decides which earlier requests to the same sectors a request waits for.
 //
-// After a restart of the agent a client repeats every write without a reply, which may have taken
-// effect already. It must not replace a later write, so the overlapping writes of one connection
-// run one at a time. A read waits for the earlier writes of other connections, because their client
-// may have crashed (P2).
+// After a restart of the agent a client repeats every write without a reply, in any order, and such
+// a write may have taken effect already. The client must not have observed that effect, so a write
+// runs together with no overlapping read or write of its connection. A read also waits for the
+// earlier writes of other connections, because their client may have crashed (P2), but not for one
+// that waits until its client reads a reply (P3).
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
-#include <algorithm>
 #include <deque>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
 
 #include "base/types.h"
 
@@ -19,75 +23,50 @@ class Client;
 
 class RequestOrder {
  public:
-  struct Entry {
-    /// Unique among the entries.
-    uint64_t key = 0;
-    Client* client = nullptr;
-    ByteRange range;
-    Operation operation = Operation::kRead;
-    uint32_t predecessor_count = 0;
-    bool is_applied = false;
-  };
+  /// Runs for each request that may start now. It must not use this object.
+  using ReadyCallback = absl::FunctionRef<void(Client& client, uint64_t key)>;
 
-  /// Returns true if the request may start now.
-  bool add_request(Entry entry) {
-    if (write_count_ > 0) {
-      entry.predecessor_count = std::ranges::count_if(
-          entries_, [&entry](const Entry& earlier) { return must_wait(entry, earlier); });
-    }
-    write_count_ += changes_data(entry.operation) ? 1 : 0;
-    entries_.push_back(entry);
-    return entry.predecessor_count == 0;
-  }
-
-  /// Calls `on_ready`, which must not use this object, for each request that may start now.
-  void remove_request(uint64_t key, absl::FunctionRef<void(const Entry&)> on_ready) {
-    const auto position = std::ranges::find(entries_, key, &Entry::key);
-    const Entry removed = *position;
-    for (auto entry = entries_.erase(position); write_count_ > 0 && entry != entries_.end();
-         ++entry) {
-      if (entry->predecessor_count > 0 && must_wait(*entry, removed)) {
-        if (--entry->predecessor_count == 0) {
-          on_ready(*entry);
-        }
-      }
-    }
-    write_count_ -= changes_data(removed.operation) ? 1 : 0;
-  }
-
-  /// The request has taken effect and has no reply yet, so only the writes of its own connection
-  /// still wait for it. `on_ready` is as in `remove_request`.
-  void mark_applied(uint64_t key, absl::FunctionRef<void(const Entry&)> on_ready) {
-    const auto position = std::ranges::find(entries_, key, &Entry::key);
-    for (auto entry = std::next(position); entry != entries_.end(); ++entry) {
-      if (entry->client != position->client && must_wait(*entry, *position) &&
-          --entry->predecessor_count == 0) {
-        on_ready(*entry);
-      }
-    }
-    position->is_applied = true;
-  }
+  /// Returns true if the request may start now. `key` is unique among the requests, and that of a
+  /// read is higher than that of any earlier read.
+  bool add_request(Client& client, uint64_t key, Operation operation, ByteRange range);
+  void remove_request(const Client& client, uint64_t key, ReadyCallback on_ready);
+  /// The request has succeeded, and its reply waits until the peer has read the earlier ones.
+  void mark_deferred(const Client& client, uint64_t key, ReadyCallback on_ready);
+  void remove_client(const Client& client);
 
   /// Returns true if the requests add up to at most 1 MiB, so that each is owed a reply in 10 s.
-  bool is_shallow() const {
-    uint64_t units = 0;
-    return std::ranges::all_of(entries_, [&units](const Entry& entry) {
-      units += count_device_units(entry.operation, entry.range.length);
-      return units <= count_units(kMiB);
-    });
-  }
+  bool is_shallow() const { return unit_count_ <= count_units(kMiB); }
+  /// Returns `ranges` and those of all writes, ascending by offset. A block status waits for no
+  /// write, so it must not report their sectors as holes.
+  std::vector<ByteRange> add_write_ranges(std::span<const ByteRange> ranges) const;
 
  private:
-  static bool must_wait(const Entry& later, const Entry& earlier) {
-    // The backend orders the writes of different connections.
-    return later.range.overlaps(earlier.range) && changes_data(earlier.operation) &&
-           changes_data(later.operation) == (later.client == earlier.client) &&
-           (later.client == earlier.client || !earlier.is_applied);
-  }
+  struct Entry {
+    uint64_t key = 0;
+    ByteRange range;
+    Operation operation = Operation::kRead;
+    bool is_deferred = false;
+    uint32_t predecessor_count = 0;
+    /// Of a write: the overlapping reads of other connections wait for it, from this key on.
+    std::optional<uint64_t> first_reader_key;
+  };
+  struct ClientQueue {
+    Client* client = nullptr;
+    /// In arrival order, at most `kMaxConnectionRequestCount`. A request scans only its own queue
+    /// and those with writes.
+    std::deque<Entry> entries;
+    size_t write_count = 0;
+    size_t deferred_count = 0;
+  };
 
-  /// In arrival order. A scan is faster than a tree at usual queue depths.
-  std::deque<Entry> entries_;
-  size_t write_count_ = 0;
+  static bool is_conflict(const Entry& left, const Entry& right);
+  /// Returns true if the reads of other connections must wait for `write`, an entry of `queue`.
+  static bool blocks_readers(const ClientQueue& queue, const Entry& write);
+  void release_readers(const ClientQueue& queue, Entry& write, ReadyCallback on_ready);
+
+  /// By client ID.
+  std::map<uint64_t, ClientQueue> queues_;
+  uint64_t unit_count_ = 0;
 };
 
 }  // namespace flowdisk::frontend

@@ -45,6 +45,8 @@ bool are_servers_responsive(const PoolClient& pool) {
 
 bool is_write(const frontend::Request& request) { return changes_data(request.operation); }
 
+bool is_any_request(const frontend::Request& /*request*/) { return true; }
+
 }  // namespace
 
 RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks callbacks)
@@ -103,63 +105,76 @@ void RequestPipeline::add_entry(frontend::Request request, RequestCost cost,
   if (is_resent) {
     recovery_time_ = now;
   }
-  Queue& queue = can_serve(request) ? waiting_ : held_;
   const frontend::Client& client = *request.client;
+  Queue& queue = can_serve(request) ? get_waiting_queue(client) : held_;
   auto position = queue.end();
   // A request that has waited for an overlapping one does not wait for the whole queue again.
-  if (!step && request.fill_range.length == 0 && request.sequence < last_sequence_) {
+  if (!step && request.sequence < last_sequence_ && &queue != &held_) {
     position = std::ranges::find_if(queue, [&request](const Entry& entry) {
-      return entry.request.client == request.client && entry.request.sequence > request.sequence;
+      return entry.request.sequence > request.sequence;
     });
   }
   last_sequence_ = std::max(last_sequence_, request.sequence);
   const auto entry = queue.insert(
-      &queue == &waiting_ && position == queue.end() ? find_fair_position(client) : position,
+      position,
       {.request = std::move(request), .cost = cost, .arrival_time = now, .step = std::move(step)});
   if (&queue == &held_ && !client.is_open()) {
     advance_timer_.start_soon();
   } else if (&queue == &held_) {
     on_request_held_();
-  } else if (entry == queue.begin()) {
+  } else if (&*entry == &waiting_.front().entries.front()) {
     dispatch_requests();
   }
 }
 
-RequestPipeline::Queue::iterator RequestPipeline::find_fair_position(
-    const frontend::Client& client) {
-  if (connection_count_ <= 1) {
-    return waiting_.end();
-  }
-  uint64_t own_units = 0;
-  auto position = waiting_.begin();
-  for (auto entry = waiting_.begin(); entry != waiting_.end(); ++entry) {
-    if (entry->request.client == &client) {
-      own_units += entry->cost.units;
-      position = std::next(entry);
+RequestPipeline::Queue& RequestPipeline::get_waiting_queue(const frontend::Client& client) {
+  for (ClientQueue& queue : waiting_) {
+    if (queue.entries.front().request.client == &client) {
+      return queue.entries;
     }
   }
-  // It follows its own connection's requests, and more than as many units of the others.
-  uint64_t other_units = 0;
-  for (auto entry = waiting_.begin(); entry != position; ++entry) {
-    other_units += entry->request.client != &client ? entry->cost.units : 0;
+  const uint64_t start_tag =
+      waiting_.empty() ? 0
+                       : waiting_.front().start_tag + waiting_.front().entries.front().cost.units;
+  const auto position = std::ranges::upper_bound(waiting_, start_tag, {}, &ClientQueue::start_tag);
+  return waiting_.insert(position, ClientQueue{.start_tag = start_tag})->entries;
+}
+
+void RequestPipeline::take_next_waiting_entry(Queue& target) {
+  const auto queue = waiting_.begin();
+  target.splice(target.end(), queue->entries, queue->entries.begin());
+  if (queue->entries.empty()) {
+    waiting_.erase(queue);
+    return;
   }
-  for (; position != waiting_.end() && other_units <= own_units; ++position) {
-    other_units += position->cost.units;
+  const uint64_t start_tag = queue->start_tag + target.back().cost.units;
+  waiting_.splice(std::ranges::upper_bound(waiting_, start_tag, {}, &ClientQueue::start_tag),
+                  waiting_, queue);
+  queue->start_tag = start_tag;
+}
+
+RequestPipeline::Queue RequestPipeline::take_waiting_entries(RequestPredicate predicate) {
+  Queue taken;
+  for (ClientQueue& queue : waiting_) {
+    taken.splice(taken.end(), take_entries(queue.entries, predicate));
   }
-  return position;
+  waiting_.remove_if([](const ClientQueue& queue) { return queue.entries.empty(); });
+  return taken;
 }
 
 void RequestPipeline::fail_orphaned_requests() {
-  fail_requests({&held_}, [](const auto& request) { return !request.client->is_open(); },
+  fail_requests(take_entries(held_, [](const auto& request) { return !request.client->is_open(); }),
                 {ErrorCode::kIo, "the connection has closed"});
 }
 
-void RequestPipeline::move_entries(Queue& source, Queue& target, RequestPredicate predicate) {
+RequestPipeline::Queue RequestPipeline::take_entries(Queue& source, RequestPredicate predicate) {
+  Queue taken;
   for (auto next = source.begin(); next != source.end();) {
     if (const auto entry = next++; predicate(entry->request)) {
-      target.splice(target.end(), source, entry);
+      taken.splice(taken.end(), source, entry);
     }
   }
+  return taken;
 }
 
 bool RequestPipeline::can_serve(const frontend::Request& request) const {
@@ -168,7 +183,11 @@ bool RequestPipeline::can_serve(const frontend::Request& request) const {
 
 void RequestPipeline::release_held_requests() {
   fail_orphaned_requests();
-  move_entries(held_, waiting_, [this](const auto& request) { return can_serve(request); });
+  Queue released = take_entries(held_, [this](const auto& request) { return can_serve(request); });
+  while (!released.empty()) {
+    Queue& queue = get_waiting_queue(*released.front().request.client);
+    queue.splice(queue.end(), released, released.begin());
+  }
   advance_timer_.start_soon();
 }
 
@@ -203,8 +222,12 @@ void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
     return request.client->get_id() == client_id && (!only_writes || is_write(request));
   };
   cancel_requests(is_discarded, describe_failure(std::nullopt));
-  restore_replies(held_replies_, is_discarded, context_.loop.now());
-  fail_requests({&held_replies_}, is_discarded, describe_failure(std::nullopt));
+  if (const auto deferred = deferred_replies_.find(client_id);
+      deferred != deferred_replies_.end()) {
+    restore_replies(held_replies_, take_entries(deferred->second, is_discarded),
+                    context_.loop.now());
+  }
+  fail_requests(take_entries(held_replies_, is_discarded), describe_failure(std::nullopt));
   if (flow_ != nullptr) {
     flow_->discard_requests(client_id, only_writes);
   }
@@ -264,16 +287,17 @@ void RequestPipeline::drain(Task on_drained) {
   on_drained_ = std::move(on_drained);
   drain_start_time_ = context_.loop.now();
   // Each session serves a request, so that two hosts that ask for the disk in turn both advance.
-  const bool keeps_request = !has_dispatched_ && !waiting_.empty();
-  held_.splice(held_.begin(), waiting_, std::next(waiting_.begin(), keeps_request ? 1 : 0),
-               waiting_.end());
+  const frontend::Request* const kept_request =
+      has_dispatched_ || waiting_.empty() ? nullptr : &waiting_.front().entries.front().request;
+  held_.splice(held_.begin(),
+               take_waiting_entries([&](const auto& request) { return &request != kept_request; }));
   advance_timer_.start_soon();
 }
 
 void RequestPipeline::handle_fenced() {
   is_fenced_ = true;
   is_serving_ = false;
-  held_.splice(held_.end(), waiting_);
+  held_.splice(held_.end(), take_waiting_entries(is_any_request));
   // The budget now belongs to the next owner.
   while (!completed_.empty()) {
     // The result of a query is in the allocation map of the fenced session.
@@ -343,9 +367,10 @@ bool RequestPipeline::pass_limiter(Limiter::Stage stage, const Entry& entry) {
 }
 
 void RequestPipeline::dispatch_requests() {
-  while (!waiting_.empty() && pass_limiter(Limiter::Stage::kDispatch, waiting_.front())) {
-    const auto entry = waiting_.begin();
-    dispatched_.splice(dispatched_.end(), waiting_, entry);
+  while (!waiting_.empty() &&
+         pass_limiter(Limiter::Stage::kDispatch, waiting_.front().entries.front())) {
+    take_next_waiting_entry(dispatched_);
+    const auto entry = std::prev(dispatched_.end());
     entry->dispatch_time = context_.loop.now();
     has_dispatched_ = true;
     DiskRequest request{
@@ -417,19 +442,17 @@ bool RequestPipeline::admit_reply(const Entry& entry) {
 
 bool RequestPipeline::defer_reply(Time now) {
   const Entry& entry = completed_.front();
-  if (entry.step || entry.request.has_next_step() ||
-      !gate_.defer_reply(*entry.request.client, entry.cost)) {
+  if (entry.step || !gate_.defer_reply(*entry.request.client, entry.cost)) {
     return false;
   }
   meter_.record_departure(entry.request.operation, entry.cost, /*is_success=*/false, now);
   entry.request.client->record_deferral(entry.request);
-  deferred_replies_.splice(deferred_replies_.end(), completed_, completed_.begin());
+  Queue& queue = deferred_replies_[entry.request.client->get_id()];
+  queue.splice(queue.end(), completed_, completed_.begin());
   return true;
 }
 
-void RequestPipeline::restore_replies(Queue& target, RequestPredicate predicate, Time now) {
-  Queue restored;
-  move_entries(deferred_replies_, restored, predicate);
+void RequestPipeline::restore_replies(Queue& target, Queue restored, Time now) {
   for (Entry& entry : restored) {
     meter_.record_arrival(entry.cost, /*is_resent=*/false, now);
     entry.dispatch_time = entry.completion_time = now;
@@ -440,9 +463,15 @@ void RequestPipeline::restore_replies(Queue& target, RequestPredicate predicate,
 void RequestPipeline::send_replies(Time now) {
   if (!deferred_replies_.empty()) {
     const bool has_session = flow_ != nullptr && !is_fenced_;
-    restore_replies(
-        has_session ? completed_ : held_replies_,
-        [this](const auto& request) { return !gate_.is_deferring(*request.client); }, now);
+    for (auto next = deferred_replies_.begin(); next != deferred_replies_.end();) {
+      Queue& queue = next->second;
+      if (!queue.empty() && gate_.is_deferring(*queue.front().request.client)) {
+        ++next;
+      } else {
+        restore_replies(has_session ? completed_ : held_replies_, std::move(queue), now);
+        next = deferred_replies_.erase(next);
+      }
+    }
     if (!held_replies_.empty()) {
       on_request_held_();
     }
@@ -460,9 +489,7 @@ void RequestPipeline::send_replies(Time now) {
     if (entry.step) {
       entry.step->on_done(nullptr);
     } else {
-      if (!request.has_next_step()) {
-        gate_.record_reply(*request.client, entry.cost);
-      }
+      gate_.record_reply(*request.client, entry.cost);
       record_latency(entry, now);
       request.client->send_success(request, entry.reply.data);
     }
@@ -496,16 +523,12 @@ void RequestPipeline::cancel_requests(RequestPredicate predicate, const Error& e
     entry.is_repeatable &= !predicate(entry.request);
   }
   range_runner_.fail_requests(predicate, error);
-  fail_requests({&waiting_, &held_}, predicate, error);
+  Queue failed = take_waiting_entries(predicate);
+  failed.splice(failed.end(), take_entries(held_, predicate));
+  fail_requests(std::move(failed), error);
 }
 
-void RequestPipeline::fail_requests(std::initializer_list<Queue*> queues,
-                                    RequestPredicate predicate, const Error& error) {
-  // The failure of a step may add and dispatch other steps.
-  Queue failed;
-  for (Queue* queue : queues) {
-    move_entries(*queue, failed, predicate);
-  }
+void RequestPipeline::fail_requests(Queue failed, const Error& error) {
   while (!failed.empty()) {
     fail_request(failed, failed.begin(), error);
   }
@@ -516,7 +539,9 @@ void RequestPipeline::detect_recovery(bool is_session_exclusive, Time now) {
     return !queue.empty() && queue.front().arrival_time + kOverdueTolerance < end_time;
   };
   if ((meter_.is_overdue(now) && !is_session_exclusive) || has_waited_until(held_, now) ||
-      has_waited_until(waiting_, std::min(now, gate_.get_start_time()))) {
+      std::ranges::any_of(waiting_, [&](const ClientQueue& queue) {
+        return has_waited_until(queue.entries, std::min(now, gate_.get_start_time()));
+      })) {
     recovery_time_ = now;
   }
 }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "frontend/request.h"
 #include "host/host_context.h"
@@ -99,15 +100,24 @@ class RequestPipeline final : public frontend::Backend {
     Operation get_operation() const { return step ? step->step.operation : request.operation; }
   };
   using Queue = std::list<Entry>;
+  /// The requests of one connection that wait for the limiter. Never empty.
+  struct ClientQueue {
+    Queue entries;
+    /// The start tag of the first entry, in units, as in start-time fair queuing.
+    uint64_t start_tag = 0;
+  };
   using RequestPredicate = absl::FunctionRef<bool(const frontend::Request&)>;
 
-  static void move_entries(Queue& source, Queue& target, RequestPredicate predicate);
+  static Queue take_entries(Queue& source, RequestPredicate predicate);
   bool can_serve(const frontend::Request& request) const;
   void release_held_requests();
 
   void add_entry(frontend::Request request, RequestCost cost, std::unique_ptr<Step> step = nullptr);
-  /// Returns where in `waiting_` a request of `client` goes, so that the connections share a limit.
-  Queue::iterator find_fair_position(const frontend::Client& client);
+  /// Returns the queue of `client` in `waiting_`. The caller must add an entry.
+  Queue& get_waiting_queue(const frontend::Client& client);
+  /// Moves the entry whose turn it is to the end of `target`.
+  void take_next_waiting_entry(Queue& target);
+  Queue take_waiting_entries(RequestPredicate predicate);
   /// The requests before an NBD disconnect outlive their client. One that has no session yet would
   /// run after the writes of another host.
   void fail_orphaned_requests();
@@ -122,15 +132,15 @@ class RequestPipeline final : public frontend::Backend {
   /// Moves the first completed request to `deferred_replies_` and returns true, if the gate says
   /// so.
   bool defer_reply(Time now);
-  /// Puts the matching entries of `deferred_replies_` at the front of `target`.
-  void restore_replies(Queue& target, RequestPredicate predicate, Time now);
+  /// Puts `restored`, which comes from `deferred_replies_`, at the front of `target`.
+  void restore_replies(Queue& target, Queue restored, Time now);
   void send_replies(Time now);
   void record_latency(const Entry& entry, Time now);
   void fail_request(Queue& queue, Queue::iterator entry, const Error& error);
   /// Fails the matching requests that are not dispatched, and the others if they are fenced.
   void cancel_requests(RequestPredicate predicate, const Error& error);
-  void fail_requests(std::initializer_list<Queue*> queues, RequestPredicate predicate,
-                     const Error& error);
+  /// The failure of a step may add and dispatch other steps, so `failed` is no member.
+  void fail_requests(Queue failed, const Error& error);
   void update_hidden_depth();
   void update_lightness();
   void detect_recovery(bool is_session_exclusive, Time now);
@@ -154,14 +164,15 @@ class RequestPipeline final : public frontend::Backend {
   Task on_drained_;
   Time drain_start_time_;
   Queue held_;
-  Queue waiting_;
+  /// Ascending by `start_tag`, so that the connections share a limit.
+  std::list<ClientQueue> waiting_;
   Queue dispatched_;
   Queue completed_;
   /// Completed before a fence. Their replies need the budget of a later session.
   Queue held_replies_;
   /// Their clients have too many unread replies. They delay no other request and no drain, and the
-  /// meter does not count them as demand.
-  Queue deferred_replies_;
+  /// meter does not count them as demand. By client ID.
+  std::map<uint64_t, Queue> deferred_replies_;
   /// The highest of any entry so far.
   uint64_t last_sequence_ = 0;
   bool was_dispatch_limited_ = false;

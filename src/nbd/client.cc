@@ -286,9 +286,6 @@ void Client::submit_request() {
     deliver_success(request, {});
     return;
   }
-  if ((header.flags & kCommandNoHole) != 0) {
-    request.fill_range = header.range;
-  }
   if ((header.flags & kCommandRequestOne) != 0) {
     // QEMU asks about 2 GiB to get one extent. The cost follows the range examined, so size that
     // by the previous answer.
@@ -329,8 +326,9 @@ void Client::close() {
   connection_.reset();
   end_starvation();
   request_bytes_ -= std::exchange(incoming_data_, {}).size();
-  // Requests that precede NBD_CMD_DISC must still be carried out.
-  if (state_ != State::kDisconnecting) {
+  // Writes that precede NBD_CMD_DISC must still be carried out. Only one connection has any, which
+  // bounds the requests of closed connections.
+  if (state_ != State::kDisconnecting || !is_writer()) {
     discard_requests();
   }
   update_memory_usage();

@@ -88,9 +88,6 @@ std::optional<RequestError> validate_request(const RequestHeader& header, uint64
                         fmt::format("offset {} plus length {} exceeds the export size {}", offset,
                                     length, export_bytes)};
   }
-  if ((header.flags & kCommandNoHole) != 0 && (header.flags & kCommandFastZero) != 0) {
-    return RequestError{Errno::kNotSupported, "zeros with NO_HOLE are no faster than a write"};
-  }
   return std::nullopt;
 }
 

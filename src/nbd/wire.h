@@ -89,7 +89,6 @@ enum class Errno : uint32_t {
   kIo = 5,
   kInvalid = 22,
   kNoSpace = 28,
-  kNotSupported = 95,
 };
 
 static_assert(std::endian::native == std::endian::little);

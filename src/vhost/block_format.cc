@@ -37,8 +37,6 @@ void parse_zero_request(BlockRequest& request, GuestBuffer& payload, uint32_t al
   } else {
     set_operation(request, Operation::kZero, segment.sector, segment.num_sectors * kSectorBytes,
                   disk_bytes);
-    request.needs_allocation =
-        (allowed_flags & ~segment.flags & VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP) != 0;
   }
 }
 

@@ -20,8 +20,6 @@ struct BlockRequest {
   /// Set for a valid request that needs the backend. The others have their `status`.
   std::optional<Operation> operation;
   ByteRange range;
-  /// Of a write-zeroes without the unmap flag.
-  bool needs_allocation = false;
   bool is_serial_number_query = false;
   uint8_t status = VIRTIO_BLK_S_OK;
   GuestBuffer status_byte;

@@ -296,7 +296,7 @@ Result<bool> Device::admit_request(Virtqueue& queue, uint16_t head) {
   entry.chain = std::move(chain);
   entry.request = std::move(*request);
   if (entry.is_write() &&
-      !write_order_.add_request({tag, this, entry.request.range, *entry.request.operation})) {
+      !write_order_.add_request(*this, tag, *entry.request.operation, entry.request.range)) {
     entry.blocked_time = context_.loop.now();
     release_budgets(entry);
     return true;
@@ -374,15 +374,13 @@ void Device::submit_request(uint64_t tag) {
   Entry& entry = *entries_[tag];
   const std::optional<Time> blocked_time = std::exchange(entry.blocked_time, std::nullopt);
   ++submitted_count_;
-  submit_to_backend(
-      {.client = this,
-       .operation = *entry.request.operation,
-       .tag = tag,
-       .range = entry.request.range,
-       .data = entry.write_data,
-       .fill_range = entry.request.needs_allocation ? entry.request.range : ByteRange(),
-       .blocked_time = blocked_time,
-       .is_queue_shallow = blocked_time && write_order_.is_shallow()});
+  submit_to_backend({.client = this,
+                     .operation = *entry.request.operation,
+                     .tag = tag,
+                     .range = entry.request.range,
+                     .data = entry.write_data,
+                     .blocked_time = blocked_time,
+                     .is_queue_shallow = blocked_time && write_order_.is_shallow()});
 }
 
 void Device::resume_write(uint64_t tag) {
@@ -514,7 +512,8 @@ void Device::release_entry(uint64_t tag) {
   entry = {};
   free_tags_.push_back(tag);
   if (is_write) {
-    write_order_.remove_request(tag, [this](const auto& next) { resume_write(next.key); });
+    write_order_.remove_request(*this, tag,
+                                [this](auto& /*client*/, uint64_t key) { resume_write(key); });
   }
 }
 

@@ -64,6 +64,24 @@ TEST_F(LimitProgress, ReadDoesNotWaitForTheReplyToAPausedWriter) {
   EXPECT_TRUE(disk.get_client().execute_request(RequestType::kRead, {32 * kKiB, kUnitBytes}, 10s));
 }
 
+TEST_F(LimitProgress, ReadDoesNotWaitForTheBlockedWriteOfAPausedClient) {
+  Tool tool(cluster, disk, socket_path);
+  tool.client.set_queue_depth(32);
+  for (uint64_t index = 1; index <= 20; ++index) {
+    tool.client.submit_request(RequestType::kRead, {index * 128 * kKiB, 128 * kKiB});
+  }
+  tool.client.submit_request(RequestType::kWrite, {0, kUnitBytes});
+  tool.client.submit_request(RequestType::kWrite, {0, kUnitBytes});
+  cluster.run_for(3ms);
+  tool.process.set_paused(true);
+  // One read arrives before the first reply is deferred, and one after it.
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(disk.get_client().execute_request(RequestType::kRead, {0, kUnitBytes}, 10s));
+  }
+  tool.process.set_paused(false);
+  EXPECT_TRUE(cluster.wait_until([&] { return tool.client.is_idle(); }, 15s));
+}
+
 TEST_F(LimitProgress, UnreadReplyOfAWholeWindowIsRecalled) {
   Tool tool(cluster, disk, socket_path);
   tool.send_requests(cluster, RequestType::kRead, 1, 8 * kMiB);

@@ -29,6 +29,30 @@ TEST(RequestOrder, ResentWriteDoesNotReplaceALaterWrite) {
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
+TEST(RequestOrder, ResendsInTheOppositeOrderDoNotUndoALaterWrite) {
+  SimCluster cluster;
+  DiskClient& client = cluster.add_disk({}).get_client();
+  ASSERT_TRUE(client.execute_request(kWrite, {0, kMiB}));
+  client.set_queue_depth(64);
+  client.set_resends_reversed(true);
+  cluster.get_server(0).set_paused(true);
+  for (uint64_t stripe = 1; stripe < 12; ++stripe) {
+    const uint64_t offset = stripe * kMaxFragmentBytes - kSectorBytes;
+    // Of some writes, only the second sector needs the paused server.
+    client.submit_request(kWrite, {offset, 2 * kSectorBytes});
+    cluster.run_for(10ms);
+    client.submit_request(kRead, {offset, kSectorBytes}, [&client, offset](const auto& /*reply*/) {
+      client.submit_request(kWrite, {offset, kSectorBytes});
+    });
+  }
+  cluster.run_for(50ms);
+  cluster.get_host(0).restart();
+  cluster.get_server(0).set_paused(false);
+  ASSERT_TRUE(cluster.wait_until([&] { return client.is_idle(); }));
+  ASSERT_TRUE(client.execute_request(kRead, {0, kMiB}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 TEST(RequestOrder, ReadDoesNotOvertakeTheWriteOfACrashedClient) {
   SingleGroupCluster cluster;
   for (const ServerId server : {0, 1}) {

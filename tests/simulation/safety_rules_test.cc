@@ -159,8 +159,17 @@ void change_members_during_write(SingleGroupCluster& cluster) {
 }
 
 void read_unacknowledged_write_then_lose_it(SingleGroupCluster& cluster) {
+  // A write overtakes only the earlier reads of another connection.
+  DiskClient& reader = cluster.disk.connect_reader(cluster.disk.get_client().get_socket_path());
+  EXPECT_TRUE(reader.execute_request(kRead, kBlock));
+  SingleGroupCluster::delay_messages(
+      cluster.get_server(1),
+      [](const Message& message) { return message.sender == "host-0" && !message.is_write; }, 10ms);
+  for (int index = 0; index < 16; ++index) {
+    reader.submit_request(kRead, kBlock);
+  }
+  cluster.run_for(1ms);
   cluster.start_partial_write(1);
-  cluster.disk.start_workload({.write_share = 0, .range = kBlock});
   cluster.run_for(20ms);
   cluster.crash_owner();
   cluster.crash_and_evict(1);

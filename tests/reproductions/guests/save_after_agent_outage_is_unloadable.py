@@ -5,6 +5,7 @@
 QEMU restarts the rings of the paused VM when it reconnects, and the agent completes the requests.
 The save does not stop them again, so it stores a stale index. 'virsh managedsave' succeeds and ends
 the VM.
+--variant outage pauses before the next agent starts, and reconnection before QEMU reconnects to it.
 --control restarts the agent before the pause.
 """
 
@@ -23,9 +24,12 @@ def run_test(environment, arguments):
     host.start_load(depth=8, read_percent=50)
     cluster.control_nodes("stop", "host-0")
     time.sleep(0.5)
-    if not arguments.control:
+    if not arguments.control and arguments.variant == "outage":
         host.run_virsh("suspend", "payments")
     cluster.control_nodes("start", "host-0")
+    if not arguments.control and arguments.variant == "reconnection":
+        time.sleep(0.3)
+        host.run_virsh("suspend", "payments")
     time.sleep(5)
     host.run_virsh("suspend", "payments")
     host.run_virsh("managedsave", "payments", "--running")
@@ -36,4 +40,4 @@ def run_test(environment, arguments):
     return "errors=0" not in output, f"expected a restored VM without I/O errors, got {output}"
 
 
-run_scenario(run_test)
+run_scenario(run_test, ["outage", "reconnection"])

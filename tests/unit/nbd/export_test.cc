@@ -138,7 +138,6 @@ TEST_F(ExportTest, RefusesInvalidRequestsAndKeepsTheConnection) {
            {Command::kWrite, {0, kMaxRequestBytes + 512}},
            {Command::kBlockStatus, {0, 512}},
            {Command::kRead, {0, 512}, EINVAL, kCommandNoHole},
-           {Command::kWriteZeroes, {0, 512}, ENOTSUP, kCommandNoHole | kCommandFastZero},
            {Command{77}, {0, 512}},
        }) {
     client.send_request(input.command, ++cookie, input.range, input.flags);
@@ -349,11 +348,53 @@ TEST_F(ExportTest, RunsOverlappingWritesInArrivalOrder) {
     client.send_request(command, ++cookie, {0, 512});
   }
   client.send_request(kWrite, ++cookie, {512, 512});
-  for (const size_t expected_count : {3, 1, 1, 0}) {
+  for (const size_t expected_count : {2, 1, 1, 1, 0}) {
     simulation.run_for(10ms);
     EXPECT_EQ(backend.requests.size(), expected_count);
     backend.complete_requests();
   }
+}
+
+TEST_F(ExportTest, RunsNoReadTogetherWithAnOverlappingWrite) {
+  RawClient& client = connect_negotiated_client();
+  uint64_t cookie = 0;
+  using enum Command;
+  for (const Command command : {kRead, kRead, kWrite, kRead, kRead, kRead}) {
+    client.send_request(command, ++cookie, {0, 512});
+  }
+  for (const size_t expected_count : {2, 1, 3, 0}) {
+    simulation.run_for(10ms);
+    EXPECT_EQ(backend.requests.size(), expected_count);
+    backend.complete_requests();
+  }
+}
+
+/// Calls the front ends' common code without a protocol.
+struct DirectClient final : frontend::Client {
+  DirectClient(EventLoop& loop, frontend::ClientRegistry& registry) : Client(loop, registry) {}
+  using Client::submit_to_backend;
+
+  void deliver_success(const Request& /*request*/, std::span<Buffer> /*data*/) override {}
+  void deliver_error(const Request& /*request*/, const Error& /*error*/) override {}
+  void deliver_block_status(const Request& request, std::span<const ByteRange> ranges) override {
+    for (const Extent& extent : list_extents(request, ranges)) {
+      extents.emplace_back(extent.length, extent.is_allocated);
+    }
+  }
+
+  std::vector<std::pair<uint32_t, bool>> extents;
+};
+
+TEST_F(ExportTest, BlockStatusRunsBesideWritesAndReportsNoHoleInThem) {
+  DirectClient client(process, registry);
+  client.submit_to_backend({.client = &client, .operation = Operation::kZero, .range = {512, 512}});
+  client.submit_to_backend(
+      {.client = &client, .operation = Operation::kBlockStatus, .range = {0, 4096}});
+  client.submit_to_backend(
+      {.client = &client, .operation = Operation::kZero, .range = {1024, 512}});
+  ASSERT_EQ(backend.requests.size(), 3);
+  client.send_block_status(backend.requests[1], {});
+  EXPECT_THAT(client.extents, ElementsAre(Pair(512, false), Pair(1024, true), Pair(2560, false)));
 }
 
 TEST_F(ExportTest, WaitingWriteNeverStartsAfterACloseOrANewerWrite) {
@@ -371,24 +412,24 @@ TEST_F(ExportTest, WaitingWriteNeverStartsAfterACloseOrANewerWrite) {
   }
 }
 
-TEST_F(ExportTest, WritesZerosWithoutAHoleAsDataUntilTheConnectionCloses) {
-  RawClient& client = connect_negotiated_client();
-  client.send_request(Command::kWriteZeroes, 1, {512, kMiB}, kCommandNoHole);
-  for (uint64_t offset = 512; offset < 512 + kMiB; backend.complete_requests()) {
-    simulation.run_for(10ms);
-    EXPECT_TRUE(client.received.empty());
-    ASSERT_EQ(backend.requests.size(), 1);
-    const Request& request = backend.requests[0];
-    ASSERT_EQ(request.operation, Operation::kWrite);
-    ASSERT_EQ(request.range.offset, std::exchange(offset, request.range.end()));
-    EXPECT_EQ(std::ranges::count(request.data.span(), std::byte{}), request.range.length);
-  }
-  EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
-  client.send_request(Command::kWriteZeroes, 2, {0, kGiB}, kCommandNoHole);
+TEST_F(ExportTest, WriteZeroesWithNoHoleWritesNoData) {
+  connect_negotiated_client().send_request(Command::kWriteZeroes, 1, {0, kGiB}, kCommandNoHole);
   simulation.run_for(10ms);
-  client.connection.reset();
-  EXPECT_LT(complete_requests_for(1s), kMiB);
-  EXPECT_EQ(server.get_connection_count(), 0);
+  ASSERT_EQ(backend.requests.size(), 1);
+  EXPECT_EQ(backend.requests[0].operation, Operation::kZero);
+  EXPECT_EQ(backend.requests[0].range.length, kGiB);
+}
+
+TEST_F(ExportTest, OnlyTheWriterKeepsItsRequestsAfterADisconnectAndAClose) {
+  for (const Command command : {Command::kRead, Command::kWrite, Command::kWrite}) {
+    RawClient& client = connect_negotiated_client();
+    client.send_request(command, 1, {0, 512});
+    client.send_request(Command::kDisconnect, 2, {});
+    simulation.run_for(10ms);
+    client.connection.reset();
+    simulation.run_for(10ms);
+  }
+  EXPECT_THAT(backend.discards, ElementsAre(Pair(1, false), Pair(2, false)));
 }
 
 TEST_F(ExportTest, SmallUnreadRepliesCountWithTheirAllocations) {

@@ -115,7 +115,7 @@ TEST_F(LifeCycle, ClosedConnectionLeavesTheRingToTheNextOne) {
   guest.front_end.reconnect();
   simulation.run_for(10ms);
   EXPECT_EQ(old_channel->mapping_count, 0);
-  EXPECT_THAT(get_backend().discards, ElementsAre(Pair(1, false), Pair(1, true)));
+  EXPECT_THAT(get_backend().discards, ElementsAre(Pair(1, false), Pair(1, false)));
   EXPECT_EQ(get_backend().connection_count, 1);
   ASSERT_THAT(get_backend().requests, SizeIs(2));
   get_backend().complete_request();
@@ -338,7 +338,7 @@ TEST_F(LifeCycle, SilentConnectionsDoNotLockOutAGuest) {
   EXPECT_EQ(get_backend().connection_count, kMaxExportConnectionCount);
 }
 
-TEST_F(LifeCycle, ZerosWithoutUnmapAreWrittenAndDiscardsHoldUpNoRead) {
+TEST_F(LifeCycle, ZerosAndDiscardsWriteNoDataAndHoldUpNoRead) {
   agent->server.set_limits(2, 0);
   guest.driver.submit_request({VIRTIO_BLK_T_WRITE_ZEROES, 0, {0, 512}});
   for (uint64_t tag = 1; tag < 3; ++tag) {
@@ -347,7 +347,7 @@ TEST_F(LifeCycle, ZerosWithoutUnmapAreWrittenAndDiscardsHoldUpNoRead) {
   guest.submit_read(3, {kMiB, 512});
   run_turns();
   ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0, kGiB, 2 * kGiB, kMiB));
-  EXPECT_EQ(get_backend().requests[0].operation, Operation::kWrite);
+  EXPECT_EQ(get_backend().requests[0].operation, Operation::kZero);
   EXPECT_EQ(get_backend().requests[1].operation, Operation::kZero);
 }
 

@@ -20,14 +20,15 @@ TEST_F(Requests, TransferTheirDataInEveryQueue) {
     const ByteRange range{kDiskBytes - length, length};
     const Buffer expected = create_disk_data(range);
     guest.submit_write(1, range, queue_index);
-    guest.submit_read(2, range, queue_index++);
+    const ByteRange read_range{range.offset - length, length};
+    guest.submit_read(2, read_range, queue_index++);
     run_turns();
     ASSERT_THAT(get_backend().requests, SizeIs(2));
     EXPECT_EQ(get_backend().requests[0].range, range);
     EXPECT_TRUE(std::ranges::equal(get_backend().requests[0].data.span(), expected.span()));
     complete_requests();
     EXPECT_THAT(std::exchange(guest.statuses, {}), ElementsAre(Pair(1, 0), Pair(2, 0)));
-    EXPECT_TRUE(std::ranges::equal(guest.read_data, expected.span()));
+    EXPECT_TRUE(std::ranges::equal(guest.read_data, create_disk_data(read_range).span()));
   }
 }
 

@@ -139,6 +139,9 @@ void DiskClient::handle_disconnected() {
     history_.record.requests.push_back(resend);
     position = std::next(queued_.insert(position, {resend_index, std::move(on_reply)}));
   }
+  if (are_resends_reversed_) {
+    std::reverse(queued_.begin(), position);
+  }
   connect_timer_.start_after(kReconnectDelay);
 }
 

@@ -85,6 +85,8 @@ class Flow {
   virtual FlowStatistics get_statistics() const = 0;
   /// See `kIoFlagLight`.
   virtual bool is_light() const = 0;
+  /// Sets the disk's requests that wait for overlapping ones. They count towards `is_light`.
+  virtual void set_blocked_requests(size_t request_count, uint64_t units) = 0;
 };
 
 class Dispatcher {

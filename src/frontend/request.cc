@@ -54,8 +54,9 @@ void Client::submit_to_backend(Request request) {
     registry_.backend_.submit(std::move(request));
   } else {
     request.blocked_time = loop_.now();
+    registry_.blocked_units_ += count_device_units(request.operation, request.range.length);
     waiting_requests_.emplace(sequence, std::move(request));
-    registry_.backend_.set_blocked_count(++registry_.blocked_count_);
+    registry_.backend_.set_blocked_requests(++registry_.blocked_count_, registry_.blocked_units_);
   }
 }
 
@@ -83,8 +84,10 @@ void Client::start_ready_requests() {
 }
 
 Request Client::take_waiting_request(uint64_t sequence) {
-  registry_.backend_.set_blocked_count(--registry_.blocked_count_);
-  return std::move(waiting_requests_.extract(sequence).mapped());
+  Request request = std::move(waiting_requests_.extract(sequence).mapped());
+  registry_.blocked_units_ -= count_device_units(request.operation, request.range.length);
+  registry_.backend_.set_blocked_requests(--registry_.blocked_count_, registry_.blocked_units_);
+  return request;
 }
 
 void Client::record_close() {

@@ -47,8 +47,8 @@ class Backend {
   /// `client` has a reply of this cost from an earlier connection, which its peer has not read.
   virtual void record_inherited_reply(Client& /*client*/, uint64_t /*units*/, uint64_t /*bytes*/) {}
   virtual void record_close(const Client& /*client*/) {}
-  /// Receives the number of requests that wait for overlapping ones, whenever it changes.
-  virtual void set_blocked_count(size_t /*request_count*/) {}
+  /// Receives the requests that wait for overlapping ones, whenever they change.
+  virtual void set_blocked_requests(size_t /*request_count*/, uint64_t /*units*/) {}
 
   /// A successful write must be durable, because flush and FUA are answered without the backend.
   virtual void submit(Request request) = 0;
@@ -85,6 +85,7 @@ class ClientRegistry {
   uint64_t last_sequence_ = 0;
   RequestOrder order_;
   size_t blocked_count_ = 0;
+  uint64_t blocked_units_ = 0;
 };
 
 /// The server's side of one connection. It outlives the requests that the backend holds.

@@ -76,7 +76,10 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks ca
                  update_hidden_depth();
                }}) {}
 
-void RequestPipeline::set_blocked_count(size_t request_count) {
+void RequestPipeline::set_blocked_requests(size_t request_count, uint64_t units) {
+  if (flow_ != nullptr) {
+    flow_->set_blocked_requests(request_count, units);
+  }
   blocked_count_ = request_count;
   update_hidden_depth();
 }

@@ -37,7 +37,7 @@ class RequestPipeline final : public frontend::Backend {
     gate_.record_inherited_reply(client, {units, bytes});
   }
   void record_close(const frontend::Client& client) override { gate_.record_close(client); }
-  void set_blocked_count(size_t request_count) override;
+  void set_blocked_requests(size_t request_count, uint64_t units) override;
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
   void record_local_reply() override;

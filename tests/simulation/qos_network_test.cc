@@ -75,12 +75,7 @@ TEST(SlowQosNetwork, FourHundredHostsStartAStormAtOnce) {
                                               {.bytes_per_second = 13'000 * kUnitBytes});
   }
   pool.run_for(3s);
-  const QosResult result = pool.measure_result(pool.run_storm(2s));
-  EXPECT_GT(result.window_count, 0);
-  EXPECT_GE(result.utilization, 0.9 / 3);
-  const std::vector<std::string> violations = pool.finish_and_list_violations();
-  EXPECT_THAT(violations, testing::Each(testing::HasSubstr("windows miss the reservation")));
-  expect_unless_open_bug("QOS-19", violations, testing::IsEmpty());
+  pool.expect_promises(pool.run_storm(2s), 0.9 / 3);
 }
 
 class SlowQosCoordinator : public testing::Test {

@@ -235,8 +235,7 @@ class Checker:
                 self.counts["refused_" + event["kind"]] += 1
             elif (
                 request.error == errno.ENOSPC
-                # Only a write-zeroes with an odd id may have NO_HOLE, which allocates.
-                and (request.kind == "write" or (request.kind == "zero" and request.id % 2))
+                and request.kind == "write"
                 and "filler" in self.run["options"]["disks"]
             ):
                 self.counts["refused_no_space"] += 1

@@ -15,7 +15,6 @@ from transports import NbdTransport, ProtocolViolation, VhostTransport, decode_r
 
 MIB = 2048  # sectors
 NO_REPLY = -1
-NBD_FLAG_NO_HOLE = 2
 KINDS = ("read", "write", "trim", "zero", "status", "flush", "long_trim", "long_status")
 # `earliest_end` is a lower bound of the reply's arrival; `runs` are the sector runs of a read, or
 # the holes of a status.
@@ -551,10 +550,9 @@ class DiskRecorder:
             kind, sector, count = self.choose_request(client, now)
             identifier = next(self.identifiers)
             data = encode_write(self.tag, identifier, sector, count) if kind == "write" else None
-            flags = self.random.choice({"write": [0, 0, 1], "status": [0, 0, 8]}.get(kind, [0]))
-            # A long range with NO_HOLE would fill the pool.
-            if kind == "zero" and identifier % 2 and count <= max(self.style["sizes"]):
-                flags = NBD_FLAG_NO_HOLE
+            flags = self.random.choice(
+                {"write": [0, 0, 1], "zero": [0, 2], "status": [0, 0, 8]}.get(kind, [0])
+            )
             client.pending[identifier] = kind, sector, count, time.monotonic(), self.generation
             client.transport.submit_request(identifier, kind, sector, count, data, flags)
             if kind in ("write", "trim", "zero"):

@@ -165,7 +165,6 @@ void DiskClient::send_queued_requests() {
     const auto type_index = std::to_underlying(request.type);
     Buffer data = request.type == check::RequestType::kWrite ? create_write_data(index) : Buffer{};
     const bool is_zero = request.type == check::RequestType::kZero;
-    // The export then writes the zeros as data.
     const bool forbids_hole = is_zero && index % 2 == 1 && (guest_ || history_.mixes_zero_flags);
     if (guest_) {
       guest_->submit_request({kVirtioTypes.at(type_index), index, range, data.span(),

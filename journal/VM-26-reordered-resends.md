@@ -8,6 +8,8 @@ Found by a sweep of simulator seeds (model-labelled), at seed 3762 of ac57d64. W
   the range of every incomplete write or trim as allocated.
 - **Test:** `RequestOrder.ResendsInTheOppositeOrderDoNotUndoALaterWrite`, `ExportTest.RunsNoReadTogetherWithAnOverlappingWrite`,
   `ExportTest.BlockStatusRunsBesideWritesAndReportsNoHoleInThem`.
+- **Changed tests:** The counterexample of `HoldReads` now reads through a second connection, and still fails without its rule.
+  `Requests.TransferTheirDataInEveryQueue` reads beside its write.
 - **Cost:** A read of a range that its own connection is trimming waits for that whole request, and a write or trim waits for an earlier read of
   its sectors.
 - **Rejected, not built:** Holding only the read's reply. It would also wait for later writes, so its wait in a storm could double.

@@ -28,28 +28,6 @@ None of these has been run or traced.
 - One simulator seed of 1,500 had an attachment that never completed.
 - `PUT /v1/servers` accepts a port with a leading zero as another address.
 
-# Regressions from the fixes of guests, limits and migrations
-
-An independent test of the host agent (model-labelled) showed these on the unchanged programs of 5a52541. Each held without its trigger.
-Causes and fixes come from reading the code, and no fix was built.
-
-## VM-24: A guest that zeroes a limited disk stalls its reads
-- **Runs:** 2 of 2: each read waited 16.4 s during a `BLKZEROOUT` of 100 GiB at a limit of 200 (L6, B3). 88abd4d gave 0.2 s.
-- **Cause:** a regression from VM-11. `Client::submit_to_backend` (src/frontend/request.cc) runs one write of 32 units per request, not per disk. Such a request has no data bytes,
-  so `Device::admit_request` does not count it in the second that it takes from the rings. All of them advance in turn, so none completes for hours.
-- **Fix:** run the fill steps of one request per disk at a time.
-
-## LIMIT-9: The queue of one limited disk stalls the other disks of its host
-- **Runs:** 2 of 2 for each variant: a disk that reserves 200 completed 0 to 47 reads in 5 s, with gaps of up to 8.4 s (B5, B7). 88abd4d gave over 43,000.
-- **Cause:** a regression from VM-18. `RequestPipeline::find_fair_position` scans the whole list `waiting_` at each arrival, on the agent's event loop (three of three stack samples).
-  Since VM-15, closed connections with requests do not count towards the 32, so the list can grow beyond 32 times 1,024 entries.
-- **Fix:** keep one queue per connection, and choose among them at the dispatch. Bound the requests of a disk, including those of closed connections.
-
-## LIMIT-10: A paused writer blocks a reader
-- **Runs:** 2 of 2: no reply in 25 s (B3). 88abd4d replied at once.
-- **Cause:** LIMIT-1 defers the reply to a write, VM-3 makes the connection's next overlapping write wait for that reply, and VM-4 makes the read wait for the second write.
-- **Fix:** let a read pass a write of an open connection that has not been submitted, and wait only for those of closed connections.
-
 ## FAIL-8: An MTU mismatch on one rack's uplink evicts the healthy rack
 - **Found by:** an independent test of replication (model-labelled).
 - **Runs:** 3 of 6 faults in both directions stalled I/O until they ended, after 25 to 30 s (B3, A11). The others took 8 to 11 s. 88abd4d has it too. An uplink that dropped everything cost 1.3 s, 11 times.

@@ -10,7 +10,6 @@ assertions do not replace that bound. [The journal](QOS-12-to-16-bounds-that-dep
 | Check | What it no longer catches | How to restore it |
 | --- | --- | --- |
 | `SlowServerCase`, CPU at 20% (QOS-17) | Any number of missed windows. It now misses 336, at the seed that passed. | Fix the cause. Until then, fail above 336. |
-| `SlowQosNetwork.FourHundredHostsStartAStormAtOnce` (QOS-19) | Any number and depth of missed windows. It now misses 10, at the seed that passed. | Fix the cause. Until then, fail above 10 or below a share of 0.94. |
 | `SlowQosSlowMachine.ThatLosesHalfOfItsThroughputInAStormKeepsReservations` (QOS-18) | The same. It now misses 2, at the seed that passed. | Fix the cause. Until then, fail above 2 or below a share of 0.99. |
 | `SlowServerCase/device20`, now `SlowServerDevice` (QOS-12) | Any number of missed windows. All three seeds held at 88abd4d. | Assert the bound at each seed that holds, and cap the others. |
 | `SlowSkew.AHotStripeCostsOnlyItsOwnDisk` (QOS-13) | Any number of the neighbors' misses. All three seeds held at 88abd4d. | The same. |

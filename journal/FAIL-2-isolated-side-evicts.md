@@ -8,7 +8,7 @@ Found by an independent test of replication (model-labelled).
   must be prevented: once the isolated side is the group's only members, it may have acknowledged writes, and no merge can replace it.
 - **Test:** `Partition.AnIsolated*`, `Partition.AServerThatIsIsolatedWithTheHosts*`, `Partition.AnOutageOfAllStorageNetworksEvictsNoServer`, `EvictionChoice.*Contest*`.
 - **Cost:** A silent half of the pool is evicted one round of heartbeats later, 3 s later if half of the hosts fell silent with it, 6 s later without connected hosts,
-  and only after their connections have timed out if all of them fell silent. Refused connections are handled as before.
+  and only after their connections have timed out if all of them fell silent.
 
 ## Hosts reach both sides
 

@@ -7,5 +7,3 @@ Found by an independent test of the operator's tools (model-labelled).
 - **Fix:** While an active server's capacity is unknown, a server reports its own capacity, the upper bound of its limit.
 - **Test:** `LongRetention.RestartWithoutOneLargeServerPurgesNothing`.
 - **Cost:** Until the missing server starts or is drained, a restarted server causes no purge at its data limit.
-- **Lead:** The estimate still decides when new data is refused. One run of the reproduction with 2 s of new writes got no `ENOSPC`.
-  The exact limit needs the capacities in the cluster map.

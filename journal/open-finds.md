@@ -3,21 +3,6 @@
 Independent tests (model-labelled) showed these on the unchanged programs. The README has the symptoms, and `tests/reproductions` the scripts.
 Causes and fixes come from reading the code. A bug that has had an attempt has a file of its own.
 
-## SPACE-14: A restart on a nearly full file system stops overwrites and trims
-- **Cause:** a regression from SPACE-4. With under 5% free, `find_writable_prefix` (src/linux/file_allocation.cc) returns the bytes that a sparse file has allocated. The capacity is 80% of
-  that, so the store is at 133% and has no spare segment. The purger sees a shortage too. Shown in a test cluster; other servers use the same prefix if their file is sparse.
-- **Fix:** let the prefix take the free space that the stored data and its reserves need, before the 5%.
-
-## SPACE-15: The addition of a smaller server gives `ENOSPC`
-- **Found by:** the same test (model-labelled), in 3 of 3 runs. A server of equal size held.
-- **Cause:** `rebalance_homes` gives the new server an equal number of groups, and it copies them up to its capacity. It then gives groups back, but `GroupCollector` keeps
-  their copies for about 10 s, and `DataLimit` counts those, so the server refuses new data for the groups that stay.
-- **Fix:** give an added server groups in proportion to its capacity, or stop its copying at the data limit.
-
-## SPACE-14: A restart on a nearly full file system purges deleted disks
-- **Cause:** with under 5% free, a server with a sparse file that does not fit gets a capacity near its stored data. It refuses new data, and `DiskPurger` sees a shortage.
-- **Fix:** report the reduced capacity as such, and do not purge for it.
-
 ## Leads
 None of these has been run or traced.
 - A second process that recovers a live shared volume might mark the running server's store as outdated (`permit_truncation`).
@@ -26,27 +11,6 @@ None of these has been run or traced.
 - A fenced VM's `virsh save` image is not checked when it is restored on another host (VM-1). The hook accepts `<reconnect timeout='0'>`.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.
 - One simulator seed of 1,500 had an attachment that never completed.
-- `PUT /v1/servers` accepts a port with a leading zero as another address.
-
-## FAIL-8: An MTU mismatch on one rack's uplink evicts the healthy rack
-- **Found by:** an independent test of replication (model-labelled).
-- **Runs:** 3 of 6 faults in both directions stalled I/O until they ended, after 25 to 30 s (B3, A11). The others took 8 to 11 s. 88abd4d has it too. An uplink that dropped everything cost 1.3 s, 11 times.
-- **Cause:** `NetworkProbe` moves on to a peer in its own rack, so every server finds its own network healthy. `probe_successor` (src/server/speed_monitor.cc) then blames the next
-  server across the uplink, on both sides. The hosts' echo of FAIL-4 applies only with two machines, and never to `drop_report_time_`. A rack's servers are evicted one by one, 4 s apart.
-- **Fix:** a server that most hosts reach with large echoes ignores such a report, and one that they do not reach makes none and reports itself.
-
-## FAIL-9: A rack behind a firewall that sends resets evicts the healthy rack
-- **Found by:** an independent test of replication (model-labelled).
-- **Runs:** 2 of 2 runs of the script, and about one fault in four, stalled until the fault ended after 30 s (B3, A1). 88abd4d has it too. A firewall that dropped cost 1.3 s.
-- **Cause:** a refused connection sets `has_exited`, and `is_contested` (src/server/failure_detection.cc) skips such peers. The hosts are not asked, and the first commit wins, as in FAIL-2.
-- **Fix:** contest these evictions too. A side that the hosts reach loses only one echo's round trip.
-
-## FAIL-10: A read that hangs on a last full copy prevents the merge
-- **Found by:** an independent test of replication (model-labelled).
-- **Runs:** 2 of 2 waited for the whole 40 s of the media error (B3, A1, A7). 88abd4d has it too. With that server paused as well, the read took 2.1 s.
-- **Cause:** `is_replaceable` (src/server/failure_detection.cc) counts a group that needs a merge as unavailable, and `redirect_late_read` needs a complete member. The catch-up
-  waits for the same sector, and the substitute yields to the catch-up, so neither becomes complete.
-- **Fix:** count a group for which `plan_merge` succeeds as available, and let the evicted server rejoin only if that merge has not started after a timeout.
 
 # Bugs in the restore, revocations and printed steps
 
@@ -85,12 +49,6 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Cause:** `OrphanedGuest::serve_connection` (src/node/orphaned_guests.cc) closes a running device's connection once the next agent listens. QEMU discards the dirty log unread, and only
   `Client::set_log_base` on the next connection marks all memory. The window is QEMU's `reconnect` time. **Same mistake (read only):** any close by the agent, and the whole outage of an agent of 88abd4d, as in the upgrade.
 - **Fix:** while logging is enabled, pass the connection to the next agent, or keep it until QEMU stops the device or ends the logging. Restore the warning, also in the upgrade steps.
-
-## SPACE-19: A restart while larger servers are down gives `ENOSPC`
-- **Found by:** an independent test of replication (model-labelled).
-- **Runs:** 2 of 2: 88 and 97 of 100 new writes failed (S2, B3). 88abd4d has it too. Without the restart, none failed.
-- **Cause:** `SpaceBalancer::update_data_limit` knows a peer's capacity only from its heartbeats, and assumes the mean for the others. SPACE-12 removed only the purge that followed.
-- **Fix:** keep the capacities in the cluster map.
 
 ## SPACE-20: A trim of holes fills the pool, and deleted disks are purged
 - **Found by:** an independent test of replication (model-labelled).

@@ -273,6 +273,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       }
       is_last_commit_unacknowledged_ = true;
     }
+    batch_->apply_records();
     // `apply_commit` reports a malformed record.
     std::ignore = visit_records(
         last_commit_->records.span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
@@ -288,8 +289,19 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return run_checks();
   }
 
+  /// Returns true if an earlier commit has written the block of `source`. Its failure is no
+  /// evidence of a torn write: if the last commit also frees it, the next one may have overwritten
+  /// it.
+  bool is_restated_block(const IndexedEntry& source) const {
+    return std::ranges::any_of(
+        state_->find_references(source, source.entry.sector, source.entry.get_end()),
+        [&](const IndexedEntry& reference) {
+          return reference.entry.get_checksum() == source.entry.get_checksum();
+        });
+  }
+
   void add_block_check(const IndexedEntry& source) {
-    if (!source.entry.has_data()) {
+    if (!source.entry.has_data() || is_restated_block(source)) {
       return;
     }
     checks_.push_back({source.entry.get_block(), [this, source](ByteSpan block) {

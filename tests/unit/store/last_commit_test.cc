@@ -123,6 +123,43 @@ TEST_F(LastCommitTest, ATornMoveLeavesTheBlockWhereItWas) {
   }
 }
 
+// The next commit is written beside the sync mark, and may reuse the pages that the last one frees.
+TEST_F(LastCommitTest, ACommitIsKeptIfItsSuccessorOverwritesABlockThatItConfirmed) {
+  constexpr uint64_t kBatchBlockCount = 8;
+  sim::Random& random = simulation.get_random();
+  const auto get_block = [](uint64_t index) { return ByteRange{index * kUnitBytes, kUnitBytes}; };
+  uint64_t tag = 0;
+  uint64_t block_count = 0;
+  const auto put_batch = [&](uint64_t first_index, bool is_in_doubt) {
+    tag += 100;
+    for (uint64_t index = 0; index < kBatchBlockCount; ++index) {
+      put_data(get_block(first_index + index), tag, is_in_doubt);
+    }
+    return tag;
+  };
+  // A full store writes out of line, into the pages that overwrites have freed.
+  for (; make_room(ExtentKind::kData); block_count += kBatchBlockCount) {
+    put_batch(block_count, false);
+  }
+  for (int round = 0; round < 500; ++round) {
+    ASSERT_TRUE(make_room(ExtentKind::kZero));
+    const uint64_t first_index = random.generate_below(block_count - 2 * kBatchBlockCount);
+    const uint64_t acknowledged_tag = put_batch(first_index, true);
+    wait_until_durable();
+    store->confirm_writes(kDisk, {kSession, acknowledged_tag + 1}, {});
+    const uint64_t pending_tag = put_batch(first_index, false);
+    simulation.run_for(1us);
+    put_batch(first_index + kBatchBlockCount, false);
+    simulation.run_for(random.generate_duration({0us, 300us}));
+    ASSERT_TRUE(reopen());
+    for (uint64_t index = first_index; index < first_index + kBatchBlockCount; ++index) {
+      ASSERT_TRUE(has_data(get_block(index), acknowledged_tag) ||
+                  has_data(get_block(index), pending_tag))
+          << "round " << round << ", block " << index;
+    }
+  }
+}
+
 class LastCommitMetadataTest : public LastCommitTest,
                                public testing::WithParamInterface<uint64_t> {};
 

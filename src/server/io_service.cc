@@ -7,7 +7,6 @@
 #include "server/extent_merge.h"
 #include "server/merged_read.h"
 #include "server/storage_server.h"
-#include "server/tombstone_merge.h"
 
 namespace flowdisk {
 namespace {
@@ -287,9 +286,10 @@ class IoService::Job final : public DeviceJob {
       status_ = IoStatus::kRetryLater;
     }
     // The host had this group epoch at its watermark, so a complete member has all earlier writes.
-    if (has_stored && extent.kind == ExtentKind::kZero && can_omit_tombstone()) {
-      merge_tombstones(store_, request_.group, {request_.disk, extent.range.offset},
-                       {request_.session, request_.watermark});
+    if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero_on_complete_member()) {
+      service_.tombstone_merger_.merge_tombstones(store_, service_.context_.maps.get_map(),
+                                                  request_.group, extent,
+                                                  {request_.session, request_.watermark});
     }
     data_ = {};
     if (status_ != IoStatus::kOk ||
@@ -304,11 +304,15 @@ class IoService::Job final : public DeviceJob {
     });
   }
 
-  /// Otherwise, backfill or the repair of a rollback could still bring older data into the range.
-  bool can_omit_tombstone() const {
+  bool is_sparse_zero_on_complete_member() const {
     const pb::Member* member = service_.context_.maps.find_own_member(request_.group);
     return (request_.flags & kIoFlagSparseZero) != 0 && member != nullptr &&
-           member->state() == pb::Member::COMPLETE &&
+           member->state() == pb::Member::COMPLETE;
+  }
+
+  /// Otherwise, backfill or the repair of a rollback could still bring older data into the range.
+  bool can_omit_tombstone() const {
+    return is_sparse_zero_on_complete_member() &&
            !service_.context_.maps.get_map().groups(request_.group).needs_tombstones();
   }
 

@@ -11,6 +11,7 @@
 #include "server/peer_monitor.h"
 #include "server/repair_queue.h"
 #include "server/sync_planner.h"
+#include "server/tombstone_merge.h"
 
 namespace flowdisk {
 
@@ -42,6 +43,7 @@ class IoService {
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
   EpochActivator activator_{context_};
+  TombstoneMerger tombstone_merger_;
   bool is_confirming_map_ = false;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
   std::list<std::unique_ptr<Job>> merged_reads_;

@@ -224,6 +224,46 @@ TEST_F(StaleStore, MergedTombstonesDoNotHideAWriteThatThePartnerRestores) {
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
+TEST_F(StaleStore, ATombstoneOfTheImageIsNotMergedOverAWriteThatThePartnerRestores) {
+  const auto get_block = [](uint64_t index) { return ByteRange{index * kUnitBytes, kUnitBytes}; };
+  ASSERT_TRUE(cluster.disk.write_range({kUnitBytes, 4 * kUnitBytes}));
+  ASSERT_TRUE(cluster.disk.get_client().execute_request(check::RequestType::kZero, get_block(1)));
+  cluster.run_for(2s);
+  const DeviceImage image = server.device.get_durable_image();
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(cluster.disk.write_range(get_block(1)));
+  // Confirms the previous write.
+  ASSERT_TRUE(cluster.disk.write_range(get_block(3)));
+  start_without_partner(image);
+  for (const uint64_t index : {2, 3, 4}) {
+    ASSERT_TRUE(
+        cluster.disk.get_client().execute_request(check::RequestType::kZero, get_block(index)));
+  }
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST_F(StaleStore, AdjacentTrimsOfHolesAreMergedWhileThePartnerIsDown) {
+  SimDisk& disk = cluster.add_disk({.name = "zeroed", .host = 1, .size_bytes = kMiB});
+  ASSERT_TRUE(cluster.write_block());
+  cluster.run_for(2s);
+  start_without_partner(server.device.get_durable_image());
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_TRUE(cluster.get_map().groups(0).needs_tombstones());
+  for (uint64_t offset = 0; offset < kMiB; offset += kUnitBytes) {
+    ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {offset, kUnitBytes}));
+  }
+  std::vector<ByteRange> ranges;
+  server.get_role().get_store()->visit_extents(0, {disk.get_id(), 0}, {disk.get_id(), kMiB},
+                                               [&](const Extent& extent) {
+                                                 ranges.push_back(extent.range);
+                                                 return true;
+                                               });
+  // The last tombstone was still in doubt.
+  EXPECT_THAT(ranges, testing::ElementsAre(ByteRange{0, kMiB - kUnitBytes},
+                                           ByteRange{kMiB - kUnitBytes, kUnitBytes}));
+}
+
 /// The parameter is the length of the pause. The host closes its connections during a long one.
 class HiddenPause : public StaleStore, public testing::WithParamInterface<Duration> {};
 

@@ -2,12 +2,14 @@
 """S1, S3, O25: after a power loss with one server missing, a trim of an empty disk fills the pool.
 
 The pool is at about 65% of its data limit. All servers crash, and one stays down. A client then
-discards an empty disk of 3 TiB, as mkfs does. Each 8 MiB leaves a tombstone that nothing merges, so
+discards an empty disk of 3 TiB, as mkfs does. Each 8 MiB leaves a tombstone. Unless they are merged,
 new data gets ENOSPC, also after the server's return, and a deleted disk is purged.
 
 --control kills only the server that stays down.
+--scattered trims only the first half of each 384 MiB, so that no tombstones are adjacent.
 """
 
+import sys
 import time
 
 import nbd
@@ -41,8 +43,9 @@ def main(is_control):
 
         empty_handle = connect_nbd(pool.create_attached_disk("empty", "3T"))
         used_mib, start = get_used_mib(pool), time.monotonic()
-        for offset in range(0, empty_handle.get_size(), GIB):
-            empty_handle.trim(GIB, offset)
+        length, stride = (192 * MIB, 384 * MIB) if "--scattered" in sys.argv else (GIB, GIB)
+        for offset in range(0, empty_handle.get_size(), stride):
+            empty_handle.trim(length, offset)
         duration = time.monotonic() - start
         print(f"the trim took {duration:.0f} s; used MiB: {used_mib}, then {get_used_mib(pool)}")
         pool.control("start", "server-3")

@@ -49,18 +49,3 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Cause:** `OrphanedGuest::serve_connection` (src/node/orphaned_guests.cc) closes a running device's connection once the next agent listens. QEMU discards the dirty log unread, and only
   `Client::set_log_base` on the next connection marks all memory. The window is QEMU's `reconnect` time. **Same mistake (read only):** any close by the agent, and the whole outage of an agent of 88abd4d, as in the upgrade.
 - **Fix:** while logging is enabled, pass the connection to the next agent, or keep it until QEMU stops the device or ends the logging. Restore the warning, also in the upgrade steps.
-
-## SPACE-20: A trim of holes fills the pool, and deleted disks are purged
-- **Found by:** an independent test of replication (model-labelled).
-- **Runs:** 2 of 2: a trim of an empty disk of 3 TiB took 30 s and 71 MiB of a small pool, all new writes failed, and a recoverable disk was purged (S1, S3, O25).
-  88abd4d, and the loss of that server without the restart, took 2 to 3 s and no space.
-- **Cause:** a regression from STALE-13. With `needs_tombstones`, `SpaceGate::try_resolve` passes trims of holes even in a full pool, and `can_omit_tombstone` also turns
-  `merge_tombstones` off. The end of the mark merges nothing. The tombstones also take index memory, and every merge of a group sets the mark.
-- **Fix:** merge adjacent tombstones in a marked group too, which covers no hole.
-
-## VM-37: A running guest hangs if it migrates just after its agent's upgrade
-- **Found by:** an independent test of clients (model-labelled).
-- **Runs:** 4 of 4: no completion in 40 s, although the migration began after the restart (B3, C6, U1). A migration 4 s later held, and so did a restart of a current agent (2 of 2 each).
-- **Cause:** VM-9's fix needs the incomplete requests in the available ring. An agent of 88abd4d does not store them there, and `Virtqueue::recover_requests` (src/vhost/virtqueue.cc) does so only
-  after QEMU's reconnection. The docs name only paused, booting and arriving VMs.
-- **Fix:** add an upgrade step: no VM leaves a host or is saved from the agent's stop until its QEMU has reconnected.

@@ -2,7 +2,7 @@
 """S1, S3, O25: after a power loss with one server missing, a trim of an empty disk fills the pool.
 
 The pool is at about 65% of its data limit. All servers crash, and one stays down. A client then
-discards an empty disk of 3 TiB, as mkfs does. Each 8 MiB leaves a tombstone. Unless they are merged,
+discards an empty disk of 3 TiB, as mkfs does. Each 8 MiB leaves a tombstone. Without merging,
 new data gets ENOSPC, also after the server's return, and a deleted disk is purged.
 
 --control kills only the server that stays down.

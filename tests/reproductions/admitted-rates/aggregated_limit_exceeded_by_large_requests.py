@@ -17,7 +17,7 @@ SECONDS = 45
 def run_test(arguments):
     length = (64 if arguments.control else arguments.request_kib) * KIB
     with Cluster(server_iops=5000) as cluster:
-        cluster.run_command(
+        cluster.run(
             "policy", "create", "tenant", "--type", "aggregated", "--limit", arguments.limit
         )
         clients = [

@@ -18,7 +18,7 @@ SECONDS = 20
 def run_test(arguments):
     with Cluster(server_iops=2000) as cluster:
         ceiling = ("--limit", 1280) if arguments.use_limit else ("--bandwidth", "10M")
-        cluster.run_command(
+        cluster.run(
             "policy",
             "create",
             "tenant",
@@ -35,7 +35,7 @@ def run_test(arguments):
         first_thread = start_thread(clients[0].run_closed_loop, 9)
         time.sleep(7)
         if not arguments.control:
-            cluster.control_nodes("kill", "manager-0")
+            cluster.control("kill", "manager-0")
         first_thread.join()
         start_time = time.monotonic()
         clients[1].run_closed_loop(SECONDS)
@@ -45,8 +45,8 @@ def run_test(arguments):
         )
         time.sleep(6)
         if not arguments.control:
-            cluster.control_nodes("start", "manager-0")
-            cluster.run_command("wait", "--timeout", 60)
+            cluster.control("start", "manager-0")
+            cluster.run("wait", "--timeout", 60)
             time.sleep(6)
         causes = [
             event["cause"] for event in cluster.list_unmet_events() if event["disk"] == "disk-1"

@@ -35,7 +35,7 @@ def run_test(arguments):
         ]
         rates = []
         for reservation in reservations:
-            cluster.run_command("disk", "set-policy", "gold", "--reservation", reservation)
+            cluster.run("disk", "set-policy", "gold", "--reservation", reservation)
             rates.append(round(measure_rate(client, 8)))
     return (
         rates[1] < 0.9 * rates[0],

@@ -9,7 +9,8 @@ refused, or the disk must keep new writes, and its unwritten half must read the 
 import time
 
 from deployed_cluster import log_message
-from operator_pool import Cluster, parse_socket_path, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, parse_socket_path
 from verified_disk import MIB, ModelDisk, create_disk
 
 DISK_BYTES = 128 * MIB

@@ -11,7 +11,8 @@ import concurrent.futures
 import time
 
 from deployed_cluster import log_message
-from operator_pool import Cluster, run_main
+from agent_pool import run_main
+from operator_pool import Cluster
 from verified_disk import ModelDisk, create_disk, finish_workload, start_workload
 
 

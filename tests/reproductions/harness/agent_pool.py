@@ -23,8 +23,9 @@ class Cluster:
 
     def __init__(self, *extra_arguments, **options):
         defaults = dict(servers=3, hosts=2, coordinators=1, managers=1, etcd=1, server_size="512M")
+        self.options = defaults | options
         self.arguments = [
-            f"--{name.replace('_', '-')}={value}" for name, value in (defaults | options).items()
+            f"--{name.replace('_', '-')}={value}" for name, value in self.options.items()
         ] + list(extra_arguments)
 
     def __enter__(self):
@@ -44,10 +45,15 @@ class Cluster:
             shutil.copytree(self.directory / "logs", log_directory, dirs_exist_ok=True)
         shutil.rmtree(self.root, ignore_errors=True)
 
-    def run(self, *arguments, check=True):
+    def run(self, *arguments, check=True, input_text=None):
         command = ["flowdisk", *map(str, arguments)]
         result = subprocess.run(
-            command, env=self.environment, capture_output=True, text=True, timeout=150
+            command,
+            env=self.environment,
+            capture_output=True,
+            text=True,
+            timeout=200,
+            input=input_text,
         )
         if check and result.returncode != 0:
             raise RuntimeError(f"{command} failed: {result.stdout}{result.stderr}")

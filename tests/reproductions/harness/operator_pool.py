@@ -1,89 +1,33 @@
 """A private local cluster, a REST client and a minimal NBD client for the reproduction scripts."""
 
-import argparse
 import http.client
 import json
-import os
-import shutil
-import signal
 import socket
 import ssl
 import struct
-import subprocess
-import sys
-import tempfile
 import time
 import tomllib
-import traceback
 import urllib.parse
-from pathlib import Path
+
+import agent_pool
 
 NBD_READ, NBD_WRITE = 0, 1
 
 
-class Cluster:
-    """Context manager. Keyword arguments become options of `flowdisk cluster up`."""
-
-    def __init__(self, *extra_arguments, **options):
-        defaults = dict(servers=3, hosts=2, coordinators=1, managers=1, etcd=1, server_size="512M")
-        self.options = defaults | options
-        self.arguments = [
-            f"--{name.replace('_', '-')}={value}" for name, value in self.options.items()
-        ] + list(extra_arguments)
-
-    def __enter__(self):
-        self.root = Path(tempfile.mkdtemp(prefix="pool-"))
-        self.directory = self.root / "pool"
-        self.backup_path = self.root / "metadata.json"
-        self.environment = os.environ | {"FLOWDISK_CONFIG": str(self.directory / "client.toml")}
-        try:
-            self.control("up", *self.arguments)
-        except BaseException:
-            self.__exit__()
-            raise
-        return self
-
-    def __exit__(self, *_):
-        self.control("down", check=False)
-        if log_directory := os.environ.get("KEEP_LOGS"):
-            shutil.copytree(self.directory / "logs", log_directory, dirs_exist_ok=True)
-        shutil.rmtree(self.root, ignore_errors=True)
-
-    def run(self, *arguments, check=True, input_text=None):
-        command = ["flowdisk", *map(str, arguments)]
-        result = subprocess.run(
-            command,
-            env=self.environment,
-            capture_output=True,
-            text=True,
-            timeout=200,
-            input=input_text,
-        )
-        if check and result.returncode != 0:
-            raise RuntimeError(f"{command} failed: {result.stdout}{result.stderr}")
-        return result
-
-    def run_json(self, *arguments):
-        return json.loads(self.run(*arguments, "--json").stdout)
+class Cluster(agent_pool.Cluster):
+    @property
+    def backup_path(self):
+        return self.root / "metadata.json"
 
     def call_api(self, method, path, body):
         result = self.run("api", method, path, "--data", "-", input_text=json.dumps(body))
         return json.loads(result.stdout)
-
-    def control(self, action, *arguments, check=True):
-        return self.run("cluster", action, *arguments, "--dir", self.directory, check=check)
 
     def list_names(self, role, option):
         return [f"{role}-{index}" for index in range(self.options[option])]
 
     def get_status(self):
         return self.run_json("status")
-
-    def attach_disk(self, name, host, *arguments):
-        """Returns the path of the NBD socket."""
-        return parse_socket_path(
-            self.run("disk", "attach", name, "--host", host, *arguments).stdout
-        )
 
     def back_up_metadata(self):
         self.run("metadata", "backup", self.backup_path)
@@ -195,21 +139,3 @@ def can_connect(path):
         return True
     except OSError:
         return False
-
-
-def run_main(run_test, description, add_arguments=None):
-    """Exits with 1 if run_test(arguments) returns (True, text), 0 for (False, text), else 2."""
-    parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("--control", action="store_true", help="leave the trigger out")
-    if add_arguments:
-        add_arguments(parser)
-    arguments = parser.parse_args()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        has_bug, summary = run_test(arguments)
-    except Exception as error:
-        traceback.print_exc()
-        print(f"expected a working set-up, got: {error}")
-        sys.exit(2)
-    print(summary)
-    sys.exit(1 if has_bug else 0)

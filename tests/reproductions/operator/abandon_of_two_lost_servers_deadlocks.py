@@ -12,7 +12,8 @@ no disk, not even a new one, can be written in full.
 
 import time
 
-from operator_pool import Cluster, NbdClient, poll_until, run_main, wait_until
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient, poll_until, wait_until
 
 MIB = 1 << 20
 LOST_SERVERS = ["server-1", "server-2"]

@@ -9,7 +9,8 @@ add-to-domain: 2 domains of 2 servers, 41% full (limit 47%), plus an equal one.
 
 import time
 
-from operator_pool import Cluster, run_main
+from agent_pool import run_main
+from operator_pool import Cluster
 from pool_steps import MIB, add_server, create_filled_disk, measure_writes, wait_until_settled
 
 CASES = {

@@ -14,7 +14,8 @@ import time
 import tomllib
 import urllib.request
 
-from operator_pool import Cluster, NbdClient, poll_until, run_main, wait_until
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient, poll_until, wait_until
 
 
 def start_prometheus(cluster):

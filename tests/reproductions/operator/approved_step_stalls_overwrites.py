@@ -8,7 +8,8 @@ drain: 2 domains of 3 servers, 41% full; drain two servers of one domain, one af
 
 import time
 
-from operator_pool import Cluster, run_main, wait_until
+from agent_pool import run_main
+from operator_pool import Cluster, wait_until
 from pool_steps import MIB, create_filled_disk, measure_writes
 
 CASES = {"can-stop": (dict(servers=4), 0.60), "drain": (dict(servers=6, failure_domains=2), 0.41)}

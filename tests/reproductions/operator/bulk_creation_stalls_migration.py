@@ -7,7 +7,8 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_pool import Cluster, NbdClient, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient
 
 
 def run_test(arguments):

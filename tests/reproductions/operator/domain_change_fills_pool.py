@@ -9,7 +9,8 @@ abandon: 4 servers, 52% full. One fails and is abandoned after the rebuild; `rem
 
 import time
 
-from operator_pool import Cluster, run_main, wait_until
+from agent_pool import run_main
+from operator_pool import Cluster, wait_until
 from pool_steps import MIB, add_server, create_filled_disk, measure_writes, wait_until_settled
 
 USED_SHARE = 0.52

@@ -6,7 +6,8 @@
 
 import time
 
-from operator_pool import Cluster, NbdClient, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient
 
 MAX_WAIT_SECONDS = 1.5
 

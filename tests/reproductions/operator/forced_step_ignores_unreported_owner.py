@@ -8,7 +8,8 @@
 
 import time
 
-from operator_pool import Cluster, NbdClient, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient
 
 
 def run_test(arguments):

@@ -11,7 +11,8 @@ heartbeats, so they assume the mean, which lowers the other large server's limit
 import re
 import time
 
-from operator_pool import Cluster, poll_until, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, poll_until
 from pool_steps import MIB, create_filled_disk, wait_until_settled
 
 LARGE_SERVERS = ["server-2", "server-3"]

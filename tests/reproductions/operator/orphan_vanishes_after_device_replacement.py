@@ -6,7 +6,8 @@ The three devices are replaced in turn after a restore. --control restarts the s
 
 import time
 
-from operator_pool import Cluster, NbdClient, run_main, wait_until
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient, wait_until
 from pool_steps import wait_until_settled
 
 DISK_COUNT = 12

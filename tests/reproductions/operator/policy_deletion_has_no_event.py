@@ -4,7 +4,8 @@
 --control changes the policy's limit instead.
 """
 
-from operator_pool import Cluster, run_main
+from agent_pool import run_main
+from operator_pool import Cluster
 
 
 def count_policy_events(cluster):

@@ -4,7 +4,8 @@
 --control creates the disk again instead.
 """
 
-from operator_pool import Cluster, run_main
+from agent_pool import run_main
+from operator_pool import Cluster
 
 
 def run_test(arguments):

@@ -18,7 +18,8 @@ import time
 
 import nbd
 
-from operator_pool import Cluster, run_main
+from agent_pool import run_main
+from operator_pool import Cluster
 
 STRIPE_BYTES = 64 << 10
 STRIPE_COUNT = 480

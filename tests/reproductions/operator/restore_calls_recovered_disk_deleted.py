@@ -7,7 +7,8 @@ tells the operator to delete it (O25, O27). An unrelated orphan exists.
 
 import time
 
-from operator_pool import Cluster, run_main, wait_until
+from agent_pool import run_main
+from operator_pool import Cluster, wait_until
 from pool_steps import create_filled_disk
 
 

@@ -13,7 +13,8 @@ NAME.sock. The VM's socket never returns.
 import os
 import time
 
-from operator_pool import Cluster, NbdClient, can_connect, parse_socket_path, poll_until, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient, can_connect, parse_socket_path, poll_until
 
 RECONNECT_SECONDS = 15
 

@@ -8,7 +8,8 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_pool import Cluster, NbdClient, can_connect, poll_until, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient, can_connect, poll_until
 
 
 def run_test(arguments):

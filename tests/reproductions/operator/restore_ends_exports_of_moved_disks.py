@@ -10,7 +10,7 @@ NAME.sock. The VM's socket never returns.
 --control restarts the agents but leaves the attachments unchanged.
 """
 
-from operator_pool import run_main
+from agent_pool import run_main
 from restored_fleet import run_rounds
 
 

@@ -9,7 +9,7 @@ it again at NAME.sock. The VM's socket never returns.
 --control leaves the attachments unchanged after the backup.
 """
 
-from operator_pool import run_main
+from agent_pool import run_main
 from restored_fleet import run_rounds
 
 

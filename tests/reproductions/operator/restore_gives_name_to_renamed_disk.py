@@ -9,7 +9,8 @@ as `db-old`, read and detached. --control does not attach `db-old`.
 
 import time
 
-from operator_pool import Cluster, NbdClient, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient
 
 
 def create_written_disk(cluster, name, contents):

@@ -9,7 +9,8 @@ and does not ask again. It reports that the running server-0 "must run", and sug
 
 import socket
 
-from operator_pool import Cluster, run_main
+from agent_pool import run_main
+from operator_pool import Cluster
 
 
 def change_address(cluster, name):

@@ -7,7 +7,8 @@ The disk is created after the backup, detached by force from the failed host, an
 
 import time
 
-from operator_pool import Cluster, NbdClient, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient
 
 
 def run_test(arguments):

@@ -10,7 +10,8 @@ new data for its remaining groups meanwhile.
 
 import time
 
-from operator_pool import Cluster, run_main
+from agent_pool import run_main
+from operator_pool import Cluster
 from pool_steps import MIB, add_server, create_filled_disk, measure_writes
 
 USED_SHARE = 0.61

@@ -11,7 +11,8 @@ a day of retention left, before the rebuild has used the space.
 
 import time
 
-from operator_pool import Cluster, NbdClient, poll_until, run_main
+from agent_pool import run_main
+from operator_pool import Cluster, NbdClient, poll_until
 
 MIB = 1 << 20
 DELETED_DISK_COUNT = 3

@@ -7,7 +7,8 @@ does not come back, `wait` approves the restart of the next, which ends the quor
 --control starts both nodes again.
 """
 
-from operator_pool import Cluster, run_main, wait_until
+from agent_pool import run_main
+from operator_pool import Cluster, wait_until
 
 STOPPED_NODES = ["etcd-0", "manager-0"]
 

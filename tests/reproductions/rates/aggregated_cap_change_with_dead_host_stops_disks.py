@@ -16,7 +16,7 @@ SECONDS = 40
 
 def run_test(arguments):
     with Cluster() as cluster:
-        cluster.run_command(
+        cluster.run(
             *("policy", "create", "tenant", "--type", "aggregated", "--reservation", 1000),
             *("--bandwidth", "400M" if arguments.lower else 0),
         )
@@ -25,9 +25,9 @@ def run_test(arguments):
         start_thread(client.run_poisson, SECONDS + 15, burst_rate=300)
         time.sleep(3)
         if not arguments.control:
-            cluster.control_nodes("kill", "host-1")
+            cluster.control("kill", "host-1")
         time.sleep(3)
-        result = cluster.run_command("policy", "set", "tenant", "--bandwidth", "100M", check=False)
+        result = cluster.run("policy", "set", "tenant", "--bandwidth", "100M", check=False)
         print("policy set:", result.returncode, repr(result.stderr))
         start_time = time.monotonic()
         time.sleep(SECONDS)

@@ -16,7 +16,7 @@ LIMIT = 200
 
 def run_test(arguments):
     with Cluster() as cluster:
-        cluster.run_command("policy", "create", "tenant", "--type", "aggregated", "--limit", LIMIT)
+        cluster.run("policy", "create", "tenant", "--type", "aggregated", "--limit", LIMIT)
         first = NbdClient(cluster.add_disk("first", "host-0", "--policy", "tenant"))
         second = NbdClient(cluster.add_disk("second", "host-1", "--policy", "tenant"))
         time.sleep(7)
@@ -25,7 +25,7 @@ def run_test(arguments):
         first.wait_for_replies()
         first.close()
         for _ in range(0 if arguments.control else 50):
-            if cluster.run_command("disk", "detach", "first", check=False).returncode == 0:
+            if cluster.run("disk", "detach", "first", check=False).returncode == 0:
                 break
             time.sleep(0.05)
         second.run_closed_loop(12)

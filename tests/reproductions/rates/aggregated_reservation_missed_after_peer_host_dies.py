@@ -17,7 +17,7 @@ SECONDS = 20
 
 def run_test(arguments):
     with Cluster() as cluster:
-        cluster.run_command(
+        cluster.run(
             *("policy", "create", "tenant", "--type", "aggregated"),
             *("--reservation", RESERVATION, "--limit", 2000),
         )
@@ -28,7 +28,7 @@ def run_test(arguments):
         if arguments.control:
             primary.close()
         else:
-            cluster.control_nodes("kill", "host-1")
+            cluster.control("kill", "host-1")
         time.sleep(2)
         start_thread(standby.run_closed_loop, SECONDS + 15)
         time.sleep(10)

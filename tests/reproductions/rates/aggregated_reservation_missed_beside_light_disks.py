@@ -20,7 +20,7 @@ SECONDS = 40
 
 def run_test(arguments):
     with Cluster() as cluster:
-        cluster.run_command(
+        cluster.run(
             *("policy", "create", "tenant", "--type", "aggregated"),
             *("--reservation", RESERVATION, "--limit", LIMIT),
         )

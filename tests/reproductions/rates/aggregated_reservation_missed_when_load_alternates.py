@@ -16,7 +16,7 @@ RESERVATION = 2000
 
 def run_test(arguments):
     with Cluster() as cluster:
-        cluster.run_command(
+        cluster.run(
             *("policy", "create", "tenant", "--type", "aggregated"),
             *("--reservation", RESERVATION, "--limit", 2200),
         )

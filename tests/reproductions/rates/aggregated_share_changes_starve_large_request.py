@@ -19,7 +19,7 @@ COST_SECONDS = 128 / (LIMIT / (BUSY_DISK_COUNT + 1))
 
 def run_test(arguments):
     with Cluster() as cluster:
-        cluster.run_command("policy", "create", "tenant", "--type", "aggregated", "--limit", LIMIT)
+        cluster.run("policy", "create", "tenant", "--type", "aggregated", "--limit", LIMIT)
         large, varying, *busy = [
             NbdClient(
                 cluster.add_disk(f"disk-{index}", f"host-{index % 2}", "--policy", "tenant"),
@@ -38,7 +38,7 @@ def run_test(arguments):
         print("completion times:", [round(c.time - start_time, 1) for c in large.completions])
         print("units of a disk with 8 KiB requests:", len(busy[0].completions))
         print("flow:", cluster.get_flow("disk-0"))
-        print("health:", cluster.query_json("status")["health"])
+        print("health:", cluster.run_json("status")["health"])
     return (
         gap > COST_SECONDS + 10,
         (

@@ -45,7 +45,7 @@ def run_test(arguments):
         time.sleep(5)
         start_time = time.monotonic()
         time.sleep(SECONDS)
-        status = cluster.query_json("status")
+        status = cluster.run_json("status")
         shares = [
             units / (5 * RESERVATION)
             for client in clients

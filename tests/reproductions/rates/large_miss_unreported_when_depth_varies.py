@@ -49,14 +49,14 @@ def run_test(arguments):
             for path in [] if arguments.control else paths:
                 start_thread(send_extra_reads, NbdClient(path, depth=1))
             time.sleep(5)
-            cluster.control_nodes("kill", "server-2")
-            cluster.control_nodes("slow", "server-0", "server-1", "--speed", arguments.speed)
+            cluster.control("kill", "server-2")
+            cluster.control("slow", "server-0", "server-1", "--speed", arguments.speed)
             time.sleep(15)
             earlier_count = len(cluster.list_unmet_events())
             start_time = time.time()
             statuses = []
             while time.time() < start_time + SECONDS:
-                statuses += [flow["status"] for flow in cluster.query_json("flow", "list")]
+                statuses += [flow["status"] for flow in cluster.run_json("flow", "list")]
                 time.sleep(1)
             event_count = len(cluster.list_unmet_events()) - earlier_count
             if any(process.wait(timeout=30) for process in processes):

@@ -22,7 +22,7 @@ def run_test(arguments):
         client.wait_for_replies()
         thread = start_thread(client.run_closed_loop, 10)
         for limit in [] if arguments.control else [10, LIMIT]:
-            cluster.run_command("disk", "set-policy", "limited", "--limit", limit)
+            cluster.run("disk", "set-policy", "limited", "--limit", limit)
             time.sleep(0.2)
         thread.join()
         units = max(list_window_units([client], start_time, time.monotonic()))

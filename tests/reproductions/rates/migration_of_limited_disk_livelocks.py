@@ -41,15 +41,15 @@ def run_test(arguments):
         else:
             start_thread(source.run_poisson, SECONDS + 30, burst_rate=100)
             time.sleep(6)
-            cluster.control_nodes("pause", "host-0")
+            cluster.control("pause", "host-0")
             destination.submit_request(READ, 512, 0)
             time.sleep(3.5)
-            cluster.control_nodes("resume", "host-0")
+            cluster.control("resume", "host-0")
         start_time = time.monotonic()
         time.sleep(SECONDS)
         gap = find_longest_gap(source, start_time, time.monotonic())
-        epoch = cluster.query_json("disk", "show", "vm")["attach_epoch"]
-        print("problems:", cluster.query_json("status")["problems"])
+        epoch = cluster.run_json("disk", "show", "vm")["attach_epoch"]
+        print("problems:", cluster.run_json("status")["problems"])
     return (
         gap > 10,
         (

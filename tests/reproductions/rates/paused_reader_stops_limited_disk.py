@@ -24,7 +24,7 @@ def run_test(arguments):
         for index in range(DISK_MIB):
             client.submit_request(WRITE, MIB, index * MIB)
         client.wait_for_replies()
-        cluster.run_command("disk", "set-policy", "vm", "--limit", 300, "--reservation", 100)
+        cluster.run("disk", "set-policy", "vm", "--limit", 300, "--reservation", 100)
         source = f"nbd+unix:///?socket={path}"
         tool = subprocess.Popen(["qemu-img", "convert", "-f", "raw", source, cluster.root / "copy"])
         try:
@@ -40,7 +40,7 @@ def run_test(arguments):
             gap = find_longest_gap(client, start_time, time.monotonic())
             flow = cluster.get_flow("vm")
             print("flow:", {key: flow[key] for key in ("status", "reason", "iops", "wait_seconds")})
-            print("stalled_flows:", cluster.query_json("status")["stalled_flows"])
+            print("stalled_flows:", cluster.run_json("status")["stalled_flows"])
         finally:
             tool.kill()
             tool.wait()

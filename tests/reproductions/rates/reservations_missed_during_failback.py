@@ -50,16 +50,16 @@ def run_test(arguments):
             start_thread(client.run_closed_loop, SECONDS + 100, 16 * KIB, WRITE_SHARE)
         time.sleep(10)
         if not arguments.control:
-            cluster.control_nodes("wipe", "server-1")
+            cluster.control("wipe", "server-1")
             time.sleep(10)
-            cluster.control_nodes("start", "server-1")
+            cluster.control("start", "server-1")
         for _ in range(150):
-            if cluster.query_json("status")["servers_up"] == SERVER_COUNT:
+            if cluster.run_json("status")["servers_up"] == SERVER_COUNT:
                 break
             time.sleep(0.2)
         time.sleep(10)
         start_time = time.monotonic()
-        status = cluster.query_json("status")
+        status = cluster.run_json("status")
         time.sleep(SECONDS)
         end_time = start_time + SECONDS
         windows = [list_window_units([client], start_time, end_time) for client in clients]

@@ -43,13 +43,13 @@ def run_test(arguments):
         for backup in backups:
             start_thread(backup.run_closed_loop, SECONDS + 60, MIB, 1)
         time.sleep(3)
-        cluster.control_nodes("slow", "server-1", "--speed", 0.12)
+        cluster.control("slow", "server-1", "--speed", 0.12)
         time.sleep(15)
-        if cluster.query_json("status")["servers_up"] != 4:
+        if cluster.run_json("status")["servers_up"] != 4:
             raise RuntimeError("server-1 was not evicted within 15 s")
         if not arguments.control:
-            cluster.control_nodes("stop", "server-1")
-            cluster.control_nodes("start", "server-1")
+            cluster.control("stop", "server-1")
+            cluster.control("start", "server-1")
         time.sleep(15)
         start_time = time.monotonic()
         time.sleep(SECONDS)
@@ -60,7 +60,7 @@ def run_test(arguments):
             for units in list_window_units([client], start_time, end_time)
         ]
         gap = max(find_longest_gap(backup, start_time, end_time) for backup in backups)
-        for event in cluster.query_json("event", "list"):
+        for event in cluster.run_json("event", "list"):
             if event["type"].startswith("server") and "server-1" in event["message"]:
                 print(event["time"], event["message"])
     missed_count = sum(share < 0.95 for share in shares)

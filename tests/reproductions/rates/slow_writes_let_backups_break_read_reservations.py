@@ -19,7 +19,7 @@ SECONDS = 30
 
 
 def set_write_cost_factor(cluster, factor):
-    cluster.control_nodes("down")
+    cluster.control("down")
     path = cluster.directory / "cluster.toml"
     text, count = re.subn(
         r"device_model = \{", rf"\g<0> write_cost_factor = {factor},", path.read_text()
@@ -27,13 +27,13 @@ def set_write_cost_factor(cluster, factor):
     if count == 0:
         raise RuntimeError(f"{path} has no device_model")
     path.write_text(text)
-    cluster.control_nodes("up")
+    cluster.control("up")
 
 
 def run_test(arguments):
     with Cluster(servers=SERVER_COUNT, server_iops=SERVER_IOPS, hosts=3) as cluster:
         set_write_cost_factor(cluster, arguments.factor)
-        cluster.run_command("policy", "create", "gold", "--reservation", 500)
+        cluster.run("policy", "create", "gold", "--reservation", 500)
         clients = [
             NbdClient(
                 cluster.add_disk(f"gold-{index}", f"host-{index % 2}", "--policy", "gold"), 32
@@ -47,16 +47,16 @@ def run_test(arguments):
         for client in clients:
             start_thread(client.run_closed_loop, SECONDS + 40, 16 * KIB)
         time.sleep(8)
-        capacity = cluster.query_json("status")["capacity_iops"]
+        capacity = cluster.run_json("status")["capacity_iops"]
         reservation = int(RESERVED_SHARE * capacity / DISK_COUNT)
-        cluster.run_command("policy", "set", "gold", "--reservation", reservation)
+        cluster.run("policy", "set", "gold", "--reservation", reservation)
         for backup in backups:
             write_share = 0 if arguments.control else 1
             start_thread(backup.run_closed_loop, SECONDS + 10, 64 * KIB, write_share)
         time.sleep(5)
         start_time = time.monotonic()
         time.sleep(SECONDS)
-        status = cluster.query_json("status")
+        status = cluster.run_json("status")
         windows = [
             units
             for client in clients

@@ -8,7 +8,7 @@ s. --control has the same errors without overwrites.
 import random
 import time
 
-from faulty_device import FaultyDevice
+from media_error_device import MediaErrorDevice
 from local_pool import (
     BLOCK_BYTES,
     MIB,
@@ -28,7 +28,7 @@ def main(is_control):
         "pool.group_count=1", "pool.rebuild_reserve=false", servers=2, server_size="32M"
     ) as pool:
         pool.control("down")
-        devices = [FaultyDevice(pool, server) for server in pool.servers]
+        devices = [MediaErrorDevice(pool, server) for server in pool.servers]
         pool.control("up")
         handle = connect_nbd(pool.create_attached_disk("vm", "32M"))
         offsets = range(0, get_option("--data-mib", 19) * MIB, 32 * BLOCK_BYTES)

@@ -16,7 +16,7 @@ of X on B and C. All nodes start again.
 import sys
 import time
 
-from faulty_device import FaultyDevice
+from media_error_device import MediaErrorDevice
 from local_pool import (
     BLOCK_BYTES,
     MIB,
@@ -38,7 +38,7 @@ def main(is_control):
     with LocalPool("pool.group_count=1") as pool:
         pool.control("down")
         for server in pool.servers:
-            FaultyDevice(pool, server)
+            MediaErrorDevice(pool, server)
         pool.control("up")
         uri = pool.create_attached_disk("vm", "64M")
         handle = connect_nbd(uri)

@@ -10,7 +10,7 @@ import os
 import signal
 import time
 
-from faulty_device import FaultyDevice
+from media_error_device import MediaErrorDevice
 from local_pool import (
     LocalPool,
     SetupError,
@@ -38,7 +38,7 @@ def main(is_control):
         pool.crash_nodes(process_ids)
         if pool.find_holders(create_block("data-new")) != [server_a]:
             raise SetupError(f"the write is not on {server_a} alone")
-        devices = [FaultyDevice(pool, server) for server in (server_a, server_b)]
+        devices = [MediaErrorDevice(pool, server) for server in (server_a, server_b)]
         for device in devices:
             device.set_unreadable_marker("none" if is_control else "<data-")
         pool.control("start", *process_ids)

@@ -12,7 +12,8 @@ scrub periods, at health `ok`. A later replacement of server-1's device loses th
 import time
 
 import nbd
-from store_pool import LocalPool, SetupError, connect_nbd, corrupt_marked_sectors, run_script
+from local_pool import SetupError, connect_nbd, run_script
+from store_pool import LocalPool, corrupt_marked_sectors
 
 SERVERS = ["server-0", "server-1", "server-2"]
 SETTINGS = ["pool.scrub_period_hours=0.002", "pool.group_count=48"]

@@ -11,7 +11,8 @@ catch-up of server-1 waits for the same read, and server-0 is not evicted.
 import time
 
 from media_error_device import MediaErrorDevice
-from store_pool import MIB, LocalPool, SetupError, connect_nbd, run_script, write_chunks
+from local_pool import SetupError, connect_nbd, run_script
+from store_pool import MIB, LocalPool, write_chunks
 
 DISK_MIB = 96
 ERROR_DELAY_SECONDS = 40

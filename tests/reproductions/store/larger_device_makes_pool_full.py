@@ -13,7 +13,8 @@ import errno
 import time
 
 import nbd
-from store_pool import MIB, LocalPool, connect_nbd, get_option, run_script, write_chunks
+from local_pool import connect_nbd, get_option, run_script
+from store_pool import MIB, LocalPool, write_chunks
 
 SERVER_BYTES = 256 * MIB
 

@@ -15,16 +15,8 @@ import subprocess
 import time
 
 import nbd
-from store_pool import (
-    KIB,
-    MIB,
-    LocalPool,
-    SetupError,
-    connect_nbd,
-    corrupt_marked_sectors,
-    run_script,
-    write_chunks,
-)
+from local_pool import SetupError, connect_nbd, run_script
+from store_pool import KIB, MIB, LocalPool, corrupt_marked_sectors, write_chunks
 
 BLOCK_BYTES = 8 * KIB
 READ_BYTES = 64 * KIB

@@ -10,7 +10,8 @@ surplus only, so it falls behind beside a reserved disk (80% of the pool) and a 
 import subprocess
 import time
 
-from store_pool import LocalPool, connect_nbd, corrupt_marked_sectors, run_script
+from local_pool import connect_nbd, run_script
+from store_pool import LocalPool, corrupt_marked_sectors
 
 PERIOD_SECONDS = 18
 SERVER_IOPS = 10000

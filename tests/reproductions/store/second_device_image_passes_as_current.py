@@ -15,7 +15,8 @@ import subprocess
 import threading
 import time
 
-from store_pool import KIB, LocalPool, connect_nbd, run_script
+from local_pool import connect_nbd, run_script
+from store_pool import KIB, LocalPool
 
 STRIPE_BYTES = 64 * KIB
 STRIPE_COUNT = 64

@@ -16,7 +16,8 @@ import re
 import time
 
 import nbd
-from store_pool import KIB, LocalPool, connect_nbd, get_option, run_script
+from local_pool import connect_nbd, get_option, run_script
+from store_pool import KIB, LocalPool
 from media_error_device import MediaErrorDevice
 
 STRIPE_BYTES = 64 * KIB

@@ -14,7 +14,8 @@ import time
 
 import nbd
 
-from store_pool import MIB, LocalPool, connect_nbd, run_script, write_chunks
+from local_pool import connect_nbd, run_script
+from store_pool import MIB, LocalPool, write_chunks
 
 GIB = 1 << 30
 WRITE_COUNT = 16

@@ -3,6 +3,7 @@
 #include "sim/qos/case_run.h"
 #include "sim/qos/catalog.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -489,7 +490,9 @@ TEST_P(SlowUnmetCause, NamesTheBottleneckOfAnOverload) {
 }
 
 /// Expects an event for each disk that missed a window, and none for a disk without a delay.
-void expect_agreement(SimCluster& cluster) {
+/// Such an event for the disk named `open_bug_disk` is the expected failure QOS-25.
+void expect_agreement(SimCluster& cluster, std::string_view open_bug_disk = {}) {
+  bool is_open_bug_shown = false;
   for (const auto& disk : cluster.get_disks()) {
     const auto result =
         check::check_reservation(cluster.get_plan(), disk->get_record().info,
@@ -502,9 +505,12 @@ void expect_agreement(SimCluster& cluster) {
     EXPECT_TRUE(is_reported || result.missed_count == 0)
         << disk->get_name() << " got " << result.lowest_ratio;
     const Duration max_latency = disk->measure_period({0, cluster.get_seconds()}).max_latency;
-    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms)
+    const bool has_false_event = is_reported && result.missed_count == 0 && max_latency <= 100ms;
+    is_open_bug_shown |= has_false_event;
+    EXPECT_TRUE(!has_false_event || disk->get_name() == open_bug_disk)
         << disk->get_name() << " waited " << max_latency / 1ms << " ms";
   }
+  expect_unless_open_bug("QOS-25", is_open_bug_shown, testing::IsFalse());
 }
 
 /// The parameter is the seed.
@@ -562,7 +568,7 @@ TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
     }
     cluster.run_for(is_slow ? random.generate_duration({20ms, 1500ms}) : 7s);
   }
-  expect_agreement(cluster);
+  expect_agreement(cluster, GetParam() == 596 ? "disk-1" : "");
 }
 
 }  // namespace

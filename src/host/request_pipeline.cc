@@ -331,6 +331,9 @@ std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_ex
   const Time now = context_.loop.now();
   detect_recovery(is_session_exclusive, now);
   // Records the throttle of a request that has waited for the whole period.
+  if (!completed_.empty() && reply_throttle_ != pb::FlowReport::THROTTLE_NONE) {
+    meter_.record_throttle(reply_throttle_);
+  }
   dispatch_requests();
   std::optional<FlowMeter::Sample> sample = meter_.take_sample(space_wait_start, now);
   if (sample) {
@@ -362,6 +365,9 @@ void RequestPipeline::advance_queues() {
 bool RequestPipeline::pass_limiter(Limiter::Stage stage, const Entry& entry) {
   const auto throttle =
       gate_.admit_request(stage, entry.cost, entry.arrival_time, entry.dispatch_time);
+  if (stage == Limiter::Stage::kReply) {
+    reply_throttle_ = throttle;
+  }
   if (throttle == pb::FlowReport::THROTTLE_NONE) {
     return true;
   }
@@ -438,6 +444,7 @@ void RequestPipeline::handle_probe_result(IoResult result) {
 }
 
 bool RequestPipeline::admit_reply(const Entry& entry) {
+  reply_throttle_ = pb::FlowReport::THROTTLE_NONE;
   return (!gate_.is_limited() ||
           lease_.ensure_valid(gate_.compute_max_lead(entry.cost), entry.request.range.offset)) &&
          pass_limiter(Limiter::Stage::kReply, entry);

@@ -176,6 +176,8 @@ class RequestPipeline final : public frontend::Backend {
   /// The highest of any entry so far.
   uint64_t last_sequence_ = 0;
   bool was_dispatch_limited_ = false;
+  /// What the front of `completed_` waits for at the limiter.
+  pb::FlowReport::Throttle reply_throttle_ = pb::FlowReport::THROTTLE_NONE;
   /// The requests that the meter has not seen: in the front ends, and in `range_runner_`.
   size_t blocked_count_ = 0;
   size_t waiting_range_count_ = 0;

@@ -70,6 +70,24 @@ TEST_P(AggregatedLimit, HoldsWhileTheShareOfASaturatingDiskIsLowered) {
 
 INSTANTIATE_TEST_SUITE_P(RequestSizes, AggregatedLimit, testing::Values(8 * kKiB, kMiB, 4 * kMiB));
 
+TEST(AggregatedPolicy, DiskKeepsItsShareWhileALargeReplyWaits) {
+  SimCluster cluster({.host_count = 2});
+  create_aggregated_policy(cluster, "limit", 200);
+  for (size_t index = 2; index < 20; ++index) {
+    cluster.add_disk({.host = index % 2, .policy = "tenant"});
+  }
+  for (const auto& disk : cluster.get_disks()) {
+    disk->start_workload({.queue_depth = 1, .sizes = {{kMiB}}});
+  }
+  // A request costs 12.9 s of an even share, and a stall may add 10 s.
+  for (int period_index = 0; period_index < 8; ++period_index) {
+    const check::Period period = cluster.run_period(23s);
+    for (const auto& disk : cluster.get_disks()) {
+      ASSERT_GT(disk->measure_period(period).units_per_second, 0) << "period " << period_index;
+    }
+  }
+}
+
 TEST(AggregatedPolicy, GivesOneDemandingDiskNearlyTheWholeLimit) {
   SimCluster cluster({.host_count = 3});
   create_aggregated_policy(cluster, "limit", 1000);

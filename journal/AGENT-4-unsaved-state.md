@@ -8,3 +8,7 @@ Found by an independent test of rates (model-labelled).
   state file that it supersedes, so a wipe or a later save by another release disables it. It never counts as durable.
 - **Test:** `StateFileFault.NextProcessLoadsTheContentsOfAFailedSave` and `LaterSaveOfAnEarlierReleaseOverridesAFailedSave`.
 - **Cost:** None known. The bug remains after a reboot, or if both directories fail. That needs a record on the servers, which was not built.
+  `UnsavedLimit.HoldsAfterARestartWithoutAManager` is its expected failure.
+- **Failed attempt:** An agent that could not save a lower limit raised its session counter, and a process that found a counter above its stored one sent no reply until
+  it had a manager. That test then passed. But a restart also raises the counter, so `UnwritableState.LimitedDiskServesAfterTwoRestartsWithoutAManager`
+  stalled for the whole outage with an unchanged limit, against P3. The servers would have to store the policy's revision, which changes their format.

@@ -10,3 +10,7 @@ Found by independent tests of rates, guests and admitted rates (model-labelled).
 
 The last case has no complete fix. The old host may be unreachable, its sockets keep their replies for any time, and a single reply
 can cost a whole window. The next owner would have to leave that much unused for good.
+
+**Failed attempt:** The manager gave the next owner 80% of the limit while the disk had a fenced host. The script's highest window fell from 1,434 to 1,186 of 1,250 units,
+in one run each. It was dropped: after every host failure, a disk would lose a fifth of its limit, and any reservation above the rest, until an admin clears that host.
+A reply above a fifth of a window would still exceed the limit.

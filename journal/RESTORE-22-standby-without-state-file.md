@@ -4,5 +4,7 @@
 - **Symptom:** The destination's export ends, and its writes fail. The owner's continue.
 - **Cause:** `RestoreReconciler::plan_reconciliation` drops a standby host that does not list the disk.
 - **Why it stays:** Such a host looks like one that was detached after the backup, and the owner may have missed that detachment.
-  Keeping the host could therefore revive an ended attachment. No fix was tried.
+  The backup and both inventories are then equal, and the servers have the same attach epoch.
+- **Failed attempt:** Keeping the host passes the test below, and fails `RestoreSafety.FencedStandbyHostWithoutAStateFileGetsNoExport`:
+  a destination that was detached by force wrote again, and the running VM's writes failed.
 - **Test:** `RestoreSafety.MigrationContinuesIfTheStandbyHostHasLostItsStateFile`, an expected failure.

@@ -11,5 +11,4 @@ Found by independent tests of deployment and of the documented limits (model-lab
 - **Test:** `test_etcd_members_with_their_own_files_refuse_revoked_keys`; `replaced_key_keeps_etcd_access.py` in `test_deployed_procedures.py`.
 - **Cost:** One process per member, and up to four local reads a second. Requests to etcd that are in flight at a revocation fail once.
   A reissued member leaves the quorum until its restart. A member that was down accepts the key until half a second after it has caught up.
-- **Limit:** A member that runs from the generated directory sees its file before the pool has the revocation. On an overloaded machine that gap was 1.8 s once, and the revoked
-  coordinator of `test_reissued_nodes_stop_until_they_have_their_new_keys` was refused but did not exit. `generate` now writes those files last, which shortens the gap to one request.
+- **Regression:** [ADMIN-36](ADMIN-36-order-of-a-revocation.md).

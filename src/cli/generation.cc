@@ -239,14 +239,20 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
                owner.role == get_role_name(NodeRole::kEtcd) ? "with --reissue " + owner.name
                                                             : "after the new key's first use");
   }
-  if (!pool && !options.is_forced && !removed.empty()) {
+  const bool is_removal_deferred = !pool && !options.is_forced && !removed.empty();
+  Result<> sent;
+  if (registry.has_unsent_revocations && !is_removal_deferred) {
+    sent = send_pool_revocations(output, registry);
+  }
+  // A node reads its own revocation from etcd, so etcd must have it before it refuses the node.
+  update_etcd_revocations(cluster, output, registry);
+  if (is_removal_deferred) {
     throw Failure(
         "the files are written, but the keys of {} are not revoked; run 'config generate' again "
         "when a manager answers, without --reissue: {}",
         format_owners(removed), pool.error().message);
   }
   if (registry.has_unsent_revocations) {
-    Result<> sent = send_pool_revocations(output, registry);
     if (!registry.list_revoked_etcd_certificates().empty()) {
       const Result<> removal = remove_etcd_members(output, registry, revoked);
       const Result<> published = send_etcd_revocations(output, cluster, revoked);

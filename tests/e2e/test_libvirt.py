@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from libvirt_host import LibvirtHost, write_domain
-from local_cluster import FLOWDISK, connect_nbd, run_program, wait_until
+from local_cluster import FLOWDISK, REPOSITORY, connect_nbd, run_program, wait_until
 from test_vms import check_file_system, restart_agent
 from virtual_machine import IMAGE_SIZE, GuestConsole, build_guest_image
 
@@ -25,8 +25,11 @@ def directory():
 
 
 @pytest.fixture
-def cluster(start_cluster):
-    cluster = start_cluster(servers=3, hosts=3, managers=1, etcd=1, set="libvirt_hook=true")
+def cluster(start_cluster, request):
+    program = getattr(request, "param", FLOWDISK)
+    cluster = start_cluster(
+        program, servers=3, hosts=3, managers=1, etcd=1, set="libvirt_hook=true"
+    )
     cluster.run("disk", "create", "payments", size=IMAGE_SIZE)
     return cluster
 
@@ -97,6 +100,26 @@ def test_domain_starts_without_a_manager_where_its_disk_is_attached(cluster, dir
         hosts[0].run_virsh("destroy", "payments")
     result = hosts[1].run_virsh("create", directory / "payments.xml", check=False)
     expect_refusal(result, "no leading manager")
+
+
+@pytest.mark.parametrize("cluster", [REPOSITORY / "build/release-88abd4d/flowdisk"], indirect=True)
+def test_hook_works_with_the_nodes_of_the_previous_release(cluster, directory, hosts):
+    first, second, third = hosts
+    first.run_virsh("define", write_domain(directory))
+    for command in ("start", "destroy", "start", "managedsave", "start"):
+        first.run_virsh(command, "payments")
+    first.migrate(second, "--live")
+    assert list_exports(cluster) == [("host-1", 1)]
+    image = directory / "payments.image"
+    second.run_virsh("save", "payments", image)
+    assert list_exports(cluster) == []
+    third.run_virsh("restore", image)
+    with connect_nbd(cluster.attach_disk("payments", "host-2")):
+        third.run_virsh("save", "payments", image)
+        third.run_virsh("restore", image)
+    cluster.run("disk", "detach", "payments", force=True)
+    third.run_virsh("save", "payments", image)
+    expect_refusal(third.run_virsh("restore", image, check=False), "may be fenced")
 
 
 def test_hook_links_the_pid_file_of_qemu(directory, hosts):

@@ -6,6 +6,7 @@ import ssl
 
 import pytest
 from local_cluster import connect_tls, wait_until
+from mock_manager import replace_first_manager
 from verified_workload import VerifiedWorkload, verify_contents, write_random_contents
 from wire_client import WireClient
 
@@ -247,6 +248,23 @@ def test_reissued_nodes_stop_until_they_have_their_new_keys(start_cluster):
     for context in contexts:
         wait_until(lambda: count_accepting_nodes(cluster, context) == 0, "refusal")
     wait_until(lambda: read_saved_list(cluster, "host-0", b"manager"), "the hosts have the list")
+
+
+def test_etcd_file_changes_only_after_the_pool_has_the_revocation(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, coordinators=1, etcd=1)
+    path = cluster.directory / "nodes/etcd-0/etcd.crl"
+    previous_list = path.read_bytes()
+    observed_lists = []
+
+    def create_response(method):
+        if method == "POST":
+            observed_lists.append(path.read_bytes())
+        return 200, {"items": [], "next": None, "leader": "manager-0"}
+
+    with replace_first_manager(cluster, create_response):
+        generate(cluster, reissue="coordinator-0")
+    assert observed_lists == [previous_list]
+    assert path.read_bytes() != previous_list
 
 
 def read_saved_list(cluster, node, expected_text):

@@ -16,7 +16,7 @@ SERVERS = ("server-0", "server-1", "server-2")
 def run_test(arguments):
     length = (64 if arguments.control else 1024) * KIB
     with Cluster(server_iops=5000) as cluster:
-        cluster.run_command("policy", "create", "tenant", "--type", "aggregated", "--limit", 200)
+        cluster.run("policy", "create", "tenant", "--type", "aggregated", "--limit", 200)
         paths = [
             cluster.add_disk(f"disk-{index}", f"host-{index % 2}", "--policy", "tenant")
             for index in range(20)
@@ -29,9 +29,9 @@ def run_test(arguments):
             start_time = time.monotonic()
             time.sleep(2)
         time.sleep(6.5)
-        cluster.control_nodes("pause", *SERVERS)
+        cluster.control("pause", *SERVERS)
         time.sleep(2)
-        cluster.control_nodes("resume", *SERVERS)
+        cluster.control("resume", *SERVERS)
         end_time = start_time + SECONDS
         time.sleep(end_time - time.monotonic())
         gap_seconds = max(find_longest_gap(client, start_time, end_time) for client in clients)

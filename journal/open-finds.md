@@ -64,3 +64,11 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
   Status names the entry, but the first `flowdisk wait` after the manager's restart passed. 88abd4d could not remove it at all (ADMIN-7).
 - **Cause:** `remove_revoked_etcd_member` (src/node/etcd_removal.cc) searches by name, which an unstarted entry lacks. Since the fix of ADMIN-34, no `etcd remove` is printed.
 - **Fix:** also match the peer address of the previous cluster file.
+
+## FAIL-12: An MTU mismatch on the uplink of a larger rack still evicts healthy servers
+- **Found by:** an independent test of the store (model-labelled).
+- **Runs:** 2 of 19 faults with two racks of four servers stalled I/O until they ended after 28 s (B3, A11), on a busy machine. Both followed a fault of the other rack.
+  The others took 2 to 9.4 s, so the script often holds. An uplink that dropped everything cost at most 1.8 s, 10 times. 88abd4d has FAIL-8, of which this remains.
+- **Cause:** a server of the healthy rack is evicted with "its network is too slow: 8 units/s". Which probes gave that value is not traced. The faulty rack then has last full copies,
+  and `is_replaceable` (src/server/failure_detection.cc) keeps its servers. `drop_report_time_` (src/server/peer_monitor.cc) evicts a second healthy server.
+- **Fix:** a server that most hosts reach with large echoes ignores such reports, and lost probes do not count as slowness.

@@ -6,7 +6,7 @@ hosts reach one rack normally. If that rack is marked down, all I/O waits until 
 script applies the fault to each rack in turn.
 
 The uplink drops packets above 1,500 bytes. With --reset, a firewall there answers every TCP segment
-with a reset. With --control, it drops every packet.
+with a reset. With --control, it drops every packet. --large has four servers in each rack.
 """
 
 import sys
@@ -23,11 +23,13 @@ def main(directory):
         action = "meta l4proto tcp reject with tcp reset"
     if "--control" in sys.argv:
         action = "drop"
-    cluster = Cluster(directory, [0, 1, 2, 3], ["rack-a", "rack-a", "rack-b", "rack-b"])
+    rack_size = 4 if "--large" in sys.argv else 2
+    domains = ["rack-a"] * rack_size + ["rack-b"] * rack_size
+    cluster = Cluster(directory, range(2 * rack_size), domains)
     uri = cluster.create_disk("disk", "32M", "host-0")
     fill_disk(uri)
     probe = LatencyProbe(uri)
-    racks = [cluster.servers[:2], cluster.servers[2:]]
+    racks = [cluster.servers[:rack_size], cluster.servers[rack_size:]]
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while time.monotonic() < deadline:
         cluster.set_rules([])

@@ -87,7 +87,10 @@ def test_deleted_socket_directory_returns_and_keeps_the_clients(cluster: Cluster
     uri = cluster.create_attached_disk("connected")
     socket_path = Path(get_socket_path(uri))
     with connect_nbd(uri) as client:
+        # A running agent could create a socket again before the directory is removed.
+        cluster.control("pause", "host-0")
         shutil.rmtree(socket_path.parent)
+        cluster.control("resume", "host-0")
         paths = [socket_path, socket_path.with_name(".exports")]
         wait_until(lambda: all(path.exists() for path in paths), "the sockets exist again")
         client.pwrite(bytes(512), 0)

@@ -11,13 +11,13 @@ RECONNECTION_TIMEOUT_SECONDS = 20
 def test_idle_client_of_a_restarted_agent_prevents_a_detachment(shared_cluster: Cluster):
     cluster = shared_cluster
     uri = cluster.create_attached_disk("idle")
-    with subprocess.Popen(["qemu-io", "-f", "raw", uri], stdin=subprocess.PIPE):
+    with subprocess.Popen(["qemu-io", "-f", "raw", uri], stdin=subprocess.PIPE) as client:
         wait_until(
             lambda: cluster.run_json("disk", "show", "idle")["exports"][0]["client_count"],
             "qemu-io has connected",
         )
-        # The agent saves its clients within 500 ms.
-        time.sleep(1)
+        state_path = cluster.get_state_directory("host-0") / "host.state"
+        wait_until(lambda: b"%d:" % client.pid in state_path.read_bytes(), "the client is saved")
         cluster.control("kill", "host-0")
         cluster.control("start", "host-0")
         time.sleep(RECONNECTION_TIMEOUT_SECONDS + 1)

@@ -53,3 +53,26 @@ assertions do not replace that bound. [The journal](QOS-12-to-16-bounds-that-dep
 | `HolderMonitor` | A lost marker already counted as a copy. It is now read from the durable commits. |
 | The simulator's sockets, `erase_metadata`, and the new faults | A connection got another machine's faults. The others only add faults, though each seed now has another schedule. |
 | `test_libvirt.py`, `test_security.py`, `test_revocation.py`, `test_unread_replies.py`, `request_test.cc`, the vhost fuzzer, `map_size_test.cc`, `disk_api_test.cc`, the scripts' runner and helpers | They follow a changed API, move code, or add assertions. |
+
+## Second review
+
+An independent review (model-labelled) of the changes from 6ca976f to the parent of 9903099, from reading alone.
+
+| Weaker | What it no longer catches | Why it stays so |
+| --- | --- | --- |
+| `UnmetAgreement`, seed 596 | An event without a miss, for one disk | QOS-25 is open, and the case is expected to fail. |
+| `ExportTest.WritesZerosWithoutAHole*`, its fast-zero refusal, `LifeCycle.ZerosWithoutUnmap*` | `NO_HOLE` that frees its range | That fix was undone. VM-11 is open, and its script is expected to fail. |
+| `upgrade_breaks_domain_commands.py`, variants `import` and `rollback` | The two refusals of [ADMIN-33](ADMIN-33-hook-in-an-upgrade.md): they now take a documented step | The refusals are deliberate, and `test_hook_credential_needs_the_domain_of_a_used_disk` requires them. |
+| The control of `group_takes_idle_disk.py` | Access by the group beside a client of root that has only read | That exclusion caused VM-25. The case itself is unchanged, and ADMIN-26 is open. |
+
+| As strict | Why |
+| --- | --- |
+| `LastCopy.AbandoningBothMembers*` | Stricter: both abandonments need consent (ADMIN-35). The assertions on service and copies are unchanged. |
+| The printed steps in `test_operations.py` and `cluster_edits_test.cc` | `config generate` now removes the member. Both still compare the whole list, and the first requires that etcd has no such member. |
+| The controls of `replace_etcd_member_as_printed.py` and `revoked_etcd_member_keeps_replicating.py` | The cases and their verdicts are unchanged. The command now takes the step that the controls added. |
+| `EvictionChoice.AContestedEviction*` | The removed assertion required FAIL-9. `Partition.ARackThatReachesNoHost*` requires the opposite. |
+| `Partition.IoContinuesIfHostsReachTwoHalves*`, `FourHundredHostsStartAStormAtOnce` | Stricter: no longer expected to fail. |
+| The seeds, `check_history.py`, `disk_recorder.py`, `test_audit_checker.py` | Stricter: fewer excuses, no wait between two faults, and 155 seeds with migrations instead of 130. |
+| `safety_rules_test.cc` | One rule is replaced, and one set-up reads on a second connection. Both must still fail without their rule. |
+| `RunsOverlappingWritesInArrivalOrder`, `TransferTheirDataInEveryQueue`, `ClosedConnectionLeavesTheRing*` | A read no longer runs beside an overlapping write (VM-26), and a closed writer loses its reads too. The assertions are as exact. |
+| The shared harnesses, `socket_guard_test.cc`, `space_test.cc`, the other scripts | They move code, follow a changed API or add variants. The timeout of a command in two harnesses rose from 150 to 200 s. |

@@ -6,6 +6,8 @@ fails before a second copy is complete, and B returns: reads of the sector wait.
 
 --variant group then lets B fail and A return. All I/O of the group waits, also that of another
 disk.
+--variant write sends a read of 128 KiB around the sector, as a guest's read-ahead does. The same
+connection then writes and reads an undisputed block of that range, and writes the disputed one.
 --control leaves the write in flight out.
 """
 
@@ -27,6 +29,20 @@ from local_pool import (
     start_write,
 )
 from request_probe import TIMEOUT_SECONDS, describe_status, run_request, write_range
+
+
+def check_requests_beside_read(handle, offset):
+    run_request(handle, "read", offset, 128 << 10, timeout=3)
+    other_offset = offset + (64 << 10)
+    results = {
+        "write of another block": run_request(handle, "write", other_offset),
+        "read of that block": run_request(handle, "read", other_offset),
+        "write of the disputed block": run_request(handle, "write", offset),
+    }
+    return (
+        set(results.values()) != {"ok"},
+        f"expected each request to complete within {TIMEOUT_SECONDS} s, got {results}",
+    )
 
 
 def main(is_control):
@@ -61,7 +77,10 @@ def main(is_control):
         pool.control("slow", *pool.servers, "--speed", 1)
         pool.control("start", server_b)
         print("read of another sector:", run_request(handle, "read", 0))
-        if get_option("--variant", "sector") == "sector":
+        variant = get_option("--variant", "sector")
+        if variant == "write":
+            return check_requests_beside_read(handle, offset)
+        if variant == "sector":
             failed_server, subject = server_a, "the sector"
         else:
             time.sleep(8)

@@ -99,7 +99,10 @@ Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::str
   if (servers.empty()) {
     group.mutable_members(0)->set_state(pb::Member::COMPLETE);
   }
-  group.set_has_accepted_loss(group.has_accepted_loss() || !cover);
+  if (!cover) {
+    group.set_has_accepted_loss(true);
+    group.set_accepted_loss_epoch(map.epoch());
+  }
   return {};
 }
 

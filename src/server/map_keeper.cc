@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "placement/merge.h"
 #include "protocol/metadata_keys.h"
+#include "server/extent_merge.h"
 #include "store/format.h"
 
 namespace flowdisk {
@@ -23,6 +25,18 @@ constexpr Duration kRetryJitterPerAttempt = 15ms;
 bool have_same_processes(const pb::ClusterMap& first, const pb::ClusterMap& second) {
   return std::ranges::equal(first.servers(), second.servers(), {}, get_process_state,
                             get_process_state);
+}
+
+/// Returns true if `group` may need a write that `server` stored before the accepted loss, or in a
+/// group epoch up to `last_write_epoch`.
+bool needs_stored_writes(const pb::Group& group, ServerId server, Epoch last_write_epoch) {
+  // A server of the loss's own merge may have joined in that epoch.
+  const bool is_merged = std::ranges::count(list_merged_servers(group), server) > 0;
+  const Epoch last_epoch =
+      std::max(last_write_epoch, group.accepted_loss_epoch() - (is_merged ? 0 : 1));
+  return std::ranges::any_of(list_holdings(group), [&](const Holding& holding) {
+    return holding.server == server && holding.from_epoch <= last_epoch;
+  });
 }
 
 }  // namespace
@@ -92,6 +106,7 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
   // A commit before the join would raise the durable position, and could hide a rollback.
   if (has_joined()) {
     store_.allow_writes();
+    drop_copies_from_before_losses();
     const auto is_new_membership = [this](const pb::Group& group) {
       return group.epoch() > saved_epoch_ && find_member(group, own_id_) != nullptr;
     };
@@ -101,14 +116,36 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
     } else {
       save_timer_.start_no_later_than(loop_.now() + kSaveDelay);
     }
+  } else if (is_label_delayed_) {
+    delayed_label_end_epoch_ = map_->epoch();
   }
   callbacks_.on_adopted(has_server_changed);
+}
+
+void MapKeeper::drop_copies_from_before_losses() {
+  for (int index = 0; index < map_->groups_size(); ++index) {
+    const pb::Group& group = map_->groups(index);
+    if (group.accepted_loss_epoch() > saved_epoch_ &&
+        !needs_stored_writes(group, own_id_, delayed_label_end_epoch_) &&
+        has_extents(store_, index)) {
+      spdlog::warn(
+          "dropping a copy of group {} from before the data loss that was accepted in epoch {}",
+          index, group.accepted_loss_epoch());
+      store_.drop_group(index);
+    }
+  }
 }
 
 void MapKeeper::save_map() {
   save_timer_.cancel();
   saved_epoch_ = map_->epoch();
-  store_.set_label(map_->SerializeAsString());
+  pb::ClusterMap label_fields;
+  label_fields.set_saving_incarnation(incarnation_);
+  std::string label = map_->SerializeAsString();
+  if (label.size() + label_fields.ByteSizeLong() <= kMaxMapBytes) {
+    label_fields.AppendToString(&label);
+  }
+  store_.set_label(std::move(label));
   store_.wait_until_durable(
       lifetime_.guard([this, epoch = saved_epoch_] { durable_epoch_ = epoch; }));
 }
@@ -124,6 +161,10 @@ void MapKeeper::poll() {
               : saved.error());
       return;
     }
+    saved_epoch_ = saved->epoch();
+    is_label_delayed_ = saved->saving_incarnation() !=
+                        saved->servers(*find_server(*saved, server_name_)).incarnation();
+    saved->clear_saving_incarnation();
     offer_map(std::move(*saved));
   }
   read_map([this](const std::optional<Condition>&) {

@@ -67,6 +67,8 @@ class MapKeeper {
     int attempt_count = 0;
   };
 
+  /// A merge would otherwise restore their data in the holes that the loss has left.
+  void drop_copies_from_before_losses();
   void save_map();
   void poll();
   /// Passes the condition that etcd holds `get_map()`, or nothing if it may not.
@@ -84,6 +86,10 @@ class MapKeeper {
   const uint64_t incarnation_ = loop_.generate_random() | 1;
   std::optional<pb::ClusterMap> map_;
   Epoch saved_epoch_ = 0;
+  /// An earlier release may have stored writes of later group epochs than its saved map has.
+  bool is_label_delayed_ = true;
+  /// The last epoch in which such a release may have stored a write, or 0.
+  Epoch delayed_label_end_epoch_ = 0;
   Epoch durable_epoch_ = 0;
   ServerId own_id_ = 0;
   bool is_pool_confirmed_ = false;

@@ -115,7 +115,7 @@ TEST(LastCopy, AnImageFromBeforeAnAcceptedLossDoesNotReplaceZeros) {
   }
 }
 
-TEST(LastCopy, AMergeWithACopyFromBeforeAnAcceptedLossDoesNotReplaceZeros) {
+void check_merge_after_accepted_loss(bool zeroes_disk, bool restarts_old_server) {
   SimCluster cluster({.server_count = 5, .layout = {.group_count = 1}});
   SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
   ASSERT_TRUE(disk.write_range({0, kMiB}));
@@ -138,15 +138,34 @@ TEST(LastCopy, AMergeWithACopyFromBeforeAnAcceptedLossDoesNotReplaceZeros) {
   old_server.start();
   ASSERT_TRUE(cluster.wait_until([&] { return old_server.is_serving(); }));
   cluster.run_for(1s);
-  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB}));
+  if (zeroes_disk) {
+    ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB}));
+  }
 
   const std::vector<ServerId> members = list_copies();
   cluster.get_server(members[0]).crash();
   ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
   cluster.get_server(members[1]).crash();
+  if (restarts_old_server) {
+    old_server.restart();
+  }
   cluster.get_server(members[0]).start();
-  ASSERT_TRUE(disk.read_range({0, kMiB}));
+  // The history's check does not excuse the zeros that the loss has left.
+  ASSERT_TRUE(disk.read_range({0, zeroes_disk ? kMiB : kUnitBytes}));
+  EXPECT_EQ(old_server.get_role().get_store()->get_group_bytes(0), kUnitBytes);
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
+TEST(LastCopy, AMergeWithACopyFromBeforeAnAcceptedLossDoesNotReplaceZeros) {
+  check_merge_after_accepted_loss(/*zeroes_disk=*/true, /*restarts_old_server=*/false);
+}
+
+TEST(LastCopy, AMergeWithACopyFromBeforeAnAcceptedLossDoesNotFillHoles) {
+  check_merge_after_accepted_loss(/*zeroes_disk=*/false, /*restarts_old_server=*/false);
+}
+
+TEST(LastCopy, ARestartDropsNoWriteFromAfterAnAcceptedLoss) {
+  check_merge_after_accepted_loss(/*zeroes_disk=*/false, /*restarts_old_server=*/true);
 }
 
 /// The parameter tells whether the lost servers run again, with empty devices.

@@ -138,6 +138,8 @@ void check_merge_after_accepted_loss(bool zeroes_disk, bool restarts_old_server)
   old_server.start();
   ASSERT_TRUE(cluster.wait_until([&] { return old_server.is_serving(); }));
   cluster.run_for(1s);
+  // A server of an earlier release keeps its old copy.
+  EXPECT_TRUE(cluster.get_map().groups(0).needs_tombstones());
   if (zeroes_disk) {
     ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB}));
   }

@@ -15,7 +15,7 @@ from deployed_cluster import run_script, wait_until
 from printed_steps import follow_steps
 
 DOMAIN_XML = """<domain><name>vm</name><uuid>0b3ad6f2</uuid><devices><disk type="vhostuser">
-<source path="/run/flowdisk-libvirt/db.sock"><reconnect enabled="yes"/></source>
+<source path="/run/flowdisk-libvirt/db.sock"><reconnect enabled="yes" timeout="1"/></source>
 </disk></devices></domain>"""
 
 

@@ -120,39 +120,60 @@ std::vector<KeyOwner> find_replaced_etcd_owners(const KeyRegistry& registry) {
   return owners;
 }
 
-/// Removes the members that are among the `revoked`, or have no valid key.
-Result<> remove_etcd_members(const ClusterDirectory& output, const KeyRegistry& registry,
-                             const std::vector<KeyOwner>& revoked) {
+/// A repetition after a failure has neither the `previous` cluster file nor the option --reissue.
+void record_etcd_removals(const std::optional<ClusterConfig>& previous,
+                          const std::vector<KeyOwner>& reissued,
+                          const std::vector<KeyOwner>& removed, KeyRegistry& registry) {
+  const std::string role(get_role_name(NodeRole::kEtcd));
+  for (const KeyOwner& owner : reissued) {
+    if (owner.role == role) {
+      registry.reissued_etcd_members.insert(owner.name);
+    }
+  }
+  if (!previous) {
+    return;
+  }
+  for (const NodeEntry* member : previous->list_nodes(NodeRole::kEtcd)) {
+    const KeyOwner owner{role, member->name};
+    if (std::ranges::count(reissued, owner) > 0 || std::ranges::count(removed, owner) > 0) {
+      registry.etcd_peer_urls[member->name] = member->get_peer_endpoint().to_url();
+    }
+  }
+}
+
+/// Removes the members that are reissued, or have no valid key.
+Result<> remove_etcd_members(const ClusterDirectory& output, KeyRegistry& registry) {
   Result<> result;
   for (const auto& [owner, record] : registry.records) {
     if (owner.role != get_role_name(NodeRole::kEtcd) ||
-        (record.has_valid_key() && std::ranges::count(revoked, owner) == 0)) {
+        (record.has_valid_key() && !registry.reissued_etcd_members.contains(owner.name))) {
       continue;
     }
     try {
-      if (remove_revoked_etcd_member(load_client_config(output.get_client_file()), owner.name) &&
+      if (remove_revoked_etcd_member(load_client_config(output.get_client_file()), owner.name,
+                                     registry.etcd_peer_urls[owner.name]) &&
           record.has_valid_key()) {
         fmt::print("{}\n", format_etcd_rejoin_step(owner.name));
       }
+      registry.reissued_etcd_members.erase(owner.name);
+      registry.etcd_peer_urls.erase(owner.name);
     } catch (const Failure& failure) {
       result = make_error(ErrorCode::kUnavailable,
                           "stop {}, which replicates for as long as it runs with its old key: {}",
                           format_owners({owner}), failure.what());
     }
   }
+  save_key_registry(output.get_key_registry_file(), registry);
   return result;
 }
 
-/// A member among the `revoked` cannot confirm the list before its restart.
+/// A member among the `reissued` cannot confirm the list before its restart.
 Result<> send_etcd_revocations(const ClusterDirectory& output, const ClusterConfig& cluster,
-                               const std::vector<KeyOwner>& revoked) try {
+                               const std::set<std::string>& reissued) try {
   std::vector<const NodeEntry*> members = cluster.list_nodes(NodeRole::kEtcd);
   const std::string list =
       read_file(CredentialPaths(output.get_node_directory(members.front()->name)).etcd_revocations);
-  std::erase_if(members, [&](const NodeEntry* member) {
-    return std::ranges::count(revoked,
-                              KeyOwner{std::string(get_role_name(member->role)), member->name}) > 0;
-  });
+  std::erase_if(members, [&](const NodeEntry* member) { return reissued.contains(member->name); });
   publish_etcd_revocations(load_client_config(output.get_client_file()), list, members);
   return {};
 } catch (const Failure& failure) {
@@ -211,6 +232,7 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   if (pool) {
     adopt_minimums(pool->minimums, registry);
   }
+  record_etcd_removals(previous, revoked, removed, registry);
   for (const KeyOwner& owner : revoked) {
     registry.revoke_keys(owner, /*is_removed=*/false);
   }
@@ -254,8 +276,9 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   }
   if (registry.has_unsent_revocations) {
     if (!registry.list_revoked_etcd_certificates().empty()) {
-      const Result<> removal = remove_etcd_members(output, registry, revoked);
-      const Result<> published = send_etcd_revocations(output, cluster, revoked);
+      const std::set<std::string> reissued_members = registry.reissued_etcd_members;
+      const Result<> removal = remove_etcd_members(output, registry);
+      const Result<> published = send_etcd_revocations(output, cluster, reissued_members);
       sent = sent ? published : sent;
       sent = removal ? sent : removal;
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,10 @@ struct KeyRegistry {
   std::map<KeyOwner, KeyRecord> records;
   /// A `minimum_generation` has grown since the pool last confirmed them.
   bool has_unsent_revocations = false;
+  /// The names of the etcd members that have a new key, until they are removed from etcd.
+  std::set<std::string> reissued_etcd_members;
+  /// The peer URL of each reissued or deleted etcd member by name, until it is removed from etcd.
+  std::map<std::string, std::string> etcd_peer_urls;
 
   /// Revokes every key that `owner` has had.
   void revoke_keys(const KeyOwner& owner, bool is_removed);

@@ -68,10 +68,13 @@ void remove_etcd_member(const ClientConfig& admin, const std::string& name) {
   remove_member(client, admin, members, member.id);
 }
 
-bool remove_revoked_etcd_member(const ClientConfig& admin, const std::string& name) {
+bool remove_revoked_etcd_member(const ClientConfig& admin, const std::string& name,
+                                const std::string& peer_url) {
   HttpsClient client(CredentialPaths(admin.credentials_directory).get_etcd_files(), {});
   const EtcdMembers members = list_members(client, admin);
-  const auto entry = std::ranges::find(members, name, &EtcdMember::name);
+  const auto entry = std::ranges::find_if(members, [&](const EtcdMember& member) {
+    return member.name.empty() ? member.peer_url == peer_url : member.name == name;
+  });
   if (entry == members.end() || members.size() == 1) {
     return false;
   }

@@ -221,6 +221,22 @@ def test_reissued_etcd_members_join_again_in_turn(start_cluster):
     cluster.run("disk", "create", "later", size="1M")
 
 
+def test_retry_removes_a_reissued_etcd_member(start_cluster):
+    cluster = start_cluster(servers=2, hosts=0, managers=1, coordinators=0, etcd=3)
+    cluster.control("stop", "etcd-1")
+    assert "again, without --reissue" in generate(cluster, reissue="etcd-2", check=False).stderr
+    cluster.control("start", "etcd-1")
+    results = []
+
+    def try_generation():
+        results.append(generate(cluster, check=False))
+        return results[-1].returncode == 0
+
+    wait_until(try_generation, "'config generate' succeeds")
+    assert "".join(result.stdout for result in results).count("Stop etcd-2, install") == 1
+    wait_until(lambda: count_started_etcd_members(cluster) == 2, "etcd-2 is removed")
+
+
 def count_started_etcd_members(cluster):
     connection = http.client.HTTPConnection("etcd")
     context = load_etcd_context(cluster.directory / "clients/admin")

@@ -76,3 +76,16 @@ An independent review (model-labelled) of the changes from 6ca976f to the parent
 | `safety_rules_test.cc` | One rule is replaced, and one set-up reads on a second connection. Both must still fail without their rule. |
 | `RunsOverlappingWritesInArrivalOrder`, `TransferTheirDataInEveryQueue`, `ClosedConnectionLeavesTheRing*` | A read no longer runs beside an overlapping write (VM-26), and a closed writer loses its reads too. The assertions are as exact. |
 | The shared harnesses, `socket_guard_test.cc`, `space_test.cc`, the other scripts | They move code, follow a changed API or add variants. The timeout of a command in two harnesses rose from 150 to 200 s. |
+
+## A wrong variant of `transient_media_error_beside_torn_write.py`
+
+By the author of the replacement (model-labelled).
+
+`--flip-bit` damaged a write on A, gave B a blank device, and expected the older data. If A had written its sync mark, these stores equal those
+after an acknowledged write whose two copies are damaged. The older data would be [REPAIR-5](REPAIR-5-damaged-last-commit.md), so `EIO` is right.
+The variant did not wait for the mark. With that wait it gave `EIO`, also with `--control`; with the earlier mark restored it passed (one run each).
+
+| Replacement | What it requires |
+| --- | --- |
+| `--old-commit` | The original faults and expectation, on a commit that release 88abd4d wrote. The servers' logs show that the resolver runs. |
+| `--flip-bit` | It waits for the mark. B has a corrupt block and shows that the write was not acknowledged, so A's retained version must survive its media error. |

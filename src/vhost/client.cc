@@ -245,7 +245,7 @@ Result<> Client::set_log_base() {
     is_message_deferred_ = log.is_missing();
     log.set_bitmap(std::move(*bitmap));
   }
-  if (is_message_deferred_ && !log.mark_next_part()) {
+  if (is_message_deferred_ && !log.mark_next_part(*device_.get_state().memory)) {
     connection_->schedule_receive_turn();
     return {};
   }

@@ -296,6 +296,31 @@ TEST_F(LifeCycle, RestartDuringAMigrationMarksAllMemory) {
   EXPECT_THAT(take_dirty_pages(), SizeIs(guest.driver.get_options().memory_bytes / kLogPageBytes));
 }
 
+TEST_F(LifeCycle, RestartDuringAMigrationMarksNoAddressWithoutMemory) {
+  const uint64_t size = guest.driver.get_options().memory_bytes;
+  const size_t region_log_bytes = size / kLogPageBytes / 8;
+  const auto log = std::make_shared<sim::MemoryFile>(4 * region_log_bytes);
+  guest.front_end.start_log();
+  run_turns();
+  guest.front_end.filter_packet = [](sim::IpcPacket& packet) {
+    if (MessageType{std::to_integer<uint32_t>(packet.bytes[0])} == kSetLogBase) {
+      packet = sim::encode_message(kSetOwner, {});
+    }
+  };
+  restart_agent();
+  guest.front_end.filter_packet = [](sim::IpcPacket&) {};
+  guest.front_end.send_message(kAddMemoryRegion, {std::make_shared<sim::MemoryFile>(size)},
+                               uint64_t{0}, RegionDescription{2 * size, size});
+  guest.front_end.send_message(kSetLogBase, {log}, LogDescription{4 * region_log_bytes});
+  run_turns();
+  for (size_t index = 0; index < 4; ++index) {
+    EXPECT_EQ(
+        std::ranges::count(log->get_bytes().subspan(index * region_log_bytes, region_log_bytes),
+                           index % 2 == 0 ? std::byte{0xff} : std::byte{}),
+        region_log_bytes);
+  }
+}
+
 TEST_F(LifeCycle, TrafficClassAppliesToOpenAndLaterConnections) {
   agent->server.set_traffic_class(TrafficClass::kSurplus);
   const Guest later_guest(process, paths, {});

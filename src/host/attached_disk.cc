@@ -219,6 +219,7 @@ void AttachedDisk::set_reservation_share(double share) {
 }
 
 std::optional<FlowMeter::Sample> AttachedDisk::take_sample() {
+  store_writer_process();
   std::optional<FlowMeter::Sample> sample =
       pipeline_.take_sample(is_exclusive_, vhost_export_.find_space_wait_start());
   if (sample && get_attachment().has_shared_reservation()) {
@@ -487,6 +488,23 @@ void AttachedDisk::update_expected_clients() {
   expected_clients_.record_connections(
       nbd_export_.list_processes(/*includes_closed=*/true),
       clients_.get_writer() != nullptr || vhost_export_.get_connection_count() > 0);
+}
+
+std::string AttachedDisk::find_previous_writer_process() const {
+  return expected_clients_.find_writer(nbd_export_.list_processes(/*includes_closed=*/false));
+}
+
+void AttachedDisk::store_writer_process() {
+  const auto* writer = dynamic_cast<const nbd::Client*>(clients_.get_writer());
+  if (writer == nullptr && stored_.writer_process().empty()) {
+    return;
+  }
+  const std::string process =
+      writer != nullptr ? writer->get_process() : find_previous_writer_process();
+  if (process != stored_.writer_process()) {
+    stored_.set_writer_process(process);
+    context_.store.save_state_lazily();
+  }
 }
 
 void AttachedDisk::report_clients() {

@@ -53,11 +53,13 @@ class AttachedDisk {
     return !get_attachment().is_detaching() || get_client_count() > 0;
   }
   size_t get_connection_count() const { return pipeline_.get_connection_count(); }
-  /// These two are fields of `pb::ExportList::Export`.
+  /// These three are fields of `pb::ExportList::Export`.
   bool has_guest() const {
     const frontend::Client* writer = clients_.get_writer();
-    return vhost_export_.count_open_connections() > 0 || (writer != nullptr && writer->is_open());
+    return vhost_export_.count_open_connections() > 0 || (writer != nullptr && writer->is_open()) ||
+           !find_previous_writer_process().empty();
   }
+  std::string find_previous_writer_process() const;
   bool is_unconfirmed() const {
     return !is_exclusive_ && !stored_.is_fenced() && !get_attachment().is_standby() &&
            listen_error_.empty();
@@ -91,6 +93,7 @@ class AttachedDisk {
   void handle_drained();
   void handle_connection_count_changed();
   void update_expected_clients();
+  void store_writer_process();
   void report_clients();
   void request_ownership();
   Duration get_predecessor_lead() const;

@@ -108,6 +108,7 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
       const pb::StoredDisk& previous = disk.get_stored_state();
       stored.set_has_clients(previous.has_clients());
       *stored.mutable_client_processes() = previous.client_processes();
+      stored.set_writer_process(previous.writer_process());
       stored.set_export_name(previous.export_name());
       stored.set_export_generation(previous.export_generation());
     } else if (!attachment.is_migrating() || !disk.get_attachment().is_migrating()) {

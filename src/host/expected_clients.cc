@@ -15,7 +15,8 @@ ExpectedClients::ExpectedClients(HostContext& context, const pb::StoredDisk& sto
     : context_(context),
       on_expired_(std::move(on_expired)),
       has_clients_(stored.has_clients()),
-      processes_(stored.client_processes().begin(), stored.client_processes().end()) {}
+      processes_(stored.client_processes().begin(), stored.client_processes().end()),
+      writer_process_(stored.writer_process()) {}
 
 void ExpectedClients::start() {
   if (has_clients_) {
@@ -31,6 +32,13 @@ void ExpectedClients::record_connections(const std::set<std::string>& processes,
     processes_.clear();
     check_timer_.cancel();
   }
+  writer_process_ = has_guest ? "" : find_writer(processes);
+}
+
+std::string ExpectedClients::find_writer(const std::set<std::string>& connected_processes) const {
+  const bool is_client =
+      processes_.contains(writer_process_) || connected_processes.contains(writer_process_);
+  return is_client && context_.is_process_running(writer_process_) ? writer_process_ : "";
 }
 
 void ExpectedClients::check_processes() {

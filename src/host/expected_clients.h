@@ -19,6 +19,9 @@ class ExpectedClients {
   void record_connections(const std::set<std::string>& processes, bool has_guest);
   bool has_clients() const { return has_clients_; }
   const std::set<std::string>& get_processes() const { return processes_; }
+  /// Returns the process that had written, if it runs and is expected or in `connected_processes`.
+  /// Otherwise the result is empty.
+  std::string find_writer(const std::set<std::string>& connected_processes) const;
 
  private:
   void check_processes();
@@ -28,6 +31,8 @@ class ExpectedClients {
   bool has_clients_;
   /// An idle QEMU reconnects over NBD only for its next request, so these have no timeout.
   std::set<std::string> processes_;
+  /// Outlasts the reconnection, because a guest may then only read.
+  std::string writer_process_;
   Timer check_timer_{context_.loop, [this] { check_processes(); }};
 };
 

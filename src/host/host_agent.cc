@@ -73,6 +73,7 @@ class Agent final : public HostAgent {
                           !disk->get_stored_state().is_fenced());
       entry.set_is_unconfirmed(disk->is_unconfirmed());
       entry.set_has_guest(disk->has_guest());
+      entry.set_previous_writer_process(disk->find_previous_writer_process());
       entry.set_connection_count(disk->get_connection_count());
       entry.set_is_migrating(attachment.is_migrating() || attachment.is_standby());
     }

@@ -348,10 +348,11 @@ class NodeProcess {
     socket_guard_timer_->start_after(1s);
   }
 
-  bool has_guest(const std::string& disk) const {
-    return std::ranges::any_of(agent_->list_exports().exports(), [&](const auto& entry) {
-      return entry.disk_name() == disk && entry.has_guest();
-    });
+  /// Returns an empty entry if `disk` has no export.
+  pb::ExportList::Export find_export(const std::string& disk) const {
+    const pb::ExportList list = disk.empty() ? pb::ExportList() : agent_->list_exports();
+    const auto entry = std::ranges::find(list.exports(), disk, &pb::ExportList::Export::disk_name);
+    return entry != list.exports().end() ? *entry : pb::ExportList::Export();
   }
 
   bool admit_unix_client(const std::string& path, int socket) {
@@ -359,9 +360,10 @@ class NodeProcess {
     socklen_t size = sizeof(peer);
     getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
     const std::string disk = agent_ != nullptr ? agent_->find_disk_name(path) : "";
+    const pb::ExportList::Export entry = find_export(disk);
     const Result<> admitted = socket_guard_->admit_client(
         path, socket, peer, disk.empty() ? Path() : libvirt::get_pid_link_path(disk),
-        !disk.empty() && has_guest(disk));
+        entry.has_guest(), entry.previous_writer_process());
     if (!admitted && loop_->now() >= next_refusal_log_time_) {
       next_refusal_log_time_ = loop_->now() + 1s;
       spdlog::warn("{}", admitted.error().message);

@@ -92,7 +92,8 @@ void SocketGuard::remove_closed_clients() {
 }
 
 Result<> SocketGuard::admit_client(const Path& socket_path, int socket, const ucred& peer,
-                                   const Path& pid_link, bool has_guest) {
+                                   const Path& pid_link, bool has_guest,
+                                   const std::string& previous_writer_process) {
   const std::string export_name = socket_path.stem();
   std::vector<Client>& clients = clients_[export_name];
   std::erase_if(clients, std::mem_fn(&Client::is_closed));
@@ -105,16 +106,20 @@ Result<> SocketGuard::admit_client(const Path& socket_path, int socket, const uc
   const auto is_other_holder = [&](const Client& client) {
     return !is_peer(client.process) && (!client.is_trusted || counts_trusted_clients);
   };
+  const std::string process_name = identify_peer_process(socket);
+  // A trusted writer is not in `clients` until it reconnects.
+  const bool has_other_writer = counts_trusted_clients && !previous_writer_process.empty() &&
+                                previous_writer_process != process_name;
   const std::optional<pid_t> domain_process = find_domain_process(pid_link);
   const bool is_admitted =
       is_trusted ||
-      (domain_process ? is_peer(*domain_process) : std::ranges::none_of(clients, is_other_holder));
+      (domain_process ? is_peer(*domain_process)
+                      : !has_other_writer && std::ranges::none_of(clients, is_other_holder));
   if (is_admitted) {
     std::erase_if(clients, [&](const Client& client) {
       return client.socket == -1 && is_peer(client.process);
     });
-    clients.push_back(
-        {peer.pid, identify_peer_process(socket), is_trusted, socket, get_cookie(socket)});
+    clients.push_back({peer.pid, process_name, is_trusted, socket, get_cookie(socket)});
   }
   store_holder(export_name);
   if (is_admitted) {

@@ -21,9 +21,10 @@ class SocketGuard {
 
   /// Fails if the disk belongs to another process than `peer`. `socket` is accepted at
   /// `socket_path`, and stays the caller's. `pid_link` is a symbolic link to the PID file of the
-  /// disk's domain, if it exists. See `pb::ExportList::Export` for `has_guest`.
+  /// disk's domain, if it exists. See `pb::ExportList::Export` for the last two parameters.
   Result<> admit_client(const Path& socket_path, int socket, const ucred& peer,
-                        const Path& pid_link, bool has_guest);
+                        const Path& pid_link, bool has_guest,
+                        const std::string& previous_writer_process);
   /// Also removes their links.
   void remove_closed_clients();
 

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import socket
+import subprocess
 import tempfile
 import time
 import uuid
@@ -159,6 +160,28 @@ def test_domain_is_refused_while_another_vm_is_connected(cluster, directory, hos
         other_vm.connect(cluster.attach_disk("payments", protocol="vhost-user"))
         result = hosts[0].run_virsh("create", write_domain(directory), check=False)
     expect_refusal(result, "in use by another VM")
+
+
+def test_domain_is_refused_while_the_writer_of_an_earlier_agent_runs(cluster, directory, hosts):
+    uri = cluster.attach_disk("payments", protocol="nbd")
+    domain = write_domain(directory)
+    command = ["qemu-io", "-f", "raw", "-c", "write -P 7 4M 512", "-c", "sleep 600000", uri]
+    with subprocess.Popen(command) as writer, connect_nbd(uri) as reader:
+        try:
+            wait_until(lambda: reader.pread(512, 4 << 20) == b"\7" * 512, "the write completes")
+            # The agent stores the writer lazily.
+            time.sleep(2)
+            for _ in range(2):
+                cluster.control("stop", "host-0")
+                cluster.control("start", "host-0")
+                cluster.attach_disk("payments", protocol="nbd")
+            expect_refusal(
+                hosts[0].run_virsh("create", domain, check=False), "in use by another VM"
+            )
+        finally:
+            writer.kill()
+    # The reader's process still runs, and does not count.
+    hosts[0].run_virsh("create", domain)
 
 
 def test_saved_domain_is_restored_unless_it_was_fenced(cluster, directory, hosts):

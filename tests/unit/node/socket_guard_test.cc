@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "linux/file_descriptor.h"
+#include "linux/peer_process.h"
 
 namespace flowdisk {
 namespace {
@@ -25,7 +26,9 @@ class SocketGuardTest : public testing::Test {
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
     agent_sockets.emplace_back(ends[0]);
     client_sockets.emplace_back(ends[1]);
-    return guard->admit_client(path, ends[0], {.pid = process, .uid = user}, pid_link, has_guest)
+    return guard
+        ->admit_client(path, ends[0], {.pid = process, .uid = user}, pid_link, has_guest,
+                       previous_writer_process)
         .has_value();
   }
 
@@ -37,6 +40,7 @@ class SocketGuardTest : public testing::Test {
   const Path directory = Path(testing::TempDir()) / ("socket-guard-" + std::to_string(getpid()));
   const Path pid_link = directory / "disk.pid";
   bool has_guest = false;
+  std::string previous_writer_process;
   std::optional<SocketGuard> guard{std::in_place, kAgentUser, directory};
   std::deque<FileDescriptor> agent_sockets;
   std::deque<FileDescriptor> client_sockets;
@@ -85,6 +89,22 @@ TEST_F(SocketGuardTest, KeepsADiskForItsProcessAcrossRestarts) {
   EXPECT_TRUE(std::filesystem::is_empty(directory));
   restart_agent();
   EXPECT_TRUE(try_connection("a.1-1.sock", getpid() + 1));
+}
+
+TEST_F(SocketGuardTest, KeepsADiskForThePreviousWriter) {
+  has_guest = true;
+  previous_writer_process = "1:0";
+  EXPECT_FALSE(try_connection("a.sock", getpid()));
+  previous_writer_process = identify_peer_process(agent_sockets.back().get());
+  EXPECT_TRUE(try_connection("a.sock", getpid()));
+}
+
+TEST_F(SocketGuardTest, PreviousWriterDoesNotLockOutTheHolder) {
+  EXPECT_TRUE(try_connection("a.vblk", getpid()));
+  restart_agent();
+  has_guest = true;
+  previous_writer_process = "1:0";
+  EXPECT_TRUE(try_connection("a.vblk", getpid()));
 }
 
 TEST_F(SocketGuardTest, IgnoresAProcessThatHasExitedDuringARestart) {

@@ -40,7 +40,6 @@ class AllocationMap {
   void release_group(GroupId group) { held_groups_.erase(group); }
   /// The in-doubt repair of a group may fill any hole too.
   void set_repairing(GroupId group, bool is_repairing);
-  bool is_group_repairing(GroupId group) const { return repairing_groups_.contains(group); }
   /// Returns the location of a block status that examines as much as a server will from `offset`.
   static Striping::Location locate_query(GroupId group, uint64_t offset);
 

@@ -129,9 +129,9 @@ void ReplicatedSession::open_groups() {
       pool_, options_.disk, session_, allocation_map_,
       Replicator::Callbacks{.on_fenced = [this] { lose_disk(); },
                             .on_not_open = [this](ServerId server) { opener_->reopen(server); }});
-  deferred_repair_.emplace(pool_.loop, *replicator_);
-  space_gate_.emplace(pool_, *replicator_, allocation_map_, *deferred_repair_,
+  space_gate_.emplace(pool_, *replicator_, allocation_map_,
                       std::bind_front(&ReplicatedSession::fail_fragment, this));
+  deferred_repair_.emplace(pool_.loop, *replicator_);
   repair_.emplace(pool_, *replicator_, *deferred_repair_,
                   [this](GroupId group) { handle_group_repaired(group); });
   opener_.emplace(

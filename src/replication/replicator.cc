@@ -76,27 +76,6 @@ void Replicator::submit(Fragment fragment, bool is_repair) {
                                                 .generation = generation}));
 }
 
-void Replicator::submit_padding_read(Fragment read) {
-  start_transfer(
-      reads_.insert(reads_.end(), {.fragment = std::move(read), .is_padding_read = true}));
-}
-
-std::optional<std::vector<RangeData>> Replicator::list_pending_writes(
-    const Striping::Location& location) const {
-  std::vector<RangeData> pending_writes;
-  for (const Transfer& write : writes_) {
-    const auto [group, range] = write.fragment.location;
-    if (write.fragment.operation == Operation::kWrite && group == location.group &&
-        range.overlaps(location.range)) {
-      if (write.is_overwritten) {
-        return std::nullopt;
-      }
-      pending_writes.push_back({range, write.payload.data});
-    }
-  }
-  return pending_writes;
-}
-
 std::vector<Fragment> Replicator::abandon_fragments() {
   // The watermark must never pass an abandoned write.
   next_sequence_ = get_watermark();
@@ -298,7 +277,7 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
       status == IoStatus::kCorrupt && is_counted ? transfer->corruption_count + 1 : 0;
   if ((transfer->corruption_count ==
            (is_repair ? kMaxRepairCorruptionCount : kMaxCorruptionCount) ||
-       (status == IoStatus::kDisputed && is_repair) || transfer->is_padding_read) &&
+       (status == IoStatus::kDisputed && is_repair)) &&
       !changes_data(transfer->fragment.operation)) {
     auto on_done = std::move(transfer->fragment.on_done);
     reads_.erase(transfer);
@@ -333,7 +312,7 @@ void Replicator::retry_transfers() {
 
 void Replicator::complete_read(TransferHandle transfer, Buffer data) {
   // The data may be that of a write with one copy, which a failure could still undo.
-  if (!transfer->fragment.is_probe && !transfer->is_padding_read &&
+  if (!transfer->fragment.is_probe &&
       has_overlapping_write(transfer->fragment.location, next_sequence_) &&
       is_enforced(SafetyRule::kHoldReads)) {
     transfer->sequence = next_sequence_ - 1;
@@ -348,13 +327,7 @@ void Replicator::complete_read(TransferHandle transfer, Buffer data) {
 
 void Replicator::complete_write(TransferHandle transfer) {
   const GroupId group = transfer->fragment.location.group;
-  if (--group_write_counts_[group] > 0) {
-    for (auto earlier = writes_.begin(); earlier != transfer; ++earlier) {
-      const Striping::Location& other = earlier->fragment.location;
-      earlier->is_overwritten |=
-          other.group == group && other.range.overlaps(transfer->fragment.location.range);
-    }
-  }
+  --group_write_counts_[group];
   transfer->payload = {};
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);

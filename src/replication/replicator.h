@@ -12,11 +12,6 @@
 
 namespace flowdisk {
 
-struct RangeData {
-  ByteRange range;
-  Buffer data;
-};
-
 class Replicator {
  public:
   /// Neither may destroy the replicator.
@@ -34,13 +29,6 @@ class Replicator {
   /// of a disputed sector, or of one that no member can read now, fails with `IoResult::kDataLost`
   /// instead of waiting.
   void submit(Fragment fragment, bool is_repair = false);
-  /// Like `submit`, but `read` fails with `IoResult::kDataLost` at the first refusal, and does not
-  /// wait for the writes in flight.
-  void submit_padding_read(Fragment read);
-  /// Returns the writes in flight that overlap `location` and have data, in sequence order.
-  /// Returns nothing if a later write that is complete has replaced a part of one.
-  std::optional<std::vector<RangeData>> list_pending_writes(
-      const Striping::Location& location) const;
   /// Stops and returns the incomplete fragments. The replicator is unusable afterwards.
   std::vector<Fragment> abandon_fragments();
   bool is_idle() const { return writes_.empty() && reads_.empty() && held_reads_.empty(); }
@@ -72,9 +60,6 @@ class Replicator {
     /// Of a write. For a held read: the highest sequence that it waits for.
     uint64_t sequence = 0;
     uint8_t flags = 0;
-    bool is_padding_read = false;
-    /// A later write that overlaps this one is complete.
-    bool is_overwritten = false;
     /// For a query or zero: the group's generation in the allocation map at the start.
     uint64_t generation = 0;
     Epoch group_epoch = 0;

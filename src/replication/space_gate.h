@@ -1,14 +1,12 @@
 // Decides `ENOSPC` before a write gets its sequence. While a member of a group is full, only
 // requests that take no more space pass: overwrites, and zeroes over data. A write cannot be
 // refused later, so the gate also bounds the writes in flight to a server with little space.
-// It pads the overwrites, so that they add few extents.
 #pragma once
 
 #include <deque>
 #include <map>
 
-#include "replication/deferred_repair.h"
-#include "replication/write_padding.h"
+#include "replication/replicator.h"
 
 namespace flowdisk {
 
@@ -16,11 +14,10 @@ class SpaceGate {
  public:
   /// `on_failure` completes a fragment later, outside the call.
   SpaceGate(const PoolView& pool, Replicator& replicator, AllocationMap& allocation_map,
-            const DeferredRepair& deferred_repair, Callback<void(Fragment, IoResult)> on_failure)
+            Callback<void(Fragment, IoResult)> on_failure)
       : pool_(pool),
         replicator_(replicator),
         allocation_map_(allocation_map),
-        deferred_repair_(deferred_repair),
         on_failure_(std::move(on_failure)) {}
 
   /// Keeps the order of each group's writes.
@@ -34,11 +31,6 @@ class SpaceGate {
   bool has_credit(const Fragment& write) const;
   /// Passes on or fails `fragment` and returns true, or arranges a later `resume_group`.
   bool try_resolve(Fragment& fragment);
-  /// The same for a write that is known to change no allocation.
-  bool try_submit_overwrite(Fragment& write);
-  /// `write` is the first fragment of its group's queue when the reads complete.
-  void start_padding_reads(const Fragment& write, Padding padding);
-  void submit_writes(std::vector<Fragment> writes);
   void start_query(const Fragment& fragment, uint64_t offset);
   void resume_group(GroupId group);
   void retry_writes();
@@ -46,10 +38,9 @@ class SpaceGate {
   const PoolView& pool_;
   Replicator& replicator_;
   AllocationMap& allocation_map_;
-  const DeferredRepair& deferred_repair_;
   Callback<void(Fragment, IoResult)> on_failure_;
   std::map<GroupId, std::deque<Fragment>> queues_;
-  /// The groups whose first fragment waits for credit. That of any other awaits a query or read.
+  /// The groups whose first fragment waits for credit. That of any other has a query in flight.
   std::vector<GroupId> groups_without_credit_;
   Timer retry_timer_{pool_.loop, [this] { retry_writes(); }};
 };

@@ -5,6 +5,7 @@
 
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/stored_data.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/status_client.h"
 #include "simulation/storm_cluster.h"
@@ -90,6 +91,15 @@ TEST_F(Merge, ReplacesALastCopyWhoseReadHangs) {
   device.set_unreadable(offset);
   expect_service();
   device.set_unreadable(offset, false);
+}
+
+TEST_F(Merge, ReplacesALastCopyThatDropsRequests) {
+  miss_write();
+  restart_server(1);
+  cluster.get_server(0).frame_filter = [](const Identity& peer, const Frame& frame) {
+    return is_synchronization_scan(frame) ? kDropFrame : drop_io_request(peer, frame);
+  };
+  expect_unless_open_bug("FAIL-13", disk.read_range(kWholeDisk, 10s), testing::IsTrue());
 }
 
 TEST_F(Merge, AChainOfSubstitutesHoldsEveryWrite) {

@@ -151,6 +151,38 @@ TEST_P(UndetectedRollback, IsUndoneByThePartnersConfirmedVersions) {
 
 INSTANTIATE_TEST_SUITE_P(, UndetectedRollback, testing::Bool());
 
+TEST(OverwriteInFullPool, KeepsAnAdjacentWriteThatThePartnerRestores) {
+  constexpr ByteRange kFirstSector{0, kSectorBytes};
+  constexpr ByteRange kLastBlock{kMiB - kUnitBytes, kUnitBytes};
+  SimCluster cluster({.server_count = 3, .layout = {.group_count = 1}, .device_bytes = 32 * kMiB});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(disk.write_range({0, kMiB}));
+  ASSERT_FALSE(cluster.add_disk({.host = 1, .size_bytes = kGiB}).write_range({0, 32 * kMiB}));
+  cluster.run_for(2s);
+  // It is in doubt in the image, so the next session rewrites it.
+  ASSERT_TRUE(disk.write_range(kFirstSector));
+  const DeviceImage image = cluster.get_server(1).device.get_durable_image();
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(disk.write_range({kSectorBytes, kSectorBytes}));
+  // Confirms the previous write.
+  ASSERT_TRUE(disk.write_range(kLastBlock));
+  for (ServerNode* server : cluster.get_servers()) {
+    server->crash(CrashKind::kPowerLoss);
+  }
+  cluster.get_host(0).restart();
+  cluster.get_server(1).device.restore_image(image);
+  cluster.get_server(1).start();
+  cluster.get_server(2).start();
+  ASSERT_TRUE(disk.write_range(kLastBlock));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_TRUE(disk.write_range(kFirstSector));
+
+  cluster.get_server(0).start();
+  cluster.run_for(20s);
+  ASSERT_TRUE(disk.read_range({0, kUnitBytes}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 /// The parameter is the length of the write-zeroes. The host skips the holes of a long one.
 class ZeroingAfterRollback : public StaleStore, public testing::WithParamInterface<uint64_t> {};
 

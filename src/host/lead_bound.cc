@@ -44,7 +44,8 @@ void LeadBound::handle_saved(Duration saved_value, bool is_durable) {
   if (is_durable) {
     durable_value_ = std::max(durable_value_, std::min(saved_value, value_));
     on_raised_();
-  } else if (saved_value == value_) {
+  } else if (saved_value >= value_ && durable_value_ < value_) {
+    // A countdown may have lowered `value_` meanwhile. A higher `value_` has its own save pending.
     // The fallback costs a round trip to every server, so it covers all later requests too.
     value_ = std::max(value_, kLedgerWindow);
     fallback_(lifetime_.guard([this, value = value_] { handle_saved(value, true); }));

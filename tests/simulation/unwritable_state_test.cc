@@ -89,6 +89,25 @@ TEST_P(UnwritableState, LargeRequestsOfALimitedDiskKeepCompleting) {
   EXPECT_GE(measure_rate(cluster, disk, 10s), 0.85 * 200);
 }
 
+TEST_P(UnwritableState, ALargeRequestCompletesAfterTheWaitOfARestart) {
+  // The waits end at different times within a step of the countdown.
+  for (uint64_t length = 2 * kMiB; length < 2368 * kKiB; length += 32 * kKiB) {
+    ASSERT_TRUE(cluster.add_disk({.limit = 100})
+                    .get_client()
+                    .execute_request(RequestType::kWrite, {0, length}));
+  }
+  fail_writes();
+  host.restart();
+  cluster.record_failover("host-0 restarts");
+  for (const auto& disk : cluster.get_disks()) {
+    disk->get_client().submit_request(RequestType::kWrite, {0, 64 * kKiB});
+  }
+  cluster.run_for(10s);
+  for (const auto& disk : cluster.get_disks()) {
+    EXPECT_TRUE(disk->get_client().is_idle());
+  }
+}
+
 TEST_P(UnwritableState, SourceOfAMigrationRestartsWithItsOldOwnership) {
   SimDisk& disk = cluster.add_disk({.name = "vm", .limit = 500});
   DiskClient destination(cluster.get_client_environment(), disk.get_history(),

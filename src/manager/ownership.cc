@@ -89,6 +89,15 @@ bool MigrationArbiter::can_grant(const pb::DiskRecord* disk, const std::string& 
   if (disk == nullptr) {
     return false;
   }
+  if (needs_write_access(*disk, host, request)) {
+    // Until `host` has reported its current export, `request` may be that of an earlier one.
+    const pb::AttachmentStatus* reported = feed_.find_status(*disk, host);
+    const uint64_t generation = get_export_generation(*disk, host);
+    if (reported == nullptr ||
+        (reported->export_generation() != generation && reported->revision() < generation)) {
+      return false;
+    }
+  }
   if (disk->host() == host) {
     return needs_write_access(*disk, host, request);
   }

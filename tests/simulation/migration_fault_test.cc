@@ -93,6 +93,38 @@ TEST_F(MigrationFault, SourceCannotWriteAfterTheDestinationAcrossRestarts) {
   EXPECT_TRUE(write_sector(*source));
 }
 
+TEST_F(MigrationFault, AnAbortDuringTheWaitOfALimitAddsNoSecondWait) {
+  attach_both_hosts(/*limit=*/50);
+  ASSERT_TRUE(read_sector(*destination));
+  cluster.get_host(1).crash();
+  submit_source_write();
+  cluster.run_for(200ms);
+  cluster.get_host(1).start();
+  destination->submit_request(RequestType::kRead, kSector);
+  cluster.run_for(700ms);
+  destination->close();
+  call_api_checked(cluster, "POST", "/v1/disks/vm/detach", {{"host", "host-1"}, {"force", true}});
+  const bool has_completed = write_sector(*source);
+  EXPECT_TRUE(write_sector(*source));
+  expect_unless_open_bug("MOVE-18", has_completed, testing::IsTrue());
+}
+
+TEST_F(MigrationFault, AWriteOfAnEndedExportGivesItsSuccessorNoWriteAccess) {
+  attach_both_hosts();
+  cluster.get_host(1).frame_filter = [](const Identity& peer, const Frame&) {
+    return peer.role == Role::kManager ? 800ms : kDeliverFrame;
+  };
+  cluster.call_api("POST", "/v1/disks/vm/detach", {{"host", "host-1"}, {"force", true}}, 100ms);
+  cluster.call_api("POST", "/v1/disks/vm/attach", {{"host", "host-1"}, {"migrate", true}}, 100ms);
+  destination->mark_deposed();
+  destination->submit_request(RequestType::kWrite, kSector);
+  cluster.run_for(100ms);
+  destination->close();
+  cluster.get_host(1).frame_filter = nullptr;
+  cluster.run_for(3s);
+  EXPECT_TRUE(write_sector(*source));
+}
+
 TEST_F(MigrationFault, SourceThatMissesTheWholeMigrationRepeatsNoWrite) {
   disk = &cluster.add_disk({.name = "vm"});
   source = &disk->get_client();

@@ -50,14 +50,6 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
   `Client::set_log_base` on the next connection marks all memory. The window is QEMU's `reconnect` time. **Same mistake (read only):** any close by the agent, and the whole outage of an agent of 88abd4d, as in the upgrade.
 - **Fix:** while logging is enabled, pass the connection to the next agent, or keep it until QEMU stops the device or ends the logging. Restore the warning, also in the upgrade steps.
 
-## QOS-26: Padding reads in a full pool break reservations
-- **Found by:** an independent test of the store (model-labelled).
-- **Runs:** 3 of 3 at 83 to 85% reserved: two writers of 512 B and a reader got 79 to 81% of their reservations (P5), with the cause `overcommitted`. Unaligned writes of 8 KiB gave 47%.
-  88abd4d, and a pool below its data limit, gave at least 106%.
-- **Cause:** a regression from SPACE-8. `SpaceGate::start_padding_reads` (src/replication/space_gate.cc) gives its reads the write's deadline. Neither they nor the padded length count
-  against the disk's reservation or in `capacity_iops`, so a write of 2 device units takes up to 6.
-- **Fix:** count these units in the disk's reported load, or pad only while a server is near its capacity, and not already at the data limit.
-
 ## ADMIN-37: A deleted etcd member that has never run stays a voter
 - **Found by:** an independent test of the store (model-labelled).
 - **Runs:** 4 of 4: `config generate` succeeded and printed only `Stop etcd-3`, and one failure of the other three members ended the quorum (O24). A member that had run was removed.

@@ -64,3 +64,9 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
 - **Cause:** a server of the healthy rack is evicted with "its network is too slow: 8 units/s". Which probes gave that value is not traced. The faulty rack then has last full copies,
   and `is_replaceable` (src/server/failure_detection.cc) keeps its servers. `drop_report_time_` (src/server/peer_monitor.cc) evicts a second healthy server.
 - **Fix:** a server that most hosts reach with large echoes ignores such reports, and lost probes do not count as slowness.
+
+## VM-41: A domain that stops just after etcd lost its quorum does not start again on its host
+- **Found by:** an independent test of the host agent (model-labelled).
+- **Runs:** 3 of 3: the hook fails with "no leading manager answered" (C14, C15). A stop 20 s after the loss held, and so did 88abd4d (1 run each).
+- **Cause (read, not traced):** the leader sends `is_detaching` (MOVE-8), cannot commit, and steps down. The agent must keep the flag, because the commit may still apply.
+- **Fix (not tried):** confirm the quorum before `begin_detachment`. A loss between that check and the commit would still block the start.

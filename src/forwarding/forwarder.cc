@@ -156,7 +156,7 @@ void Forwarder::handle_host_frame(Relay& relay, Frame& frame) {
     }
     if (message.has_overdue_report()) {
       gate_.get_scheduler().mark_overdue(message.overdue_report().disk(),
-                                         message.overdue_report().group());
+                                         message.overdue_report().group(), loop_.now());
     }
   }
   relay.server.channel->send(frame.type, frame.body, frame.payload);

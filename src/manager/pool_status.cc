@@ -10,6 +10,7 @@
 #include "manager/rollback_report.h"
 #include "placement/machines.h"
 #include "placement/merge.h"
+#include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
 namespace {
@@ -197,6 +198,9 @@ std::string find_server_problem(const LeaderState& state, ServerId server) {
   const pb::ServerEntry& entry = state.pool.get_map().servers(server);
   if (!entry.is_up()) {
     return fmt::format("is down ({})", entry.down_reason());
+  }
+  if (is_departing(entry)) {
+    return fmt::format("is leaving its groups ({})", entry.down_reason());
   }
   if (entry.store_id() == 0) {
     return "has not joined yet";

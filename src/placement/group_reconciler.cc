@@ -8,6 +8,7 @@
 #include "placement/merge.h"
 #include "placement/partition.h"
 #include "placement/unused_epoch.h"
+#include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
 namespace {
@@ -52,10 +53,30 @@ Overlap find_least_overlap(const pb::ClusterMap& map, const pb::Group& group, Se
   return overlap;
 }
 
-/// Removes the members that are not home servers and that two complete copies do not need.
+std::vector<ServerId> exclude_departing(const pb::ClusterMap& map, std::vector<ServerId> servers) {
+  std::erase_if(servers, [&](ServerId server) { return is_departing(map.servers(server)); });
+  return servers;
+}
+
+/// Returns true if a pair with `overlap` is on one machine, and the group's members are not.
+bool loses_machine(const pb::ClusterMap& map, const pb::Group& group, Overlap overlap) {
+  return overlap >= Overlap::kMachine && !is_on_one_machine(map, group);
+}
+
+/// Removes the members that depart or are not home servers, and that two complete copies do not
+/// need. Requires that all members are up.
 void remove_surplus_members(const pb::ClusterMap& map, pb::Group& group) {
-  if (count_live_copies(map, group) < 2) {
+  const auto is_lasting_copy = [&](const pb::Member& member) {
+    return member.state() == pb::Member::COMPLETE && !is_departing(map.servers(member.server()));
+  };
+  if (std::ranges::count_if(group.members(), is_lasting_copy) < 2) {
     return;
+  }
+  for (const ServerId server : list_members(group)) {
+    if (is_departing(map.servers(server)) &&
+        !loses_machine(map, group, find_least_overlap(map, group, server))) {
+      remove_members(group, [&](const pb::Member& member) { return member.server() == server; });
+    }
   }
   remove_members(group, [&](const pb::Member& member) {
     return !is_home_server(group, member.server()) && member.state() != pb::Member::COMPLETE;
@@ -94,7 +115,8 @@ void remove_partitioned_partial_copies(const pb::ClusterMap& map, pb::Group& gro
 
 void add_home_servers(const pb::ClusterMap& map, pb::Group& group) {
   for (const ServerId server : group.home_servers()) {
-    if (!is_partitioned_from_group(map, group, server)) {
+    const bool is_excluded = is_departing(map.servers(server)) && has_live_full_copy(map, group);
+    if (!is_excluded && !is_partitioned_from_group(map, group, server)) {
       add_backfilling_members(map, group, {server});
     }
   }
@@ -150,6 +172,26 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   add_home_servers(map, group);
 }
 
+/// Adds a member beside a departing one, once the group's only other member is complete.
+void add_replacement(const pb::ClusterMap& map, pb::Group& group, PlacementLoad& load) {
+  const std::vector<ServerId> others = exclude_departing(map, list_members(group));
+  if (others.size() != 1 || find_member(group, others[0])->state() != pb::Member::COMPLETE) {
+    return;
+  }
+  const std::optional<ServerId> replacement = load.choose_partner(others[0], [&](ServerId server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    return entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE && !is_departing(entry) &&
+           std::ranges::none_of(group.members(), [&](const pb::Member& member) {
+             return are_partitioned(map, member.server(), server);
+           });
+  });
+  if (replacement && !loses_machine(map, group, get_overlap(map, others[0], *replacement))) {
+    load.add_group(list_members(group), -1);
+    add_backfilling_members(map, group, {*replacement});
+    load.add_group(list_members(group));
+  }
+}
+
 /// Returns true while a server may still offer writes that the complete members lack. Any server
 /// that is down may return as a member, and a member offers its writes before it is complete.
 /// A copy from before an accepted loss offers nothing, but may join a merge at any later time.
@@ -161,7 +203,11 @@ bool may_restore_writes(const pb::ClusterMap& map, const pb::Group& group) {
 void add_substitutes(pb::ClusterMap& map) {
   PlacementLoad load = count_members(map);
   for (pb::Group& group : *map.mutable_groups()) {
-    if (group.members_size() > 1 || !has_live_full_copy(map, group)) {
+    if (!has_live_full_copy(map, group)) {
+      continue;
+    }
+    if (group.members_size() > 1) {
+      add_replacement(map, group, load);
       continue;
     }
     const ServerId survivor = group.members(0).server();
@@ -169,10 +215,11 @@ void add_substitutes(pb::ClusterMap& map) {
       return map.servers(server).is_up() && !are_partitioned(map, survivor, server);
     };
     std::optional<ServerId> substitute = load.choose_partner(survivor, [&](ServerId server) {
-      return is_usable(server) && map.servers(server).mode() == pb::ServerEntry::ACTIVE;
+      return is_usable(server) && map.servers(server).mode() == pb::ServerEntry::ACTIVE &&
+             !is_departing(map.servers(server));
     });
     if (!substitute) {
-      // A draining server is better than no second copy.
+      // A draining or departing server is better than no second copy.
       substitute = load.choose_partner(survivor, is_usable);
     }
     if (substitute) {

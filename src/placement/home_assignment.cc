@@ -165,8 +165,9 @@ PlacementLoad::PlacementLoad(const pb::ClusterMap& map)
       pair_counts_(server_count_ * server_count_),
       is_on_slow_machine_(server_count_) {
   for (ServerId evicted = 0; evicted < server_count_; ++evicted) {
-    for (ServerId server = 0; server < server_count_ && is_out_voluntarily(map.servers(evicted));
-         ++server) {
+    const bool is_slow =
+        is_out_voluntarily(map.servers(evicted)) || is_departing(map.servers(evicted));
+    for (ServerId server = 0; server < server_count_ && is_slow; ++server) {
       is_on_slow_machine_[server] =
           is_on_slow_machine_[server] || share_machine(map, evicted, server);
     }

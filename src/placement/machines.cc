@@ -40,6 +40,12 @@ bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second) {
          addresses.end();
 }
 
+bool is_on_one_machine(const pb::ClusterMap& map, const pb::Group& group) {
+  return std::ranges::all_of(group.members(), [&](const pb::Member& member) {
+    return share_machine(map, member.server(), group.members(0).server());
+  });
+}
+
 std::string get_normalized_domain(const pb::ServerEntry& server) {
   return absl::AsciiStrToLower(absl::StripAsciiWhitespace(server.failure_domain()));
 }

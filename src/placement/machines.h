@@ -15,6 +15,7 @@ enum class Overlap : uint8_t { kNone, kDomain, kMachine, kMachineAndDomain, kSam
 
 /// Returns true for the same server too.
 bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second);
+bool is_on_one_machine(const pb::ClusterMap& map, const pb::Group& group);
 /// Returns the server's failure domain in lower case and without surrounding white space. Another
 /// spelling is more likely a mistake than another domain.
 std::string get_normalized_domain(const pb::ServerEntry& server);

@@ -42,6 +42,10 @@ Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
          (1 << (std::clamp(entry.eviction_count(), 1U, kMaxRejoinDoublings + 1) - 1));
 }
 
+Duration compute_trial_delay(const pb::ServerEntry& entry) {
+  return kTrialDelayFactor * compute_rejoin_delay(entry);
+}
+
 /// A process that the map does not lead to would only depose the one that has replaced it.
 Result<> check_addresses(const pb::ServerEntry& entry, const std::vector<std::string>& addresses) {
   if (addresses.empty() ||
@@ -93,9 +97,10 @@ void Membership::review() {
   }
   review_partition();
   const bool needs_read = review_contest();
-  if (is_proposing_ || !(is_up ? needs_read || !list_evictions().empty() ||
-                                     has_partition_shrunk() || should_refresh()
-                               : should_join())) {
+  if (is_proposing_ ||
+      !(is_up ? needs_read || !list_evictions().empty() || has_partition_shrunk() ||
+                    compute_departure() || should_refresh()
+              : should_join())) {
     return;
   }
   is_proposing_ = true;
@@ -146,6 +151,9 @@ std::optional<pb::ClusterMap> Membership::compute_next_map() {
                                    list_remaining_unreachable_servers());
   }
   if (evictions.empty()) {
+    if (std::optional<pb::ClusterMap> next = compute_departure()) {
+      return next;
+    }
     return should_refresh() ? compute_refresh() : std::nullopt;
   }
   for (const Eviction& eviction : evictions) {
@@ -201,9 +209,8 @@ bool Membership::should_join() const {
 
 bool Membership::has_regained_speed() const {
   return !needs_probation() &&
-         (speed_.has_proved_recovery() ||
-          context_.loop.now() - stable_since_ >=
-              kTrialDelayFactor * compute_rejoin_delay(context_.maps.get_own_entry()));
+         (speed_.has_proved_recovery() || context_.loop.now() - stable_since_ >=
+                                              compute_trial_delay(context_.maps.get_own_entry()));
 }
 
 bool Membership::has_full_substitute() const {
@@ -352,8 +359,8 @@ std::vector<Eviction> Membership::list_evictions() const {
   return evictions.empty() ? choose_voluntary_eviction() : evictions;
 }
 
-std::vector<Eviction> Membership::choose_voluntary_eviction() const {
-  const std::vector<ServerId> peers = monitor_.list_up_peers();
+std::vector<ServerId> Membership::list_peers_if_all_healthy() const {
+  std::vector<ServerId> peers = monitor_.list_up_peers();
   // A silent peer may be about to fail, and take other copies with it.
   if (!std::ranges::all_of(peers, [&](ServerId peer) {
         return monitor_.is_responsive(peer) &&
@@ -361,8 +368,38 @@ std::vector<Eviction> Membership::choose_voluntary_eviction() const {
       })) {
     return {};
   }
-  for (const ServerId peer : peers) {
-    const std::string& reason = monitor_.get_peer(peer).reply.slowness();
+  return peers;
+}
+
+const std::string& Membership::get_slowness(ServerId peer) const {
+  // A departing server has less load, and may no longer look slow.
+  const pb::ServerEntry& entry = context_.maps.get_map().servers(peer);
+  return is_departing(entry) ? entry.down_reason() : monitor_.get_peer(peer).reply.slowness();
+}
+
+std::optional<pb::ClusterMap> Membership::compute_departure() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  // Without load, a slow link or CPU looks healthy, so the end of a departure is a trial.
+  if (const pb::ServerEntry& entry = context_.maps.get_own_entry();
+      is_departing(entry) &&
+      speed_.get_slow_time() < context_.loop.now() - compute_trial_delay(entry)) {
+    return update_departure(map, context_.maps.get_own_id(), "", list_spaces());
+  }
+  for (const ServerId peer : list_peers_if_all_healthy()) {
+    const std::string& reason = get_slowness(peer);
+    if (reason.empty()) {
+      continue;
+    }
+    if (std::optional<pb::ClusterMap> next = update_departure(map, peer, reason, list_spaces())) {
+      return next;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Eviction> Membership::choose_voluntary_eviction() const {
+  for (const ServerId peer : list_peers_if_all_healthy()) {
+    const std::string& reason = get_slowness(peer);
     if (!reason.empty() && can_evict_voluntarily(context_.maps.get_map(), peer, list_spaces())) {
       return {{.server = peer, .reason = reason, .is_voluntary = true}};
     }

@@ -56,6 +56,12 @@ class Membership {
   /// Updates `contest_`. Returns true if it is time to check that etcd answers.
   bool review_contest();
   std::vector<Eviction> list_evictions() const;
+  /// Lists the peers that are up, or none while one is silent or has a device problem.
+  std::vector<ServerId> list_peers_if_all_healthy() const;
+  /// Returns why `peer` is too slow, or an empty string.
+  const std::string& get_slowness(ServerId peer) const;
+  /// See `update_departure`.
+  std::optional<pb::ClusterMap> compute_departure() const;
   /// Returns one server at most.
   std::vector<Eviction> choose_voluntary_eviction() const;
   bool should_refresh() const;

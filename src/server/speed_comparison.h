@@ -20,6 +20,8 @@ struct Slowness {
   std::string reason;
   /// How much longer it must have been present than absent before the server is evicted.
   Duration confirmation_time{};
+  /// The cause is the device, whose recovery the probes and the probation show without load.
+  bool is_device = false;
 };
 
 /// Returns the median of each field. Requires a report.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "placement/machines.h"
+#include "placement/voluntary_eviction.h"
 #include "server/failure_detection.h"
 #include "server/speed_comparison.h"
 
@@ -52,6 +53,7 @@ void SpeedMonitor::run_round() {
     monitor_.set_dropping_peer(std::nullopt);
   }
   const bool is_slow = compare_speed(peers);
+  context_.device.set_awaiting_eviction(is_departing(context_.maps.get_own_entry()));
   slow_time_ = is_slow ? now : slow_time_;
   // Without load, the device's capacity would be measured only every 5 s.
   if (is_slow && !context_.maps.is_up() && capacity_time_ <= now - kIdleProbeInterval) {
@@ -151,20 +153,24 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     reports.push_back(&monitor_.get_peer(peer).reply.speed());
   }
   const pb::SpeedReport median = compute_median_speed(reports);
-  if (!context_.maps.is_up()) {
-    // A capacity that was measured during starvation says nothing about the device.
-    if (std::exchange(was_starved_, is_starved(report.speed(), median)) && !was_starved_) {
-      context_.device.measure_capacity([] {});
-    }
-    return is_still_slow(report.speed(), median, peak_capacity_);
-  }
   std::optional<Slowness> slowness =
       diagnose_starvation(report.speed(), median, meter_.get_cpu_share());
+  if (!context_.maps.is_up()) {
+    has_inherited_eviction_ |=
+        !context_.maps.has_joined() && is_out_voluntarily(context_.maps.get_own_entry());
+    // A capacity that was measured during starvation says nothing about the device.
+    if (std::exchange(was_starved_, slowness || is_starved(report.speed(), median)) &&
+        !was_starved_) {
+      context_.device.measure_capacity([] {});
+    }
+    return slowness || is_still_slow(report.speed(), median, peak_capacity_);
+  }
   if (!slowness) {
     slowness = diagnose_slowness(report.speed(), median, peak_capacity_);
   }
   if (!slowness) {
-    return false;
+    return is_departing(context_.maps.get_own_entry()) &&
+           is_still_slow(report.speed(), median, peak_capacity_);
   }
   // One pause of this process is one observation.
   evidence_ = std::min(evidence + std::min(elapsed, 2 * kPeerHeartbeatInterval),
@@ -176,6 +182,10 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
           slowness->reason, report.speed().ShortDebugString(), median.ShortDebugString());
     }
     report.set_slowness(slowness->reason);
+    was_device_slow_ = slowness->is_device;
+    if (was_device_slow_ && has_inherited_eviction_) {
+      peak_capacity_ = std::max(peak_capacity_, median.device_capacity());
+    }
   }
   return true;
 }

@@ -21,9 +21,10 @@ class SpeedMonitor {
   /// Returns when this server was last much slower than its peers. Without load, only a slow device
   /// or a long delay shows.
   Time get_slow_time() const { return slow_time_; }
-  /// Returns true if the network and CPU have been as fast as ever since `get_slow_time()`.
+  /// Returns true if the device was the cause, which the probation tests, or if the
+  /// network and CPU have been as fast as ever since `get_slow_time()`.
   bool has_proved_recovery() const {
-    return meter_.get_network_probe().get_fast_reply_time() > slow_time_;
+    return was_device_slow_ || meter_.get_network_probe().get_fast_reply_time() > slow_time_;
   }
   /// Returns true if large packets are being lost, and this server's network may be the cause.
   bool is_network_suspect() const { return is_network_suspect_; }
@@ -55,6 +56,11 @@ class SpeedMonitor {
   std::optional<NetworkProbe> successor_probe_;
   Time successor_probe_time_ = Time::min();
   double peak_capacity_ = 0;
+  /// `Slowness::is_device` of the latest request for an eviction.
+  bool was_device_slow_ = false;
+  /// This process has been out for slowness that it did not find itself, so `peak_capacity_` may be
+  /// the speed of a degraded device.
+  bool has_inherited_eviction_ = false;
   /// Of the latest round in which this server's probes were answered.
   Time answered_time_ = context_.loop.now();
   bool is_network_suspect_ = false;

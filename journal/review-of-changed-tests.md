@@ -4,18 +4,17 @@ An independent review (model-labelled) of commit 940cf46, against 88abd4d and, f
 
 ## Weakened
 
-The first eight passed at 88abd4d and are now expected to fail: a miss of the bound only skips the test. Seeds 2 and 3 and the other
-assertions do not replace that bound. [The journal](QOS-12-to-16-bounds-that-depend-on-the-seed.md) has their results at 88abd4d.
+Eight tests of rates passed at 88abd4d and then accepted any miss of [their bound](QOS-12-to-16-bounds-that-depend-on-the-seed.md). Those of QOS-17 and QOS-19 assert it
+again. The others remain weaker than at 88abd4d. Unrelated commits move their misses between seeds, so no bound is tied to one seed: QOS-14's third went from 2.48 to 3.92 s.
 
-| Check | What it no longer catches | How to restore it |
-| --- | --- | --- |
-| `SlowServerCase`, CPU at 20% (QOS-17) | Any number of missed windows. It now misses 336, at the seed that passed. | Fix the cause. Until then, fail above 336. |
-| `SlowQosSlowMachine.ThatLosesHalfOfItsThroughputInAStormKeepsReservations` (QOS-18) | The same. It now misses 2, at the seed that passed. | Fix the cause. Until then, fail above 2 or below a share of 0.99. |
-| `SlowServerCase/device20`, now `SlowServerDevice` (QOS-12) | Any number of missed windows. All three seeds held at 88abd4d. | Assert the bound at each seed that holds, and cap the others. |
-| `SlowSkew.AHotStripeCostsOnlyItsOwnDisk` (QOS-13) | Any number of the neighbors' misses. All three seeds held at 88abd4d. | The same. |
-| `SlowQosReservation.DuringRebuild`, now `SlowQosRebuild` (QOS-16) | Any loss of utilization: the enforced minimum fell from 0.93 to 0. All three seeds held at 88abd4d. | The same, with a minimum just below the measured value. |
-| `SlowRedirection.SurvivesTheLossOfAServerACoordinatorAndTheLeaderAtOnce` (QOS-14) | A stall of 2.5 to 10 s, also at the original seed. | Assert 2.5 s at each seed that holds, and cap the others. |
-| `SlowOverlappingFaults.ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringARebuild` (QOS-15) | A latency of 4 to 10 s. That includes the 5 s without `kIoFlagAhead`, for which the test exists. | Assert 4 s at each seed that holds. |
+| Bug | Original bound | Required at one of three seeds | Required at every seed | Worst measured |
+| --- | --- | --- | --- | --- |
+| QOS-12 | no missed window | that bound | at most 72 windows | 6 |
+| QOS-13 | no neighbor misses | that bound | at most 10% of their windows | 5% |
+| QOS-14 | stall under 2.5 s | that bound | under 4.5 s | 3.9 s |
+| QOS-15 | latency under 4 s | that bound | under 6 s | 4.9 s |
+| QOS-16 | utilization of 93% | | 91% | 92.2% |
+| QOS-18 | no missed window | | at most 5% of the windows, none below 95% | 2.7%, 97.6% |
 
 ## Weakened, and since restored
 

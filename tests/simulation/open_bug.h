@@ -21,4 +21,13 @@ void expect_unless_open_bug(std::string_view bug_id, const Value& value, const M
   }
 }
 
+/// The same for the `values` of several seeds. Any change of a message moves the bug to other
+/// seeds, so `matcher` must hold at one seed at least, and `cap` at all.
+template <typename Values, typename Matcher, typename CapMatcher>
+void expect_seeds_unless_open_bug(std::string_view bug_id, const Values& values,
+                                  const Matcher& matcher, const CapMatcher& cap) {
+  EXPECT_THAT(values, testing::AllOf(testing::Contains(matcher), testing::Each(cap)));
+  expect_unless_open_bug(bug_id, values, testing::Each(matcher));
+}
+
 }  // namespace flowdisk::sim

@@ -192,6 +192,8 @@ TEST_F(SlowQosSlowMachine, ThatLosesHalfOfItsThroughputInAStormKeepsReservations
   EXPECT_GE(result.utilization, 0.95 * 30 / 32);
   const std::vector<std::string> violations = pool.finish_and_list_violations();
   EXPECT_THAT(violations, testing::Each(testing::HasSubstr("windows miss the reservation")));
+  EXPECT_LE(result.missed_count, result.window_count / 20);
+  EXPECT_GE(result.lowest_ratio, 0.95);
   expect_unless_open_bug("QOS-18", violations, testing::IsEmpty());
 }
 

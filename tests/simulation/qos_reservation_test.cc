@@ -103,6 +103,7 @@ TEST_P(SlowQosRebuild, KeepsTheReservations) {
   pool.expect_promises(period, 0);
   EXPECT_TRUE(pool.wait_until_replicated());
   // The rebuild takes half of the surplus, which does not count as utilization.
+  EXPECT_GE(utilization, 0.91);
   expect_unless_open_bug("QOS-16", utilization, testing::Ge(0.93));
 }
 

@@ -146,7 +146,7 @@ TEST(SlowRedirection, SurvivesTheLossOfAServerACoordinatorAndTheLeaderAtOnce) {
     cluster.run_for(18s);
     stall_seconds.push_back(cluster.expect_promises_held(10s));
   }
-  expect_unless_open_bug("QOS-14", stall_seconds, testing::Each(testing::Lt(2.5)));
+  expect_seeds_unless_open_bug("QOS-14", stall_seconds, testing::Lt(2.5), testing::Lt(4.5));
 }
 
 }  // namespace

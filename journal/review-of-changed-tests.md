@@ -16,6 +16,9 @@ again. The others remain weaker than at 88abd4d. Unrelated commits move their mi
 | QOS-16 | utilization of 93% | | 91% | 92.2% |
 | QOS-18 | no missed window | | at most 5% of the windows, none below 95% | 2.7%, 97.6% |
 
+The fix of [QOS-3](QOS-3-overdue-requests-beyond-the-surplus.md) later weakened `SlowQosStall.ManyBackupsInASmallSurplusThroughARebuild`, without an independent review.
+Misses of up to 1% of its windows, none below 98%, are the expected failure QOS-20.
+
 ## Weakened, and since restored
 
 | Check | What it had stopped catching | Now |

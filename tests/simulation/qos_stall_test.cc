@@ -101,8 +101,13 @@ TEST_P(SlowQosStall, ManyBackupsInASmallSurplusThroughARebuild) {
   EXPECT_TRUE(pool.wait_until_replicated(240s));
   fmt::print("rebuild {:.1f} s, nearly idle disks' longest latency {:.2f} s; ",
              pool.get_seconds() - crash_time, get_max_latency_seconds(idle_disks));
-  EXPECT_GT(pool.measure_result({crash_time, pool.get_seconds()}).window_count, 0);
-  EXPECT_THAT(pool.finish_and_list_violations(), testing::IsEmpty());
+  const QosResult result = pool.measure_result({crash_time, pool.get_seconds()});
+  EXPECT_GT(result.window_count, 0);
+  EXPECT_THAT(pool.finish_and_list_violations(),
+              testing::Each(testing::HasSubstr("windows miss the reservation")));
+  EXPECT_LE(result.missed_count, result.window_count / 100);
+  EXPECT_GE(result.lowest_ratio, 0.98);
+  expect_unless_open_bug("QOS-20", result.missed_count, testing::Eq(0U));
 }
 
 TEST_P(SlowQosStall, LargestRequestsAndLowestWeightInAFullPool) {

@@ -56,6 +56,13 @@ An independent test of clients (model-labelled) showed these on the unchanged pr
   Status names the entry, but the first `flowdisk wait` after the manager's restart passed. 88abd4d could not remove it at all (ADMIN-7).
 - **Cause:** `remove_revoked_etcd_member` (src/node/etcd_removal.cc) searches by name, which an unstarted entry lacks. Since the fix of ADMIN-34, no `etcd remove` is printed.
 - **Fix:** also match the peer address of the previous cluster file.
+## QOS-26: Padding reads in a full pool break reservations
+- **Found by:** an independent test of the store (model-labelled).
+- **Runs:** 3 of 3 at 83 to 85% reserved: two writers of 512 B and a reader got 79 to 81% of their reservations (P5), with the cause `overcommitted`. Unaligned writes of 8 KiB gave 47%.
+  88abd4d, and a pool below its data limit, gave at least 106%.
+- **Cause:** a regression from SPACE-8. `SpaceGate::start_padding_reads` (src/replication/space_gate.cc) gives its reads the write's deadline. Neither they nor the padded length count
+  against the disk's reservation or in `capacity_iops`, so a write of 2 device units takes up to 6.
+- **Fix:** count these units in the disk's reported load, or pad only while a server is near its capacity, and not already at the data limit.
 
 ## FAIL-12: An MTU mismatch on the uplink of a larger rack still evicts healthy servers
 - **Found by:** an independent test of the store (model-labelled).

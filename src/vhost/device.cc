@@ -148,6 +148,8 @@ void Device::return_requests() {
   completed_tags_.clear();
   interrupted_requests_.clear();
   write_order_ = {};
+  zero_tags_.clear();
+  blocked_read_tags_.clear();
   due_retry_count_ = taken_units_ = taken_bytes_ = 0;
   for (auto& [index, queue] : queues_) {
     queue.return_requests();
@@ -181,7 +183,7 @@ Result<> Device::take_requests() {
       continue;
     }
     if (!resumed_tags_.empty()) {
-      if (!begin_incoming_request(resumed_tags_.front())) {
+      if (!begin_resumed_request(resumed_tags_.front())) {
         return {};
       }
       resumed_tags_.pop_front();
@@ -263,7 +265,11 @@ Result<bool> Device::take_available_request() {
 
 bool Device::has_room_for_request() const {
   return entries_.size() - free_tags_.size() < frontend::kMaxConnectionRequestCount &&
-         (context_.limit_units == 0 || taken_units_ < context_.limit_units) &&
+         has_limit_budget();
+}
+
+bool Device::has_limit_budget() const {
+  return (context_.limit_units == 0 || taken_units_ < context_.limit_units) &&
          (context_.limit_bytes == 0 || taken_bytes_ < context_.limit_bytes);
 }
 
@@ -295,18 +301,63 @@ Result<bool> Device::admit_request(Virtqueue& queue, uint16_t head) {
   entry.head = head;
   entry.chain = std::move(chain);
   entry.request = std::move(*request);
-  if (entry.is_write() &&
-      !write_order_.add_request(*this, tag, *entry.request.operation, entry.request.range)) {
+  if (!add_to_order(tag)) {
     entry.blocked_time = context_.loop.now();
     release_budgets(entry);
     return true;
   }
+  take_limit_budget(entry);
+  return begin_incoming_request(tag);
+}
+
+void Device::take_limit_budget(Entry& entry) {
   // A discard runs in steps between the other requests, which must not wait for its end.
   entry.taken_bytes = entry.request.count_data_bytes();
   entry.taken_units = entry.taken_bytes > 0 ? count_limit_units(entry.request) : 0;
   taken_bytes_ += entry.taken_bytes;
   taken_units_ += entry.taken_units;
-  return begin_incoming_request(tag);
+}
+
+bool Device::add_to_order(uint64_t tag) {
+  Entry& entry = *entries_[tag];
+  const BlockRequest& request = entry.request;
+  const bool is_read = request.operation == Operation::kRead;
+  const auto is_overlapping = [&](uint64_t zero_tag) {
+    return entries_[zero_tag]->request.range.overlaps(request.range);
+  };
+  entry.is_ordered = is_read ? std::ranges::any_of(zero_tags_, is_overlapping) : entry.is_write();
+  if (request.operation == Operation::kZero) {
+    zero_tags_.push_back(tag);
+  }
+  if (!entry.is_ordered ||
+      write_order_.add_request(*this, tag, *request.operation, request.range)) {
+    return true;
+  }
+  if (is_read) {
+    blocked_read_tags_.push_back(tag);
+  }
+  return false;
+}
+
+void Device::remove_from_order(uint64_t tag) {
+  if (std::exchange(entries_[tag]->is_ordered, false)) {
+    std::erase(zero_tags_, tag);
+    write_order_.remove_request(*this, tag,
+                                [this](auto& /*client*/, uint64_t key) { resume_request(key); });
+  }
+}
+
+bool Device::begin_resumed_request(uint64_t tag) {
+  Entry& entry = *entries_[tag];
+  if (entry.is_write()) {
+    return begin_incoming_request(tag);
+  }
+  if (!has_limit_budget() || !begin_incoming_request(tag)) {
+    context_.has_waiting_request = true;
+    return false;
+  }
+  take_limit_budget(entry);
+  return true;
 }
 
 bool Device::begin_incoming_request(uint64_t tag) {
@@ -383,7 +434,8 @@ void Device::submit_request(uint64_t tag) {
                      .is_queue_shallow = blocked_time && write_order_.is_shallow()});
 }
 
-void Device::resume_write(uint64_t tag) {
+void Device::resume_request(uint64_t tag) {
+  std::erase(blocked_read_tags_, tag);
   resumed_tags_.push_back(tag);
   connection_->schedule_receive_turn();
 }
@@ -393,7 +445,7 @@ void Device::retry_next_write() {
     --due_retry_count_;
     retried_tag_ = retry_tags_.front();
     retry_tags_.pop_front();
-    resume_write(*retried_tag_);
+    resume_request(*retried_tag_);
   }
 }
 
@@ -423,6 +475,11 @@ void Device::deliver_error(const frontend::Request& request, const Error& error)
     entry.first_refusal_time = std::min(entry.first_refusal_time, context_.loop.now());
     retry_tags_.push_back(request.tag);
     retry_timer_.start_no_later_than(context_.loop.now() + kSpaceRetryInterval);
+    // No read waits for space. `submit_to_backend` still orders it with the submitted writes.
+    for (const uint64_t tag : std::exchange(blocked_read_tags_, {})) {
+      resume_request(tag);
+      remove_from_order(tag);
+    }
     return;
   }
   context_.log_warning(fmt::format("the guest gets an I/O error at offset {}: {}",
@@ -506,15 +563,11 @@ bool Device::copy_reply_data(Entry& entry) {
 
 void Device::release_entry(uint64_t tag) {
   Entry& entry = *entries_[tag];
-  const bool is_write = entry.is_write();
+  remove_from_order(tag);
   entry.chain = {};
   release_budgets(entry);
   entry = {};
   free_tags_.push_back(tag);
-  if (is_write) {
-    write_order_.remove_request(*this, tag,
-                                [this](auto& /*client*/, uint64_t key) { resume_write(key); });
-  }
 }
 
 Time Device::find_space_wait_start() const {

@@ -70,6 +70,8 @@ class Device final : public frontend::Client {
     /// Its part of `taken_units_` and `taken_bytes_`.
     uint64_t taken_units = 0;
     uint64_t taken_bytes = 0;
+    /// True if it is in `write_order_`.
+    bool is_ordered = false;
     Buffer write_data;
     /// See `frontend::Request`.
     std::optional<Time> blocked_time;
@@ -91,16 +93,23 @@ class Device final : public frontend::Client {
   Result<bool> take_interrupted_request();
   Result<bool> take_available_request();
   bool has_room_for_request() const;
+  bool has_limit_budget() const;
+  void take_limit_budget(Entry& entry);
+  /// Returns true if the request may start now.
+  bool add_to_order(uint64_t tag);
+  void remove_from_order(uint64_t tag);
   /// Returns false if the request must wait for room or memory. Fails if it is malformed.
   Result<bool> admit_request(Virtqueue& queue, uint16_t head);
   /// Makes `tag` the incoming request. Returns false if it must wait for memory.
   bool begin_incoming_request(uint64_t tag);
+  /// Like `begin_incoming_request`, but a read also waits for `has_limit_budget`.
+  bool begin_resumed_request(uint64_t tag);
   /// Copies a part of the incoming request's data, and starts the request after the last one.
   Result<> continue_incoming_request();
   void submit_request(uint64_t tag);
   /// Releases the data and the budgets of `entry`, so that it holds up no other request.
   void release_budgets(Entry& entry);
-  void resume_write(uint64_t tag);
+  void resume_request(uint64_t tag);
   /// Only one at a time, because other requests queue behind it in the limiter.
   void retry_next_write();
   /// Makes the next start of the queues repeat all incomplete requests, as after a crash.
@@ -140,10 +149,14 @@ class Device final : public frontend::Client {
   /// The request whose data is being copied from the guest.
   std::optional<uint64_t> incoming_tag_;
   GuestBuffer incoming_data_;
-  /// Writes that have waited for others or for space, and go before the requests in the rings.
+  /// Requests that have waited for others or for space, and go before those in the rings.
   std::deque<uint64_t> resumed_tags_;
-  /// Unlike the order of all connections, this includes the writes that wait for space.
+  /// Unlike the order of all connections, this includes the writes that wait for space. It has a
+  /// read only if that overlaps a discard or write-zeroes, which may run for minutes.
   frontend::RequestOrder write_order_;
+  /// Of `write_order_`: the discards and write-zeroes, and the reads that still wait.
+  std::vector<uint64_t> zero_tags_;
+  std::vector<uint64_t> blocked_read_tags_;
   size_t submitted_count_ = 0;
   /// Writes for which the pool had no space.
   std::deque<uint64_t> retry_tags_;

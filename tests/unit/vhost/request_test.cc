@@ -151,6 +151,42 @@ TEST_F(Requests, WaitInTheRingBeyondOneSecondOfTheLimit) {
   EXPECT_THAT(guest.statuses, SizeIs(20));
 }
 
+TEST_F(Requests, ThatWaitForADiscardHoldNoBudget) {
+  // The budget is that of the limit, of the bandwidth cap, and of the connection's memory.
+  for (const auto& [units, bytes, admitted_count] :
+       {std::tuple<uint64_t, uint64_t, size_t>{100, 0, 1}, {0, kMiB, 1}, {0, 0, 2}}) {
+    agent->server.set_limits(units, bytes);
+    guest.statuses.clear();
+    guest.driver.submit_request({VIRTIO_BLK_T_DISCARD, 0, {0, kGiB}, {}, 0, 0});
+    for (const uint64_t tag : {1, 2, 3}) {
+      guest.submit_read(tag, {kMiB, kMaxRequestBytes - kMiB});
+    }
+    guest.submit_read(4, {kGiB, 512});
+    run_turns();
+    ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0, kGiB));
+    get_backend().complete_request();
+    get_backend().complete_request();
+    run_turns();
+    EXPECT_THAT(get_backend().requests, SizeIs(admitted_count));
+    complete_requests();
+    EXPECT_THAT(guest.statuses, SizeIs(5));
+    EXPECT_EQ(agent->memory.get_usage(), 0);
+  }
+}
+
+TEST_F(Requests, ThatReadDoNotWaitForAWriteZeroesWithoutSpace) {
+  guest.driver.submit_request({VIRTIO_BLK_T_WRITE_ZEROES, 1, {0, kMiB}, {}, 0, 0});
+  guest.submit_read(2);
+  guest.submit_write(3, {0, 512});
+  run_turns();
+  get_backend().fail_request(ErrorCode::kNoSpace);
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0)));
+  simulation.run_for(kSpaceRetryInterval);
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0), Pair(1, 0), Pair(3, 0)));
+}
+
 TEST_F(Requests, OfAFullQueueAlternateWithThoseOfAnother) {
   for (uint64_t tag = 0; tag < 256; ++tag) {
     guest.submit_read(tag, {0, 512});

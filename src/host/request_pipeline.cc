@@ -76,6 +76,11 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks ca
                  update_hidden_depth();
                }}) {}
 
+void RequestPipeline::record_close(const frontend::Client& client) {
+  gate_.record_close(client);
+  finish_tags_.erase(client.get_id());
+}
+
 void RequestPipeline::set_blocked_requests(size_t request_count, uint64_t units) {
   if (flow_ != nullptr) {
     flow_->set_blocked_requests(request_count, units);
@@ -136,9 +141,13 @@ RequestPipeline::Queue& RequestPipeline::get_waiting_queue(const frontend::Clien
       return queue.entries;
     }
   }
-  const uint64_t start_tag =
-      waiting_.empty() ? 0
-                       : waiting_.front().start_tag + waiting_.front().entries.front().cost.units;
+  uint64_t start_tag = virtual_time_;
+  if (const auto previous = finish_tags_.find(client.get_id()); previous != finish_tags_.end()) {
+    start_tag = std::max(start_tag, previous->second);
+  } else if (!waiting_.empty()) {
+    // Otherwise a series of new connections would keep `virtual_time_` from advancing.
+    start_tag = waiting_.front().start_tag + waiting_.front().entries.front().cost.units;
+  }
   const auto position = std::ranges::upper_bound(waiting_, start_tag, {}, &ClientQueue::start_tag);
   return waiting_.insert(position, ClientQueue{.start_tag = start_tag})->entries;
 }
@@ -146,11 +155,16 @@ RequestPipeline::Queue& RequestPipeline::get_waiting_queue(const frontend::Clien
 void RequestPipeline::take_next_waiting_entry(Queue& target) {
   const auto queue = waiting_.begin();
   target.splice(target.end(), queue->entries, queue->entries.begin());
+  virtual_time_ = queue->start_tag;
+  const uint64_t start_tag = queue->start_tag + target.back().cost.units;
   if (queue->entries.empty()) {
     waiting_.erase(queue);
+    const frontend::Client& client = *target.back().request.client;
+    if (client.is_open()) {
+      finish_tags_[client.get_id()] = start_tag;
+    }
     return;
   }
-  const uint64_t start_tag = queue->start_tag + target.back().cost.units;
   waiting_.splice(std::ranges::upper_bound(waiting_, start_tag, {}, &ClientQueue::start_tag),
                   waiting_, queue);
   queue->start_tag = start_tag;

@@ -36,7 +36,7 @@ class RequestPipeline final : public frontend::Backend {
   void record_inherited_reply(frontend::Client& client, uint64_t units, uint64_t bytes) override {
     gate_.record_inherited_reply(client, {units, bytes});
   }
-  void record_close(const frontend::Client& client) override { gate_.record_close(client); }
+  void record_close(const frontend::Client& client) override;
   void set_blocked_requests(size_t request_count, uint64_t units) override;
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
@@ -166,6 +166,10 @@ class RequestPipeline final : public frontend::Backend {
   Queue held_;
   /// Ascending by `start_tag`, so that the connections share a limit.
   std::list<ClientQueue> waiting_;
+  /// The start tag of the latest dispatched entry.
+  uint64_t virtual_time_ = 0;
+  /// By client ID, for open connections: the finish tag of the latest queue that has emptied.
+  std::map<uint64_t, uint64_t> finish_tags_;
   Queue dispatched_;
   Queue completed_;
   /// Completed before a fence. Their replies need the budget of a later session.

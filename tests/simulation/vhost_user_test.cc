@@ -148,5 +148,24 @@ TEST(VhostUser, LimitedGuestDoesNotWaitForTheQueueOfABackup) {
   }
 }
 
+TEST(VhostUser, BackupWithOneReadInFlightSharesTheLimitByUnits) {
+  for (const uint64_t read_bytes : {256 * kKiB, kMiB}) {
+    SimCluster cluster;
+    SimDisk& disk = cluster.add_disk({.limit = 200});
+    DiskClient backup(cluster.get_client_environment(), disk.get_history(),
+                      disk.get_client().get_socket_path(), 0);
+    disk.use_vhost_user();
+    disk.start_workload({.queue_depth = 16, .write_share = 0, .sizes = {{4 * kKiB}}});
+    cluster.run_for(6s);
+    const double start_seconds = cluster.get_seconds();
+    constexpr uint64_t kBackupBytes = 16 * kMiB;
+    for (uint64_t offset = 0; offset < kBackupBytes; offset += read_bytes) {
+      ASSERT_TRUE(backup.execute_request(check::RequestType::kRead, {offset, read_bytes}, 5s));
+    }
+    const double seconds = cluster.get_seconds() - start_seconds;
+    EXPECT_NEAR(static_cast<double>(count_units(kBackupBytes)) / seconds, 100, 20);
+  }
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

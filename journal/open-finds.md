@@ -3,11 +3,6 @@
 Independent tests (model-labelled) showed these on the unchanged programs. The README has the symptoms, and `tests/reproductions` the scripts.
 Causes and fixes come from reading the code. A bug that has had an attempt has a file of its own.
 
-## Simulator seeds that fail at 605b9f5
-Both are stalls that were read only in the log. Neither has an ID or a test.
-- 3001675 (11.1 s): one of three servers cannot open connections. It evicts the healthy two in turn, every 2 s, and never itself. This may be a regression from FAIL-2.
-- 730338 (13.2 s): three servers fail in turn while synchronizations stall, and a limited disk's agent loses its state file twice. The stall lasts through a second merge, until healing.
-
 ## FAIL-12: An MTU mismatch on the uplink of a larger rack still evicts healthy servers
 - **Found by:** an independent test of the store (model-labelled).
 - **Runs:** 2 of 19 faults with two racks of four servers stalled I/O until they ended after 28 s (B3, A11), on a busy machine. Both followed a fault of the other rack.

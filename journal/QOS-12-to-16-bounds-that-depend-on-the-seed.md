@@ -21,7 +21,7 @@ the 10 s of P3 included, must hold at all three seeds.
 
 Two more tests passed at 88abd4d and failed after the fixes of restores and routes: `SlowServerCase` with a CPU at 20% (336 missed
 windows) and `SlowQosSlowMachine.ThatLosesHalfOfItsThroughputInAStormKeepsReservations` (2 of 64 windows, at 99.7%). The cause is not
-traced, so they may be regressions. The fixes stay, because they stop losses. Those two bounds are expected failures.
+traced, so they may be regressions. The fixes stay, because they stop losses. Both bounds became expected failures.
 
 After the fix of [QOS-7](QOS-7-return-of-a-slow-server.md), the CPU at 20% met every window at seeds 1 to 16, and its test asserts that again. The same share of
 misses appeared whenever that server returned too early, which is therefore the likely cause. QOS-18 showed at 1 of 7 seeds, whose reserved p99 was 220 ms

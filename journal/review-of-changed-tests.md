@@ -16,7 +16,7 @@ again. The others remain weaker than at 88abd4d. Unrelated commits move their mi
 | QOS-16 | utilization of 93% | | 91% | 92.2% |
 | QOS-18 | no missed window | | at most 5% of the windows, none below 95% | 2.7%, 97.6% |
 
-The fix of [QOS-3](QOS-3-overdue-requests-beyond-the-surplus.md) later weakened `SlowQosStall.ManyBackupsInASmallSurplusThroughARebuild`, without an independent review.
+The fix of [QOS-3](QOS-3-overdue-requests-beyond-the-surplus.md) later weakened `SlowQosStall.ManyBackupsInASmallSurplusThroughARebuild` ([review](#third-review)).
 Misses of up to 1% of its windows, none below 98%, are the expected failure QOS-20.
 
 ## Weakened, and since restored
@@ -91,3 +91,16 @@ The variant did not wait for the mark. With that wait it gave `EIO`, also with `
 | --- | --- |
 | `--old-commit` | The original faults and expectation, on a commit that release 88abd4d wrote. The servers' logs show that the resolver runs. |
 | `--flip-bit` | It waits for the mark. B has a corrupt block and shows that the write was not acknowledged, so A's retained version must survive its media error. |
+
+## Third review
+
+An independent review (model-labelled) of three commits, each against its parent, from reading alone.
+
+| Commit | Verdict | Why |
+| --- | --- | --- |
+| e2d6884, the variant above | As strict | The removed expectation contradicts `DamagedLastCommit.FailsItsReadsIfThePartnerIsWiped`, which requires `EIO` when those faults hit an acknowledged write. The stores cannot tell the two apart. The final assertion is unchanged, `--old-commit` keeps the original faults, and `cases.tsv` runs both variants with the media error on either server. A sync mark that does not advance fails the set-up. |
+| ec8d50b, the caps of the rate tests | Stricter, but still weaker than 88abd4d | It removes no assertion. QOS-17's bound is asserted again, six expected failures get a cap, and four of them must also meet the original bound at one of three seeds. A failed cap is never reported as a skip. QOS-12's cap is 12 times its worst measured value, so it catches only a large regression. |
+| d4477ae, `ManyBackupsInASmallSurplusThroughARebuild` | **Weaker** | It required every window, and now skips if up to 1% miss, down to 98%. The measured misses were 6 of 4,392, by 0.7%, so seven times as many pass, whatever their cause and also before the crash. The caps are computed before the workloads stop, and omit any later window. Safety, errors, limits, the 10 s of P3, utilization and the rebuild's end are still required. |
+
+The last change records a real regression of P5, which the README lists as QOS-20, and the promises rank P3 above P5. It is acceptable
+only as that open bug. A tighter test would require no miss before the crash, and a cap nearer to the measured count.

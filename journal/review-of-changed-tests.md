@@ -104,3 +104,8 @@ An independent review (model-labelled) of three commits, each against its parent
 
 The last change records a real regression of P5, which the README lists as QOS-20, and the promises rank P3 above P5. It is acceptable
 only as that open bug. A tighter test would require no miss before the crash, and a cap nearer to the measured count.
+
+## A race in the teardown of the end-to-end tests
+
+The teardown required that no process of a cluster remains right after `cluster down`. An agent's socket holder (VM-7) exits after the agent by design,
+and one teardown found a process with an agent's command line. Nodes must still be gone at once, and holders now have 10 s.

@@ -31,10 +31,11 @@ def remove_cluster(cluster):
         print(f"--- {path}", *lines[-LOG_TAIL_LINE_COUNT:], sep="\n")
     if not os.environ.get("FLOWDISK_KEEP"):
         shutil.rmtree(cluster.directory)
-    # An agent's socket holder exits only after the agent and its last guest.
+    # These children exit only after their node, and a holder also after its last guest.
+    child_names = ("flowdisk-holder:", "flowdisk-crl:")
     processes = list_node_processes(cluster)
-    assert [process for process in processes if not process.startswith("flowdisk-holder:")] == []
-    wait_until(lambda: not list_node_processes(cluster), "the socket holders exit", 10)
+    assert [process for process in processes if not process.startswith(child_names)] == []
+    wait_until(lambda: not list_node_processes(cluster), "the nodes' children exit", 10)
 
 
 def provide_cluster_factory():

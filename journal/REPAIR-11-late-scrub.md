@@ -1,4 +1,4 @@
-# A scrub took several periods under load
+# REPAIR-11: A scrub took several periods under load
 
 Found by an independent test of the store (model-labelled). It found under half of the damage in two periods.
 

@@ -1,4 +1,4 @@
-# A transient checksum mismatch destroyed a last copy
+# REPAIR-3: A transient checksum mismatch destroyed a last copy
 
 Found by an independent test of the store (model-labelled). One wrong read during a rebuild gave `EIO` for good.
 

@@ -1,4 +1,4 @@
-# One waiting write kept all later ones in doubt
+# REPAIR-4: One waiting write kept all later ones in doubt
 
 Found by an independent test of the store (model-labelled). A nearly empty store dropped its history and lost a sector, and reads waited over 60 s after an agent's crash.
 

@@ -1,4 +1,4 @@
-# Lost ranges filled the repair queue
+# REPAIR-6: Lost ranges filled the repair queue
 
 Found by an independent test of the store (model-labelled). After 4,096 lost ranges a server repaired nothing, at health `ok`.
 

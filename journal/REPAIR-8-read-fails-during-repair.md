@@ -1,4 +1,4 @@
-# Reads failed while their repair was queued
+# REPAIR-8: Reads failed while their repair was queued
 
 Found by an independent test of the store (model-labelled). Reads got `EIO` after 1.5 s, although a running server had the data.
 

@@ -4,7 +4,6 @@
 
 #include <cerrno>
 
-#include "linux/name_cache.h"
 #include "linux/send_queue.h"
 #include "linux/socket_address.h"
 
@@ -65,11 +64,13 @@ class OutgoingConnection final : public Connection {
   }
 
   void resolve() {
-    if (std::optional<Addresses> addresses = find_cached_addresses(address_)) {
-      handle_resolved(std::move(*addresses));
-    } else {
-      start_timer_.start_after(kNamePollInterval);
+    if (Addresses addresses = resolve_address(address_, NameLookup::kNumericOnly)) {
+      handle_resolved(std::move(addresses));
+      return;
     }
+    context_.resolver_thread.run(
+        lifetime_, [address = address_] { return resolve_address(address, NameLookup::kBlocking); },
+        [this](Addresses addresses) { handle_resolved(std::move(addresses)); });
   }
 
   void handle_resolved(Addresses addresses) {
@@ -155,6 +156,7 @@ class OutgoingConnection final : public Connection {
   ReadinessWatch connect_watch_{context_.loop.get_ring(), [this](uint32_t) { handle_writable(); }};
   std::unique_ptr<TlsHandshake> handshake_;
   std::unique_ptr<Connection> established_;
+  Lifetime lifetime_;
 };
 
 }  // namespace

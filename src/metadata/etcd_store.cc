@@ -7,7 +7,6 @@
 #include "linux/tls_stream.h"
 #include "metadata/etcd_json.h"
 #include "metadata/https_client.h"
-#include "runtime/range_pager.h"
 
 namespace flowdisk {
 namespace {
@@ -37,7 +36,7 @@ struct Call {
 };
 
 struct RangeRead {
-  RangePager pager;
+  MetadataRange remaining;
   /// The revision of the first page, at which the later pages are read.
   int64_t revision = 0;
   std::vector<MetadataEntry> entries;
@@ -55,7 +54,7 @@ class EtcdStore final : public MetadataStore {
 
   void read(MetadataRange range,
             Callback<void(Result<std::vector<MetadataEntry>>)> on_done) override {
-    read_page({.pager = RangePager(std::move(range)), .on_done = std::move(on_done)});
+    read_page({.remaining = std::move(range), .on_done = std::move(on_done)});
   }
 
   void commit(MetadataTransaction transaction, Callback<void(Result<int64_t>)> on_done) override {
@@ -65,7 +64,7 @@ class EtcdStore final : public MetadataStore {
 
  private:
   void read_page(RangeRead state) {
-    MetadataRange range = state.pager.get_page();
+    MetadataRange range = state.remaining;
     range.limit = range.limit == 0 ? kPageEntryCount
                                    : std::min(kPageEntryCount, range.limit - state.entries.size());
     std::string body = encode_range_request(range, state.revision);
@@ -80,12 +79,12 @@ class EtcdStore final : public MetadataStore {
       state.on_done(std::unexpected(std::move(page.error())));
       return;
     }
-    const bool has_next_page = state.pager.advance_page(page->entries, page->has_more);
     std::ranges::move(page->entries, std::back_inserter(state.entries));
-    if (!has_next_page || state.entries.size() == state.pager.get_page().limit) {
+    if (!page->has_more || page->entries.empty() || state.entries.size() == state.remaining.limit) {
       state.on_done(std::move(state.entries));
       return;
     }
+    state.remaining.start_key = state.entries.back().key + '\0';
     if (state.revision == 0) {
       state.revision = page->revision;
     }

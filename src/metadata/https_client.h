@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "linux/certificate_files.h"
+#include "linux/credentials.h"
 
 namespace flowdisk {
 
@@ -56,15 +56,10 @@ class HttpsClient {
   struct Transfer;
 
   void run();
-  /// Takes `request` unless it has to wait for the first lookup of its host name.
-  bool try_start_transfer(HttpsRequest& request, Duration wait_time);
-  /// `resolve_entry` is empty, or an element of `CURLOPT_RESOLVE`.
-  void start_transfer(HttpsRequest request, const std::string& resolve_entry);
-  void set_credentials(CURL* handle);
+  void start_transfer(HttpsRequest request);
   void finish_transfer(CURL* handle, CURLcode result);
 
-  CertificateFiles credentials_;
-  Time next_reload_time_;
+  const TlsFiles tls_;
   CURLM* multi_ = nullptr;
   curl_slist* headers_ = nullptr;
   std::map<CURL*, std::unique_ptr<Transfer>> transfers_;

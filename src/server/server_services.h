@@ -18,7 +18,8 @@ namespace flowdisk {
 
 class ServerServices {
  public:
-  ServerServices(const ServerContext& context, Network& network, const ServerConfig& config);
+  ServerServices(const ServerContext& context, Network& network, const ServerConfig& config,
+                 uint64_t recovered_position);
 
   Result<> listen(std::span<const std::string> addresses) { return listeners_.start(addresses); }
   void handle_map(bool has_server_changed);
@@ -37,7 +38,7 @@ class ServerServices {
   SpeedMonitor speed_;
   Membership membership_;
   SyncPlanner planner_;
-  GroupCollector collector_{context_, monitor_.get_links()};
+  GroupCollector collector_{context_};
   SpaceBalancer space_balancer_{context_, monitor_, planner_};
   RepairQueue repairs_;
   TornWriteRecovery torn_writes_{context_, monitor_.get_links()};

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/session_codec.h"
-#include "server/revocation_table.h"
 
 namespace flowdisk {
 namespace {
@@ -56,9 +55,6 @@ bool SessionHistory::is_acknowledged(DiskId disk, Version version) const {
 
 void SessionHistory::encode_fences(pb::SyncReply& reply) const {
   store_.visit_fences([&](DiskId disk, Session session) {
-    if (is_saved_revocation(session)) {
-      return;
-    }
     pb::Fence& fence = *reply.add_fences();
     fence.set_disk(disk);
     encode_session(session, fence.mutable_session());

@@ -6,7 +6,6 @@
 
 #include "placement/map_transitions.h"
 #include "protocol/metadata_keys.h"
-#include "server/map_keeper.h"
 #include "server/store_owner.h"
 
 namespace flowdisk {
@@ -35,7 +34,7 @@ void StoreOpener::read_map() {
                    if (entries && !entries->empty()) {
                      if (Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value)) {
                        pool_map_ = std::move(*map);
-                       map_condition_ = create_map_condition(entries->front());
+                       map_revision_ = entries->front().revision;
                      }
                    }
                    open_store();
@@ -59,8 +58,7 @@ void StoreOpener::open_store() {
       lifetime_.guard(std::bind_front(&StoreOpener::handle_store, this)),
       {.check_store = guard(check_store),
        .damage_code = ErrorCode::kUnavailable,
-       .permit_truncation = guard(std::bind_front(&StoreOpener::permit_truncation, this)),
-       .defers_writes = true});
+       .permit_truncation = guard(std::bind_front(&StoreOpener::permit_truncation, this))});
 }
 
 Result<> StoreOpener::permit_truncation(const Error& damage) {
@@ -95,7 +93,7 @@ Result<> StoreOpener::permit_truncation(const Error& damage) {
 void StoreOpener::mark_store_outdated(ServerId server) {
   pb::ClusterMap next = advance_epoch(*pool_map_);
   next.mutable_servers(static_cast<int>(server))->set_durable_position(kUnreachablePosition);
-  metadata_.commit({.conditions = {map_condition_},
+  metadata_.commit({.conditions = {{std::string(kMapKey), map_revision_}},
                     .mutations = {{std::string(kMapKey), next.SerializeAsString()}}},
                    [](const Result<int64_t>&) {});
 }

@@ -12,7 +12,7 @@
 
 namespace flowdisk::vhost {
 
-/// Of open connections.
+/// Includes closed connections whose requests are still in progress.
 inline constexpr size_t kMaxExportConnectionCount = 8;
 
 class Client;
@@ -35,10 +35,8 @@ class Export {
   void set_limits(uint64_t units, uint64_t bytes);
   /// Applies to the open connections and to later ones.
   void set_traffic_class(TrafficClass traffic_class);
-  /// See `Device::find_space_wait_start`.
-  Time find_space_wait_start() const;
   size_t get_connection_count() const { return clients_.size(); }
-  size_t count_open_connections() const;
+  bool has_unread_replies() const;
 
  private:
   void add_connection(std::unique_ptr<IpcConnection> connection);

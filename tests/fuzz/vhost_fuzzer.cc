@@ -111,9 +111,7 @@ class VhostFuzzer final : frontend::Backend {
     } else {
       send_single_message();
     }
-    for (const Request& request : requests_) {
-      request.client->set_backpressure(request.client->has_unread_replies());
-    }
+    export_.has_unread_replies();
   }
 
   void submit_request() {

@@ -93,7 +93,8 @@ TEST_F(DeviceFaultTest, CorruptPageNeverSilentlyDropsAcknowledgedData) {
       }
     }
   }
-  EXPECT_EQ(refusal_count, 0U);
+  // The parity replaces a flipped bit of the records, but not the page that holds both.
+  EXPECT_EQ(refusal_count, kBlockCount);
   EXPECT_EQ(corrupt_ranges.size(), 4 * kBlockCount);
 }
 

@@ -7,8 +7,7 @@ namespace flowdisk::sim {
 /// Every node keeps running, the managers too, and none may write to the empty store.
 bool FaultInjector::lose_metadata() {
   std::vector<MetadataEntry> backup = read_metadata(cluster_);
-  // A restore ends the migration if the standby host has lost its state file.
-  if (backup.empty() || std::ranges::any_of(guests_, &Guest::is_migrating)) {
+  if (backup.empty()) {
     return false;
   }
   erase_metadata(cluster_);

@@ -43,6 +43,16 @@ def find_minimum_after(keys: Table, values: Table, queries: Table) -> Table:
     return result
 
 
+def merge_attempts(accesses: Table, resends: dict[int, int]) -> Table:
+    """Returns the accesses with one row for all attempts of a write, which takes effect once."""
+    for previous_id, next_id in resends.items():
+        is_previous = accesses["id"] == previous_id
+        accesses["start"][accesses["id"] == next_id] = accesses["start"][is_previous]
+        accesses["value"][accesses["value"] == previous_id] = next_id
+    merged: Table = accesses[~np.isin(accesses["id"], list(resends))]
+    return merged
+
+
 def build_accesses(history: History, ranks: Table) -> Table:
     """Returns a row for the initial zeros, each modification and each run of a read."""
     requests = history.requests
@@ -65,6 +75,7 @@ def build_accesses(history: History, ranks: Table) -> Table:
     reads["first_sector"] = run_starts
     continued = np.flatnonzero(read_indices[1:] == read_indices[:-1])
     reads["end_sector"][continued] = run_starts[continued + 1]
+    accesses = merge_attempts(accesses, history.resends)
     initial = (0, ZERO_VALUE, 0, history.disk.sector_count, -1, Outcome.OK, False, -2.0, -1.0)
     return np.append(np.array([initial], dtype=ACCESS_TYPE), accesses[accesses["start"].argsort()])
 

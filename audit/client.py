@@ -4,6 +4,7 @@ Log lines, with times from the monotonic clock:
 
     S ID OPERATION OFFSET LENGTH ARRIVAL START       written before the request is sent
     C ID OUTCOME EARLIEST_END END [SECTOR VALUE]...  the reply arrived between the two times
+    R ID PREVIOUS_ID                                 the request repeats a lost one, as in QEMU
     L START END                                      this process ran late
     V TIME MESSAGE                                   the agent violated the virtio specification
 
@@ -94,6 +95,14 @@ class Connection:
             data = encode_sectors(self.disk.name, request.offset, request.length, request_id)
         byte_offset, byte_count = request.offset * SECTOR_BYTES, request.length * SECTOR_BYTES
         self.transport.submit_request(request_id, request.operation, byte_offset, byte_count, data)
+
+    def resend_writes(self, previous: "Connection") -> None:
+        """Repeats the modifications that `previous` lost, if both connections use NBD."""
+        if all(isinstance(item.transport, NbdTransport) for item in (self, previous)):
+            for previous_id, request in previous.pending.items():
+                if request.operation != Operation.READ:
+                    self.log.write(f"R {self.next_id} {previous_id}\n")
+                    self.submit_request(request, time.monotonic())
 
     def poll_replies(self, timeout: float) -> None:
         now = time.monotonic()
@@ -188,6 +197,7 @@ def run_client(
     # Linux divides a busy machine's CPU time among sessions, and would starve clients in one.
     os.setsid()
     generator = random.Random()
+    lost_connection = None
     with log_path.open("a") as log:
         while not stop.is_set():
             try:
@@ -195,13 +205,18 @@ def run_client(
             except ConnectionError:
                 time.sleep(CONNECT_PERIOD)
                 continue
+            previous, lost_connection = lost_connection, None
             try:
+                # The other lost writes stay in doubt. A disk that moves may have had another owner.
+                if previous and not disk.movable and generator.random() < 0.5:
+                    connection.resend_writes(previous)
                 run_workload(connection, generator, stop)
                 if stop.is_set():
                     read_whole_disk(connection)
                 connection.close_socket(Outcome.ABANDONED)
             except ConnectionError:
                 connection.close_socket(Outcome.LOST)
+                lost_connection = connection
             except SpecificationError as error:
                 log.write(f"V {time.monotonic():.6f} {error}\n")
                 connection.close_socket(Outcome.ABANDONED)

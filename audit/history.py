@@ -59,6 +59,8 @@ class History:
     uncertainty: float
     # Of the virtio specification, which the client finds itself.
     protocol_violations: list[Violation] = field(default_factory=list)
+    # The ID of each resent request's next attempt.
+    resends: dict[int, int] = field(default_factory=dict)
 
 
 def compute_transfer_sectors(requests: Table) -> Table:
@@ -73,8 +75,10 @@ def compute_units(requests: Table) -> Table:
     return units
 
 
-def parse_log(path: Path, host_index: int) -> tuple[Table, Table, Table, list[tuple[float, str]]]:
-    """Returns the requests, read runs, lags and violations of a log of audit.client."""
+def parse_log(
+    path: Path, host_index: int, resends: dict[int, int]
+) -> tuple[Table, Table, Table, list[tuple[float, str]]]:
+    """Returns the requests, read runs, lags and violations of a log, and extends `resends`."""
     rows: list[tuple[float, ...]] = []
     runs: list[tuple[int, int, int]] = []
     lags = []
@@ -97,6 +101,8 @@ def parse_log(path: Path, host_index: int) -> tuple[Table, Table, Table, list[tu
                 rows[index] = (*row[:5], int(fields[1]), *row[5:], earliest_end, float(fields[3]))
                 for sector, value in zip(fields[4::2], fields[5::2]):
                     runs.append((index, int(sector), int(value)))
+            elif tag == "R":
+                resends[int(fields[1])] = int(fields[0])
             elif tag == "V":
                 violations.append((float(fields[0]), " ".join(fields[1:])))
             else:
@@ -120,8 +126,9 @@ def load_history(record_directory: Path, disk: Disk) -> History:
     client_lags: list[Interval] = []
     uncertainties = []
     protocol_violations = []
+    resends: dict[int, int] = {}
     for path in sorted(record_directory.glob(f"*/{disk.name}.log")):
-        requests, runs, lags, violations = parse_log(path, len(hosts))
+        requests, runs, lags, violations = parse_log(path, len(hosts), resends)
         if len(requests) == 0:
             continue
         clock = load_clock_mapping(path.parent)
@@ -144,4 +151,5 @@ def load_history(record_directory: Path, disk: Disk) -> History:
         client_lags,
         max(uncertainties) if len(hosts) > 1 else 0.0,
         protocol_violations,
+        resends,
     )

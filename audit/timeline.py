@@ -1,5 +1,6 @@
 """The faults and status samples of a run, and the exemptions that the promises derive from them."""
 
+import itertools
 import json
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -83,7 +84,7 @@ class Timeline:
         )
 
     def find_last_copy_faults(self) -> list[Interval]:
-        """Returns the server faults that began before the previous one was repaired."""
+        """Returns the server faults that began before an erased server was rebuilt."""
         redundant_times = [
             sample["time"]
             for sample in self.samples
@@ -93,8 +94,9 @@ class Timeline:
         faults.sort(key=lambda fault: fault.start)
         return [
             (fault.start, fault.end)
-            for previous, fault in zip(faults, faults[1:])
-            if not any(
+            for previous, fault in itertools.combinations(faults, 2)
+            if previous.kind == "wipe"
+            and not any(
                 min(previous.end + STATUS_DELAY, previous.start + FAILOVER_SECONDS)
                 < time
                 < fault.start

@@ -24,8 +24,8 @@ new attach epoch, so the servers needed no change.
 
 The first request does not prove that the switch has happened, because a destination may read
 earlier, for example to probe the format. Ownership therefore moves back as easily, and correctness
-does not depend on guessing the moment. Two clients that both keep writing take turns and stay
-linearizable and within the limit (`tests/simulation/migration_test.cc`).
+does not depend on guessing the moment. The right to write moves
+one way only ([MOVE-1](MOVE-1-source-overwrites.md)).
 
 - An owner that must stand by holds its throttled requests instead of draining them, since a deep
   queue under a low limit would outlast the manager's timeout. It completes one, so that both hosts

@@ -37,3 +37,26 @@ those changes. It is from reading alone: no test was run, so it does not show wh
 rest of `tests/unit/scheduling`, `slow_server_test.cc`, `LastCopy`, `device_queue_test.cc`, the store's `device_fault_test.cc` and
 `out_of_line_test.cc`, `media_error_test.cc`, `safety_rules_test.cc`, `qos_network_test.cc`, `qos_case_test.cc`, the seeds' excuses (none is
 left for a failed read), and the tests that only follow a changed API, or were removed with the function that they tested.
+
+## State in release 0.2.1
+
+This also covers the checks that changed between that review and 88abd4d.
+
+| Check | State |
+| --- | --- |
+| `Repair.KeepsARewrittenBlockOfWhichASubstituteHasCopiedOneSector` | Restored. |
+| Failures in turn (9d25a3e) | Restored: the next server fails without a wait for the disks. [LIMIT-4](LIMIT-4-repeated-waits.md) fixed the cause. The runs still avoid lasting disputes (FAIL-7). |
+| The audit's exemption of a fault while groups are degraded | Removed, except after a wipe that is not yet rebuilt. Its other exemptions stay. P1 to P5 held in 222 s with 31 faults of servers and hosts (seed 5, time scale 0.7). Two disks had misses without a report, while their host was wiped; that was not traced. |
+| `UnmetReport.SlowForwarders`, `MissSurvivesAPowerLoss*` | Restored as `SlowCoordinatorLinks` and `MissInAPauseOfAllServersSurvivesAPowerLossOfItsHost`. Both pass. |
+| `SlowPlannedCapacity.KeepsANetworkLimitUntilItIsReset` | Its former rate is restored as `FindsALinkAtFortyPercentOfTheDevice`. It reported 40,000 instead of 16,000, and is an expected failure of QOS-6. |
+| `EvictionTest` | Restored: no unavailable group, every promise after the partner's crash, and the overload by one writer. The bounds of 3 s and 8 s belonged to shedding, and stay at 6 s and 15 s. |
+| `test_libvirt_guest_survives_an_agent_restart` | Restored in `test_libvirt_nbd.py`. |
+| Shed groups | Replaced by `test_pool_with_shed_groups_is_upgraded_without_a_failed_request`, which starts from d64d0fd. |
+| `CrashModelTest` | No pending write may recover as lost any more. A needless drop of retained versions was not looked at. |
+| The five tests that passed only at their seed | They [run three seeds](QOS-12-to-16-bounds-that-depend-on-the-seed.md). |
+| `ExtremeWriteSkew`, `All/SlowSelfishTenant` | They belong to QOS-9 and QOS-3. |
+| The seeds' excuse for a rollback | Narrower: see [STALE-1](STALE-1-recent-image-passes.md) and [STALE-13](STALE-13-restored-write-replaces-zeros.md). |
+| `KeepsASlowedDeviceThatIsStillFast`, `KeepsAServerThatIsShortOfCpuTime`, `SteersReadsAwayFromAServerThatReservationsFill` | Not restored. They require the opposite of the documented eviction and steering, and check no promise. |
+| `ReportsAnOverloadOnlyForAQueueOfDueJobs`, the rounds of `random_transitions_test.cc`, the device queue's warm-up | Not restored. They follow internal steps and time constants. |
+| `ATrimThatReachedOneMemberDoesNotDelayARestart` | Not restored. The repair runs in the background, and `ReadsOfATrimInDoubtWaitForItsRepair` checks what a client sees. |
+| The seeds' other excuses; the tolerances of the checker, the scenarios, `DetectorAgreement` and the overload tests; end-to-end tests without stall bounds; `SlowQosTooSlowMachine`; the skip without IPv6 | Unchanged. |

@@ -44,8 +44,8 @@ A seed with a full pool showed an older fault. After two restarts within one sec
 repeated a counter. A server that had been down refused it later, and the disk stayed fenced. A process that
 may have forgotten a session now starts 2 above the clock's counter, in the next second. A complete rule would also delay
 the third restart within a second and every attachment in a process's first second. It failed 15 simulator tests, and was
-dropped. Three sessions within one second, followed at once by a lost file and a server that is down, can still cost a
-fenced disk, which `disk attach` repairs.
+dropped. Three sessions within one second, followed at once by a lost file and a server that is down, need a
+new attach epoch ([AGENT-3](AGENT-3-forgotten-counter.md)).
 
 ## Every role
 

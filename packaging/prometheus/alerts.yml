@@ -31,14 +31,14 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} groups have both copies on one machine."
+          summary: "{{ $value }} groups have both copies on one machine or in one failure domain."
       - alert: FlowdiskReservationUnmet
         expr: max without (instance) (flowdisk_flow_unmet) > 0
         labels: {severity: critical}
         annotations:
           summary: "Disk {{ $labels.disk }} misses its reservation: {{ $labels.cause }}."
       - alert: FlowdiskReservationWasUnmet
-        expr: sum without (instance) (increase(flowdisk_unmet_events_total[10m])) > 0
+        expr: time() - max without (instance) (max_over_time(flowdisk_last_unmet_event_timestamp_seconds[10m])) < 600
         labels: {severity: warning}
         annotations:
           summary: A reservation was missed in the last 10 minutes. See `flowdisk event list`.
@@ -90,7 +90,7 @@ groups:
         annotations:
           summary: "The pool could not rebuild after the loss of a machine. Add servers or free space."
       - alert: FlowdiskCorruptData
-        expr: sum without (instance) (increase(flowdisk_server_corrupt_extents_total[1h])) > 0
+        expr: increase((max without (instance) (flowdisk_server_corrupt_extents_total))[1h:1m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "Server {{ $labels.server }} read data with a wrong checksum. Check its device."

@@ -97,6 +97,7 @@ paths:
                 host: {type: string}
                 force: {type: boolean, description: Fence the current owner.}
                 protocol: {$ref: "#/components/schemas/Protocol"}
+                domain_uuid: {type: string, description: The UUID of the libvirt domain. Ignored unless the certificate is a hook's.}
                 migrate: {type: boolean, description: Export the disk on `host` as well. Ownership follows the requests until one of the two hosts is detached.}
       responses:
         "200": {description: The export., content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}
@@ -105,13 +106,30 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       summary: Detach a disk from every host, or from `host` alone to end a migration.
-      description: Answers 409 while one of these exports has a client, or its host does not answer.
+      description: Answers 409 while one of these exports has a client, or its host does not answer. The reply to a libvirt hook also has `ended_vhost_user_socket`, which is null if the request ended no export.
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}}}
+            schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}, has_saved_vm: {type: boolean, description: Keep `host` among the fenced hosts.}}}
       responses:
         "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/check-restore:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Check that a saved VM of the disk may continue on `host`. Changes nothing.
+      description: Answers 409 while the disk has fenced hosts, unless `host` has used it last and has saved its VM.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}, has_saved_vm: {type: boolean, description: The disk's latest VM on `host` was saved.}}}
+      responses:
+        "200":
+          description: The latest export of `host` that ended without force.
+          content:
+            application/json:
+              schema: {type: object, required: [disk_id, detached_export_generation], properties: {disk_id: {type: string}, detached_export_generation: {type: integer, nullable: true, description: Null unless a hook has attached the disk and `host` is among the last 32 that were detached.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/deleted-disks:
     get:
@@ -367,6 +385,7 @@ paths:
                 name: {type: string}
                 addresses: {type: array, items: {type: string}, description: One `host:port` per network.}
                 failure_domain: {type: string}
+                allow_overcommit: {type: boolean}
       responses:
         "201": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}
@@ -390,6 +409,7 @@ paths:
               properties:
                 addresses: {type: array, items: {type: string}, description: One `host:port` per network.}
                 failure_domain: {type: string}
+                allow_overcommit: {type: boolean}
       responses:
         "200": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}
@@ -413,6 +433,10 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       summary: Make a draining or drained server active again.
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {allow_overcommit: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Server"}
         default: {$ref: "#/components/responses/Error"}
@@ -423,7 +447,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {accept_data_loss: {type: boolean, description: Required if the other servers may lack acknowledged writes.}}}
+            schema: {type: object, additionalProperties: false, properties: {accept_data_loss: {type: boolean, description: Required if the other servers may lack acknowledged writes.}, allow_overcommit: {type: boolean}}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -529,6 +553,7 @@ components:
             code: {type: string, enum: [invalid_argument, permission_denied, not_found, method_not_allowed, conflict, too_large, not_leader, overloaded, outcome_unknown, internal]}
             message: {type: string}
             leader_url: {type: string}
+            loaded_record_count: {type: integer, description: From an elected manager that still reads the metadata.}
     Manager:
       type: object
       additionalProperties: false
@@ -580,7 +605,7 @@ components:
         degraded_groups: {type: integer}
         unavailable_groups: {type: integer}
         moving_groups: {type: integer}
-        colocated_groups: {type: integer, description: Groups with both copies on one machine.}
+        colocated_groups: {type: integer, description: Groups with both copies on one machine or in one failure domain.}
         rebuild: {$ref: "#/components/schemas/Rebuild"}
         server_count: {type: integer}
         servers_up: {type: integer}
@@ -680,7 +705,7 @@ components:
       required: [disk, bottleneck, node, finding, remedy, mean_queue_depth, flow]
       properties:
         disk: {type: string}
-        bottleneck: {type: string, description: "The `reason` of an unmet or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, stalled, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
+        bottleneck: {type: string, description: "The `reason` of an unmet or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, stalled, pool_full, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
         node: {type: string, nullable: true, description: The responsible node.}
         finding: {type: string}
         remedy: {type: string}
@@ -759,7 +784,7 @@ components:
       type: object
       additionalProperties: false
       required: [disk, host, nbd_uri, vhost_user_socket]
-      properties: {disk: {type: string}, host: {type: string}, nbd_uri: {type: string}, vhost_user_socket: {type: string, nullable: true}}
+      properties: {disk: {type: string}, host: {type: string}, nbd_uri: {type: string}, vhost_user_socket: {type: string, nullable: true}, warning: {type: string}}
     Policy:
       type: object
       additionalProperties: false
@@ -787,7 +812,7 @@ components:
         reason:
           type: string
           description: Why the flow is unmet, throttled or unknown.
-          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving]
+          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, pool_full, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving]
         cause_node: {type: string, nullable: true, description: The node that is responsible for an unmet reservation.}
         path: {type: string, enum: [direct, redirected]}
         iops: {type: number}
@@ -808,7 +833,7 @@ components:
       properties:
         sequence: {type: integer}
         time: {type: string, format: date-time}
-        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed]}
+        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, data_unreadable, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed]}
         disk: {type: string, nullable: true}
         node: {type: string}
         message: {type: string}
@@ -829,7 +854,7 @@ components:
         failure_domain: {type: string}
         state: {type: string, enum: [up, down]}
         mode: {type: string, enum: [active, draining, drained]}
-        can_stop: {type: boolean, description: Every group keeps a complete copy and stays writable if this server stops now.}
+        can_stop: {type: boolean, description: Every group keeps a complete copy and has room for a second one if this server stops now.}
         problem: {type: string, nullable: true}
         group_count: {type: integer}
         capacity_device_iops: {type: number}

@@ -54,6 +54,10 @@ enum class SafetyRule : uint8_t {
   kDetectStaleStore,
   /// The map never drops a group's last full copy.
   kKeepLastCopy,
+  /// In an unused epoch, a group's only member takes its read lease from etcd.
+  kLeaseFromEtcd,
+  /// It ends that epoch before a session can count its fence.
+  kActivateBeforeFence,
   /// A merge lets its arbiters decide an in-doubt write that a later session may have read past.
   kDisputeHiddenWrites,
   /// A lost write that is in doubt replaces no version that may be the acknowledged one.

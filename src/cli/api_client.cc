@@ -76,7 +76,8 @@ HttpsResponse ApiClient::send_once(const std::string& method, const std::string&
 
 Result<std::string> ApiClient::try_request(const std::string& method, const std::string& target,
                                            const std::string& body) {
-  const Time start = std::chrono::steady_clock::now();
+  Time start = std::chrono::steady_clock::now();
+  size_t loaded_record_count = 0;
   Duration timeout = std::min(kRefusalTimeout, leader_timeout_);
   for (size_t attempt = 1;; ++attempt) {
     const std::string& url = urls_[url_index_];
@@ -96,6 +97,11 @@ Result<std::string> ApiClient::try_request(const std::string& method, const std:
     }
     if (!has_no_response || response.has_timed_out) {
       timeout = leader_timeout_;
+    }
+    if (const size_t count = error.value("loaded_record_count", size_t{0});
+        count > loaded_record_count) {
+      loaded_record_count = count;
+      start = std::chrono::steady_clock::now();
     }
     url_index_ = (url_index_ + 1) % urls_.size();
     if (attempt % urls_.size() == 0) {

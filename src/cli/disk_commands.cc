@@ -28,6 +28,12 @@ std::vector<Parameter> append_rate_options(std::vector<Parameter> parameters) {
   return parameters;
 }
 
+void print_warning(const Document& reply) {
+  if (reply.contains("warning")) {
+    fmt::print(stderr, "flowdisk: warning: {}\n", format_value(reply.at("warning")));
+  }
+}
+
 /// Adds the given policy options to `body` and sends it.
 void send_rates(const Arguments& arguments, const std::string& method, const std::string& path,
                 Document body = Document::object()) {
@@ -47,9 +53,7 @@ void send_rates(const Arguments& arguments, const std::string& method, const std
   }
   body["allow_overcommit"] = arguments.contains("--allow-overcommit");
   const Document result = ApiClient(arguments).send_request(method, path, body);
-  if (result.contains("warning")) {
-    fmt::print(stderr, "flowdisk: warning: {}\n", format_value(result.at("warning")));
-  }
+  print_warning(result);
   print_result(arguments, result, "");
 }
 
@@ -80,6 +84,7 @@ void attach_disk(const Arguments& arguments) {
     body["protocol"] = "vhost-user";
   }
   const Document disk_export = send_disk_action(arguments, "attach", body);
+  print_warning(disk_export);
   print_result(
       arguments, disk_export,
       format_value(disk_export.at(is_vhost_user ? "vhost_user_socket" : "nbd_uri")) + "\n");
@@ -124,8 +129,8 @@ void recover_disk(const Arguments& arguments) {
   if (arguments.contains("--as")) {
     body["name"] = arguments.get_name("--as");
   }
-  ApiClient(arguments).send_request("POST",
-                                    "/v1/deleted-disks/" + arguments.get_name() + "/recover", body);
+  print_warning(ApiClient(arguments).send_request(
+      "POST", "/v1/deleted-disks/" + arguments.get_name() + "/recover", body));
 }
 
 Command create_deleted_list_command() {

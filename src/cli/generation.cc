@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include "cli/api_client.h"
+#include "config/certificate_authority.h"
 #include "config/cluster_edits.h"
 #include "config/failure.h"
+#include "node/etcd_removal.h"
+#include "node/etcd_revocations.h"
 
 namespace flowdisk {
 namespace {
@@ -107,7 +110,77 @@ void adopt_minimums(const MinimumGenerations& minimums, KeyRegistry& registry) {
   }
 }
 
-Result<> send_revocations(const ClusterDirectory& output, KeyRegistry& registry) {
+std::vector<KeyOwner> find_replaced_etcd_owners(const KeyRegistry& registry) {
+  std::vector<KeyOwner> owners;
+  for (const auto& [owner, record] : registry.records) {
+    if (record.has_replaced_etcd_key()) {
+      owners.push_back(owner);
+    }
+  }
+  return owners;
+}
+
+/// A repetition after a failure has neither the `previous` cluster file nor the option --reissue.
+void record_etcd_removals(const std::optional<ClusterConfig>& previous,
+                          const std::vector<KeyOwner>& reissued,
+                          const std::vector<KeyOwner>& removed, KeyRegistry& registry) {
+  const std::string role(get_role_name(NodeRole::kEtcd));
+  for (const KeyOwner& owner : reissued) {
+    if (owner.role == role) {
+      registry.reissued_etcd_members.insert(owner.name);
+    }
+  }
+  if (!previous) {
+    return;
+  }
+  for (const NodeEntry* member : previous->list_nodes(NodeRole::kEtcd)) {
+    const KeyOwner owner{role, member->name};
+    if (std::ranges::count(reissued, owner) > 0 || std::ranges::count(removed, owner) > 0) {
+      registry.etcd_peer_urls[member->name] = member->get_peer_endpoint().to_url();
+    }
+  }
+}
+
+/// Removes the members that are reissued, or have no valid key.
+Result<> remove_etcd_members(const ClusterDirectory& output, KeyRegistry& registry) {
+  Result<> result;
+  for (const auto& [owner, record] : registry.records) {
+    if (owner.role != get_role_name(NodeRole::kEtcd) ||
+        (record.has_valid_key() && !registry.reissued_etcd_members.contains(owner.name))) {
+      continue;
+    }
+    try {
+      if (remove_revoked_etcd_member(load_client_config(output.get_client_file()), owner.name,
+                                     registry.etcd_peer_urls[owner.name]) &&
+          record.has_valid_key()) {
+        fmt::print("{}\n", format_etcd_rejoin_step(owner.name));
+      }
+      registry.reissued_etcd_members.erase(owner.name);
+      registry.etcd_peer_urls.erase(owner.name);
+    } catch (const Failure& failure) {
+      result = make_error(ErrorCode::kUnavailable,
+                          "stop {}, which replicates for as long as it runs with its old key: {}",
+                          format_owners({owner}), failure.what());
+    }
+  }
+  save_key_registry(output.get_key_registry_file(), registry);
+  return result;
+}
+
+/// A member among the `reissued` cannot confirm the list before its restart.
+Result<> send_etcd_revocations(const ClusterDirectory& output, const ClusterConfig& cluster,
+                               const std::set<std::string>& reissued) try {
+  std::vector<const NodeEntry*> members = cluster.list_nodes(NodeRole::kEtcd);
+  const std::string list =
+      read_file(CredentialPaths(output.get_node_directory(members.front()->name)).etcd_revocations);
+  std::erase_if(members, [&](const NodeEntry* member) { return reissued.contains(member->name); });
+  publish_etcd_revocations(load_client_config(output.get_client_file()), list, members);
+  return {};
+} catch (const Failure& failure) {
+  return make_error(ErrorCode::kUnavailable, "{}", failure.what());
+}
+
+Result<> send_pool_revocations(const ClusterDirectory& output, const KeyRegistry& registry) {
   Document entries = Document::array();
   for (const auto& [owner, record] : registry.records) {
     // An etcd member has a certificate for etcd only.
@@ -124,11 +197,9 @@ Result<> send_revocations(const ClusterDirectory& output, KeyRegistry& registry)
           Document::parse(*reply).value("outdated_nodes", std::vector<std::string>());
       !names.empty()) {
     return make_error(ErrorCode::kConflict,
-                      "first upgrade these nodes, which enforce no revocation: {}",
+                      "first upgrade these nodes, which enforce no revocation or are down: {}",
                       fmt::join(names, ", "));
   }
-  registry.has_unsent_revocations = false;
-  save_key_registry(output.get_key_registry_file(), registry);
   return {};
 }
 
@@ -138,6 +209,9 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
                                   const GenerationOptions& options) {
   const std::string text = read_file(cluster_file);
   const ClusterConfig cluster = parse_cluster_config(text, cluster_file);
+  if (const Result<> valid = check_device_locations(cluster); !valid) {
+    throw Failure("'{}': {}", cluster_file.string(), valid.error().message);
+  }
   const std::optional<ClusterConfig> previous = load_generated_cluster(output);
   if (const Result<> valid = previous ? check_edits(*previous, cluster) : Result<>();
       !valid && !options.is_forced) {
@@ -149,13 +223,16 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   std::vector<KeyOwner> revoked = find_reissued_owners(cluster, registry, options.reissued_names);
   const std::vector<KeyOwner> removed = find_removed_owners(cluster, registry);
   const Result<PoolState> pool =
-      revoked.empty() && removed.empty() ? PoolState() : fetch_pool_state(output);
+      revoked.empty() && removed.empty() && find_replaced_etcd_owners(registry).empty()
+          ? PoolState()
+          : fetch_pool_state(output);
   if (pool && !options.is_forced) {
     check_unused(removed, *pool);
   }
   if (pool) {
     adopt_minimums(pool->minimums, registry);
   }
+  record_etcd_removals(previous, revoked, removed, registry);
   for (const KeyOwner& owner : revoked) {
     registry.revoke_keys(owner, /*is_removed=*/false);
   }
@@ -166,6 +243,10 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
     }
   }
 
+  if (registry.list_revoked_etcd_certificates().size() > revoked_etcd_count) {
+    registry.has_unsent_revocations = true;
+  }
+
   generate_cluster(text, cluster_file, output, registry);
   // Before any failure below, because a repetition finds no change.
   if (previous) {
@@ -173,22 +254,42 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
       fmt::print("{}\n", step);
     }
   }
-  if (registry.list_revoked_etcd_certificates().size() > revoked_etcd_count) {
-    fmt::print("Install the new etcd.crl of each etcd member; that needs no restart\n");
+  for (const KeyOwner& owner : find_replaced_etcd_owners(registry)) {
+    // The pool sees no key of an etcd member.
+    fmt::print("etcd accepts the earlier key of {} until 'config generate' runs {}\n",
+               format_owners({owner}),
+               owner.role == get_role_name(NodeRole::kEtcd) ? "with --reissue " + owner.name
+                                                            : "after the new key's first use");
   }
-  if (!pool && !options.is_forced && !removed.empty()) {
+  const bool is_removal_deferred = !pool && !options.is_forced && !removed.empty();
+  Result<> sent;
+  if (registry.has_unsent_revocations && !is_removal_deferred) {
+    sent = send_pool_revocations(output, registry);
+  }
+  // A node reads its own revocation from etcd, so etcd must have it before it refuses the node.
+  update_etcd_revocations(cluster, output, registry);
+  if (is_removal_deferred) {
     throw Failure(
         "the files are written, but the keys of {} are not revoked; run 'config generate' again "
         "when a manager answers, without --reissue: {}",
         format_owners(removed), pool.error().message);
   }
   if (registry.has_unsent_revocations) {
-    if (const Result<> sent = send_revocations(output, registry); !sent) {
+    if (!registry.list_revoked_etcd_certificates().empty()) {
+      const std::set<std::string> reissued_members = registry.reissued_etcd_members;
+      const Result<> removal = remove_etcd_members(output, registry);
+      const Result<> published = send_etcd_revocations(output, cluster, reissued_members);
+      sent = sent ? published : sent;
+      sent = removal ? sent : removal;
+    }
+    if (!sent) {
       throw Failure(
           "the files are written, but the pool still accepts revoked keys; run 'config generate' "
           "again, without --reissue: {}",
           sent.error().message);
     }
+    registry.has_unsent_revocations = false;
+    save_key_registry(output.get_key_registry_file(), registry);
     fmt::print("The pool has the revocations{}\n",
                revoked.empty() ? "" : " of " + format_owners(revoked));
   }

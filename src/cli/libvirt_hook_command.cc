@@ -2,18 +2,30 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "cli/api_client.h"
 #include "cli/commands.h"
 #include "config/certificate_authority.h"
 #include "config/failure.h"
+#include "host/export_address.h"
 #include "libvirt/agent_client.h"
 #include "libvirt/domain.h"
 #include "libvirt/link_directory.h"
+#include "libvirt/stop_record.h"
 
 namespace flowdisk {
 namespace {
 
 using libvirt::Domain;
+using libvirt::Export;
+
+/// For the servers' answer to the session of an agent that has just started.
+constexpr Duration kConfirmationTimeout = 30s;
+/// For the agent to notice the end of a guest.
+constexpr Duration kGuestExitTimeout = 1s;
+/// Longer than the time in which a restarted agent expects its previous client.
+constexpr Duration kDetachmentTimeout = 30s;
 
 /// Where libvirt stores the definitions of persistent domains.
 constexpr std::string_view kDefinitionDirectory = "/etc/libvirt/qemu";
@@ -34,45 +46,148 @@ class HostAttachments {
   }
 
   /// Returns the path of the disk's vhost-user socket.
-  Path attach_disk(const std::string& disk, bool is_migration) {
-    const pb::ExportList list = libvirt::fetch_exports(config_.socket_directory);
-    const auto existing =
-        std::ranges::find(list.exports(), disk, &pb::ExportList::Export::disk_name);
-    if (existing != list.exports().end() && !is_migration) {
-      if (existing->is_migrating()) {
-        throw Failure("disk '{}' is also attached to another host, which may run its VM", disk);
-      }
-      if (existing->is_usable()) {
-        return existing->vhost_user_socket();
-      }
+  Path attach_disk(const std::string& disk, const std::string& domain_uuid, bool is_migration) {
+    const Export existing = fetch_idle_export(disk);
+    if (existing.is_migrating() && !is_migration) {
+      throw Failure("disk '{}' is also attached to another host, which may run its VM", disk);
     }
-    const Document body{{"host", host_}, {"migrate", is_migration}, {"protocol", "vhost-user"}};
-    return client_.send_request("POST", "/v1/disks/" + disk + "/attach", body)
-        .at("vhost_user_socket")
-        .get<std::string>();
+    // The request for a usable export only tells the manager that the domain is not a fenced one.
+    const bool is_usable = !is_migration && existing.is_usable() && !existing.is_unconfirmed();
+    if (is_usable && is_manager_unavailable_) {
+      return existing.vhost_user_socket();
+    }
+    client_.set_leader_timeout(is_usable ? Duration::zero() : ApiClient::kDefaultLeaderTimeout);
+    const Result<std::string> reply = send_compatible_request(disk, "attach",
+                                                              {{"host", host_},
+                                                               {"migrate", is_migration},
+                                                               {"protocol", "vhost-user"},
+                                                               {"domain_uuid", domain_uuid}},
+                                                              "domain_uuid");
+    // Only a manager knows whether a rollback, which would end the guest's I/O, is still possible.
+    if (!reply && is_usable && !reply.error().message.contains("upgrade finalize")) {
+      return existing.vhost_user_socket();
+    }
+    return Document::parse(get_or_throw(reply)).at("vhost_user_socket").get<std::string>();
   }
 
-  Result<std::string> detach_disk(const std::string& disk) {
-    Result<std::string> result = client_.try_request("POST", "/v1/disks/" + disk + "/detach",
-                                                     Document{{"host", host_}}.dump());
-    if (!result && result.error().code == ErrorCode::kUnavailable) {
-      // The domain's other disks do not wait for an election again.
-      client_.set_leader_timeout(Duration::zero());
+  /// Returns true if the export with `socket_path` exists and is not fenced.
+  bool has_export(const std::string& disk, const std::string& socket_path) const {
+    const Export existing = fetch_idle_export(disk);
+    return existing.is_usable() && !existing.is_unconfirmed() &&
+           existing.vhost_user_socket() == socket_path;
+  }
+
+  /// Fails if another host may have saved a fenced VM of `disk`. Returns the manager's reply.
+  Document check_fenced_hosts(const std::string& disk, bool has_saved_vm) {
+    const Result<std::string> reply =
+        send_request(disk, "check-restore", {{"host", host_}, {"has_saved_vm", has_saved_vm}});
+    // A manager of version 0.2.0 has no such operation.
+    if (!reply && !reply.error().message.ends_with("needs an admin certificate")) {
+      throw Failure("{}", reply.error().message);
     }
-    return result;
+    return reply ? Document::parse(*reply) : Document::object();
+  }
+
+  /// Returns true if the export with `socket_path` has ended without force. Fails as
+  /// `check_fenced_hosts` does.
+  bool was_detached_without_force(const std::string& disk, const Path& socket_path,
+                                  bool has_saved_vm) {
+    const Document reply = check_fenced_hosts(disk, has_saved_vm);
+    const Document generation = reply.value("detached_export_generation", Document());
+    if (generation.is_null()) {
+      return false;
+    }
+    const DiskId id = std::stoull(reply.at("disk_id").get<std::string>(), nullptr, /*base=*/16);
+    return host::make_export_address(socket_path.parent_path().native(), disk, id,
+                                     generation.get<uint64_t>())
+               .vhost_user_path == socket_path;
+  }
+
+  /// Returns true if this call has ended the export with `socket_path`.
+  bool detach_disk(const std::string& disk, const Path& socket_path, bool has_saved_vm) {
+    const auto send_detachment = [&] {
+      return send_compatible_request(
+          disk, "detach", {{"host", host_}, {"has_saved_vm", has_saved_vm}}, "has_saved_vm");
+    };
+    const bool did_socket_exist = std::filesystem::exists(socket_path);
+    Result<std::string> reply = send_detachment();
+    if (!reply && !is_manager_unavailable_) {
+      libvirt::fetch_export(config_.socket_directory, disk, kDetachmentTimeout,
+                            [&](const Export& entry) {
+                              if (socket_path.empty() || entry.vhost_user_socket() != socket_path ||
+                                  !entry.has_connection_count() || entry.connection_count() > 0) {
+                                return true;
+                              }
+                              reply = send_detachment();
+                              return reply.has_value() || is_manager_unavailable_;
+                            });
+    }
+    const Document document = Document::parse(get_or_throw(reply));
+    // A manager of an earlier release omits the member.
+    const auto ended_socket = document.find("ended_vhost_user_socket");
+    return ended_socket == document.end() ? did_socket_exist
+                                          : *ended_socket == socket_path.native();
   }
 
  private:
+  Export fetch_idle_export(const std::string& disk) const {
+    libvirt::fetch_export(config_.socket_directory, disk, kConfirmationTimeout,
+                          [](const Export& entry) { return !entry.is_unconfirmed(); });
+    Export existing = libvirt::fetch_export(config_.socket_directory, disk, kGuestExitTimeout,
+                                            [](const Export& entry) { return !entry.has_guest(); });
+    if (existing.has_guest()) {
+      throw Failure("disk '{}' is in use by another VM or writer on this host", disk);
+    }
+    return existing;
+  }
+
+  Result<std::string> send_request(const std::string& disk, std::string_view operation,
+                                   const Document& body) {
+    Result<std::string> reply =
+        client_.try_request("POST", fmt::format("/v1/disks/{}/{}", disk, operation), body.dump());
+    is_manager_unavailable_ = !reply && reply.error().code == ErrorCode::kUnavailable;
+    if (is_manager_unavailable_) {
+      // The domain's other disks do not wait for an election again.
+      client_.set_leader_timeout(Duration::zero());
+    }
+    return reply;
+  }
+
+  /// Omits `new_parameter` from `body` for a manager of version 0.2.0.
+  Result<std::string> send_compatible_request(const std::string& disk, std::string_view operation,
+                                              Document body, const std::string& new_parameter) {
+    Result<std::string> reply = send_request(disk, operation, body);
+    if (!reply && reply.error().message.starts_with("unknown parameter")) {
+      body.erase(new_parameter);
+      reply = send_request(disk, operation, body);
+    }
+    return reply;
+  }
+
   const ClientConfig config_;
   const std::string host_;
   ApiClient client_;
+  bool is_manager_unavailable_ = false;
 };
+
+libvirt::StopRecords open_stop_records(const Arguments& arguments, const Domain& domain) {
+  return {get_client_config_path(arguments).parent_path() / "stopped", domain.get_uuid()};
+}
+
+/// libvirt stores a definition by writing this file and renaming it. So an empty file of this name
+/// remains until then, and its absence outlasts a deletion of the definition.
+Path get_definition_marker(const Domain& domain) {
+  return fmt::format("{}/{}.xml.new", kDefinitionDirectory, domain.get_name());
+}
 
 /// libvirt calls "prepare" alike for a start and for an incoming migration, so "migrate" leaves one
 /// token in the XML and in the link directory. It attaches nothing, because libvirt may still
 /// refuse the migration, and calls no hook then.
 void mark_migration(Domain& domain) {
   if (!domain.list_disks().empty()) {
+    if (const Path marker = get_definition_marker(domain); !std::ofstream(marker, std::ios::app)) {
+      throw Failure("cannot create '{}': {}", marker.string(), describe_errno());
+    }
     domain.set_migration_token(libvirt::create_migration_token(domain.get_uuid()));
     fmt::print("{}", domain.format_xml());
   }
@@ -80,10 +195,28 @@ void mark_migration(Domain& domain) {
 
 bool take_migration_mark(const Domain& domain) {
   const std::string token = libvirt::take_migration_token(domain.get_uuid());
-  // An offline migration stores the marked XML and starts nothing. This is a later start.
-  const Path definition = fmt::format("{}/{}.xml", kDefinitionDirectory, domain.get_name());
-  return !token.empty() && token == domain.get_migration_token() &&
-         !(std::filesystem::exists(definition) && read_file(definition).contains(token));
+  // An offline migration stores the marked XML and starts nothing. This is then a later start.
+  return !token.empty() && std::filesystem::remove(get_definition_marker(domain)) &&
+         token == domain.get_migration_token();
+}
+
+/// A saved guest continues its I/O, so one that was fenced must not get a new attachment.
+void check_restore(const Arguments& arguments, const Domain& domain) {
+  for (const std::string& disk : domain.list_disks()) {
+    const libvirt::StopRecords records = open_stop_records(arguments, domain);
+    HostAttachments attachments(arguments);
+    const bool has_saved_vm = records.has_save_mark(disk);
+    if (const auto record = records.find_socket(disk); !record) {
+      attachments.check_fenced_hosts(disk, has_saved_vm);
+    } else if (!attachments.has_export(disk, record->socket_path) &&
+               (!record->did_socket_exist ||
+                !attachments.was_detached_without_force(disk, record->socket_path, has_saved_vm))) {
+      throw Failure(
+          "the saved VM may be fenced, because its attachment of disk '{}' has ended; discard the "
+          "saved state, or if no other VM has used the disk since, delete '{}'",
+          disk, records.get_path(disk).string());
+    }
+  }
 }
 
 /// After a failure libvirt calls "release", which undoes the completed part.
@@ -96,7 +229,20 @@ void attach_disks(const Arguments& arguments, const Domain& domain) {
   HostAttachments attachments(arguments);
   for (const std::string& disk : disks) {
     libvirt::claim_disk(disk, domain.get_uuid());
-    libvirt::link_socket(disk, attachments.attach_disk(disk, is_migration));
+    libvirt::link_pid_file(disk, domain.get_pid_file());
+    libvirt::link_socket(disk, attachments.attach_disk(disk, domain.get_uuid(), is_migration));
+  }
+}
+
+/// Runs for "stopped", because libvirt deletes the domain's status before "release".
+void record_save(const Arguments& arguments, const Domain& domain) {
+  for (const std::string& disk : libvirt::list_claimed_disks(domain.get_uuid())) {
+    const std::optional<std::string> job = libvirt::find_async_job(domain.get_uuid());
+    if (job == "save") {
+      open_stop_records(arguments, domain).store_save_mark(disk);
+    } else if (job && job != "start" && job != "migration in") {
+      open_stop_records(arguments, domain).remove_save_mark(disk);
+    }
   }
 }
 
@@ -108,11 +254,22 @@ void detach_disks(const Arguments& arguments, const Domain& domain) {
   // The claims end last, so that no other domain starts on an export that is about to end.
   const absl::Cleanup release_claims = [&] { std::ranges::for_each(disks, libvirt::release_disk); };
   HostAttachments attachments(arguments);
+  const libvirt::StopRecords records = open_stop_records(arguments, domain);
+  // The machine may power off during the requests. A disk without a link never reached QEMU.
+  for (const std::string& disk : disks) {
+    if (const Path socket_path = libvirt::get_linked_socket(disk); !socket_path.empty()) {
+      records.store_socket(disk, socket_path);
+    }
+  }
   std::vector<std::string> problems;
   for (const std::string& disk : disks) {
-    if (const Result<std::string> result = attachments.detach_disk(disk); !result) {
-      problems.push_back(
-          fmt::format("disk '{}' was not detached: {}", disk, result.error().message));
+    try {
+      if (attachments.detach_disk(disk, libvirt::get_linked_socket(disk),
+                                  records.has_save_mark(disk))) {
+        records.remove_socket(disk);
+      }
+    } catch (const Failure& failure) {
+      problems.push_back(fmt::format("disk '{}' was not detached: {}", disk, failure.what()));
     }
   }
   if (!problems.empty()) {
@@ -122,12 +279,16 @@ void detach_disks(const Arguments& arguments, const Domain& domain) {
 
 void run_hook(const Arguments& arguments) {
   const std::string& operation =
-      arguments.get_choice("OPERATION", {"migrate", "prepare", "release"});
+      arguments.get_choice("OPERATION", {"migrate", "restore", "prepare", "stopped", "release"});
   Domain domain(read_file("/dev/stdin"));
   if (operation == "migrate") {
     mark_migration(domain);
+  } else if (operation == "restore") {
+    check_restore(arguments, domain);
   } else if (operation == "prepare") {
     attach_disks(arguments, domain);
+  } else if (operation == "stopped") {
+    record_save(arguments, domain);
   } else {
     detach_disks(arguments, domain);
   }
@@ -136,10 +297,11 @@ void run_hook(const Arguments& arguments) {
 }  // namespace
 
 Command create_libvirt_hook_command() {
-  return {"libvirt-hook",
-          "Attach or detach the disks of the domain on standard input; libvirt runs this",
-          {{"OPERATION", "migrate, prepare or release", Parameter::Kind::kRequired}},
-          run_hook};
+  return {
+      "libvirt-hook",
+      "Attach or detach the disks of the domain on standard input; libvirt runs this",
+      {{"OPERATION", "migrate, restore, prepare, stopped or release", Parameter::Kind::kRequired}},
+      run_hook};
 }
 
 }  // namespace flowdisk

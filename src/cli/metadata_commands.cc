@@ -7,6 +7,7 @@
 #include "linux/socket_network.h"
 #include "manager/metadata_restore.h"
 #include "metadata/etcd_store.h"
+#include "node/etcd_membership.h"
 #include "protocol/channel.h"
 #include "protocol/client.pb.h"
 #include "protocol/metadata_keys.h"
@@ -110,61 +111,77 @@ class AdminSession {
   std::unique_ptr<Network> network_;
 };
 
-pb::ClusterMap fetch_map_on_any_path(AdminSession& session, const pb::ServerEntry& server) {
-  std::string problem;
-  // A server that has just started refuses connections until it has recovered its store.
-  const Time deadline = std::chrono::steady_clock::now() + kRequestTimeout;
-  const int path_count = server.addresses_size();
-  for (int attempt = 0; attempt < path_count || std::chrono::steady_clock::now() < deadline;
-       ++attempt) {
-    auto map = session.fetch_map(server.name(), server.addresses(attempt % path_count));
-    if (map) {
-      return std::move(*map);
+using ServerAddresses = std::map<std::string, std::vector<std::string>>;
+
+ServerAddresses parse_server_addresses(const Arguments& arguments) {
+  ServerAddresses servers;
+  for (const std::string& text : arguments.get_strings("--server-address")) {
+    const size_t separator = text.find('=');
+    if (separator == std::string::npos) {
+      throw Failure("--server-address '{}': expected NAME=HOST:PORT", text);
     }
-    problem = map.error().message;
-    std::this_thread::sleep_for(100ms);
+    servers[text.substr(0, separator)].push_back(text.substr(separator + 1));
   }
-  throw Failure(
-      "server '{0}' must run during a restore, unless it is lost for good (--lost-server {0}): {1}",
-      server.name(), problem);
+  return servers;
 }
 
-/// Asks every server of the newest map, which may be newer than `newest` and have other servers.
-std::vector<pb::ClusterMap> collect_server_maps(AdminSession& session, pb::ClusterMap newest,
-                                                const std::vector<std::string>& lost_servers) {
-  std::vector<pb::ClusterMap> maps;
-  std::map<int, Failure> failures;
-  for (int index = 0; index < newest.servers_size(); ++index) {
-    const pb::ServerEntry& server = newest.servers(index);
-    if (server.mode() == pb::ServerEntry::REMOVED ||
-        std::ranges::count(lost_servers, server.name()) > 0) {
-      continue;
+Result<pb::ClusterMap> fetch_map_on_any_path(AdminSession& session, const std::string& name,
+                                             const std::vector<std::string>& addresses) {
+  Result<pb::ClusterMap> map;
+  for (const std::string& address : addresses) {
+    map = session.fetch_map(name, address);
+    if (map) {
+      break;
     }
-    try {
-      pb::ClusterMap map = fetch_map_on_any_path(session, server);
-      if (are_different_pools(map.pool_id(), newest.pool_id())) {
-        throw Failure(
+  }
+  return map;
+}
+
+/// Asks every server of the newest map, whose servers and addresses may differ from `newest`'s.
+pb::ClusterMap fetch_newest_map(AdminSession& session, pb::ClusterMap newest,
+                                const ServerAddresses& given_addresses,
+                                const std::set<std::string>& lost_servers) {
+  std::set<std::string> skipped_servers = lost_servers;
+  // A server that has just started refuses connections until it has recovered its store.
+  const Time deadline = std::chrono::steady_clock::now() + kRequestTimeout;
+  while (true) {
+    ServerAddresses servers = given_addresses;
+    for (const pb::ServerEntry& server : newest.servers()) {
+      if (server.mode() != pb::ServerEntry::REMOVED) {
+        servers.try_emplace(server.name(), server.addresses().begin(), server.addresses().end());
+      }
+    }
+    std::erase_if(servers,
+                  [&](const auto& entry) { return skipped_servers.contains(entry.first); });
+    if (servers.empty()) {
+      return newest;
+    }
+    std::vector<Failure> failures;
+    for (const auto& [name, addresses] : servers) {
+      const Result<pb::ClusterMap> map = fetch_map_on_any_path(session, name, addresses);
+      if (!map) {
+        failures.push_back(Failure(
+            "server '{0}' must run during a restore, unless it is lost for good (--lost-server "
+            "{0}): {1}; if its address has changed, add --server-address {0}=HOST:PORT",
+            name, map.error().message));
+      } else if (are_different_pools(map->pool_id(), newest.pool_id())) {
+        failures.push_back(Failure(
             "the backup is of pool {1:016x}, but server '{0}' belongs to pool {2:016x}; if that "
             "server's earlier store is gone for good, add --lost-server {0}",
-            server.name(), newest.pool_id(), map.pool_id());
+            name, newest.pool_id(), map->pool_id()));
+      } else {
+        skipped_servers.insert(name);
+        if (map->epoch() > newest.epoch()) {
+          get_or_throw(validate_cluster_map(*map));
+          newest = *map;
+        }
       }
-      if (map.epoch() > newest.epoch()) {
-        newest = map;
-      }
-      if (map.epoch() > 0) {
-        maps.push_back(std::move(map));
-      }
-    } catch (const Failure& failure) {
-      failures.emplace(index, failure);
     }
-  }
-  for (const auto& [index, failure] : failures) {
-    if (index >= newest.servers_size() ||
-        newest.servers(index).mode() != pb::ServerEntry::REMOVED) {
-      throw failure;
+    if (failures.size() == servers.size() && std::chrono::steady_clock::now() >= deadline) {
+      throw Failure(failures.front());
     }
+    std::this_thread::sleep_for(100ms);
   }
-  return maps;
 }
 
 pb::ClusterMap extract_map(const std::vector<MetadataEntry>& entries) {
@@ -204,10 +221,16 @@ void restore_metadata(const Arguments& arguments) {
   if (const size_t key_count = session.read_entries().size(); key_count > 0) {
     throw Failure("etcd holds {} keys; a restore requires an empty etcd", key_count);
   }
-  const auto maps =
-      collect_server_maps(session, extract_map(backup), arguments.get_strings("--lost-server"));
+  require_single_etcd_cluster(load_client_config(get_client_config_path(arguments)));
+  const std::vector<std::string> lost_names = arguments.get_strings("--lost-server");
+  const std::set<std::string> lost_servers(lost_names.begin(), lost_names.end());
+  const pb::ClusterMap map = fetch_newest_map(session, extract_map(backup),
+                                              parse_server_addresses(arguments), lost_servers);
+  if (!arguments.contains("--accept-data-loss")) {
+    get_or_throw(check_lost_servers(map, lost_servers));
+  }
   const auto entries =
-      get_or_throw(prepare_restore(std::move(backup), maps, std::chrono::system_clock::now()));
+      get_or_throw(prepare_restore(std::move(backup), {map}, std::chrono::system_clock::now()));
   session.create_entries(entries);
   fmt::print("Restored {} keys at map epoch {}\n", entries.size(), extract_map(entries).epoch());
 }
@@ -218,12 +241,21 @@ Command create_metadata_command() {
   const Parameter file{"FILE", "The backup file", Parameter::Kind::kRequired};
   const Parameter lost_server{"--lost-server", "A server whose store will never return",
                               Parameter::Kind::kList};
+  const Parameter server_address{"--server-address",
+                                 "NAME=HOST:PORT of a server that has moved or is new",
+                                 Parameter::Kind::kList};
+  const Parameter data_loss{"--accept-data-loss",
+                            "Continue although the lost servers may have held both copies of data",
+                            Parameter::Kind::kFlag};
   return {
       .name = "metadata",
       .description = "Back up and restore the disks' definitions, the policies and the cluster map",
       .subcommands = {
           {"backup", "Save a consistent copy", {file}, back_up_metadata},
-          {"restore", "Load a backup into an empty etcd", {file, lost_server}, restore_metadata},
+          {"restore",
+           "Load a backup into an empty etcd",
+           {file, lost_server, server_address, data_loss},
+           restore_metadata},
       }};
 }
 

@@ -1,13 +1,38 @@
 // The commands that configure and run nodes.
+#include "cli/api_client.h"
 #include "cli/commands.h"
 #include "cli/generation.h"
 #include "cli/output.h"
+#include "config/failure.h"
 #include "node/etcd_member.h"
 #include "node/etcd_removal.h"
 #include "node/node_process.h"
 
 namespace flowdisk {
 namespace {
+
+/// The leader knows an idle node that is down only from its own, possibly older, cluster file.
+void check_known_nodes(const Arguments& arguments) {
+  const std::optional<ClusterConfig> cluster =
+      load_generated_cluster({get_client_config_path(arguments).parent_path()});
+  if (!cluster) {
+    return;
+  }
+  std::set<std::string> known_names;
+  for (const Document& node : ApiClient(arguments).list_items("/v1/nodes")) {
+    known_names.insert(node.at("name").get<std::string>());
+  }
+  for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kHost}) {
+    for (const NodeEntry* node : cluster->list_nodes(role)) {
+      if (!known_names.contains(node->name)) {
+        throw Failure(
+            "{} '{}' of the cluster file has reported no version to the leader; start it, or use "
+            "--force",
+            get_role_name(role), node->name);
+      }
+    }
+  }
+}
 
 NodeConfig load_config_of_role(const Arguments& arguments, NodeRole role) {
   NodeConfig config = load_node_config(arguments.get_string("--config"));
@@ -91,6 +116,9 @@ Command create_node_command() {
 
 Command create_upgrade_command() {
   const auto finalize_upgrade = [](const Arguments& arguments) {
+    if (!arguments.contains("--force")) {
+      check_known_nodes(arguments);
+    }
     ApiClient(arguments).send_request("POST", "/v1/upgrade/finalize",
                                       {{"force", arguments.contains("--force")}});
   };

@@ -146,7 +146,8 @@ std::string format_status(const Document& status) {
   text += fmt::format("groups    {}: {} degraded, {} unavailable, {} moving\n", get("group_count"),
                       get("degraded_groups"), get("unavailable_groups"), get("moving_groups"));
   if (const int count = status.value("colocated_groups", 0); count > 0) {
-    text += fmt::format("copies    {} groups have both copies on one machine\n", count);
+    text += fmt::format(
+        "copies    {} groups have both copies on one machine or in one failure domain\n", count);
   }
   if (!status.at("rebuild").is_null()) {
     text += fmt::format("rebuild   {}\n", format_rebuild(status.at("rebuild")));

@@ -27,19 +27,29 @@ Document load_server_description(const Arguments& arguments) {
   return body;
 }
 
+/// Omits the field without the flag, because a manager of an earlier release rejects it.
+Document add_overcommit_field(const Arguments& arguments, Document body) {
+  if (arguments.contains("--allow-overcommit")) {
+    body["allow_overcommit"] = true;
+  }
+  return body;
+}
+
 void add_server(const Arguments& arguments) {
   Document body = load_server_description(arguments);
   body["name"] = arguments.get_name();
-  ApiClient(arguments).send_request("POST", "/v1/servers", body);
+  ApiClient(arguments).send_request("POST", "/v1/servers", add_overcommit_field(arguments, body));
 }
 
 void update_server(const Arguments& arguments) {
-  ApiClient(arguments).send_request("PUT", "/v1/servers/" + arguments.get_name(),
-                                    load_server_description(arguments));
+  ApiClient(arguments).send_request(
+      "PUT", "/v1/servers/" + arguments.get_name(),
+      add_overcommit_field(arguments, load_server_description(arguments)));
 }
 
 void undrain_server(const Arguments& arguments) {
-  ApiClient(arguments).send_request("POST", "/v1/servers/" + arguments.get_name() + "/undrain");
+  ApiClient(arguments).send_request("POST", "/v1/servers/" + arguments.get_name() + "/undrain",
+                                    add_overcommit_field(arguments, Document::object()));
 }
 
 void drain_server(const Arguments& arguments) {
@@ -64,7 +74,8 @@ void drain_server(const Arguments& arguments) {
 void abandon_server(const Arguments& arguments) {
   ApiClient(arguments).send_request(
       "POST", "/v1/servers/" + arguments.get_name() + "/abandon",
-      {{"accept_data_loss", arguments.contains("--accept-data-loss")}});
+      add_overcommit_field(arguments,
+                           {{"accept_data_loss", arguments.contains("--accept-data-loss")}}));
 }
 
 void reset_capacity(const Arguments& arguments) {
@@ -98,6 +109,8 @@ std::vector<Command> create_server_subcommands() {
                                                  "used_bytes");
   const Parameter cluster_file{"--cluster-file",
                                "By default, cluster.toml beside the client configuration"};
+  const Parameter overcommit{"--allow-overcommit", "Continue although the pool becomes nearly full",
+                             kFlag};
   Columns details = columns;
   details.insert(details.end(), {{"PLANNED", "planned_device_iops"},
                                  {"BOTTLENECK", "bottleneck"},
@@ -109,11 +122,11 @@ std::vector<Command> create_server_subcommands() {
       create_show_command("/v1/servers", details),
       {"add",
        "Add a server of the cluster file to the pool",
-       {kNameParameter, cluster_file},
+       {kNameParameter, cluster_file, overcommit},
        add_server},
       {"update",
        "Apply a server's addresses and failure domain from the cluster file",
-       {kNameParameter, cluster_file},
+       {kNameParameter, cluster_file, overcommit},
        update_server},
       {"drain",
        "Move every group off a server",
@@ -121,11 +134,12 @@ std::vector<Command> create_server_subcommands() {
         {"--wait", "Print the progress until the server is empty", kFlag},
         {"--allow-overcommit", "Drain although the reservations no longer fit", kFlag}},
        drain_server},
-      {"undrain", "Cancel a drain", {kNameParameter}, undrain_server},
+      {"undrain", "Cancel a drain", {kNameParameter, overcommit}, undrain_server},
       {"abandon",
        "Remove a down server whose data is gone for good",
        {kNameParameter,
-        {"--accept-data-loss", "Continue although acknowledged writes may be lost", kFlag}},
+        {"--accept-data-loss", "Continue although acknowledged writes may be lost", kFlag},
+        overcommit},
        abandon_server},
       create_delete_command("remove", "Remove a drained server from the pool", "/v1/servers"),
   };

@@ -175,6 +175,16 @@ CertificateSummary load_certificate_summary(const Path& path) {
   return {std::move(*key), format_serial_number(X509_get0_serialNumber(certificate.get()))};
 }
 
+std::set<std::string> parse_revocations(std::string_view list, const Path& authority_path) {
+  const auto* bytes = reinterpret_cast<const unsigned char*>(list.data());
+  const Crl parsed(d2i_X509_CRL(nullptr, &bytes, std::ssize(list)));
+  const auto authority = load_object<Certificate>(authority_path, PEM_read_bio_X509);
+  check_openssl(
+      parsed != nullptr && X509_CRL_verify(parsed.get(), X509_get0_pubkey(authority.get())) == 1,
+      fmt::format("verify a revocation list with '{}'", authority_path.string()));
+  return list_serial_numbers(parsed.get());
+}
+
 struct CertificateAuthority::State {
   Key key;
   Certificate certificate;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,7 +31,7 @@ struct CredentialPaths {
   /// etcd trusts an authority of its own, because it accepts every certificate of that authority.
   Path etcd_certificate;
   Path etcd_authority;
-  /// Only for an etcd member, which reads it for each new connection.
+  /// Only for an etcd member, which keeps the latest list in its `state_directory`.
   Path etcd_revocations;
 };
 
@@ -52,6 +53,10 @@ struct CertificateSummary {
 
 /// Throws `Failure`.
 CertificateSummary load_certificate_summary(const Path& path);
+
+/// Returns the serial numbers of a certificate revocation list in DER. Throws `Failure` unless the
+/// authority at `authority_path` has signed it.
+std::set<std::string> parse_revocations(std::string_view list, const Path& authority_path);
 
 /// Issues X.509 certificates for P-256 keys. All methods throw `Failure`.
 class CertificateAuthority {

@@ -1,5 +1,6 @@
 #include "config/cluster_edits.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -30,6 +31,14 @@ std::string format_addresses(const ClusterConfig& cluster, NodeRole role) {
   return text;
 }
 
+std::string format_api_urls(const ClusterConfig& cluster) {
+  std::string text;
+  for (const NodeEntry* manager : cluster.list_nodes(NodeRole::kManager)) {
+    text += manager->get_api_endpoint().to_url() + ";";
+  }
+  return text;
+}
+
 std::string format_own_settings(const NodeEntry& node) {
   const DeviceModelConfig model =
       node.device_model.value_or(DeviceModelConfig{.units_per_second = 0});
@@ -45,7 +54,12 @@ std::string format_own_settings(const NodeEntry& node) {
 /// Returns a text that differs if a node of `role` must restart for the rest of the file.
 std::string format_shared_settings(const ClusterConfig& cluster, NodeRole role) {
   if (role == NodeRole::kEtcd) {
-    return "";
+    // A member bootstraps with the members of its file, and rejoins through them.
+    std::string text = format_addresses(cluster, role);
+    for (const NodeEntry* member : cluster.list_nodes(role)) {
+      text += member->get_peer_endpoint().to_string() + ";";
+    }
+    return text;
   }
   std::string text =
       fmt::format("{};{};{};{};{}", cluster.is_test_cluster, cluster.is_data_plaintext,
@@ -58,6 +72,7 @@ std::string format_shared_settings(const ClusterConfig& cluster, NodeRole role) 
   } else if (role == NodeRole::kManager) {
     text += fmt::format("{};{};{};{}", cluster.deletion_retention / 1ms, cluster.report_delay / 1ms,
                         cluster.is_granting, cluster.has_rebuild_reserve);
+    text += format_api_urls(cluster);
   }
   return text;
 }
@@ -93,10 +108,6 @@ Result<> check_server_addresses(const ClusterConfig& previous, const ClusterConf
 
 /// Returns the step that a restart of the node does not cover, or an empty string.
 std::string find_special_step(const NodeEntry& before, const NodeEntry& after) {
-  if (after.role == NodeRole::kEtcd && needs_new_identity(before, after)) {
-    return fmt::format("Stop {}, install its files, and start it with an empty state_directory",
-                       after.name);
-  }
   if (after.role == NodeRole::kServer &&
       (before.device != after.device || before.device_size != after.device_size)) {
     return fmt::format(
@@ -111,7 +122,181 @@ std::string find_special_step(const NodeEntry& before, const NodeEntry& after) {
   return "";
 }
 
+bool has_moved(const NodeEntry& before, const NodeEntry& after) {
+  if (after.role == NodeRole::kManager) {
+    return before.endpoints.front().to_string() != after.endpoints.front().to_string();
+  }
+  return after.role == NodeRole::kServer &&
+         before.describe_server().addresses != after.describe_server().addresses;
+}
+
+/// The running nodes reach only the nodes of their own files.
+Result<> check_kept_addresses(const ClusterConfig& previous, const ClusterConfig& current) {
+  for (const NodeRole role : {NodeRole::kEtcd, NodeRole::kManager}) {
+    const std::vector<const NodeEntry*> nodes = previous.list_nodes(role);
+    const size_t kept_count = std::ranges::count_if(nodes, [&](const NodeEntry* node) {
+      const NodeEntry* after = find_counterpart(current, *node);
+      return after != nullptr &&
+             after->endpoints.front().to_string() == node->endpoints.front().to_string();
+    });
+    const size_t required_count = role == NodeRole::kEtcd ? nodes.size() / 2 + 1 : 1;
+    if (kept_count < required_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{}: {} of {} nodes keep their name and address, but the running nodes "
+                        "need {}; change fewer at a time, or first add more",
+                        get_role_name(role), kept_count, nodes.size(), required_count);
+    }
+  }
+  return {};
+}
+
+/// The nodes of one role, by what the edits mean for them.
+struct RoleEdits {
+  std::vector<std::string> new_names;
+  /// These need more than a restart.
+  std::vector<std::string> moved_names;
+  std::vector<std::string> restarted_names;
+};
+
+RoleEdits classify_nodes(const ClusterConfig& previous, const ClusterConfig& current,
+                         NodeRole role) {
+  const bool is_role_affected =
+      format_shared_settings(previous, role) != format_shared_settings(current, role);
+  RoleEdits edits;
+  for (const NodeEntry* node : current.list_nodes(role)) {
+    const NodeEntry* before = find_counterpart(previous, *node);
+    if (before == nullptr) {
+      edits.new_names.push_back(node->name);
+    } else if (role == NodeRole::kEtcd ? needs_new_identity(*before, *node)
+                                       : has_moved(*before, *node)) {
+      edits.moved_names.push_back(node->name);
+    } else if (is_role_affected || format_own_settings(*before) != format_own_settings(*node)) {
+      edits.restarted_names.push_back(node->name);
+    }
+  }
+  return edits;
+}
+
+constexpr std::string_view kStartStep = "Install and start, one at a time";
+constexpr std::string_view kRestartStep = "Install the new files and restart, one at a time";
+
+void add_step(std::vector<std::string>& steps, std::string_view action,
+              const std::vector<std::string>& names) {
+  if (!names.empty()) {
+    steps.push_back(fmt::format("{}: {}", action, format_names(names)));
+  }
+}
+
+void add_command(std::vector<std::string>& steps, std::string_view arguments) {
+  steps.push_back(fmt::format("An existing pool also needs: flowdisk {}", arguments));
+}
+
+void add_etcd_and_manager_steps(const ClusterConfig& previous, const ClusterConfig& current,
+                                std::vector<std::string>& steps) {
+  // The revocation of such a member's key removes it from etcd.
+  for (const NodeEntry* member : previous.list_nodes(NodeRole::kEtcd)) {
+    if (find_counterpart(current, *member) == nullptr) {
+      steps.push_back("Stop " + member->name);
+    }
+  }
+  const RoleEdits members = classify_nodes(previous, current, NodeRole::kEtcd);
+  std::ranges::transform(members.moved_names, std::back_inserter(steps), format_etcd_rejoin_step);
+  add_step(steps, kStartStep, members.new_names);
+  const RoleEdits managers = classify_nodes(previous, current, NodeRole::kManager);
+  // A manager at a new address must not lead before the other nodes know it. The command waits for
+  // another leader.
+  for (const std::string& name : managers.moved_names) {
+    steps.push_back(fmt::format("Stop {}, and run: flowdisk status", name));
+  }
+  add_step(steps, fmt::format("{} and without 'flowdisk wait'", kRestartStep),
+           managers.restarted_names);
+  add_step(steps, kStartStep, managers.moved_names);
+  // 'flowdisk wait' awaits the nodes of the leader's file, except servers that are not in the pool.
+  for (const NodeRole role : {NodeRole::kManager, NodeRole::kCoordinator, NodeRole::kHost}) {
+    add_step(steps, kStartStep, classify_nodes(previous, current, role).new_names);
+  }
+  add_step(steps, kRestartStep, members.restarted_names);
+}
+
+void add_data_node_steps(const ClusterConfig& previous, const ClusterConfig& current, NodeRole role,
+                         std::vector<std::string>& steps) {
+  for (const NodeEntry* node : current.list_nodes(role)) {
+    const NodeEntry* before = find_counterpart(previous, *node);
+    if (std::string step = before != nullptr ? find_special_step(*before, *node) : "";
+        !step.empty()) {
+      steps.push_back(std::move(step));
+    }
+  }
+  const RoleEdits edits = classify_nodes(previous, current, role);
+  if (role == NodeRole::kServer) {
+    add_step(steps, kStartStep, edits.new_names);
+  }
+  // A server is unreachable while its address differs from the cluster map's.
+  for (const std::string& name : edits.moved_names) {
+    add_command(steps, "wait");
+    steps.push_back(fmt::format("Stop {0}, and run: flowdisk server update {0}", name));
+    add_step(steps, kStartStep, {name});
+  }
+  add_step(steps, kRestartStep, edits.restarted_names);
+  if (role != NodeRole::kServer) {
+    return;
+  }
+  for (const NodeEntry* node : current.list_nodes(role)) {
+    if (const NodeEntry* before = find_counterpart(previous, *node); before == nullptr) {
+      add_command(steps, "server add " + node->name);
+    } else if (before->failure_domain != node->failure_domain && !has_moved(*before, *node)) {
+      add_command(steps, "server update " + node->name);
+    }
+  }
+}
+
+/// Each client.toml lists the managers. An admin's also lists etcd, and a hook's its sockets.
+void add_client_steps(const ClusterConfig& previous, const ClusterConfig& current,
+                      std::vector<std::string>& steps) {
+  const bool has_new_managers = format_api_urls(previous) != format_api_urls(current);
+  const bool has_new_admin_settings = previous.list_etcd_urls() != current.list_etcd_urls() ||
+                                      previous.is_data_plaintext != current.is_data_plaintext;
+  std::vector<std::string> directories;
+  for (const NodeEntry* host : current.list_nodes(NodeRole::kHost)) {
+    const NodeEntry* before = find_counterpart(previous, *host);
+    if (host->has_libvirt_hook &&
+        (has_new_managers || before == nullptr || !before->has_libvirt_hook ||
+         before->socket_directory != host->socket_directory)) {
+      directories.push_back("hooks/" + host->name);
+    }
+  }
+  for (const ClientEntry& client : current.clients) {
+    if (has_new_managers || (client.is_admin && has_new_admin_settings)) {
+      directories.push_back("clients/" + client.name);
+    }
+  }
+  add_step(steps, "Replace every copy of these directories", directories);
+}
+
 }  // namespace
+
+Result<> check_device_locations(const ClusterConfig& cluster) {
+  for (const NodeEntry* member : cluster.list_nodes(NodeRole::kEtcd)) {
+    const Path directory = (member->state_directory / "").lexically_normal();
+    const auto is_member_host = [&](const Endpoint& endpoint) {
+      return std::ranges::any_of(member->endpoints, [&](const Endpoint& other) {
+        return absl::EqualsIgnoreCase(endpoint.host, other.host);
+      });
+    };
+    for (const NodeEntry* server : cluster.list_nodes(NodeRole::kServer)) {
+      if (directory.is_absolute() &&
+          server->device.lexically_normal().native().starts_with(directory.native()) &&
+          std::ranges::any_of(server->endpoints, is_member_host)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the device '{}' of '{}' is in the state_directory of '{}', whose data a "
+                          "metadata restore erases; move the device out of '{}'",
+                          server->device.string(), server->name, member->name,
+                          directory.parent_path().string());
+      }
+    }
+  }
+  return {};
+}
 
 Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current) {
   for (const auto& [key, before, after] :
@@ -136,52 +321,45 @@ Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current
         "which is no quorum; change fewer at a time, or restore the metadata into the new ones",
         kept_count, members.size());
   }
+  FLOWDISK_RETURN_IF_ERROR(check_kept_addresses(previous, current));
   return check_server_addresses(previous, current);
+}
+
+std::string format_etcd_rejoin_step(const std::string& name) {
+  return fmt::format(
+      "Stop {}, install its files, and start it with an empty directory 'etcd' in its "
+      "state_directory",
+      name);
 }
 
 std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
                                          const ClusterConfig& current) {
   std::vector<std::string> steps;
+  add_etcd_and_manager_steps(previous, current, steps);
   for (const NodeRole role : kNodeRoles) {
-    const bool is_role_affected =
-        format_shared_settings(previous, role) != format_shared_settings(current, role);
-    std::vector<std::string> new_names;
-    std::vector<std::string> restarted_names;
-    std::vector<std::string> commands;
-    for (const NodeEntry* node : current.list_nodes(role)) {
-      const NodeEntry* before = find_counterpart(previous, *node);
-      if (role == NodeRole::kServer &&
-          (before == nullptr || before->failure_domain != node->failure_domain ||
-           before->describe_server().addresses != node->describe_server().addresses)) {
-        commands.push_back(fmt::format("An existing pool also needs: flowdisk server {} {}",
-                                       before == nullptr ? "add" : "update", node->name));
-      }
-      if (before == nullptr) {
-        new_names.push_back(node->name);
-        continue;
-      }
-      if (std::string step = find_special_step(*before, *node); !step.empty()) {
-        steps.push_back(std::move(step));
-      }
-      if (is_role_affected || format_own_settings(*before) != format_own_settings(*node)) {
-        restarted_names.push_back(node->name);
-      }
-    }
-    if (!new_names.empty()) {
-      steps.push_back("Install and start, one at a time: " + format_names(new_names));
-    }
-    if (!restarted_names.empty()) {
-      steps.push_back("Install the new files and restart, one at a time: " +
-                      format_names(restarted_names));
-    }
-    std::ranges::move(commands, std::back_inserter(steps));
-  }
-  for (const NodeEntry* member : previous.list_nodes(NodeRole::kEtcd)) {
-    if (find_counterpart(current, *member) == nullptr) {
-      steps.push_back(
-          fmt::format("Stop {}, and run: flowdisk etcd remove {}", member->name, member->name));
+    if (role != NodeRole::kEtcd && role != NodeRole::kManager) {
+      add_data_node_steps(previous, current, role, steps);
     }
   }
+  // A restarted agent finds the cluster map only at the servers of its file.
+  if (!std::ranges::equal(previous.list_servers(), current.list_servers(),
+                          [](const auto& before, const auto& after) {
+                            return before.name == after.name && before.addresses == after.addresses;
+                          })) {
+    std::vector<std::string> names;
+    for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kHost}) {
+      std::ranges::transform(current.list_nodes(role), std::back_inserter(names), &NodeEntry::name);
+    }
+    add_step(steps, "Install the new files, which apply at the next start", names);
+  }
+  // A manager misses a host that is down and has no disk unless its own file lists it.
+  if (!classify_nodes(previous, current, NodeRole::kHost).new_names.empty()) {
+    std::vector<std::string> names;
+    std::ranges::transform(current.list_nodes(NodeRole::kManager), std::back_inserter(names),
+                           &NodeEntry::name);
+    add_step(steps, "Install the new files, which apply at the next start", names);
+  }
+  add_client_steps(previous, current, steps);
   if (previous.is_data_plaintext != current.is_data_plaintext) {
     steps.emplace_back(
         "Nodes with different plaintext_data cannot connect, so I/O waits until all have "

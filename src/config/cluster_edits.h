@@ -6,10 +6,15 @@
 
 namespace flowdisk {
 
+/// Fails if a server's device lies in an etcd member's `state_directory`. Nodes still start with
+/// such a file, which earlier releases generated.
+Result<> check_device_locations(const ClusterConfig& cluster);
 /// Fails if no procedure applies the edits to an existing pool.
 Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current);
 /// Returns what the operator must do once the files are generated, in order, one sentence each.
 std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
                                          const ClusterConfig& current);
+/// Returns the step with which the etcd member `name` joins under a new identity.
+std::string format_etcd_rejoin_step(const std::string& name);
 
 }  // namespace flowdisk

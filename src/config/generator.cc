@@ -71,8 +71,10 @@ class Generator {
       endpoints.push_back({"127.0.0.1"});
       issue_etcd_credentials({role, std::string(kEtcdMemberCommonName), endpoints, generation},
                              directory);
-      etcd_authority_.export_revocations(registry_.list_revoked_etcd_certificates(),
-                                         CredentialPaths(directory).etcd_revocations);
+      if (const Path path = CredentialPaths(directory).etcd_revocations;
+          !std::filesystem::exists(path)) {
+        etcd_authority_.export_revocations(registry_.list_revoked_etcd_certificates(), path);
+      }
     } else {
       issue_cluster_credentials({role, node.name, node.endpoints, generation}, directory);
       if (node.role != NodeRole::kHost) {
@@ -220,7 +222,9 @@ KeyRegistry collect_issued_keys(const ClusterDirectory& output) {
 ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
                                const ClusterDirectory& output) {
   KeyRegistry registry = collect_issued_keys(output);
-  return generate_cluster(cluster_text, source_path, output, registry);
+  ClusterConfig config = generate_cluster(cluster_text, source_path, output, registry);
+  update_etcd_revocations(config, output, registry);
+  return config;
 }
 
 ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
@@ -262,6 +266,16 @@ ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source
   generator.write_client_file(output.get_client_file(), true, "clients/admin");
   save_key_registry(output.get_key_registry_file(), registry);
   return config;
+}
+
+void update_etcd_revocations(const ClusterConfig& config, const ClusterDirectory& output,
+                             const KeyRegistry& registry) {
+  const CertificateAuthority authority(output.get_authority_directory(), "etcd");
+  for (const NodeEntry* member : config.list_nodes(NodeRole::kEtcd)) {
+    authority.export_revocations(
+        registry.list_revoked_etcd_certificates(),
+        CredentialPaths(output.get_node_directory(member->name)).etcd_revocations);
+  }
 }
 
 }  // namespace flowdisk

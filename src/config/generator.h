@@ -39,10 +39,13 @@ KeyRegistry collect_issued_keys(const ClusterDirectory& output);
 
 /// Keeps the authorities, keys and valid certificates that `output` already holds, and replaces the
 /// keys that `registry` has revoked. Updates and saves `registry`. Throws `Failure`; an invalid
-/// `cluster_text` changes nothing.
+/// `cluster_text` changes nothing. Leaves each existing etcd.crl to `update_etcd_revocations`.
 ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
                                const ClusterDirectory& output, KeyRegistry& registry);
-/// Uses the result of `collect_issued_keys`.
+/// Writes each member's etcd.crl. A member that runs from `output` enforces it at once.
+void update_etcd_revocations(const ClusterConfig& config, const ClusterDirectory& output,
+                             const KeyRegistry& registry);
+/// Calls both with the result of `collect_issued_keys`.
 ClusterConfig generate_cluster(std::string_view cluster_text, const Path& source_path,
                                const ClusterDirectory& output);
 

@@ -23,6 +23,12 @@ uint32_t KeyRecord::get_next_generation() const {
   return (lowest + kGenerationStep - 1) / kGenerationStep * kGenerationStep;
 }
 
+bool KeyRecord::has_replaced_etcd_key() const {
+  return std::ranges::any_of(etcd_certificates, [this](const auto& entry) {
+    return entry.second >= minimum_generation && entry.second < generation;
+  });
+}
+
 void KeyRegistry::revoke_keys(const KeyOwner& owner, bool is_removed) {
   KeyRecord& record = records.at(owner);
   record.minimum_generation =
@@ -52,7 +58,11 @@ KeyRegistry load_key_registry(const Path& path) {
       throw Failure("'{}' has format_version {}, expected {}", path.string(), version,
                     kFormatVersion);
     }
-    return document.get<KeyRegistry>();
+    auto registry = document.get<KeyRegistry>();
+    // A file of release 88abd4d lacks these fields.
+    document.value("reissued_etcd_members", json::array()).get_to(registry.reissued_etcd_members);
+    document.value("etcd_peer_urls", json::object()).get_to(registry.etcd_peer_urls);
+    return registry;
   } catch (const json::exception& error) {
     throw Failure("cannot parse '{}': {}", path.string(), error.what());
   }
@@ -60,6 +70,8 @@ KeyRegistry load_key_registry(const Path& path) {
 
 void save_key_registry(const Path& path, const KeyRegistry& registry) {
   json document = registry;
+  document["reissued_etcd_members"] = registry.reissued_etcd_members;
+  document["etcd_peer_urls"] = registry.etcd_peer_urls;
   document["format_version"] = kFormatVersion;
   write_private_file(path, document.dump(1) + "\n");
 }

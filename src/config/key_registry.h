@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,12 +21,18 @@ struct KeyRecord {
 
   bool has_valid_key() const { return generation >= minimum_generation; }
   uint32_t get_next_generation() const;
+  /// Returns true if an earlier key still has access to etcd.
+  bool has_replaced_etcd_key() const;
 };
 
 struct KeyRegistry {
   std::map<KeyOwner, KeyRecord> records;
   /// A `minimum_generation` has grown since the pool last confirmed them.
   bool has_unsent_revocations = false;
+  /// The names of the etcd members that have a new key, until they are removed from etcd.
+  std::set<std::string> reissued_etcd_members;
+  /// The peer URL of each reissued or deleted etcd member by name, until it is removed from etcd.
+  std::map<std::string, std::string> etcd_peer_urls;
 
   /// Revokes every key that `owner` has had.
   void revoke_keys(const KeyOwner& owner, bool is_removed);

@@ -52,6 +52,12 @@ class RelayCoordinator final : public Coordinator {
           !message.has_forward_request()) {
         return make_error(ErrorCode::kPermissionDenied, "expected a host's forward request");
       }
+      if (message.forward_request().server_name().empty() && !has_map_) {
+        return make_error(
+            ErrorCode::kUnavailable,
+            "cannot forward to server index {} before the cluster map has been read from etcd",
+            message.forward_request().server());
+      }
       Result<> started =
           forwarder_.start_relay(connection->channel, message.forward_request(), servers_);
       if (started) {
@@ -80,6 +86,7 @@ class RelayCoordinator final : public Coordinator {
           if (const Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value)) {
             if (has_joined_server(*map)) {
               servers_ = describe_servers(*map);
+              has_map_ = true;
             }
           } else {
             spdlog::error("{}", map.error().message);
@@ -102,6 +109,8 @@ class RelayCoordinator final : public Coordinator {
   EventLoop& loop_;
   MetadataStore& metadata_;
   std::vector<ServerDescription> servers_;
+  /// The order of `servers_` is that of the cluster map, and not that of the configuration.
+  bool has_map_ = false;
   std::function<Duration()> get_busy_time_;
   Forwarder forwarder_;
   CapacityMeter meter_;

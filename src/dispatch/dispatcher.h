@@ -36,6 +36,10 @@ struct DiskRequest {
   Buffer data;
   /// The request has waited for the disk's limit or bandwidth cap.
   bool was_limited = false;
+  /// Its wait for overlapping requests, during which it keeps its turn.
+  Duration earlier_wait{};
+  /// That wait counts towards its being overdue, because the disk queues at most 1 MiB.
+  bool is_queue_shallow = false;
   /// Identifies the client connection.
   uint64_t client_id = 0;
   /// May submit requests, but must not destroy the flow.
@@ -81,6 +85,8 @@ class Flow {
   virtual FlowStatistics get_statistics() const = 0;
   /// See `kIoFlagLight`.
   virtual bool is_light() const = 0;
+  /// Sets the disk's requests that wait for overlapping ones. They count towards `is_light`.
+  virtual void set_blocked_requests(size_t request_count, uint64_t units) = 0;
 };
 
 class Dispatcher {

@@ -25,8 +25,13 @@ class LightAllowance {
     bucket_.refill(now, 0, kBurstUnits);
     queued_units_ -= std::max(units, kMinRequestUnits);
   }
+  void set_blocked_requests(size_t request_count, uint64_t units) {
+    blocked_units_ = std::max(units, request_count * kMinRequestUnits);
+  }
 
-  bool is_light() const { return bucket_.get_tokens() >= 0 && queued_units_ <= kMaxQueuedUnits; }
+  bool is_light() const {
+    return bucket_.get_tokens() >= 0 && queued_units_ + blocked_units_ <= kMaxQueuedUnits;
+  }
   /// See `RequestHints::usage_level`.
   uint8_t get_usage_level(Time now) const {
     return std::min<int>(kMaxUsageLevel,
@@ -46,6 +51,7 @@ class LightAllowance {
   TokenBucket bucket_;
   DecayingSum usage_{kPolicyWindow};
   uint64_t queued_units_ = 0;
+  uint64_t blocked_units_ = 0;
 };
 
 }  // namespace flowdisk

@@ -18,7 +18,7 @@ void OverdueDetector::add_request(SplitRequest& request) {
   if (requests_.empty()) {
     oldest_since_ = request.get_arrival_time();
   }
-  requests_.push_back(request);
+  requests_.insert(find_wait_position(requests_, request.get_wait_start_time()), request);
   total_units_ += count_units(request.get_length());
 }
 
@@ -52,7 +52,7 @@ void OverdueDetector::update_requests(Time now) {
 bool OverdueDetector::is_shallow() const { return total_units_ <= kMaxShallowQueueUnits; }
 
 Time OverdueDetector::get_start_time(const SplitRequest& request) const {
-  return (is_shallow() ? request.get_arrival_time() : oldest_since_) + kTrendTime;
+  return (is_shallow() ? request.get_overdue_start_time() : oldest_since_) + kTrendTime;
 }
 
 }  // namespace flowdisk

@@ -30,7 +30,7 @@ class OverdueDetector {
 
   /// A fragment becomes overdue at this fraction of its part of the wait: in the middle half.
   double phase_;
-  /// In arrival order.
+  /// In the order of `SplitRequest::get_wait_start_time`.
   boost::intrusive::list<SplitRequest> requests_;
   uint64_t total_units_ = 0;
   /// When the oldest request became the oldest.

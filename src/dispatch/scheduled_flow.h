@@ -50,6 +50,9 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   void set_grant(FlowGrant grant) override;
   FlowStatistics get_statistics() const override;
   bool is_light() const override { return light_allowance_.is_light(); }
+  void set_blocked_requests(size_t request_count, uint64_t units) override {
+    light_allowance_.set_blocked_requests(request_count, units);
+  }
 
   /// Sends every fragment that may leave now, and arranges to be called again for the next one.
   void send_fragments();

@@ -28,6 +28,10 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
   /// A zero or block status counts as one unit of bytes, here and in `get_sent_bytes`.
   uint64_t get_length() const { return has_data() ? request_.range.length : kUnitBytes; }
   Time get_arrival_time() const { return arrival_time_; }
+  Time get_wait_start_time() const { return arrival_time_ - request_.earlier_wait; }
+  Time get_overdue_start_time() const {
+    return request_.is_queue_shallow ? get_wait_start_time() : arrival_time_;
+  }
   uint64_t get_sent_bytes() const { return sent_bytes_; }
   uint32_t get_outstanding_count() const { return outstanding_count_; }
   bool has_unsent_fragments() const { return sent_bytes_ < get_length(); }
@@ -61,5 +65,16 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
   uint32_t sent_count_ = 0;
   uint32_t outstanding_count_ = 0;
 };
+
+/// Returns the position in `requests`, which are in this order, of one that has waited since
+/// `time`.
+template <typename List>
+auto find_wait_position(List& requests, Time time) {
+  auto position = requests.end();
+  while (position != requests.begin() && std::prev(position)->get_wait_start_time() > time) {
+    --position;
+  }
+  return position;
+}
 
 }  // namespace flowdisk

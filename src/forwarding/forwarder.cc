@@ -19,6 +19,19 @@ constexpr size_t kMaxWaitingBytes = 256 * kMiB;
 /// See `SurplusBudget::set_nominal_rate`.
 constexpr double kNominalRate = 10'000;
 
+Result<size_t> find_relay_target(const pb::ForwardRequest& request,
+                                 const std::vector<ServerDescription>& servers) {
+  // A removed server precedes the one that has taken its name.
+  for (size_t index = servers.size(); index-- > 0;) {
+    if (request.server_name().empty() ? index == request.server()
+                                      : servers[index].name == request.server_name()) {
+      return index;
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "cannot forward to unknown server {} {:?}",
+                    request.server(), request.server_name());
+}
+
 }  // namespace
 
 Forwarder::Forwarder(EventLoop& loop, Network& network)
@@ -30,17 +43,17 @@ Forwarder::Forwarder(EventLoop& loop, Network& network)
 Result<> Forwarder::start_relay(std::unique_ptr<Channel>& host_channel,
                                 const pb::ForwardRequest& request,
                                 const std::vector<ServerDescription>& servers) {
-  if (request.server() >= servers.size()) {
-    return make_error(ErrorCode::kNotFound, "cannot forward to unknown server {}",
-                      request.server());
+  const Result<size_t> index = find_relay_target(request, servers);
+  if (!index) {
+    return std::unexpected(index.error());
   }
-  const ServerDescription& server = servers[request.server()];
+  const ServerDescription& server = servers[*index];
   const auto path = static_cast<uint32_t>(request.path() % server.addresses.size());
   const uint64_t id = next_id_++;
   Relay& relay = relays_[id];
   relay.id = id;
   relay.activity_time = loop_.now();
-  limit_relays(relay_ids_[{host_channel->get_peer().name, request.server()}], id);
+  limit_relays(relay_ids_[{host_channel->get_peer().name, server.name}], id);
   relay.host.channel = std::move(host_channel);
   relay.host.channel->set_callbacks(create_callbacks(relay, relay.host, relay.server));
   relay.server.channel = std::make_unique<Channel>(
@@ -143,7 +156,7 @@ void Forwarder::handle_host_frame(Relay& relay, Frame& frame) {
     }
     if (message.has_overdue_report()) {
       gate_.get_scheduler().mark_overdue(message.overdue_report().disk(),
-                                         message.overdue_report().group());
+                                         message.overdue_report().group(), loop_.now());
     }
   }
   relay.server.channel->send(frame.type, frame.body, frame.payload);

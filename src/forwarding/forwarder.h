@@ -79,7 +79,7 @@ class Forwarder {
   Network& network_;
   std::map<uint64_t, Relay> relays_;
   /// By host and server. May include closed relays.
-  std::map<std::pair<std::string, uint32_t>, std::vector<uint64_t>> relay_ids_;
+  std::map<std::pair<std::string, std::string>, std::vector<uint64_t>> relay_ids_;
   uint64_t next_id_ = 0;
   uint64_t forwarded_units_ = 0;
   std::list<WaitingRequest> waiting_requests_;

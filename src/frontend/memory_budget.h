@@ -39,6 +39,14 @@ class MemoryBudget {
     used_bytes_ = byte_count;
   }
 
+  /// From now on all bytes count in the parent. Only open connections have an allowance.
+  void clear_guarantee() {
+    const uint64_t byte_count = used_bytes_;
+    set_usage(0);
+    guaranteed_bytes_ = 0;
+    set_usage(byte_count);
+  }
+
   bool needs_parent(uint64_t added_bytes) const {
     return parent_ != nullptr && used_bytes_ + added_bytes > guaranteed_bytes_;
   }
@@ -60,7 +68,7 @@ class MemoryBudget {
   }
 
   const uint64_t max_bytes_;
-  const uint64_t guaranteed_bytes_ = 0;
+  uint64_t guaranteed_bytes_ = 0;
   MemoryBudget* const parent_ = nullptr;
   uint64_t used_bytes_ = 0;
 };

@@ -2,32 +2,122 @@
 
 namespace flowdisk::frontend {
 
-Client::Client(ClientRegistry& registry) : registry_(registry), id_(++registry.last_client_id_) {
+namespace {
+
+Error describe_newer_writer() {
+  return {ErrorCode::kPermissionDenied, "a newer connection has written to this disk"};
+}
+
+}  // namespace
+
+Client::Client(EventLoop& loop, ClientRegistry& registry)
+    : loop_(loop),
+      registry_(registry),
+      id_(++registry.last_client_id_),
+      start_timer_(loop, [this] { start_ready_requests(); }) {
   registry_.backend_.set_connection_count(++registry_.connection_count_);
+}
+
+Client::~Client() {
+  registry_.order_.remove_client(*this);
+  if (registry_.writer_ == this) {
+    registry_.writer_ = nullptr;
+  }
+}
+
+void Client::send_success(const Request& request, std::span<Buffer> data) {
+  finish_request(request.sequence);
+  deliver_success(request, data);
+}
+
+void Client::send_block_status(const Request& request,
+                               std::span<const ByteRange> allocated_ranges) {
+  finish_request(request.sequence);
+  deliver_block_status(request, registry_.order_.add_write_ranges(allocated_ranges));
+}
+
+void Client::send_error(const Request& request, const Error& error) {
+  finish_request(request.sequence);
+  deliver_error(request, error);
 }
 
 void Client::submit_to_backend(Request request) {
   if (changes_data(request.operation) && !acquire_write_permission()) {
     record_local_reply();
-    send_error(request, {ErrorCode::kPermissionDenied,
-                         "a newer connection has written to this disk; reconnect to write"});
+    deliver_error(request, {ErrorCode::kPermissionDenied,
+                            "a newer connection has written to this disk; reconnect to write"});
     return;
   }
-  registry_.backend_.submit(std::move(request));
+  registry_.backend_.record_arrival(*this);
+  const uint64_t sequence = request.sequence = ++registry_.last_sequence_;
+  if (registry_.order_.add_request(*this, sequence, request.operation, request.range)) {
+    registry_.backend_.submit(std::move(request));
+  } else {
+    request.blocked_time = loop_.now();
+    registry_.blocked_units_ += count_device_units(request.operation, request.range.length);
+    waiting_requests_.emplace(sequence, std::move(request));
+    registry_.backend_.set_blocked_requests(++registry_.blocked_count_, registry_.blocked_units_);
+  }
+}
+
+void Client::record_deferral(const Request& request) {
+  registry_.order_.mark_deferred(*this, request.sequence, &schedule_start);
+}
+
+void Client::finish_request(uint64_t sequence) {
+  registry_.order_.remove_request(*this, sequence, &schedule_start);
+}
+
+void Client::schedule_start(Client& client, uint64_t sequence) {
+  client.ready_sequences_.push_back(sequence);
+  client.start_timer_.start_soon();
+}
+
+void Client::start_ready_requests() {
+  for (const uint64_t sequence : std::exchange(ready_sequences_, {})) {
+    if (waiting_requests_.contains(sequence)) {
+      Request request = take_waiting_request(sequence);
+      request.is_queue_shallow = request.blocked_time && registry_.order_.is_shallow();
+      registry_.backend_.submit(std::move(request));
+    }
+  }
+}
+
+Request Client::take_waiting_request(uint64_t sequence) {
+  Request request = std::move(waiting_requests_.extract(sequence).mapped());
+  registry_.blocked_units_ -= count_device_units(request.operation, request.range.length);
+  registry_.backend_.set_blocked_requests(--registry_.blocked_count_, registry_.blocked_units_);
+  return request;
 }
 
 void Client::record_close() {
+  is_open_ = false;
+  registry_.backend_.record_close(*this);
   registry_.backend_.set_connection_count(--registry_.connection_count_);
 }
 
-void Client::discard_requests() { registry_.backend_.discard_requests(id_, /*only_writes=*/false); }
+void Client::discard_requests() {
+  fail_waiting_requests(/*only_writes=*/false);
+  registry_.backend_.discard_requests(id_, /*only_writes=*/false);
+}
+
+void Client::fail_waiting_requests(bool only_writes) {
+  for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
+    if (const auto entry = next++; !only_writes || changes_data(entry->second.operation)) {
+      send_error(take_waiting_request(entry->first), describe_newer_writer());
+    }
+  }
+}
 
 bool Client::acquire_write_permission() {
   // A client that reconnects resends its writes. The originals may still be queued here or in the
   // old socket, and must not overwrite what the new connection writes.
   if (id_ > registry_.writer_id_) {
-    if (const uint64_t previous_id = std::exchange(registry_.writer_id_, id_); previous_id != 0) {
-      registry_.backend_.discard_requests(previous_id, /*only_writes=*/true);
+    registry_.writer_id_ = id_;
+    if (Client* previous = std::exchange(registry_.writer_, this)) {
+      const bool only_writes = previous->is_open();
+      previous->fail_waiting_requests(only_writes);
+      registry_.backend_.discard_requests(previous->id_, only_writes);
     }
   }
   return is_writer();

@@ -2,11 +2,16 @@
 // their requests.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/error.h"
 #include "base/types.h"
+#include "frontend/request_order.h"
+#include "runtime/event_loop.h"
 
 namespace flowdisk::frontend {
 
@@ -25,11 +30,25 @@ struct Request {
   ByteRange range;
   /// For a write.
   Buffer data;
+  /// Set if it has waited for overlapping requests since then.
+  std::optional<Time> blocked_time;
+  /// With `blocked_time`: `RequestOrder::is_shallow` at the end of that wait.
+  bool is_queue_shallow = false;
+  /// The position in the arrival order of all connections. `Client` sets it.
+  uint64_t sequence = 0;
 };
 
 class Backend {
  public:
   virtual ~Backend() = default;
+
+  /// Runs when `client` has received a request, which may wait for others before its `submit`.
+  virtual void record_arrival(const Client& /*client*/) {}
+  /// `client` has a reply of this cost from an earlier connection, which its peer has not read.
+  virtual void record_inherited_reply(Client& /*client*/, uint64_t /*units*/, uint64_t /*bytes*/) {}
+  virtual void record_close(const Client& /*client*/) {}
+  /// Receives the requests that wait for overlapping ones, whenever they change.
+  virtual void set_blocked_requests(size_t /*request_count*/, uint64_t /*units*/) {}
 
   /// A successful write must be durable, because flush and FUA are answered without the backend.
   virtual void submit(Request request) = 0;
@@ -38,6 +57,8 @@ class Backend {
   virtual void discard_requests(uint64_t client_id, bool only_writes) = 0;
   /// A front end has answered a request by itself, such as a flush or an invalid one.
   virtual void record_local_reply() {}
+  /// A front end closes each new connection while this returns false.
+  virtual bool is_accepting_connections() { return true; }
   /// A connection has been opened or closed. The count covers all front ends.
   virtual void set_connection_count(size_t /*connection_count*/) {}
 };
@@ -49,6 +70,8 @@ class ClientRegistry {
   explicit ClientRegistry(Backend& backend) : backend_(backend) {}
 
   Backend& get_backend() const { return backend_; }
+  /// Returns the newest connection that has written, or null if it no longer exists.
+  const Client* get_writer() const { return writer_; }
 
  private:
   friend class Client;
@@ -57,7 +80,12 @@ class ClientRegistry {
   uint64_t last_client_id_ = 0;
   /// The newest connection that has written; 0 if none has.
   uint64_t writer_id_ = 0;
+  Client* writer_ = nullptr;
   size_t connection_count_ = 0;
+  uint64_t last_sequence_ = 0;
+  RequestOrder order_;
+  size_t blocked_count_ = 0;
+  uint64_t blocked_units_ = 0;
 };
 
 /// The server's side of one connection. It outlives the requests that the backend holds.
@@ -65,28 +93,48 @@ class Client {
  public:
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
-  virtual ~Client() = default;
+  virtual ~Client();
 
   /// Returns a number that is higher than that of every earlier connection to the disk, and not 0.
   uint64_t get_id() const { return id_; }
   /// Returns true if this is the newest connection that has written.
   bool is_writer() const { return id_ == registry_.writer_id_; }
+  bool is_open() const { return is_open_; }
 
   /// Returns a lower bound on the replies that the peer has not read. Makes no system call.
   virtual size_t count_unread_replies() const { return 0; }
+  /// May make a system call.
+  virtual bool has_unread_replies() const { return count_unread_replies() > 0; }
+  /// Returns true if replies may wait until the peer has read the earlier ones.
+  virtual bool can_defer_replies() const { return true; }
+  /// A front end that cannot defer replies takes no request from a queue with unread ones while
+  /// this is set.
+  virtual void set_backpressure(bool /*is_enabled*/) {}
+  /// Closes the connection, if that keeps unread replies from the peer.
+  virtual void recall_replies() {}
+
+  /// `request` has succeeded, and its reply waits for the peer. Other connections need not wait.
+  void record_deferral(const Request& request);
 
   /// `data` holds the consecutive pieces of a read.
-  virtual void send_success(const Request& request, std::span<Buffer> data) = 0;
-  virtual void send_block_status(const Request& request,
-                                 std::span<const ByteRange> allocated_ranges) = 0;
+  void send_success(const Request& request, std::span<Buffer> data);
+  void send_block_status(const Request& request, std::span<const ByteRange> allocated_ranges);
   /// `error.code` is `kNoSpace`, `kPermissionDenied` if a newer connection has written, or `kIo`.
-  virtual void send_error(const Request& request, const Error& error) = 0;
+  void send_error(const Request& request, const Error& error);
 
  protected:
   /// Counts the connection as open. `registry` outlives the client.
-  explicit Client(ClientRegistry& registry);
+  Client(EventLoop& loop, ClientRegistry& registry);
 
-  /// Passes `request` to the backend, or to `send_error` if it is a write that must be refused.
+  /// The front end's part of the `send_*` functions. The peer must get the replies in the order of
+  /// these calls.
+  virtual void deliver_success(const Request& request, std::span<Buffer> data) = 0;
+  virtual void deliver_block_status(const Request& request,
+                                    std::span<const ByteRange> allocated_ranges) = 0;
+  virtual void deliver_error(const Request& request, const Error& error) = 0;
+
+  /// Passes `request` to the backend once `RequestOrder` allows it, or to `deliver_error` if it is
+  /// a write that must be refused.
   void submit_to_backend(Request request);
   void record_local_reply() { registry_.backend_.record_local_reply(); }
   /// Counts the connection as closed. Call it at most once. The destructor does not, so that the
@@ -97,9 +145,21 @@ class Client {
 
  private:
   bool acquire_write_permission();
+  void finish_request(uint64_t sequence);
+  /// The backend gets no request inside one of its own calls.
+  static void schedule_start(Client& client, uint64_t sequence);
+  void start_ready_requests();
+  Request take_waiting_request(uint64_t sequence);
+  void fail_waiting_requests(bool only_writes);
 
+  EventLoop& loop_;
   ClientRegistry& registry_;
   const uint64_t id_;
+  bool is_open_ = true;
+  /// The requests that the backend does not have yet, by sequence.
+  std::map<uint64_t, Request> waiting_requests_;
+  std::vector<uint64_t> ready_sequences_;
+  Timer start_timer_;
 };
 
 }  // namespace flowdisk::frontend

@@ -14,8 +14,6 @@ constexpr Duration kOwnershipRequestInterval = 100ms;
 constexpr double kShareTolerance = 0.02;
 /// The event of an outage starts at most this long before the previous process ended.
 constexpr Duration kActivitySaveInterval = 2s;
-/// QEMU's NBD client waits for up to 16 s between two attempts.
-constexpr Duration kReconnectionTimeout = 20s;
 /// How far two sessions within one second can put a counter above the Unix time.
 constexpr uint32_t kMaxCounterLead = 2;
 /// Applies if the wall clock has stepped back.
@@ -29,6 +27,12 @@ bool is_lower_limit(uint64_t new_limit, uint64_t old_limit) {
 Duration compute_counter_wait(const EventLoop& loop, uint32_t counter) {
   return std::clamp<Duration>(counter * 1s - loop.get_wall_time().time_since_epoch(),
                               Duration::zero(), kMaxCounterWait);
+}
+
+bool are_all_servers_up(const PoolClient& pool) {
+  return std::ranges::all_of(pool.get_map()->servers(), [](const pb::ServerEntry& server) {
+    return server.is_up() || server.mode() == pb::ServerEntry::REMOVED;
+  });
 }
 
 pb::StoredDisk complete_export_name(pb::StoredDisk stored) {
@@ -50,11 +54,7 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
                 {.on_request_held = [this] { request_ownership(); },
                  .on_connection_count_changed = [this] { handle_connection_count_changed(); },
                  .on_lightness_changed = [this] { apply_traffic_class(); },
-                 .has_unread_replies =
-                     [this] {
-                       return nbd_export_.has_unread_replies() ||
-                              vhost_export_.has_unread_replies();
-                     }}),
+                 .is_accepting_connections = [this] { return is_accepting_connections(); }}),
       nbd_export_(context.loop, clients_, {stored_.export_name(), get_attachment().size_bytes()},
                   context.client_memory),
       vhost_export_(context.loop, clients_, stored_.export_name(), get_attachment().size_bytes(),
@@ -81,8 +81,8 @@ void AttachedDisk::start() {
   pipeline_.get_gate().restart(std::chrono::microseconds(stored_.max_lead_us()));
   if (stored_.has_clients()) {
     pipeline_.expect_reconnection();
-    reconnection_timer_.start_after(kReconnectionTimeout);
   }
+  expected_clients_.start();
   // This object may replace one that had clients.
   context_.on_clients_changed();
   if (!get_attachment().is_standby()) {
@@ -92,6 +92,7 @@ void AttachedDisk::start() {
 }
 
 void AttachedDisk::restore_sockets() {
+  update_expected_clients();
   listen_timer_.start_after(kSocketCheckInterval);
   const Result<> result = create_sockets();
   const std::string error = result ? "" : result.error().message;
@@ -116,9 +117,14 @@ Result<> AttachedDisk::create_sockets() {
 
 bool AttachedDisk::can_apply(const pb::Attachment& attachment) const {
   const pb::Attachment& current = get_attachment();
+  // The host may have missed an order to stand by.
+  const bool has_ownership_returned =
+      attachment.export_generation() != 0 &&
+      attachment.export_generation() == stored_.export_generation() &&
+      attachment.attach_epoch() > current.attach_epoch();
   return is_listening_ && !is_replaced_by(attachment) &&
          (attachment.attach_epoch() == current.attach_epoch() || attachment.is_standby() ||
-          current.is_standby());
+          current.is_standby() || has_ownership_returned);
 }
 
 void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
@@ -129,18 +135,58 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
     // The manager may give the difference to another disk as soon as it has the status.
     status_timer_.start_after(pipeline_.get_gate().compute_lead());
   }
-  nbd_export_.set_size(attachment.size_bytes());
-  vhost_export_.set_size(attachment.size_bytes());
+  if (attachment.size_bytes() != previous.size_bytes()) {
+    // QEMU aborts if a restarted agent announces a smaller size than it has seen.
+    context_.store.wait_until_restorable(lifetime_.guard([this, size = attachment.size_bytes()] {
+      nbd_export_.set_size(size);
+      vhost_export_.set_size(size);
+    }));
+  }
   apply_policy();
-  if (attachment.is_standby() && !previous.is_standby()) {
+  if (attachment.writer_export_generation() >
+      std::max(previous.writer_export_generation(), attachment.export_generation())) {
+    pipeline_.revoke_writes();
+  }
+  // A manager of release 88abd4d omits it, and its return must not revoke later writes.
+  stored_.mutable_attachment()->set_writer_export_generation(
+      std::max(previous.writer_export_generation(), attachment.writer_export_generation()));
+  const bool is_new_epoch = attachment.attach_epoch() != previous.attach_epoch();
+  const bool is_renewal = !attachment.is_standby() && !previous.is_standby() &&
+                          attachment.attach_epoch() == previous.attach_epoch() + 1;
+  if (is_renewal && is_exclusive_ && stored_.is_fenced()) {
+    // The fence may be that of another process of this host.
+    pipeline_.fail_fenced_writes();
+  }
+  if (is_new_epoch) {
+    stored_.clear_is_counter_uncertain();
+  } else if (!previous.is_standby() && !is_draining_ && attachment.is_predecessor_released() &&
+             !previous.is_predecessor_released()) {
+    pipeline_.get_gate().correct_lead(get_predecessor_lead());
+  }
+  if (!previous.is_standby() && (attachment.is_standby() || is_new_epoch)) {
     pending_open_.reset();
     open_timer_.cancel();
-    is_draining_ = true;
-    pipeline_.drain([this] { handle_drained(); });
-  } else if (!attachment.is_standby() && previous.is_standby()) {
-    stored_.clear_session_counter();
-    stored_.clear_covered_session_counter();
     stored_.clear_is_fenced();
+    is_draining_ = true;
+    ownership_timer_.start_after(kOwnershipRequestInterval);
+    pipeline_.drain([this] { handle_drained(); });
+    if (is_renewal) {
+      // No other host would end a drain that waits for the server that is down.
+      pipeline_.abandon_session();
+      flow_.reset();
+      session_.reset();
+    }
+  }
+  if (!attachment.is_standby() && (previous.is_standby() || is_new_epoch)) {
+    if (is_renewal && stored_.exclusive_attach_epoch() == previous.attach_epoch()) {
+      // As after a restart, the next session waits for no lease and keeps the limiter's state.
+      stored_.set_exclusive_attach_epoch(attachment.attach_epoch());
+    } else {
+      stored_.clear_session_counter();
+      stored_.clear_covered_session_counter();
+    }
+    // A held write may still need its access.
+    ownership_timer_.start_soon();
     if (!is_draining_) {
       acquire_ownership();
     }
@@ -173,7 +219,9 @@ void AttachedDisk::set_reservation_share(double share) {
 }
 
 std::optional<FlowMeter::Sample> AttachedDisk::take_sample() {
-  std::optional<FlowMeter::Sample> sample = pipeline_.take_sample(is_exclusive_);
+  store_writer_process();
+  std::optional<FlowMeter::Sample> sample =
+      pipeline_.take_sample(is_exclusive_, vhost_export_.find_space_wait_start());
   if (sample && get_attachment().has_shared_reservation()) {
     sample->report.set_reservation_share(static_cast<uint64_t>(get_share().reservation));
   }
@@ -195,6 +243,7 @@ void AttachedDisk::apply_policy() {
   reservation_share_ = std::min(reservation_share_, static_cast<double>(shared_reservation));
   pipeline_.set_limits({policy.limit(), policy.bandwidth_bytes(),
                         std::max(policy.reservation(), shared_reservation)});
+  pipeline_.set_write_access(get_attachment().write_access());
   vhost_export_.set_limits(policy.limit(), policy.bandwidth_bytes());
   apply_traffic_class();
   apply_reservation();
@@ -212,10 +261,22 @@ void AttachedDisk::apply_traffic_class() {
 
 void AttachedDisk::apply_reservation() {
   const FlowShare share = get_share();
-  const bool is_withheld =
-      clamp_to_limit(reservation_share_) < (1 - kShareTolerance) * reservation_share_ &&
-      !context_.manager.is_connected();
-  pipeline_.get_meter().set_policy(get_attachment().policy(), share.reservation, is_withheld);
+  const pb::FlowPolicy& policy = get_attachment().policy();
+  const pb::SharedReservation& shared = get_attachment().shared_reservation();
+  const auto is_below = [](double value, double owed) {
+    return value < (1 - kShareTolerance) * owed;
+  };
+  const double bandwidth =
+      reservation_share_ > 0 ? reservation_share_ / shared.reservation() * shared.bandwidth_bytes()
+                             : 0;
+  pipeline_.get_meter().set_policy(
+      policy, share.reservation,
+      {.exceeds_limit = is_below(clamp_to_limit(reservation_share_), reservation_share_),
+       .bandwidth = policy.bandwidth_bytes() != 0 && is_below(policy.bandwidth_bytes(), bandwidth)
+                        ? bandwidth
+                        : 0,
+       .has_manager = context_.manager.is_connected()},
+      context_.loop.now());
   if (flow_) {
     flow_->set_share(share);
   }
@@ -224,7 +285,10 @@ void AttachedDisk::apply_reservation() {
 const pb::StoredDisk& AttachedDisk::get_stored_state() {
   if (is_listening_) {
     stored_.set_max_lead_us(pipeline_.get_gate().get_lead_bound() / 1us);
-    stored_.set_has_clients(pipeline_.get_connection_count() > 0);
+    stored_.set_has_clients(get_client_count() > 0);
+    std::set<std::string> processes = nbd_export_.list_processes(/*includes_closed=*/false);
+    processes.merge(std::set(expected_clients_.get_processes()));
+    stored_.mutable_client_processes()->Assign(processes.begin(), processes.end());
   }
   return stored_;
 }
@@ -235,17 +299,22 @@ pb::AttachmentStatus AttachedDisk::make_release_status() const {
 
 void AttachedDisk::acquire_ownership() {
   if (stored_.is_fenced()) {
-    pipeline_.reject_requests();
     return;
   }
   if (stored_.session_counter() == 0) {
-    pipeline_.get_gate().restart(get_predecessor_lead());
+    // A guest may have brought unread replies from a connection that the predecessor has forgotten.
+    LimitGate& gate = pipeline_.get_gate();
+    gate.restart(gate.compute_lead());
+    gate.assume_lead(get_predecessor_lead());
   }
   if (!stored_.has_covered_session_counter()) {
     stored_.set_covered_session_counter(stored_.session_counter());
   }
   // A server that is down and knows a forgotten counter would refuse a lower one too late.
   const bool may_have_forgotten = stored_.session_counter() == 0 && may_be_resumed_;
+  if (may_have_forgotten) {
+    stored_.set_is_counter_uncertain(true);
+  }
   const uint32_t min_counter =
       may_have_forgotten ? context_.start_counter + kMaxCounterLead : stored_.session_counter() + 1;
   stored_.set_session_counter(std::max(min_counter, choose_first_counter(context_.loop)));
@@ -259,7 +328,8 @@ void AttachedDisk::handle_counter_saved(bool is_durable, bool may_have_forgotten
   if (!is_durable) {
     wait = compute_counter_wait(context_.loop, stored_.session_counter());
   } else if (may_have_forgotten) {
-    wait = compute_counter_wait(context_.loop, context_.start_counter);
+    wait = std::min(compute_counter_wait(context_.loop, context_.start_counter),
+                    context_.start_time + kMaxCounterWait - context_.loop.now());
   }
   if (wait > Duration::zero()) {
     open_timer_.start_after(wait);
@@ -294,6 +364,9 @@ void AttachedDisk::open_session() {
   flow_ = context_.dispatcher.create_flow(attachment.disk(), *session_, get_share());
   apply_grant();
   pipeline_.start(*flow_, *session_);
+  if (attachment.is_migrating()) {
+    report_status();
+  }
 }
 
 void AttachedDisk::invalidate_stored_lead(Task on_done) {
@@ -350,6 +423,11 @@ void AttachedDisk::handle_exclusive() {
   is_exclusive_ = true;
   stored_.set_exclusive_attach_epoch(session_->get_session().attach_epoch);
   stored_.clear_covered_session_counter();
+  if (are_all_servers_up(context_.pool)) {
+    stored_.clear_is_counter_uncertain();
+  } else if (stored_.is_counter_uncertain()) {
+    report_status();
+  }
   context_.store.save_state();
   raise_session_counter();
 }
@@ -357,13 +435,14 @@ void AttachedDisk::handle_exclusive() {
 void AttachedDisk::resume_replies() {
   LimitGate& gate = pipeline_.get_gate();
   if (gate.is_suspended() && gate.is_limited()) {
-    gate.restart(std::max(gate.compute_lead(),
-                          OwnershipLease::compute_remaining_lead(gate.compute_worst_lead())));
+    gate.assume_lead(OwnershipLease::compute_remaining_lead(gate.compute_worst_lead()));
   }
   gate.set_suspended(false);
 }
 
 void AttachedDisk::handle_fenced() {
+  // Only a manager can tell a forced attachment from a migration that this host has missed.
+  pipeline_.handle_fenced();
   resume_replies();
   raise_session_counter();
   if (is_draining_) {
@@ -375,7 +454,6 @@ void AttachedDisk::handle_fenced() {
   // Another process may hold a session under the same attach epoch, so this one cannot release it.
   stored_.clear_exclusive_attach_epoch();
   context_.store.save_state();
-  pipeline_.reject_requests();
   report_status();
 }
 
@@ -394,27 +472,68 @@ void AttachedDisk::handle_drained() {
 }
 
 size_t AttachedDisk::get_client_count() const {
-  const bool is_expected = is_listening_ ? reconnection_timer_.is_pending()
-                                         : listen_error_.empty() && stored_.has_clients();
-  return is_expected ? 1 : pipeline_.get_connection_count();
+  const bool is_expected =
+      expected_clients_.has_clients() && (is_listening_ || listen_error_.empty());
+  return std::max<size_t>(is_expected ? 1 : 0, pipeline_.get_connection_count());
 }
 
 void AttachedDisk::handle_connection_count_changed() {
-  reconnection_timer_.cancel();
-  context_.on_clients_changed();
-  if (pipeline_.get_connection_count() <= 1) {
-    // `has_clients` may have changed.
+  update_expected_clients();
+  report_clients();
+}
+
+void AttachedDisk::update_expected_clients() {
+  // A front end lists a connection only after this call for its opening, and until after the one
+  // for its close.
+  expected_clients_.record_connections(
+      nbd_export_.list_processes(/*includes_closed=*/true),
+      clients_.get_writer() != nullptr || vhost_export_.get_connection_count() > 0);
+}
+
+std::string AttachedDisk::find_previous_writer_process() const {
+  return expected_clients_.find_writer(nbd_export_.list_processes(/*includes_closed=*/false));
+}
+
+void AttachedDisk::store_writer_process() {
+  const auto* writer = dynamic_cast<const nbd::Client*>(clients_.get_writer());
+  if (writer == nullptr && stored_.writer_process().empty()) {
+    return;
+  }
+  const std::string process =
+      writer != nullptr ? writer->get_process() : find_previous_writer_process();
+  if (process != stored_.writer_process()) {
+    stored_.set_writer_process(process);
     context_.store.save_state_lazily();
   }
 }
 
+void AttachedDisk::report_clients() {
+  context_.on_clients_changed();
+  context_.store.save_state_lazily();
+}
+
 void AttachedDisk::request_ownership() {
-  if (!get_attachment().is_standby() || is_draining_ || ownership_timer_.is_pending() ||
-      !pipeline_.has_held_requests()) {
+  if (ownership_timer_.is_pending()) {
     return;
   }
+  const pb::Attachment& attachment = get_attachment();
   pb::ControlMessage message;
-  message.mutable_ownership_request()->set_disk(get_attachment().disk());
+  if (is_draining_) {
+    if (!pipeline_.is_drain_advancing()) {
+      ownership_timer_.start_after(kOwnershipRequestInterval);
+      return;
+    }
+    // The host asks to keep the ownership until the drain ends.
+    message.mutable_drain_progress()->set_disk(attachment.disk());
+    message.mutable_drain_progress()->set_attach_epoch(attachment.attach_epoch());
+  } else if (pipeline_.has_held_requests() &&
+             (attachment.is_standby() ||
+              attachment.write_access() == pb::Attachment::WRITE_ON_REQUEST)) {
+    message.mutable_ownership_request()->set_disk(attachment.disk());
+    message.mutable_ownership_request()->set_has_write(pipeline_.has_held_writes());
+  } else {
+    return;
+  }
   context_.manager.send(message);
   ownership_timer_.start_after(kOwnershipRequestInterval);
 }
@@ -442,6 +561,8 @@ pb::AttachmentStatus AttachedDisk::make_status(pb::AttachmentStatus::State state
   status.set_revision(get_attachment().revision());
   status.set_state(state);
   status.set_export_generation(stored_.export_generation());
+  status.set_needs_new_attach_epoch(stored_.is_counter_uncertain() &&
+                                    (is_exclusive_ || stored_.is_fenced()));
   if (state == pb::AttachmentStatus::FAILED) {
     status.set_error(listen_error_);
     return status;
@@ -462,7 +583,9 @@ pb::AttachmentStatus AttachedDisk::make_status(pb::AttachmentStatus::State state
 
 void AttachedDisk::report_status() {
   const bool is_started = is_listening_ || !listen_error_.empty();
-  if (!is_started || is_draining_ || status_timer_.is_pending()) {
+  // The status lets the manager move the ownership again, which would cancel a delayed session.
+  const bool is_opening = get_attachment().is_migrating() && pending_open_ && !session_;
+  if (!is_started || is_opening || is_draining_ || status_timer_.is_pending()) {
     return;
   }
   context_.report_status(make_status(!is_listening_                  ? pb::AttachmentStatus::FAILED

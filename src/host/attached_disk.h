@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/lifetime.h"
+#include "host/expected_clients.h"
 #include "host/export_address.h"
 #include "host/host_context.h"
 #include "host/request_pipeline.h"
@@ -28,8 +29,8 @@ class AttachedDisk {
   bool is_replaced_by(const pb::Attachment& attachment) const {
     return attachment.export_generation() > get_attachment().revision();
   }
-  /// Returns false if `attachment` belongs to another period of ownership. The disk must then be
-  /// replaced, because its queued writes predate whatever the owners in between wrote.
+  /// Returns false if `attachment` may belong to another export. The disk must then be replaced,
+  /// because its queued writes predate whatever the owners in between wrote.
   bool can_apply(const pb::Attachment& attachment) const;
   /// Reports the status once `attachment` is enforced.
   void apply_attachment(const pb::Attachment& attachment);
@@ -48,6 +49,21 @@ class AttachedDisk {
   const ExportAddress& get_address() const { return address_; }
   /// Counts the open connections, or 1 while a client of the previous process may reconnect.
   size_t get_client_count() const;
+  bool is_accepting_connections() const {
+    return !get_attachment().is_detaching() || get_client_count() > 0;
+  }
+  size_t get_connection_count() const { return pipeline_.get_connection_count(); }
+  /// These three are fields of `pb::ExportList::Export`.
+  bool has_guest() const {
+    const frontend::Client* writer = clients_.get_writer();
+    return vhost_export_.count_open_connections() > 0 || (writer != nullptr && writer->is_open()) ||
+           !find_previous_writer_process().empty();
+  }
+  std::string find_previous_writer_process() const;
+  bool is_unconfirmed() const {
+    return !is_exclusive_ && !stored_.is_fenced() && !get_attachment().is_standby() &&
+           listen_error_.empty();
+  }
   const pb::StoredDisk& get_stored_state();
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;
@@ -76,6 +92,9 @@ class AttachedDisk {
   void handle_fenced();
   void handle_drained();
   void handle_connection_count_changed();
+  void update_expected_clients();
+  void store_writer_process();
+  void report_clients();
   void request_ownership();
   Duration get_predecessor_lead() const;
   FlowShare get_share() const;
@@ -98,6 +117,7 @@ class AttachedDisk {
   uint64_t invalidation_count_ = 0;
   bool has_sample_ = false;
   double reservation_share_ = 0;
+  ExpectedClients expected_clients_{context_, stored_, [this] { report_clients(); }};
   RequestPipeline pipeline_;
   frontend::ClientRegistry clients_{pipeline_};
   nbd::Export nbd_export_;
@@ -110,11 +130,10 @@ class AttachedDisk {
   Timer listen_timer_{context_.loop, [this] { is_listening_ ? restore_sockets() : start(); }};
   /// Pending while a session waits for the wall clock to reach its counter.
   Timer open_timer_{context_.loop, [this] { schedule_session_open(); }};
-  /// Pending from the start of the export until a client of the previous process has reconnected.
-  Timer reconnection_timer_{context_.loop, [this] { context_.on_clients_changed(); }};
   Timer raise_timer_{context_.loop, [this] { raise_session_counter(); }};
   /// Exists while a session waits for its counter to become durable.
   std::optional<Lifetime> pending_open_;
+  Lifetime lifetime_;
 };
 
 }  // namespace flowdisk::host

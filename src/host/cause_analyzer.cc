@@ -236,7 +236,10 @@ Diagnosis CauseAnalyzer::diagnose_devices(const std::vector<DueTotals>& totals) 
 
 Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) const {
   const auto is_recent = [now](Time time) { return time >= now - kIncidentDuration; };
-  if (sample.is_withheld) {
+  if (sample.report.throttle() == pb::FlowReport::THROTTLE_POOL_FULL) {
+    return {pb::CAUSE_POOL_FULL};
+  }
+  if (sample.lacks_manager) {
     return {pb::CAUSE_MANAGER_UNAVAILABLE};
   }
   if (const Time time = loop_lag_.get_stall_time();
@@ -253,7 +256,7 @@ Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) c
       is_recent(pool_.get_last_failover_time().value_or(Time::min()))) {
     return {pb::CAUSE_FAILOVER};
   }
-  if (sample.is_limit_bound && !is_recent(last_saturation_time_)) {
+  if (sample.is_withheld || (sample.is_limit_bound && !is_recent(last_saturation_time_))) {
     return {pb::CAUSE_LIMIT};
   }
   // A backlogged flow's requests are due, so without any only its own limit has held it back.

@@ -15,12 +15,30 @@ ClientReporter::ClientReporter(HostContext& context, const DiskTable& disks)
   };
 }
 
+void ClientReporter::handle_manager_connected() {
+  connection_.emplace();
+  request_id_ = 0;
+  is_enabled_ = false;
+}
+
+void ClientReporter::handle_complete_update() {
+  context_.pacer.run_task(connection_->guard([this] {
+    is_enabled_ = true;
+    send_report();
+  }));
+}
+
 void ClientReporter::answer_request(uint64_t request_id) {
-  request_id_ = request_id;
-  send_report();
+  context_.pacer.run_task(connection_->guard([this, request_id] {
+    request_id_ = request_id;
+    send_report();
+  }));
 }
 
 void ClientReporter::send_report() {
+  if (!is_enabled_) {
+    return;
+  }
   pb::ControlMessage message;
   pb::ClientReport& report = *message.mutable_client_report();
   report.set_request_id(request_id_);

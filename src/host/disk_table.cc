@@ -19,6 +19,7 @@ DiskTable::DiskTable(HostContext& context)
 }
 
 void DiskTable::restore_disks(const pb::HostState& state) {
+  retired_names_.insert(state.retired_export_names().begin(), state.retired_export_names().end());
   // VMs are waiting for the disks that had clients.
   for (const bool has_clients : {true, false}) {
     for (const pb::StoredDisk& stored : state.disks()) {
@@ -28,6 +29,18 @@ void DiskTable::restore_disks(const pb::HostState& state) {
             [&disk = add_disk(stored, /*may_be_resumed=*/true)] { disk.start(); });
       }
     }
+  }
+}
+
+void DiskTable::store_retired_names(pb::HostState& state) const {
+  state.mutable_retired_export_names()->Assign(retired_names_.begin(), retired_names_.end());
+}
+
+void DiskTable::retire_export_name(AttachedDisk& disk) {
+  const bool has_clients = disk.get_client_count() > 0;
+  const pb::StoredDisk& stored = disk.get_stored_state();
+  if (stored.export_generation() == 0 && (has_clients || stored.is_fenced())) {
+    retired_names_.insert(stored.export_name());
   }
 }
 
@@ -45,7 +58,7 @@ void DiskTable::report_statuses() {
   }
 }
 
-void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
+void DiskTable::apply_update(const pb::AttachmentUpdate& update, bool releases_omitted_disks) {
   absl::btree_set<DiskId> removed_ids(update.removed_disks().begin(), update.removed_disks().end());
   if (update.is_complete()) {
     // It replaces what remains of earlier updates, as if those had been lost with a connection.
@@ -54,7 +67,9 @@ void DiskTable::apply_update(const pb::AttachmentUpdate& update) {
     is_report_due_ |= !context_.store.get_problem().empty();
     flush_timer_.start_soon();
     for (const auto& [id, disk] : disks_) {
-      removed_ids.insert(id);
+      if (releases_omitted_disks) {
+        removed_ids.insert(id);
+      }
     }
     for (const pb::Attachment& attachment : update.attachments()) {
       removed_ids.erase(attachment.disk());
@@ -76,6 +91,10 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
   pb::StoredDisk stored;
   *stored.mutable_attachment() = attachment;
   stored.set_export_generation(attachment.export_generation());
+  // An earlier process may have served the export, and lost its state file. The socket of
+  // generation 0 returns with the next attachment.
+  stored.set_has_clients(may_be_resumed && attachment.export_generation() != 0 &&
+                         !disks_.contains(attachment.disk()));
   if (const auto entry = disks_.find(attachment.disk()); entry != disks_.end()) {
     AttachedDisk& disk = *entry->second;
     if (disk.can_apply(attachment)) {
@@ -87,16 +106,26 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
                                  attachment.attach_epoch() == disk.get_attachment().attach_epoch());
     if (is_same_export) {
       const pb::StoredDisk& previous = disk.get_stored_state();
+      stored.set_has_clients(previous.has_clients());
+      *stored.mutable_client_processes() = previous.client_processes();
+      stored.set_writer_process(previous.writer_process());
       stored.set_export_name(previous.export_name());
       stored.set_export_generation(previous.export_generation());
+    } else if (!attachment.is_migrating() || !disk.get_attachment().is_migrating()) {
+      retire_export_name(disk);
     }
     disks_.erase(entry);
+  }
+  if (stored.export_generation() == 0 && stored.export_name().empty() &&
+      retired_names_.contains(attachment.name())) {
+    stored.set_export_generation(attachment.revision());
   }
   add_disk(stored, may_be_resumed).start();
 }
 
 void DiskTable::release_disk(DiskId id) {
   if (const auto entry = disks_.find(id); entry != disks_.end()) {
+    retire_export_name(*entry->second);
     releases_.push_front(entry->second->make_release_status());
     releases_.resize(std::min(releases_.size(), kMaxRememberedReleaseCount));
     disks_.erase(entry);

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "host/attached_disk.h"
 
@@ -19,10 +20,11 @@ class DiskTable {
 
   /// Adds the disks of the state file at once, and starts them through `HostContext::pacer`.
   void restore_disks(const pb::HostState& state);
+  void store_retired_names(pb::HostState& state) const;
   /// Reports every disk's status and the state file's problem.
   void report_statuses();
   /// Applies each change as a task of `HostContext::pacer`.
-  void apply_update(const pb::AttachmentUpdate& update);
+  void apply_update(const pb::AttachmentUpdate& update, bool releases_omitted_disks);
   const DiskMap& get_disks() const { return disks_; }
   /// The latest first.
   const std::deque<pb::AttachmentStatus>& get_releases() const { return releases_; }
@@ -34,12 +36,16 @@ class DiskTable {
   AttachedDisk& add_disk(const pb::StoredDisk& stored, bool may_be_resumed);
   void apply_attachment(const pb::Attachment& attachment, bool may_be_resumed);
   void release_disk(DiskId id);
+  /// Call it before the export of `disk` ends.
+  void retire_export_name(AttachedDisk& disk);
   void queue_status(pb::AttachmentStatus status);
   void flush_statuses();
   void send_statuses(StatusMap statuses, bool is_durable);
 
   HostContext& context_;
   DiskMap disks_;
+  /// See `pb::HostState::retired_export_names`.
+  std::set<std::string> retired_names_;
   /// The latest releases, for a manager that asks again.
   std::deque<pb::AttachmentStatus> releases_;
   /// The lowest revision that a restart can find in the state file.

@@ -36,11 +36,13 @@ ExportListServer::ExportListServer(EventLoop& loop, Network& network,
 ExportListServer::~ExportListServer() = default;
 
 void ExportListServer::start_listening() {
+  listen_timer_.start_after(host::kFileRetryInterval);
+  if (listener_ != nullptr && listener_->is_reachable()) {
+    return;
+  }
   if (auto listener =
           network_.listen_unix(path_, std::bind_front(&ExportListServer::send_list, this))) {
     listener_ = std::move(*listener);
-  } else {
-    listen_timer_.start_after(host::kFileRetryInterval);
   }
 }
 

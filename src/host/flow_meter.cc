@@ -20,16 +20,30 @@ constexpr double kReportedLimitFraction = 0.992;
 /// reservation.
 constexpr Duration kMinBusyTime = 10ms;
 constexpr double kSaturatedFraction = 0.9;
+/// Another disk's limiter may pause for its burst, which frees the reservation for up to three more
+/// rounds of the exchange.
+constexpr Duration kMinWithheldTime = kLimitBurst + 150ms;
 
 }  // namespace
 
-void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, bool is_withheld) {
+void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, const Claim& claim,
+                           Time now) {
+  // The reservation of a disk that takes turns with others is low in some part of every window.
+  if (!claim_.exceeds_limit && claim_.bandwidth == 0) {
+    claim_start_time_ = now;
+  } else if (now - claim_start_time_ >= kMinWithheldTime) {
+    detector_.record_withholding(now);
+  }
+  if (claim_start_time_ < now || withheld_time_ > now - kPolicyWindow) {
+    detector_.extend_demand(now);
+  }
   reservation_ = policy.limit() == 0
                      ? reservation
                      : std::min(reservation, kReportedLimitFraction * policy.limit());
-  is_withheld_ = is_withheld;
-  detector_.set_reservation(is_withheld ? kOwedLimitFraction * reservation : reservation_);
-  detector_.set_bandwidth(kOwedLimitFraction * policy.bandwidth_bytes());
+  claim_ = claim;
+  detector_.set_reservation(claim.exceeds_limit ? kOwedLimitFraction * reservation : reservation_);
+  detector_.set_bandwidth(kOwedLimitFraction *
+                          std::max<double>(policy.bandwidth_bytes(), claim.bandwidth));
 }
 
 void FlowMeter::record_arrival(RequestCost cost, bool is_resent, Time now) {
@@ -41,6 +55,7 @@ void FlowMeter::record_arrival(RequestCost cost, bool is_resent, Time now) {
     busy_units_ = 0;
   }
   pending_units_ += cost.units;
+  pending_bytes_ += cost.bytes;
   const uint64_t jump_units = std::max(kMinJumpUnits, kJumpFactor * previous_peak_units_);
   if (peak_units_ < jump_units && pending_units_ >= jump_units) {
     context_.request_report(/*is_urgent=*/true);
@@ -58,6 +73,7 @@ void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_
       is_success ? context_.idle_latency.get_allowance(operation, cost.units) : kOverdueTolerance,
       now);
   pending_units_ -= cost.units;
+  pending_bytes_ -= cost.bytes;
   recent_units_ += cost.units;
   busy_units_ += cost.units;
   departure_time_ = now;
@@ -72,25 +88,55 @@ void FlowMeter::record_departure(Operation operation, RequestCost cost, bool is_
   counters_.set_completed_bytes(counters_.completed_bytes() + cost.bytes);
 }
 
-std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time now) {
-  if (!is_reported_) {
+std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time space_wait_start, Time now) {
+  if (!is_reported_ && !detector_.has_recent_demand()) {
     return std::nullopt;
   }
-  const bool was_active = peak_units_ > 0;
+  const bool was_active = peak_units_ > 0 || space_wait_start <= now;
   update_loop_lag(now);
   Sample sample{counters_, detector_.evaluate_window(now)};
+  if (space_wait_start > now) {
+    space_wait_totals_.clear();
+  } else if (const std::optional<double> rate = evaluate_space_wait(now)) {
+    sample.unmet_rate = rate;
+  }
   sample.miss_start_time = miss_start_time_.value_or(now);
   miss_start_time_ = sample.unmet_rate ? std::optional(sample.miss_start_time) : std::nullopt;
   unthrottled_time_ =
       counters_.throttle() == pb::FlowReport::THROTTLE_NONE ? now : unthrottled_time_;
-  withheld_time_ = is_withheld_ ? now : withheld_time_;
+  if ((claim_.exceeds_limit && counters_.throttle() == pb::FlowReport::THROTTLE_LIMIT) ||
+      (claim_.bandwidth > 0 && counters_.throttle() == pb::FlowReport::THROTTLE_BANDWIDTH)) {
+    withheld_time_ = now;
+    unmanaged_time_ = claim_.has_manager ? unmanaged_time_ : now;
+  }
+  sample.report.set_pending_units(pending_units_);
+  sample.report.set_pending_bytes(pending_bytes_);
   sample.is_limit_bound = unthrottled_time_ < now - kPolicyWindow;
   // A returning manager needs up to two seconds to raise the share.
   sample.is_withheld = withheld_time_ > now - kPolicyWindow - 2s;
+  sample.lacks_manager = unmanaged_time_ > now - kPolicyWindow - 2s;
   counters_.clear_throttle();
   previous_peak_units_ = std::exchange(peak_units_, pending_units_);
   is_reported_ = was_active || sample.unmet_rate;
+  // The end of a burst becomes a miss when the surplus of its start has left the window.
+  if (detector_.has_recent_demand()) {
+    context_.request_report(/*is_urgent=*/false);
+  }
   return is_reported_ ? std::optional(std::move(sample)) : std::nullopt;
+}
+
+std::optional<double> FlowMeter::evaluate_space_wait(Time now) {
+  const uint64_t total_units = counters_.read_units() + counters_.write_units();
+  space_wait_totals_.emplace_back(now, total_units);
+  while (space_wait_totals_.size() > 2 && space_wait_totals_[1].first <= now - kPolicyWindow) {
+    space_wait_totals_.pop_front();
+  }
+  const auto [start_time, start_units] = space_wait_totals_.front();
+  if (now - start_time < kOverdueTolerance) {
+    return std::nullopt;
+  }
+  const double rate = (total_units - start_units) / to_seconds(now - start_time);
+  return rate < reservation_ ? std::optional(rate) : std::nullopt;
 }
 
 Duration FlowMeter::update_loop_lag(Time now) {

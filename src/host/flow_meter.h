@@ -1,6 +1,7 @@
 // Counts one disk's requests for the demand reports, and detects its missed reservation windows.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "host/latency_recorder.h"
@@ -37,12 +38,23 @@ class FlowMeter {
     bool is_limit_bound = false;
     /// During the window, the flow was owed more than its share of an aggregated limit.
     bool is_withheld = false;
+    /// The same, and no manager could raise the share.
+    bool lacks_manager = false;
   };
 
   FlowMeter(MeterContext& context, Time now) : context_(context), detector_(now) {}
 
-  /// `reservation` replaces that of `policy`. With `is_withheld` it is owed in spite of the limit.
-  void set_policy(const pb::FlowPolicy& policy, double reservation, bool is_withheld);
+  /// What a disk is owed of an aggregated policy, in spite of its shares of the limit and the cap.
+  struct Claim {
+    /// The share of the IOPS limit is below the reservation.
+    bool exceeds_limit = false;
+    /// The disk's part of the policy's cap, if its share is lower; otherwise 0.
+    double bandwidth = 0;
+    bool has_manager = true;
+  };
+
+  /// `reservation` replaces that of `policy`.
+  void set_policy(const pb::FlowPolicy& policy, double reservation, const Claim& claim, Time now);
 
   /// Each request arrives and departs. One that `is_resent` has waited for a previous agent
   /// process.
@@ -56,7 +68,8 @@ class FlowMeter {
   void record_throttle(pb::FlowReport::Throttle throttle) { counters_.set_throttle(throttle); }
 
   /// Ends a report period. Returns nothing if the flow was idle in it and is not unmet.
-  std::optional<Sample> take_sample(Time now);
+  /// A front end has held refused writes since `space_wait_start`, unless that is after `now`.
+  std::optional<Sample> take_sample(Time space_wait_start, Time now);
   /// Returns the units per second that the flow has asked for since the previous call, which was
   /// at `start_time`. That is unbounded if a higher reservation would have given it more.
   double take_demand(Time start_time, Time now);
@@ -64,6 +77,8 @@ class FlowMeter {
  private:
   /// Passes the agent's lag to the detector, and returns it.
   Duration update_loop_lag(Time now);
+  /// Like `UnmetDetector::evaluate_window`, which counts a refusal as a completion.
+  std::optional<double> evaluate_space_wait(Time now);
 
   MeterContext& context_;
   UnmetDetector detector_;
@@ -71,15 +86,22 @@ class FlowMeter {
   /// True while the flow appears in the reports.
   bool is_reported_ = false;
   uint64_t pending_units_ = 0;
+  uint64_t pending_bytes_ = 0;
   /// The maximum of `pending_units_` in this period and in the previous one.
   uint64_t peak_units_ = 0;
   uint64_t previous_peak_units_ = 0;
   double reservation_ = 0;
-  bool is_withheld_ = false;
-  /// The ends of the latest periods with `is_withheld_`, and without a wait for a limit.
+  Claim claim_;
+  /// Since when `claim_` has exceeded the shares.
+  Time claim_start_time_;
+  /// The ends of the latest periods with a wait for a share below `claim_`, with one while there
+  /// was no manager, and without a wait for a limit.
   Time withheld_time_ = Time::min();
+  Time unmanaged_time_ = Time::min();
   Time unthrottled_time_ = Time::min();
   std::optional<Time> miss_start_time_;
+  /// The successful units at the samples of the present wait for space, over one window.
+  std::deque<std::pair<Time, uint64_t>> space_wait_totals_;
   /// When `pending_units_` last rose from 0, and the latest reply.
   Time busy_start_time_;
   Time departure_time_;

@@ -37,7 +37,8 @@ class Agent final : public HostAgent {
                  .dispatcher = *dispatcher_,
                  .manager = *manager_,
                  .store = store_,
-                 .socket_directory = std::move(config.socket_directory)},
+                 .socket_directory = std::move(config.socket_directory),
+                 .is_process_running = std::move(config.is_process_running)},
         restore_timer_(loop, [this] {
           if (const Result<> result = restore_state(); !result) {
             on_fatal_error_(result.error());
@@ -52,6 +53,15 @@ class Agent final : public HostAgent {
     });
   }
 
+  std::string find_disk_name(std::string_view path) const override {
+    for (const auto& [id, disk] : disks_.get_disks()) {
+      if (path == disk->get_address().socket_path || path == disk->get_address().vhost_user_path) {
+        return disk->get_attachment().name();
+      }
+    }
+    return {};
+  }
+
   pb::ExportList list_exports() const override {
     pb::ExportList list;
     for (const auto& [id, disk] : disks_.get_disks()) {
@@ -59,13 +69,20 @@ class Agent final : public HostAgent {
       pb::ExportList::Export& entry = *list.add_exports();
       entry.set_disk_name(attachment.name());
       entry.set_vhost_user_socket(disk->get_address().vhost_user_path);
-      entry.set_is_usable(disk->is_listening() && !disk->get_stored_state().is_fenced());
+      entry.set_is_usable(disk->is_listening() && disk->is_accepting_connections() &&
+                          !disk->get_stored_state().is_fenced());
+      entry.set_is_unconfirmed(disk->is_unconfirmed());
+      entry.set_has_guest(disk->has_guest());
+      entry.set_previous_writer_process(disk->find_previous_writer_process());
+      entry.set_connection_count(disk->get_connection_count());
       entry.set_is_migrating(attachment.is_migrating() || attachment.is_standby());
     }
     return list;
   }
 
   bool is_manager_connected() const override { return manager_->is_connected(); }
+
+  void run_after_exports(Task task) override { context_.pacer.run_task(std::move(task)); }
 
  private:
   Result<> restore_state() {
@@ -115,6 +132,7 @@ class Agent final : public HostAgent {
     state.set_host_name(name_);
     state.set_pool_id(get_pool_id());
     events_.store_events(state);
+    disks_.store_retired_names(state);
     std::string bytes = state.SerializeAsString();
     append_stored_disks(bytes);
     return bytes;
@@ -133,7 +151,7 @@ class Agent final : public HostAgent {
 
   void handle_manager_connected() {
     pool_->set_pool_id(get_pool_id());
-    clients_.answer_request(0);
+    clients_.handle_manager_connected();
     reporter_.handle_manager_connected();
     events_.send_events();
   }
@@ -144,7 +162,12 @@ class Agent final : public HostAgent {
         // The manager's attachments replace the file, as they would a lost one.
         finish_restore();
       }
-      disks_.apply_update(message.attachment_update());
+      // A manager of commit 6332a21 names no pool, and creates an empty one in an empty etcd.
+      disks_.apply_update(message.attachment_update(),
+                          manager_->is_leader_identified() || get_pool_id() == 0);
+      if (message.attachment_update().is_complete()) {
+        clients_.handle_complete_update();
+      }
       context_.pacer.run_task([this] { sharing_.handle_attachments_changed(); });
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());

@@ -1,6 +1,7 @@
 // The host agent role: serves this machine's attached disks over NBD and enforces their policies.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -28,6 +29,8 @@ struct HostConfig {
   std::vector<NodeAddress> coordinators;
   /// The process's list, which its network enforces. The manager adds to it.
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
+  /// Takes the peer's name of a connection to a Unix socket.
+  std::function<bool(const std::string&)> is_process_running = [](const auto&) { return false; };
 };
 
 class HostAgent {
@@ -36,8 +39,12 @@ class HostAgent {
 
   /// Returns true while the agent listens on the socket of the disk named `disk_name`.
   virtual bool is_exporting(std::string_view disk_name) const = 0;
+  /// Returns the disk that has the socket `path`, or an empty string.
+  virtual std::string find_disk_name(std::string_view path) const = 0;
   virtual pb::ExportList list_exports() const = 0;
   virtual bool is_manager_connected() const = 0;
+  /// Runs `task` once the exports that the agent has restored or received so far have started.
+  virtual void run_after_exports(Task task) = 0;
 };
 
 /// `on_fatal_error` reports a state file of another host or format version, never inside this call.

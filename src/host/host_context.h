@@ -21,6 +21,8 @@ struct HostContext {
   ManagerLink& manager;
   StateStore& store;
   std::string socket_directory;
+  /// See `HostConfig`.
+  Callback<bool(const std::string&)> is_process_running;
   MeterContext meters{LoopLagMeter(loop)};
   /// Sends a status to the manager once the current state is durable, or cannot be saved.
   Callback<void(pb::AttachmentStatus)> report_status;
@@ -30,6 +32,7 @@ struct HostContext {
   std::optional<FlowGrant> grant_per_weight;
   /// `choose_first_counter` at the start of the process.
   uint32_t start_counter = choose_first_counter(loop);
+  Time start_time = loop.now();
   frontend::MemoryBudget client_memory{frontend::kMaxBorrowedProcessBytes};
   WorkPacer pacer{loop};
 };

@@ -18,6 +18,9 @@ class LeadBound {
 
   /// Returns true if the durable bound covers `lead`. Otherwise starts to raise it.
   bool ensure_covers(Duration lead);
+  /// For a limiter that has restarted with `lead`. Covers that, and lowers the bound as the wait
+  /// passes, so that a later process waits only for the rest.
+  void start_countdown(Duration lead);
   /// Returns the value to store.
   Duration get_value() const { return value_; }
 
@@ -26,13 +29,16 @@ class LeadBound {
   static constexpr Duration kMinimum = 150ms;
 
   void handle_saved(Duration saved_value, bool is_durable);
-  void reset_value();
+  void lower_value();
 
+  EventLoop& loop_;
   StateStore& store_;
   Task on_raised_;
   Callback<void(Task)> fallback_;
   Duration value_ = kMinimum;
   Duration durable_value_ = kMinimum;
+  /// The limiter's lead ends by this time.
+  Time end_time_;
   Timer reset_timer_;
   Lifetime lifetime_;
 };

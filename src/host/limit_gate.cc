@@ -8,25 +8,43 @@ namespace flowdisk::host {
 namespace {
 
 constexpr Duration kMinDeliveryCheckInterval = 10ms;
-constexpr Duration kMaxDeliveryCheckInterval = 500ms;
+constexpr Duration kMaxDeliveryCheckInterval = 100ms;
 constexpr Duration kMinConfirmationInterval = 1ms;
 constexpr Duration kMargin = kLedgerWindow - kPolicyWindow;
+/// Unread replies take their part of every window. Beyond one second of the limit, a lagging client
+/// gets no more, so that the others keep the rest.
+constexpr double kMaxUnreadFraction = 0.2;
+/// With the window in which the recalled replies expire, this is within the bound on a stall.
+constexpr Duration kRecallTimeout = 3s;
 
 }  // namespace
 
-LimitGate::LimitGate(EventLoop& loop, StateStore& store, Timer& retry_timer,
-                     Callback<bool()> has_unread_replies)
+LimitGate::LimitGate(EventLoop& loop, StateStore& store, Timer& retry_timer)
     : loop_(loop),
       retry_timer_(retry_timer),
-      has_unread_replies_(std::move(has_unread_replies)),
       lead_bound_(loop, store, [this] { retry_timer_.start_soon(); }),
-      delivery_timer_(loop, [this] { check_delivery(); }) {}
+      delivery_timer_(loop, [this] { check_deliveries(); }) {}
 
 void LimitGate::restart(Duration lead) {
   const Time now = loop_.now();
   limiter_.restart(lead, now);
   start_time_ = wait_end_time_ = now + lead;
-  lead_bound_.ensure_covers(lead);
+  known_start_time_ = start_time_;
+  lead_bound_.start_countdown(lead);
+}
+
+void LimitGate::assume_lead(Duration lead) {
+  const std::optional<Time> known_start_time = known_start_time_;
+  restart(std::max(lead, compute_lead()));
+  known_start_time_ = known_start_time;
+}
+
+void LimitGate::correct_lead(Duration lead) {
+  lead = std::max(lead, known_start_time_ ? *known_start_time_ - loop_.now() : compute_lead());
+  if (is_suspended_ || loop_.now() + lead < start_time_) {
+    restart(lead);
+    set_suspended(false);
+  }
 }
 
 void LimitGate::set_suspended(bool is_suspended) {
@@ -35,24 +53,39 @@ void LimitGate::set_suspended(bool is_suspended) {
 }
 
 void LimitGate::record_arrival(const frontend::Client& client) {
-  if (delivery_timer_.is_pending() || is_budget_exhausted()) {
-    postpone_unseen_replies(loop_.now());
+  if (const auto entry = deliveries_.find(client.get_id()); entry != deliveries_.end()) {
+    Delivery& delivery = entry->second;
+    if (delivery.undelivered_time || is_budget_exhausted(delivery)) {
+      postpone_unseen_replies(delivery, loop_.now());
+    }
+    // A front end may have held the request back since before the reply.
+    if (const size_t count = delivery.unseen_replies.size();
+        count > 0 && count > client.count_unread_replies()) {
+      delivery.remove_oldest_replies(count - 1);
+    }
   }
-  // A front end may have held the request back since before the reply.
-  if (!unseen_replies_.empty() && unseen_replies_.size() > client.count_unread_replies()) {
-    unseen_replies_.pop_front();
+  if (limiter_.is_tight() && loop_.now() >= next_confirmation_time_) {
+    confirm_replies();
   }
-  if (!limiter_.is_tight() || loop_.now() < next_confirmation_time_) {
-    return;
-  }
-  const bool has_unread_replies = has_unread_replies_();
+}
+
+void LimitGate::confirm_replies() {
+  const bool has_unread_replies = std::ranges::any_of(
+      deliveries_, [](const auto& entry) { return entry.second.client->has_unread_replies(); });
   const Time now = loop_.now();
   next_confirmation_time_ = now + kMinConfirmationInterval;
-  if (!has_unread_replies) {
-    // A client may pause between its read and its timestamp, so only a later request confirms.
-    const Time unseen_time = unseen_replies_.empty() ? now : unseen_replies_.front().time - 1ms;
-    limiter_.confirm_replies(std::min(std::exchange(read_time_, now), unseen_time), now);
+  if (has_unread_replies) {
+    return;
   }
+  // A client may pause between its read and its timestamp, so only a later request confirms.
+  Time end_time = std::exchange(read_time_, now);
+  for (const auto& [id, delivery] : deliveries_) {
+    if (!delivery.unseen_replies.empty() &&
+        delivery.unseen_replies.front().time > now - kLedgerWindow) {
+      end_time = std::min(end_time, delivery.unseen_replies.front().time - 1ms);
+    }
+  }
+  limiter_.confirm_replies(end_time, now);
 }
 
 pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestCost cost,
@@ -62,15 +95,16 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   }
   const Time now = loop_.now();
   const bool is_reply = stage == Limiter::Stage::kReply;
-  Limiter::Release release = limiter_.get_release(stage, cost, arrival_time, now);
+  const Limiter::Release release = limiter_.get_release(
+      stage, cost, arrival_time, now, is_reply ? get_unread_cost() : RequestCost{});
+  if (is_reply) {
+    refused_cost_ = release.time > now ? std::optional(cost) : std::nullopt;
+  }
   if (is_reply && now - std::max({release.time, dispatch_time, wait_end_time_}) > kReadLease) {
     // During such a stall, another agent process may have started to use the budget.
-    restart(Duration::zero());
-    release = limiter_.get_release(stage, cost, arrival_time, now);
+    limiter_.drop_credit(now);
   }
   if (release.time > now) {
-    // This wait is no stall. A request that costs over `kReadLease` would otherwise restart
-    // forever.
     wait_end_time_ = is_reply ? std::max(wait_end_time_, release.time) : wait_end_time_;
     retry_timer_.start_no_later_than(release.time);
     return release.is_bandwidth_bound ? pb::FlowReport::THROTTLE_BANDWIDTH
@@ -79,62 +113,136 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   if (is_reply && (is_suspended_ || !lead_bound_.ensure_covers(compute_max_lead(cost)))) {
     return pb::FlowReport::THROTTLE_LIMIT;
   }
+  if (is_reply) {
+    known_start_time_.reset();
+  }
   limiter_.charge(stage, cost, now);
   return pb::FlowReport::THROTTLE_NONE;
 }
 
-void LimitGate::record_reply(RequestCost cost) {
-  if (!limiter_.is_limited()) {
+bool LimitGate::defer_reply(const frontend::Client& client, RequestCost cost) {
+  const auto entry = deliveries_.find(client.get_id());
+  if (entry == deliveries_.end() || !entry->second.is_lagging || !client.can_defer_replies()) {
+    return false;
+  }
+  Delivery& delivery = entry->second;
+  delivery.is_deferring |= limiter_.get_fraction(get_unread_cost() + cost) > kMaxUnreadFraction;
+  if (delivery.is_deferring) {
+    refused_cost_.reset();
+  }
+  return delivery.is_deferring;
+}
+
+bool LimitGate::is_deferring(const frontend::Client& client) const {
+  const auto entry = deliveries_.find(client.get_id());
+  return entry != deliveries_.end() && entry->second.is_deferring;
+}
+
+void LimitGate::record_reply(frontend::Client& client, RequestCost cost) {
+  if (!limiter_.is_limited() || !client.is_open()) {
     return;
   }
   const Time now = loop_.now();
-  if (!delivery_timer_.is_pending()) {
-    if (!unseen_replies_.empty() && unseen_replies_.front().time < now - kMargin &&
-        !is_budget_exhausted()) {
-      unseen_replies_.clear();
+  Delivery& delivery = deliveries_.try_emplace(client.get_id(), &client).first->second;
+  if (!delivery.undelivered_time) {
+    if (!delivery.unseen_replies.empty() && delivery.unseen_replies.front().time < now - kMargin &&
+        !is_budget_exhausted(delivery)) {
+      delivery.remove_oldest_replies(0);
     }
-    undelivered_time_ = now;
-    delivery_timer_.start_at(now + kMinDeliveryCheckInterval);
+    delivery.undelivered_time = now;
+    delivery_timer_.start_no_later_than(now + kMinDeliveryCheckInterval);
   }
-  unseen_replies_.push_back({now, cost});
+  delivery.unseen_replies.push_back({now, cost});
+  delivery.unseen_cost = delivery.unseen_cost + cost;
+}
+
+void LimitGate::record_inherited_reply(frontend::Client& client, RequestCost cost) {
+  const Time now = loop_.now();
+  known_start_time_.reset();
+  limiter_.postpone_replies(cost, now - 2 * kLedgerWindow, now);
+  record_reply(client, cost);
+}
+
+void LimitGate::record_close(const frontend::Client& client) {
+  if (auto node = deliveries_.extract(client.get_id()); node && node.mapped().undelivered_time) {
+    postpone_unseen_replies(node.mapped(), loop_.now());
+    retry_timer_.start_soon();
+  }
 }
 
 Duration LimitGate::compute_worst_lead() const {
   return limiter_.compute_max_lead({count_units(kMaxRequestBytes), kMaxRequestBytes});
 }
 
-bool LimitGate::is_budget_exhausted() const {
-  return limiter_.is_tight() && !unseen_replies_.empty() &&
-         wait_end_time_ > unseen_replies_.front().time;
+void LimitGate::Delivery::remove_oldest_replies(size_t kept_count) {
+  for (; unseen_replies.size() > kept_count; unseen_replies.pop_front()) {
+    unseen_cost = unseen_cost - unseen_replies.front().cost;
+  }
 }
 
-void LimitGate::postpone_unseen_replies(Time now) {
-  if (unseen_replies_.empty() || unseen_replies_.front().time >= now - kMargin) {
+bool LimitGate::is_budget_exhausted(const Delivery& delivery) const {
+  return limiter_.is_tight() && !delivery.unseen_replies.empty() &&
+         wait_end_time_ > delivery.unseen_replies.front().time;
+}
+
+RequestCost LimitGate::get_unread_cost() const {
+  RequestCost cost;
+  for (const auto& [id, delivery] : deliveries_) {
+    cost = delivery.is_lagging ? cost + delivery.unseen_cost : cost;
+  }
+  return cost;
+}
+
+void LimitGate::postpone_unseen_replies(Delivery& delivery, Time now) {
+  if (delivery.unseen_replies.empty() || delivery.unseen_replies.front().time >= now - kMargin) {
     return;
   }
-  RequestCost total;
-  for (Reply& reply : unseen_replies_) {
-    reply.time = now;
-    total.units += reply.cost.units;
-    total.bytes += reply.cost.bytes;
+  known_start_time_.reset();
+  for (Reply& reply : delivery.unseen_replies) {
+    limiter_.postpone_replies(reply.cost, std::exchange(reply.time, now), now);
   }
-  limiter_.postpone_replies(total, now);
   lead_bound_.ensure_covers(limiter_.compute_lead(now));
 }
 
-void LimitGate::check_delivery() {
-  const bool has_unread_replies = has_unread_replies_();
+void LimitGate::check_delivery(Delivery& delivery) {
+  const bool has_unread_replies = delivery.client->has_unread_replies();
   const Time now = loop_.now();
-  postpone_unseen_replies(now);
-  if (!has_unread_replies) {
-    // The client may have paused between its last read and that reply's timestamp.
-    while (unseen_replies_.size() > 1) {
-      unseen_replies_.pop_front();
-    }
+  postpone_unseen_replies(delivery, now);
+  const Duration lag = now - *delivery.undelivered_time;
+  const bool is_lagging = has_unread_replies && lag > kMargin;
+  if (std::exchange(delivery.is_lagging, is_lagging) != is_lagging) {
+    retry_timer_.start_soon();
+  }
+  if (has_unread_replies) {
+    delivery_timer_.start_no_later_than(
+        now + std::clamp(lag / 8, kMinDeliveryCheckInterval, kMaxDeliveryCheckInterval));
     return;
   }
-  delivery_timer_.start_after(std::clamp((now - undelivered_time_) / 8, kMinDeliveryCheckInterval,
-                                         kMaxDeliveryCheckInterval));
+  // The client may have paused between its last read and that reply's timestamp.
+  delivery.remove_oldest_replies(1);
+  delivery.undelivered_time.reset();
+  delivery.is_deferring = false;
+}
+
+void LimitGate::check_deliveries() {
+  for (auto& [id, delivery] : deliveries_) {
+    if (delivery.undelivered_time) {
+      check_delivery(delivery);
+    }
+  }
+  const RequestCost unread_cost = get_unread_cost();
+  const bool is_blocked = refused_cost_ && limiter_.get_fraction(*refused_cost_) <= 1 &&
+                          limiter_.get_fraction(unread_cost + *refused_cost_) > 1;
+  // A recall removes its own entry.
+  for (auto next = deliveries_.begin(); next != deliveries_.end();) {
+    const Delivery& delivery = (next++)->second;
+    delivery.client->set_backpressure(delivery.is_lagging &&
+                                      limiter_.get_fraction(unread_cost) > kMaxUnreadFraction);
+    if (is_blocked && delivery.is_lagging &&
+        loop_.now() > *delivery.undelivered_time + kRecallTimeout) {
+      delivery.client->recall_replies();
+    }
+  }
 }
 
 }  // namespace flowdisk::host

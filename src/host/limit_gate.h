@@ -3,6 +3,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <optional>
 
 #include "frontend/request.h"
 #include "host/lead_bound.h"
@@ -13,13 +15,16 @@ namespace flowdisk::host {
 class LimitGate {
  public:
   /// The gate starts `retry_timer` for the time at which a refused request may pass.
-  LimitGate(EventLoop& loop, StateStore& store, Timer& retry_timer,
-            Callback<bool()> has_unread_replies);
+  LimitGate(EventLoop& loop, StateStore& store, Timer& retry_timer);
 
   void set_limits(const Limits& limits) { limiter_.set_limits(limits, loop_.now()); }
   bool is_limited() const { return limiter_.is_limited(); }
   /// Empties the budgets, and admits nothing for `lead`.
   void restart(Duration lead);
+  /// Like `restart` with at least the present lead, for a predecessor whose lead is unknown.
+  void assume_lead(Duration lead);
+  /// Replaces the assumed leads since `restart` by the predecessor's `lead`. Ends a suspension.
+  void correct_lead(Duration lead);
   /// Returns the end of the delay that `restart` imposed.
   Time get_start_time() const { return start_time_; }
 
@@ -34,8 +39,15 @@ class LimitGate {
   pb::FlowReport::Throttle admit_request(Limiter::Stage stage, RequestCost cost, Time arrival_time,
                                          Time dispatch_time);
 
-  /// Records that a client gets the reply to a request that has just passed the reply stage.
-  void record_reply(RequestCost cost);
+  /// Returns true if a reply must wait until `client` has read its earlier ones. `is_deferring`
+  /// then holds until it has, and `retry_timer` runs afterwards.
+  bool defer_reply(const frontend::Client& client, RequestCost cost);
+  bool is_deferring(const frontend::Client& client) const;
+  /// Records that `client` gets the reply to a request that has just passed the reply stage.
+  void record_reply(frontend::Client& client, RequestCost cost);
+  /// Charges a reply that `client` got on an earlier connection, and has not read.
+  void record_inherited_reply(frontend::Client& client, RequestCost cost);
+  void record_close(const frontend::Client& client);
 
   Duration compute_lead() const { return limiter_.compute_lead(loop_.now()); }
   Duration compute_max_lead(RequestCost cost) const { return limiter_.compute_max_lead(cost); }
@@ -55,30 +67,50 @@ class LimitGate {
     RequestCost cost;
   };
 
+  /// The replies to one open connection.
+  struct Delivery {
+    frontend::Client* client = nullptr;
+    /// The replies that the client may not have seen. Each new request removes the oldest, so the
+    /// front ends' bound on requests applies.
+    std::deque<Reply> unseen_replies;
+    RequestCost unseen_cost;
+    /// Set from a reply until a check finds that the client has read all.
+    std::optional<Time> undelivered_time;
+    /// The client has had unread replies for longer than the ledger's margin.
+    bool is_lagging = false;
+    bool is_deferring = false;
+
+    void remove_oldest_replies(size_t kept_count);
+  };
+
   /// Returns true if a tight budget has held a reply back since the oldest unseen one. It then
   /// has no room for a single late timestamp.
-  bool is_budget_exhausted() const;
+  bool is_budget_exhausted(const Delivery& delivery) const;
+  /// Of all lagging clients.
+  RequestCost get_unread_cost() const;
+  void confirm_replies();
   /// A paused or slow client sees its replies late, so they count from when it does.
-  void postpone_unseen_replies(Time now);
-  void check_delivery();
+  void postpone_unseen_replies(Delivery& delivery, Time now);
+  void check_delivery(Delivery& delivery);
+  void check_deliveries();
 
   EventLoop& loop_;
   Timer& retry_timer_;
-  Callback<bool()> has_unread_replies_;
   Limiter limiter_;
   LeadBound lead_bound_;
   Time start_time_;
+  /// `start_time_` without the assumed leads. No value once another charge has followed those.
+  std::optional<Time> known_start_time_;
   /// The end of the latest wait that the limiter imposed on replies.
   Time wait_end_time_;
-  /// The replies that the client may not have seen. Each new request removes the oldest, so the
-  /// front ends' bound on requests applies.
-  std::deque<Reply> unseen_replies_;
+  /// Of the latest reply at the limiter, if that refused it.
+  std::optional<RequestCost> refused_cost_;
+  /// By client ID.
+  std::map<uint64_t, Delivery> deliveries_;
   bool is_suspended_ = false;
   /// The latest arrival that found no unread reply, and the earliest time to look for another.
   Time read_time_;
   Time next_confirmation_time_;
-  /// The timer is pending from this reply until the sockets are empty.
-  Time undelivered_time_;
   Timer delivery_timer_;
 };
 

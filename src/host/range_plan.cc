@@ -35,12 +35,14 @@ RangePlan::RangePlan(const Striping& striping, Operation operation, ByteRange ra
       range, [this](const Striping::Location& location) { parts_.push_back({location}); });
 }
 
-std::optional<RangeStep> RangePlan::take_step(const AllocationMap* allocation_map) {
+std::optional<RangeStep> RangePlan::take_step(const pb::ClusterMap& map,
+                                              const AllocationMap* allocation_map) {
   for (; !parts_.empty(); parts_.pop_front()) {
     Part& part = parts_.front();
     const auto [group, range] = part.location;
     uint64_t start = range.offset;
-    if (uses_allocation_map_) {
+    if (uses_allocation_map_ &&
+        (operation_ != Operation::kZero || !map.groups(group).needs_tombstones())) {
       start = allocation_map->skip_hole(group, start);
       if (start >= range.end()) {
         continue;

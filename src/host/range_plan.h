@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/cluster_map.pb.h"
 #include "replication/allocation_map.h"
 
 namespace flowdisk::host {
@@ -30,7 +31,8 @@ class RangePlan {
   bool has_parts() const { return !parts_.empty(); }
   /// Returns nothing if no step is needed until an earlier one completes. `allocation_map` may be
   /// null unless `uses_allocation_map()`.
-  std::optional<RangeStep> take_step(const AllocationMap* allocation_map);
+  std::optional<RangeStep> take_step(const pb::ClusterMap& map,
+                                     const AllocationMap* allocation_map);
   /// Returns the next step if that is a query, which relies on no cached answer. `allocation_map`
   /// may be null.
   std::optional<RangeStep> take_query(const AllocationMap* allocation_map);

@@ -48,22 +48,36 @@ void RangeRunner::start_steps() {
   callbacks_.on_waiting_count(waiting_jobs_.size());
 }
 
+bool RangeRunner::is_large(const Job& job) const {
+  const std::optional<Striping> striping = get_striping();
+  return !striping || std::cmp_greater(striping->count_stripes(job.request.range), kMaxStepCount);
+}
+
+bool RangeRunner::can_start(const Job& job) const {
+  // Similar requests that ran side by side would send the same queries.
+  return std::ranges::none_of(started_jobs_, [&](const Job& other) {
+    return other.request.operation == job.request.operation && !other.error &&
+           (!other.plan || other.plan->has_parts()) && (!is_large(other) || is_large(job));
+  });
+}
+
 void RangeRunner::fill_pipeline() {
+  const auto is_startable = [this](const Job& job) { return can_start(job); };
   while (step_count_ < kMaxStepCount) {
-    if (!started_jobs_.empty()) {
-      const auto newest = std::prev(started_jobs_.end());
-      if (start_step(newest)) {
-        continue;
-      }
-      // Requests that ran side by side would send the same queries.
-      if (!newest->error && (!newest->plan || newest->plan->has_parts())) {
-        return;
-      }
+    const auto next = std::ranges::find_if(waiting_jobs_, is_startable);
+    if (next != waiting_jobs_.end()) {
+      started_jobs_.splice(started_jobs_.begin(), waiting_jobs_, next);
     }
-    if (waiting_jobs_.empty()) {
+    started_jobs_.sort(
+        [](const Job& left, const Job& right) { return left.step_count < right.step_count; });
+    auto job = started_jobs_.begin();
+    while (job != started_jobs_.end() && !start_step(job)) {
+      ++job;
+    }
+    // A plan may have lost its last parts without a step.
+    if (job == started_jobs_.end() && std::ranges::none_of(waiting_jobs_, is_startable)) {
       return;
     }
-    started_jobs_.splice(started_jobs_.end(), waiting_jobs_, waiting_jobs_.begin());
   }
 }
 
@@ -79,7 +93,7 @@ bool RangeRunner::start_step(JobList::iterator job) {
   if (!job->plan || (job->plan->uses_allocation_map() && !job->is_confirmed)) {
     return start_query(job);
   }
-  const std::optional<RangeStep> step = job->plan->take_step(allocation_map_);
+  const std::optional<RangeStep> step = job->plan->take_step(*pool_.get_map(), allocation_map_);
   if (step) {
     submit_step(job, *step);
   }
@@ -127,7 +141,7 @@ void RangeRunner::complete_step(JobList::iterator job, const RangeStep& step, co
       job->plan->complete_step(step);
     }
   }
-  if (!start_step(job) && job->step_count == 0) {
+  if (job->step_count == 0 && !start_step(job)) {
     send_reply(*job);
     started_jobs_.erase(job);
   }
@@ -140,7 +154,7 @@ void RangeRunner::send_reply(Job& job) {
     request.client->send_error(request, *job.error);
     return;
   }
-  callbacks_.on_success();
+  callbacks_.on_success(*request.client);
   if (request.operation == Operation::kZero) {
     request.client->send_success(request, {});
     return;

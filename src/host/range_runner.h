@@ -20,7 +20,7 @@ class RangeRunner {
     Callback<void(const frontend::Request& request, const RangeStep& step, StepCallback on_done)>
         submit_step;
     /// Runs before each successful reply, which always follows a step of its request at once.
-    Task on_success;
+    Callback<void(frontend::Client&)> on_success;
     /// Receives the number of requests that have no step yet, whenever that may have changed.
     Callback<void(size_t)> on_waiting_count;
   };
@@ -51,7 +51,10 @@ class RangeRunner {
   using JobList = std::list<Job>;
 
   std::optional<Striping> get_striping() const;
-  /// Starts steps, oldest request first, until the window is full.
+  /// Returns true if `job` may fill the window by itself.
+  bool is_large(const Job& job) const;
+  bool can_start(const Job& job) const;
+  /// Starts steps, of the request with the fewest first, until the window is full.
   void start_steps();
   void fill_pipeline();
   /// Returns false if `job` needs no step now.

@@ -1,13 +1,17 @@
 #include "host/request_pipeline.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace flowdisk::host {
 namespace {
 
-/// Keeps a client that retries each failure at once from occupying the agent.
-constexpr Duration kRejectionDelay = 50ms;
 /// Per second, and as a burst. A light disk may send a flush after each write.
 constexpr double kLightLocalReplyRate = 256;
 constexpr RequestCost kStepCost{.units = 1};
+/// Covers the wait for the read leases, and then that of an overdue request in a storm.
+constexpr Duration kMaxDrainServerWait = 10s;
+/// The limiter can make a large request wait for minutes.
+constexpr Duration kMaxDrainDuration = 20s;
 
 /// `result` is a `DiskReply::result` other than success.
 Error describe_failure(std::optional<IoResult> result) {
@@ -18,11 +22,30 @@ Error describe_failure(std::optional<IoResult> result) {
     case IoResult::kNoSpace:
       return {ErrorCode::kNoSpace, "the storage pool is full"};
     case IoResult::kFenced:
-      return {ErrorCode::kIo, "this host no longer owns the disk"};
+      return {ErrorCode::kIo, "another host may have written to the disk during this request"};
     default:
       return {ErrorCode::kIo, "every copy of the range failed its checksum"};
   }
 }
+
+Error describe_revocation() {
+  return {ErrorCode::kPermissionDenied, "the destination of a migration has written to this disk"};
+}
+
+bool are_servers_responsive(const PoolClient& pool) {
+  const pb::ClusterMap* map = pool.get_map();
+  for (ServerId server = 0; map != nullptr && std::cmp_less(server, map->servers_size());
+       ++server) {
+    if (map->servers(server).is_up() && pool.get_server_state(server).is_unresponsive) {
+      return false;
+    }
+  }
+  return map != nullptr;
+}
+
+bool is_write(const frontend::Request& request) { return changes_data(request.operation); }
+
+bool is_any_request(const frontend::Request& /*request*/) { return true; }
 
 }  // namespace
 
@@ -31,9 +54,10 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks ca
       disk_(disk),
       on_request_held_(std::move(callbacks.on_request_held)),
       on_connection_count_changed_(std::move(callbacks.on_connection_count_changed)),
+      is_accepting_connections_(std::move(callbacks.is_accepting_connections)),
       lightness_timer_(context.loop, std::move(callbacks.on_lightness_changed)),
       advance_timer_(context.loop, [this] { advance_queues(); }),
-      gate_(context.loop, context.store, advance_timer_, std::move(callbacks.has_unread_replies)),
+      gate_(context.loop, context.store, advance_timer_),
       lease_(context.loop, context.pool, disk,
              [this](IoResult result) { handle_probe_result(result); }),
       meter_(context.meters, context.loop.now()),
@@ -44,13 +68,36 @@ RequestPipeline::RequestPipeline(HostContext& context, DiskId disk, Callbacks ca
                       RangeRunner::StepCallback on_done) {
                  add_entry(request, kStepCost, std::make_unique<Step>(step, std::move(on_done)));
                },
-           .on_success = [this] { gate_.record_reply(kStepCost); },
+           .on_success =
+               [this](frontend::Client& client) { gate_.record_reply(client, kStepCost); },
            .on_waiting_count =
-               [this](size_t count) { meter_.set_hidden_depth(count, context_.loop.now()); }}) {}
+               [this](size_t count) {
+                 waiting_range_count_ = count;
+                 update_hidden_depth();
+               }}) {}
+
+void RequestPipeline::record_close(const frontend::Client& client) {
+  gate_.record_close(client);
+  finish_tags_.erase(client.get_id());
+}
+
+void RequestPipeline::set_blocked_requests(size_t request_count, uint64_t units) {
+  if (flow_ != nullptr) {
+    flow_->set_blocked_requests(request_count, units);
+  }
+  blocked_count_ = request_count;
+  update_hidden_depth();
+}
+
+void RequestPipeline::update_hidden_depth() {
+  meter_.set_hidden_depth(blocked_count_ + waiting_range_count_, context_.loop.now());
+}
 
 void RequestPipeline::submit(frontend::Request request) {
-  gate_.record_arrival(*request.client);
-  if (has_data(request.operation)) {
+  if (write_access_ == pb::Attachment::WRITE_REVOKED && is_write(request)) {
+    record_local_reply();
+    request.client->send_error(request, describe_revocation());
+  } else if (has_data(request.operation)) {
     const uint64_t length = request.range.length;
     add_entry(std::move(request), {count_units(length), length});
   } else {
@@ -66,28 +113,138 @@ void RequestPipeline::add_entry(frontend::Request request, RequestCost cost,
   if (is_resent) {
     recovery_time_ = now;
   }
-  Queue& queue = mode_ == Mode::kServing ? waiting_ : held_;
-  queue.push_back(
-      {.request = std::move(request), .cost = cost, .arrival_time = now, .step = std::move(step)});
-  if (queue.size() > 1) {
-    return;
+  const frontend::Client& client = *request.client;
+  Queue& queue = can_serve(request) ? get_waiting_queue(client) : held_;
+  auto position = queue.end();
+  // A request that has waited for an overlapping one does not wait for the whole queue again.
+  if (!step && request.sequence < last_sequence_ && &queue != &held_) {
+    position = std::ranges::find_if(queue, [&request](const Entry& entry) {
+      return entry.request.sequence > request.sequence;
+    });
   }
-  if (mode_ == Mode::kServing) {
-    dispatch_requests();
-  } else if (mode_ == Mode::kHolding) {
+  last_sequence_ = std::max(last_sequence_, request.sequence);
+  const auto entry = queue.insert(
+      position,
+      {.request = std::move(request), .cost = cost, .arrival_time = now, .step = std::move(step)});
+  if (&queue == &held_ && !client.is_open()) {
+    advance_timer_.start_soon();
+  } else if (&queue == &held_) {
     on_request_held_();
-  } else {
-    advance_timer_.start_no_later_than(now + kRejectionDelay);
+  } else if (&*entry == &waiting_.front().entries.front()) {
+    dispatch_requests();
   }
 }
 
+RequestPipeline::Queue& RequestPipeline::get_waiting_queue(const frontend::Client& client) {
+  for (ClientQueue& queue : waiting_) {
+    if (queue.entries.front().request.client == &client) {
+      return queue.entries;
+    }
+  }
+  uint64_t start_tag = virtual_time_;
+  if (const auto previous = finish_tags_.find(client.get_id()); previous != finish_tags_.end()) {
+    start_tag = std::max(start_tag, previous->second);
+  } else if (!waiting_.empty()) {
+    // Otherwise a series of new connections would keep `virtual_time_` from advancing.
+    start_tag = waiting_.front().start_tag + waiting_.front().entries.front().cost.units;
+  }
+  const auto position = std::ranges::upper_bound(waiting_, start_tag, {}, &ClientQueue::start_tag);
+  return waiting_.insert(position, ClientQueue{.start_tag = start_tag})->entries;
+}
+
+void RequestPipeline::take_next_waiting_entry(Queue& target) {
+  const auto queue = waiting_.begin();
+  target.splice(target.end(), queue->entries, queue->entries.begin());
+  virtual_time_ = queue->start_tag;
+  const uint64_t start_tag = queue->start_tag + target.back().cost.units;
+  if (queue->entries.empty()) {
+    waiting_.erase(queue);
+    const frontend::Client& client = *target.back().request.client;
+    if (client.is_open()) {
+      finish_tags_[client.get_id()] = start_tag;
+    }
+    return;
+  }
+  waiting_.splice(std::ranges::upper_bound(waiting_, start_tag, {}, &ClientQueue::start_tag),
+                  waiting_, queue);
+  queue->start_tag = start_tag;
+}
+
+RequestPipeline::Queue RequestPipeline::take_waiting_entries(RequestPredicate predicate) {
+  Queue taken;
+  for (ClientQueue& queue : waiting_) {
+    taken.splice(taken.end(), take_entries(queue.entries, predicate));
+  }
+  waiting_.remove_if([](const ClientQueue& queue) { return queue.entries.empty(); });
+  return taken;
+}
+
+void RequestPipeline::fail_orphaned_requests() {
+  fail_requests(take_entries(held_, [](const auto& request) { return !request.client->is_open(); }),
+                {ErrorCode::kIo, "the connection has closed"});
+}
+
+RequestPipeline::Queue RequestPipeline::take_entries(Queue& source, RequestPredicate predicate) {
+  Queue taken;
+  for (auto next = source.begin(); next != source.end();) {
+    if (const auto entry = next++; predicate(entry->request)) {
+      taken.splice(taken.end(), source, entry);
+    }
+  }
+  return taken;
+}
+
+bool RequestPipeline::can_serve(const frontend::Request& request) const {
+  return is_serving_ && (write_access_ == pb::Attachment::WRITE_ALLOWED || !is_write(request));
+}
+
+void RequestPipeline::release_held_requests() {
+  fail_orphaned_requests();
+  Queue released = take_entries(held_, [this](const auto& request) { return can_serve(request); });
+  while (!released.empty()) {
+    Queue& queue = get_waiting_queue(*released.front().request.client);
+    queue.splice(queue.end(), released, released.begin());
+  }
+  advance_timer_.start_soon();
+}
+
+bool RequestPipeline::has_held_writes() const {
+  return std::ranges::any_of(held_, is_write, &Entry::request);
+}
+
+void RequestPipeline::set_write_access(pb::Attachment::WriteAccess write_access) {
+  write_access_ = write_access;
+  release_held_requests();
+}
+
+void RequestPipeline::revoke_writes() {
+  fail_fenced_writes();
+  cancel_requests(is_write, describe_revocation());
+  advance_timer_.start_soon();
+}
+
+void RequestPipeline::fail_fenced_writes() {
+  absl::flat_hash_set<uint64_t> sequences;
+  for (const Entry& entry : held_) {
+    if (is_write(entry.request) && entry.dispatch_time != Time{}) {
+      sequences.insert(entry.request.sequence);
+    }
+  }
+  cancel_requests([&](const auto& request) { return sequences.contains(request.sequence); },
+                  describe_failure(IoResult::kFenced));
+}
+
 void RequestPipeline::discard_requests(uint64_t client_id, bool only_writes) {
-  fail_undispatched_requests(
-      [&](const frontend::Request& request) {
-        return request.client->get_id() == client_id &&
-               (!only_writes || changes_data(request.operation));
-      },
-      describe_failure(std::nullopt));
+  const auto is_discarded = [&](const frontend::Request& request) {
+    return request.client->get_id() == client_id && (!only_writes || is_write(request));
+  };
+  cancel_requests(is_discarded, describe_failure(std::nullopt));
+  if (const auto deferred = deferred_replies_.find(client_id);
+      deferred != deferred_replies_.end()) {
+    restore_replies(held_replies_, take_entries(deferred->second, is_discarded),
+                    context_.loop.now());
+  }
+  fail_requests(take_entries(held_replies_, is_discarded), describe_failure(std::nullopt));
   if (flow_ != nullptr) {
     flow_->discard_requests(client_id, only_writes);
   }
@@ -115,7 +272,9 @@ void RequestPipeline::set_connection_count(size_t connection_count) {
   if (std::exchange(is_reconnection_expected_, false)) {
     resend_end_time_ = context_.loop.now() + kOverdueTolerance;
   }
-  connection_count_ = connection_count;
+  if (std::exchange(connection_count_, connection_count) > connection_count) {
+    advance_timer_.start_soon();
+  }
   on_connection_count_changed_();
 }
 
@@ -125,60 +284,89 @@ void RequestPipeline::set_limits(const Limits& limits) {
 }
 
 void RequestPipeline::start(Flow& flow, DiskSession& session) {
-  mode_ = Mode::kServing;
+  is_serving_ = true;
   flow_ = &flow;
   lease_.set_session(session);
   range_runner_.set_allocation_map(&session.get_allocation_map());
   last_flow_wait_time_ = {};
-  waiting_.splice(waiting_.end(), held_);
-  advance_timer_.start_soon();
+  is_fenced_ = false;
+  has_dispatched_ = !held_replies_.empty();
+  const Time now = context_.loop.now();
+  for (Entry& entry : held_replies_) {
+    entry.dispatch_time = entry.completion_time = now;
+  }
+  completed_.splice(completed_.end(), held_replies_);
+  release_held_requests();
 }
 
 void RequestPipeline::drain(Task on_drained) {
-  mode_ = Mode::kHolding;
+  is_serving_ = false;
   on_drained_ = std::move(on_drained);
-  // One request stays, so that two hosts that ask for the disk in turn both make progress.
-  if (!waiting_.empty()) {
-    held_.splice(held_.begin(), waiting_, std::next(waiting_.begin()), waiting_.end());
-  }
+  drain_start_time_ = context_.loop.now();
+  // Each session serves a request, so that two hosts that ask for the disk in turn both advance.
+  const frontend::Request* const kept_request =
+      has_dispatched_ || waiting_.empty() ? nullptr : &waiting_.front().entries.front().request;
+  held_.splice(held_.begin(),
+               take_waiting_entries([&](const auto& request) { return &request != kept_request; }));
   advance_timer_.start_soon();
 }
 
-void RequestPipeline::reject_requests() {
-  mode_ = Mode::kRejecting;
-  advance_timer_.start_soon();
-}
-
-void RequestPipeline::fail_fenced_requests() {
-  const Error error = describe_failure(IoResult::kFenced);
-  fail_undispatched_requests([](const frontend::Request&) { return true; }, error);
+void RequestPipeline::handle_fenced() {
+  is_fenced_ = true;
+  is_serving_ = false;
+  held_.splice(held_.end(), take_waiting_entries(is_any_request));
   // The budget now belongs to the next owner.
   while (!completed_.empty()) {
-    fail_request(completed_, completed_.begin(), error);
+    // The result of a query is in the allocation map of the fenced session.
+    Queue& queue =
+        completed_.front().get_operation() == Operation::kBlockStatus ? held_ : held_replies_;
+    queue.splice(queue.end(), completed_, completed_.begin());
   }
 }
 
-std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_exclusive) {
+void RequestPipeline::abandon_session() {
+  handle_fenced();
+  flow_ = nullptr;
+  while (!dispatched_.empty()) {
+    handle_completion(std::prev(dispatched_.end()), {.result = IoResult::kFenced});
+  }
+  range_runner_.set_allocation_map(nullptr);
+}
+
+bool RequestPipeline::is_drain_advancing() const {
+  const Time now = context_.loop.now();
+  return are_servers_responsive(context_.pool) &&
+         now - get_server_wait_start_time(now) < kMaxDrainServerWait &&
+         now - drain_start_time_ < kMaxDrainDuration;
+}
+
+std::optional<FlowMeter::Sample> RequestPipeline::take_sample(bool is_session_exclusive,
+                                                              Time space_wait_start) {
   const Time now = context_.loop.now();
   detect_recovery(is_session_exclusive, now);
   // Records the throttle of a request that has waited for the whole period.
+  if (!completed_.empty() && reply_throttle_ != pb::FlowReport::THROTTLE_NONE) {
+    meter_.record_throttle(reply_throttle_);
+  }
   dispatch_requests();
-  std::optional<FlowMeter::Sample> sample = meter_.take_sample(now);
+  std::optional<FlowMeter::Sample> sample = meter_.take_sample(space_wait_start, now);
   if (sample) {
     sample->recovery_time = recovery_time_;
-    sample->report.set_wait_ms(measure_wait(now) / 1ms);
+    sample->report.set_wait_ms(std::max(measure_wait(now), now - std::min(now, space_wait_start)) /
+                               1ms);
   }
   if (sample && flow_ != nullptr) {
     add_flow_statistics(sample->report, now);
+  }
+  if (sample && space_wait_start <= now) {
+    sample->report.set_throttle(pb::FlowReport::THROTTLE_POOL_FULL);
   }
   last_sample_time_ = now;
   return sample;
 }
 
 void RequestPipeline::advance_queues() {
-  if (mode_ == Mode::kRejecting) {
-    fail_fenced_requests();
-  }
+  fail_orphaned_requests();
   send_replies(context_.loop.now());
   dispatch_requests();
   if (on_drained_ && waiting_.empty() && dispatched_.empty() && completed_.empty()) {
@@ -191,6 +379,9 @@ void RequestPipeline::advance_queues() {
 bool RequestPipeline::pass_limiter(Limiter::Stage stage, const Entry& entry) {
   const auto throttle =
       gate_.admit_request(stage, entry.cost, entry.arrival_time, entry.dispatch_time);
+  if (stage == Limiter::Stage::kReply) {
+    reply_throttle_ = throttle;
+  }
   if (throttle == pb::FlowReport::THROTTLE_NONE) {
     return true;
   }
@@ -199,10 +390,12 @@ bool RequestPipeline::pass_limiter(Limiter::Stage stage, const Entry& entry) {
 }
 
 void RequestPipeline::dispatch_requests() {
-  while (!waiting_.empty() && pass_limiter(Limiter::Stage::kDispatch, waiting_.front())) {
-    const auto entry = waiting_.begin();
-    dispatched_.splice(dispatched_.end(), waiting_, entry);
+  while (!waiting_.empty() &&
+         pass_limiter(Limiter::Stage::kDispatch, waiting_.front().entries.front())) {
+    take_next_waiting_entry(dispatched_);
+    const auto entry = std::prev(dispatched_.end());
     entry->dispatch_time = context_.loop.now();
+    has_dispatched_ = true;
     DiskRequest request{
         .operation = entry->get_operation(),
         .range = entry->request.range,
@@ -210,6 +403,10 @@ void RequestPipeline::dispatch_requests() {
         .was_limited = std::exchange(was_dispatch_limited_, false),
         .client_id = entry->request.client->get_id(),
         .on_done = [this, entry](DiskReply reply) { handle_completion(entry, std::move(reply)); }};
+    if (entry->request.blocked_time && !entry->step) {
+      request.is_queue_shallow = entry->request.is_queue_shallow;
+      request.earlier_wait = entry->arrival_time - *entry->request.blocked_time;
+    }
     if (entry->step) {
       const RangeStep& step = entry->step->step;
       request.range = step.location.range;
@@ -224,6 +421,9 @@ void RequestPipeline::dispatch_requests() {
 
 void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) {
   update_lightness();
+  if (reply.result == IoResult::kFenced) {
+    handle_fenced();
+  }
   if (reply.result == IoResult::kOk) {
     const Time now = context_.loop.now();
     const Operation operation = entry->get_operation();
@@ -232,9 +432,16 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
     entry->reply = std::move(reply);
     entry->completion_time = now;
     completed_.splice(completed_.end(), dispatched_, entry);
+    if (is_fenced_) {
+      handle_fenced();
+    }
     send_replies(now);
-  } else if (reply.result == IoResult::kFenced && mode_ == Mode::kHolding) {
-    hold_fenced_request(dispatched_, entry);
+  } else if (reply.result == IoResult::kFenced && entry->is_repeatable) {
+    // A write may have been applied. A second run changes nothing unless another host writes
+    // first, and `revoke_writes` then fails it.
+    held_.splice(held_.begin(), dispatched_, entry);
+  } else if (reply.result == IoResult::kFenced && !entry->request.client->is_writer()) {
+    fail_request(dispatched_, entry, describe_failure(std::nullopt));
   } else {
     fail_request(dispatched_, entry, describe_failure(reply.result));
   }
@@ -243,40 +450,70 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
   }
 }
 
-void RequestPipeline::hold_fenced_request(Queue& queue, Queue::iterator entry) {
-  if (changes_data(entry->request.operation) && !entry->request.client->is_writer()) {
-    // A second run would be ordered after the writes of the newer connection.
-    fail_request(queue, entry, describe_failure(std::nullopt));
-    return;
-  }
-  // The client has not seen a reply, so it has not let the other host write yet.
-  held_.splice(held_.begin(), queue, entry);
-}
-
 void RequestPipeline::handle_probe_result(IoResult result) {
-  if (result == IoResult::kFenced && mode_ == Mode::kHolding) {
-    while (!completed_.empty()) {
-      hold_fenced_request(completed_, std::prev(completed_.end()));
-    }
+  if (result == IoResult::kFenced) {
+    handle_fenced();
   }
   advance_timer_.start_soon();
 }
 
 bool RequestPipeline::admit_reply(const Entry& entry) {
+  reply_throttle_ = pb::FlowReport::THROTTLE_NONE;
   return (!gate_.is_limited() ||
           lease_.ensure_valid(gate_.compute_max_lead(entry.cost), entry.request.range.offset)) &&
          pass_limiter(Limiter::Stage::kReply, entry);
 }
 
+bool RequestPipeline::defer_reply(Time now) {
+  const Entry& entry = completed_.front();
+  if (entry.step || !gate_.defer_reply(*entry.request.client, entry.cost)) {
+    return false;
+  }
+  meter_.record_departure(entry.request.operation, entry.cost, /*is_success=*/false, now);
+  entry.request.client->record_deferral(entry.request);
+  Queue& queue = deferred_replies_[entry.request.client->get_id()];
+  queue.splice(queue.end(), completed_, completed_.begin());
+  return true;
+}
+
+void RequestPipeline::restore_replies(Queue& target, Queue restored, Time now) {
+  for (Entry& entry : restored) {
+    meter_.record_arrival(entry.cost, /*is_resent=*/false, now);
+    entry.dispatch_time = entry.completion_time = now;
+  }
+  target.splice(target.begin(), restored);
+}
+
 void RequestPipeline::send_replies(Time now) {
-  while (!completed_.empty() && admit_reply(completed_.front())) {
+  if (!deferred_replies_.empty()) {
+    const bool has_session = flow_ != nullptr && !is_fenced_;
+    for (auto next = deferred_replies_.begin(); next != deferred_replies_.end();) {
+      Queue& queue = next->second;
+      if (!queue.empty() && gate_.is_deferring(*queue.front().request.client)) {
+        ++next;
+      } else {
+        restore_replies(has_session ? completed_ : held_replies_, std::move(queue), now);
+        next = deferred_replies_.erase(next);
+      }
+    }
+    if (!held_replies_.empty()) {
+      on_request_held_();
+    }
+  }
+  while (!completed_.empty()) {
+    if (defer_reply(now)) {
+      continue;
+    }
     Entry& entry = completed_.front();
+    if (!admit_reply(entry)) {
+      return;
+    }
     const frontend::Request& request = entry.request;
     meter_.record_departure(request.operation, entry.cost, /*is_success=*/true, now);
     if (entry.step) {
       entry.step->on_done(nullptr);
     } else {
-      gate_.record_reply(entry.cost);
+      gate_.record_reply(*request.client, entry.cost);
       record_latency(entry, now);
       request.client->send_success(request, entry.reply.data);
     }
@@ -305,18 +542,17 @@ void RequestPipeline::fail_request(Queue& queue, Queue::iterator entry, const Er
   }
 }
 
-void RequestPipeline::fail_undispatched_requests(
-    absl::FunctionRef<bool(const frontend::Request&)> predicate, const Error& error) {
-  range_runner_.fail_requests(predicate, error);
-  // The failure of a step may add and dispatch other steps.
-  Queue failed;
-  for (Queue* queue : {&waiting_, &held_}) {
-    for (auto next = queue->begin(); next != queue->end();) {
-      if (const auto entry = next++; predicate(entry->request)) {
-        failed.splice(failed.end(), *queue, entry);
-      }
-    }
+void RequestPipeline::cancel_requests(RequestPredicate predicate, const Error& error) {
+  for (Entry& entry : dispatched_) {
+    entry.is_repeatable &= !predicate(entry.request);
   }
+  range_runner_.fail_requests(predicate, error);
+  Queue failed = take_waiting_entries(predicate);
+  failed.splice(failed.end(), take_entries(held_, predicate));
+  fail_requests(std::move(failed), error);
+}
+
+void RequestPipeline::fail_requests(Queue failed, const Error& error) {
   while (!failed.empty()) {
     fail_request(failed, failed.begin(), error);
   }
@@ -327,17 +563,33 @@ void RequestPipeline::detect_recovery(bool is_session_exclusive, Time now) {
     return !queue.empty() && queue.front().arrival_time + kOverdueTolerance < end_time;
   };
   if ((meter_.is_overdue(now) && !is_session_exclusive) || has_waited_until(held_, now) ||
-      has_waited_until(waiting_, std::min(now, gate_.get_start_time()))) {
+      std::ranges::any_of(waiting_, [&](const ClientQueue& queue) {
+        return has_waited_until(queue.entries, std::min(now, gate_.get_start_time()));
+      })) {
     recovery_time_ = now;
   }
 }
 
+Time RequestPipeline::get_server_wait_start_time(Time now) const {
+  return std::min(dispatched_.empty() ? now : dispatched_.front().dispatch_time,
+                  completed_.empty() ? now
+                                     : std::clamp(lease_.get_wait_start_time(),
+                                                  completed_.front().dispatch_time, now));
+}
+
 Duration RequestPipeline::measure_wait(Time now) const {
-  return now - std::min({held_.empty() ? now : held_.front().arrival_time,
-                         dispatched_.empty() ? now : dispatched_.front().dispatch_time,
-                         completed_.empty() ? now
-                                            : std::clamp(lease_.get_wait_start_time(),
-                                                         completed_.front().dispatch_time, now)});
+  Time start_time = held_.empty() ? now : held_.front().arrival_time;
+  // With limits, a wait for an overlapping request may be one for the limit.
+  if (!gate_.is_limited()) {
+    for (const Entry& entry : dispatched_) {
+      if (!entry.step) {
+        start_time = std::min(start_time, entry.request.blocked_time.value_or(now));
+      }
+    }
+  }
+  return now -
+         std::min({start_time, held_replies_.empty() ? now : held_replies_.front().dispatch_time,
+                   get_server_wait_start_time(now)});
 }
 
 void RequestPipeline::add_flow_statistics(pb::FlowReport& report, Time now) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "frontend/request.h"
 #include "host/host_context.h"
@@ -21,19 +22,26 @@ namespace flowdisk::host {
 class RequestPipeline final : public frontend::Backend {
  public:
   struct Callbacks {
-    /// Runs when `has_held_requests` becomes true.
+    /// Runs when a new request is held.
     Task on_request_held;
     Task on_connection_count_changed;
     /// Runs soon after `is_light` has changed.
     Task on_lightness_changed;
-    Callback<bool()> has_unread_replies;
+    Callback<bool()> is_accepting_connections;
   };
 
   RequestPipeline(HostContext& context, DiskId disk, Callbacks callbacks);
 
+  void record_arrival(const frontend::Client& client) override { gate_.record_arrival(client); }
+  void record_inherited_reply(frontend::Client& client, uint64_t units, uint64_t bytes) override {
+    gate_.record_inherited_reply(client, {units, bytes});
+  }
+  void record_close(const frontend::Client& client) override;
+  void set_blocked_requests(size_t request_count, uint64_t units) override;
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
   void record_local_reply() override;
+  bool is_accepting_connections() override { return is_accepting_connections_(); }
   void set_connection_count(size_t connection_count) override;
 
   size_t get_connection_count() const { return connection_count_; }
@@ -50,19 +58,29 @@ class RequestPipeline final : public frontend::Backend {
 
   /// Sends requests to `flow`. It and its `session` must stay valid until a drain ends.
   void start(Flow& flow, DiskSession& session);
-  /// Holds new and waiting requests. Runs `on_drained` once the others have their replies, never
-  /// inside a call from the flow.
+  /// Holds new and waiting requests. Runs `on_drained` once the others have their replies or are
+  /// held after a fence, never inside a call from the flow.
   void drain(Task on_drained);
-  /// Fails every request that is not dispatched, from now until `start` or `drain`.
-  void reject_requests();
-  bool has_held_requests() const { return !held_.empty(); }
+  /// Returns false once the other host of a migration should fence this one instead of waiting.
+  bool is_drain_advancing() const;
+  /// Holds every request and reply from now until `start`, because the session is fenced.
+  void handle_fenced();
+  /// Treats every dispatched request as fenced. The caller then destroys the flow and the session.
+  void abandon_session();
+  bool has_held_requests() const { return !held_.empty() || !held_replies_.empty(); }
+  bool has_held_writes() const;
+
+  void set_write_access(pb::Attachment::WriteAccess write_access);
+  /// Another host may write. Fails each incomplete write that the current session does not
+  /// complete.
+  void revoke_writes();
+  /// Fails the held writes that a fenced session may have applied.
+  void fail_fenced_writes();
 
   /// See `FlowMeter::take_sample`.
-  std::optional<FlowMeter::Sample> take_sample(bool is_session_exclusive);
+  std::optional<FlowMeter::Sample> take_sample(bool is_session_exclusive, Time space_wait_start);
 
  private:
-  enum class Mode : uint8_t { kHolding, kServing, kRejecting };
-
   struct Step {
     RangeStep step;
     RangeRunner::StepCallback on_done;
@@ -76,30 +94,58 @@ class RequestPipeline final : public frontend::Backend {
     DiskReply reply;
     /// If set, the entry is one step of `request`, and gets no reply of its own.
     std::unique_ptr<Step> step;
+    /// False if a run in a later session could replace a newer write.
+    bool is_repeatable = true;
 
     Operation get_operation() const { return step ? step->step.operation : request.operation; }
   };
   using Queue = std::list<Entry>;
+  /// The requests of one connection that wait for the limiter. Never empty.
+  struct ClientQueue {
+    Queue entries;
+    /// The start tag of the first entry, in units, as in start-time fair queuing.
+    uint64_t start_tag = 0;
+  };
+  using RequestPredicate = absl::FunctionRef<bool(const frontend::Request&)>;
+
+  static Queue take_entries(Queue& source, RequestPredicate predicate);
+  bool can_serve(const frontend::Request& request) const;
+  void release_held_requests();
 
   void add_entry(frontend::Request request, RequestCost cost, std::unique_ptr<Step> step = nullptr);
+  /// Returns the queue of `client` in `waiting_`. The caller must add an entry.
+  Queue& get_waiting_queue(const frontend::Client& client);
+  /// Moves the entry whose turn it is to the end of `target`.
+  void take_next_waiting_entry(Queue& target);
+  Queue take_waiting_entries(RequestPredicate predicate);
+  /// The requests before an NBD disconnect outlive their client. One that has no session yet would
+  /// run after the writes of another host.
+  void fail_orphaned_requests();
   void advance_queues();
   /// Charges `entry` and returns true, or arranges a later `advance_queues`.
   bool pass_limiter(Limiter::Stage stage, const Entry& entry);
   void dispatch_requests();
   void handle_completion(Queue::iterator entry, DiskReply reply);
-  /// For a request that a drain could not complete before the fence.
-  void hold_fenced_request(Queue& queue, Queue::iterator entry);
   void handle_probe_result(IoResult result);
   /// Like `pass_limiter`, and also requires the lease of a limited disk.
   bool admit_reply(const Entry& entry);
+  /// Moves the first completed request to `deferred_replies_` and returns true, if the gate says
+  /// so.
+  bool defer_reply(Time now);
+  /// Puts `restored`, which comes from `deferred_replies_`, at the front of `target`.
+  void restore_replies(Queue& target, Queue restored, Time now);
   void send_replies(Time now);
   void record_latency(const Entry& entry, Time now);
   void fail_request(Queue& queue, Queue::iterator entry, const Error& error);
-  void fail_fenced_requests();
-  void fail_undispatched_requests(absl::FunctionRef<bool(const frontend::Request&)> predicate,
-                                  const Error& error);
+  /// Fails the matching requests that are not dispatched, and the others if they are fenced.
+  void cancel_requests(RequestPredicate predicate, const Error& error);
+  /// The failure of a step may add and dispatch other steps, so `failed` is no member.
+  void fail_requests(Queue failed, const Error& error);
+  void update_hidden_depth();
   void update_lightness();
   void detect_recovery(bool is_session_exclusive, Time now);
+  /// Returns `now` if no request waits for a server.
+  Time get_server_wait_start_time(Time now) const;
   /// See `pb::FlowReport::wait_ms`.
   Duration measure_wait(Time now) const;
   void add_flow_statistics(pb::FlowReport& report, Time now);
@@ -108,14 +154,37 @@ class RequestPipeline final : public frontend::Backend {
   const DiskId disk_;
   Task on_request_held_;
   Task on_connection_count_changed_;
-  Mode mode_ = Mode::kHolding;
+  Callback<bool()> is_accepting_connections_;
+  bool is_serving_ = false;
+  pb::Attachment::WriteAccess write_access_ = pb::Attachment::WRITE_ALLOWED;
   Flow* flow_ = nullptr;
+  /// These two describe the latest session.
+  bool is_fenced_ = false;
+  bool has_dispatched_ = false;
   Task on_drained_;
+  Time drain_start_time_;
   Queue held_;
-  Queue waiting_;
+  /// Ascending by `start_tag`, so that the connections share a limit.
+  std::list<ClientQueue> waiting_;
+  /// The start tag of the latest dispatched entry.
+  uint64_t virtual_time_ = 0;
+  /// By client ID, for open connections: the finish tag of the latest queue that has emptied.
+  std::map<uint64_t, uint64_t> finish_tags_;
   Queue dispatched_;
   Queue completed_;
+  /// Completed before a fence. Their replies need the budget of a later session.
+  Queue held_replies_;
+  /// Their clients have too many unread replies. They delay no other request and no drain, and the
+  /// meter does not count them as demand. By client ID.
+  std::map<uint64_t, Queue> deferred_replies_;
+  /// The highest of any entry so far.
+  uint64_t last_sequence_ = 0;
   bool was_dispatch_limited_ = false;
+  /// What the front of `completed_` waits for at the limiter.
+  pb::FlowReport::Throttle reply_throttle_ = pb::FlowReport::THROTTLE_NONE;
+  /// The requests that the meter has not seen: in the front ends, and in `range_runner_`.
+  size_t blocked_count_ = 0;
+  size_t waiting_range_count_ = 0;
   size_t connection_count_ = 0;
   bool is_reconnection_expected_ = false;
   /// A request that arrives before this time was sent to the previous process first.

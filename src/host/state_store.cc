@@ -26,7 +26,9 @@ Result<pb::HostState> parse_state(const Result<std::string>& contents) {
     return state;
   }
   pb::HostStateFile envelope;
-  const bool is_parsed = envelope.ParseFromString(*contents);
+  const bool is_parsed = envelope.ParseFromString(*contents) &&
+                         (envelope.format_version_copy() == 0 ||
+                          envelope.format_version_copy() == envelope.format_version());
   if (is_parsed && envelope.format_version() > kFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the host state file has format version {}, expected {}",
@@ -84,6 +86,11 @@ void StateStore::save_state(SaveCallback on_done) {
   write_timer_.start_soon();
 }
 
+void StateStore::wait_until_restorable(Task on_saved) {
+  restorable_tasks_.push_back(std::move(on_saved));
+  save_state();
+}
+
 void StateStore::save_state_lazily(Duration delay) {
   lazy_timer_.start_no_later_than(loop_.now() + delay);
 }
@@ -99,8 +106,10 @@ void StateStore::write_file() {
   is_writing_ = true;
   is_dirty_ = false;
   writing_callbacks_ = std::exchange(waiting_callbacks_, {});
+  covered_task_count_ = std::ssize(restorable_tasks_);
   pb::HostStateFile envelope;
   envelope.set_format_version(kFormatVersion);
+  envelope.set_format_version_copy(kFormatVersion);
   envelope.set_state(get_state_());
   envelope.set_checksum(compute_checksum(envelope.state()));
   next_write_time_ = loop_.now() + kWriteIntervalPerByte * envelope.state().size();
@@ -120,6 +129,10 @@ void StateStore::handle_write_done(const Result<>& result) {
     next_write_time_ = loop_.now() + kFileRetryInterval;
   }
   set_problem(result ? "" : result.error().message);
+  for (; covered_task_count_ > 0 && (result || file_.has_fallback_copy()); --covered_task_count_) {
+    restorable_tasks_.front()();
+    restorable_tasks_.pop_front();
+  }
   run_callbacks(writing_callbacks_, result.has_value());
 }
 

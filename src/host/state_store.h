@@ -2,6 +2,7 @@
 // (journal/unwritable-host-state.md).
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -32,6 +33,9 @@ class StateStore {
   /// there is a problem. The file then holds any of the states since the last durable one, and the
   /// store retries by itself. Concurrent calls share one write, and their callbacks run in order.
   void save_state(SaveCallback on_done = {});
+  /// Runs `on_saved` once the next process would load a state no older than this call. That takes
+  /// as long as neither the file nor its fallback copy can be written.
+  void wait_until_restorable(Task on_saved);
   /// Saves within `delay`. For frequent changes on which no guarantee depends.
   void save_state_lazily(Duration delay = 500ms);
   /// Returns why the latest load or write failed or is overdue, or an empty string.
@@ -51,6 +55,9 @@ class StateStore {
   /// Of the write in progress, and of the next one.
   std::vector<SaveCallback> writing_callbacks_;
   std::vector<SaveCallback> waiting_callbacks_;
+  std::deque<Task> restorable_tasks_;
+  /// How many of `restorable_tasks_` the write in progress covers.
+  std::ptrdiff_t covered_task_count_ = 0;
   bool is_enabled_ = false;
   bool is_dirty_ = false;
   bool is_writing_ = false;

@@ -130,7 +130,16 @@ void LocalCluster::start_nodes(std::span<const LocalNode> nodes) const {
 
 void LocalCluster::shut_down() const {
   const std::vector<LocalNode> nodes = list_nodes();
-  // Without etcd, the servers that stop last cannot evict those that stop first.
+  // A server that stops records its position in etcd. None may evict those that stop before it.
+  std::vector<LocalNode> servers = nodes;
+  std::erase_if(servers,
+                [](const LocalNode& node) { return node.get_role() != NodeRole::kServer; });
+  for (const int signal_number : {SIGSTOP, SIGTERM}) {
+    for (const LocalNode& server : servers) {
+      server.send_signal(signal_number);
+    }
+  }
+  stop_nodes(servers);
   const auto others = std::ranges::upper_bound(nodes, NodeRole::kEtcd, {}, &LocalNode::get_role);
   signal_nodes({nodes.begin(), others}, SIGKILL, ProcessState::kStopped);
   stop_nodes(nodes);

@@ -26,8 +26,6 @@ bool read_exports(const sockaddr_un& address, pb::ExportList& exports) {
          exports.ParseFromFileDescriptor(connection.get());
 }
 
-}  // namespace
-
 pb::ExportList fetch_exports(const Path& socket_directory) {
   const std::string path = get_export_list_path(socket_directory.native());
   const sockaddr_un address = get_or_throw(make_unix_address(path));
@@ -37,6 +35,21 @@ pb::ExportList fetch_exports(const Path& socket_directory) {
                   kAgentTimeout / 1s, describe_errno());
   }
   return exports;
+}
+
+}  // namespace
+
+Export fetch_export(const Path& socket_directory, const std::string& disk, Duration timeout,
+                    absl::FunctionRef<bool(const Export&)> is_final) {
+  Export result;
+  const auto fetch_once = [&] {
+    const pb::ExportList list = fetch_exports(socket_directory);
+    const auto entry = std::ranges::find(list.exports(), disk, &Export::disk_name);
+    result = entry != list.exports().end() ? *entry : Export();
+    return is_final(result);
+  };
+  poll_until(fetch_once, timeout, kRetryInterval);
+  return result;
 }
 
 }  // namespace flowdisk::libvirt

@@ -1,14 +1,21 @@
 #include "libvirt/link_directory.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <random>
 
 #include "config/failure.h"
+#include "libvirt/domain.h"
+#include "linux/file_descriptor.h"
 
 namespace flowdisk::libvirt {
 namespace {
 
 constexpr std::string_view kClaimExtension = ".domain";
 constexpr std::string_view kTokenExtension = ".migration";
+/// QEMU's user follows the links. The sockets' own directory controls the access.
+constexpr std::filesystem::perms kDirectoryPermissions{0755};
 
 Path get_entry_path(std::string_view stem, std::string_view extension) {
   return fmt::format("{}/{}{}", kLinkDirectory, stem, extension);
@@ -22,8 +29,7 @@ std::string read_entry(const Path& path) {
 
 /// Keeps an entry that exists.
 void create_entry(const Path& path, const Path& value) {
-  // QEMU's user follows the links. The sockets' own directory controls the access.
-  create_directory_tree(kLinkDirectory, std::filesystem::perms(0755));
+  create_directory_tree(kLinkDirectory, kDirectoryPermissions);
   std::error_code error;
   std::filesystem::create_symlink(value, path, error);
   if (error && error != std::errc::file_exists) {
@@ -40,13 +46,32 @@ void replace_entry(const Path& path, const Path& value) {
 
 Path get_link_path(std::string_view disk) { return get_entry_path(disk, ".sock"); }
 
+Path get_pid_link_path(std::string_view disk) { return get_entry_path(disk, ".pid"); }
+
 void claim_disk(const std::string& disk, const std::string& uuid) {
   const Path path = get_entry_path(disk, kClaimExtension);
+  create_directory_tree(kLinkDirectory, kDirectoryPermissions);
+  // Two domains must not both take over one claim.
+  const FileDescriptor lock(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if (flock(lock.get(), LOCK_EX) != 0) {
+    throw Failure("cannot lock '{}': {}", kLinkDirectory, describe_errno());
+  }
   create_entry(path, uuid);
-  if (const std::string owner = read_entry(path); owner != uuid) {
+  const std::string owner = read_entry(path);
+  if (owner == uuid) {
+    return;
+  }
+  if (!has_unplugged_disk(owner, disk)) {
     throw Failure("disk '{}' is in use by domain {}; if that domain does not run, delete '{}'",
                   disk, owner, path.string());
   }
+  replace_entry(path, uuid);
+}
+
+Path get_linked_socket(const std::string& disk) { return read_entry(get_link_path(disk)); }
+
+void link_pid_file(const std::string& disk, const Path& pid_file) {
+  replace_entry(get_pid_link_path(disk), pid_file);
 }
 
 void link_socket(const std::string& disk, const Path& socket_path) {
@@ -55,6 +80,7 @@ void link_socket(const std::string& disk, const Path& socket_path) {
 
 void release_disk(const std::string& disk) {
   std::filesystem::remove(get_link_path(disk));
+  std::filesystem::remove(get_pid_link_path(disk));
   std::filesystem::remove(get_entry_path(disk, kClaimExtension));
 }
 

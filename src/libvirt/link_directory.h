@@ -2,6 +2,7 @@
 //
 //   DISK.sock       the export's vhost-user socket; this is the path in the domain's XML
 //   DISK.domain     the UUID of the only domain that may use DISK.sock
+//   DISK.pid        that domain's PID file; the agent admits no other process of its group
 //   UUID.migration  the token of an incoming migration that has not started QEMU yet
 //
 // A link changes only while its domain has no QEMU process, so a fenced QEMU that reconnects keeps
@@ -17,11 +18,15 @@ namespace flowdisk::libvirt {
 inline constexpr std::string_view kLinkDirectory = "/run/flowdisk-libvirt";
 
 Path get_link_path(std::string_view disk);
+Path get_pid_link_path(std::string_view disk);
 
-/// Fails if another domain has claimed `disk`.
+/// Fails if another domain has claimed `disk`, and has not unplugged it.
 void claim_disk(const std::string& disk, const std::string& uuid);
+void link_pid_file(const std::string& disk, const Path& pid_file);
 void link_socket(const std::string& disk, const Path& socket_path);
-/// Removes the link and the claim.
+/// Returns an empty path if the disk has no link.
+Path get_linked_socket(const std::string& disk);
+/// Removes the links and the claim.
 void release_disk(const std::string& disk);
 std::vector<std::string> list_claimed_disks(const std::string& uuid);
 

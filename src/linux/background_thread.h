@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <future>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -36,6 +37,15 @@ class BackgroundThread {
         on_done(std::move(result));
       });
     });
+  }
+
+  /// Calls `work` on a worker thread, and never uses the loop.
+  template <typename Work>
+  auto submit_work(Work work) {
+    std::packaged_task<decltype(work())()> task(std::move(work));
+    auto result = task.get_future();
+    add_task(/*is_urgent=*/false, std::move(task));
+    return result;
   }
 
  private:

@@ -10,7 +10,6 @@ namespace flowdisk {
 struct NetworkContext {
   LinuxLoop& loop;
   HandshakeContext handshake;
-  BackgroundThread& resolver_thread;
   Callback<std::unique_ptr<Connection>(EstablishedSocket)> create_connection;
 };
 

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "linux/name_cache.h"
 #include "linux/send_queue.h"
 #include "linux/socket_address.h"
 
@@ -64,13 +65,11 @@ class OutgoingConnection final : public Connection {
   }
 
   void resolve() {
-    if (Addresses addresses = resolve_address(address_, NameLookup::kNumericOnly)) {
-      handle_resolved(std::move(addresses));
-      return;
+    if (std::optional<Addresses> addresses = find_cached_addresses(address_)) {
+      handle_resolved(std::move(*addresses));
+    } else {
+      start_timer_.start_after(kNamePollInterval);
     }
-    context_.resolver_thread.run(
-        lifetime_, [address = address_] { return resolve_address(address, NameLookup::kBlocking); },
-        [this](Addresses addresses) { handle_resolved(std::move(addresses)); });
   }
 
   void handle_resolved(Addresses addresses) {
@@ -156,7 +155,6 @@ class OutgoingConnection final : public Connection {
   ReadinessWatch connect_watch_{context_.loop.get_ring(), [this](uint32_t) { handle_writable(); }};
   std::unique_ptr<TlsHandshake> handshake_;
   std::unique_ptr<Connection> established_;
-  Lifetime lifetime_;
 };
 
 }  // namespace

@@ -13,9 +13,10 @@ constexpr unsigned kSubmissionEntries = 512;
 constexpr unsigned kCompletionEntries = 4096;
 constexpr uint64_t kIgnoredOperation = ~uint64_t{0} - 1;
 
+/// After these errors the entries stay in the submission queue, and the next call submits them.
 void check_enter_result(int result) {
   FLOWDISK_CHECK(result >= 0 || result == -EINTR || result == -ETIME || result == -EAGAIN ||
-                 result == -EBUSY);
+                 result == -EBUSY || result == -ENOMEM);
 }
 
 }  // namespace

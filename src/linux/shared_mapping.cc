@@ -99,16 +99,20 @@ Result<std::unique_ptr<SharedMemory>> SharedMapper::map_memory(int descriptor, u
                       "mapping {} bytes exceeds the agent's limit of {} mappings or {} bytes", size,
                       kMaxMappingCount, kMaxMappedBytes);
   }
+  if (!unmap_thread_) {
+    try {
+      unmap_thread_.emplace(loop_, "unmap");
+    } catch (const std::system_error& error) {
+      return make_system_error(error.code().value(), "cannot start a thread for", "shared memory");
+    }
+    install_bus_error_handler();
+  }
   void* address = mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE,
                        descriptor, static_cast<off_t>(offset - padding));
   if (address == MAP_FAILED) {
     return make_system_error(errno, "cannot map", "shared memory");
   }
   madvise(address, length, MADV_DONTDUMP);
-  if (!unmap_thread_) {
-    unmap_thread_.emplace(loop_, "unmap");
-    install_bus_error_handler();
-  }
   ++mapping_count_;
   mapped_bytes_ += length;
   const std::span pages(static_cast<std::byte*>(address), length);

@@ -21,6 +21,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
  public:
   Stream(Ring& ring, TransferExecutor& executor, EstablishedSocket socket)
       : executor_(executor),
+        is_local_(socket.peer.role == Role::kLocal),
         transport_(std::in_place, std::move(socket)),
         read_watch_(ring, [this](uint32_t events) { handle_readable(events); }),
         write_watch_(ring, [this](uint32_t) { schedule_send(); }) {
@@ -134,12 +135,14 @@ class Stream final : public std::enable_shared_from_this<Stream> {
 
   void handle_readable(uint32_t events) {
     is_readable_ = true;
+    has_hung_up_ |= is_local_ && (events & POLLHUP) != 0;
     is_peer_done_ |= (events & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
     schedule_receive();
   }
 
   void schedule_receive() {
-    if (is_readable_ && is_reading_ && !is_closed_ && receive_state_ == TransferState::kIdle) {
+    if (is_readable_ && (is_reading_ || has_hung_up_) && !is_closed_ &&
+        receive_state_ == TransferState::kIdle) {
       receive_state_ = TransferState::kScheduled;
       executor_.schedule_receive({shared_from_this(), &receiver_}, is_surplus_);
     }
@@ -163,6 +166,10 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     }
     if (!is_reading_) {
       is_readable_ = true;
+      // Backpressure must not hide that a client has ended, or its queued writes would run late.
+      if (has_hung_up_) {
+        fail({ErrorCode::kUnavailable, "the peer has closed the Unix socket"});
+      }
       return;
     }
     const bool was_decoded = std::exchange(receiver_.decoder, nullptr) != nullptr;
@@ -238,6 +245,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   }
 
   TransferExecutor& executor_;
+  const bool is_local_;
   std::optional<SocketTransport> transport_;
   ConnectionHandler* handler_ = nullptr;
   ReadinessWatch read_watch_;
@@ -255,6 +263,8 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   bool is_reading_ = true;
   bool is_readable_ = false;
   bool is_peer_done_ = false;
+  /// The peer of a Unix socket has closed both directions.
+  bool has_hung_up_ = false;
 };
 
 class SocketConnection final : public Connection {

@@ -5,11 +5,10 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
-#include <array>
 #include <cerrno>
 #include <filesystem>
 
-#include "linux/file_descriptor.h"
+#include "linux/descriptor_passing.h"
 #include "linux/ring.h"
 #include "linux/shared_mapping.h"
 #include "linux/socket_listener.h"
@@ -23,31 +22,6 @@ constexpr uint64_t kObservedWriteInterval = 16;
 
 /// Enough for the sockets of 4,000 disks, in 128 KiB. A lower limit of open files reserves nothing.
 constexpr int kReservedDescriptorCount = 16 * 1024;
-
-struct alignas(cmsghdr) ControlBuffer {
-  std::array<std::byte, CMSG_SPACE(kMaxReceivedDescriptorCount * sizeof(int))> bytes{};
-};
-
-/// Passes `descriptor` too, unless it is negative.
-Result<> send_message(int socket, ByteSpan bytes, int descriptor) {
-  iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};
-  msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
-  ControlBuffer control;
-  if (descriptor >= 0) {
-    message.msg_control = &control;
-    message.msg_controllen = CMSG_SPACE(sizeof(descriptor));
-    cmsghdr* header = CMSG_FIRSTHDR(&message);
-    header->cmsg_len = CMSG_LEN(sizeof(descriptor));
-    header->cmsg_level = SOL_SOCKET;
-    header->cmsg_type = SCM_RIGHTS;
-    std::memcpy(CMSG_DATA(header), &descriptor, sizeof(descriptor));
-  }
-  const ssize_t size = sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (std::cmp_not_equal(size, bytes.size())) {
-    return make_system_error(size < 0 ? errno : EAGAIN, "cannot send to", "Unix socket");
-  }
-  return {};
-}
 
 class LinuxEvent final : public Event {
  public:
@@ -110,6 +84,7 @@ class LinuxEvent final : public Event {
 struct IpcContext {
   LinuxLoop& loop;
   TransferExecutor& executor;
+  SocketHolder* holder;
   SharedMapper mapper{loop};
 };
 
@@ -134,7 +109,9 @@ class LinuxDescriptor final : public Descriptor {
     return std::make_unique<LinuxEvent>(context_.loop.get_ring(), std::move(descriptor_));
   }
 
-  Result<> send(ByteSpan bytes) override { return send_message(descriptor_.get(), bytes, -1); }
+  Result<> send(ByteSpan bytes) override {
+    return send_with_descriptor(descriptor_.get(), bytes, -1);
+  }
 
  private:
   IpcContext& context_;
@@ -180,6 +157,12 @@ class LinuxIpcConnection final : public IpcConnection {
     is_surplus_ = traffic_class == TrafficClass::kSurplus;
   }
 
+  void set_state(IpcState state) override { registration_.set_state(state_ = state); }
+
+  void set_dirty_log(const Descriptor& descriptor) override {
+    registration_.set_dirty_log(static_cast<const LinuxDescriptor&>(descriptor).get_number());
+  }
+
   void schedule_receive_turn() override {
     if (!std::exchange(receive_turn_->is_scheduled, true)) {
       context_.executor.schedule_receive(receive_turn_, is_surplus_);
@@ -196,36 +179,29 @@ class LinuxIpcConnection final : public IpcConnection {
     if (!is_readable_) {
       return 0;
     }
-    iovec vector{bytes.data(), bytes.size()};
-    ControlBuffer control;
-    msghdr message{.msg_iov = &vector,
-                   .msg_iovlen = 1,
-                   .msg_control = &control,
-                   .msg_controllen = sizeof(control)};
-    const ssize_t size = recvmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-    if (size <= 0) {
+    // The process may end between the system call and any later store.
+    registration_.set_state(IpcState::kUnknown);
+    ReceivedMessage received = receive_with_descriptors(socket_.get(), bytes);
+    if (received.size <= 0) {
+      registration_.set_state(state_);
       // The watch reports the end of the stream and errors.
       is_readable_ = false;
       return 0;
     }
-    if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
-        header != nullptr && header->cmsg_type == SCM_RIGHTS) {
-      for (size_t offset = 0; CMSG_LEN(offset) < header->cmsg_len; offset += sizeof(int)) {
-        int number = 0;
-        std::memcpy(&number, CMSG_DATA(header) + offset, sizeof(number));
-        descriptors.push_back(wrap_descriptor(FileDescriptor(number)));
-      }
+    state_ = IpcState::kUnknown;
+    for (FileDescriptor& descriptor : received.descriptors) {
+      descriptors.push_back(wrap_descriptor(std::move(descriptor)));
     }
-    if ((message.msg_flags & MSG_CTRUNC) != 0) {
+    if (received.has_lost_descriptors) {
       return make_error(ErrorCode::kInvalidArgument,
                         "a message has more than {} file descriptors, or the agent has none left",
                         kMaxReceivedDescriptorCount);
     }
-    return size;
+    return received.size;
   }
 
   Result<> send(ByteSpan bytes, const Descriptor* descriptor) override {
-    return send_message(
+    return send_with_descriptor(
         socket_.get(), bytes,
         descriptor != nullptr ? static_cast<const LinuxDescriptor*>(descriptor)->get_number() : -1);
   }
@@ -257,6 +233,8 @@ class LinuxIpcConnection final : public IpcConnection {
 
   IpcContext& context_;
   const FileDescriptor socket_;
+  SocketHolder::Registration registration_{context_.holder, socket_.get()};
+  IpcState state_ = IpcState::kNew;
   const FaultFlag has_fault_ = std::make_shared<std::atomic<bool>>();
   const std::shared_ptr<Turn> receive_turn_ =
       std::make_shared<Turn>(&IpcHandler::handle_receive_turn);
@@ -275,8 +253,8 @@ void reserve_descriptor_table() {
 
 class SocketIpc final : public Ipc {
  public:
-  SocketIpc(LinuxLoop& loop, TransferExecutor& executor, mode_t socket_mode)
-      : context_{loop, executor}, socket_mode_(socket_mode) {}
+  SocketIpc(LinuxLoop& loop, TransferExecutor& executor, const NetworkConfig& config)
+      : context_{loop, executor, config.socket_holder}, config_(config) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& path,
                                            AcceptCallback on_accept) override {
@@ -284,23 +262,26 @@ class SocketIpc final : public Ipc {
       reserve_descriptor_table();
     }
     return create_unix_listener(
-        context_.loop, path, socket_mode_,
-        [this, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
-          on_accept(std::make_unique<LinuxIpcConnection>(context_, std::move(socket)));
-        });
+        context_.loop, path, config_.unix_socket_mode,
+        [this, path, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
+          if (!config_.admit_unix_client || config_.admit_unix_client(path, socket.get())) {
+            on_accept(std::make_unique<LinuxIpcConnection>(context_, std::move(socket)));
+          }
+        },
+        context_.holder);
   }
 
  private:
   IpcContext context_;
-  const mode_t socket_mode_;
+  const NetworkConfig& config_;
   bool has_listened_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<Ipc> create_socket_ipc(LinuxLoop& loop, TransferExecutor& executor,
-                                       mode_t socket_mode) {
-  return std::make_unique<SocketIpc>(loop, executor, socket_mode);
+                                       const NetworkConfig& config) {
+  return std::make_unique<SocketIpc>(loop, executor, config);
 }
 
 }  // namespace flowdisk

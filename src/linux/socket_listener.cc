@@ -158,7 +158,10 @@ class UnixListener final : public Listener {
 
   bool is_reachable() const override { return identify_file(path_) == file_identity_; }
 
-  Result<> start(FileDescriptor socket) { return acceptor_.start(std::move(socket)); }
+  Result<> start(FileDescriptor socket, SocketHolder* holder) {
+    registration_.emplace(holder, socket.get());
+    return acceptor_.start(std::move(socket));
+  }
 
  private:
   const std::string path_;
@@ -167,6 +170,7 @@ class UnixListener final : public Listener {
   /// Shared with a running call, which may destroy the listener.
   std::shared_ptr<SocketCallback> on_socket_;
   Acceptor acceptor_;
+  std::optional<SocketHolder::Registration> registration_;
 };
 
 FileDescriptor create_unix_socket() {
@@ -209,7 +213,8 @@ Result<std::unique_ptr<Listener>> create_tcp_listener(NetworkContext& context,
 
 Result<std::unique_ptr<Listener>> create_unix_listener(LinuxLoop& loop, const std::string& path,
                                                        mode_t mode,
-                                                       Callback<void(FileDescriptor)> on_socket) {
+                                                       Callback<void(FileDescriptor)> on_socket,
+                                                       SocketHolder* holder) {
   const Result<sockaddr_un> resolved = make_unix_address(path);
   FLOWDISK_RETURN_IF_ERROR(resolved);
   const sockaddr_un& address = *resolved;
@@ -224,7 +229,7 @@ Result<std::unique_ptr<Listener>> create_unix_listener(LinuxLoop& loop, const st
   if (chmod(path.c_str(), mode) != 0) {
     return make_system_error(errno, "cannot set the permissions of", path);
   }
-  if (const Result<> started = listener->start(std::move(socket)); !started) {
+  if (const Result<> started = listener->start(std::move(socket), holder); !started) {
     return std::unexpected(started.error());
   }
   return listener;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "linux/network_context.h"
+#include "linux/socket_holder.h"
 
 namespace flowdisk {
 
@@ -13,9 +14,10 @@ Result<std::unique_ptr<Listener>> create_tcp_listener(NetworkContext& context,
                                                       const std::string& address, bool is_encrypted,
                                                       Network::AcceptCallback on_accept);
 
-/// `on_socket` may destroy the listener.
+/// `on_socket` may destroy the listener. A `holder` inherits the backlog.
 Result<std::unique_ptr<Listener>> create_unix_listener(LinuxLoop& loop, const std::string& path,
                                                        mode_t mode,
-                                                       Callback<void(FileDescriptor)> on_socket);
+                                                       Callback<void(FileDescriptor)> on_socket,
+                                                       SocketHolder* holder = nullptr);
 
 }  // namespace flowdisk

@@ -5,6 +5,7 @@
 
 #include "linux/network_context.h"
 #include "linux/outgoing_connection.h"
+#include "linux/peer_process.h"
 #include "linux/socket_ipc.h"
 #include "linux/socket_listener.h"
 
@@ -23,10 +24,8 @@ class SocketNetwork final : public Network {
         tls_(std::move(tls)),
         executor_(loop, config_.io_thread_count, config_.offload_threshold),
         handshake_thread_(loop, "tls-handshake", 1 + config_.io_thread_count / 2),
-        resolver_thread_(loop, "resolver"),
         context_{loop,
                  {loop, *tls_, handshake_thread_, config_.handshake_timeout, *config_.revocations},
-                 resolver_thread_,
                  [this](EstablishedSocket socket) {
                    return create_socket_connection(context_.loop, executor_, std::move(socket),
                                                    config_.priority_dscp);
@@ -42,8 +41,12 @@ class SocketNetwork final : public Network {
     return create_unix_listener(
         context_.loop, path, config_.unix_socket_mode,
         [this, path, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
+          if (config_.admit_unix_client && !config_.admit_unix_client(path, socket.get())) {
+            return;
+          }
           setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(int));
-          on_accept(context_.create_connection({std::move(socket), nullptr, {}, path}));
+          const Identity peer{.name = identify_peer_process(socket.get())};
+          on_accept(context_.create_connection({std::move(socket), nullptr, peer, path}));
         });
   }
 
@@ -66,10 +69,8 @@ class SocketNetwork final : public Network {
   SslContextPointer tls_;
   TransferExecutor executor_;
   BackgroundThread handshake_thread_;
-  BackgroundThread resolver_thread_;
   NetworkContext context_;
-  const std::unique_ptr<Ipc> ipc_ =
-      create_socket_ipc(context_.loop, executor_, config_.unix_socket_mode);
+  const std::unique_ptr<Ipc> ipc_ = create_socket_ipc(context_.loop, executor_, config_);
 };
 
 }  // namespace

@@ -1,8 +1,16 @@
 #include "linux/transfer_executor.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <system_error>
 
 namespace flowdisk {
+namespace {
+
+constexpr Duration kThreadRetryDelay = 60s;
+
+}  // namespace
 
 TransferExecutor::TransferExecutor(LinuxLoop& loop, uint32_t max_thread_count,
                                    OffloadThreshold threshold)
@@ -106,7 +114,8 @@ void TransferExecutor::start_transfer(std::shared_ptr<Transfer> transfer, bool i
     return;
   }
   if (transfer->choose_offload(is_loop_overloaded &&
-                               transfer->expected_duration_ >= threshold_.transfer_duration)) {
+                               transfer->expected_duration_ >= threshold_.transfer_duration &&
+                               ensure_first_thread())) {
     offloaded_batch_.push_back(std::move(transfer));
   } else {
     run_transfer(*transfer, *buffers_, false);
@@ -145,15 +154,40 @@ void TransferExecutor::offload_transfers() {
   offloaded_batch_.clear();
 }
 
+bool TransferExecutor::ensure_first_thread() {
+  if (!has_thread_) {
+    const std::lock_guard lock(mutex_);
+    has_thread_ = try_start_thread();
+  }
+  return has_thread_;
+}
+
+bool TransferExecutor::try_start_thread() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < next_thread_time_) {
+    return false;
+  }
+  try {
+    threads_.emplace_back([this] { run_thread(); });
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot start an I/O thread, and continuing with {}: {}", threads_.size(),
+                 error.what());
+    next_thread_time_ = now + kThreadRetryDelay;
+    return false;
+  }
+  ++running_thread_count_;
+  return true;
+}
+
 void TransferExecutor::wake_thread_if_needed(std::unique_lock<std::mutex>& lock) {
   const bool is_needed = !(queue_.empty() && surplus_queue_.empty()) &&
                          running_thread_count_ < max_thread_count_ &&
                          queued_duration_ >= running_thread_count_ * threshold_.batch_duration / 2;
   const bool is_wake_needed = is_needed && running_thread_count_ < threads_.size();
-  running_thread_count_ += is_needed;
+  running_thread_count_ += is_wake_needed;
   pending_wake_count_ += is_wake_needed;
   if (is_needed && !is_wake_needed) {
-    threads_.emplace_back([this] { run_thread(); });
+    try_start_thread();
   }
   lock.unlock();
   if (is_wake_needed) {

@@ -75,6 +75,10 @@ class TransferExecutor {
   void finish_offloaded_transfers(Batch transfers);
   void run_transfer(Transfer& transfer, TransferBuffers& buffers, bool is_offloaded) const;
   void offload_transfers();
+  /// Returns false if no thread exists and none can start. The loop then runs the transfers.
+  bool ensure_first_thread();
+  /// Requires `mutex_`. Fails at a limit on threads or memory.
+  bool try_start_thread();
   /// Wakes or starts one thread if the running threads are too few for the queue. Releases `lock`.
   void wake_thread_if_needed(std::unique_lock<std::mutex>& lock);
   /// Waits for transfers. Returns none when the executor is stopping.
@@ -95,6 +99,7 @@ class TransferExecutor {
   /// The end of the latest slice, if surplus transfers remained.
   std::optional<Time> interruption_time_;
   bool is_flush_scheduled_ = false;
+  bool has_thread_ = false;
   Batch current_batch_;
   Batch offloaded_batch_;
   Lifetime lifetime_;
@@ -110,6 +115,7 @@ class TransferExecutor {
   uint32_t running_thread_count_ = 0;
   uint32_t pending_wake_count_ = 0;
   bool is_stopping_ = false;
+  std::chrono::steady_clock::time_point next_thread_time_;
   std::vector<std::thread> threads_;
 };
 

@@ -1,6 +1,8 @@
 // Attaching disks.
 #include "manager/api_handlers.h"
 #include "manager/export_generation.h"
+#include "manager/metadata_restore.h"
+#include "manager/restore_guard.h"
 
 namespace flowdisk {
 namespace {
@@ -16,12 +18,14 @@ struct AttachRequest {
   bool is_forced = false;
   bool is_migration = false;
   bool needs_vhost_user = false;
+  /// Counts only from a hook.
+  std::string domain_uuid;
 };
 
-bool has_failed(const pb::AttachmentStatus* status, const pb::DiskRecord& disk) {
+bool has_state(const pb::AttachmentStatus* status, const pb::DiskRecord& disk,
+               pb::AttachmentStatus::State state) {
   return status != nullptr && status->attach_epoch() == disk.attach_epoch() &&
-         (status->state() == pb::AttachmentStatus::FAILED ||
-          status->state() == pb::AttachmentStatus::FENCED);
+         status->state() == state;
 }
 
 /// Waits for the hosts' connections, commits the attachments and waits for the exports.
@@ -36,7 +40,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
 
   void start() {
     const auto is_settled = [this](const AttachRequest& request) {
-      return state_.peers.is_connected(Role::kHost, request.host) || !is_known_host(request.host);
+      return !is_known_host(request.host) ||
+             (state_.peers.is_connected(Role::kHost, request.host) && check_restore(request));
     };
     state_.feed.wait_until([=, this] { return std::ranges::all_of(requests_, is_settled); },
                            kHostConnectionTimeout,
@@ -47,6 +52,12 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   bool is_known_host(const std::string& host) const {
     return state_.flows.get_hosts().contains(host) ||
            std::ranges::count(state_.config.host_names, host) > 0;
+  }
+
+  Result<> check_restore(const AttachRequest& request) const {
+    const pb::DiskRecord* disk = state_.catalog.find_disk(request.disk_name);
+    return disk == nullptr || request.is_forced ? Result<>()
+                                                : check_restored_attachment(state_, *disk);
   }
 
   void commit_attachments() {
@@ -76,32 +87,60 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
           "protocol \"vhost-user\" needs 'flowdisk upgrade finalize', because its VMs "
           "would not survive a rollback");
     }
-    pb::DiskRecord disk = **stored;
+    FLOWDISK_RETURN_IF_ERROR(check_restore(request));
+    const pb::DiskRecord before =
+        request.is_forced ? assume_unreported_owner(state_, **stored) : **stored;
+    pb::DiskRecord disk = before;
+    bool has_changed = adopt_deletion_count(state_, disk);
+    has_changed |= client_.role == Role::kHook && record_domain(disk, request);
     if (client_.role == Role::kHook && request.is_migration) {
       FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));
     }
+    // The other requests create no export.
+    if (client_.role == Role::kHook && (request.is_migration || disk.host().empty())) {
+      FLOWDISK_RETURN_IF_ERROR(authorize_hook(**stored, request));
+    }
+    const bool is_owner = disk.host() == request.host;
+    const std::string other_host = is_owner ? disk.standby_host() : disk.host();
+    // An export that has only lost its socket may have a client, and its agent retries by itself.
+    const bool is_fenced =
+        has_state(state_.feed.find_status(disk, request.host), disk, pb::AttachmentStatus::FENCED);
+    // The stopped VM of such an export may still repeat its writes, so a new VM gets a new export.
+    const bool is_revoked = (is_owner || disk.standby_host() == request.host) &&
+                            get_write_access(disk, request.host) == pb::Attachment::WRITE_REVOKED;
     if (disk.host().empty()) {
       assign_owner(disk, request.host, change.get_revision());
       put_attachment(disk, request, change);
-    } else if (disk.host() == request.host) {
-      if (has_failed(state_.feed.find_status(disk, request.host), disk)) {
-        assign_owner(disk, request.host, change.get_revision());
-        put_attachment(disk, request, change);
+    } else if (request.is_forced && !other_host.empty()) {
+      if (is_revoked) {
+        disk.clear_standby_host();
       }
-    } else if (request.is_forced) {
-      assign_owner(disk, request.host, change.get_revision());
-      record_fenced_hosts(**stored, disk);
+      if (!is_owner || is_fenced || is_revoked) {
+        assign_owner(disk, request.host, change.get_revision());
+      }
+      disk.clear_standby_host();
+      record_fenced_hosts(before, disk);
       change.put_disk_and_revoke(disk, disk.attach_epoch());
       change.add_event(pb::EventRecord::DISK_FORCE_ATTACHED, client_.name, disk,
                        fmt::format("forced disk {} from host {} to host {}", disk.name(),
-                                   (*stored)->host(), request.host),
+                                   other_host, request.host),
                        request.host);
+    } else if (is_owner && !is_revoked) {
+      if (is_fenced) {
+        assign_owner(disk, request.host, change.get_revision());
+        put_attachment(disk, request, change);
+      } else if (has_changed) {
+        change.put_disk(disk);
+      }
     } else if (!request.is_migration) {
       return make_error(ErrorCode::kConflict,
                         "disk {} is attached to host {}; detach it, or use force (--force) or "
                         "migrate (--migrate)",
-                        quote_text(disk.name()), quote_text(disk.host()));
-    } else if (disk.standby_host().empty()) {
+                        quote_text(disk.name()), quote_text(other_host));
+    } else if (disk.standby_host().empty() || is_revoked) {
+      if (is_owner) {
+        assign_owner(disk, other_host, change.get_revision());
+      }
       disk.set_standby_host(request.host);
       set_export_generation(disk, request.host, change.get_revision());
       put_attachment(disk, request, change);
@@ -109,6 +148,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       return make_error(ErrorCode::kConflict, "disk {} is migrating between hosts {} and {}",
                         quote_text(disk.name()), quote_text(disk.host()),
                         quote_text(disk.standby_host()));
+    } else if (has_changed) {
+      change.put_disk(disk);
     }
     return {};
   }
@@ -122,17 +163,52 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                      request.host);
   }
 
+  /// The hook lets one domain per host use a disk, so `request.host` has no fenced one. Returns
+  /// true if `disk` has changed.
+  static bool record_domain(pb::DiskRecord& disk, const AttachRequest& request) {
+    bool is_new_domain = !disk.has_libvirt_domain();
+    disk.set_has_libvirt_domain(true);
+    if (!request.domain_uuid.empty() && request.domain_uuid != disk.libvirt_domain_uuid()) {
+      disk.set_libvirt_domain_uuid(request.domain_uuid);
+      is_new_domain = true;
+    }
+    return remove_fenced_host(disk, request.host) || is_new_domain;
+  }
+
+  /// No hook runs on the source of a migration, so the proof that a host was given the disk's
+  /// domain is the domain's random UUID. The other cases show the host no data that it has not had.
+  static Result<> authorize_hook(const pb::DiskRecord& disk, const AttachRequest& request) {
+    const bool is_blank = disk.attach_epoch() == 0 && disk.attach_epoch_floor() == 0;
+    const bool is_last_host = disk.host().empty() && disk.previous_host() == request.host &&
+                              std::ranges::count(disk.fenced_hosts(), request.host) == 0;
+    if (is_blank || is_last_host || disk.host() == request.host ||
+        disk.standby_host() == request.host ||
+        (!request.domain_uuid.empty() && request.domain_uuid == disk.libvirt_domain_uuid())) {
+      return {};
+    }
+    return make_error(
+        ErrorCode::kPermissionDenied,
+        "the hook certificate of host {0} cannot attach disk {1}, whose last recorded "
+        "domain does not have this UUID; run 'flowdisk disk attach {2} --host {3}{4}' "
+        "as an admin, and repeat the command",
+        quote_text(request.host), quote_text(disk.name()), disk.name(), request.host,
+        request.is_migration ? " --migrate" : "");
+  }
+
   /// A hook does not learn from which host a VM arrives, so no fenced VM may exist anywhere.
-  /// Removes the fenced hosts that cannot have one: the hook lets one domain per host use a disk.
-  Result<> check_migration_source(pb::DiskRecord& disk, const std::string& destination) const {
+  static Result<> check_migration_source(const pb::DiskRecord& disk,
+                                         const std::string& destination) {
     if (disk.host().empty() || (disk.host() == destination && disk.standby_host().empty())) {
       return make_error(ErrorCode::kConflict,
                         "disk {} is attached to no other host, so the VM that migrates is fenced",
                         quote_text(disk.name()));
     }
-    remove_fenced_host(disk, destination);
-    if (state_.clients.find_client_count(disk.host(), disk.id()) > 0U) {
-      remove_fenced_host(disk, disk.host());
+    if (std::ranges::count(disk.fenced_hosts(), disk.host()) > 0) {
+      return make_error(
+          ErrorCode::kConflict,
+          "disk {} cannot migrate while its own host {} may run a fenced VM; stop and "
+          "start the disk's domain there while a manager answers",
+          quote_text(disk.name()), quote_text(disk.host()));
     }
     if (!disk.fenced_hosts().empty()) {
       return make_error(
@@ -154,6 +230,16 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                            [self = shared_from_this()](bool) { self->send_reply(); });
   }
 
+  /// A hook starts a domain without a manager, unless its agent knows that the disk has migrated.
+  bool has_seen_revision(const pb::DiskRecord& disk, const std::string& host,
+                         uint64_t revision) const {
+    const pb::AttachmentStatus* status = state_.feed.find_status(disk, host);
+    // An agent that cannot save its state confirms no revision, and its VMs must be able to leave.
+    return (status != nullptr && status->revision() >= revision) ||
+           (state_.peers.is_connected(Role::kHost, host) &&
+            state_.feed.get_state_problems().contains(host));
+  }
+
   /// Returns the export, or `ErrorCode::kUnavailable` while the host has yet to confirm.
   Result<Json> find_export(const AttachRequest& request) const {
     const pb::DiskRecord* disk = state_.catalog.find_disk(request.disk_name);
@@ -165,10 +251,26 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       return fail(ErrorCode::kConflict, "another request detached it");
     }
     const pb::AttachmentStatus* status = state_.feed.find_status(*disk, request.host);
-    if (has_failed(status, *disk)) {
-      return fail(ErrorCode::kIo, status->state() == pb::AttachmentStatus::FENCED
-                                      ? "the servers refused its session"
-                                      : "the export failed: " + status->error());
+    if (status != nullptr && status->revision() < get_export_generation(*disk, request.host)) {
+      // It is a delayed status of an earlier export.
+      status = nullptr;
+    }
+    if (has_state(status, *disk, pb::AttachmentStatus::FENCED)) {
+      return fail(ErrorCode::kIo, "the servers refused its session");
+    }
+    if (has_state(status, *disk, pb::AttachmentStatus::FAILED)) {
+      return fail(ErrorCode::kIo, "the export failed: " + status->error());
+    }
+    if (client_.role == Role::kHook && request.is_migration) {
+      for (const std::string& host : list_export_hosts(*disk)) {
+        if (host != request.host &&
+            !has_seen_revision(*disk, host, get_export_generation(*disk, request.host))) {
+          return fail(ErrorCode::kUnavailable,
+                      fmt::format("host {} has not confirmed the migration; start its agent, or "
+                                  "connect it to the manager",
+                                  quote_text(host)));
+        }
+      }
     }
     if (status != nullptr &&
         (!disk->standby_host().empty() || state_.feed.is_serving(disk->id()))) {
@@ -213,6 +315,42 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   Json::array_t exports_;
 };
 
+/// Only the last host of a disk knows of a resize after the restored backup.
+bool is_size_unconfirmed(const LeaderState& state, const pb::DiskRecord& disk) {
+  return has_restored_owner(disk) &&
+         ((!disk.host().empty() && !state.reconciler.has_inventory(disk.host())) ||
+          !check_no_unreported_owner(state, disk));
+}
+
+/// The image of a saved VM does not name its attachment, so it may be that of any fenced host.
+Result<Json> check_saved_vm(const ApiCall& call) {
+  FieldReader fields(call.input);
+  fields.require_fields({"host"});
+  const std::string host = fields.read_name("host");
+  const bool has_saved_vm = fields.read_flag("has_saved_vm");
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  FLOWDISK_RETURN_IF_ERROR(authorize_host(call, host, /*is_forced=*/false));
+  const auto stored = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(stored);
+  const pb::DiskRecord& disk = **stored;
+  if (disk.fenced_hosts().empty() ||
+      (has_saved_vm && host == (disk.host().empty() ? disk.previous_host() : disk.host()))) {
+    Json reply{{"disk_id", format_disk_id(disk.id())}, {"detached_export_generation", nullptr}};
+    for (const pb::DiskRecord::DetachedExport& entry : disk.detached_exports()) {
+      if (entry.host() == host) {
+        reply["detached_export_generation"] = entry.generation();
+      }
+    }
+    return reply;
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the saved VM may be fenced, because host {0} has lost disk {1} by force; "
+                    "delete every image of that host's VM, and run 'flowdisk disk detach {2} "
+                    "--host {3}'",
+                    quote_text(disk.fenced_hosts(0)), quote_text(disk.name()), disk.name(),
+                    disk.fenced_hosts(0));
+}
+
 bool read_needs_vhost_user(FieldReader& fields) {
   return fields.read_choice("protocol", kProtocols) == "vhost-user";
 }
@@ -222,6 +360,7 @@ Result<AttachRequest> parse_request(const ApiCall& call) {
   fields.require_fields({"host"});
   AttachRequest request{call.name, fields.read_name("host"), fields.read_flag("force"),
                         fields.read_flag("migrate"), read_needs_vhost_user(fields)};
+  request.domain_uuid = fields.read_name("domain_uuid");
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   if (request.is_forced && request.is_migration) {
     return make_error(ErrorCode::kInvalidArgument, "force and migrate exclude each other");
@@ -268,11 +407,32 @@ void attach_disk(const ApiCall& call, ReplyCallback reply) {
   if (!request) {
     return reply(std::unexpected(request.error()));
   }
-  auto on_done = [reply = std::move(reply)](const Result<Json>& exports) mutable {
+  const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+  const bool needs_warning =
+      request->is_forced && disk != nullptr && is_size_unconfirmed(call.state, *disk);
+  auto on_done = [needs_warning, reply = std::move(reply)](Result<Json> exports) mutable {
+    if (exports && needs_warning) {
+      exports->front()["warning"] =
+          "the disk has the size of the restored backup until its previous host connects; repeat "
+          "any later resize before its VM starts";
+    }
     reply(exports ? Result<Json>(exports->front()) : exports);
   };
-  std::make_shared<AttachOperation>(call, std::vector{*request}, std::move(on_done))->start();
+  auto start_attachment = [&call, request = *request,
+                           on_done = std::move(on_done)](const Result<Json>& detached) mutable {
+    if (!detached) {
+      return on_done(detached);
+    }
+    std::make_shared<AttachOperation>(call, std::vector{request}, std::move(on_done))->start();
+  };
+  if (request->is_migration) {
+    detach_former_source(call, request->host, std::move(start_attachment));
+  } else {
+    start_attachment(describe_nothing(call));
+  }
 }
+
+void check_vm_restore(const ApiCall& call, ReplyCallback reply) { reply(check_saved_vm(call)); }
 
 void attach_disks(const ApiCall& call, ReplyCallback reply) {
   auto requests = parse_bulk_requests(call.input);

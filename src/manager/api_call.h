@@ -41,21 +41,25 @@ inline void commit_and_reply(const ApiCall& call,
                            describe_after_success(call, describe, std::move(reply)));
 }
 
-/// Like `commit_and_reply`, for a change that passes admission. If the change raises the total
-/// reservation beyond what the loss of a machine leaves, the reply has a "warning".
+/// Returns a callback that adds a "warning" for `reply` if the total reservation has grown, from
+/// now on, beyond what the loss of a machine leaves.
+inline ReplyCallback add_admission_warning(const ApiCall& call, ReplyCallback reply) {
+  return [&state = call.state, previous_iops = call.state.catalog.get_total_reservation(),
+          reply = std::move(reply)](Result<Json> result) mutable {
+    if (result && state.catalog.get_total_reservation() > previous_iops) {
+      if (const Result<> fits = check_machine_loss(state); !fits) {
+        (*result)["warning"] = fits.error().message;
+      }
+    }
+    reply(std::move(result));
+  };
+}
+
+/// Like `commit_and_reply`, for a change that passes admission.
 inline void admit_and_reply(const ApiCall& call,
                             Result<> (*plan)(const ApiCall& call, CatalogChange& change),
                             Result<Json> (*describe)(const ApiCall& call), ReplyCallback reply) {
-  commit_and_reply(call, plan, describe,
-                   [&state = call.state, previous_iops = call.state.catalog.get_total_reservation(),
-                    reply = std::move(reply)](Result<Json> result) mutable {
-                     if (result && state.catalog.get_total_reservation() > previous_iops) {
-                       if (const Result<> fits = check_machine_loss(state); !fits) {
-                         (*result)["warning"] = fits.error().message;
-                       }
-                     }
-                     reply(std::move(result));
-                   });
+  commit_and_reply(call, plan, describe, add_admission_warning(call, std::move(reply)));
 }
 
 /// Returns a callback that passes a success to `reply` once `condition` holds or `timeout` elapses.

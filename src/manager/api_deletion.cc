@@ -1,6 +1,7 @@
 // Deletion of disks, and the recovery and purge of deleted ones.
 #include "manager/api_handlers.h"
 #include "manager/node_status.h"
+#include "manager/restore_guard.h"
 
 namespace flowdisk {
 namespace {
@@ -41,6 +42,15 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
     return make_error(ErrorCode::kConflict, "disk {} is attached to host {}; detach it first",
                       quote_text(call.name), quote_text(disk.host()));
   }
+  FLOWDISK_RETURN_IF_ERROR(check_no_unreported_owner(state, disk));
+  // A fenced domain knows only the disk's name, and could migrate to a later disk of that name.
+  if (disk.has_libvirt_domain() && !disk.fenced_hosts().empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "disk {0} cannot be deleted while host {1} may run a fenced VM; destroy that "
+                      "VM, or if it has ended, run 'flowdisk disk detach {2} --host {3}'",
+                      quote_text(disk.name()), quote_text(disk.fenced_hosts(0)), disk.name(),
+                      disk.fenced_hosts(0));
+  }
   // A manager of an earlier release would never purge the disk.
   if (is_purged || state.config.deletion_retention == 0s || !state.upgrade.is_finalized()) {
     change.purge_disk(disk);
@@ -51,6 +61,7 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
   *disk.mutable_rates() = state.catalog.get_configured_rates(**stored);
   disk.set_deletion_time_ms(
       std::max<int64_t>(1, state.loop.get_wall_time().time_since_epoch() / 1ms));
+  adopt_deletion_count(state, disk);
   change.delete_disk(disk);
   change.add_event(pb::EventRecord::DISK_DELETED, call.client.name, disk,
                    "deleted disk " + disk.name());
@@ -78,8 +89,11 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_id(deleted->id());
   disk.set_attach_epoch(deleted->attach_epoch());
   disk.set_attach_epoch_floor(deleted->attach_epoch_floor());
+  disk.set_deletion_count(deleted->deletion_count());
   disk.set_revocation_sequence(deleted->revocation_sequence());
   *disk.mutable_fenced_hosts() = deleted->fenced_hosts();
+  disk.set_has_libvirt_domain(deleted->has_libvirt_domain());
+  disk.set_libvirt_domain_uuid(deleted->libvirt_domain_uuid());
   FLOWDISK_RETURN_IF_ERROR(plan_disk_creation(call, input, std::move(disk), change));
   change.finish_recovery(deleted->id());
   return deleted->id();
@@ -122,7 +136,8 @@ void recover_disk(const ApiCall& call, ReplyCallback reply) {
         *id = *planned;
         return {};
       },
-      [&state = call.state, id, reply = std::move(reply)](const Result<>& result) mutable {
+      [&state = call.state, id,
+       reply = add_admission_warning(call, std::move(reply))](const Result<>& result) mutable {
         reply(result ? show_disk({state, state.catalog.find_disk(*id)->name()})
                      : std::unexpected(result.error()));
       });

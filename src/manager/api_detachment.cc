@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "manager/api_handlers.h"
+#include "manager/export_generation.h"
+#include "manager/restore_guard.h"
 
 namespace flowdisk {
 namespace {
@@ -12,20 +14,36 @@ constexpr Duration kClientReportTimeout = 3s;
 constexpr Duration kClientCloseTimeout = 1s;
 /// `AttachmentFeed` ends a release sooner than this.
 constexpr Duration kDetachTimeout = 5s;
+/// Bounds the size of a disk's record.
+constexpr int kMaxDetachedExportCount = 32;
 
 struct DetachRequest {
   /// Empty selects every host of the disk.
   std::string host;
   bool is_forced = false;
+  /// The request has no effect unless `is_writable_source` holds for `host`.
+  bool is_for_return_migration = false;
+  /// A fenced VM of `host` may continue from its image, so `host` stays fenced.
+  bool has_saved_vm = false;
   /// Of the request for the hosts' client reports.
   uint64_t report_request_id = 0;
+  /// Runs once the detachment is committed or refused.
+  std::function<void()> on_finished = [] {};
 };
+
+/// Returns true if `host` loses its write access with the first write of the disk's other host.
+bool is_writable_source(const pb::DiskRecord& disk, const std::string& host) {
+  return (host == disk.host() || host == disk.standby_host()) &&
+         get_write_access(disk, host == disk.host() ? disk.standby_host() : disk.host()) ==
+             pb::Attachment::WRITE_ON_REQUEST;
+}
 
 /// Returns the hosts whose exports `request` ends.
 std::vector<std::string> list_detached_hosts(const pb::DiskRecord* disk,
                                              const DetachRequest& request) {
   std::vector<std::string> hosts;
-  if (disk != nullptr) {
+  if (disk != nullptr &&
+      (!request.is_for_return_migration || is_writable_source(*disk, request.host))) {
     hosts = list_export_hosts(*disk);
   }
   std::erase_if(hosts,
@@ -41,6 +59,12 @@ Result<> check_no_clients(const ApiCall& call, const DetachRequest& request) {
     const auto count = state.clients.find_client_count(host, disk->id(), request.report_request_id);
     if (request.is_forced || count == 0U) {
       continue;
+    }
+    if (request.is_for_return_migration) {
+      return make_error(ErrorCode::kConflict,
+                        "disk {} is migrating from host {}, which may still have a client; end "
+                        "the client and detach that host before a migration to it",
+                        quote_text(call.name), quote_text(host));
     }
     if (count) {
       return make_error(ErrorCode::kConflict,
@@ -66,13 +90,41 @@ bool has_all_reports(const ApiCall& call, const DetachRequest& request) {
   });
 }
 
+/// A hook that gets no reply to its detachment, or is refused, learns from this record that its VM
+/// was not fenced.
+void record_detached_export(pb::DiskRecord& disk, const std::string& host, uint64_t generation) {
+  auto& exports = *disk.mutable_detached_exports();
+  if (const auto entry = std::ranges::find(exports, host, &pb::DiskRecord::DetachedExport::host);
+      entry != exports.end()) {
+    exports.erase(entry);
+  } else if (exports.size() >= kMaxDetachedExportCount) {
+    exports.erase(exports.begin());
+  }
+  pb::DiskRecord::DetachedExport& added = *exports.Add();
+  added.set_host(host);
+  added.set_generation(generation);
+}
+
 Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, CatalogChange& change) {
   const std::string& host = request.host;
   const auto stored = resolve_disk(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(stored);
-  pb::DiskRecord disk = **stored;
+  if (request.is_for_return_migration && !is_writable_source(**stored, host)) {
+    return {};
+  }
+  pb::DiskRecord before = assume_unreported_owner(call.state, **stored);
+  if (!host.empty() && host != before.host()) {
+    before = **stored;
+  } else if (!request.is_forced && before.attach_epoch() != (*stored)->attach_epoch()) {
+    return check_no_unreported_owner(call.state, **stored);
+  }
+  pb::DiskRecord disk = before;
   const bool ends_export = !list_detached_hosts(&disk, request).empty();
-  if (remove_fenced_host(disk, host) && !ends_export) {
+  if (request.has_saved_vm && !ends_export) {
+    return {};
+  }
+  if (!request.is_for_return_migration && !request.has_saved_vm && remove_fenced_host(disk, host) &&
+      !ends_export) {
     change.put_disk(disk);
     change.add_event(
         pb::EventRecord::DISK_DETACHED, call.client.name, disk,
@@ -81,6 +133,9 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
     return {};
   }
   if (disk.host().empty()) {
+    if (disk.attach_epoch() != (*stored)->attach_epoch()) {
+      change.put_disk_and_revoke(disk, disk.attach_epoch() + 1);
+    }
     return {};
   }
   if (!ends_export) {
@@ -96,15 +151,29 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   }
   disk.clear_standby_host();
   if (request.is_forced) {
-    record_fenced_hosts(**stored, disk);
+    record_fenced_hosts(before, disk);
+  } else if (disk.has_libvirt_domain()) {
+    for (const std::string& detached_host : list_detached_hosts(&before, request)) {
+      record_detached_export(disk, detached_host, get_export_generation(before, detached_host));
+    }
   }
   change.put_disk_and_revoke(disk, disk.attach_epoch() + (disk.host().empty() ? 1 : 0));
   change.add_event(pb::EventRecord::DISK_DETACHED, call.client.name, disk,
                    fmt::format("detached disk {} from host {}{}", disk.name(),
-                               fmt::join(list_detached_hosts(*stored, request), " and host "),
+                               fmt::join(list_detached_hosts(&before, request), " and host "),
                                request.is_forced ? " by force" : ""),
-                   host.empty() ? (*stored)->host() : host);
+                   host.empty() ? before.host() : host);
   return {};
+}
+
+/// Returns an empty string if `request.host` has no export.
+std::string find_vhost_user_socket(const ApiCall& call, const DetachRequest& request) {
+  const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+  if (list_detached_hosts(disk, request).empty()) {
+    return {};
+  }
+  const pb::AttachmentStatus* status = call.state.feed.find_status(*disk, request.host);
+  return status != nullptr ? status->vhost_user_socket() : "";
 }
 
 void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyCallback reply) {
@@ -112,23 +181,39 @@ void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyC
     const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
     return disk == nullptr || !call.state.feed.is_release_pending(disk->id());
   };
+  const auto ended_socket = std::make_shared<std::string>();
+  auto send_reply = [is_hook = call.client.role == Role::kHook, ended_socket,
+                     reply = std::move(reply)](Result<Json> disk) mutable {
+    if (disk && is_hook) {
+      (*disk)["ended_vhost_user_socket"] = make_nullable(*ended_socket);
+    }
+    reply(std::move(disk));
+  };
   call.state.writer.submit(
-      [&call, request](CatalogChange& change) { return plan_detachment(call, request, change); },
-      describe_after_success(call, show_disk,
-                             delay_reply(call, is_released, kDetachTimeout, std::move(reply))));
+      [&call, request, ended_socket](CatalogChange& change) {
+        *ended_socket = find_vhost_user_socket(call, request);
+        return plan_detachment(call, request, change);
+      },
+      [request,
+       on_done = describe_after_success(
+           call, show_disk, delay_reply(call, is_released, kDetachTimeout, std::move(send_reply)))](
+          const Result<>& result) mutable {
+        request.on_finished();
+        on_done(result);
+      });
 }
 
-}  // namespace
-
-void detach_disk(const ApiCall& call, ReplyCallback reply) {
-  FieldReader fields(call.input);
-  DetachRequest request{fields.read_name("host"), fields.read_flag("force")};
-  fields.add_result(authorize_host(call, request.host, request.is_forced));
-  if (const Result<> valid = fields.finish(); !valid) {
-    return reply(std::unexpected(valid.error()));
+void start_detachment(const ApiCall& call, DetachRequest request, ReplyCallback reply) {
+  const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+  const std::vector<std::string> hosts = list_detached_hosts(disk, request);
+  if (!hosts.empty() && !request.is_forced) {
+    // The commit may come long after the reports.
+    call.state.feed.begin_detachment(disk->id(), hosts);
+    request.on_finished = [&feed = call.state.feed, id = disk->id(), hosts] {
+      feed.end_detachment(id, hosts);
+    };
   }
-  request.report_request_id = call.state.clients.request_reports(
-      list_detached_hosts(call.state.catalog.find_disk(call.name), request));
+  request.report_request_id = call.state.clients.request_reports(hosts);
   const Time close_deadline = call.state.loop.now() + kClientCloseTimeout;
   const auto is_decided = [&call, request, close_deadline] {
     return check_no_clients(call, request).has_value() ||
@@ -138,6 +223,27 @@ void detach_disk(const ApiCall& call, ReplyCallback reply) {
                              [&call, request, reply = std::move(reply)](bool) mutable {
                                commit_detachment(call, request, std::move(reply));
                              });
+}
+
+}  // namespace
+
+void detach_disk(const ApiCall& call, ReplyCallback reply) {
+  FieldReader fields(call.input);
+  DetachRequest request{fields.read_name("host"), fields.read_flag("force")};
+  request.has_saved_vm = fields.read_flag("has_saved_vm");
+  fields.add_result(authorize_host(call, request.host, request.is_forced));
+  if (const Result<> valid = fields.finish(); !valid) {
+    return reply(std::unexpected(valid.error()));
+  }
+  start_detachment(call, std::move(request), std::move(reply));
+}
+
+void detach_former_source(const ApiCall& call, const std::string& host, ReplyCallback reply) {
+  DetachRequest request{.host = host, .is_for_return_migration = true};
+  if (list_detached_hosts(call.state.catalog.find_disk(call.name), request).empty()) {
+    return reply(describe_nothing(call));
+  }
+  start_detachment(call, std::move(request), std::move(reply));
 }
 
 }  // namespace flowdisk

@@ -19,6 +19,18 @@ constexpr std::array<std::string_view, pb::EventRecord::Type_ARRAYSIZE> kEventTy
     "disk_deleted",         "disk_recovered",      "disk_purged",
     "policy_changed"};
 
+constexpr std::string_view kDataUnreadableType = "data_unreadable";
+
+std::string_view get_event_type(const pb::EventRecord& event) {
+  return event.is_data_unreadable() ? kDataUnreadableType : kEventTypes[event.type()];
+}
+
+std::vector<std::string_view> list_event_types() {
+  std::vector<std::string_view> types(kEventTypes.begin(), kEventTypes.end());
+  types.push_back(kDataUnreadableType);
+  return types;
+}
+
 struct FlowRow {
   FlowRow(const LeaderState& state, DiskId id, const FlowActivity& activity)
       : disk(activity.disk),
@@ -67,7 +79,7 @@ Json describe_event(uint64_t sequence, const pb::EventRecord& event) {
       {"sequence", sequence},
       {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(event.time_ms()),
                                 absl::UTCTimeZone())},
-      {"type", kEventTypes[event.type()]},
+      {"type", get_event_type(event)},
       {"disk", make_nullable(event.disk_name())},
       {"node", event.node_name()},
       {"message", event.message()}};
@@ -170,7 +182,7 @@ Result<Json> list_events(const ApiCall& call) {
   const bool is_newest_first = query.read_choice("order", kEventOrders) == "newest";
   const std::string disk_name = query.read_text("disk");
   const std::string search = query.read_text("search");
-  const std::string type = query.read_choice("type", kEventTypes);
+  const std::string type = query.read_choice("type", list_event_types());
   FLOWDISK_RETURN_IF_ERROR(query.finish());
   uint64_t after = is_newest_first ? UINT64_MAX : 0;
   if (!page.get_after().empty() && !absl::SimpleAtoi(page.get_after(), &after)) {
@@ -182,7 +194,7 @@ Result<Json> list_events(const ApiCall& call) {
       const auto& [sequence, event] = *entry;
       // A later version may have stored a type that this one does not know.
       const bool matches = pb::EventRecord::Type_IsValid(event.type()) &&
-                           (type.empty() || kEventTypes[event.type()] == type) &&
+                           (type.empty() || get_event_type(event) == type) &&
                            (disk_name.empty() || event.disk_name() == disk_name) &&
                            matches_search(event.disk_name(), search);
       if (matches && !page.add_item(std::to_string(sequence), describe_event(sequence, event))) {

@@ -28,10 +28,14 @@ void purge_disk(const ApiCall& call, ReplyCallback reply);
 /// Restricts a hook to unforced operations on its own host.
 Result<> authorize_host(const ApiCall& call, const std::string& host, bool is_forced);
 void attach_disk(const ApiCall& call, ReplyCallback reply);
+void check_vm_restore(const ApiCall& call, ReplyCallback reply);
 void attach_disks(const ApiCall& call, ReplyCallback reply);
 
 // api_detachment.cc
 void detach_disk(const ApiCall& call, ReplyCallback reply);
+/// Detaches `host` if it is the source of a migration whose destination has not written. A VM that
+/// returned to that export would lose its write access by a write on the other host.
+void detach_former_source(const ApiCall& call, const std::string& host, ReplyCallback reply);
 
 // api_orphans.cc
 Result<Json> list_orphans(const ApiCall& call);

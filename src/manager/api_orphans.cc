@@ -1,6 +1,7 @@
 // Listing, recovery and deletion of the data that a metadata restore has left without a disk.
 #include "manager/api_handlers.h"
 #include "manager/pool_status.h"
+#include "manager/restore_guard.h"
 
 namespace flowdisk {
 namespace {
@@ -57,6 +58,11 @@ Result<> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_id(orphan->disk());
   disk.set_attach_epoch_floor(
       std::max(call.state.reconciler.get_restore_epoch(), orphan->attach_epoch()));
+  if (orphan->is_revoked()) {
+    // Its fenced host must not recover the attachment.
+    disk.set_attach_epoch(orphan->attach_epoch());
+  }
+  adopt_deletion_count(call.state, disk);
   return plan_disk_creation(call, {{"name", name}, {"size_bytes", size}}, std::move(disk), change);
 }
 

@@ -74,6 +74,8 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
                       disks.size());
   }
   change.delete_policy(call.name);
+  change.add_event(pb::EventRecord::POLICY_CHANGED, call.client.name, {},
+                   "deleted policy " + call.name);
   return {};
 }
 

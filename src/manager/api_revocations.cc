@@ -40,7 +40,9 @@ Result<MinimumGenerations> read_minimums(const ApiCall& call) {
 Result<Json> describe_enforcement(const ApiCall& call) {
   Json names = Json::array();
   for (const NodeStatus& node : collect_nodes(call.state)) {
-    if (node.version == kLegacyVersion && node.role != "host" &&
+    const bool may_be_legacy = node.version == kLegacyVersion ||
+                               (node.version.empty() && !call.state.upgrade.is_finalized());
+    if (may_be_legacy && node.role != "host" && node.role != "etcd" &&
         call.state.upgrade.get_pool_version() != kSecondPoolVersion) {
       names.push_back(node.name);
     }

@@ -56,6 +56,7 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
 
 Result<> authorize_request(const ApiRequest& request) {
   const bool is_hook_operation = match_path("/v1/disks/{name}/attach", request.path) ||
+                                 match_path("/v1/disks/{name}/check-restore", request.path) ||
                                  match_path("/v1/disks/{name}/detach", request.path);
   if (request.role == Role::kAdmin || (request.role == Role::kViewer && request.method == "GET") ||
       (request.role == Role::kHook && is_hook_operation) ||
@@ -115,6 +116,7 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"POST", "/v1/disks/{name}/resize", nullptr, resize_disk},
     {"POST", "/v1/disks/{name}/attach", nullptr, attach_disk},
     {"POST", "/v1/disks/{name}/detach", nullptr, detach_disk},
+    {"POST", "/v1/disks/{name}/check-restore", nullptr, check_vm_restore},
     {"POST", "/v1/deleted-disks/{name}/recover", nullptr, recover_disk, 201},
     {"DELETE", "/v1/deleted-disks/{name}", nullptr, purge_disk},
     {"POST", "/v1/bulk/create", nullptr, create_disks, 201},
@@ -160,7 +162,8 @@ ApiResponse ApiRouter::describe_manager(bool is_leader) const {
        {"leader_url", make_nullable(is_leader ? config_.api_url : get_leader_url())}});
 }
 
-void ApiRouter::handle_request(LeaderState* state, const ApiRequest& request, ApiCallback on_done) {
+void ApiRouter::handle_request(LeaderState* state, size_t loaded_record_count,
+                               const ApiRequest& request, ApiCallback on_done) {
   if (const Result<> authorized = authorize_request(request); !authorized) {
     return on_done(convert_error(authorized.error()));
   }
@@ -185,6 +188,15 @@ void ApiRouter::handle_request(LeaderState* state, const ApiRequest& request, Ap
     return on_done(std::ranges::any_of(kRoutes, has_path)
                        ? make_error_response(405, "method_not_allowed", message)
                        : make_error_response(404, "not_found", message));
+  }
+  if (state == nullptr && loaded_record_count > 0) {
+    const std::string message =
+        fmt::format("manager {} does not lead yet: it has loaded {} records", config_.name,
+                    loaded_record_count);
+    return on_done(make_json_response(421, {{"error",
+                                             {{"code", "not_leader"},
+                                              {"message", message},
+                                              {"loaded_record_count", loaded_record_count}}}}));
   }
   if (state == nullptr) {
     const std::string& problem = leadership_.get_election_problem();

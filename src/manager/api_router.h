@@ -12,8 +12,9 @@ class ApiRouter {
   ApiRouter(const ManagerConfig& config, const Leadership& leadership);
   ~ApiRouter();
 
-  /// `state` is null on a follower.
-  void handle_request(LeaderState* state, const ApiRequest& request, ApiCallback on_done);
+  /// `state` is null on a follower, and on a new leader that has read `loaded_record_count` of it.
+  void handle_request(LeaderState* state, size_t loaded_record_count, const ApiRequest& request,
+                      ApiCallback on_done);
   /// Called after the destruction of the state that the changes were waiting for.
   void fail_pending_changes();
 

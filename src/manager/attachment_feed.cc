@@ -1,7 +1,11 @@
 #include "manager/attachment_feed.h"
 
 #include "manager/export_generation.h"
+#include "manager/metadata_restore.h"
+#include "manager/migration_record.h"
 #include "protocol/attachment_token.h"
+#include "protocol/host_state.pb.h"
+#include "qos/rate_budget.h"
 
 namespace flowdisk {
 namespace {
@@ -11,6 +15,8 @@ namespace {
 constexpr Duration kReleaseTimeout = 3s;
 /// The same for a forced attachment, for which the host finishes no request.
 constexpr Duration kForcedReleaseTimeout = 500ms;
+/// The same, from each report of progress.
+constexpr Duration kReleaseExtension = 1s;
 constexpr Duration kWaitInterval = 50ms;
 /// A larger status is ignored.
 constexpr size_t kMaxStatusBytes = 16 * kKiB;
@@ -60,6 +66,8 @@ void AttachmentFeed::handle_disk_changed(const pb::DiskRecord* before,
     const bool is_forced = !after->host().empty() && !is_exported_by(*after, before->host());
     state->release_deadline = loop_.now() + (is_forced ? kForcedReleaseTimeout : kReleaseTimeout);
     release_deadlines_.emplace(state->release_deadline, after->id());
+    // Neither host may be getting updates yet.
+    flush_timer_.start_no_later_than(state->release_deadline);
   }
 }
 
@@ -72,10 +80,41 @@ void AttachmentFeed::update_unserved_disks(const pb::DiskRecord& disk) {
 }
 
 void AttachmentFeed::mark_changed(const std::string& host, DiskId disk) {
-  if (peers_.is_connected(Role::kHost, host)) {
+  if (updated_hosts_.contains(host)) {
     changed_disks_[host].insert(disk);
     flush_timer_.start_soon();
   }
+}
+
+void AttachmentFeed::begin_detachment(DiskId disk, const std::vector<std::string>& hosts) {
+  for (const std::string& host : hosts) {
+    detaching_exports_.emplace(disk, host);
+    mark_changed(host, disk);
+  }
+  flush_changes();
+}
+
+void AttachmentFeed::end_detachment(DiskId disk, const std::vector<std::string>& hosts) {
+  const pb::DiskRecord* record = catalog_.find_disk(disk);
+  for (const std::string& host : hosts) {
+    detaching_exports_.extract({disk, host});
+    if (record != nullptr && is_exported_by(*record, host)) {
+      mark_changed(host, disk);
+    }
+  }
+}
+
+void AttachmentFeed::extend_release(const std::string& host, const pb::DiskEpoch& progress) {
+  const DiskId disk = progress.disk();
+  DiskState* state = find_value(states_, disk);
+  const pb::DiskRecord* record = catalog_.find_disk(disk);
+  if (state == nullptr || record == nullptr || state->releasing_host != host ||
+      record->standby_host() != host || record->attach_epoch() != progress.attach_epoch()) {
+    return;
+  }
+  release_deadlines_.erase({state->release_deadline, disk});
+  state->release_deadline = std::max(state->release_deadline, loop_.now() + kReleaseExtension);
+  release_deadlines_.emplace(state->release_deadline, disk);
 }
 
 void AttachmentFeed::end_release(DiskId disk) {
@@ -94,7 +133,8 @@ void AttachmentFeed::end_release(DiskId disk) {
 void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::DiskRecord& disk,
                                     const std::string& host) const {
   const bool is_owner = host == disk.host();
-  const bool is_held = is_owner && is_release_pending(disk.id());
+  // An owner from before a restore serves the disk already.
+  const bool is_held = is_owner && is_release_pending(disk.id()) && !has_restored_owner(disk);
   // A host that already stands by must not release its export while it waits for the ownership.
   const bool keeps_standby = is_held && update.is_complete() && find_status(disk, host) != nullptr;
   if (disk.is_awaiting_share() || (is_held && !keeps_standby)) {
@@ -109,8 +149,15 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   // An agent that returns to the first release serves NAME.sock, whatever the generation.
   if (upgrade_.get_pool_version() >= kSecondPoolVersion) {
     attachment.set_export_generation(get_export_generation(disk, host));
+    attachment.set_write_access(get_write_access(disk, host));
+    attachment.set_writer_export_generation(disk.writer_export_generation());
   }
+  attachment.set_deletion_count(disk.deletion_count());
   attachment.set_is_migrating(!disk.standby_host().empty());
+  if (attachment.is_migrating()) {
+    sign_migration_record(secret_, disk, attachment);
+  }
+  attachment.set_is_detaching(detaching_exports_.contains({disk.id(), host}));
   *attachment.mutable_policy() = catalog_.get_enforced_rates(disk);
   attachment.set_event_token(compute_event_token(secret_, disk.id(), disk.name(), host));
   if (const uint64_t reservation = catalog_.get_configured_rates(disk).reservation();
@@ -118,6 +165,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
     pb::SharedReservation& shared = *attachment.mutable_shared_reservation();
     shared.set_policy_token(compute_policy_token(secret_, disk.policy_name()));
     shared.set_reservation(reservation);
+    shared.set_bandwidth_bytes(catalog_.get_configured_rates(disk).bandwidth_bytes());
   }
   if (!is_owner || is_held) {
     attachment.set_is_standby(true);
@@ -125,13 +173,19 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   }
   attachment.set_token(compute_attachment_token(secret_, disk.id(), disk.attach_epoch(), host));
   const DiskState* state = find_value(states_, disk.id());
-  if ((state != nullptr ? state->released_attach_epoch : 0) + 1 == disk.attach_epoch()) {
+  if ((state != nullptr ? state->released_attach_epoch : 0) == get_previous_attach_epoch(disk)) {
     attachment.set_is_predecessor_released(true);
     attachment.set_predecessor_limiter_state(state != nullptr ? state->limiter_state : "");
   }
 }
 
+void AttachmentFeed::handle_host_disconnected(const std::string& host) {
+  updated_hosts_.erase(host);
+  changed_disks_.erase(host);
+}
+
 void AttachmentFeed::handle_host_connected(const std::string& host) {
+  updated_hosts_.insert(host);
   changed_disks_.erase(host);
   state_problems_.erase(host);
   pb::ControlMessage message;
@@ -189,11 +243,16 @@ void AttachmentFeed::handle_status(const std::string& host, const pb::Attachment
   const bool has_no_session = status.state() == pb::AttachmentStatus::RELEASED ||
                               status.state() == pb::AttachmentStatus::STANDBY;
   // Only the previous owner can vouch for the previous attach epoch, and it never reopens that one.
-  const uint32_t previous_epoch = disk->attach_epoch() - (disk->host().empty() ? 0 : 1);
+  const uint32_t previous_epoch =
+      disk->host().empty() ? disk->attach_epoch() : get_previous_attach_epoch(*disk);
   if (has_no_session && host == disk->previous_host() && status.attach_epoch() >= previous_epoch) {
     if (status.released_attach_epoch() == previous_epoch) {
-      state.released_attach_epoch = previous_epoch;
       state.limiter_state = status.limiter_state();
+      // A release after the timeout still shortens the new owner's wait.
+      if (std::exchange(state.released_attach_epoch, previous_epoch) != previous_epoch &&
+          host == disk->standby_host()) {
+        mark_changed(disk->host(), disk->id());
+      }
     }
     if (host == state.releasing_host) {
       end_release(disk->id());
@@ -230,9 +289,15 @@ bool AttachmentFeed::is_release_pending(DiskId disk) const {
   return state != nullptr && !state->releasing_host.empty();
 }
 
-bool AttachmentFeed::is_released(const pb::DiskRecord& disk) const {
+std::optional<Duration> AttachmentFeed::find_released_lead(const pb::DiskRecord& disk) const {
   const DiskState* state = find_value(states_, disk.id());
-  return state != nullptr && state->released_attach_epoch == disk.attach_epoch();
+  pb::LimiterState limiter_state;
+  if (state == nullptr || state->released_attach_epoch != disk.attach_epoch() ||
+      !limiter_state.ParseFromString(state->limiter_state)) {
+    return std::nullopt;
+  }
+  return std::chrono::microseconds(
+      std::min<uint64_t>(limiter_state.lead_us(), kLedgerWindow / 1us));
 }
 
 void AttachmentFeed::wait_until(Callback<bool()> condition, Duration timeout,

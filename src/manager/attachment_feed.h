@@ -15,9 +15,16 @@ class AttachmentFeed {
   AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers, const UpgradeControl& upgrade,
                  std::string secret);
 
+  /// Sends the host its attachments, and from then on their changes.
   void handle_host_connected(const std::string& host);
+  void handle_host_disconnected(const std::string& host);
   /// Ignores statuses of disks that are not, and were not last, attached to `host`.
   void handle_report(const std::string& host, const pb::AttachmentStatusReport& report);
+
+  /// Sends `pb::Attachment::is_detaching` to `hosts` before this call returns. Calls may overlap,
+  /// and each needs its `end_detachment`.
+  void begin_detachment(DiskId disk, const std::vector<std::string>& hosts);
+  void end_detachment(DiskId disk, const std::vector<std::string>& hosts);
 
   /// Returns the latest status from the disk's host or standby host, or null.
   const pb::AttachmentStatus* find_status(const pb::DiskRecord& disk,
@@ -30,8 +37,11 @@ class AttachmentFeed {
   bool is_policy_enforced(const pb::DiskRecord& disk) const;
   /// Returns true while the previous owner has yet to confirm its release, for a bounded time.
   bool is_release_pending(DiskId disk) const;
-  /// Returns true if the last host of the detached `disk` has confirmed its release.
-  bool is_released(const pb::DiskRecord& disk) const;
+  /// Gives `host` more time for its pending release. See `pb::ControlMessage::drain_progress`.
+  void extend_release(const std::string& host, const pb::DiskEpoch& progress);
+  /// Returns the lead (see `RateBudget`) with which the last host of the detached `disk` has
+  /// confirmed its release, or nothing if it has not.
+  std::optional<Duration> find_released_lead(const pb::DiskRecord& disk) const;
   /// Returns, by host, why its agent could not use its state file at its latest report.
   const NameMap<std::string>& get_state_problems() const { return state_problems_; }
 
@@ -73,9 +83,12 @@ class AttachmentFeed {
   absl::flat_hash_map<DiskId, DiskState> states_;
   /// The attached disks that their owner does not serve.
   DiskIdSet unserved_disks_;
+  /// The hosts that got a complete update on their current connection.
+  std::set<std::string> updated_hosts_;
   NameMap<DiskIdSet> changed_disks_;
   NameMap<std::string> state_problems_;
   std::set<std::pair<Time, DiskId>> release_deadlines_;
+  std::multiset<std::pair<DiskId, std::string>> detaching_exports_;
   std::list<Waiter> waiters_;
   Timer flush_timer_{loop_, [this] { flush_changes(); }};
   Timer waiter_timer_{loop_, [this] { run_waiters(); }};

@@ -23,7 +23,9 @@ class CatalogChange {
   /// Also makes the servers refuse every attach epoch below `minimum_attach_epoch`.
   void put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch);
   /// Moves the record to the deleted disks, which keep their data.
-  void delete_disk(const pb::DiskRecord& disk);
+  void delete_disk(pb::DiskRecord disk);
+  /// No disk may have `name` before this change.
+  void rename_disk(pb::DiskRecord disk, const std::string& name);
   /// Follows the `put_disk` of a disk that was deleted, in its transaction.
   void finish_recovery(DiskId id);
   /// Removes a disk, deleted or not, and makes the servers drop its data.
@@ -65,19 +67,30 @@ class CatalogWriter {
       : leadership_(leadership),
         catalog_(catalog),
         events_(events),
-        start_timer_(loop, [this] { start_next(); }) {}
+        start_timer_(loop, [this] { advance_operations(); }) {}
 
   /// Calls `on_done` after the catalog has changed, never inside this call. The caller bounds the
   /// number of operations in progress.
   void submit(Planner plan, Callback<void(Result<>)> on_done);
+  /// Like `submit`, for a change of the record of `disk_name` alone, for which I/O waits. It
+  /// overtakes the waiting operations, and the rest of a bulk change of other disks.
+  void submit_urgent(const std::string& disk_name, Planner plan, Callback<void(Result<>)> on_done);
 
  private:
   struct PendingOperation {
+    /// Empty once it has run.
     Planner plan;
     Callback<void(Result<>)> on_done;
+    /// Not yet committed.
+    std::deque<CatalogChange::Transaction> transactions;
+  };
+  struct UrgentOperation {
+    std::string disk_key;
+    PendingOperation operation;
   };
 
-  void start_next();
+  bool can_overtake(const std::string& disk_key) const;
+  void advance_operations();
   void commit_next_transaction();
   void finish_operation(Result<> result);
 
@@ -85,8 +98,8 @@ class CatalogWriter {
   Catalog& catalog_;
   EventLog& events_;
   std::deque<PendingOperation> operations_;
-  /// What remains of the first operation.
-  std::deque<CatalogChange::Transaction> transactions_;
+  std::deque<UrgentOperation> urgent_operations_;
+  bool is_committing_ = false;
   Timer start_timer_;
 };
 

@@ -255,6 +255,12 @@ DiskDiagnosis diagnose_disk(const LeaderState& state, const pb::DiskRecord& disk
   if (evidence.status.state == FlowState::kUnknown) {
     return diagnose_unknown_flow(evidence);
   }
+  if (evidence.status.reason == get_cause_name(pb::CAUSE_POOL_FULL)) {
+    return {evidence.status.reason,
+            fmt::format("A write has waited for {:.1f} s, because the pool is full.",
+                        evidence.status.wait_seconds),
+            describe_remedy(pb::CAUSE_POOL_FULL)};
+  }
   if (evidence.status.wait_seconds >= kMinStallSeconds) {
     if (std::optional<DiskDiagnosis> stall = diagnose_stall(evidence)) {
       return *stall;

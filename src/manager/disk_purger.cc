@@ -1,95 +1,210 @@
 #include "manager/disk_purger.h"
 
+#include <ranges>
+
 #include "manager/space_status.h"
 
 namespace flowdisk {
 namespace {
 
 constexpr Duration kReviewInterval = 1s;
-/// Covers the servers' poll of the revocations, the start of their removal and their next report.
-constexpr Duration kSpaceReportDelay = 5s;
+/// Lets a server move groups away, and remove the disks that an operator has just purged.
+constexpr Duration kShortageDelay = 2s;
+/// A rebuild or a move takes space for a while: until servers return or the old copies go. So do
+/// other files on a server's file system.
+constexpr Duration kTemporaryShortageDelay = 10min;
+/// Covers the servers' poll of the revocations and their removal of the data.
+constexpr Duration kRequestInterval = 5s;
+/// Of a server's limit. A purge aims this far below the threshold, and is not worth less.
+constexpr double kReliefShare = 0.01;
 /// Bounds the catalog and a new leader's load time.
 constexpr size_t kMaxDeletedDiskCount = 100'000;
+
+/// Only stored data counts, and no forecast of a rebuild.
+struct Shortage {
+  double used_bytes = 0;
+  double limit_bytes = 0;
+  /// The data of the server's own groups causes it, and not the copies of a substitute.
+  bool is_of_home_groups = false;
+};
+
+std::optional<Shortage> find_shortage(const pb::ServerReport& report) {
+  // An earlier release cannot tell what a purge would free.
+  if (!report.has_data_limit_bytes()) {
+    return std::nullopt;
+  }
+  for (const Shortage shortage : {Shortage(report.home_bytes(), report.data_limit_bytes(), true),
+                                  Shortage(report.used_bytes(), report.capacity_bytes(), false)}) {
+    if (shortage.used_bytes > kNearlyFullFraction * shortage.limit_bytes) {
+      return shortage;
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
 DiskPurger::DiskPurger(LeaderState& state)
-    : state_(state), review_timer_(state.loop, [this] { review_disks(); }) {
+    : state_(state),
+      review_time_(state.loop.now()),
+      review_timer_(state.loop, [this] { review_disks(); }) {
   review_timer_.start_after(kReviewInterval);
 }
 
+Time DiskPurger::get_retention_start(const pb::DiskRecord& disk) const {
+  const auto start = retention_starts_.find(DeletionKey(disk.id(), disk.deletion_time_ms()));
+  return start == retention_starts_.end() ? review_time_ : start->second;
+}
+
 int64_t DiskPurger::get_purge_time_ms(const pb::DiskRecord& disk) const {
-  return disk.deletion_time_ms() + state_.config.deletion_retention / 1ms;
+  const WallTime start =
+      state_.loop.get_wall_time() - (state_.loop.now() - get_retention_start(disk));
+  return std::max<int64_t>(disk.deletion_time_ms(), start.time_since_epoch() / 1ms) +
+         state_.config.deletion_retention / 1ms;
 }
 
 void DiskPurger::review_disks() {
-  if (state_.catalog.get_deleted_disks().empty()) {
-    previous_batch_count_ = 0;
+  absl::flat_hash_map<DeletionKey, Time> starts;
+  for (const auto& [id, disk] : state_.catalog.get_deleted_disks()) {
+    starts[{disk.id(), disk.deletion_time_ms()}] = get_retention_start(disk);
+  }
+  retention_starts_ = std::move(starts);
+  review_time_ = state_.loop.now();
+  const std::optional<ServerId> full_server = update_shortages();
+  if (retention_starts_.empty()) {
     review_timer_.start_after(kReviewInterval);
     return;
   }
-  const size_t batch_count = plan_space_batch();
+  if (full_server && review_time_ >= next_request_time_) {
+    request_disk_usages(*full_server);
+  }
   state_.writer.submit(
-      [this, batch_count](CatalogChange& change) -> Result<> {
-        plan_purges(batch_count, change);
+      [this](CatalogChange& change) -> Result<> {
+        plan_expired_purges(change);
         return {};
       },
-      [this](const Result<>&) {
-        review_timer_.start_after(previous_batch_count_ > 0 ? kSpaceReportDelay : kReviewInterval);
-      });
+      [this](const Result<>&) { review_timer_.start_after(kReviewInterval); });
 }
 
-size_t DiskPurger::plan_space_batch() {
+std::optional<ServerId> DiskPurger::update_shortages() {
   const pb::ClusterMap& map = state_.pool.get_map();
-  uint64_t used_bytes = 0;
-  bool needs_space = false;
-  for (int server = 0; server < map.servers_size(); ++server) {
-    if (const auto& report = state_.pool.get_server(server).report;
-        report && map.servers(server).is_up()) {
-      used_bytes += report->used_bytes();
-      needs_space |= is_nearly_full(*report);
+  const bool is_moving = summarize_groups(map).moving_count > 0;
+  std::optional<ServerId> full_server;
+  for (ServerId server = 0; std::cmp_less(server, map.servers_size()); ++server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    const auto& report = state_.pool.get_server(server).report;
+    const std::optional<Shortage> shortage =
+        report && entry.is_up() && state_.peers.is_connected(Role::kServer, entry.name())
+            ? find_shortage(*report)
+            : std::nullopt;
+    if (!shortage) {
+      shortage_starts_.erase(server);
+    } else if (review_time_ - shortage_starts_.emplace(server, review_time_).first->second >=
+               (shortage->is_of_home_groups && !is_moving && !report->is_limit_reduced()
+                    ? kShortageDelay
+                    : kTemporaryShortageDelay)) {
+      full_server = server;
     }
   }
-  const bool is_freeing = used_bytes < std::exchange(previous_used_bytes_, used_bytes);
-  if (!needs_space) {
-    previous_batch_count_ = 0;
-    return 0;
+  if (shortage_starts_.empty()) {
+    purged_disks_.clear();
   }
-  if (previous_batch_count_ > 0 && is_freeing) {
-    return 0;
-  }
-  previous_batch_count_ = std::clamp<size_t>(2 * previous_batch_count_, 1, kMaxDeletedDiskCount);
-  return previous_batch_count_;
+  return full_server;
 }
 
-void DiskPurger::plan_purges(size_t space_batch_count, CatalogChange& change) const {
-  std::vector<const pb::DiskRecord*> disks;
+void DiskPurger::request_disk_usages(ServerId server) {
+  next_request_time_ = review_time_ + kRequestInterval;
+  pb::ControlMessage message;
+  pb::DiskUsageRequest& request = *message.mutable_disk_usage_request();
+  request.mutable_disks()->Assign(purged_disks_.begin(), purged_disks_.end());
   for (const auto& [id, disk] : state_.catalog.get_deleted_disks()) {
-    disks.push_back(&disk);
+    request.add_disks(disk.id());
   }
-  std::ranges::sort(disks, {}, [](const pb::DiskRecord* disk) {
-    return std::pair(disk->deletion_time_ms(), disk->id());
-  });
-  const int64_t now_ms = state_.loop.get_wall_time().time_since_epoch() / 1ms;
+  state_.peers.send_to_peer(Role::kServer, state_.pool.get_map().servers(server).name(), message);
+}
+
+void DiskPurger::handle_report(const pb::ServerReport& report) {
+  if (report.has_disk_usages()) {
+    state_.writer.submit(
+        [this, report](CatalogChange& change) -> Result<> {
+          plan_space_purges(report, change);
+          return {};
+        },
+        [](const Result<>&) {});
+  }
+}
+
+std::vector<const pb::DiskRecord*> DiskPurger::list_disks() const {
+  std::vector<std::tuple<Time, int64_t, DiskId, const pb::DiskRecord*>> entries;
+  for (const auto& [id, disk] : state_.catalog.get_deleted_disks()) {
+    entries.emplace_back(get_retention_start(disk), disk.deletion_time_ms(), disk.id(), &disk);
+  }
+  std::ranges::sort(entries);
+  const auto disks = std::views::elements<3>(entries);
+  return {disks.begin(), disks.end()};
+}
+
+void DiskPurger::plan_expired_purges(CatalogChange& change) const {
+  const std::vector<const pb::DiskRecord*> disks = list_disks();
   for (size_t index = 0; index < disks.size(); ++index) {
     const pb::DiskRecord& disk = *disks[index];
-    std::string_view reason;
-    if (get_purge_time_ms(disk) <= now_ms) {
-      reason = "its retention has ended";
+    if (state_.loop.now() - get_retention_start(disk) >= state_.config.deletion_retention &&
+        state_.loop.get_wall_time().time_since_epoch() / 1ms >= get_purge_time_ms(disk)) {
+      plan_purge(disk, "its retention has ended", change);
     } else if (disks.size() - index > kMaxDeletedDiskCount) {
-      reason = "the pool has its maximum of deleted disks";
-    } else if (space_batch_count == 0) {
-      return;
-    } else if (disk.attach_epoch() != 0 || disk.attach_epoch_floor() != 0) {
-      reason = "the pool needs its space";
-      --space_batch_count;
-    } else {
-      continue;
+      plan_purge(disk, "the pool has its maximum of deleted disks", change);
     }
-    change.purge_disk(disk);
-    change.add_event(pb::EventRecord::DISK_PURGED, state_.config.name, disk,
-                     fmt::format("purged disk {}, because {}", disk.name(), reason));
   }
+}
+
+void DiskPurger::plan_space_purges(const pb::ServerReport& report, CatalogChange& change) {
+  const std::optional<Shortage> shortage = find_shortage(report);
+  if (!shortage) {
+    return;
+  }
+  const auto& usages = report.disk_usages().used_bytes();
+  const auto get_bytes = [&](DiskId disk) {
+    const auto usage = usages.find(disk);
+    return usage == usages.end() ? 0 : shortage->used_bytes * usage->second / report.used_bytes();
+  };
+  // The data of a disk that has been purged since is about to go.
+  double used_bytes = shortage->used_bytes;
+  for (const auto& [disk, bytes] : usages) {
+    used_bytes -= state_.catalog.find_disk(disk) == nullptr ? get_bytes(disk) : 0;
+  }
+  const std::vector<const pb::DiskRecord*> disks = list_disks();
+  double deleted_bytes = 0;
+  for (const pb::DiskRecord* disk : disks) {
+    deleted_bytes += get_bytes(disk->id());
+  }
+  const double excess_bytes =
+      used_bytes + deleted_bytes - kNearlyFullFraction * shortage->limit_bytes;
+  const double relief_bytes = kReliefShare * shortage->limit_bytes;
+  if (excess_bytes <= 0 || deleted_bytes < relief_bytes) {
+    return;
+  }
+  // If the other disks alone exceed a reduced limit, only room in the file system ends the
+  // shortage.
+  if (report.is_limit_reduced() && used_bytes >= shortage->limit_bytes) {
+    return;
+  }
+  // Keeps the newest disks that fit, and so also an old one that is too small to matter.
+  double kept_bytes = std::max(deleted_bytes - excess_bytes - relief_bytes, relief_bytes / 2);
+  for (const pb::DiskRecord* disk : std::views::reverse(disks)) {
+    if (get_bytes(disk->id()) <= kept_bytes) {
+      kept_bytes -= get_bytes(disk->id());
+    } else {
+      plan_purge(*disk, "the pool needs its space", change);
+      purged_disks_.push_back(disk->id());
+    }
+  }
+}
+
+void DiskPurger::plan_purge(const pb::DiskRecord& disk, std::string_view reason,
+                            CatalogChange& change) const {
+  change.purge_disk(disk);
+  change.add_event(pb::EventRecord::DISK_PURGED, state_.config.name, disk,
+                   fmt::format("purged disk {}, because {}", disk.name(), reason));
 }
 
 }  // namespace flowdisk

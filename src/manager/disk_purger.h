@@ -1,7 +1,10 @@
 // Purges the deleted disks whose retention has ended, or whose space the pool needs.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "manager/catalog_writer.h"
+#include "protocol/control.pb.h"
 
 namespace flowdisk {
 
@@ -11,19 +14,36 @@ class DiskPurger {
  public:
   explicit DiskPurger(LeaderState& state);
 
-  /// Returns the Unix time in milliseconds at which the retention of the deleted `disk` ends.
+  /// Returns the Unix time in milliseconds at which the retention of the deleted `disk` ends. It
+  /// must end on the calendar and on this leader's monotonic clock, so a wrong date purges nothing.
   int64_t get_purge_time_ms(const pb::DiskRecord& disk) const;
+  /// Acts on the reply to a `DiskUsageRequest`.
+  void handle_report(const pb::ServerReport& report);
 
  private:
+  /// Tells a deletion from a later one of the recovered disk.
+  using DeletionKey = std::pair<DiskId, int64_t>;
+
   void review_disks();
-  /// Returns how many disks to purge now for their space.
-  size_t plan_space_batch();
-  void plan_purges(size_t space_batch_count, CatalogChange& change) const;
+  Time get_retention_start(const pb::DiskRecord& disk) const;
+  /// Returns a server that has lacked space for long enough, if there is one.
+  std::optional<ServerId> update_shortages();
+  void request_disk_usages(ServerId server);
+  /// Returns the deleted disks, oldest first.
+  std::vector<const pb::DiskRecord*> list_disks() const;
+  void plan_expired_purges(CatalogChange& change) const;
+  void plan_space_purges(const pb::ServerReport& report, CatalogChange& change);
+  void plan_purge(const pb::DiskRecord& disk, std::string_view reason, CatalogChange& change) const;
 
   LeaderState& state_;
-  /// No manager knows the bytes of a disk, so each batch for space is twice the previous one.
-  size_t previous_batch_count_ = 0;
-  uint64_t previous_used_bytes_ = 0;
+  /// The last review before each deletion, or this leader's start.
+  absl::flat_hash_map<DeletionKey, Time> retention_starts_;
+  Time review_time_;
+  /// Since when each nearly full server has been so.
+  std::map<ServerId, Time> shortage_starts_;
+  Time next_request_time_ = Time::min();
+  /// Purged for space during the present shortages. Servers may still hold their data.
+  std::vector<DiskId> purged_disks_;
   Timer review_timer_;
 };
 

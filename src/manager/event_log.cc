@@ -20,9 +20,10 @@ EventLog::EventLog(EventLoop& loop, Leadership& leadership, PeerTable& peers, st
       events_(std::move(events)),
       next_sequence_(events_.empty() ? 1 : events_.rbegin()->first + 1) {
   for (const auto& [sequence, event] : events_) {
-    (event.client_name().empty() ? other_sequences_ : change_sequences_).push_back(sequence);
+    retain_event(sequence, event);
     if (event.has_unmet()) {
       unmet_ids_[event.unmet().id()] = true;
+      last_unmet_time_ms_ = std::max<int64_t>(last_unmet_time_ms_, event.time_ms());
     }
   }
 }
@@ -30,6 +31,16 @@ EventLog::EventLog(EventLoop& loop, Leadership& leadership, PeerTable& peers, st
 void EventLog::add_event(pb::EventRecord::Type type, const std::string& node_name,
                          std::string message, const std::string& disk_name) {
   pb::EventRecord event = make_event(type, loop_.now(), node_name, disk_name);
+  event.set_message(std::move(message));
+  queue_event(std::move(event));
+  commit_batch();
+}
+
+void EventLog::add_unreadable_data_event(const std::string& server_name, std::string message,
+                                         const std::string& disk_name) {
+  pb::EventRecord event =
+      make_event(pb::EventRecord::SERVER_DOWN, loop_.now(), server_name, disk_name);
+  event.set_is_data_unreadable(true);
   event.set_message(std::move(message));
   queue_event(std::move(event));
   commit_batch();
@@ -104,6 +115,18 @@ void EventLog::handle_report(const std::string& host, const pb::EventReport& rep
   commit_batch();
 }
 
+EventRetention& EventLog::select_retention(const pb::EventRecord& event) {
+  if (event.has_unmet() || event.type() == pb::EventRecord::RESERVATION_UNKNOWN) {
+    return misses_;
+  }
+  return event.client_name().empty() ? others_ : changes_;
+}
+
+void EventLog::retain_event(uint64_t sequence, const pb::EventRecord& event) {
+  EventRetention& retention = select_retention(event);
+  retention.add_event(&retention == &misses_ ? event.disk_name() : "", sequence);
+}
+
 void EventLog::commit_batch() {
   if (is_committing_ || queue_.empty()) {
     return;
@@ -124,20 +147,24 @@ void EventLog::commit_with_events(std::vector<Mutation> mutations,
   // Transactions commit in order, so a reader never sees a sequence number before a lower one.
   std::map<uint64_t, pb::EventRecord> added;
   std::vector<uint64_t> removed;
+  // First, because a transaction cannot both put and delete a key.
+  for (EventRetention* retention : {&changes_, &misses_, &others_}) {
+    for (const uint64_t sequence :
+         retention->make_room(std::ranges::count_if(events, [&](const pb::EventRecord& event) {
+           return &select_retention(event) == retention;
+         }))) {
+      removed.push_back(sequence);
+      mutations.push_back({make_key(kEventPrefix, sequence), std::nullopt});
+    }
+  }
   for (pb::EventRecord& event : events) {
-    const bool is_change = !event.client_name().empty();
-    if (is_change) {
+    if (!event.client_name().empty()) {
       event.set_time_ms(loop_.get_wall_time().time_since_epoch() / 1ms);
     }
-    std::deque<uint64_t>& sequences = is_change ? change_sequences_ : other_sequences_;
-    sequences.push_back(next_sequence_++);
-    mutations.push_back({make_key(kEventPrefix, sequences.back()), event.SerializeAsString()});
-    added[sequences.back()] = std::move(event);
-    if (sequences.size() > (is_change ? kMaxChangeEventCount : kMaxEventCount)) {
-      removed.push_back(sequences.front());
-      mutations.push_back({make_key(kEventPrefix, sequences.front()), std::nullopt});
-      sequences.pop_front();
-    }
+    const uint64_t sequence = next_sequence_++;
+    retain_event(sequence, event);
+    mutations.push_back({make_key(kEventPrefix, sequence), event.SerializeAsString()});
+    added[sequence] = std::move(event);
   }
   leadership_.commit({.mutations = std::move(mutations)},
                      [this, added = std::move(added), removed = std::move(removed),
@@ -159,6 +186,7 @@ void EventLog::handle_committed(std::map<uint64_t, pb::EventRecord> added,
   for (const auto& [sequence, event] : added) {
     if (event.has_unmet()) {
       ++unmet_count_;
+      last_unmet_time_ms_ = loop_.get_wall_time().time_since_epoch() / 1ms;
       unmet_ids_[event.unmet().id()] = true;
       replies[event.node_name()].mutable_event_acknowledgement()->add_ids(event.unmet().id());
     }

@@ -22,6 +22,21 @@ void set_export_generation(pb::DiskRecord& disk, const std::string& host, uint64
   }
 }
 
+pb::Attachment::WriteAccess get_write_access(const pb::DiskRecord& disk, const std::string& host) {
+  if (disk.standby_host().empty()) {
+    return pb::Attachment::WRITE_ALLOWED;
+  }
+  const uint64_t generation = get_export_generation(disk, host);
+  const uint64_t peer_generation =
+      get_export_generation(disk, host == disk.host() ? disk.standby_host() : disk.host());
+  if (generation > peer_generation && generation != disk.writer_export_generation()) {
+    return pb::Attachment::WRITE_ON_REQUEST;
+  }
+  return peer_generation > generation && peer_generation == disk.writer_export_generation()
+             ? pb::Attachment::WRITE_REVOKED
+             : pb::Attachment::WRITE_ALLOWED;
+}
+
 void ExportRecorder::handle_report(const std::string& host,
                                    const pb::AttachmentStatusReport& report) {
   for (const pb::AttachmentStatus& status : report.statuses()) {

@@ -9,6 +9,9 @@ namespace flowdisk {
 uint64_t get_export_generation(const pb::DiskRecord& disk, const std::string& host);
 void set_export_generation(pb::DiskRecord& disk, const std::string& host, uint64_t generation);
 
+/// The right to write moves once in a migration, to the destination: the host of the later export.
+pb::Attachment::WriteAccess get_write_access(const pb::DiskRecord& disk, const std::string& host);
+
 /// Stores the generation of the socket that a host really serves, so that the host gets the same
 /// socket back if it loses its state file. The catalog has another one after a metadata restore,
 /// and if an agent or manager of version 0.1.0 took part in the attachment.

@@ -11,6 +11,8 @@ std::string_view get_throttle_name(pb::FlowReport::Throttle throttle) {
       return "bandwidth";
     case pb::FlowReport::THROTTLE_FAIR_SHARE:
       return "fair_share";
+    case pb::FlowReport::THROTTLE_POOL_FULL:
+      return "pool_full";
     default:
       return "none";
   }
@@ -42,6 +44,8 @@ std::string_view get_cause_name(pb::UnmetCause cause) {
       return "host_network";
     case pb::CAUSE_QUEUE_DEPTH:
       return "queue_depth";
+    case pb::CAUSE_POOL_FULL:
+      return "pool_full";
     default:
       return "none";
   }
@@ -71,6 +75,8 @@ std::string_view get_cause_remedy(pb::UnmetCause cause) {
       return "check the host's links, or move disks to another host";
     case pb::CAUSE_QUEUE_DEPTH:
       return "attach the disk with '--protocol vhost-user', or raise the client's queue depth";
+    case pb::CAUSE_POOL_FULL:
+      return "trim or purge disks, or add servers";
     default:
       return {};
   }

@@ -58,6 +58,10 @@ FlowDemand apply_flow_report(FlowActivity& flow, const pb::FlowReport& report,
   flow.total_units += units;
   flow.report_index = host.report_index;
   flow.throttle = report.throttle();
+  flow.pending_units =
+      report.has_pending_units() ? std::optional(report.pending_units()) : std::nullopt;
+  flow.pending_bytes = report.pending_bytes();
+  flow.is_idle = units == 0 && flow.pending_units == 0;
   flow.unmet_cause = report.unmet_cause();
   flow.unmet_node = sanitize_node_name(report.unmet_node());
   flow.unmet_rate = static_cast<float>(report.unmet_rate());

@@ -65,6 +65,10 @@ struct FlowActivity {
   uint64_t byte_counter = 0;
   uint64_t wait_counter_us = 0;
   pb::FlowReport::Throttle throttle = pb::FlowReport::THROTTLE_NONE;
+  std::optional<uint64_t> pending_units;
+  uint64_t pending_bytes = 0;
+  /// It had no request in the period, and is reported only for a miss.
+  bool is_idle = false;
   pb::UnmetCause unmet_cause = pb::CAUSE_NONE;
   float unmet_rate = 0;
   uint32_t wait_ms = 0;

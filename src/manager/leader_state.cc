@@ -1,5 +1,7 @@
 #include "manager/leader_state.h"
 
+#include "manager/rollback_report.h"
+
 namespace flowdisk {
 
 LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& leadership,
@@ -21,7 +23,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       capacity(loop, leadership, pool, catalog, flows, stored.capacity),
       feed(loop, catalog, peers, upgrade, stored.secret),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
-      reconciler(catalog, writer, peers, feed, orphans, stored.secret,
+      reconciler(catalog, writer, peers, feed, orphans, config.name, stored.secret,
                  leadership.get_leader().restore_epoch()),
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows),
@@ -57,6 +59,7 @@ void LeaderState::handle_disconnected(const Identity& peer) {
     }
   }
   flows.reset_host(peer.name);
+  feed.handle_host_disconnected(peer.name);
   clients.handle_host_disconnected(peer.name);
 }
 
@@ -73,6 +76,7 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (is_host && message.has_attachment_status_report()) {
     feed.handle_report(peer.name, message.attachment_status_report());
     exports.handle_report(peer.name, message.attachment_status_report());
+    renewer.handle_report(message.attachment_status_report());
   } else if (is_host && message.has_client_report()) {
     clients.handle_report(peer.name, message.client_report());
   } else if (is_host && message.has_inventory()) {
@@ -80,9 +84,15 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (is_host && message.has_event_report()) {
     events.handle_report(peer.name, message.event_report());
   } else if (is_host && message.has_ownership_request()) {
-    migrations.handle_request(peer.name, message.ownership_request().disk());
+    migrations.handle_request(peer.name, message.ownership_request());
+  } else if (is_host && message.has_drain_progress()) {
+    feed.extend_release(peer.name, message.drain_progress());
   } else if (peer.role == Role::kServer && message.has_server_report()) {
+    add_rollback_events(*this, peer.name, message.server_report());
     pool.handle_report(peer.name, message.server_report());
+    purger.handle_report(message.server_report());
+  } else if (peer.role == Role::kServer && message.has_access_report()) {
+    access.handle_report(peer.name, message.access_report());
   } else if (peer.role == Role::kServer && message.has_orphan_report()) {
     orphans.handle_report(peer.name, message.orphan_report());
     reconciler.handle_orphan_report(message.orphan_report());

@@ -1,13 +1,16 @@
 // Everything that a manager holds while it leads. A change of leader discards it.
 #pragma once
 
+#include "manager/access_table.h"
 #include "manager/attachment_feed.h"
 #include "manager/capacity_planner.h"
 #include "manager/catalog_writer.h"
 #include "manager/certificate_monitor.h"
 #include "manager/client_table.h"
 #include "manager/copy_separator.h"
+#include "manager/damage_monitor.h"
 #include "manager/disk_purger.h"
+#include "manager/epoch_renewer.h"
 #include "manager/event_log.h"
 #include "manager/export_generation.h"
 #include "manager/flow_table.h"
@@ -45,18 +48,21 @@ struct LeaderState {
   CapacityPlanner capacity;
   AttachmentFeed feed;
   ClientTable clients{peers};
+  AccessTable access;
   OrphanTable orphans;
   RestoreReconciler reconciler;
   GrantLoop grants;
   ShareBalancer shares;
   MigrationArbiter migrations;
   ExportRecorder exports{catalog, writer};
+  EpochRenewer renewer{catalog, writer, feed};
   RateHistory history;
   LatencyTable latencies{loop, catalog, flows, pool};
   RevocationStore revocation_store;
   RevocationFeed revocation_feed{loop, *config.revocations, peers};
   DiskPurger purger{*this};
   CertificateMonitor certificates{*this};
+  DamageMonitor damage{*this};
 
  private:
   void handle_connected(const Identity& peer);

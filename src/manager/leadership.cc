@@ -49,6 +49,11 @@ void Leadership::commit(MetadataTransaction transaction, CommitCallback on_done)
   }
 }
 
+MetadataTransaction::Condition Leadership::make_record_condition() const {
+  return {std::string(kLeaderKey), record_revision_,
+          record_revision_ != 0 ? std::optional(record_value_) : std::nullopt};
+}
+
 void Leadership::handle_timer() {
   if (!is_leader_) {
     read_record([this](const Result<MetadataEntry>& entry) { handle_observation(entry); });
@@ -80,7 +85,8 @@ void Leadership::handle_observation(const Result<MetadataEntry>& entry) {
     unchanged_since_.reset();
     return;
   }
-  const bool is_new = entry->revision != record_revision_;
+  const bool is_new = entry->revision != record_revision_ || entry->value != record_value_;
+  record_value_ = entry->value;
   record_revision_ = entry->revision;
   if (!record_.ParseFromString(entry->value) || record_.format_version() > kCatalogFormatVersion) {
     if (is_new) {
@@ -124,7 +130,7 @@ void Leadership::run_for_election(MetadataTransaction transaction) {
   record.set_epoch(record_.epoch() + 1);
   record.set_nonce(loop_.generate_random());
   const std::string key(kLeaderKey);
-  transaction.conditions.push_back({key, record_revision_});
+  transaction.conditions.push_back(make_record_condition());
   transaction.mutations.push_back({key, record.SerializeAsString()});
   metadata_.commit(
       std::move(transaction),
@@ -134,6 +140,7 @@ void Leadership::run_for_election(MetadataTransaction transaction) {
           return;
         }
         record_ = record;
+        record_value_ = record.SerializeAsString();
         record_revision_ = *revision;
         is_leader_ = true;
         revision_counter_ = 0;
@@ -154,7 +161,7 @@ void Leadership::start_next_commit() {
   }
   record_.set_commit_count(record_.commit_count() + 1);
   MetadataTransaction& transaction = commits_.front().transaction;
-  transaction.conditions.push_back({std::string(kLeaderKey), record_revision_});
+  transaction.conditions.push_back(make_record_condition());
   transaction.mutations.push_back({std::string(kLeaderKey), record_.SerializeAsString()});
   commit_start_time_ = loop_.now();
   send_commit();
@@ -179,7 +186,7 @@ void Leadership::resolve_conflict() {
     } else if (entry->value == commits_.front().transaction.mutations.back().value) {
       // An earlier attempt was applied.
       finish_commit(entry->revision);
-    } else if (entry->revision == record_revision_) {
+    } else if (entry->revision == record_revision_ && entry->value == record_value_) {
       // Revisions never return, so the condition stays false for delayed attempts too.
       finish_commit(make_error(ErrorCode::kConflict, "the key was changed concurrently"));
     } else {
@@ -191,6 +198,7 @@ void Leadership::resolve_conflict() {
 void Leadership::finish_commit(Result<int64_t> revision) {
   if (revision) {
     record_revision_ = *revision;
+    record_value_ = *commits_.front().transaction.mutations.back().value;
     confirmed_time_ = *commit_start_time_;
   }
   CommitCallback on_done = std::move(commits_.front().on_done);

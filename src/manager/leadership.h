@@ -57,6 +57,7 @@ class Leadership {
     CommitCallback on_done;
   };
 
+  MetadataTransaction::Condition make_record_condition() const;
   void handle_timer();
   void read_record(Callback<void(Result<MetadataEntry>)> on_done);
   void handle_observation(const Result<MetadataEntry>& entry);
@@ -75,7 +76,9 @@ class Leadership {
   Callbacks callbacks_;
 
   pb::LeaderRecord record_;
+  /// Of the stored record. The revision alone does not identify it across a restore.
   int64_t record_revision_ = 0;
+  std::string record_value_;
   /// Follower: since when reads have succeeded and returned `record_revision_`.
   std::optional<Time> unchanged_since_;
   std::string election_problem_;

@@ -38,7 +38,9 @@ class PolicyManager final : public Manager {
   bool is_leader() const override { return state_ != nullptr && leadership_.has_lease(); }
 
   void handle_request(ApiRequest request, ApiCallback on_done) override {
-    router_.handle_request(is_leader() ? state_.get() : nullptr, request, std::move(on_done));
+    router_.handle_request(is_leader() ? state_.get() : nullptr,
+                           loader_ != nullptr ? loader_->get_record_count() : 0, request,
+                           std::move(on_done));
   }
 
  private:

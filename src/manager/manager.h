@@ -24,6 +24,10 @@ struct NodeStatus {
   std::string version;
   /// Unix time in seconds at which the first of its certificates expires; 0 while unknown.
   int64_t certificate_expiry = 0;
+  /// False for a probed node until its first answer, and from its first failed probe.
+  bool is_confirmed = true;
+  /// Why a probed node that answers does not count as connected.
+  std::string problem;
 };
 
 struct ManagerConfig {

@@ -1,25 +1,49 @@
 #include "manager/metadata_restore.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <limits>
 
 #include "manager/catalog_keys.h"
-#include "placement/map_transitions.h"
+#include "placement/group_reconciler.h"
+#include "placement/holdings.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/metadata_keys.h"
 
 namespace flowdisk {
 namespace {
 
-/// Above the number of elections, or attachments of one disk, that follow a backup.
+/// Above the number of elections, or attachments of one disk, that follow a backup or restore, and
+/// of maps that follow the newest saved one.
 constexpr uint32_t kMinEpochIncrease = 1 << 20;
 /// Leaves the range of a 32-bit epoch for over a century.
 constexpr std::chrono::sys_days kEpochOrigin = std::chrono::year(2020) / 1 / 1;
 
-/// An earlier restore of the same backup has used `epoch + kMinEpochIncrease` already, so the
-/// result also grows with the time.
-uint32_t raise_epoch(uint32_t epoch, WallTime now) {
-  const int64_t seconds = std::max<int64_t>(0, (now - kEpochOrigin) / 1s);
-  return std::max(epoch, static_cast<uint32_t>(seconds)) + kMinEpochIncrease;
+/// `epoch` is the highest that the backup and the servers know. The result also grows with the
+/// time, because a restore by release 88abd4d or earlier has left no epoch in the map.
+Result<uint32_t> choose_restore_epoch(uint32_t epoch, WallTime now) {
+  const int64_t result = std::max<int64_t>(epoch, (now - kEpochOrigin) / 1s) + kMinEpochIncrease;
+  if (result + kMinEpochIncrease > std::numeric_limits<uint32_t>::max()) {
+    return make_error(ErrorCode::kConflict,
+                      "restore epoch {} is too high for 32 bits; check this machine's date",
+                      result);
+  }
+  return static_cast<uint32_t>(result);
+}
+
+/// A host may hold a later map that no server has saved, so every epoch must exceed those of it.
+pb::ClusterMap create_restored_map(const pb::ClusterMap& map, uint32_t restore_epoch) {
+  pb::ClusterMap next = map;
+  next.set_epoch(map.epoch() + kMinEpochIncrease);
+  next.set_restore_epoch(restore_epoch);
+  for (pb::Group& group : *next.mutable_groups()) {
+    group.set_epoch(next.epoch());
+    // A later map may have ended it.
+    group.clear_unused_epoch();
+  }
+  reconcile_groups(map, next);
+  return next;
 }
 
 Result<pb::ClusterMap> select_newest_map(std::string_view stored,
@@ -66,24 +90,35 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
     return make_error(ErrorCode::kCorrupt, "{} is corrupt or has a format_version above {}",
                       kLeaderKey, kCatalogFormatVersion);
   }
-  leader.set_epoch(raise_epoch(leader.epoch(), now));
-  leader.set_restore_epoch(leader.epoch());
-  leader.clear_name();
-  leader.clear_api_url();
-  leader_value = leader.SerializeAsString();
 
+  uint32_t highest_epoch = std::max(leader.epoch(), map->restore_epoch());
+  std::vector<pb::DiskRecord> disks;
   for (auto entry = values.lower_bound(kDiskPrefix); entry->first.starts_with(kDiskPrefix);
        ++entry) {
-    pb::DiskRecord disk;
+    pb::DiskRecord& disk = disks.emplace_back();
     if (!disk.ParseFromString(entry->second) ||
         entry->first != make_key(kDiskPrefix, disk.name())) {
       return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry->first);
     }
-    disk.set_revision(make_revision(leader.epoch(), 0));
-    disk.set_attach_epoch_floor(
-        raise_epoch(std::max(disk.attach_epoch(), disk.attach_epoch_floor()), now));
+    highest_epoch = std::max({highest_epoch, disk.attach_epoch(), disk.attach_epoch_floor()});
+  }
+  const Result<uint32_t> epoch = choose_restore_epoch(highest_epoch, now);
+  FLOWDISK_RETURN_IF_ERROR(epoch);
+
+  leader.set_epoch(*epoch);
+  leader.set_restore_epoch(*epoch);
+  leader.clear_name();
+  leader.clear_api_url();
+  leader_value = leader.SerializeAsString();
+  for (pb::DiskRecord& disk : disks) {
+    if (!has_restored_name(disk)) {
+      disk.set_restored_name_revision(disk.revision());
+    }
+    disk.set_revision(make_revision(*epoch, 0));
+    disk.set_attach_epoch_floor(*epoch);
+    disk.clear_restored_attach_epoch();
     disk.set_restored_standby_host(disk.standby_host());
-    entry->second = disk.SerializeAsString();
+    values[make_key(kDiskPrefix, disk.name())] = disk.SerializeAsString();
   }
 
   std::vector<MetadataEntry> entries;
@@ -91,8 +126,30 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
   for (auto& [key, value] : values) {
     entries.push_back({key, std::move(value)});
   }
-  entries.push_back({std::string(kMapKey), advance_epoch(*map).SerializeAsString()});
+  entries.push_back({std::string(kMapKey), create_restored_map(*map, *epoch).SerializeAsString()});
   return entries;
+}
+
+Result<> check_lost_servers(const pb::ClusterMap& map, std::set<std::string> lost_servers) {
+  std::erase_if(lost_servers, [&](const std::string& name) {
+    return !find_server(map, name) &&
+           std::ranges::count(map.servers(), name, &pb::ServerEntry::name) > 0;
+  });
+  // Any other server gets a group only from a holder, which saves that map first.
+  const auto holds_data = [&](const std::string& name) {
+    const std::optional<ServerId> server = find_server(map, name);
+    return server && std::ranges::any_of(map.groups(), [&](const pb::Group& group) {
+             return is_holder(group, *server);
+           });
+  };
+  if (lost_servers.size() < 2 || std::ranges::none_of(lost_servers, holds_data)) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the lost servers {} may have held both copies of acknowledged writes, and the "
+                    "only map that shows it; such sectors can return older data, so this restore "
+                    "requires --accept-data-loss",
+                    fmt::join(lost_servers, ", "));
 }
 
 }  // namespace flowdisk

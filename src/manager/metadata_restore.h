@@ -1,6 +1,7 @@
 // Turns a backup of the metadata into entries that are safe to write into an empty store.
 #pragma once
 
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -26,9 +27,26 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
                                                    const std::vector<pb::ClusterMap>& server_maps,
                                                    WallTime now);
 
+/// Fails if `lost_servers` may have acknowledged writes under a later map than `map`, which is the
+/// newest of the other servers.
+Result<> check_lost_servers(const pb::ClusterMap& map, std::set<std::string> lost_servers);
+
 /// Returns true if the disk was restored, and no owner has been assigned since.
 inline bool has_restored_owner(const pb::DiskRecord& disk) {
   return disk.attach_epoch() < disk.attach_epoch_floor();
+}
+
+/// The first attachment after a restore skips to the floor.
+inline uint32_t get_previous_attach_epoch(const pb::DiskRecord& disk) {
+  return disk.has_restored_attach_epoch() && disk.attach_epoch() == disk.attach_epoch_floor() + 1
+             ? disk.restored_attach_epoch()
+             : disk.attach_epoch() - 1;
+}
+
+/// Returns true if the disk's name dates from before a restore, and no attachment has used it
+/// since.
+inline bool has_restored_name(const pb::DiskRecord& disk) {
+  return has_restored_owner(disk) && disk.restored_name_revision() != 0;
 }
 
 }  // namespace flowdisk

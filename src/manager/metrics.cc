@@ -89,10 +89,14 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
   metrics.add_sample("unavailable_groups", "Groups whose I/O waits.",
                      status.groups.unavailable_count);
   metrics.add_sample("moving_groups", "Groups in a planned move.", status.groups.moving_count);
-  metrics.add_sample("colocated_groups", "Groups with both copies on one machine.",
+  metrics.add_sample("colocated_groups",
+                     "Groups with both copies on one machine or in one failure domain.",
                      status.colocated_group_count);
   metrics.add_sample("unmet_events_total", "Unmet reservation events that this leader has stored.",
                      state.events.get_unmet_count());
+  metrics.add_sample("last_unmet_event_timestamp_seconds",
+                     "Unix time at which the latest unmet reservation event was stored, or 0.",
+                     static_cast<double>(state.events.get_last_unmet_time_ms()) / 1000);
   metrics.add_sample("longest_wait_seconds", "Age of the oldest request that waits for the pool.",
                      status.longest_wait_seconds);
   metrics.add_sample("stalled_flows", "Flows with a request that has waited over 10 s.",
@@ -130,6 +134,11 @@ void add_server_metrics(MetricSet& metrics, const LeaderState& state) {
                        "Device units of rebuild, scrub and compaction.", report->background_units(),
                        labels);
     metrics.add_sample("server_used_bytes", "Stored bytes.", report->used_bytes(), labels);
+    metrics.add_sample("server_index_bytes", "Memory of the server's index.", report->index_bytes(),
+                       labels);
+    metrics.add_sample("server_index_capacity_bytes",
+                       "The index memory at which the server is full.",
+                       report->index_capacity_bytes(), labels);
     metrics.add_sample("server_free_bytes", "New data that the server still accepts.",
                        get_free_bytes(*report), labels);
     metrics.add_sample("server_capacity_bytes", "Usable bytes.", report->capacity_bytes(), labels);

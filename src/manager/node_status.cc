@@ -62,7 +62,9 @@ std::string abbreviate_names(std::span<const std::string> names) {
 void add_node_problems(const LeaderState& state, const std::vector<NodeStatus>& nodes,
                        std::vector<std::string>& problems) {
   for (const NodeStatus& node : nodes) {
-    if (!node.is_connected && node.role == "etcd") {
+    if (!node.problem.empty()) {
+      problems.push_back(fmt::format("{}: {}", node.name, node.problem));
+    } else if (!node.is_connected && node.role == "etcd") {
       problems.push_back(fmt::format("{}: is down or outside the etcd quorum", node.name));
     } else if (!node.is_connected && node.role == "manager") {
       problems.push_back(fmt::format("{}: is down", node.name));

@@ -1,5 +1,6 @@
 #include "manager/orphan_table.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "manager/metadata_restore.h"
@@ -9,6 +10,20 @@ namespace {
 
 /// A request lists every disk, and all servers connect to a new leader at once.
 constexpr Duration kRequestInterval = 50ms;
+constexpr Duration kRescanInterval = 500ms;
+
+std::vector<GroupId> list_groups(const pb::ClusterMap& map, const std::string& name,
+                                 pb::Member::State state) {
+  std::vector<GroupId> groups;
+  const std::optional<ServerId> server = find_server(map, name);
+  for (int group = 0; server && group < map.groups_size(); ++group) {
+    if (const pb::Member* member = find_member(map.groups(group), *server);
+        member != nullptr && member->state() == state) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
+}
 
 /// Keeps what the servers know about the latest attachment.
 void merge_attachment(pb::Orphan& total, const pb::Orphan& part) {
@@ -31,7 +46,24 @@ OrphanTable::OrphanTable(EventLoop& loop, const Catalog& catalog, PeerTable& pee
       peers_(peers),
       pool_(pool),
       is_restored_(is_restored),
-      request_timer_(loop, [this] { send_request(); }) {}
+      request_timer_(loop, [this] { send_request(); }),
+      rescan_timer_(loop, [this] { rescan_servers(); }) {
+  if (is_restored) {
+    rescan_timer_.start_after(kRescanInterval);
+  }
+}
+
+void OrphanTable::rescan_servers() {
+  rescan_timer_.start_after(kRescanInterval);
+  const pb::ClusterMap& map = pool_.get_map();
+  for (const auto& [server, scan] : scans_) {
+    if (scan.report.request_id() == scan.request_id &&
+        !std::ranges::includes(scan.groups, list_groups(map, server, pb::Member::COMPLETE)) &&
+        list_groups(map, server, pb::Member::BACKFILLING).empty()) {
+      schedule_scan(server);
+    }
+  }
+}
 
 void OrphanTable::schedule_scan(const std::string& server) {
   if (!is_restored_) {
@@ -54,7 +86,9 @@ void OrphanTable::send_request() {
   const std::string server = unasked_servers_.extract(unasked_servers_.begin()).value();
   pb::ControlMessage message;
   pb::OrphanRequest& request = *message.mutable_orphan_request();
-  request.set_id(scans_.at(server).request_id);
+  Scan& scan = scans_.at(server);
+  scan.groups = list_groups(pool_.get_map(), server, pb::Member::COMPLETE);
+  request.set_id(scan.request_id);
   for (const auto& [name, disk] : catalog_.get_disks()) {
     request.add_known_disks(disk.id());
     // A detached disk is known to have a revocation of its last attach epoch.
@@ -62,6 +96,7 @@ void OrphanTable::send_request() {
                                   ? disk.attach_epoch() + (disk.host().empty() ? 1 : 0)
                                   : std::numeric_limits<uint32_t>::max());
   }
+  request.mutable_orphans()->Assign(queried_orphans_.begin(), queried_orphans_.end());
   peers_.send_to_peer(Role::kServer, server, message);
   if (!unasked_servers_.empty()) {
     request_timer_.start_after(kRequestInterval);
@@ -71,6 +106,14 @@ void OrphanTable::send_request() {
 void OrphanTable::handle_report(const std::string& server, const pb::OrphanReport& report) {
   if (Scan* scan = find_value(scans_, server)) {
     scan->report = report;
+  }
+  // A server that was down during a purge still has the data, and only the others know of it.
+  const size_t previous_count = queried_orphans_.size();
+  for (const auto& [disk, orphan] : collect_orphans()) {
+    queried_orphans_.insert(disk);
+  }
+  if (queried_orphans_.size() > previous_count) {
+    schedule_all_scans();
   }
 }
 
@@ -106,6 +149,17 @@ Result<> OrphanTable::check_scans_complete() const {
   if (const uint32_t count = summarize_groups(map).unavailable_count; count > 0) {
     return make_error(ErrorCode::kConflict,
                       "the orphans' sizes are unknown while {} groups are unavailable", count);
+  }
+  std::set<GroupId> scanned_groups;
+  for (const auto& [server, scan] : scans_) {
+    if (find_server(map, server) && scan.report.request_id() == scan.request_id) {
+      scanned_groups.insert(scan.groups.begin(), scan.groups.end());
+    }
+  }
+  if (is_restored_ && std::ssize(scanned_groups) < map.groups_size()) {
+    return make_error(ErrorCode::kConflict,
+                      "{} groups have moved since the scan for orphans; wait for their copying",
+                      map.groups_size() - std::ssize(scanned_groups));
   }
   return {};
 }

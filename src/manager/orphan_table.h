@@ -26,8 +26,13 @@ class OrphanTable {
   struct Scan {
     /// The scan is complete when `report` answers this request.
     uint64_t request_id = 0;
+    /// Those of which the server had a complete copy at the request, in ascending order.
+    std::vector<GroupId> groups;
     pb::OrphanReport report;
   };
+
+  /// Scans each server again that has finished copying groups since its scan.
+  void rescan_servers();
 
   void send_request();
 
@@ -37,8 +42,10 @@ class OrphanTable {
   const bool is_restored_;
   NameMap<Scan> scans_;
   std::set<std::string> unasked_servers_;
+  std::set<DiskId> queried_orphans_;
   uint64_t request_count_ = 0;
   Timer request_timer_;
+  Timer rescan_timer_;
 };
 
 }  // namespace flowdisk

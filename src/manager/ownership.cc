@@ -1,12 +1,34 @@
 #include "manager/ownership.h"
 
 #include "manager/export_generation.h"
+#include "manager/metadata_restore.h"
 
 namespace flowdisk {
 namespace {
 
 /// Lets each host make progress if both have requests, and bounds the writes to etcd.
 constexpr Duration kMinOwnershipDuration = 200ms;
+/// Covers a host's search for a new leader. Until then, an owner that is not connected may be well.
+constexpr Duration kOwnerConnectionTimeout = 3s;
+
+bool needs_write_access(const pb::DiskRecord& disk, const std::string& host,
+                        const pb::OwnershipRequest& request) {
+  return request.has_write() && get_write_access(disk, host) == pb::Attachment::WRITE_ON_REQUEST;
+}
+
+pb::DiskRecord grant_request(const pb::DiskRecord& stored, const std::string& host,
+                             const pb::OwnershipRequest& request, uint64_t revision) {
+  pb::DiskRecord disk = stored;
+  if (needs_write_access(stored, host, request)) {
+    disk.set_writer_export_generation(get_export_generation(stored, host));
+  }
+  if (host != stored.host()) {
+    assign_owner(disk, host, revision);
+    disk.set_standby_host(stored.host());
+    set_export_generation(disk, stored.host(), get_export_generation(stored, stored.host()));
+  }
+  return disk;
+}
 
 }  // namespace
 
@@ -42,6 +64,10 @@ void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
   }
   disk.set_host(std::move(host));
   disk.clear_standby_host();
+  // The epoch 0 would pass for a release.
+  if (has_restored_owner(disk) && disk.attach_epoch() != 0) {
+    disk.set_restored_attach_epoch(disk.attach_epoch());
+  }
   disk.set_attach_epoch(std::max(disk.attach_epoch(), disk.attach_epoch_floor()) + 1);
   set_export_generation(disk, disk.host(), generation);
 }
@@ -52,44 +78,65 @@ MigrationArbiter::MigrationArbiter(EventLoop& loop, Catalog& catalog, CatalogWri
   catalog.add_observer([this](const pb::DiskRecord* before, const pb::DiskRecord* after) {
     if (before != nullptr && (after == nullptr || after->standby_host().empty())) {
       next_transfer_times_.erase(before->id());
+    } else if (before != nullptr && before->host() != after->host()) {
+      next_transfer_times_[after->id()] = loop_.now() + kMinOwnershipDuration;
     }
   });
 }
 
-bool MigrationArbiter::can_transfer(const pb::DiskRecord* disk, const std::string& host) const {
-  if (disk == nullptr || disk->standby_host() != host || feed_.is_release_pending(disk->id())) {
+bool MigrationArbiter::can_grant(const pb::DiskRecord* disk, const std::string& host,
+                                 const pb::OwnershipRequest& request) const {
+  if (disk == nullptr) {
+    return false;
+  }
+  if (needs_write_access(*disk, host, request)) {
+    // Until `host` has reported its current export, `request` may be that of an earlier one.
+    const pb::AttachmentStatus* reported = feed_.find_status(*disk, host);
+    const uint64_t generation = get_export_generation(*disk, host);
+    if (reported == nullptr ||
+        (reported->export_generation() != generation && reported->revision() < generation)) {
+      return false;
+    }
+  }
+  if (disk->host() == host) {
+    return needs_write_access(*disk, host, request);
+  }
+  // An agent that ignores its write access would use the ownership for writes too.
+  const bool ignores_revocation =
+      !request.has_has_write() && get_write_access(*disk, host) == pb::Attachment::WRITE_REVOKED;
+  const Time* transfer_time = find_value(next_transfer_times_, disk->id());
+  if (disk->standby_host() != host || ignores_revocation || feed_.is_release_pending(disk->id()) ||
+      (transfer_time != nullptr && loop_.now() < *transfer_time)) {
     return false;
   }
   const pb::AttachmentStatus* status = feed_.find_status(*disk, disk->host());
   const bool has_owner_answered = status != nullptr &&
                                   status->attach_epoch() == disk->attach_epoch() &&
                                   status->state() != pb::AttachmentStatus::STANDBY;
-  return has_owner_answered || !peers_.is_connected(Role::kHost, disk->host());
+  const bool has_owner_failed =
+      !peers_.is_connected(Role::kHost, disk->host()) &&
+      (status != nullptr || loop_.now() >= start_time_ + kOwnerConnectionTimeout);
+  return has_owner_answered || has_owner_failed;
 }
 
-void MigrationArbiter::handle_request(const std::string& host, DiskId disk) {
-  if (!can_transfer(catalog_.find_disk(disk), host) || loop_.now() < next_transfer_times_[disk]) {
+void MigrationArbiter::handle_request(const std::string& host,
+                                      const pb::OwnershipRequest& request) {
+  const DiskId id = request.disk();
+  const pb::DiskRecord* disk = catalog_.find_disk(id);
+  if (!can_grant(disk, host, request) || !queued_disks_.insert(id).second) {
     return;
   }
-  next_transfer_times_[disk] = Time::max();
-  writer_.submit(
-      [this, host, disk](CatalogChange& change) -> Result<> {
-        if (const pb::DiskRecord* stored = catalog_.find_disk(disk); can_transfer(stored, host)) {
-          pb::DiskRecord record = *stored;
-          assign_owner(record, host, change.get_revision());
-          record.set_standby_host(stored->host());
-          set_export_generation(record, stored->host(),
-                                get_export_generation(*stored, stored->host()));
+  writer_.submit_urgent(
+      disk->name(),
+      [this, host, request, name = disk->name()](CatalogChange& change) -> Result<> {
+        if (const pb::DiskRecord* stored = catalog_.find_disk(request.disk());
+            can_grant(stored, host, request) && stored->name() == name) {
           // No revocation: the previous owner first completes the requests that it has started.
-          change.put_disk(std::move(record));
+          change.put_disk(grant_request(*stored, host, request, change.get_revision()));
         }
         return {};
       },
-      [this, disk](const Result<>&) {
-        if (Time* time = find_value(next_transfer_times_, disk)) {
-          *time = loop_.now() + kMinOwnershipDuration;
-        }
-      });
+      [this, id](const Result<>&) { queued_disks_.erase(id); });
 }
 
 }  // namespace flowdisk

@@ -19,24 +19,29 @@ bool remove_fenced_host(pb::DiskRecord& disk, const std::string& host);
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision);
 
 /// During a live migration, gives the disk to whichever of its two hosts has a request waiting.
+/// The first write of the destination revokes the write access of the source.
 class MigrationArbiter {
  public:
   MigrationArbiter(EventLoop& loop, Catalog& catalog, CatalogWriter& writer, const PeerTable& peers,
                    const AttachmentFeed& feed);
 
   /// Ignores a request that cannot be granted yet. The host repeats it.
-  void handle_request(const std::string& host, DiskId disk);
+  void handle_request(const std::string& host, const pb::OwnershipRequest& request);
 
  private:
-  bool can_transfer(const pb::DiskRecord* disk, const std::string& host) const;
+  bool can_grant(const pb::DiskRecord* disk, const std::string& host,
+                 const pb::OwnershipRequest& request) const;
 
   EventLoop& loop_;
   const Catalog& catalog_;
   CatalogWriter& writer_;
   const PeerTable& peers_;
   const AttachmentFeed& feed_;
+  const Time start_time_ = loop_.now();
   /// By migrating disk: the earliest time of its next transfer.
   std::map<DiskId, Time> next_transfer_times_;
+  /// Each has one operation in `writer_`.
+  DiskIdSet queued_disks_;
 };
 
 }  // namespace flowdisk

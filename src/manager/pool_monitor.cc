@@ -53,6 +53,7 @@ void PoolMonitor::handle_report(const std::string& server_name, const pb::Server
   // A server of version 0.1.0 reports only `capacity_units`.
   stored.set_device_capacity_units(
       std::max(stored.capacity_units(), sanitize_capacity(report.device_capacity_units())));
+  activity.report_time = loop_.now();
   activity.client_rate.add_sample(loop_.now(), report.client_units());
   activity.background_rate.add_sample(loop_.now(), report.background_units());
   activity.backfill_rate.add_sample(loop_.now(), report.backfill_copied_bytes());

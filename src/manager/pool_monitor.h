@@ -14,6 +14,7 @@ namespace flowdisk {
 struct ServerActivity {
   /// The latest one.
   std::optional<pb::ServerReport> report;
+  Time report_time = Time::min();
   RateMeter client_rate;
   RateMeter background_rate;
   RateMeter backfill_rate{5s};

@@ -1,18 +1,47 @@
 #include "manager/pool_status.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <set>
 
 #include "manager/admission.h"
 #include "manager/node_status.h"
+#include "manager/rollback_report.h"
 #include "placement/machines.h"
 #include "placement/merge.h"
+#include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
 namespace {
 
+/// Longer than an eviction, and than a server's search for a new leader.
+constexpr Duration kServerSilenceTimeout = 5s;
+
+/// Only running servers with an etcd quorum record a failure in the map. Returns the map in which
+/// the servers are also down that neither this manager nor a host is known to reach.
+pb::ClusterMap compute_observed_map(const LeaderState& state) {
+  pb::ClusterMap map = state.pool.get_map();
+  if (std::ranges::any_of(state.flows.get_hosts(), [&](const auto& host) {
+        return state.peers.is_connected(Role::kHost, host.first) &&
+               state.flows.is_current(host.second) && !host.second.lacks_route &&
+               !state.catalog.get_host_disks(host.first).empty();
+      })) {
+    return map;
+  }
+  for (int server = 0; server < map.servers_size(); ++server) {
+    pb::ServerEntry& entry = *map.mutable_servers(server);
+    if (!state.peers.is_connected(Role::kServer, entry.name()) &&
+        std::max(state.start_time, state.pool.get_server(server).report_time) <=
+            state.loop.now() - kServerSilenceTimeout) {
+      entry.set_is_up(false);
+    }
+  }
+  return map;
+}
+
 /// Returns true if every server that holds data or should do so is healthy.
-bool add_servers(const LeaderState& state, PoolStatus& status) {
-  const pb::ClusterMap& map = state.pool.get_map();
+bool add_servers(const LeaderState& state, const pb::ClusterMap& map, PoolStatus& status) {
   bool are_healthy = true;
   for (const auto& [name, server] : index_servers(map)) {
     const pb::ServerEntry& entry = map.servers(server);
@@ -28,6 +57,7 @@ bool add_servers(const LeaderState& state, PoolStatus& status) {
         report && entry.is_up() && !report->device_warning().empty()) {
       status.problems.push_back(fmt::format("{}: {}", name, report->device_warning()));
     }
+    add_rollback_problem(state, server, status.problems);
   }
   return are_healthy;
 }
@@ -76,6 +106,19 @@ void add_flows(const LeaderState& state, PoolStatus& status) {
   if (shallow_count > 0) {
     status.problems.push_back(fmt::format("reservations beyond their disks' queue depth: {}; {}",
                                           shallow_count, get_cause_remedy(pb::CAUSE_QUEUE_DEPTH)));
+  }
+}
+
+void add_awaited_servers(const pb::ClusterMap& map, PoolStatus& status) {
+  std::set<std::string_view> names;
+  for (const pb::Group& group : map.groups()) {
+    for (const ServerId server : list_awaited_servers(map, group)) {
+      names.insert(map.servers(server).name());
+    }
+  }
+  if (!names.empty()) {
+    status.problems.push_back(
+        fmt::format("servers that are down and that I/O waits for: {}", fmt::join(names, ", ")));
   }
 }
 
@@ -156,11 +199,23 @@ std::string find_server_problem(const LeaderState& state, ServerId server) {
   if (!entry.is_up()) {
     return fmt::format("is down ({})", entry.down_reason());
   }
+  if (is_departing(entry)) {
+    return fmt::format("is leaving its groups ({})", entry.down_reason());
+  }
   if (entry.store_id() == 0) {
     return "has not joined yet";
   }
   if (!state.peers.is_connected(Role::kServer, entry.name())) {
     return "is not connected to the manager";
+  }
+  std::vector<std::string_view> unreachable_names;
+  for (const ServerId peer : entry.unreachable_servers()) {
+    if (std::cmp_less(peer, state.pool.get_map().servers_size())) {
+      unreachable_names.push_back(state.pool.get_map().servers(peer).name());
+    }
+  }
+  if (!unreachable_names.empty()) {
+    return fmt::format("cannot reach {}", fmt::join(unreachable_names, ", "));
   }
   if (state.pool.get_capacity(server) == 0) {
     return "has not measured its capacity yet";
@@ -169,19 +224,22 @@ std::string find_server_problem(const LeaderState& state, ServerId server) {
 }
 
 PoolStatus collect_pool_status(const LeaderState& state) {
+  const pb::ClusterMap observed_map = compute_observed_map(state);
   PoolStatus status{.load = measure_pool(state.catalog, state.pool, state.capacity),
-                    .groups = summarize_groups(state.pool.get_map()),
+                    .groups = summarize_groups(observed_map),
                     .colocated_group_count = count_colocated_groups(state.pool.get_map()),
                     .reserved_iops = state.catalog.get_total_reservation()};
   status.capacity_iops = compute_capacity_iops(state);
   status.survives_machine_loss =
       status.groups.degraded_count == 0 && check_machine_loss(state).has_value();
-  const bool are_servers_healthy = add_servers(state, status);
+  const bool are_servers_healthy = add_servers(state, observed_map, status);
+  state.damage.add_problems(status.problems);
   status.space = collect_space_status(state, status.problems);
   add_clients(state, status);
   add_flows(state, status);
   status.orphan_count = state.orphans.collect_orphans().size();
   add_counted_problems(state.pool.get_map(), status);
+  add_awaited_servers(state.pool.get_map(), status);
   status.nodes = collect_nodes(state);
   add_node_problems(state, status.nodes, status.problems);
   if (std::string problem = state.certificates.find_problem(status.nodes); !problem.empty()) {
@@ -189,7 +247,8 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   }
   if (status.colocated_group_count > 0 && !state.config.is_test_cluster) {
     status.problems.push_back(
-        fmt::format("groups with both copies on one machine: {}", status.colocated_group_count));
+        fmt::format("groups with both copies on one machine or in one failure domain: {}",
+                    status.colocated_group_count));
   }
   if (state.pool.is_measured() &&
       !check_reservations_fit(status.reserved_iops, status.capacity_iops)) {
@@ -197,8 +256,9 @@ PoolStatus collect_pool_status(const LeaderState& state) {
                                           status.reserved_iops, status.capacity_iops));
   }
   status.is_ready = are_servers_healthy && status.groups.degraded_count == 0 &&
-                    status.connected_host_count == status.host_count &&
-                    status.connected_coordinator_count == status.coordinator_count;
+                    std::ranges::all_of(status.nodes, [](const NodeStatus& node) {
+                      return node.role == "server" || (node.is_connected && node.is_confirmed);
+                    });
   return status;
 }
 

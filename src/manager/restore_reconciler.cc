@@ -4,7 +4,9 @@
 
 #include "manager/api_input.h"
 #include "manager/catalog_keys.h"
+#include "manager/export_generation.h"
 #include "manager/metadata_restore.h"
+#include "manager/migration_record.h"
 #include "manager/ownership.h"
 #include "protocol/attachment_token.h"
 
@@ -17,7 +19,30 @@ bool is_newer(const pb::Attachment& attachment, const std::string& host,
   return has_restored_owner(disk) &&
          (attachment.attach_epoch() > disk.attach_epoch() ||
           (attachment.attach_epoch() == disk.attach_epoch() && host == disk.host() &&
-           attachment.size_bytes() > disk.size_bytes()));
+           (attachment.size_bytes() > disk.size_bytes() || disk.is_awaiting_share())));
+}
+
+/// Returns true if `attachment` may be the last one before the restore, and has a larger size. It
+/// may have ended by force since.
+bool has_lost_resize(const pb::Attachment& attachment, const pb::DiskRecord& disk) {
+  const uint32_t last_epoch =
+      has_restored_owner(disk) ? disk.attach_epoch() : disk.restored_attach_epoch();
+  // See `assume_unreported_owner`.
+  const bool is_last_epoch_unknown = last_epoch + 1 == disk.attach_epoch_floor();
+  return attachment.size_bytes() > disk.size_bytes() &&
+         attachment.attach_epoch() < disk.attach_epoch_floor() &&
+         (attachment.attach_epoch() >= last_epoch || is_last_epoch_unknown);
+}
+
+/// The host enforces a share of an aggregated policy already, and must not wait for a new one.
+void adopt_share(const pb::Attachment& attachment, pb::DiskRecord& disk) {
+  // Below every policy's revision, so that the share is computed again.
+  constexpr uint64_t kOutdatedPolicyRevision = 1;
+  *disk.mutable_rates() = attachment.policy();
+  disk.mutable_rates()->DiscardUnknownFields();
+  disk.set_policy_revision(kOutdatedPolicyRevision);
+  disk.clear_share_ceiling();
+  disk.clear_is_awaiting_share();
 }
 
 void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogChange& change) {
@@ -47,12 +72,14 @@ void repeat_revocation(const pb::DiskRecord& disk, const pb::Revocation& revocat
 
 RestoreReconciler::RestoreReconciler(const Catalog& catalog, CatalogWriter& writer,
                                      PeerTable& peers, AttachmentFeed& feed, OrphanTable& orphans,
-                                     std::string secret, uint32_t restore_epoch)
+                                     std::string manager_name, std::string secret,
+                                     uint32_t restore_epoch)
     : catalog_(catalog),
       writer_(writer),
       peers_(peers),
       feed_(feed),
       orphans_(orphans),
+      manager_name_(std::move(manager_name)),
       secret_(std::move(secret)),
       restore_epoch_(restore_epoch) {}
 
@@ -72,16 +99,31 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
     return;
   }
   queued_hosts_.insert(host);
+  const bool has_unknown_disk =
+      std::ranges::any_of(inventory.attachments(), [this](const pb::Attachment& attachment) {
+        return catalog_.find_disk(attachment.disk()) == nullptr;
+      });
+  // Each step plans against the committed result of the previous one.
+  for (const auto step :
+       {&RestoreReconciler::plan_reconciliation, &RestoreReconciler::plan_name_releases}) {
+    writer_.submit(
+        [this, host, inventory, step](CatalogChange& change) -> Result<> {
+          (this->*step)(host, inventory, change);
+          return {};
+        },
+        [](const Result<>&) {});
+  }
   writer_.submit(
       [this, host, inventory](CatalogChange& change) -> Result<> {
         queued_hosts_.erase(queued_hosts_.find(host));
-        plan_reconciliation(host, inventory, change);
+        plan_name_recovery(host, inventory, change);
         return {};
       },
-      [this, host](const Result<>&) {
+      [this, host, has_unknown_disk](const Result<>&) {
         feed_.handle_host_connected(host);
         // The host may have written to an orphan since the scans, and then lost its state file.
-        if (!orphans_.collect_orphans().empty()) {
+        // A disk that it has brought back may have been purged.
+        if (has_unknown_disk || !orphans_.collect_orphans().empty()) {
           orphans_.schedule_all_scans();
         }
       });
@@ -93,10 +135,13 @@ void RestoreReconciler::handle_orphan_report(const pb::OrphanReport& report) {
   }
   writer_.submit(
       [this, revocations = report.revocations()](CatalogChange& change) -> Result<> {
+        const std::map<DiskId, pb::Orphan> orphans = orphans_.collect_orphans();
         for (const pb::Revocation& revocation : revocations) {
           if (const pb::DiskRecord* disk = catalog_.find_disk(revocation.disk());
               disk != nullptr && has_restored_owner(*disk)) {
             repeat_revocation(*disk, revocation, change);
+          } else if (revocation.is_deleted() && orphans.contains(revocation.disk())) {
+            change.delete_orphan(revocation.disk());
           }
         }
         return {};
@@ -107,6 +152,18 @@ void RestoreReconciler::handle_orphan_report(const pb::OrphanReport& report) {
 bool RestoreReconciler::has_inventory(const std::string& host) const {
   return peers_.is_connected(Role::kHost, host) && !awaited_hosts_.contains(host) &&
          !queued_hosts_.contains(host);
+}
+
+bool RestoreReconciler::has_newer_migration(const pb::Attachment& attachment,
+                                            const std::string& host,
+                                            const pb::DiskRecord& disk) const {
+  // A migration begins and ends within one attach epoch. The owner's report decides.
+  return has_restored_name(disk) && !disk.host().empty() &&
+         attachment.attach_epoch() == disk.attach_epoch() &&
+         attachment.revision() > disk.restored_name_revision() &&
+         attachment.revision() < make_revision(restore_epoch_, 0) &&
+         (attachment.is_migrating() || !disk.standby_host().empty()) &&
+         (host == disk.host() || !has_inventory(disk.host()));
 }
 
 std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
@@ -125,6 +182,62 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
   return disk;
 }
 
+NameMap<const pb::Attachment*> RestoreReconciler::list_misnamed_attachments(
+    const std::string& host, const pb::Inventory& inventory) const {
+  NameMap<const pb::Attachment*> attachments;
+  DiskIdSet listed_ids;
+  for (const pb::Attachment& attachment : inventory.attachments()) {
+    const pb::DiskRecord* disk = catalog_.find_disk(attachment.disk());
+    // The event token proves that the disk had this name.
+    if (disk != nullptr && has_restored_owner(*disk) && disk->host() == host &&
+        disk->attach_epoch() == attachment.attach_epoch() && disk->name() != attachment.name() &&
+        are_tokens_equal(attachment.event_token(),
+                         compute_event_token(secret_, disk->id(), attachment.name(), host)) &&
+        listed_ids.insert(disk->id()).second) {
+      attachments[attachment.name()] = &attachment;
+    }
+  }
+  return attachments;
+}
+
+void RestoreReconciler::plan_name_releases(const std::string& host, const pb::Inventory& inventory,
+                                           CatalogChange& change) const {
+  for (const auto& [name, attachment] : list_misnamed_attachments(host, inventory)) {
+    const pb::DiskRecord* holder = catalog_.find_disk(name);
+    if (holder == nullptr || !has_restored_name(*holder) ||
+        holder->restored_name_revision() >= attachment->revision()) {
+      continue;
+    }
+    // The holder may have been recovered under another name, so it must not expire.
+    const std::string new_name = "replaced-" + format_disk_id(holder->id());
+    if (catalog_.find_disk(new_name) == nullptr) {
+      change.rename_disk(*holder, new_name);
+      change.add_event(
+          pb::EventRecord::DISK_CHANGED, manager_name_, *holder,
+          fmt::format("renamed disk {} to {}, because a later disk has its name", name, new_name));
+    }
+  }
+}
+
+void RestoreReconciler::plan_name_recovery(const std::string& host, const pb::Inventory& inventory,
+                                           CatalogChange& change) const {
+  for (const auto& [name, attachment] : list_misnamed_attachments(host, inventory)) {
+    pb::DiskRecord disk = *catalog_.find_disk(attachment->disk());
+    std::string action;
+    if (catalog_.find_disk(name) == nullptr) {
+      disk.set_restored_name_revision(attachment->revision());
+      change.rename_disk(disk, name);
+      action =
+          fmt::format("renamed disk {} to {}, as it was before the restore", disk.name(), name);
+    } else {
+      change.put_disk(disk);
+      action = fmt::format("recovered disk {} as {}, because another disk has its name", name,
+                           disk.name());
+    }
+    change.add_event(pb::EventRecord::DISK_CHANGED, manager_name_, disk, action, host);
+  }
+}
+
 void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::Inventory& inventory,
                                             CatalogChange& change) const {
   DiskIdSet listed_ids;
@@ -133,23 +246,50 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
   for (const pb::Attachment& attachment : inventory.attachments()) {
     const DiskId id = attachment.disk();
     listed_ids.insert(id);
-    if (!verify_attachment_token(attachment.token(), secret_, id, attachment.attach_epoch(),
-                                 host) ||
+    const std::optional<pb::DiskRecord> migration =
+        verify_migration_record(secret_, attachment, host);
+    if ((!migration && !verify_attachment_token(attachment.token(), secret_, id,
+                                                attachment.attach_epoch(), host)) ||
         !owned_ids.insert(id).second) {
       continue;
     }
     const pb::DiskRecord* stored = catalog_.find_disk(id);
     std::optional<pb::DiskRecord> disk = stored != nullptr ? *stored : recover_disk(attachment);
-    if (disk && is_newer(attachment, host, *disk) && written_names.insert(disk->name()).second) {
-      disk->set_host(host);
-      disk->clear_standby_host();
+    if (disk &&
+        (is_newer(attachment, host, *disk) || has_newer_migration(attachment, host, *disk)) &&
+        written_names.insert(disk->name()).second) {
+      if (migration) {
+        copy_ownership(*migration, *disk);
+        remove_fenced_host(*disk, disk->host());
+        remove_fenced_host(*disk, disk->standby_host());
+      } else {
+        disk->set_host(host);
+        disk->clear_standby_host();
+        disk->set_attach_epoch(attachment.attach_epoch());
+      }
+      disk->set_restored_standby_host(disk->standby_host() == host ? "" : disk->standby_host());
       if (stored != nullptr) {
         // The move may have been forced.
         record_fenced_hosts(*stored, *disk);
       }
-      disk->set_attach_epoch(attachment.attach_epoch());
       disk->set_size_bytes(std::clamp(attachment.size_bytes(), disk->size_bytes(), kMaxDiskBytes));
+      set_export_generation(*disk, host, attachment.export_generation());
+      if (disk->name() == attachment.name()) {
+        disk->set_restored_name_revision(attachment.revision());
+      }
+      disk->set_deletion_count(std::max(disk->deletion_count(), attachment.deletion_count()));
+      if (catalog_.is_aggregated(*disk)) {
+        adopt_share(attachment, *disk);
+      }
       change.put_disk_and_revoke(*disk, disk->attach_epoch());
+    } else if (disk && has_lost_resize(attachment, *disk) &&
+               written_names.insert(disk->name()).second) {
+      disk->set_size_bytes(std::min(attachment.size_bytes(), kMaxDiskBytes));
+      change.put_disk(*disk);
+      change.add_event(pb::EventRecord::DISK_CHANGED, manager_name_, *disk,
+                       fmt::format("resized disk {} to {} bytes, as it was before the restore",
+                                   disk->name(), disk->size_bytes()),
+                       host);
     }
   }
   // The servers miss a revocation that etcd held for less than their poll interval.

@@ -18,8 +18,8 @@ class RestoreReconciler {
  public:
   /// `restore_epoch` is 0 if the metadata was never restored.
   RestoreReconciler(const Catalog& catalog, CatalogWriter& writer, PeerTable& peers,
-                    AttachmentFeed& feed, OrphanTable& orphans, std::string secret,
-                    uint32_t restore_epoch);
+                    AttachmentFeed& feed, OrphanTable& orphans, std::string manager_name,
+                    std::string secret, uint32_t restore_epoch);
 
   /// Starts the host's feed, after reconciling its inventory if the metadata was restored.
   void handle_host_connected(const std::string& host);
@@ -34,6 +34,18 @@ class RestoreReconciler {
  private:
   void plan_reconciliation(const std::string& host, const pb::Inventory& inventory,
                            CatalogChange& change) const;
+  /// Returns the recovered attachments whose disks have another name in the catalog, by their name.
+  NameMap<const pb::Attachment*> list_misnamed_attachments(const std::string& host,
+                                                           const pb::Inventory& inventory) const;
+  /// Renames the disks that had given up the names of those attachments.
+  void plan_name_releases(const std::string& host, const pb::Inventory& inventory,
+                          CatalogChange& change) const;
+  /// Gives the disks of those attachments the names that are free.
+  void plan_name_recovery(const std::string& host, const pb::Inventory& inventory,
+                          CatalogChange& change) const;
+  /// Returns true if `attachment` shows a later state of a migration in the record's attach epoch.
+  bool has_newer_migration(const pb::Attachment& attachment, const std::string& host,
+                           const pb::DiskRecord& disk) const;
   /// Returns the record of a disk that was created after the backup, or nothing.
   std::optional<pb::DiskRecord> recover_disk(const pb::Attachment& attachment) const;
 
@@ -42,6 +54,7 @@ class RestoreReconciler {
   PeerTable& peers_;
   AttachmentFeed& feed_;
   OrphanTable& orphans_;
+  const std::string manager_name_;
   const std::string secret_;
   const uint32_t restore_epoch_;
   std::set<std::string> awaited_hosts_;

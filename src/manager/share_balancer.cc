@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "manager/share_division.h"
+#include "qos/rate_budget.h"
 
 namespace flowdisk {
 namespace {
@@ -16,6 +17,9 @@ constexpr Duration kStepInterval = 50ms;
 constexpr Duration kShareExpiryDelay = 10s;
 /// Lets an unthrottled disk vary its rate without waiting for a new share.
 constexpr double kLimitHeadroom = 1.25;
+/// The share of a disk with a backlog grows by this factor in each report, so an idle share needs
+/// two. A short burst on an idle share thus takes little from a busy disk.
+constexpr double kGrowthFactor = 8;
 /// An idle disk keeps this fraction of an even share of a limit, with which to show new demand.
 constexpr double kIdleShareFraction = 0.05;
 /// A smaller decrease for lower demand is not worth a step.
@@ -23,6 +27,9 @@ constexpr double kShareTolerance = 0.03;
 
 enum Rate : uint8_t { kLimit, kBandwidth, kReservation, kRateCount };
 using Rates = std::array<uint64_t, kRateCount>;
+
+/// A limit of 0 would mean none.
+uint64_t get_min_share(Rate rate) { return rate == kReservation ? 0 : 1; }
 
 Rates decode_rates(const pb::FlowPolicy& policy) {
   const auto decode = [](uint64_t limit) { return limit == 0 ? kUnlimitedShare : limit; };
@@ -39,18 +46,57 @@ pb::FlowPolicy encode_rates(const Rates& rates, uint32_t weight) {
   return policy;
 }
 
+const pb::FlowPolicy& get_recorded_ceiling(const pb::DiskRecord& disk) {
+  return disk.has_share_ceiling() && !disk.is_share_rescaled() ? disk.share_ceiling()
+                                                               : disk.rates();
+}
+
 }  // namespace
 
 struct ShareBalancer::Member {
+  /// Null for a `DepartedShare`.
   const pb::DiskRecord* disk = nullptr;
   /// The share is missing, or was computed for an earlier version of the policy.
   bool is_outdated = false;
   /// No host would acknowledge a change, so the share stays as it is.
   bool is_frozen = false;
+  /// See `pb::DiskRecord::is_share_rescaled`. The share stays as it is until the host confirms it.
+  bool is_rescaled = false;
+  /// Requests wait for the share.
+  bool has_backlog = false;
   Rates current{};
   Rates ceiling{};
   Rates next{};
   std::array<double, kRateCount> demand{};
+
+  bool is_fixed() const { return is_frozen || is_rescaled; }
+  uint64_t get_taken_share(Rate rate) const { return is_rescaled ? current[rate] : ceiling[rate]; }
+
+  /// Gives each outdated share the same part of `totals` that it had before, or less. A host that
+  /// misses the change then keeps the sum within the earlier total.
+  static void rescale_shares(std::span<Member> members, const Rates& totals) {
+    std::array<double, kRateCount> sums{};
+    for (const Member& member : members) {
+      for (const Rate rate : {kLimit, kBandwidth, kReservation}) {
+        sums[rate] += static_cast<double>(member.get_taken_share(rate));
+      }
+    }
+    for (Member& member : members) {
+      if (!member.is_outdated || member.ceiling[kLimit] == 0) {
+        continue;
+      }
+      Rates parts = member.ceiling;
+      for (const Rate rate : {kLimit, kBandwidth, kReservation}) {
+        if (totals[rate] != kUnlimitedShare && sums[rate] > 0) {
+          const auto part =
+              static_cast<uint64_t>(member.get_taken_share(rate) / sums[rate] * totals[rate]);
+          parts[rate] = std::min(parts[rate], std::max(part, get_min_share(rate)));
+        }
+      }
+      member.is_rescaled = parts != member.ceiling;
+      member.current = member.is_rescaled ? parts : member.current;
+    }
+  }
 
   /// Sets `next[rate]` of each member. Skips decreases by less than the fraction `tolerance`.
   static void divide_rate(std::span<Member> members, Rate rate, uint64_t total, double tolerance) {
@@ -58,11 +104,23 @@ struct ShareBalancer::Member {
         rate == kReservation ? 0 : kIdleShareFraction * total / members.size();
     uint64_t available = total;
     std::vector<double> demands;
+    double demand_sum = 0;
+    size_t backlog_count = 0;
     for (const Member& member : members) {
-      if (member.is_frozen) {
-        available -= std::min(available, member.ceiling[rate]);
+      if (member.is_fixed()) {
+        available -= std::min(available, member.get_taken_share(rate));
       } else {
-        demands.push_back(std::max(member.demand[rate], min_demand));
+        demand_sum += demands.emplace_back(std::max(member.demand[rate], min_demand));
+        backlog_count += member.has_backlog ? 1 : 0;
+      }
+    }
+    // What nobody demands goes to the disks that wait.
+    auto demand = demands.begin();
+    for (const Member& member : members) {
+      if (!member.is_fixed()) {
+        *demand++ += member.has_backlog && rate != kReservation
+                         ? std::max(0.0, available - demand_sum) / backlog_count
+                         : 0;
       }
     }
     const std::vector<uint64_t> targets = divide_by_demand(available, demands);
@@ -70,11 +128,9 @@ struct ShareBalancer::Member {
     auto target = targets.begin();
     for (const Member& member : members) {
       const uint64_t current = member.current[rate];
-      // A limit of 0 would mean none.
-      const uint64_t minimum = rate == kReservation ? 0 : 1;
-      const uint64_t ideal = member.is_frozen ? current : std::max(*target++, minimum);
+      const uint64_t ideal = member.is_fixed() ? current : std::max(*target++, get_min_share(rate));
       const bool is_kept = ideal < current && ideal >= (1 - tolerance) * current;
-      shares.push_back({current, member.ceiling[rate], is_kept ? current : ideal});
+      shares.push_back({current, member.get_taken_share(rate), is_kept ? current : ideal});
     }
     const std::vector<uint64_t> next_shares = advance_shares(total, shares);
     for (size_t index = 0; index < members.size(); ++index) {
@@ -87,14 +143,23 @@ ShareBalancer::ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& w
                              const PeerTable& peers, const AttachmentFeed& feed,
                              const FlowTable& flows)
     : loop_(loop), catalog_(catalog), writer_(writer), peers_(peers), feed_(feed), flows_(flows) {
-  catalog.add_observer([this](const pb::DiskRecord* before, const pb::DiskRecord* after) {
-    if (before != nullptr) {
-      share_expiry_times_.erase(before->id());
+  catalog.add_observer(std::bind_front(&ShareBalancer::handle_disk_changed, this));
+}
+
+void ShareBalancer::handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after) {
+  if (before != nullptr) {
+    const auto expiry = share_expiry_times_.extract(before->id());
+    if (catalog_.is_aggregated(*before) && before->host().empty() &&
+        before->policy_revision() != 0 &&
+        (after == nullptr || after->policy_name() != before->policy_name())) {
+      departed_shares_.push_back({before->policy_name(), before->policy_revision(),
+                                  get_recorded_ceiling(*before),
+                                  expiry ? expiry.mapped() : loop_.now() + kLedgerWindow});
     }
-    if (after != nullptr && catalog_.is_aggregated(*after) && !is_round_running_) {
-      timer_.start_no_later_than(loop_.now() + kStepInterval);
-    }
-  });
+  }
+  if (after != nullptr && catalog_.is_aggregated(*after) && !is_round_running_) {
+    timer_.start_no_later_than(loop_.now() + kStepInterval);
+  }
 }
 
 void ShareBalancer::start_round() {
@@ -107,6 +172,9 @@ void ShareBalancer::start_round() {
           next_demand_time_ = loop_.now() + kDemandInterval;
         }
         *next_round_time = next_demand_time_;
+        std::erase_if(departed_shares_, [this](const DepartedShare& share) {
+          return share.expiry_time <= loop_.now();
+        });
         for (const auto& [name, policy] : catalog_.get_policies()) {
           if (policy.is_aggregated() && balance_policy(policy, follows_demand, change)) {
             *next_round_time = loop_.now() + kStepInterval;
@@ -122,7 +190,10 @@ void ShareBalancer::start_round() {
 
 bool ShareBalancer::has_share_expired(const pb::DiskRecord& disk) {
   const auto expiry = share_expiry_times_.emplace(disk.id(), loop_.now() + kShareExpiryDelay).first;
-  return feed_.is_released(disk) || loop_.now() >= expiry->second;
+  if (const std::optional<Duration> lead = feed_.find_released_lead(disk)) {
+    expiry->second = std::min(expiry->second, loop_.now() + *lead);
+  }
+  return loop_.now() >= expiry->second;
 }
 
 ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
@@ -133,14 +204,21 @@ ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
     member.current = decode_rates(disk.rates());
     const bool is_decreasing = disk.has_share_ceiling() && !feed_.is_serving(disk, disk.revision());
     member.ceiling = is_decreasing ? decode_rates(disk.share_ceiling()) : member.current;
+    member.is_rescaled = is_decreasing && disk.is_share_rescaled();
   }
   const FlowActivity* flow = flows_.find_flow(disk.id());
-  if (flow != nullptr && flow->is_active()) {
+  if (flow != nullptr && flow->is_active() && !flow->is_idle) {
     const bool is_limited = flow->throttle == pb::FlowReport::THROTTLE_LIMIT ||
                             flow->throttle == pb::FlowReport::THROTTLE_BANDWIDTH;
+    member.has_backlog = is_limited && flow->pending_units != 0;
+    const auto estimate = [&](double rate, uint64_t pending_amount) {
+      return member.has_backlog && flow->pending_units
+                 ? kGrowthFactor * rate + pending_amount / to_seconds(kDemandInterval)
+                 : estimate_demand(kLimitHeadroom * rate, member.has_backlog);
+    };
     // The hosts divide the reservation by demand. Each disk starts from an even share.
-    member.demand = {estimate_demand(kLimitHeadroom * flow->iops, is_limited),
-                     estimate_demand(kLimitHeadroom * flow->bytes_per_second, is_limited), 0};
+    member.demand = {estimate(flow->iops, flow->pending_units.value_or(0)),
+                     estimate(flow->bytes_per_second, flow->pending_bytes), 0};
   }
   return member;
 }
@@ -163,14 +241,25 @@ bool ShareBalancer::balance_policy(const pb::PolicyRecord& policy, bool follows_
     }
   }
 
+  for (const DepartedShare& share : departed_shares_) {
+    if (share.policy_name == policy.name() && share.policy_revision >= policy.revision()) {
+      const Rates rates = decode_rates(share.ceiling);
+      members.push_back({.is_frozen = true, .current = rates, .ceiling = rates});
+    }
+  }
+
   const bool has_outdated = std::ranges::any_of(members, &Member::is_outdated);
   const double demand_tolerance = follows_demand ? kShareTolerance : 1;
   const Rates totals = decode_rates(policy.rates());
+  Member::rescale_shares(members, totals);
   for (const Rate rate : {kLimit, kBandwidth, kReservation}) {
     Member::divide_rate(members, rate, totals[rate], has_outdated ? 0 : demand_tolerance);
   }
 
   for (Member& member : members) {
+    if (member.disk == nullptr) {
+      continue;
+    }
     member.next[kReservation] = std::min(member.next[kReservation], member.next[kLimit]);
     const bool is_decreasing = member.ceiling != member.current;
     is_unsettled |= is_decreasing && !member.is_frozen;
@@ -184,6 +273,7 @@ bool ShareBalancer::balance_policy(const pb::PolicyRecord& policy, bool follows_
     *record.mutable_rates() = encode_rates(member.next, policy.rates().weight());
     std::ranges::transform(member.ceiling, member.next, member.ceiling.begin(), std::ranges::max);
     record.clear_share_ceiling();
+    record.set_is_share_rescaled(member.is_rescaled);
     if (member.ceiling != member.next) {
       *record.mutable_share_ceiling() = encode_rates(member.ceiling, 0);
     }

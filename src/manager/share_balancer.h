@@ -17,12 +17,21 @@ class ShareBalancer {
 
  private:
   struct Member;
+  /// Of a detached disk that has left its policy before the share expired.
+  struct DepartedShare {
+    std::string policy_name;
+    uint64_t policy_revision = 0;
+    pb::FlowPolicy ceiling;
+    Time expiry_time;
+  };
 
+  void handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after);
   void start_round();
   /// Returns true if another step should follow soon.
   bool balance_policy(const pb::PolicyRecord& policy, bool follows_demand, CatalogChange& change);
   Member describe_member(const pb::DiskRecord& disk, const pb::PolicyRecord& policy) const;
-  /// Returns true once the last host of the detached `disk` can no longer use its share.
+  /// Returns true once the last host of the detached `disk` can no longer use its share, and has
+  /// waited for what it used ahead of the rate.
   bool has_share_expired(const pb::DiskRecord& disk);
 
   EventLoop& loop_;
@@ -34,6 +43,7 @@ class ShareBalancer {
   bool is_round_running_ = false;
   Time next_demand_time_;
   std::map<DiskId, Time> share_expiry_times_;
+  std::vector<DepartedShare> departed_shares_;
   Timer timer_{loop_, [this] { start_round(); }};
 };
 

@@ -4,11 +4,28 @@
 #include "placement/rebuild_space.h"
 
 namespace flowdisk {
-namespace {
 
-constexpr double kNearlyFullFraction = 0.9;
-
-}  // namespace
+std::optional<PoolSize> estimate_pool_size(const PoolMonitor& pool) {
+  const pb::ClusterMap& map = pool.get_map();
+  PoolSize size{.capacity_bytes = std::vector<double>(map.servers_size())};
+  double group_bytes = 0;
+  double group_count = 0;
+  for (ServerId server = 0; server < size.capacity_bytes.size(); ++server) {
+    if (const auto& report = pool.get_server(server).report) {
+      size.capacity_bytes[server] = report->capacity_bytes();
+      if (map.servers(server).is_up()) {
+        const bool is_exact = report->has_complete_group_count();
+        group_bytes += is_exact ? report->complete_group_bytes() : report->used_bytes();
+        group_count += is_exact ? report->complete_group_count() : count_memberships(map, server);
+      }
+    }
+  }
+  if (group_count == 0) {
+    return std::nullopt;
+  }
+  size.data_bytes = 2 * map.groups_size() * group_bytes / group_count;
+  return size;
+}
 
 uint64_t get_free_bytes(const pb::ServerReport& report) {
   // A server of version 1 accepts new data up to its capacity.
@@ -54,13 +71,20 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
         problems.push_back(fmt::format(
             "{}: {} bytes are used, and it {}", name, used_bytes,
             free_bytes == 0 ? "refuses new data" : fmt::format("accepts {} more", free_bytes)));
+        if (report->index_bytes() > kNearlyFullFraction * used_bytes / report->capacity_bytes() *
+                                        report->index_capacity_bytes()) {
+          problems.back() += fmt::format(
+              "; its memory is the limit: the index takes {} bytes of {}, which counts as used "
+              "space",
+              report->index_bytes(), report->index_capacity_bytes());
+        }
       }
     }
   }
   const RebuildSpace space = compute_rebuild_space(survivors, std::move(capacity_bytes));
   const double max_used_bytes = space.max_used_share * active_capacity_bytes;
   status.has_rebuild_space = !space.lacks_servers && needed_bytes <= max_used_bytes;
-  status.is_above_data_limit = needed_bytes >= space.data_limit_share * active_capacity_bytes;
+  status.is_above_data_limit = needed_bytes >= space.data_limit_bytes;
   if (needed_bytes > max_used_bytes && space.max_used_share < 1) {
     problems.push_back(fmt::format(
         "no room to rebuild after the loss of a machine: {} bytes are needed, and {:.0f} would fit",

@@ -17,6 +17,19 @@ struct SpaceStatus {
   bool is_above_data_limit = false;
 };
 
+/// Above this share of the space open to new data, status warns and deleted disks are purged.
+inline constexpr double kNearlyFullFraction = 0.9;
+
+/// What the latest reports say, also about the servers that are down.
+struct PoolSize {
+  /// Both copies of every group.
+  double data_bytes = 0;
+  /// Indexed by server. 0 if unknown.
+  std::vector<double> capacity_bytes;
+};
+
+/// Returns nothing until a server with a complete group has reported.
+std::optional<PoolSize> estimate_pool_size(const PoolMonitor& pool);
 uint64_t get_free_bytes(const pb::ServerReport& report);
 bool is_nearly_full(const pb::ServerReport& report);
 /// Appends to `problems`.

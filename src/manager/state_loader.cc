@@ -20,7 +20,7 @@ MetadataRange make_prefix_range(std::string_view prefix) {
   return {std::string(prefix), std::move(end_key), kPageEntryCount};
 }
 
-std::vector<MetadataRange> list_ranges(const pb::LeaderRecord& leader) {
+std::vector<RangePager> list_ranges(const pb::LeaderRecord& leader) {
   std::vector<MetadataRange> ranges{
       make_prefix_range(kEventPrefix),          make_prefix_range(kDiskPrefix),
       make_prefix_range(kDeletedDiskPrefix),    make_prefix_range(kPolicyPrefix),
@@ -29,7 +29,7 @@ std::vector<MetadataRange> list_ranges(const pb::LeaderRecord& leader) {
   if (leader.restore_epoch() != 0) {
     ranges.insert(ranges.begin(), make_prefix_range(kRevocationPrefix));
   }
-  return ranges;
+  return {ranges.begin(), ranges.end()};
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ StateLoader::StateLoader(EventLoop& loop, MetadataStore& metadata, Leadership& l
 }
 
 void StateLoader::read_page() {
-  metadata_.read(ranges_.back(),
+  metadata_.read(ranges_.back().get_page(),
                  lifetime_.guard([this](const auto& entries) { handle_page(entries); }));
 }
 
@@ -61,9 +61,8 @@ void StateLoader::handle_page(const Result<std::vector<MetadataEntry>>& entries)
       return;
     }
   }
-  if (entries->size() == kPageEntryCount) {
-    ranges_.back().start_key = entries->back().key + '\0';
-  } else {
+  record_count_ += entries->size();
+  if (!ranges_.back().advance_page(*entries, entries->size() == kPageEntryCount)) {
     ranges_.pop_back();
   }
   if (!ranges_.empty()) {
@@ -109,6 +108,7 @@ void StateLoader::restart_after_error(const Error& error) {
   spdlog::error("{}: cannot load the pool: {}", config_.name, error.message);
   ranges_ = list_ranges(leadership_.get_leader());
   state_ = {};
+  record_count_ = 0;
   retry_timer_.start_after(kErrorDelay);
 }
 

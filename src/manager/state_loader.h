@@ -7,6 +7,7 @@
 #include "manager/catalog.h"
 #include "manager/leadership.h"
 #include "manager/manager.h"
+#include "runtime/range_pager.h"
 
 namespace flowdisk {
 
@@ -26,6 +27,9 @@ class StateLoader {
   StateLoader(EventLoop& loop, MetadataStore& metadata, Leadership& leadership,
               const ManagerConfig& config, Callback<void(StoredState)> on_loaded);
 
+  /// Starts again from 0 after an error.
+  size_t get_record_count() const { return record_count_; }
+
  private:
   void read_page();
   void handle_page(const Result<std::vector<MetadataEntry>>& entries);
@@ -38,8 +42,9 @@ class StateLoader {
   const ManagerConfig& config_;
   Callback<void(StoredState)> on_loaded_;
   StoredState state_;
+  size_t record_count_ = 0;
   /// The ranges that remain to be read; the last is read first.
-  std::vector<MetadataRange> ranges_;
+  std::vector<RangePager> ranges_;
   Timer retry_timer_{loop_, [this] { read_page(); }};
   Lifetime lifetime_;
 };

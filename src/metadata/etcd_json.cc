@@ -47,6 +47,25 @@ std::string encode_transaction_request(const MetadataTransaction& transaction) {
                           {"target", "MOD"},
                           {"result", "EQUAL"},
                           {"mod_revision", std::to_string(condition.revision)}});
+    const auto compare_value = [&](std::string_view result, const std::string& value) {
+      conditions.push_back({{"key", absl::Base64Escape(condition.key)},
+                            {"target", "VALUE"},
+                            {"result", result},
+                            {"value", absl::Base64Escape(value)}});
+    };
+    if (condition.value) {
+      compare_value("EQUAL", *condition.value);
+    }
+    if (!condition.value_prefix.empty()) {
+      // etcd compares values as byte strings.
+      compare_value("GREATER", condition.value_prefix);
+      std::string end = condition.value_prefix;
+      end.resize(end.find_last_not_of('\xff') + 1);
+      if (!end.empty()) {
+        end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
+        compare_value("LESS", end);
+      }
+    }
   }
   json operations = json::array();
   for (const auto& mutation : transaction.mutations) {

@@ -7,6 +7,7 @@
 #include "linux/tls_stream.h"
 #include "metadata/etcd_json.h"
 #include "metadata/https_client.h"
+#include "runtime/range_pager.h"
 
 namespace flowdisk {
 namespace {
@@ -36,7 +37,7 @@ struct Call {
 };
 
 struct RangeRead {
-  MetadataRange remaining;
+  RangePager pager;
   /// The revision of the first page, at which the later pages are read.
   int64_t revision = 0;
   std::vector<MetadataEntry> entries;
@@ -54,7 +55,7 @@ class EtcdStore final : public MetadataStore {
 
   void read(MetadataRange range,
             Callback<void(Result<std::vector<MetadataEntry>>)> on_done) override {
-    read_page({.remaining = std::move(range), .on_done = std::move(on_done)});
+    read_page({.pager = RangePager(std::move(range)), .on_done = std::move(on_done)});
   }
 
   void commit(MetadataTransaction transaction, Callback<void(Result<int64_t>)> on_done) override {
@@ -64,7 +65,7 @@ class EtcdStore final : public MetadataStore {
 
  private:
   void read_page(RangeRead state) {
-    MetadataRange range = state.remaining;
+    MetadataRange range = state.pager.get_page();
     range.limit = range.limit == 0 ? kPageEntryCount
                                    : std::min(kPageEntryCount, range.limit - state.entries.size());
     std::string body = encode_range_request(range, state.revision);
@@ -79,12 +80,12 @@ class EtcdStore final : public MetadataStore {
       state.on_done(std::unexpected(std::move(page.error())));
       return;
     }
+    const bool has_next_page = state.pager.advance_page(page->entries, page->has_more);
     std::ranges::move(page->entries, std::back_inserter(state.entries));
-    if (!page->has_more || page->entries.empty() || state.entries.size() == state.remaining.limit) {
+    if (!has_next_page || state.entries.size() == state.pager.get_page().limit) {
       state.on_done(std::move(state.entries));
       return;
     }
-    state.remaining.start_key = state.entries.back().key + '\0';
     if (state.revision == 0) {
       state.revision = page->revision;
     }

@@ -5,6 +5,9 @@
 
 #include <array>
 #include <future>
+#include <list>
+
+#include "linux/name_cache.h"
 
 namespace flowdisk {
 namespace {
@@ -25,6 +28,21 @@ int64_t read_server_expiry(CURL* handle) {
   return read_expiry(*SSL_get0_peer_certificate(static_cast<SSL*>(session->internals)));
 }
 
+/// Returns "host:port", or an empty string if `url` is malformed or has an IPv6 address.
+std::string parse_url_address(const std::string& url) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* host = nullptr;
+  char* port = nullptr;
+  curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
+  curl_url_get(parsed.get(), CURLUPART_HOST, &host, 0);
+  curl_url_get(parsed.get(), CURLUPART_PORT, &port, CURLU_DEFAULT_PORT);
+  std::string address =
+      host != nullptr && port != nullptr && host[0] != '[' ? fmt::format("{}:{}", host, port) : "";
+  curl_free(host);
+  curl_free(port);
+  return address;
+}
+
 }  // namespace
 
 struct HttpsClient::Transfer {
@@ -42,11 +60,13 @@ struct HttpsClient::Transfer {
   CURL* handle = nullptr;
   HttpsRequest request;
   HttpsResponse response;
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> resolve_entries{nullptr,
+                                                                              curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error{};
 };
 
 HttpsClient::HttpsClient(TlsFiles tls, const std::vector<std::string>& headers)
-    : tls_(std::move(tls)) {
+    : credentials_(std::move(tls)) {
   curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_ = curl_multi_init();
   FLOWDISK_CHECK(multi_ != nullptr);
@@ -94,6 +114,7 @@ HttpsResponse HttpsClient::send_and_wait(HttpsRequest request) {
 }
 
 void HttpsClient::run() {
+  std::list<std::pair<HttpsRequest, std::chrono::steady_clock::time_point>> waiting_requests;
   while (true) {
     std::vector<HttpsRequest> requests;
     {
@@ -103,25 +124,61 @@ void HttpsClient::run() {
       }
       requests.swap(new_requests_);
     }
+    const auto now = std::chrono::steady_clock::now();
     for (HttpsRequest& request : requests) {
-      start_transfer(std::move(request));
+      waiting_requests.emplace_back(std::move(request), now);
     }
+    waiting_requests.remove_if(
+        [&](auto& waiting) { return try_start_transfer(waiting.first, now - waiting.second); });
     int count = 0;
     curl_multi_perform(multi_, &count);
     while (const CURLMsg* message = curl_multi_info_read(multi_, &count)) {
       finish_transfer(message->easy_handle, message->data.result);
     }
-    curl_multi_poll(multi_, nullptr, 0, kIdlePollMilliseconds, nullptr);
+    curl_multi_poll(multi_, nullptr, 0,
+                    waiting_requests.empty() ? kIdlePollMilliseconds : kNamePollInterval / 1ms,
+                    nullptr);
   }
 }
 
-void HttpsClient::start_transfer(HttpsRequest request) {
+bool HttpsClient::try_start_transfer(HttpsRequest& request, Duration wait_time) {
+  const std::string address = parse_url_address(request.url);
+  if (address.empty()) {
+    start_transfer(std::move(request), "");
+    return true;
+  }
+  const auto answer = find_cached_addresses(address);
+  if (!answer && wait_time < request.timeout) {
+    return false;
+  }
+  if (!answer) {
+    request.on_done(
+        {.body = fmt::format("the lookup of '{}' timed out", address), .has_timed_out = true});
+  } else if (!*answer) {
+    request.on_done({.body = answer->error().message});
+  } else {
+    std::string entry = address;
+    for (const SocketAddress& resolved : **answer) {
+      const std::string text = format_address(resolved);
+      entry += (entry == address ? ":" : ",") + text.substr(0, text.rfind(':'));
+    }
+    request.timeout = std::max<Duration>(request.timeout - wait_time, 1ms);
+    start_transfer(std::move(request), entry);
+  }
+  return true;
+}
+
+void HttpsClient::start_transfer(HttpsRequest request, const std::string& resolve_entry) {
   CURL* handle = curl_easy_init();
   FLOWDISK_CHECK(handle != nullptr);
   Transfer& transfer = *(transfers_[handle] = std::make_unique<Transfer>());
   transfer.handle = handle;
   transfer.request = std::move(request);
   curl_easy_setopt(handle, CURLOPT_URL, transfer.request.url.c_str());
+  if (!resolve_entry.empty()) {
+    transfer.resolve_entries.reset(curl_slist_append(nullptr, resolve_entry.c_str()));
+    curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer.resolve_entries.get());
+  }
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   // With HTTP/2, a timeout would leave the unresponsive connection in use.
@@ -132,10 +189,7 @@ void HttpsClient::start_transfer(HttpsRequest request) {
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, long{transfer.request.connect_timeout / 1ms});
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, long{transfer.request.timeout / 1ms});
   curl_easy_setopt(handle, CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
-  curl_easy_setopt(handle, CURLOPT_CAINFO, tls_.ca_file.c_str());
-  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
-  curl_easy_setopt(handle, CURLOPT_SSLCERT, tls_.certificate_file.c_str());
-  curl_easy_setopt(handle, CURLOPT_SSLKEY, tls_.key_file.c_str());
+  set_credentials(handle);
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error.data());
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_body);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer.response);
@@ -147,6 +201,26 @@ void HttpsClient::start_transfer(HttpsRequest request) {
     curl_easy_setopt(handle, CURLOPT_SSL_SESSIONID_CACHE, 0L);
   }
   curl_multi_add_handle(multi_, handle);
+}
+
+void HttpsClient::set_credentials(CURL* handle) {
+  if (const Time now = std::chrono::steady_clock::now(); now >= next_reload_time_) {
+    next_reload_time_ = now + kCertificateReadInterval;
+    credentials_.reload_certificate();
+  }
+  const auto set_file = [handle](CURLoption path_option, const std::string& path,
+                                 CURLoption blob_option, const std::string& text) {
+    // For a file that was unusable at the start, libcurl names the path and the cause.
+    curl_easy_setopt(handle, path_option, text.empty() ? path.c_str() : nullptr);
+    curl_blob blob{const_cast<char*>(text.data()), text.size(), CURL_BLOB_COPY};
+    curl_easy_setopt(handle, blob_option, text.empty() ? nullptr : &blob);
+  };
+  const TlsFiles& paths = credentials_.get_paths();
+  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+  set_file(CURLOPT_CAINFO, paths.ca_file, CURLOPT_CAINFO_BLOB, credentials_.get_authority().text);
+  set_file(CURLOPT_SSLCERT, paths.certificate_file, CURLOPT_SSLCERT_BLOB,
+           credentials_.get_certificate().text);
+  set_file(CURLOPT_SSLKEY, paths.key_file, CURLOPT_SSLKEY_BLOB, credentials_.get_key_text());
 }
 
 void HttpsClient::finish_transfer(CURL* handle, CURLcode result) {

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "linux/credentials.h"
+#include "linux/certificate_files.h"
 
 namespace flowdisk {
 
@@ -56,10 +56,15 @@ class HttpsClient {
   struct Transfer;
 
   void run();
-  void start_transfer(HttpsRequest request);
+  /// Takes `request` unless it has to wait for the first lookup of its host name.
+  bool try_start_transfer(HttpsRequest& request, Duration wait_time);
+  /// `resolve_entry` is empty, or an element of `CURLOPT_RESOLVE`.
+  void start_transfer(HttpsRequest request, const std::string& resolve_entry);
+  void set_credentials(CURL* handle);
   void finish_transfer(CURL* handle, CURLcode result);
 
-  const TlsFiles tls_;
+  CertificateFiles credentials_;
+  Time next_reload_time_;
   CURLM* multi_ = nullptr;
   curl_slist* headers_ = nullptr;
   std::map<CURL*, std::unique_ptr<Transfer>> transfers_;

@@ -14,6 +14,8 @@ constexpr uint64_t kMaxSkippedPayloadBytes = 2 * kMaxRequestBytes;
 constexpr uint64_t kBlockStatusMemoryBytes = 1 * kMiB;
 /// No event announces a stall, or memory that another export has released.
 constexpr Duration kMemoryCheckInterval = 100ms;
+/// The allocation of a queued buffer, and its entry in the connection's queue.
+constexpr uint64_t kQueuedPieceBytes = 256;
 constexpr uint64_t kMinStatusSpanBytes = 1 * kMiB;
 constexpr uint64_t kStatusSpanGrowthFactor = 8;
 
@@ -51,7 +53,7 @@ Operation get_operation(Command command) {
 }  // namespace
 
 Client::Client(std::unique_ptr<Connection> connection, ExportContext& context)
-    : frontend::Client(context.registry),
+    : frontend::Client(context.loop, context.registry),
       context_(context),
       connection_(std::move(connection)),
       handshake_(std::make_unique<Handshake>(*connection_, context.description)),
@@ -59,40 +61,66 @@ Client::Client(std::unique_ptr<Connection> connection, ExportContext& context)
   connection_->set_handler(*this);
 }
 
-void Client::send_success(const frontend::Request& request, std::span<Buffer> data) {
+void Client::deliver_success(const frontend::Request& request, std::span<Buffer> data) {
   if (connection_) {
-    connection_->send(encode_success_reply(request, features_).get_bytes());
+    send_piece(encode_success_reply(request, features_).get_bytes());
     for (Buffer& piece : data) {
-      connection_->send(std::move(piece));
+      send_piece(std::move(piece));
     }
   }
   release_request(request);
 }
 
-void Client::send_block_status(const frontend::Request& request,
-                               std::span<const ByteRange> allocated_ranges) {
+void Client::deliver_block_status(const frontend::Request& request,
+                                  std::span<const ByteRange> allocated_ranges) {
   const std::vector<Extent> extents = list_extents(request, allocated_ranges);
   status_span_bytes_ =
       std::max(kMinStatusSpanBytes, kStatusSpanGrowthFactor * extents.front().length);
   if (connection_) {
-    connection_->send(encode_block_status_reply(request.tag, extents).get_bytes());
+    send_piece(encode_block_status_reply(request.tag, extents).get_bytes());
   }
   release_request(request);
 }
 
-void Client::send_error(const frontend::Request& request, const Error& error) {
+void Client::deliver_error(const frontend::Request& request, const Error& error) {
   if (connection_) {
-    connection_->send(
-        encode_error_reply(request.tag, {get_errno(error.code), error.message}, features_)
-            .get_bytes());
+    send_piece(encode_error_reply(request.tag, {get_errno(error.code), error.message}, features_)
+                   .get_bytes());
   }
   release_request(request);
+}
+
+void Client::send_piece(ByteSpan bytes) {
+  sent_bytes_ += bytes.size();
+  connection_->send(bytes);
+}
+
+void Client::send_piece(Buffer buffer) {
+  queued_buffer_ends_.push_back(sent_bytes_ += buffer.size());
+  connection_->send(std::move(buffer));
+}
+
+uint64_t Client::count_reply_bytes() {
+  const uint64_t queued_bytes = connection_ ? connection_->get_queued_bytes() : 0;
+  while (!queued_buffer_ends_.empty() &&
+         queued_buffer_ends_.front() + queued_bytes <= sent_bytes_) {
+    queued_buffer_ends_.pop_front();
+  }
+  return queued_bytes + queued_buffer_ends_.size() * kQueuedPieceBytes;
 }
 
 bool Client::is_stalled() const {
   return connection_ && memory_.needs_parent(0) &&
          (state_ == State::kPayload || connection_->get_queued_bytes() > 0) &&
          context_.loop.now() >= progress_time_ + kStallTimeout;
+}
+
+void Client::recall_replies() {
+  if (connection_ && connection_->get_queued_bytes() > 0) {
+    close_with_error({ErrorCode::kUnavailable,
+                      "its unread replies leave too little of the disk's limit for a request of "
+                      "another connection"});
+  }
 }
 
 void Client::close_with_error(const Error& error) {
@@ -200,7 +228,7 @@ bool Client::admit_request() {
                                   ? 0
                                   : count_memory_bytes(get_operation(incoming_header_.command),
                                                        incoming_header_.range.length);
-  memory_.set_usage(request_bytes_ + connection_->get_queued_bytes());
+  memory_.set_usage(request_bytes_ + count_reply_bytes());
   is_waiting_for_memory_ = false;
   if (request_count_ == frontend::kMaxConnectionRequestCount ||
       !memory_.is_within_maximum(byte_count) || !check_memory(byte_count)) {
@@ -244,7 +272,7 @@ void Client::submit_request() {
     record_local_reply();
   }
   if (incoming_error_) {
-    connection_->send(encode_error_reply(header.cookie, *incoming_error_, features_).get_bytes());
+    send_piece(encode_error_reply(header.cookie, *incoming_error_, features_).get_bytes());
     return;
   }
   ++request_count_;
@@ -255,7 +283,7 @@ void Client::submit_request() {
                             .range = header.range,
                             .data = std::exchange(incoming_data_, {})};
   if (header.command == Command::kFlush) {
-    send_success(request, {});
+    deliver_success(request, {});
     return;
   }
   if ((header.flags & kCommandRequestOne) != 0) {
@@ -281,7 +309,7 @@ void Client::release_request(const frontend::Request& request) {
 }
 
 void Client::update_memory_usage() {
-  memory_.set_usage(request_bytes_ + (connection_ ? connection_->get_queued_bytes() : 0));
+  memory_.set_usage(request_bytes_ + count_reply_bytes());
   if (state_ == State::kAdmission || state_ == State::kDisconnecting || is_finished() ||
       context_.has_memory_waiter) {
     context_.service_timer.start_soon();
@@ -293,12 +321,14 @@ void Client::close() {
     return;
   }
   record_close();
+  memory_.clear_guarantee();
   handshake_.reset();
   connection_.reset();
   end_starvation();
   request_bytes_ -= std::exchange(incoming_data_, {}).size();
-  // Requests that precede NBD_CMD_DISC must still be carried out.
-  if (state_ != State::kDisconnecting) {
+  // Writes that precede NBD_CMD_DISC must still be carried out. Only one connection has any, which
+  // bounds the requests of closed connections.
+  if (state_ != State::kDisconnecting || !is_writer()) {
     discard_requests();
   }
   update_memory_usage();

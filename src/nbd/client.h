@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -35,20 +36,24 @@ class Client final : public frontend::Client, private ConnectionHandler {
  public:
   Client(std::unique_ptr<Connection> connection, ExportContext& context);
 
+  const std::string& get_process() const { return process_; }
   bool is_negotiating() const { return handshake_ != nullptr; }
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return connection_ == nullptr && request_count_ == 0; }
-  bool has_unread_replies() const { return connection_ && connection_->has_undelivered_bytes(); }
+  bool has_unread_replies() const override {
+    return connection_ && connection_->has_undelivered_bytes();
+  }
+  void recall_replies() override;
   void set_traffic_class(TrafficClass traffic_class) {
     if (connection_) {
       connection_->set_traffic_class(traffic_class);
     }
   }
 
-  void send_success(const frontend::Request& request, std::span<Buffer> data) override;
-  void send_block_status(const frontend::Request& request,
-                         std::span<const ByteRange> allocated_ranges) override;
-  void send_error(const frontend::Request& request, const Error& error) override;
+  void deliver_success(const frontend::Request& request, std::span<Buffer> data) override;
+  void deliver_block_status(const frontend::Request& request,
+                            std::span<const ByteRange> allocated_ranges) override;
+  void deliver_error(const frontend::Request& request, const Error& error) override;
 
   /// Returns true if the next request waits for the export's memory.
   bool is_waiting_for_memory() const { return connection_ && is_waiting_for_memory_; }
@@ -69,6 +74,11 @@ class Client final : public frontend::Client, private ConnectionHandler {
   void handle_drained() override;
   void handle_closed(const Error& error) override;
 
+  void send_piece(ByteSpan bytes);
+  void send_piece(Buffer buffer);
+  /// Returns the memory of the replies that are not in the socket yet.
+  uint64_t count_reply_bytes();
+
   /// Consumes `bytes` until they end or a request must wait.
   void consume(ByteSpan& bytes);
   Result<> consume_handshake(ByteSpan& bytes);
@@ -85,6 +95,7 @@ class Client final : public frontend::Client, private ConnectionHandler {
   ExportContext& context_;
   /// Null after the close.
   std::unique_ptr<Connection> connection_;
+  const std::string process_ = connection_->get_peer().name;
   /// Null after the handshake.
   std::unique_ptr<Handshake> handshake_;
   NegotiatedFeatures features_;
@@ -105,6 +116,9 @@ class Client final : public frontend::Client, private ConnectionHandler {
   /// Memory of those requests and of the incoming one.
   uint64_t request_bytes_ = 0;
   frontend::MemoryBudget memory_;
+  /// Of all replies, and its value after each buffer that may still be queued.
+  uint64_t sent_bytes_ = 0;
+  std::deque<uint64_t> queued_buffer_ends_;
   bool is_waiting_for_memory_ = false;
   /// Of the latest admission or reply.
   Time progress_time_;

@@ -31,11 +31,12 @@ Result<> Export::listen(Network& network, const std::string& socket_path) {
 }
 
 void Export::add_connection(std::unique_ptr<Connection> connection) {
-  if (clients_.size() == kMaxExportConnectionCount) {
+  if (!context_.registry.get_backend().is_accepting_connections()) {
+    return;
+  }
+  if (std::ranges::count_if(clients_, &Client::is_open) == kMaxExportConnectionCount) {
     // Connections that never finish the handshake must not lock out a reconnecting VM.
-    const auto evicted = std::ranges::find_if(clients_, [](const auto& client) {
-      return client->is_negotiating() || client->is_finished();
-    });
+    const auto evicted = std::ranges::find_if(clients_, &Client::is_negotiating);
     if (evicted == clients_.end()) {
       spdlog::warn("disk {}: refusing an NBD connection: the connection count is at its limit {}",
                    context_.description.name, kMaxExportConnectionCount);
@@ -55,8 +56,14 @@ void Export::set_traffic_class(TrafficClass traffic_class) {
   }
 }
 
-bool Export::has_unread_replies() const {
-  return std::ranges::any_of(clients_, &Client::has_unread_replies);
+std::set<std::string> Export::list_processes(bool includes_closed) const {
+  std::set<std::string> processes;
+  for (const auto& client : clients_) {
+    if ((includes_closed || client->is_open()) && !client->get_process().empty()) {
+      processes.insert(client->get_process());
+    }
+  }
+  return processes;
 }
 
 void Export::close_stalled_clients() {

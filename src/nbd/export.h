@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace flowdisk::nbd {
 
-/// Includes closed connections whose requests are still in progress.
+/// Of open connections.
 inline constexpr size_t kMaxExportConnectionCount = 32;
 
 /// The destructor closes every connection and invalidates the requests that the backend holds.
@@ -27,7 +28,8 @@ class Export {
   /// Applies to the open connections and to later ones.
   void set_traffic_class(TrafficClass traffic_class);
   size_t get_connection_count() const { return clients_.size(); }
-  bool has_unread_replies() const;
+  /// Returns the peers that are known. `includes_closed` adds those that have just closed.
+  std::set<std::string> list_processes(bool includes_closed) const;
 
  private:
   void service_clients();

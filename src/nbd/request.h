@@ -41,7 +41,7 @@ struct Extent {
 };
 
 /// Returns the alternating extents of a non-empty prefix of `request.range`. `allocated_ranges` are
-/// ascending and disjoint.
+/// ascending by offset, and may overlap.
 std::vector<Extent> list_extents(const frontend::Request& request,
                                  std::span<const ByteRange> allocated_ranges);
 Encoder encode_block_status_reply(uint64_t cookie, std::span<const Extent> extents);

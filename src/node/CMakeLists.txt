@@ -1,3 +1,3 @@
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET libsystemd)
 flowdisk_add_library(node flowdisk_api flowdisk_config flowdisk_coordinator flowdisk_host
-                     flowdisk_manager flowdisk_metadata flowdisk_server PkgConfig::systemd)
+                     flowdisk_libvirt flowdisk_manager flowdisk_metadata flowdisk_server PkgConfig::systemd)

@@ -52,7 +52,7 @@ std::vector<TokenBallot> collect_ballots(EtcdPeers& peers) {
 }  // namespace
 
 EtcdAdmission create_or_join_cluster(const NodeConfig& config) {
-  const EtcdMembers members = config.cluster.list_nodes(NodeRole::kEtcd);
+  const EtcdMembers members = list_configured_members(config);
   EtcdPeers peers(config);
   TokenBallot own{generate_cluster_token()};
   if (peers.get_nodes().empty()) {

@@ -13,38 +13,39 @@
 #include "config/failure.h"
 #include "config/generator.h"
 #include "node/etcd_admission.h"
+#include "node/etcd_revocations.h"
 
 namespace flowdisk {
 namespace {
-
-Path get_data_directory(const NodeConfig& config) { return config.self.state_directory / "etcd"; }
 
 Path get_bootstrap_marker(const NodeConfig& config) {
   return config.self.state_directory / "bootstrap";
 }
 
 bool has_data(const NodeConfig& config) {
-  return std::filesystem::exists(get_data_directory(config) / "member/wal");
+  return std::filesystem::exists(get_etcd_data_directory(config) / "member/wal");
 }
 
 /// Returns the value of --initial-cluster.
-std::string format_members(const EtcdMembers& members) {
+std::string format_members(const NodeEntry& self, const EtcdMembers& members) {
   std::vector<std::string> entries;
   entries.reserve(members.size());
-  for (const NodeEntry* member : members) {
-    entries.push_back(member->name + "=" + member->get_peer_endpoint().to_url());
+  for (const EtcdMember& member : members) {
+    const bool is_self = member.peer_url == self.get_peer_endpoint().to_url();
+    entries.push_back((is_self ? self.name : member.get_display_name()) + "=" + member.peer_url);
   }
   return fmt::format("{}", fmt::join(entries, ","));
 }
 
 EtcdAdmission obtain_admission(const NodeConfig& config) {
-  const EtcdMembers members = config.cluster.list_nodes(NodeRole::kEtcd);
+  const EtcdMembers members = list_configured_members(config);
   if (has_data(config)) {
+    std::filesystem::remove(get_etcd_join_marker(config));
     if (const NodeEntry* peer = EtcdPeers(config).find_peer_without_start_record()) {
       spdlog::error(
           "{} has no record of this member's start. If etcd was bootstrapped while this member was "
           "off, the others refuse it: stop it, erase '{}' and start it again",
-          peer->name, config.self.state_directory.string());
+          peer->name, get_etcd_data_directory(config).string());
     }
     return {members};
   }
@@ -55,7 +56,7 @@ EtcdAdmission obtain_admission(const NodeConfig& config) {
   const std::string problem = fmt::format(
       "'{}' has no data; for a new cluster, run 'flowdisk etcd bootstrap --config FILE' before the "
       "start",
-      get_data_directory(config).string());
+      get_etcd_data_directory(config).string());
   if (members.size() == 1) {
     throw Failure("{}", problem);
   }
@@ -66,7 +67,7 @@ EtcdAdmission obtain_admission(const NodeConfig& config) {
 /// Returns true if the program "etcd" has the version 3.6 or later. Version 3.6 dropped the prefix
 /// "experimental-" from its options, and 3.7 refuses it.
 bool has_stable_options() {
-  // NOLINTNEXTLINE(cert-env33-c): the command is a constant.
+  // NOLINTNEXTLINE(bugprone-command-processor): the command is a constant.
   const std::unique_ptr<FILE, decltype(&pclose)> output(popen("etcd --version 2>/dev/null", "re"),
                                                         pclose);
   std::array<char, 64> line{};
@@ -76,21 +77,24 @@ bool has_stable_options() {
     return parts.size() > 2 && absl::SimpleAtoi(parts[1], &version.first) &&
            absl::SimpleAtoi(parts[2], &version.second) && version >= std::pair(3, 6);
   }
-  return false;
+  throw Failure("cannot execute 'etcd' (Debian package etcd-server): 'etcd --version' failed");
 }
 
-std::vector<std::string> list_options(const NodeConfig& config) {
+std::vector<std::string> list_options(const NodeConfig& config,
+                                      const std::optional<Path>& revocations) {
   const CredentialPaths credentials(config.directory);
   const Endpoint& client = config.self.endpoints.front();
   const Endpoint& peer = config.self.get_peer_endpoint();
   std::vector<std::string> options{
       "--name=" + config.self.name,
-      "--data-dir=" + get_data_directory(config).string(),
+      "--data-dir=" + get_etcd_data_directory(config).string(),
       "--listen-client-urls=https://" + client.get_listen_address(),
       "--advertise-client-urls=" + client.to_url(),
       "--listen-peer-urls=https://" + peer.get_listen_address(),
       "--initial-advertise-peer-urls=" + peer.to_url(),
       "--pre-vote",
+      // etcd's check refuses an addition while any member is down, even with a quorum to spare.
+      "--strict-reconfig-check=false",
       "--auto-compaction-mode=revision",
       "--auto-compaction-retention=1000",
       "--quota-backend-bytes=8589934592",
@@ -111,10 +115,9 @@ std::vector<std::string> list_options(const NodeConfig& config) {
     options.push_back(prefix + "cert-file=" + credentials.etcd_certificate.string());
     options.push_back(prefix + "key-file=" + credentials.key.string());
   }
-  // Release 0.1.0 generated no list, and etcd refuses every connection if the file is missing.
-  if (std::filesystem::exists(credentials.etcd_revocations)) {
-    options.push_back("--client-crl-file=" + credentials.etcd_revocations.string());
-    options.push_back("--peer-crl-file=" + credentials.etcd_revocations.string());
+  if (revocations) {
+    options.push_back("--client-crl-file=" + revocations->string());
+    options.push_back("--peer-crl-file=" + revocations->string());
   }
   return options;
 }
@@ -124,7 +127,7 @@ std::vector<std::string> list_options(const NodeConfig& config) {
 void allow_etcd_bootstrap(const NodeConfig& config, std::string_view token) {
   if (has_data(config)) {
     throw Failure("'{}' already holds the data of an etcd cluster",
-                  get_data_directory(config).string());
+                  get_etcd_data_directory(config).string());
   }
   create_directory_tree(config.self.state_directory);
   write_private_file(get_bootstrap_marker(config), token);
@@ -134,10 +137,11 @@ void execute_etcd_member(const NodeConfig& config) {
   create_directory_tree(config.self.state_directory);
   // A member that waited for a quorum would block the start of the others, and of libvirt.
   sd_notify(/*unset_environment=*/1, "READY=1");
+  // Fails without the program, before this member becomes a voter.
+  std::vector<std::string> options = list_options(config, start_etcd_revocation_follower(config));
   const auto [members, token] = obtain_admission(config);
   const bool had_marker = std::filesystem::remove(get_bootstrap_marker(config));
-  std::vector<std::string> options = list_options(config);
-  options.push_back("--initial-cluster=" + format_members(members));
+  options.push_back("--initial-cluster=" + format_members(config.self, members));
   options.push_back(fmt::format("--initial-cluster-state={}", token.empty() ? "existing" : "new"));
   if (!token.empty()) {
     options.push_back("--initial-cluster-token=" + token);

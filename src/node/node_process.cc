@@ -8,6 +8,8 @@
 
 #include <csignal>
 #include <ctime>
+#include <fstream>
+#include <future>
 #include <set>
 
 #include "api/api_server.h"
@@ -16,10 +18,13 @@
 #include "coordinator/coordinator.h"
 #include "host/export_list_server.h"
 #include "host/host_agent.h"
+#include "libvirt/link_directory.h"
 #include "linux/file_allocation.h"
 #include "linux/file_storage.h"
 #include "linux/heap_trimmer.h"
+#include "linux/memory_limit.h"
 #include "linux/path_fault_network.h"
+#include "linux/peer_process.h"
 #include "linux/socket_network.h"
 #include "linux/state_file.h"
 #include "manager/manager.h"
@@ -28,8 +33,11 @@
 #include "node/etcd_member.h"
 #include "node/injected_faults.h"
 #include "node/node_prober.h"
+#include "node/orphaned_guests.h"
 #include "node/revocation_keeper.h"
+#include "node/socket_guard.h"
 #include "server/storage_server.h"
+#include "store/format.h"
 
 namespace flowdisk {
 namespace {
@@ -51,6 +59,14 @@ std::string generate_secret() {
   return secret;
 }
 
+/// Returns the first 60 bits of the kernel's random boot id, or 0. Containers share it.
+uint64_t read_boot_id() {
+  std::string text;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+  std::erase(text, '-');
+  return std::strtoull(text.substr(0, 15).c_str(), nullptr, 16);
+}
+
 std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role) {
   std::vector<std::string> names;
   for (const NodeEntry* node : cluster.list_nodes(role)) {
@@ -59,10 +75,21 @@ std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role)
   return names;
 }
 
+/// Returns null for a role without guests.
+std::unique_ptr<SocketHolder> start_socket_holder(const NodeEntry& node) {
+  if (node.role != NodeRole::kHost) {
+    return nullptr;
+  }
+  return get_or_throw(SocketHolder::start_process([&node](SocketInbox& inbox) {
+    serve_orphaned_guests(inbox, node.socket_directory.native());
+  }));
+}
+
 class NodeProcess {
  public:
   explicit NodeProcess(const NodeConfig& config)
-      : config_(config),
+      : socket_holder_(start_socket_holder(config.self)),
+        config_(config),
         cluster_(config.cluster),
         self_(config.self),
         credentials_(config.directory) {
@@ -77,17 +104,18 @@ class NodeProcess {
     revocations_.emplace(*loop_, config,
                          self_.role == NodeRole::kHost ? nullptr : connect_metadata(),
                          [this](const Error& error) { stop_with_error(error); });
-    std::vector<std::string> etcd_certificates;
+    std::vector<TlsFiles> etcd_files;
     if (self_.role != NodeRole::kHost) {
-      etcd_certificates = {credentials_.etcd_certificate, credentials_.etcd_authority};
+      etcd_files = {credentials_.get_etcd_files()};
     }
-    certificate_.emplace(*loop_, credentials_.get_cluster_files(), std::move(etcd_certificates));
+    certificate_.emplace(*loop_, credentials_.get_cluster_files(), etcd_files);
     NetworkConfig network_config{.tls = credentials_.get_cluster_files(),
                                  .certificate = &*certificate_,
                                  .revocations = revocations_->get_list(),
                                  .is_data_encrypted = !cluster_.is_data_plaintext,
                                  .priority_dscp = cluster_.priority_dscp,
-                                 .unix_socket_mode = self_.has_group_access ? 0660U : 0600U};
+                                 .unix_socket_mode = self_.has_group_access ? 0660U : 0600U,
+                                 .socket_holder = socket_holder_.get()};
     if (self_.io_thread_count) {
       network_config.io_thread_count = *self_.io_thread_count;
     } else if (self_.role == NodeRole::kManager) {
@@ -97,53 +125,114 @@ class NodeProcess {
     if (self_.role == NodeRole::kHost) {
       network_config.offload_threshold = kHostOffloadThreshold;
     }
+    if (self_.has_group_access) {
+      socket_guard_.emplace(geteuid(), self_.socket_directory);
+      socket_guard_timer_.emplace(*loop_, [this] { check_unix_clients(); }).start_soon();
+      network_config.admit_unix_client = std::bind_front(&NodeProcess::admit_unix_client, this);
+    }
     network_ = get_or_throw(create_socket_network(*loop_, network_config));
+  }
+
+  /// Returns the size of the device's prefix in which `store`, which has no limits yet, takes
+  /// overwrites and trims.
+  static uint64_t compute_needed_bytes(const BlockStore& store, uint64_t device_bytes) {
+    // Twice the segments that do not count as capacity.
+    constexpr uint64_t kReserveSegmentCount = 16;
+    return static_cast<uint64_t>(store.get_space_usage().get_used_share() * device_bytes) +
+           kReserveSegmentCount * store::choose_geometry(device_bytes).segment_bytes;
+  }
+
+  /// Returns `StoreLimits::writable_bytes` and `ServerConfig::device_warning`.
+  std::pair<uint64_t, std::string> allocate_device(uint64_t device_bytes,
+                                                   uint64_t needed_bytes = 0) const {
+    const std::optional<uint64_t> prefix_bytes =
+        get_or_throw(find_writable_prefix(self_.device, needed_bytes));
+    // The servers of a test cluster share one file system, which their files may exceed.
+    if (cluster_.is_test_cluster) {
+      return {prefix_bytes.value_or(device_bytes), ""};
+    }
+    std::string warning;
+    if (const Result<> allocated = allocate_file(self_.device, prefix_bytes); !allocated) {
+      warning = allocated.error().message + "; the server stops if the file system becomes full";
+    } else if (prefix_bytes) {
+      warning = fmt::format(
+          "the file system of '{}' has room for only {} of its {} bytes, and the server uses no "
+          "more; free space and restart it",
+          self_.device.string(), *prefix_bytes, device_bytes);
+    }
+    if (!warning.empty()) {
+      spdlog::warn("{}", warning);
+    }
+    return {prefix_bytes.value_or(device_bytes), warning};
+  }
+
+  uint32_t count_local_servers() const {
+    return std::ranges::count_if(
+        cluster_.list_nodes(NodeRole::kServer), [&](const NodeEntry* node) {
+          return node->endpoints.front().host == self_.endpoints.front().host;
+        });
   }
 
   void run_server() {
     create_directory_tree(self_.device.parent_path());
     const auto storage =
         get_or_throw(open_file_storage(*loop_, self_.device, self_.device_size.value_or(0)));
-    // The servers of a test cluster share one file system, which their files may exceed.
-    const Result<> allocated = cluster_.is_test_cluster ? Result<>() : allocate_file(self_.device);
-    std::string device_warning;
-    if (!allocated) {
-      device_warning =
-          allocated.error().message + "; the server stops if the file system becomes full";
-      spdlog::warn("{}", device_warning);
-    }
+    const uint64_t device_bytes = storage->get_size();
+    auto [writable_bytes, device_warning] = allocate_device(device_bytes);
     const auto metadata = connect_metadata();
     // Two host names with one port share the wildcard address.
     std::set<std::string> addresses;
     for (const Endpoint& endpoint : self_.endpoints) {
       addresses.insert(endpoint.get_listen_address());
     }
-    const auto server =
-        start_storage_server(*loop_, *network_, *storage, *metadata,
-                             {.name = self_.name,
-                              .listen_addresses = {addresses.begin(), addresses.end()},
-                              .managers = cluster_.list_addresses(NodeRole::kManager),
-                              .device_model = self_.device_model,
-                              .scrub_period = cluster_.scrub_period,
-                              .read_lease = cluster_.read_lease,
-                              .device_warning = device_warning,
-                              .has_rebuild_reserve = cluster_.has_rebuild_reserve,
-                              .get_busy_time = [this] { return loop_->get_busy_time(); },
-                              .get_cpu_time = read_thread_cpu_time,
-                              .revocations = revocations_->get_list()},
-                             [this](const Error& error) { stop_with_error(error); });
+    const MemoryLimit memory(count_local_servers());
+    std::unique_ptr<StorageServer> server;
+    bool is_prefix_final = false;
+    const auto get_store_limits = [&] {
+      // The first call follows the recovery of the store, which tells the size of its data.
+      if (server && !std::exchange(is_prefix_final, true)) {
+        const uint64_t needed_bytes =
+            std::min(device_bytes, compute_needed_bytes(*server->get_store(), device_bytes));
+        if (needed_bytes > writable_bytes) {
+          writable_bytes = allocate_device(device_bytes, needed_bytes).first;
+        }
+      }
+      return StoreLimits{memory.compute_available_bytes(), writable_bytes};
+    };
+    server = start_storage_server(*loop_, *network_, *storage, *metadata,
+                                  {.name = self_.name,
+                                   .listen_addresses = {addresses.begin(), addresses.end()},
+                                   .addresses = self_.describe_server().addresses,
+                                   .boot_id = read_boot_id(),
+                                   .managers = cluster_.list_addresses(NodeRole::kManager),
+                                   .device_model = self_.device_model,
+                                   .scrub_period = cluster_.scrub_period,
+                                   .read_lease = cluster_.read_lease,
+                                   .device_warning = device_warning,
+                                   .has_rebuild_reserve = cluster_.has_rebuild_reserve,
+                                   .get_store_limits = get_store_limits,
+                                   .get_busy_time = [this] { return loop_->get_busy_time(); },
+                                   .get_cpu_time = read_thread_cpu_time,
+                                   .revocations = revocations_->get_list()},
+                                  [this](const Error& error) { stop_with_error(error); });
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {
         server->set_model_speed(faults.device_speed);
       }
     });
+    if (std::optional<MetadataTransaction> transaction = server->create_final_transaction()) {
+      // Closes the connections, so that the failover does not wait for etcd.
+      server.reset();
+      // A thread has one loop, and this one's would acknowledge further writes.
+      std::async(std::launch::async, [&] { commit_on_new_loop(*transaction); }).get();
+    }
   }
 
   void run_host() {
     create_directory_tree(self_.state_directory);
     create_socket_directory();
-    const auto state_file =
-        get_or_throw(open_state_file(*loop_, self_.state_directory / "host.state"));
+    const auto state_file = get_or_throw(
+        open_state_file(*loop_, self_.state_directory / "host.state", self_.socket_directory));
     const auto fault_network =
         cluster_.is_test_cluster ? create_path_fault_network(*loop_, *network_) : nullptr;
     const auto agent =
@@ -153,8 +242,20 @@ class NodeProcess {
                           .managers = cluster_.list_addresses(NodeRole::kManager),
                           .servers = cluster_.list_servers(),
                           .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
-                          .revocations = revocations_->get_list()},
+                          .revocations = revocations_->get_list(),
+                          .is_process_running = is_process_running},
                          [this](const Error& error) { stop_with_error(error); });
+    Timer directory_timer(*loop_, [&] {
+      directory_timer.start_after(1s);
+      try {
+        create_socket_directory();
+      } catch (const Failure& failure) {
+        // Each export reports its missing socket.
+        spdlog::debug("{}", failure.what());
+      }
+    });
+    directory_timer.start_after(1s);
+    agent_ = agent.get();
     ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
     run_loop([&](const InjectedFaults& faults) {
       if (faults.cut_paths.empty()) {
@@ -217,14 +318,66 @@ class NodeProcess {
  private:
   using FaultHandler = std::function<void(const InjectedFaults&)>;
 
-  std::unique_ptr<MetadataStore> connect_metadata() {
+  std::unique_ptr<MetadataStore> connect_metadata() { return connect_metadata(*loop_); }
+
+  std::unique_ptr<MetadataStore> connect_metadata(LinuxLoop& loop) {
     return get_or_throw(create_etcd_store(
-        *loop_, {.endpoints = cluster_.list_etcd_urls(), .tls = credentials_.get_etcd_files()}));
+        loop, {.endpoints = cluster_.list_etcd_urls(), .tls = credentials_.get_etcd_files()}));
+  }
+
+  void commit_on_new_loop(const MetadataTransaction& transaction) {
+    const auto loop = get_or_throw(create_linux_loop());
+    const auto metadata = connect_metadata(*loop);
+    Result<int64_t> revision;
+    // Each attempt uses the next member.
+    for (size_t attempt = 0; attempt < cluster_.list_etcd_urls().size(); ++attempt) {
+      metadata->commit(transaction, [&](Result<int64_t> result) {
+        revision = std::move(result);
+        loop->stop();
+      });
+      loop->run();
+      if (revision) {
+        return;
+      }
+    }
+    spdlog::warn("cannot record the store's last position: {}", revision.error().message);
+  }
+
+  void check_unix_clients() {
+    socket_guard_->remove_closed_clients();
+    socket_guard_timer_->start_after(1s);
+  }
+
+  /// Returns an empty entry if `disk` has no export.
+  pb::ExportList::Export find_export(const std::string& disk) const {
+    const pb::ExportList list = disk.empty() ? pb::ExportList() : agent_->list_exports();
+    const auto entry = std::ranges::find(list.exports(), disk, &pb::ExportList::Export::disk_name);
+    return entry != list.exports().end() ? *entry : pb::ExportList::Export();
+  }
+
+  bool admit_unix_client(const std::string& path, int socket) {
+    ucred peer{.uid = static_cast<uid_t>(-1)};
+    socklen_t size = sizeof(peer);
+    getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
+    const std::string disk = agent_ != nullptr ? agent_->find_disk_name(path) : "";
+    const pb::ExportList::Export entry = find_export(disk);
+    const Result<> admitted = socket_guard_->admit_client(
+        path, socket, peer, disk.empty() ? Path() : libvirt::get_pid_link_path(disk),
+        entry.has_guest(), entry.previous_writer_process());
+    if (!admitted && loop_->now() >= next_refusal_log_time_) {
+      next_refusal_log_time_ = loop_->now() + 1s;
+      spdlog::warn("{}", admitted.error().message);
+    }
+    return admitted.has_value();
   }
 
   void create_socket_directory() {
-    create_directory_tree(self_.socket_directory,
-                          std::filesystem::perms(self_.has_group_access ? 0750 : 0700));
+    const std::filesystem::perms permissions{self_.has_group_access ? 0750U : 0700U};
+    create_directory_tree(self_.socket_directory, permissions);
+    // It may date from a start without socket_group_access. Another owner keeps its own mode.
+    std::error_code error;
+    std::filesystem::permissions(self_.socket_directory, permissions,
+                                 std::filesystem::perm_options::add, error);
   }
 
   void stop_with_error(const Error& error) {
@@ -249,16 +402,24 @@ class NodeProcess {
     }
     spdlog::info("started as {}", get_role_name(self_.role));
     // Follows the `Timer::start_soon` in which an agent restores its exports.
-    Timer readiness_timer(*loop_, [] { sd_notify(/*unset_environment=*/0, "READY=1"); });
+    Timer readiness_timer(*loop_, [this] {
+      const auto notify_systemd = [] { sd_notify(/*unset_environment=*/0, "READY=1"); };
+      agent_ != nullptr ? agent_->run_after_exports(notify_systemd) : notify_systemd();
+    });
     readiness_timer.start_after(0s);
     loop_->run();
+    if (socket_holder_) {
+      socket_holder_->prepare_exit();
+    }
     if (fatal_error_) {
       throw Failure("{}: {}", self_.name, fatal_error_->message);
     }
     spdlog::info("stopping");
   }
 
-  /// First, so that it outlives every thread that logs.
+  /// Forks, so it precedes every thread.
+  const std::unique_ptr<SocketHolder> socket_holder_;
+  /// It outlives every thread that logs.
   BackgroundLog log_;
   const NodeConfig& config_;
   const ClusterConfig& cluster_;
@@ -269,6 +430,12 @@ class NodeProcess {
   std::optional<RenewableCertificate> certificate_;
   std::unique_ptr<Network> network_;
   std::optional<Error> fatal_error_;
+  /// Valid while a host's loop runs.
+  HostAgent* agent_ = nullptr;
+  /// These two exist with `socket_group_access`.
+  std::optional<SocketGuard> socket_guard_;
+  std::optional<Timer> socket_guard_timer_;
+  Time next_refusal_log_time_;
 };
 
 }  // namespace

@@ -70,7 +70,8 @@ void RevocationKeeper::save_file() {
 }
 
 void RevocationKeeper::handle_tick() {
-  if (const Result<> valid = list_->check_key(own_key_); !valid) {
+  // A leader that revokes its own key must not exit before it has stored that and replied.
+  if (const Result<> valid = store_ ? synchronized_validity_ : list_->check_key(own_key_); !valid) {
     return on_revoked_(valid.error());
   }
   if (!is_saving_ && list_->get_version() != saved_version_) {
@@ -79,6 +80,7 @@ void RevocationKeeper::handle_tick() {
   if (store_ && !std::exchange(is_synchronizing_, true)) {
     store_->synchronize_list([this](const Result<>& result) {
       is_synchronizing_ = false;
+      synchronized_validity_ = list_->check_key(own_key_);
       // The role reports an unavailable etcd.
       if (result || result.error().code == ErrorCode::kCorrupt) {
         report_result(result, store_error_);

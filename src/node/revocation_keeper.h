@@ -35,6 +35,8 @@ class RevocationKeeper {
   uint64_t saved_version_ = 0;
   bool is_saving_ = false;
   bool is_synchronizing_ = false;
+  /// That of `own_key_` when the latest synchronization ended, with or without success.
+  Result<> synchronized_validity_;
   std::string file_error_;
   std::string store_error_;
   BackgroundThread file_thread_;

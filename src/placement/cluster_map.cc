@@ -6,6 +6,7 @@
 #include "placement/home_assignment.h"
 #include "placement/merge.h"
 #include "placement/pool_version.h"
+#include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
 namespace {
@@ -188,6 +189,12 @@ std::vector<ServerDescription> describe_servers(const pb::ClusterMap& map) {
   return servers;
 }
 
+bool has_down_server(const pb::ClusterMap& map) {
+  return std::ranges::any_of(map.servers(), [](const pb::ServerEntry& server) {
+    return !server.is_up() && server.mode() != pb::ServerEntry::REMOVED;
+  });
+}
+
 bool has_joined_server(const pb::ClusterMap& map) {
   return std::ranges::any_of(map.servers(),
                              [](const auto& entry) { return entry.store_id() != 0; });
@@ -230,7 +237,8 @@ bool is_home_server(const pb::Group& group, ServerId server) {
 
 bool is_staying_member(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
   const auto is_absent = [&](ServerId home) {
-    return !map.servers(home).is_up() || find_member(group, home) == nullptr;
+    return !map.servers(home).is_up() || is_departing(map.servers(home)) ||
+           find_member(group, home) == nullptr;
   };
   return find_member(group, server) != nullptr &&
          (is_home_server(group, server) || std::ranges::any_of(group.home_servers(), is_absent));

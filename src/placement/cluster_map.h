@@ -59,6 +59,8 @@ inline std::pair<bool, uint64_t> get_process_state(const pb::ServerEntry& entry)
 /// the other nodes still serve the real pool.
 bool has_joined_server(const pb::ClusterMap& map);
 /// Ignores removed servers.
+bool has_down_server(const pb::ClusterMap& map);
+/// Ignores removed servers.
 std::optional<ServerId> find_server(const pb::ClusterMap& map, std::string_view name);
 /// Returns null if `server` is not a member.
 const pb::Member* find_member(const pb::Group& group, ServerId server);

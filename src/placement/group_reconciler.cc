@@ -4,7 +4,11 @@
 
 #include "base/safety_rule.h"
 #include "placement/home_assignment.h"
+#include "placement/machines.h"
 #include "placement/merge.h"
+#include "placement/partition.h"
+#include "placement/unused_epoch.h"
+#include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
 namespace {
@@ -33,23 +37,56 @@ PlacementLoad count_members(const pb::ClusterMap& map) {
   return load;
 }
 
-/// Removes the members that are not home servers and that two complete copies do not need.
+/// Returns the overlap of the safest pair of complete members that does not include `removed`.
+Overlap find_least_overlap(const pb::ClusterMap& map, const pb::Group& group, ServerId removed) {
+  Overlap overlap = Overlap::kSameServer;
+  const auto is_kept = [&](const pb::Member& member) {
+    return member.state() == pb::Member::COMPLETE && member.server() != removed;
+  };
+  for (const pb::Member& first : group.members()) {
+    for (const pb::Member& second : group.members()) {
+      if (is_kept(first) && is_kept(second)) {
+        overlap = std::min(overlap, get_overlap(map, first.server(), second.server()));
+      }
+    }
+  }
+  return overlap;
+}
+
+std::vector<ServerId> exclude_departing(const pb::ClusterMap& map, std::vector<ServerId> servers) {
+  std::erase_if(servers, [&](ServerId server) { return is_departing(map.servers(server)); });
+  return servers;
+}
+
+/// Returns true if a pair with `overlap` is on one machine, and the group's members are not.
+bool loses_machine(const pb::ClusterMap& map, const pb::Group& group, Overlap overlap) {
+  return overlap >= Overlap::kMachine && !is_on_one_machine(map, group);
+}
+
+/// Removes the members that depart or are not home servers, and that two complete copies do not
+/// need. Requires that all members are up.
 void remove_surplus_members(const pb::ClusterMap& map, pb::Group& group) {
-  int copy_count = count_live_copies(map, group);
-  if (copy_count < 2) {
+  const auto is_lasting_copy = [&](const pb::Member& member) {
+    return member.state() == pb::Member::COMPLETE && !is_departing(map.servers(member.server()));
+  };
+  if (std::ranges::count_if(group.members(), is_lasting_copy) < 2) {
     return;
   }
+  for (const ServerId server : list_members(group)) {
+    if (is_departing(map.servers(server)) &&
+        !loses_machine(map, group, find_least_overlap(map, group, server))) {
+      remove_members(group, [&](const pb::Member& member) { return member.server() == server; });
+    }
+  }
   remove_members(group, [&](const pb::Member& member) {
-    if (is_home_server(group, member.server())) {
-      return false;
-    }
-    if (member.state() != pb::Member::COMPLETE) {
-      return true;
-    }
-    const bool is_surplus = copy_count > 2;
-    copy_count -= is_surplus ? 1 : 0;
-    return is_surplus;
+    return !is_home_server(group, member.server()) && member.state() != pb::Member::COMPLETE;
   });
+  while (count_live_copies(map, group) > std::max(2, group.home_servers_size())) {
+    const ServerId surplus = std::ranges::min(list_members(group), {}, [&](ServerId server) {
+      return std::pair(is_home_server(group, server), find_least_overlap(map, group, server));
+    });
+    remove_members(group, [&](const pb::Member& member) { return member.server() == surplus; });
+  }
 }
 
 /// A server that is short of space has no room for the writes of a group that it is leaving.
@@ -63,12 +100,39 @@ void remove_leaving_partial_copies(const pb::ClusterMap& map, pb::Group& group) 
   }
 }
 
+/// A member that cannot reach a full copy would neither copy the fences nor confirm a read lease.
+void remove_partitioned_partial_copies(const pb::ClusterMap& map, pb::Group& group) {
+  for (const ServerId server : list_members(group)) {
+    const auto is_unreachable_copy = [&](const pb::Member& member) {
+      return is_full_copy(member) && are_partitioned(map, member.server(), server);
+    };
+    if (!is_full_copy(*find_member(group, server)) &&
+        std::ranges::any_of(group.members(), is_unreachable_copy)) {
+      remove_member(map, group, server);
+    }
+  }
+}
+
+void add_home_servers(const pb::ClusterMap& map, pb::Group& group) {
+  for (const ServerId server : group.home_servers()) {
+    const bool is_excluded = is_departing(map.servers(server)) && has_live_full_copy(map, group);
+    if (!is_excluded && !is_partitioned_from_group(map, group, server)) {
+      add_backfilling_members(map, group, {server});
+    }
+  }
+}
+
 /// The members of a group without live data stay, whether they are up or not.
 void update_members_without_full_copy(const pb::ClusterMap& map, pb::Group& group) {
   if (has_live_data(map, group)) {
     remove_down_members(map, group);
     add_backfilling_members(map, group, group.merge().arbiters());
-    add_backfilling_members(map, group, group.home_servers());
+    add_home_servers(map, group);
+  } else if (is_epoch_unused(group)) {
+    // A new member ends the epoch, and so extends the holdings across it.
+    for (const Holding& holding : list_holdings(group)) {
+      add_backfilling_members(map, group, {holding.server});
+    }
   } else if (const std::optional<std::vector<ServerId>> servers = plan_merge(map, group)) {
     add_backfilling_members(map, group, *servers);
   } else if (find_successor(group) != nullptr &&
@@ -96,27 +160,67 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   remove_down_members(map, group);
   if (std::ranges::count_if(group.members(), is_full_copy) == 1) {
     // No other copy is left to verify against.
-    std::ranges::find_if(*group.mutable_members(), is_full_copy)->set_state(pb::Member::COMPLETE);
+    pb::Member& member = *std::ranges::find_if(*group.mutable_members(), is_full_copy);
+    if (member.state() == pb::Member::UNVERIFIED) {
+      member.set_state(pb::Member::COMPLETE);
+      group.set_needs_tombstones(true);
+    }
   }
   remove_surplus_members(map, group);
   remove_leaving_partial_copies(map, group);
-  add_backfilling_members(map, group, group.home_servers());
+  remove_partitioned_partial_copies(map, group);
+  add_home_servers(map, group);
+}
+
+/// Adds a member beside a departing one, once the group's only other member is complete.
+void add_replacement(const pb::ClusterMap& map, pb::Group& group, PlacementLoad& load) {
+  const std::vector<ServerId> others = exclude_departing(map, list_members(group));
+  if (others.size() != 1 || find_member(group, others[0])->state() != pb::Member::COMPLETE) {
+    return;
+  }
+  const std::optional<ServerId> replacement = load.choose_partner(others[0], [&](ServerId server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    return entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE && !is_departing(entry) &&
+           std::ranges::none_of(group.members(), [&](const pb::Member& member) {
+             return are_partitioned(map, member.server(), server);
+           });
+  });
+  if (replacement && !loses_machine(map, group, get_overlap(map, others[0], *replacement))) {
+    load.add_group(list_members(group), -1);
+    add_backfilling_members(map, group, {*replacement});
+    load.add_group(list_members(group));
+  }
+}
+
+/// Returns true while a server may still offer writes that the complete members lack. Any server
+/// that is down may return as a member, and a member offers its writes before it is complete.
+/// A copy from before an accepted loss offers nothing, but may join a merge at any later time.
+bool may_restore_writes(const pb::ClusterMap& map, const pb::Group& group) {
+  return group.has_accepted_loss() || count_live_copies(map, group) < group.members_size() ||
+         has_down_server(map);
 }
 
 void add_substitutes(pb::ClusterMap& map) {
   PlacementLoad load = count_members(map);
   for (pb::Group& group : *map.mutable_groups()) {
-    if (group.members_size() > 1 || !has_live_full_copy(map, group)) {
+    if (!has_live_full_copy(map, group)) {
+      continue;
+    }
+    if (group.members_size() > 1) {
+      add_replacement(map, group, load);
       continue;
     }
     const ServerId survivor = group.members(0).server();
+    const auto is_usable = [&](ServerId server) {
+      return map.servers(server).is_up() && !are_partitioned(map, survivor, server);
+    };
     std::optional<ServerId> substitute = load.choose_partner(survivor, [&](ServerId server) {
-      return map.servers(server).is_up() && map.servers(server).mode() == pb::ServerEntry::ACTIVE;
+      return is_usable(server) && map.servers(server).mode() == pb::ServerEntry::ACTIVE &&
+             !is_departing(map.servers(server));
     });
     if (!substitute) {
-      // A draining server is better than no second copy.
-      substitute = load.choose_partner(
-          survivor, [&](ServerId server) { return map.servers(server).is_up(); });
+      // A draining or departing server is better than no second copy.
+      substitute = load.choose_partner(survivor, is_usable);
     }
     if (substitute) {
       add_backfilling_members(map, group, {*substitute});
@@ -138,10 +242,17 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
     pb::Group& group = *next.mutable_groups(index);
     const pb::Group& previous_group = previous.groups(index);
     drop_unreliable_holdings(next, group);
-    drop_redundant_holdings(group);
     if (list_members(group) != list_members(previous_group)) {
       group.set_epoch(next.epoch());
     }
+    if (!is_epoch_unused(group)) {
+      if (is_epoch_unused(previous_group) && group.unused_epoch() != 0) {
+        extend_holdings(group, group.unused_epoch());
+      }
+      group.clear_unused_epoch();
+    }
+    drop_redundant_holdings(group);
+    group.set_needs_tombstones(group.needs_tombstones() && may_restore_writes(next, group));
     if (group.SerializeAsString() != previous_group.SerializeAsString()) {
       group.set_revision(next.epoch());
       group.set_holdings_revision(group.holdings().empty() ? 0 : next.epoch());

@@ -38,7 +38,9 @@ bool is_holder(const pb::Group& group, ServerId server);
 /// Returns few servers of `holdings` that together hold every epoch, the latest full copy first.
 std::optional<std::vector<ServerId>> find_cover(const std::vector<Holding>& holdings);
 
-/// Skips the servers that are down or members. `map` has the next epoch, here and below.
+/// Does nothing for a member. `map` has the next epoch, here and below.
+void add_backfilling_member(const pb::ClusterMap& map, pb::Group& group, ServerId server);
+/// Skips the servers that are down.
 void add_backfilling_members(const pb::ClusterMap& map, pb::Group& group,
                              absl::Span<const ServerId> servers);
 /// Removes a member, and remembers what it holds.
@@ -46,6 +48,8 @@ void remove_member(const pb::ClusterMap& map, pb::Group& group, ServerId server)
 void remove_down_members(const pb::ClusterMap& map, pb::Group& group);
 /// Forgets what `server` held in its earlier memberships.
 void forget_holdings(pb::Group& group, ServerId server);
+/// Lets the holdings that end at `unused_epoch` end at the group's present epoch instead.
+void extend_holdings(pb::Group& group, Epoch unused_epoch);
 /// Forgets the holdings that an older release may have invalidated. Precedes their use.
 void drop_unreliable_holdings(const pb::ClusterMap& map, pb::Group& group);
 /// Forgets the holdings whose writes are all on two other servers.

@@ -1,8 +1,10 @@
 #include "placement/home_assignment.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <tuple>
+#include <utility>
 
 #include "placement/cluster_map.h"
 #include "placement/machines.h"
@@ -30,10 +32,10 @@ void replace_home(pb::Group& group, int slot, ServerId server, PlacementLoad& lo
 std::vector<ServerId> interleave_domains(const pb::ClusterMap& map) {
   std::vector<int> ranks(map.servers_size());
   for (ServerId server = 0; server < ranks.size(); ++server) {
-    const std::string& domain = map.servers(server).failure_domain();
+    const std::string domain = get_normalized_domain(map.servers(server));
     for (ServerId earlier = 0; earlier < server; ++earlier) {
       ranks[server] += domain.empty() ? share_machine(map, earlier, server)
-                                      : domain == map.servers(earlier).failure_domain();
+                                      : domain == get_normalized_domain(map.servers(earlier));
     }
   }
   std::vector<ServerId> order(ranks.size());
@@ -42,45 +44,104 @@ std::vector<ServerId> interleave_domains(const pb::ClusterMap& map) {
   return order;
 }
 
-/// Returns, for each group, the cyclic distance to the nearest group that has `server` as a home.
-std::vector<int> measure_distances(const pb::ClusterMap& map, ServerId server) {
-  const int group_count = map.groups_size();
-  std::vector<int> distances(group_count, group_count);
-  for (const bool is_forward : {true, false}) {
-    int distance = group_count;
-    for (int step = 0; step < 2 * group_count; ++step) {
-      const int index = is_forward ? step % group_count : group_count - 1 - step % group_count;
-      distance =
-          std::ranges::count(map.groups(index).home_servers(), server) > 0 ? 0 : distance + 1;
-      distances[index] = std::min(distances[index], distance);
+/// Evens out the homes. Each move inspects every group, so it works on copies in plain arrays.
+class HomeBalancer {
+ public:
+  HomeBalancer(pb::ClusterMap& map, PlacementLoad& load)
+      : map_(map), load_(load), distances_(map.servers_size()) {
+    for (const pb::Group& group : map.groups()) {
+      homes_.push_back({group.home_servers(0), group.home_servers(1)});
     }
-  }
-  return distances;
-}
-
-/// Moves one home to `receiver` from a server with at least two more. Prefers a group far from the
-/// receiver's other groups, so that a hot range of a disk keeps cycling through all servers.
-bool move_home_to(pb::ClusterMap& map, ServerId receiver, PlacementLoad& load) {
-  const std::vector<int> distances = measure_distances(map, receiver);
-  std::optional<std::tuple<int, int, int, int, int>> best;
-  for (int index = 0; index < map.groups_size(); ++index) {
-    for (const int slot : {0, 1}) {
-      const ServerId donor = map.groups(index).home_servers(slot);
-      const ServerId partner = map.groups(index).home_servers(1 - slot);
-      if (load.get_group_count(donor) < load.get_group_count(receiver) + 2 ||
-          !can_move_home(map, index, donor, receiver)) {
-        continue;
+    for (ServerId first = 0; first < distances_.size(); ++first) {
+      for (ServerId second = 0; second < distances_.size(); ++second) {
+        overlaps_.push_back(get_overlap(map, first, second));
       }
-      const std::tuple candidate(-load.get_group_count(donor), -distances[index],
-                                 load.get_pair_count(receiver, partner), index, slot);
-      best = std::min(best.value_or(candidate), candidate);
     }
   }
-  if (best) {
-    replace_home(*map.mutable_groups(std::get<3>(*best)), std::get<4>(*best), receiver, load);
+
+  /// Moves one home to `receiver` from a server with at least two more. Prefers a group far from
+  /// the receiver's other groups, so that a hot range of a disk keeps cycling through all servers.
+  bool move_home_to(ServerId receiver) {
+    const size_t server_count = distances_.size();
+    const int min_donor_count = load_.get_group_count(receiver) + 2;
+    std::vector<int> counts(server_count);
+    for (ServerId server = 0; server < server_count; ++server) {
+      counts[server] = load_.get_group_count(server);
+    }
+    if (std::ranges::max(counts) < min_donor_count) {
+      return false;
+    }
+    const std::vector<int>& distances = get_distances(receiver);
+    std::optional<std::tuple<int, int, int, int, int>> best;
+    for (int index = 0; index < std::ssize(homes_); ++index) {
+      for (const int slot : {0, 1}) {
+        const ServerId donor = homes_[index][slot];
+        const ServerId partner = homes_[index][1 - slot];
+        const Overlap* overlaps = &overlaps_[partner * server_count];
+        if (counts[donor] < min_donor_count || overlaps[receiver] > overlaps[donor]) {
+          continue;
+        }
+        const std::tuple candidate(-counts[donor], -distances[index],
+                                   load_.get_pair_count(receiver, partner), index, slot);
+        if (!best || candidate < *best) {
+          best = candidate;
+        }
+      }
+    }
+    if (best) {
+      const int index = std::get<3>(*best);
+      const int slot = std::get<4>(*best);
+      replace_home(*map_.mutable_groups(index), slot, receiver, load_);
+      distances_[std::exchange(homes_[index][slot], receiver)].clear();
+      lower_distances(distances_[receiver], index);
+    }
+    return best.has_value();
   }
-  return best.has_value();
-}
+
+ private:
+  /// Accounts for a new home in the group `index`.
+  static void lower_distances(std::vector<int>& distances, int index) {
+    const auto count = static_cast<int>(distances.size());
+    distances[index] = 0;
+    for (const int direction : {1, -1}) {
+      for (int distance = 1;; ++distance) {
+        int& known = distances[(index + count + direction * distance) % count];
+        if (known <= distance) {
+          break;
+        }
+        known = distance;
+      }
+    }
+  }
+
+  /// Returns, for each group, the cyclic distance to the nearest group with the home `server`.
+  const std::vector<int>& get_distances(ServerId server) {
+    std::vector<int>& distances = distances_[server];
+    if (!distances.empty()) {
+      return distances;
+    }
+    const int group_count = map_.groups_size();
+    distances.assign(group_count, group_count);
+    for (const bool is_forward : {true, false}) {
+      int distance = group_count;
+      for (int step = 0; step < 2 * group_count; ++step) {
+        const int index = is_forward ? step % group_count : group_count - 1 - step % group_count;
+        distance = std::ranges::count(homes_[index], server) > 0 ? 0 : distance + 1;
+        distances[index] = std::min(distances[index], distance);
+      }
+    }
+    return distances;
+  }
+
+  pb::ClusterMap& map_;
+  PlacementLoad& load_;
+  /// By group.
+  std::vector<std::array<ServerId, 2>> homes_;
+  /// By pair of servers.
+  std::vector<Overlap> overlaps_;
+  /// By server; empty until it is needed.
+  std::vector<std::vector<int>> distances_;
+};
 
 }  // namespace
 
@@ -104,8 +165,9 @@ PlacementLoad::PlacementLoad(const pb::ClusterMap& map)
       pair_counts_(server_count_ * server_count_),
       is_on_slow_machine_(server_count_) {
   for (ServerId evicted = 0; evicted < server_count_; ++evicted) {
-    for (ServerId server = 0; server < server_count_ && is_out_voluntarily(map.servers(evicted));
-         ++server) {
+    const bool is_slow =
+        is_out_voluntarily(map.servers(evicted)) || is_departing(map.servers(evicted));
+    for (ServerId server = 0; server < server_count_ && is_slow; ++server) {
       is_on_slow_machine_[server] =
           is_on_slow_machine_[server] || share_machine(map, evicted, server);
     }
@@ -178,11 +240,12 @@ void rebalance_homes(pb::ClusterMap& map) {
       }
     }
   }
+  HomeBalancer balancer(map, load);
   for (bool has_moved = true; has_moved;) {
     has_moved = false;
     for (int server = 0; server < map.servers_size(); ++server) {
       has_moved |= is_active(map, server) && !map.servers(server).is_short_of_space() &&
-                   move_home_to(map, server, load);
+                   balancer.move_home_to(server);
     }
   }
 }

@@ -1,5 +1,6 @@
 #include "placement/machines.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
@@ -25,7 +26,9 @@ bool is_colocated(const pb::ClusterMap& map, const pb::Group& group) {
     }
   }
   return servers.size() >= 2 && std::ranges::all_of(servers, [&](ServerId server) {
-           return share_machine(map, servers.front(), server);
+           const uint64_t boot_id = map.servers(server).boot_id();
+           return get_overlap(map, servers.front(), server) != Overlap::kNone ||
+                  (boot_id != 0 && boot_id == map.servers(servers.front()).boot_id());
          });
 }
 
@@ -37,12 +40,23 @@ bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second) {
          addresses.end();
 }
 
+bool is_on_one_machine(const pb::ClusterMap& map, const pb::Group& group) {
+  return std::ranges::all_of(group.members(), [&](const pb::Member& member) {
+    return share_machine(map, member.server(), group.members(0).server());
+  });
+}
+
+std::string get_normalized_domain(const pb::ServerEntry& server) {
+  return absl::AsciiStrToLower(absl::StripAsciiWhitespace(server.failure_domain()));
+}
+
 Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second) {
   if (first == second) {
     return Overlap::kSameServer;
   }
-  const std::string& domain = map.servers(first).failure_domain();
-  const bool is_same_domain = !domain.empty() && domain == map.servers(second).failure_domain();
+  const std::string domain = get_normalized_domain(map.servers(first));
+  const bool is_same_domain =
+      !domain.empty() && domain == get_normalized_domain(map.servers(second));
   if (share_machine(map, first, second)) {
     return is_same_domain ? Overlap::kMachineAndDomain : Overlap::kMachine;
   }

@@ -2,6 +2,7 @@
 // the cluster map needs no field for it.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/types.h"
@@ -14,12 +15,17 @@ enum class Overlap : uint8_t { kNone, kDomain, kMachine, kMachineAndDomain, kSam
 
 /// Returns true for the same server too.
 bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second);
+bool is_on_one_machine(const pb::ClusterMap& map, const pb::Group& group);
+/// Returns the server's failure domain in lower case and without surrounding white space. Another
+/// spelling is more likely a mistake than another domain.
+std::string get_normalized_domain(const pb::ServerEntry& server);
 Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second);
 
 /// Returns the servers of each machine, without removed servers.
 std::vector<std::vector<ServerId>> list_machines(const pb::ClusterMap& map);
 
-/// Counts the groups that have two or more live complete copies, all on one machine.
+/// Counts the groups that have two or more live complete copies, all on one machine or in one
+/// failure domain. Servers with the same `boot_id` are on one machine, whatever their addresses.
 uint32_t count_colocated_groups(const pb::ClusterMap& map);
 
 }  // namespace flowdisk

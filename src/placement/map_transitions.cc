@@ -84,19 +84,24 @@ Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::str
                       name);
   }
   // Without any copy, the group starts empty.
-  const std::vector<ServerId> members =
-      servers.empty() ? std::vector{group.home_servers(0)} : servers;
+  const ServerId home = group.home_servers(map.servers(group.home_servers(0)).is_up() ? 0 : 1);
+  const std::vector<ServerId> members = servers.empty() ? std::vector{home} : servers;
+  // A merge waits for a server that is down, until that returns or is abandoned too.
   for (const ServerId server : members) {
-    if (!map.servers(server).is_up()) {
+    if (!map.servers(server).is_up() && !accepts_data_loss) {
       return make_error(ErrorCode::kConflict,
-                        "server '{}' is down and may hold data of server '{}'; start it or "
-                        "abandon it first",
+                        "server '{}' is down and may hold data of server '{}'; start it, or "
+                        "abandon both with accept_data_loss",
                         map.servers(server).name(), name);
     }
   }
   start_merge(map, group, members, {});
   if (servers.empty()) {
     group.mutable_members(0)->set_state(pb::Member::COMPLETE);
+  }
+  if (!cover) {
+    group.set_has_accepted_loss(true);
+    group.set_accepted_loss_epoch(map.epoch());
   }
   return {};
 }
@@ -169,15 +174,19 @@ Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view 
   return next;
 }
 
+uint32_t count_dependent_groups(const pb::ClusterMap& map, ServerId server) {
+  return std::ranges::count_if(map.groups(), [&](const pb::Group& group) {
+    return is_holder(group, server) || is_arbiter(group, server);
+  });
+}
+
 Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view name) {
   Result<pb::ClusterMap> next = drain_server(map, name);
   if (!next) {
     return next;
   }
   const ServerId server = *find_server(map, name);
-  const auto needed_count = std::ranges::count_if(map.groups(), [&](const pb::Group& group) {
-    return is_holder(group, server) || is_arbiter(group, server);
-  });
+  const uint32_t needed_count = count_dependent_groups(map, server);
   if (needed_count > 0) {
     return make_error(
         ErrorCode::kConflict,
@@ -201,21 +210,44 @@ Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_vie
   }
   for (pb::Group& group : *next->mutable_groups()) {
     if (is_arbiter(group, server)) {
+      if (!accepts_data_loss) {
+        return make_error(ErrorCode::kConflict,
+                          "only server '{}' knows the contents of disputed sectors, which may "
+                          "change without it; abandoning it requires accept_data_loss",
+                          name);
+      }
       group.mutable_merge()->clear_arbiters();
     }
+    const bool was_holder = is_holder(group, server);
     const bool is_in_merge =
         find_merge(group) != nullptr && std::ranges::count(group.merge().servers(), server) > 0;
     if (find_member(group, server) != nullptr) {
       remove_member(*next, group, server);
     }
     forget_holdings(group, server);
-    if (is_in_merge || list_merged_servers(group).empty()) {
+    const auto copies = list_merged_servers(group);
+    const auto is_up = [&map](ServerId copy) { return map.servers(copy).is_up(); };
+    if (is_in_merge || copies.empty()) {
       FLOWDISK_RETURN_IF_ERROR(replace_last_copy(*next, group, name, accepts_data_loss));
+    } else if (was_holder && !accepts_data_loss && std::ranges::none_of(copies, is_up)) {
+      return make_error(ErrorCode::kConflict,
+                        "server '{}' has the other copy of data of server '{}' and is down; start "
+                        "it first, or use accept_data_loss",
+                        map.servers(copies.front()).name(), name);
     }
   }
   mark_removed(*next->mutable_servers(server));
   reconcile_groups(map, *next);
   return next;
+}
+
+StorePosition get_store_position(const pb::ServerEntry& entry) {
+  return {.saved_epoch = entry.saved_epoch(), .sequence = entry.durable_position()};
+}
+
+void set_store_position(pb::ServerEntry& entry, StorePosition position) {
+  entry.set_saved_epoch(position.saved_epoch);
+  entry.set_durable_position(position.sequence);
 }
 
 Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request) {
@@ -227,8 +259,8 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
   if (entry.incarnation() != request.incarnation) {
     const bool is_store_stale =
         (entry.store_id() != request.store_id ||
-         request.recovered_position <
-             std::max(entry.durable_position(), request.witnessed_position)) &&
+         request.recovered_position.is_behind(get_store_position(entry)) ||
+         request.recovered_position.is_behind(request.witnessed_position)) &&
         is_enforced(SafetyRule::kDetectStaleStore);
     // A server that never joined has acknowledged nothing, so its empty copies are current.
     if (entry.store_id() != 0) {
@@ -242,10 +274,26 @@ Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest&
     entry.set_store_id(request.store_id);
     entry.set_incarnation(request.incarnation);
     entry.set_merging_incarnation(request.incarnation);
-    entry.set_durable_position(request.recovered_position);
+    set_store_position(entry, request.recovered_position);
+    entry.set_boot_id(request.boot_id);
+  } else if (entry.durable_position() == kUnreachablePosition) {
+    // Another process has failed to read the log on a shared volume. This one has lost nothing.
+    set_store_position(entry, request.recovered_position);
+  }
+  if (!entry.is_up()) {
+    entry.mutable_unreachable_servers()->Assign(request.unreachable_servers.begin(),
+                                                request.unreachable_servers.end());
   }
   entry.set_is_up(true);
   entry.clear_down_reason();
+  reconcile_groups(map, next);
+  return next;
+}
+
+pb::ClusterMap set_unreachable_servers(const pb::ClusterMap& map, ServerId server,
+                                       std::span<const ServerId> peers) {
+  pb::ClusterMap next = advance_epoch(map);
+  next.mutable_servers(server)->mutable_unreachable_servers()->Assign(peers.begin(), peers.end());
   reconcile_groups(map, next);
   return next;
 }
@@ -268,7 +316,8 @@ pb::ClusterMap start_merges(const pb::ClusterMap& map, std::span<const MergeStar
   pb::ClusterMap next = advance_epoch(map);
   for (const MergeStart& start : starts) {
     pb::Group& group = *next.mutable_groups(static_cast<int>(start.group));
-    if (group.epoch() == start.group_epoch && plan_merge(map, group) == start.servers) {
+    if (group.epoch() == start.group_epoch && plan_merge(map, group) == start.servers &&
+        (!start.has_disputes || can_arbitrate(map, group, start.servers.front()))) {
       start_merge(next, group, start.servers,
                   start.has_disputes ? list_merged_servers(group) : std::vector<ServerId>{});
     }

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "placement/cluster_map.h"
+#include "placement/store_position.h"
 
 namespace flowdisk {
 
@@ -16,11 +17,14 @@ Result<pb::ClusterMap> update_server(const pb::ClusterMap& map, const ServerDesc
 Result<pb::ClusterMap> undrain_server(const pb::ClusterMap& map, std::string_view name);
 /// Starts moving every group off the server. Fails if fewer than two active servers would remain.
 Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view name);
+/// Counts the groups that prevent the removal of `server`.
+uint32_t count_dependent_groups(const pb::ClusterMap& map, ServerId server);
 /// Fails while the server is a member of a group, or a degraded group may still need its data.
 Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view name);
-/// Removes a down server whose data is gone for good. A disputed sector that it would decide gets
-/// its newest version. Each group whose reads needed it continues with a merge of the other copies,
-/// which must be up. If they may lack acknowledged writes, that requires `accepts_data_loss`.
+/// Removes a down server whose data is gone for good. Each group whose reads needed it continues
+/// with a merge of the other copies. Requires `accepts_data_loss` if they may lack acknowledged
+/// writes, if one is down, or if the server would decide a disputed sector, which then gets its
+/// newest version.
 Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_view name,
                                       bool accepts_data_loss);
 
@@ -29,15 +33,25 @@ struct JoinRequest {
   uint64_t store_id = 0;
   uint64_t incarnation = 0;
   /// The store's durable position when the process opened it.
-  uint64_t recovered_position = 0;
-  /// A position that the server's previous process made durable, according to its peers.
-  uint64_t witnessed_position = 0;
+  StorePosition recovered_position;
+  /// A position that the server's previous process made durable, according to its peers or etcd.
+  StorePosition witnessed_position;
+  uint64_t boot_id = 0;
+  /// See `pb::ServerEntry`. A server that is still up in the map keeps its list.
+  std::vector<ServerId> unreachable_servers;
 };
+
+StorePosition get_store_position(const pb::ServerEntry& entry);
+void set_store_position(pb::ServerEntry& entry, StorePosition position);
 
 /// Marks a started or recovered server up. The map, not the server, decides which of its copies
 /// still count. Fails if the store was replaced or rolled back while a group has no other copy of
 /// some of its data, so that the right store can still return.
 Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request);
+
+/// Replaces `pb::ServerEntry::unreachable_servers` of `server`.
+pb::ClusterMap set_unreachable_servers(const pb::ClusterMap& map, ServerId server,
+                                       std::span<const ServerId> peers);
 
 struct Eviction {
   ServerId server = 0;

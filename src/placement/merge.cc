@@ -88,6 +88,18 @@ bool is_needed_by_group(const pb::ClusterMap& map, const pb::Group& group, Serve
                                    : is_holder(group, server);
 }
 
+std::vector<ServerId> list_awaited_servers(const pb::ClusterMap& map, const pb::Group& group) {
+  std::vector<ServerId> servers;
+  if (!has_live_data(map, group)) {
+    servers = list_merged_servers(group);
+  }
+  if (has_arbiters(group)) {
+    std::ranges::copy(group.merge().arbiters(), std::back_inserter(servers));
+  }
+  std::erase_if(servers, [&](ServerId server) { return map.servers(server).is_up(); });
+  return servers;
+}
+
 std::optional<std::vector<ServerId>> find_merge_servers(const pb::ClusterMap& map,
                                                         std::vector<Holding> holdings) {
   // A former full copy of an older release cannot be the base.
@@ -100,31 +112,36 @@ std::optional<std::vector<ServerId>> find_merge_servers(const pb::ClusterMap& ma
 }
 
 std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const pb::Group& group) {
-  // The newest version on a merge's servers cannot decide a sector that is disputed among them.
-  if (has_live_data(map, group) || has_arbiters(group)) {
+  // The base of a merge with disputes has copied hidden writes, and would not report them as such.
+  if (has_live_data(map, group) ||
+      (has_arbiters(group) && map.servers(group.merge().servers(0)).is_up())) {
     return std::nullopt;
   }
   std::vector<Holding> holdings = list_holdings(group);
   std::erase_if(holdings,
                 [&](const Holding& holding) { return !map.servers(holding.server).is_up(); });
-  std::optional<std::vector<ServerId>> servers = find_merge_servers(map, std::move(holdings));
+  return find_merge_servers(map, std::move(holdings));
+}
+
+bool can_arbitrate(const pb::ClusterMap& map, const pb::Group& group, ServerId base) {
   // A base copies disputed writes over its own state, so it cannot be an arbiter.
-  const auto can_arbitrate = [&](ServerId server) {
-    return server != servers->front() && supports_merges(map.servers(server));
+  const auto is_usable = [&](ServerId server) {
+    return server != base && supports_merges(map.servers(server));
   };
-  if (servers && find_merge(group) != nullptr &&
-      !std::ranges::all_of(group.merge().servers(), can_arbitrate)) {
-    return std::nullopt;
-  }
-  return servers;
+  // The newest version on a merge's servers cannot decide a sector that is disputed among them.
+  return find_merge(group) == nullptr ||
+         (!has_arbiters(group) && std::ranges::all_of(group.merge().servers(), is_usable));
 }
 
 void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,
                  const std::vector<ServerId>& arbiters) {
   remove_down_members(map, group);
-  add_backfilling_members(map, group, servers);
+  for (const ServerId server : servers) {
+    add_backfilling_member(map, group, server);
+  }
   group.mutable_merge()->mutable_servers()->Assign(servers.begin(), servers.end());
   group.mutable_merge()->mutable_arbiters()->Assign(arbiters.begin(), arbiters.end());
+  group.set_needs_tombstones(true);
   group.set_epoch(map.epoch());
 }
 

@@ -29,6 +29,8 @@ bool has_live_data(const pb::ClusterMap& map, const pb::Group& group);
 bool can_serve_reads(const pb::ClusterMap& map, const pb::Group& group, const pb::Member& member);
 /// Returns true if the return of the down `server` may end a wait in `group`.
 bool is_needed_by_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server);
+/// Returns the down servers without which the group, or a disputed sector of it, cannot be read.
+std::vector<ServerId> list_awaited_servers(const pb::ClusterMap& map, const pb::Group& group);
 
 /// Like `find_cover`, with a first server that can be the base of a merge.
 std::optional<std::vector<ServerId>> find_merge_servers(const pb::ClusterMap& map,
@@ -37,7 +39,10 @@ std::optional<std::vector<ServerId>> find_merge_servers(const pb::ClusterMap& ma
 /// and their base starts the merge once it knows the disputed sectors. Until then, the return of
 /// the down server undoes the plan.
 std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const pb::Group& group);
-/// Makes the up `servers` the group's merge, and removes the members that are down.
+/// Returns true if the servers that hold the group can be the arbiters of a merge with this `base`.
+/// Otherwise that merge may start only if it has no disputed sector.
+bool can_arbitrate(const pb::ClusterMap& map, const pb::Group& group, ServerId base);
+/// Makes `servers` the group's merge, and removes the other members that are down.
 void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,
                  const std::vector<ServerId>& arbiters);
 

@@ -1,8 +1,11 @@
 #include "placement/rebuild_space.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <numeric>
+#include <optional>
+#include <ranges>
 #include <string>
 
 #include "placement/machines.h"
@@ -11,70 +14,171 @@ namespace flowdisk {
 namespace {
 
 constexpr double kDataLimitFactor = 0.95;
+constexpr int kBisectionStepCount = 40;
 
 /// Servers that fail together.
-struct ServerSet {
-  size_t server_count = 0;
-  double capacity_bytes = 0;
+using ServerSet = std::vector<ServerId>;
+using Partition = std::vector<ServerSet>;
+/// Indexed by server.
+using Capacities = std::vector<double>;
 
-  void add_server(double bytes) {
-    ++server_count;
-    capacity_bytes += bytes;
+/// Returns the active servers by failure domain, if there are several, and then by machine. On one
+/// machine, each server is a set.
+std::vector<Partition> list_partitions(const pb::ClusterMap& map, Partition all_machines) {
+  // Keyed by a failure domain's name, or by the first server of a machine that has none.
+  std::map<std::pair<std::string, ServerId>, ServerSet> domains;
+  Partition machines;
+  Partition servers;
+  for (ServerSet& machine : all_machines) {
+    std::erase_if(machine, [&](ServerId server) {
+      return map.servers(server).mode() != pb::ServerEntry::ACTIVE;
+    });
+    for (const ServerId server : machine) {
+      const std::string domain = get_normalized_domain(map.servers(server));
+      domains[{domain, domain.empty() ? machine.front() : 0}].push_back(server);
+      servers.push_back({server});
+    }
+    if (!machine.empty()) {
+      machines.push_back(std::move(machine));
+    }
   }
+  std::vector<Partition> partitions;
+  if (domains.size() > 1) {
+    std::ranges::move(std::views::values(domains), std::back_inserter(partitions.emplace_back()));
+  }
+  partitions.push_back(std::move(machines.size() > 1 ? machines : servers));
+  return partitions;
+}
+
+void estimate_unknown_capacities(Capacities& capacities) {
+  const auto known_count = std::ssize(capacities) - std::ranges::count(capacities, 0);
+  const double total_bytes = std::reduce(capacities.begin(), capacities.end());
+  std::ranges::replace(capacities, 0, known_count > 0 ? total_bytes / known_count : 1);
+}
+
+double sum_capacities(const ServerSet& set, const Capacities& capacities) {
+  return std::accumulate(set.begin(), set.end(), 0.0,
+                         [&](double sum, ServerId server) { return sum + capacities[server]; });
+}
+
+struct PartitionSize {
+  size_t server_count = 0;
+  double total_bytes = 0;
+  /// Of the largest and the second largest set.
+  std::array<double, 2> largest_bytes{};
 };
 
-/// Keyed by a failure domain's name, or by an index.
-using Partition = std::map<std::pair<std::string, size_t>, ServerSet>;
-
-void add_losses(const Partition& partition, const ServerSet& pool, RebuildSpace& space) {
-  for (const auto& [key, lost] : partition) {
-    if (pool.server_count - lost.server_count < 2) {
-      space.lacks_servers = true;
-      continue;
-    }
-    const double remaining_bytes = pool.capacity_bytes - lost.capacity_bytes;
-    double usable_bytes = remaining_bytes;
-    // While two sets remain, each group has one of its copies outside any one of them.
-    for (const auto& [other_key, other] : partition) {
-      if (other_key != key && partition.size() > 2) {
-        usable_bytes = std::min(usable_bytes, 2 * (remaining_bytes - other.capacity_bytes));
-      }
-    }
-    space.max_used_share = std::min(space.max_used_share, usable_bytes / pool.capacity_bytes);
-    space.data_limit_share = kDataLimitFactor * space.max_used_share;
+PartitionSize measure_partition(const Partition& partition, const Capacities& capacities) {
+  PartitionSize size;
+  for (const ServerSet& set : partition) {
+    const double bytes = sum_capacities(set, capacities);
+    size.server_count += set.size();
+    size.total_bytes += bytes;
+    auto& [first, second] = size.largest_bytes;
+    second = std::max(second, std::min(first, bytes));
+    first = std::max(first, bytes);
   }
+  return size;
+}
+
+/// Each group has one of its copies outside any one set.
+double compute_mirrored_bytes(double total_bytes, double largest_set_bytes) {
+  return std::min(total_bytes, 2 * (total_bytes - largest_set_bytes));
+}
+
+double compute_mirrored_bytes(const std::vector<Partition>& partitions,
+                              const Capacities& capacities) {
+  return std::ranges::min(partitions | std::views::transform([&](const Partition& partition) {
+                            const PartitionSize size = measure_partition(partition, capacities);
+                            return compute_mirrored_bytes(size.total_bytes, size.largest_bytes[0]);
+                          }));
+}
+
+struct Losses {
+  /// Both copies of the data that fit after the worst loss that leaves two servers.
+  std::optional<double> remaining_bytes;
+  bool lacks_servers = false;
+};
+
+Losses evaluate_losses(const std::vector<Partition>& partitions, const Capacities& capacities) {
+  Losses losses;
+  for (const Partition& partition : partitions) {
+    const PartitionSize size = measure_partition(partition, capacities);
+    for (const ServerSet& lost : partition) {
+      if (size.server_count - lost.size() < 2) {
+        losses.lacks_servers = true;
+        continue;
+      }
+      const double lost_bytes = sum_capacities(lost, capacities);
+      double bytes = size.total_bytes - lost_bytes;
+      if (partition.size() > 2) {
+        bytes = compute_mirrored_bytes(
+            bytes, size.largest_bytes[lost_bytes < size.largest_bytes[0] ? 0 : 1]);
+      }
+      losses.remaining_bytes = std::min(losses.remaining_bytes.value_or(bytes), bytes);
+    }
+  }
+  return losses;
+}
+
+/// Reduces each set to at most `max_set_bytes`, at the expense of its largest servers.
+Capacities clip_sets(Partition partition, Capacities capacities, double max_set_bytes) {
+  for (ServerSet& set : partition) {
+    std::ranges::sort(set, {}, [&](ServerId server) { return capacities[server]; });
+    double remaining_bytes = max_set_bytes;
+    size_t remaining_count = set.size();
+    for (const ServerId server : set) {
+      capacities[server] = std::min(capacities[server], remaining_bytes / remaining_count--);
+      remaining_bytes -= capacities[server];
+    }
+  }
+  return capacities;
+}
+
+/// Returns the most even capacities with which `rebuild_bytes` still fit after each loss.
+Capacities find_usable_capacities(const std::vector<Partition>& partitions,
+                                  const Capacities& capacities, double rebuild_bytes) {
+  const Partition& sets = partitions.front();
+  double low_bytes = 0;
+  double high_bytes = measure_partition(sets, capacities).largest_bytes[0];
+  for (int step = 0; step < kBisectionStepCount; ++step) {
+    const double middle_bytes = std::midpoint(low_bytes, high_bytes);
+    // The tolerance covers the rounding of sums.
+    const bool fits =
+        evaluate_losses(partitions, clip_sets(sets, capacities, middle_bytes)).remaining_bytes >=
+        rebuild_bytes * (1 - 1e-12);
+    (fits ? high_bytes : low_bytes) = middle_bytes;
+  }
+  return clip_sets(sets, capacities, high_bytes);
 }
 
 }  // namespace
 
 RebuildSpace compute_rebuild_space(const pb::ClusterMap& map, std::vector<double> capacity_bytes) {
-  const auto known_count = static_cast<double>(capacity_bytes.size()) -
-                           static_cast<double>(std::ranges::count(capacity_bytes, 0));
-  const double total_bytes = std::reduce(capacity_bytes.begin(), capacity_bytes.end());
-  std::ranges::replace(capacity_bytes, 0, known_count > 0 ? total_bytes / known_count : 1);
-
-  ServerSet pool;
-  Partition domains;
-  Partition machines;
-  Partition servers;
-  for (const std::vector<ServerId>& machine : list_machines(map)) {
-    for (const ServerId server : machine) {
-      const pb::ServerEntry& entry = map.servers(server);
-      if (entry.mode() == pb::ServerEntry::ACTIVE) {
-        const std::string& domain = entry.failure_domain();
-        for (ServerSet* set : {&pool, &domains[{domain, domain.empty() ? machine.front() : 0}],
-                               &machines[{"", machine.front()}], &servers[{"", server}]}) {
-          set->add_server(capacity_bytes[server]);
-        }
-      }
-    }
-  }
+  estimate_unknown_capacities(capacity_bytes);
+  const std::vector<Partition> partitions = list_partitions(map, list_machines(map));
+  const Losses losses = evaluate_losses(partitions, capacity_bytes);
   RebuildSpace space;
-  if (domains.size() > 1) {
-    add_losses(domains, pool, space);
+  space.lacks_servers = losses.lacks_servers;
+  Capacities usable_bytes = capacity_bytes;
+  if (const std::optional<double> bytes = losses.remaining_bytes) {
+    usable_bytes = find_usable_capacities(partitions, capacity_bytes, *bytes);
+    space.max_used_share = *bytes / measure_partition(partitions[0], capacity_bytes).total_bytes;
+    space.data_limit_share =
+        kDataLimitFactor * *bytes / measure_partition(partitions[0], usable_bytes).total_bytes;
   }
-  add_losses(machines.size() > 1 ? machines : servers, pool, space);
+  std::ranges::transform(usable_bytes, capacity_bytes, std::back_inserter(space.usable_shares),
+                         std::divides());
+  space.data_limit_bytes =
+      space.data_limit_share * compute_mirrored_bytes(partitions, usable_bytes);
   return space;
+}
+
+double compute_mirrored_capacity(const pb::ClusterMap& map,
+                                 std::vector<std::vector<ServerId>> machines,
+                                 std::vector<double> capacity_bytes) {
+  estimate_unknown_capacities(capacity_bytes);
+  return compute_mirrored_bytes(list_partitions(map, std::move(machines)), capacity_bytes);
 }
 
 }  // namespace flowdisk

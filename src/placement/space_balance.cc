@@ -16,7 +16,7 @@ constexpr double kMinShareDifference = 0.03;
 constexpr double kAmpleShare = 0.6;
 
 double get_share(const ServerSpace& space, double extra_bytes = 0) {
-  return (space.needed_bytes + extra_bytes) / space.capacity_bytes;
+  return (space.needed_bytes + extra_bytes) / (space.usable_share * space.capacity_bytes);
 }
 
 double compute_mean_needed_bytes(const std::vector<ServerSpace>& spaces) {
@@ -29,8 +29,34 @@ double compute_mean_needed_bytes(const std::vector<ServerSpace>& spaces) {
   return total_bytes / server_count;
 }
 
+/// Returns `spaces` without the estimated copies that each server holds as a substitute.
+std::vector<ServerSpace> estimate_home_spaces(const pb::ClusterMap& map,
+                                              std::vector<ServerSpace> spaces) {
+  std::vector<int> home_counts(spaces.size());
+  std::vector<int> substitute_counts(spaces.size());
+  for (const pb::Group& group : map.groups()) {
+    for (const ServerId server : group.home_servers()) {
+      ++home_counts[server];
+    }
+    for (const pb::Member& member : group.members()) {
+      if (!is_home_server(group, member.server()) &&
+          is_staying_member(map, group, member.server())) {
+        ++substitute_counts[member.server()];
+      }
+    }
+  }
+  for (ServerId server = 0; server < spaces.size(); ++server) {
+    if (substitute_counts[server] > 0) {
+      spaces[server].needed_bytes *= static_cast<double>(home_counts[server]) /
+                                     (home_counts[server] + substitute_counts[server]);
+    }
+  }
+  return spaces;
+}
+
 std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, GroupId group, ServerId donor,
-                                        const std::vector<ServerSpace>& spaces, double bytes) {
+                                        const std::vector<ServerSpace>& spaces, double bytes,
+                                        absl::FunctionRef<bool(ServerId)> is_eligible) {
   const auto holds_group = [&](ServerId server) {
     const pb::Member* member = find_member(map.groups(group), server);
     return member != nullptr && is_full_copy(*member);
@@ -43,7 +69,7 @@ std::optional<ServerId> choose_receiver(const pb::ClusterMap& map, GroupId group
         spaces[server].capacity_bytes > 0 && get_share(spaces[server], bytes) < best_share &&
         (spaces[server].used_bytes + bytes < spaces[server].capacity_bytes ||
          holds_group(server)) &&
-        can_move_home(map, group, donor, server)) {
+        is_eligible(server) && can_move_home(map, group, donor, server)) {
       best = server;
       best_share = get_share(spaces[server], bytes);
     }
@@ -61,16 +87,16 @@ pb::ClusterMap& start_change(const pb::ClusterMap& map, std::optional<pb::Cluste
   return *next;
 }
 
-/// An overwrite takes new space on a partial copy, so it would wait for a full server.
+/// An overwrite takes new space on a partial copy, so it would wait for a full server. The holder
+/// may be draining: its drain then continues with the next `rebalance_homes`.
 std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, ServerId server) {
   std::optional<pb::ClusterMap> next;
   for (int index = 0; index < map.groups_size(); ++index) {
     const pb::Group& group = map.groups(index);
     const pb::Member* own_member = find_member(group, server);
     const auto holder = std::ranges::find_if(group.members(), [&](const pb::Member& member) {
-      const pb::ServerEntry& entry = map.servers(member.server());
-      return is_full_copy(member) && !is_home_server(group, member.server()) && entry.is_up() &&
-             entry.mode() == pb::ServerEntry::ACTIVE;
+      return is_full_copy(member) && !is_home_server(group, member.server()) &&
+             map.servers(member.server()).is_up();
     });
     if (own_member == nullptr || is_full_copy(*own_member)) {
       continue;
@@ -85,16 +111,24 @@ std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, S
 std::optional<pb::ClusterMap> move_groups_away(const pb::ClusterMap& map, const OwnSpace& own,
                                                std::vector<ServerSpace> spaces) {
   std::optional<pb::ClusterMap> next;
+  std::vector<ServerSpace> home_spaces = estimate_home_spaces(map, spaces);
   for (GroupId group = 0; group < own.group_bytes.size() &&
                           get_share(spaces[own.server]) > kMaxShare * own.limit_share;
        ++group) {
     const double bytes = own.group_bytes[group];
-    if (const auto receiver = choose_receiver(map, group, own.server, spaces, bytes);
+    // Only home groups count towards the limit, so making room for substitutes must not reach it.
+    const auto is_eligible = [&](ServerId server) {
+      return get_share(home_spaces[server], bytes) <=
+             std::max(kMaxShare * own.limit_share, get_share(home_spaces[own.server]));
+    };
+    if (const auto receiver = choose_receiver(map, group, own.server, spaces, bytes, is_eligible);
         receiver && bytes > 0) {
       move_home(start_change(map, next, own.server), group, own.server, *receiver);
       spaces[own.server].needed_bytes -= bytes;
       spaces[*receiver].needed_bytes += bytes;
       spaces[*receiver].used_bytes += bytes;
+      home_spaces[own.server].needed_bytes -= bytes;
+      home_spaces[*receiver].needed_bytes += bytes;
     }
   }
   return next;
@@ -106,9 +140,10 @@ std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, const Own
                                             std::vector<ServerSpace> spaces) {
   std::optional<pb::ClusterMap> next =
       own.is_full ? return_partial_copies(map, own.server) : std::nullopt;
+  ServerSpace even_space = spaces[own.server];
+  even_space.needed_bytes = compute_mean_needed_bytes(spaces);
   if (!own.is_full && map.servers(own.server).is_short_of_space() &&
-      compute_mean_needed_bytes(spaces) <
-          kAmpleShare * own.limit_share * spaces[own.server].capacity_bytes) {
+      get_share(even_space) < kAmpleShare * own.limit_share) {
     next = advance_epoch(map);
     next->mutable_servers(own.server)->clear_is_short_of_space();
     rebalance_homes(*next);

@@ -15,6 +15,8 @@ struct ServerSpace {
   double capacity_bytes = 0;
   /// What the store holds now, with the groups that the server is leaving.
   double used_bytes = 0;
+  /// See `RebuildSpace::usable_shares`.
+  double usable_share = 1;
 };
 
 /// What a server knows only about itself.
@@ -22,7 +24,7 @@ struct OwnSpace {
   ServerId server = 0;
   /// The space that each group will take, indexed by group.
   std::vector<double> group_bytes;
-  /// The share of the capacity at which new data is refused.
+  /// The share of the usable capacity at which new data is refused.
   double limit_share = 1;
   /// The store is at its capacity.
   bool is_full = false;

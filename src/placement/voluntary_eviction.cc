@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "placement/group_reconciler.h"
 #include "placement/machines.h"
 #include "placement/map_transitions.h"
 
@@ -39,40 +40,83 @@ bool has_room(const pb::ClusterMap& map, ServerId server, std::span<const Server
     }
   }
   return others.size() >= 2 && std::ranges::all_of(others, [&](const ServerSpace& space) {
+           // `space.needed_bytes` already includes the groups of a departing server.
+           if (is_departing(map.servers(server))) {
+             return space.needed_bytes < space.capacity_bytes;
+           }
            return space.needed_bytes + spaces[server].needed_bytes / others.size() <
                   kMaxUsedShare * space.capacity_bytes;
          });
 }
 
 size_t count_groups_on_one_machine(const pb::ClusterMap& map) {
-  return std::ranges::count_if(map.groups(), [&](const pb::Group& group) {
-    return std::ranges::all_of(group.members(), [&](const pb::Member& member) {
-      return share_machine(map, member.server(), group.members(0).server());
+  return std::ranges::count_if(
+      map.groups(), [&](const pb::Group& group) { return is_on_one_machine(map, group); });
+}
+
+/// In a pool on one machine, each server counts as a machine.
+auto make_machine_predicate(const pb::ClusterMap& map, ServerId server) {
+  return [&map, server, has_one_machine = list_machines(map).size() == 1](ServerId other) {
+    return has_one_machine ? other == server : share_machine(map, server, other);
+  };
+}
+
+bool can_replace(const pb::ClusterMap& map, ServerId server, std::span<const ServerSpace> spaces) {
+  const auto is_on_machine = make_machine_predicate(map, server);
+  for (ServerId other = 0; std::cmp_less(other, map.servers_size()); ++other) {
+    const pb::ServerEntry& entry = map.servers(other);
+    if ((is_out_voluntarily(entry) || is_departing(entry)) && !is_on_machine(other)) {
+      return false;
+    }
+  }
+  return has_room(map, server, spaces);
+}
+
+bool keeps_machines_separate(const pb::ClusterMap& map, ServerId server) {
+  const Eviction eviction{server};
+  return count_groups_on_one_machine(evict_servers(map, {&eviction, 1})) <=
+         count_groups_on_one_machine(map);
+}
+
+/// Unlike `keeps_machines_separate`, this does not depend on the copies that a rebuild has yet to
+/// complete.
+bool has_two_other_machines(const pb::ClusterMap& map, ServerId server) {
+  const auto has_substitute = [&](const std::vector<ServerId>& machine) {
+    return std::ranges::any_of(machine, [&](ServerId other) {
+      const pb::ServerEntry& entry = map.servers(other);
+      return other != server && entry.is_up() && !is_departing(entry) &&
+             entry.mode() == pb::ServerEntry::ACTIVE;
     });
-  });
+  };
+  const auto machines = list_machines(map);
+  return machines.size() == 1 || std::ranges::count_if(machines, has_substitute) >= 2;
 }
 
 }  // namespace
 
 bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
                            std::span<const ServerSpace> spaces) {
-  const bool has_one_machine = list_machines(map).size() == 1;
-  const auto is_on_machine = [&](ServerId other) {
-    return has_one_machine ? other == server : share_machine(map, server, other);
-  };
-  for (ServerId other = 0; std::cmp_less(other, map.servers_size()); ++other) {
-    if (is_out_voluntarily(map.servers(other)) && !is_on_machine(other)) {
-      return false;
-    }
-  }
-  const Eviction eviction{server};
-  return std::ranges::all_of(map.groups(),
+  const auto is_on_machine = make_machine_predicate(map, server);
+  return can_replace(map, server, spaces) &&
+         std::ranges::all_of(map.groups(),
                              [&](const pb::Group& group) {
                                return can_spare(map, group, server, is_on_machine);
                              }) &&
-         has_room(map, server, spaces) &&
-         count_groups_on_one_machine(evict_servers(map, {&eviction, 1})) <=
-             count_groups_on_one_machine(map);
+         keeps_machines_separate(map, server);
+}
+
+std::optional<pb::ClusterMap> update_departure(const pb::ClusterMap& map, ServerId server,
+                                               const std::string& reason,
+                                               std::span<const ServerSpace> spaces) {
+  const bool should_depart =
+      !reason.empty() && can_replace(map, server, spaces) && has_two_other_machines(map, server);
+  if (should_depart == is_departing(map.servers(server))) {
+    return std::nullopt;
+  }
+  pb::ClusterMap next = advance_epoch(map);
+  next.mutable_servers(server)->set_down_reason(should_depart ? reason : "");
+  reconcile_groups(map, next);
+  return next;
 }
 
 }  // namespace flowdisk

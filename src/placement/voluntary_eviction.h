@@ -1,7 +1,9 @@
 // When the pool can afford to evict a server that still works.
 #pragma once
 
+#include <optional>
 #include <span>
+#include <string>
 
 #include "placement/space_balance.h"
 
@@ -12,11 +14,23 @@ inline bool is_out_voluntarily(const pb::ServerEntry& entry) {
          entry.mode() != pb::ServerEntry::REMOVED;
 }
 
+/// Returns true for a slow server whose eviction waits for a rebuild. It leaves each group once two
+/// other members are complete.
+inline bool is_departing(const pb::ServerEntry& entry) {
+  return entry.is_up() && !entry.down_reason().empty();
+}
+
 /// Returns true if no server of another machine is out for its slowness, every group that
 /// `server`'s machine has not already left has two complete copies, and the other servers can take
 /// its groups. `spaces` is indexed by server. In a pool on one machine, each server counts as a
 /// machine.
 bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
                            std::span<const ServerSpace> spaces);
+
+/// Returns the map that starts the departure of `server` for `reason`, or ends it if `reason` is
+/// empty or the pool can no longer afford it. Returns nothing if no change is needed.
+std::optional<pb::ClusterMap> update_departure(const pb::ClusterMap& map, ServerId server,
+                                               const std::string& reason,
+                                               std::span<const ServerSpace> spaces);
 
 }  // namespace flowdisk

@@ -34,6 +34,10 @@ std::string compute_event_token(std::string_view secret, DiskId disk, std::strin
   return sign_claim(secret, fmt::format("event-v1:{}:{}:{}", disk, disk_name, host_name));
 }
 
+std::string compute_migration_token(std::string_view secret, std::string_view record) {
+  return sign_claim(secret, fmt::format("migration-v1:{}", record));
+}
+
 std::string compute_policy_token(std::string_view secret, std::string_view policy_name) {
   return sign_claim(secret, fmt::format("policy-v1:{}", policy_name));
 }

@@ -19,6 +19,8 @@ bool verify_attachment_token(std::string_view token, std::string_view secret, Di
 /// Returns the token with which `host_name` proves to a manager that it has exported the disk.
 std::string compute_event_token(std::string_view secret, DiskId disk, std::string_view disk_name,
                                 std::string_view host_name);
+/// Returns the signature of `pb::Attachment::migration_record`.
+std::string compute_migration_token(std::string_view secret, std::string_view record);
 /// Returns the identifier of an aggregated policy that only a holder of `secret` can derive.
 std::string compute_policy_token(std::string_view secret, std::string_view policy_name);
 /// Compares in constant time.

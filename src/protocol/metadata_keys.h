@@ -15,5 +15,8 @@ inline constexpr std::string_view kRevocationPrefix = "/flowdisk/revocations/";
 inline constexpr std::string_view kRevocationPrefixEnd = "/flowdisk/revocations0";
 /// Followed by the serial number of the cluster's authority. A serialized `pb::RevokedKeys`.
 inline constexpr std::string_view kRevokedKeysPrefix = "/flowdisk/revoked-keys/";
+/// Followed by "POOL_ID/SERVER_ID". A serialized `pb::PositionRecord`. Outside "/flowdisk/",
+/// because a running server also writes it to the empty etcd that a restore needs.
+inline constexpr std::string_view kPositionPrefix = "/flowdisk-positions/";
 
 }  // namespace flowdisk

@@ -22,10 +22,12 @@ using ListHook = boost::intrusive::list_base_hook<
 /// The caller owns a job, and keeps it at its address while it is queued.
 struct QueuedJob : ListHook {
   JobTag tag;
-  /// These three belong to `DeviceScheduler`.
+  /// These four belong to `DeviceScheduler`.
   uint64_t sequence = 0;
   bool is_in_fair_queue = false;
   uint64_t overdue_sequence = 0;
+  /// When a scheduler of this node first held the job as overdue. The owner resets it for reuse.
+  std::optional<Time> overdue_time;
 };
 
 /// A flow keeps up to half a window of the turns that it missed while its requests were at other

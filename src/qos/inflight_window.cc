@@ -13,6 +13,8 @@ constexpr int kDrainPeriodFactor = 300;
 /// One sample changes the size by this factor at most, so the size follows their median, and a
 /// sample that met a stall does little harm.
 constexpr double kMaxSizeStep = 1.25;
+/// Far below the failure timeout, after which a device without completions counts as stuck.
+constexpr Duration kMaxDrainSilence = 250ms;
 
 }  // namespace
 
@@ -46,6 +48,7 @@ void InflightWindow::release(const Slot& slot, Time completion_time) {
   Direction& direction = directions_[slot.is_write];
   direction.units -= slot.units;
   direction.priority_units -= slot.has_priority ? slot.units : 0;
+  last_completion_time_ = completion_time;
   if (--job_count_ == 0 && drain_start_) {
     drain_period_ = std::min(kDrainPeriodFactor * (completion_time - *drain_start_), kPolicyWindow);
     drain_start_.reset();
@@ -53,6 +56,19 @@ void InflightWindow::release(const Slot& slot, Time completion_time) {
   if (slot.is_latency_sample && capacity_ > 0) {
     resize(slot, completion_time - slot.start_time);
   }
+}
+
+std::optional<Time> InflightWindow::limit_drain(Time now) {
+  if (!drain_start_ || directions_[/*is_write=*/1].units > 0) {
+    return std::nullopt;
+  }
+  const Time deadline = std::max(*drain_start_, last_completion_time_) + kMaxDrainSilence;
+  if (now < deadline) {
+    return deadline;
+  }
+  drain_start_.reset();
+  sample_expiry_ = now + kPolicyWindow;
+  return std::nullopt;
 }
 
 void InflightWindow::set_capacity(double capacity, double peak_capacity) {

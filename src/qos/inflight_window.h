@@ -38,6 +38,9 @@ class InflightWindow {
   bool has_room(bool has_priority) const;
   void acquire(Slot& slot);
   void release(const Slot& slot, Time completion_time);
+  /// Ends a drain that has waited too long for reads, such as that of a bad sector. Returns the
+  /// time at which to call it again, while a drain lasts.
+  std::optional<Time> limit_drain(Time now);
   /// `peak_capacity` converts the size of a job into its transfer time.
   void set_capacity(double capacity, double peak_capacity);
 
@@ -62,6 +65,7 @@ class InflightWindow {
   Time sample_expiry_{};
   Duration drain_period_{};
   std::optional<Time> drain_start_;
+  Time last_completion_time_{};
 };
 
 }  // namespace flowdisk

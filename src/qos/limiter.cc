@@ -41,10 +41,20 @@ void Limiter::restart(Duration lead, Time now) {
   }
 }
 
-Limiter::Release Limiter::get_release(Stage stage, RequestCost cost, Time arrival_time, Time now) {
+void Limiter::drop_credit(Time now) {
+  for (Budgets& budgets : stages_) {
+    budgets.units.drop_credit(now);
+    budgets.bytes.drop_credit(now);
+  }
+}
+
+Limiter::Release Limiter::get_release(Stage stage, RequestCost cost, Time arrival_time, Time now,
+                                      RequestCost unread_cost) {
   Budgets& budgets = stages_[std::to_underlying(stage)];
-  const Time unit_time = budgets.units.get_release_time(cost.units, arrival_time, now);
-  const Time byte_time = budgets.bytes.get_release_time(cost.bytes, arrival_time, now);
+  const Time unit_time =
+      budgets.units.get_release_time(cost.units, unread_cost.units, arrival_time, now);
+  const Time byte_time =
+      budgets.bytes.get_release_time(cost.bytes, unread_cost.bytes, arrival_time, now);
   return {std::max(unit_time, byte_time), byte_time > unit_time};
 }
 
@@ -54,10 +64,10 @@ void Limiter::charge(Stage stage, RequestCost cost, Time now) {
   budgets.bytes.charge(cost.bytes, now);
 }
 
-void Limiter::postpone_replies(RequestCost cost, Time now) {
+void Limiter::postpone_replies(RequestCost cost, Time reply_time, Time now) {
   Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
-  budgets.units.postpone_charges(cost.units, now);
-  budgets.bytes.postpone_charges(cost.bytes, now);
+  budgets.units.postpone_charge(cost.units, reply_time, now);
+  budgets.bytes.postpone_charge(cost.bytes, reply_time, now);
 }
 
 void Limiter::confirm_replies(Time end_time, Time now) {
@@ -66,9 +76,16 @@ void Limiter::confirm_replies(Time end_time, Time now) {
   budgets.bytes.confirm_charges(end_time, now);
 }
 
+double Limiter::get_fraction(RequestCost cost) const {
+  const Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
+  return std::max(budgets.units.get_fraction(cost.units), budgets.bytes.get_fraction(cost.bytes));
+}
+
 Duration Limiter::compute_lead(Time now) const {
   const Budgets& budgets = stages_[std::to_underlying(Stage::kReply)];
-  return std::max(budgets.units.compute_lead(now), budgets.bytes.compute_lead(now));
+  // Every charge has left the ledger after one window.
+  return std::min<Duration>(
+      kLedgerWindow, std::max(budgets.units.compute_lead(now), budgets.bytes.compute_lead(now)));
 }
 
 Duration Limiter::compute_max_lead(RequestCost cost) const {

@@ -45,15 +45,21 @@ class Limiter {
   bool is_tight() const { return is_tight_; }
   /// Starts empty after a predecessor whose lead (see `RateBudget`) is at most `lead`.
   void restart(Duration lead, Time now);
+  /// See `RateBudget::drop_credit`.
+  void drop_credit(Time now);
 
-  /// `arrival_time` is when the client's request arrived, at either stage.
-  Release get_release(Stage stage, RequestCost cost, Time arrival_time, Time now);
+  /// `arrival_time` is when the client's request arrived, at either stage. `unread_cost` is that of
+  /// the replies that the caller keeps postponing.
+  Release get_release(Stage stage, RequestCost cost, Time arrival_time, Time now,
+                      RequestCost unread_cost = {});
   void charge(Stage stage, RequestCost cost, Time now);
-  /// Counts the latest replies, up to `cost`, as sent at `now`.
-  void postpone_replies(RequestCost cost, Time now);
+  /// Counts replies of `cost` as sent at `now` instead of `reply_time`.
+  void postpone_replies(RequestCost cost, Time reply_time, Time now);
   /// Records that the client has seen the replies up to `end_time`.
   void confirm_replies(Time end_time, Time now);
 
+  /// Returns the part of one window's budget, under the stricter limit.
+  double get_fraction(RequestCost cost) const;
   /// Returns the lead of the replies so far.
   Duration compute_lead(Time now) const;
   /// Returns the highest lead that replies of at most `cost` can reach.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "base/types.h"
 
@@ -30,45 +31,70 @@ class RateBudget {
   /// Forgets the history, and starts empty after a predecessor whose lead is at most `lead`.
   void restart(Duration lead, Time now);
 
+  /// Earlier idle time then allows no burst.
+  void drop_credit(Time now) { credit_start_time_ = now; }
+
   /// Returns the earliest time for `amount`, which may be before `now`. An amount above one
   /// window's budget waits for its whole cost, which accrues no earlier than `arrival_time`.
-  Time get_release_time(uint64_t amount, Time arrival_time, Time now);
+  /// `unread_amount` is what the caller keeps postponing. An amount that does not fit beside it, or
+  /// into the part of the window that the disk owned, waits one window longer than its cost.
+  Time get_release_time(uint64_t amount, uint64_t unread_amount, Time arrival_time, Time now);
   /// Requires that the release time has come.
   void charge(uint64_t amount, Time now);
-  /// Moves the latest charges, up to `amount`, to `now`.
-  void postpone_charges(uint64_t amount, Time now);
+  /// Moves a charge of `amount` from `charge_time` to `now`, also if it has expired.
+  void postpone_charge(uint64_t amount, Time charge_time, Time now);
   /// Shortens the margin of the charges up to `end_time`, which the client has seen by `now`.
   void confirm_charges(Time end_time, Time now);
 
   /// Returns the time in which the rate earns `amount`.
   Duration get_cost(uint64_t amount) const { return convert_to_duration(get_fraction(amount)); }
+  /// Returns the part of one window's budget.
+  double get_fraction(uint64_t amount) const;
   Duration compute_lead(Time now) const;
 
  private:
   struct Entry {
     Time expiry;
-    /// Of one window's budget.
-    double fraction;
+    uint64_t amount = 0;
+    /// At the charge. After a decrease the entry keeps its fraction of that rate's budget, so the
+    /// flow slows down without a pause.
+    uint64_t rate = 0;
+    /// Of an entry without an amount: a part of the window that the disk did not own.
+    double unowned_fraction = 0;
+  };
+  struct RatePeriod {
+    Time start_time;
+    uint64_t rate;
   };
 
   static Duration convert_to_duration(double fraction) {
     return from_seconds(fraction * to_seconds(kLedgerWindow));
   }
-  double get_fraction(uint64_t amount) const;
+  double get_entry_fraction(const Entry& entry) const;
+  /// Returns when the rates since `start_time`, each up to the present one, have earned `amount`.
+  Time compute_accrual_time(uint64_t amount, Time start_time) const;
+  /// Returns when the charges will have fallen to `fraction`.
+  Time find_idle_time(double fraction) const;
   void expire_entries(Time now);
-  void append_entry(Time expiry, double fraction);
-  /// Scales the ledger to `owned_fraction` of the budget, and spreads the rest evenly over the
-  /// window that ends `lead` after `now`.
-  void fill_history(double owned_fraction, Duration lead, Time now);
+  void append_charge(uint64_t amount, Time now);
+  void record_rate(Time now);
+  /// Replaces the entries for what the disk did not own of the present rate in the past window.
+  void fill_history(Time now);
 
   uint64_t rate_ = 0;
   bool is_tight_ = false;
   Time pacing_time_;
-  /// The same for the peak rate of a tight budget.
+  Time credit_start_time_;
+  /// The rate at which the time until `pacing_time_` pays for the latest charge.
+  uint64_t pacing_rate_ = 0;
+  /// The same as `pacing_time_` for the peak rate of a tight budget.
   Time peak_time_;
-  /// At most one entry per millisecond.
+  /// By expiry. The charges of one millisecond share an entry.
   std::deque<Entry> ledger_;
   double used_fraction_ = 0;
+  /// Since the latest `restart`, and the argument of that.
+  std::vector<RatePeriod> rate_periods_;
+  Duration restart_lead_{};
 };
 
 }  // namespace flowdisk

@@ -23,9 +23,11 @@ bool SurplusGate::try_pass(const JobTag& tag) {
     return true;
   }
   const double capacity = budget_.get_assumed_capacity();
-  scheduler_.set_guaranteed_rates({.light = kLightFraction * capacity,
-                                   .rebuild = budget_.get_floor_rate() / 2,
-                                   .overdue = kFloorFraction / 2 * capacity});
+  scheduler_.set_guaranteed_rates(
+      {.light = kLightFraction * capacity,
+       .rebuild = std::max(budget_.get_floor_rate() / 2, min_rebuild_rate_),
+       .overdue = kFloorFraction / 2 * capacity,
+       .critical = kCriticalFraction * capacity});
   if (scheduler_.try_admit_light_job(tag, now)) {
     budget_.charge(now, tag.units, /*is_due=*/false);
     return true;

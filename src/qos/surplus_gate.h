@@ -25,6 +25,8 @@ class SurplusGate {
   void push(QueuedJob& job);
   void erase(QueuedJob& job) { scheduler_.erase(job); }
   void release_jobs();
+  /// In units per second.
+  void set_min_rebuild_rate(double rate) { min_rebuild_rate_ = rate; }
 
   bool has_backlog() const { return scheduler_.get_queued_units() > 0; }
   DeviceScheduler& get_scheduler() { return scheduler_; }
@@ -39,6 +41,7 @@ class SurplusGate {
   Callbacks callbacks_;
   DeviceScheduler scheduler_;
   SurplusBudget budget_;
+  double min_rebuild_rate_ = 0;
   Timer timer_{loop_, [this] { release_jobs(); }};
 };
 

@@ -65,6 +65,13 @@ void UnmetDetector::set_reservation(double reservation) {
   intervals_.back().reservation = std::min(intervals_.back().reservation, reservation);
 }
 
+void UnmetDetector::extend_demand(Time now) {
+  advance_time(now);
+  if (full_period_) {
+    record_demand(*full_period_, queue_.get_depth() > 0 ? now : queue_.get_completion_time());
+  }
+}
+
 void UnmetDetector::set_loop_lag(Duration latest_lag, Duration mean_lag) {
   refill_delay_ = client_delay_ + std::max(kRefillLagFactor * mean_lag, 2 * latest_lag);
 }
@@ -86,8 +93,8 @@ void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time 
   }
   arrived_ = arrived_ + cost;
   // A new slot proves that the queue had room, unless the client is still filling it.
-  if (queue_.record_arrival(now) && full_period_ && hidden_depth_ == 0 &&
-      full_period_->resumption.completed_count < totals_.completed_count) {
+  if (queue_.record_arrival(now, refill_delay_, is_closed_loop(now)) && full_period_ &&
+      hidden_depth_ == 0 && full_period_->resumption.completed_count < totals_.completed_count) {
     end_full_period(now);
   }
   if (!full_period_ && queue_.get_full_end_time(refill_delay_) > now) {
@@ -154,10 +161,7 @@ bool UnmetDetector::is_overdue(Time now) const {
 }
 
 std::optional<double> UnmetDetector::evaluate_window(Time now) {
-  advance_time(now);
-  if (full_period_) {
-    record_demand(*full_period_, queue_.get_depth() > 0 ? now : queue_.get_completion_time());
-  }
+  extend_demand(now);
   if (full_period_ && now - full_period_->start.time > kMaxEstimationDelay) {
     detect_client_wait(*full_period_, full_period_->earlier_rate, now);
     // `history_` must reach the period's start.
@@ -167,6 +171,14 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
   }
   const Interval owed = merge_intervals();
   std::optional<double> shortfall = find_shortfall(demands_, owed, onset_time_, now);
+  if (!shortfall && withheld_time_ > now - kPolicyWindow && !demands_.empty()) {
+    Interval bounds = owed;
+    bounds.reservation = std::ranges::max(demands_, {}, &Demand::rate).rate;
+    // A short pause of another disk lends this one the reservation for a round or two.
+    bounds.max_cost.units +=
+        static_cast<uint64_t>(bounds.reservation * to_seconds(kOverdueTolerance));
+    shortfall = find_shortfall(demands_, bounds, onset_time_, now);
+  }
   // Its earlier surplus can hide a busy client's delay until that surplus has left the window.
   const Time busy_time = queue_.get_depth() > 0 ? now : queue_.get_completion_time();
   const bool is_busy_since_delay = busy_time > now - kOverdueTolerance &&
@@ -194,7 +206,7 @@ std::optional<double> UnmetDetector::evaluate_window(Time now) {
 
   mean_rate_ = (totals_.completed - owed.start.completed).units /
                to_seconds(std::max(now - owed.start.time, kOverdueTolerance));
-  queue_.limit_slots(owed.max_depth);
+  queue_.limit_slots(queue_.take_usual_peak().value_or(owed.max_depth));
   start_interval(now);
   while (intervals_.size() > 1 && intervals_[1].start.time <= now - kPolicyWindow) {
     intervals_.pop_front();
@@ -288,10 +300,20 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
   }
 }
 
+bool UnmetDetector::has_turned_over(const FullPeriod& period) const {
+  return totals_.completed_count - period.resumption.completed_count >=
+         kMinTurnoverCount * queue_.get_slot_count();
+}
+
+bool UnmetDetector::is_closed_loop(Time now) const {
+  return full_period_ && queue_.get_depth() == queue_.get_slot_count() &&
+         now > full_period_->resumption.time && has_turned_over(*full_period_) &&
+         compute_demand_fraction(full_period_->resumption, now) == 1;
+}
+
 void UnmetDetector::record_demand(FullPeriod& period, Time end_time) {
-  const bool is_long = end_time - period.resumption.time >= kOverdueTolerance ||
-                       totals_.completed_count - period.resumption.completed_count >=
-                           kMinTurnoverCount * queue_.get_slot_count();
+  const bool is_long =
+      end_time - period.resumption.time >= kOverdueTolerance || has_turned_over(period);
   if (!is_long || end_time <= period.demand_end.time || reservation_ == 0) {
     return;
   }

@@ -1,5 +1,6 @@
 // What one session knows about which sectors of its disk hold data. The session is the disk's only
-// writer, so an answer from a server stays true until the session itself changes the range.
+// writer, so an answer from a server stays true until the session itself changes the range, or the
+// group changes: an abandonment or the repair of a rollback may fill its holes.
 #pragma once
 
 #include <absl/container/btree_map.h>

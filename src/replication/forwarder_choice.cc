@@ -21,11 +21,11 @@ uint64_t compute_host_key(std::string_view name) {
 
 std::optional<RouteTarget> select_forwarder(const PoolClientConfig& config, const PoolView& pool,
                                             ServerId server, size_t attempt) {
-  std::vector<ServerId> reachable_servers;
+  std::vector<RouteTarget> reachable_servers;
   for (ServerId other = 0; pool.map && other < static_cast<ServerId>(pool.map->servers_size());
        ++other) {
-    if (other != server && pool.links[other]->get_state().route == RouteKind::kDirect) {
-      reachable_servers.push_back(other);
+    if (auto target = pool.links[other]->find_direct_target(); target && other != server) {
+      reachable_servers.push_back(std::move(*target));
     }
   }
   const size_t count = config.coordinators.size();
@@ -39,10 +39,9 @@ std::optional<RouteTarget> select_forwarder(const PoolClientConfig& config, cons
     const NodeAddress& coordinator = config.coordinators[(key + distance) % count];
     return RouteTarget{{Role::kCoordinator, coordinator.name}, coordinator.address, {}, rank};
   }
-  const pb::ServerEntry& entry =
-      pool.map->servers(reachable_servers[pool.loop.generate_random() % reachable_servers.size()]);
-  const auto path = static_cast<uint32_t>(pool.loop.generate_random() % entry.addresses_size());
-  return RouteTarget{{Role::kServer, entry.name()}, entry.addresses(path), path, count};
+  RouteTarget target = reachable_servers[pool.loop.generate_random() % reachable_servers.size()];
+  target.rank = count;
+  return target;
 }
 
 }  // namespace flowdisk

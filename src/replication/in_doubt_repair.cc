@@ -78,10 +78,10 @@ void InDoubtRepair::finish_step(Step step, IoResult result, Buffer data) {
   }
   const auto [group, range] = step.location;
   if (result == IoResult::kDataLost) {
-    // A sector that no member can read stays unreadable, and a disputed one gets its arbiters'
-    // contents, so neither needs a repair.
     if (range.length > kSectorBytes) {
       add_reads(group, range, kSectorBytes);
+    } else {
+      deferred_.add_sector(group, range.offset);
     }
   } else if (step.operation == Operation::kRead) {
     const Operation rewrite = data.empty() ? Operation::kZero : Operation::kWrite;

@@ -5,15 +5,19 @@
 #include <deque>
 #include <map>
 
-#include "replication/replicator.h"
+#include "replication/deferred_repair.h"
 
 namespace flowdisk {
 
 class InDoubtRepair {
  public:
-  /// `on_repaired` may run inside `repair_group`.
-  InDoubtRepair(const PoolView& pool, Replicator& replicator, Callback<void(GroupId)> on_repaired)
-      : pool_(pool), replicator_(replicator), on_repaired_(std::move(on_repaired)) {}
+  /// `on_repaired` may run inside `repair_group`. By then, `deferred` has the unreadable sectors.
+  InDoubtRepair(const PoolView& pool, Replicator& replicator, DeferredRepair& deferred,
+                Callback<void(GroupId)> on_repaired)
+      : pool_(pool),
+        replicator_(replicator),
+        deferred_(deferred),
+        on_repaired_(std::move(on_repaired)) {}
 
   /// `ranges` are disjoint.
   void repair_group(GroupId group, const std::vector<ByteRange>& ranges);
@@ -38,6 +42,7 @@ class InDoubtRepair {
 
   const PoolView& pool_;
   Replicator& replicator_;
+  DeferredRepair& deferred_;
   Callback<void(GroupId)> on_repaired_;
   std::deque<Step> steps_;
   /// The queued and running steps of each group.

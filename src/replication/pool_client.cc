@@ -98,11 +98,17 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     std::vector<ServerDescription> descriptions = describe_servers(*pool_.map);
     for (int server = 0; server < pool_.map->servers_size(); ++server) {
       const pb::ServerEntry& entry = pool_.map->servers(server);
-      if (!previous || server >= previous->servers_size() ||
-          get_process_state(previous->servers(server)) != get_process_state(entry) ||
-          !std::ranges::equal(previous->servers(server).addresses(), entry.addresses())) {
+      if (entry.mode() == pb::ServerEntry::REMOVED) {
+        update_link(server, {}, false);
+      } else if (!previous || server >= previous->servers_size() ||
+                 get_process_state(previous->servers(server)) != get_process_state(entry) ||
+                 !std::ranges::equal(previous->servers(server).addresses(), entry.addresses())) {
         update_link(server, std::move(descriptions[server]), entry.is_up());
       }
+    }
+    // The configuration may list more servers than the pool has.
+    for (ServerId server = descriptions.size(); server < pool_.links.size(); ++server) {
+      update_link(server, {}, false);
     }
     if (previous && std::ranges::any_of(pool_.map->groups(), [&](const pb::Group& group) {
           return group.epoch() > previous->epoch();
@@ -154,6 +160,16 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
 
   std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) override {
     return select_forwarder(config_, pool_, server, attempt);
+  }
+
+  std::vector<ServerId> list_reached_servers() const override {
+    std::vector<ServerId> servers;
+    for (ServerId server = 0; pool_.map && server < pool_.links.size(); ++server) {
+      if (get_server_state(server).route != RouteKind::kNone) {
+        servers.push_back(server);
+      }
+    }
+    return servers;
   }
 
   void send_watermarks(const std::vector<ReplicatedSession*>& sessions) {

@@ -12,7 +12,7 @@ namespace flowdisk {
 struct PoolView {
   EventLoop& loop;
   std::optional<pb::ClusterMap> map;
-  /// Indexed by server. Covers every server of `map`.
+  /// Indexed by server. Covers every server of `map`. Any further link is closed.
   std::vector<std::unique_ptr<ServerLink>> links;
   /// Runs when a session owes the servers a watermark.
   Task on_watermark_owed;

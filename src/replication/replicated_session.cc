@@ -35,8 +35,21 @@ void ReplicatedSession::submit(Fragment fragment) {
     waiting_fragments_[group].push_back(std::move(fragment));
   } else {
     has_sent_fragment_ = true;
-    space_gate_->submit(std::move(fragment));
+    send_fragment(std::move(fragment));
   }
+}
+
+void ReplicatedSession::send_fragment(Fragment fragment) {
+  if (deferred_repair_->overlaps(fragment.location)) {
+    if (fragment.operation == Operation::kRead) {
+      return deferred_repair_->repair_before_read(
+          std::move(fragment), [this](Fragment read) { submit(std::move(read)); });
+    }
+    if (changes_data(fragment.operation)) {
+      deferred_repair_->track_write(fragment);
+    }
+  }
+  space_gate_->submit(std::move(fragment));
 }
 
 bool ReplicatedSession::must_wait_for_repair(const Fragment& fragment) const {
@@ -118,7 +131,9 @@ void ReplicatedSession::open_groups() {
                             .on_not_open = [this](ServerId server) { opener_->reopen(server); }});
   space_gate_.emplace(pool_, *replicator_, allocation_map_,
                       std::bind_front(&ReplicatedSession::fail_fragment, this));
-  repair_.emplace(pool_, *replicator_, [this](GroupId group) { handle_group_repaired(group); });
+  deferred_repair_.emplace(pool_.loop, *replicator_);
+  repair_.emplace(pool_, *replicator_, *deferred_repair_,
+                  [this](GroupId group) { handle_group_repaired(group); });
   opener_.emplace(
       pool_, options_.disk, session_, options_.token,
       SessionOpener::Callbacks{
@@ -218,6 +233,7 @@ void ReplicatedSession::fail_fragment(Fragment fragment, IoResult result) {
 
 void ReplicatedSession::lose_disk() {
   is_fenced_ = true;
+  deferred_repair_.reset();
   open_timer_.cancel();
   failure_timer_.start_soon();
   for (Fragment& fragment : replicator_->abandon_fragments()) {

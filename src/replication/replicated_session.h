@@ -47,6 +47,7 @@ class ReplicatedSession final : public DiskSession {
   bool are_all_groups_fenced() const {
     return exclusive_group_count_ + fenced_groups_.size() >= ready_groups_.size();
   }
+  void send_fragment(Fragment fragment);
   void open_groups();
   void reopen_when_idle();
   void handle_opened(ServerId server, Session previous_fence);
@@ -68,6 +69,8 @@ class ReplicatedSession final : public DiskSession {
   AllocationMap allocation_map_;
   std::optional<Replicator> replicator_;
   std::optional<SpaceGate> space_gate_;
+  /// Empty once the session is fenced.
+  std::optional<DeferredRepair> deferred_repair_;
   std::optional<InDoubtRepair> repair_;
   std::optional<SessionOpener> opener_;
   /// In order of `lease_expiry`.

@@ -13,6 +13,11 @@ constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 /// Gives two servers about 1.5 s to repair each other before a read fails.
 constexpr int kMaxCorruptionCount = 20;
+/// Asks both copies. A failed read of the in-doubt repair is repeated later.
+constexpr int kMaxRepairCorruptionCount = 2;
+/// Bounds what a server retains for a disk, and what the next owner rewrites, beyond the writes in
+/// flight.
+constexpr uint64_t kMaxUnconfirmedUnits = kMiB / kUnitBytes;
 /// A disk without queries for this long frees its allocation map, and its writes stop updating it.
 constexpr Duration kAllocationMapLifetime = 60s;
 
@@ -29,12 +34,6 @@ uint32_t count_fragment_units(const Fragment& fragment) {
 bool can_accept_writes(const pb::ClusterMap& map, const pb::Group& group) {
   return (group.members_size() >= 2 || !is_enforced(SafetyRule::kTwoMembers)) &&
          has_live_data(map, group);
-}
-
-bool has_down_server(const pb::ClusterMap& map) {
-  return std::ranges::any_of(map.servers(), [](const pb::ServerEntry& server) {
-    return !server.is_up() && server.mode() != pb::ServerEntry::REMOVED;
-  });
 }
 
 }  // namespace
@@ -63,6 +62,9 @@ void Replicator::submit(Fragment fragment, bool is_repair) {
       fragment.operation == Operation::kZero && !is_repair &&
       (!has_overlapping_write(fragment.location, next_sequence_, /*needs_data=*/true) ||
        !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
+  const bool is_repair_write = fragment.operation == Operation::kWrite && is_repair;
+  const uint8_t flags =
+      (is_sparse ? kIoFlagSparseZero : 0) | (is_repair_write ? kIoFlagRepairWrite : 0);
   allocation_map_.assign(fragment.location, get_pending_state(fragment));
   ++group_write_counts_[fragment.location.group];
   const uint64_t generation = allocation_map_.get_generation(fragment.location.group);
@@ -70,7 +72,7 @@ void Replicator::submit(Fragment fragment, bool is_repair) {
   start_transfer(writes_.insert(writes_.end(), {.fragment = std::move(fragment),
                                                 .payload = std::move(payload),
                                                 .sequence = next_sequence_++,
-                                                .flags = is_sparse ? kIoFlagSparseZero : uint8_t{0},
+                                                .flags = flags,
                                                 .generation = generation}));
 }
 
@@ -90,10 +92,19 @@ std::vector<Fragment> Replicator::abandon_fragments() {
 
 void Replicator::handle_map() {
   servers_.resize(pool_.links.size());
+  for (int index = 0; index < pool_.map->groups_size(); ++index) {
+    // The host may learn only later of the abandonment that ends a group's outage.
+    if (const pb::Group& group = pool_.map->groups(index);
+        allocation_map_.get_generation(index) != 0 &&
+        (group.revision() > map_epoch_ || !has_live_data(*pool_.map, group))) {
+      allocation_map_.drop_group(index);
+    }
+  }
+  map_epoch_ = pool_.map->epoch();
   // A substitute passes the watermark on to the server that has missed it, even after this session.
   if (has_down_server(*pool_.map)) {
-    for (ServerId server = 0; server < servers_.size(); ++server) {
-      if (pool_.map->servers(static_cast<int>(server)).is_up()) {
+    for (int server = 0; server < pool_.map->servers_size(); ++server) {
+      if (pool_.map->servers(server).is_up()) {
         owe_watermark(server);
       }
     }
@@ -137,6 +148,13 @@ void Replicator::collect_watermark(ServerId server, pb::Ping& ping) {
   watermark.set_disk(disk_);
   encode_session(session_, watermark.mutable_session());
   watermark.set_sequence(get_watermark());
+  if (std::exchange(servers_[server].unconfirmed_units, 0) > 0 &&
+      servers_[server].stalled_watermark == get_watermark()) {
+    watermark.set_acknowledged_end(next_sequence_);
+    for (const Transfer& write : writes_) {
+      watermark.add_pending_sequences(write.sequence);
+    }
+  }
   if (!writes_.empty()) {
     owe_watermark(server);
   }
@@ -249,14 +267,17 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
   if (status == IoStatus::kNotOpen) {
     callbacks_.on_not_open(server);
   }
-  // The read waits while a member is unreachable, or a down server may hold an intact copy.
+  // A client's read waits while a member is unreachable, or a down server may hold an intact copy.
+  const bool is_repair = (transfer->flags & kIoFlagRepairRead) != 0;
   const bool is_other_server = std::exchange(transfer->refusing_server, server) != server;
+  const bool is_counted =
+      is_repair ? is_other_server || count_live_copies(*pool_.map, get_group(*transfer)) == 1
+                : is_other_server && !has_down_server(*pool_.map);
   transfer->corruption_count =
-      status == IoStatus::kCorrupt && is_other_server && !has_down_server(*pool_.map)
-          ? transfer->corruption_count + 1
-          : 0;
-  if ((transfer->corruption_count == kMaxCorruptionCount ||
-       (status == IoStatus::kDisputed && (transfer->flags & kIoFlagRepairRead) != 0)) &&
+      status == IoStatus::kCorrupt && is_counted ? transfer->corruption_count + 1 : 0;
+  if ((transfer->corruption_count ==
+           (is_repair ? kMaxRepairCorruptionCount : kMaxCorruptionCount) ||
+       (status == IoStatus::kDisputed && is_repair)) &&
       !changes_data(transfer->fragment.operation)) {
     auto on_done = std::move(transfer->fragment.on_done);
     reads_.erase(transfer);
@@ -310,6 +331,7 @@ void Replicator::complete_write(TransferHandle transfer) {
   transfer->payload = {};
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);
+  confirm_overtaking_write(*transfer);
   if (transfer->fragment.operation == Operation::kZero) {
     record_completed_zero(*transfer);
   }
@@ -322,6 +344,25 @@ void Replicator::complete_write(TransferHandle transfer) {
   }
   for (Transfer& entry : completed) {
     entry.fragment.on_done(IoResult::kOk, std::move(entry.payload.data));
+  }
+}
+
+void Replicator::confirm_overtaking_write(const Transfer& write) {
+  const uint64_t watermark = get_watermark();
+  if (write.sequence < watermark) {
+    return;
+  }
+  for (const Attempt& attempt : write.attempts) {
+    ServerUsage& usage = servers_[attempt.server];
+    if (std::exchange(usage.stalled_watermark, watermark) != watermark) {
+      usage.unconfirmed_units = 0;
+    }
+    usage.unconfirmed_units += count_fragment_units(write.fragment);
+    if (usage.unconfirmed_units >= kMaxUnconfirmedUnits) {
+      pb::ClientMessage message;
+      collect_watermark(attempt.server, *message.mutable_ping());
+      pool_.links[attempt.server]->send_message(message);
+    }
   }
 }
 

@@ -26,11 +26,15 @@ class Replicator {
   ~Replicator();
 
   /// With `is_repair`, a zero leaves a tombstone over its whole range on every member, and a read
-  /// of a disputed sector fails with `IoResult::kDataLost` instead of waiting.
+  /// of a disputed sector, or of one that no member can read now, fails with `IoResult::kDataLost`
+  /// instead of waiting.
   void submit(Fragment fragment, bool is_repair = false);
   /// Stops and returns the incomplete fragments. The replicator is unusable afterwards.
   std::vector<Fragment> abandon_fragments();
   bool is_idle() const { return writes_.empty() && reads_.empty() && held_reads_.empty(); }
+  bool has_pending_write(const Striping::Location& location) const {
+    return has_overlapping_write(location, next_sequence_);
+  }
   uint32_t get_outstanding_units(ServerId server) const {
     return servers_[server].outstanding_units;
   }
@@ -72,6 +76,10 @@ class Replicator {
   struct ServerUsage {
     uint32_t outstanding_units = 0;
     bool is_owed_watermark = false;
+    /// The writes that were acknowledged while the watermark stayed at `stalled_watermark`, and
+    /// that the server still holds in doubt.
+    uint64_t unconfirmed_units = 0;
+    uint64_t stalled_watermark = 0;
   };
 
   /// Chooses the servers anew and sends.
@@ -84,6 +92,8 @@ class Replicator {
   void retry_transfers();
   void complete_read(TransferHandle transfer, Buffer data);
   void complete_write(TransferHandle transfer);
+  /// Keeps a write that waits from leaving the later, acknowledged ones in doubt.
+  void confirm_overtaking_write(const Transfer& write);
   /// Returns the generation for which the answer to a query in `group` is valid.
   uint64_t start_query(GroupId group);
   void complete_query(TransferHandle transfer, bool is_partial, const Buffer& data);
@@ -105,6 +115,8 @@ class Replicator {
   /// Answered reads that may have seen an unacknowledged write.
   TransferList held_reads_;
   uint64_t next_sequence_ = 1;
+  /// Of the map that `allocation_map_` is valid for.
+  Epoch map_epoch_ = pool_.map->epoch();
   std::vector<uint32_t> group_write_counts_;
   std::vector<ServerUsage> servers_;
   Timer expiry_timer_{pool_.loop, [this] { allocation_map_.clear(); }};

@@ -6,6 +6,7 @@
 
 #include "protocol/client.pb.h"
 #include "protocol/connection_class.h"
+#include "protocol/lease.h"
 
 namespace flowdisk {
 namespace {
@@ -42,9 +43,17 @@ Duration compute_reconnect_delay(int failure_count) {
   return std::min(kMaxReconnectDelay, kMinReconnectDelay * (1 << std::min(failure_count, 8)));
 }
 
-/// A path may carry pings and still drop requests or large packets. The server refuses this write,
-/// because no session is open on disk 0.
+/// Its answer shows that the route carries large packets in both directions.
+void send_large_ping(Channel& channel, pb::ClientMessage message = {}) {
+  message.mutable_ping()->set_reply_data_bytes(kTestWriteBytes);
+  channel.send(MessageType::kClient, message,
+               Payload::create(Buffer::allocate_zeroed(kTestWriteBytes)));
+}
+
+/// A path may carry pings and still drop requests or large packets, in either direction. The server
+/// refuses this write, because no session is open on disk 0. Its reply follows a large notice.
 void send_test_write(Channel& channel) {
+  send_large_ping(channel);
   const IoRequest request{
       .length = kTestWriteBytes, .sequence = 1, .weight = 1, .operation = Operation::kWrite};
   channel.send(MessageType::kIoRequest, view_bytes(request),
@@ -129,6 +138,11 @@ Route* RouteSet::assign_request(bool has_priority) {
     }
   }
   return route;
+}
+
+bool RouteSet::record_request(Route& route, Time now) const {
+  return std::exchange(route.request_time, now) <= silence_end_time_ ||
+         frame_time_ <= now - kMaxLeaseSilence;
 }
 
 void RouteSet::ping_idle_routes() {
@@ -278,7 +292,7 @@ void RouteSet::maintain_redirects(Time now) {
   }
   earliest_redirect_time_ = now + kRedirectInterval;
   if (auto forwarder = callbacks_.choose_forwarder(redirect_attempt_count_++)) {
-    open_route(*route, std::move(*forwarder), true);
+    open_redirect(*route, std::move(*forwarder));
   }
 }
 
@@ -295,7 +309,7 @@ void RouteSet::probe_preferred_forwarder(const Route& best, Time now) {
     // It has failed before, so it must answer a test write, and a further failure is not logged.
     route.is_suspect = true;
     route.failure_count = 1;
-    open_route(route, std::move(*forwarder), true);
+    open_redirect(route, std::move(*forwarder));
   }
 }
 
@@ -321,6 +335,12 @@ void RouteSet::schedule_check(Time now) {
   check_timer_.start_no_later_than(check_time_);
 }
 
+void RouteSet::open_redirect(Route& route, RouteTarget forwarder) {
+  forwarder.relay_path =
+      (first_relay_path_ + forwarder.rank + relay_counts_[forwarder.rank]++) % kMaxPathCount;
+  open_route(route, std::move(forwarder), true);
+}
+
 void RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) {
   route.channel = std::make_unique<Channel>(
       network_.connect(target.address, {.peer = target.identity, .path = target.path}),
@@ -341,14 +361,20 @@ void RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) 
   if (is_redirected) {
     route.forwarder_name = route.target.identity.name;
     message.mutable_forward_request()->set_server(server_);
-    message.mutable_forward_request()->set_path(loop_.generate_random() % kMaxPathCount);
+    message.mutable_forward_request()->set_server_name(description_.name);
+    message.mutable_forward_request()->set_path(route.target.relay_path);
     route.channel->send(MessageType::kClient, message);
   }
   const pb::ConnectionClass connection_class =
       is_surplus(route) ? pb::CLASS_SURPLUS : pb::CLASS_PRIORITY;
   apply_connection_class(*route.channel, connection_class);
   message.mutable_ping()->set_connection_class(connection_class);
-  route.channel->send(MessageType::kClient, message);
+  message.mutable_ping()->set_supports_echo(true);
+  if (is_redirected && !is_surplus(route)) {
+    send_large_ping(*route.channel, message);
+  } else {
+    route.channel->send(MessageType::kClient, message);
+  }
   if (route.is_suspect) {
     send_test_write(*route.channel);
   }
@@ -369,10 +395,31 @@ void RouteSet::send_ping(Route& route) {
 }
 
 Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
-  if (route.is_suspect && frame.type != MessageType::kIoReply) {
-    return callbacks_.on_frame(route, frame);
+  const Time now = loop_.now();
+  if (std::exchange(frame_time_, now) <= now - kMaxLeaseSilence) {
+    silence_end_time_ = now;
   }
-  route.activity_time = loop_.now();
+  if (frame.type != MessageType::kIoReply) {
+    // `on_frame` refuses a malformed frame.
+    pb::ClientMessage message;
+    const bool is_answer = frame.parse(message) && !message.notice().is_unsolicited();
+    if (const std::string& name = message.notice().server_name();
+        !name.empty() && name != description_.name) {
+      return make_error(ErrorCode::kCorrupt, "the route to server '{}' leads to server '{}'",
+                        description_.name, name);
+    }
+    if (message.notice().requests_echo()) {
+      pb::ClientMessage echo;
+      echo.mutable_ping()->set_is_echo(true);
+      const std::vector<ServerId> servers = callbacks_.list_reached_servers();
+      echo.mutable_ping()->mutable_reached_servers()->Assign(servers.begin(), servers.end());
+      route.channel->send(MessageType::kClient, echo, frame.payload);
+    }
+    if (route.is_suspect || !is_answer) {
+      return callbacks_.on_frame(route, frame);
+    }
+  }
+  route.activity_time = now;
   if (route.ping_time && route.has_answered) {
     if (is_surplus(route) && route.request_count > 0) {
       throttle_end_time_ = route.activity_time + kCloseTimeout;

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -21,6 +22,8 @@ struct RouteTarget {
   /// Of a forwarder: the lowest is preferred. Each lower rank is a coordinator, and is the attempt
   /// in which `choose_forwarder` returns it.
   size_t rank = 0;
+  /// Of a forwarder: `pb::ForwardRequest::path`. The route set chooses it.
+  uint32_t relay_path = 0;
 };
 
 /// One connection.
@@ -39,6 +42,8 @@ struct Route {
   uint32_t request_count = 0;
   /// The time of the latest frame, or of the first request after none was outstanding.
   Time activity_time;
+  /// The send time of the latest I/O request.
+  Time request_time = Time::min();
   /// The send time of a ping after which no frame has arrived.
   std::optional<Time> ping_time;
   /// While closed: when to connect. While open: when to prefer it to a forwarder.
@@ -63,11 +68,14 @@ class RouteSet {
     Callback<void(const Route&)> send_audit;
     /// Returns the forwarder to use in the given attempt, counted from 0, if there is any.
     Callback<std::optional<RouteTarget>(size_t attempt)> choose_forwarder;
+    /// Returns `pb::Ping::reached_servers`.
+    Callback<std::vector<ServerId>()> list_reached_servers;
   };
 
   RouteSet(EventLoop& loop, Network& network, ServerId server, Callbacks callbacks);
 
-  /// Called at first, and whenever the server's process or state in the map has changed.
+  /// Called at first, and whenever the server's process or state in the map has changed. A
+  /// description without addresses closes all routes.
   void set_server(ServerDescription description, bool is_up);
   /// Returns a priority route, or null if none is responsive.
   Route* get_best_route();
@@ -77,6 +85,8 @@ class RouteSet {
   bool is_throttled(const Route& route) const {
     return is_surplus(route) && loop_.now() < throttle_end_time_;
   }
+  /// Records an I/O request on `route`. Returns its `RequestHints::follows_silence`.
+  bool record_request(Route& route, Time now) const;
   /// Pings each open route that has had neither a frame nor a ping recently.
   void ping_idle_routes();
 
@@ -100,6 +110,7 @@ class RouteSet {
   /// Returns null if all are open.
   Route* find_closed_redirect();
   void schedule_check(Time now);
+  void open_redirect(Route& route, RouteTarget forwarder);
   void open_route(Route& route, RouteTarget target, bool is_redirected);
   void send_ping(Route& route);
   Result<> handle_frame(Route& route, Frame& frame);
@@ -121,6 +132,9 @@ class RouteSet {
 
   EventLoop& loop_;
   Network& network_;
+  /// The time of the latest frame on any route, and of the latest one that ended a silence.
+  Time frame_time_ = Time::min();
+  Time silence_end_time_ = Time::min();
   const ServerId server_;
   Callbacks callbacks_;
   ServerDescription description_;
@@ -132,6 +146,9 @@ class RouteSet {
   Duration priority_round_trip_{};
   Duration surplus_round_trip_{};
   Time throttle_end_time_;
+  /// By rank. Consecutive relays through one forwarder use different networks.
+  std::map<size_t, uint32_t> relay_counts_;
+  const uint32_t first_relay_path_ = assigned_count_ % kMaxPathCount;
   size_t redirect_attempt_count_ = 0;
   int redirect_failure_count_ = 0;
   Time earliest_redirect_time_;

@@ -43,15 +43,15 @@ ServerLink::ServerLink(EventLoop& loop, Network& network, ServerId server, Obser
     : loop_(loop),
       server_(server),
       observer_(observer),
-      routes_(
-          loop, network, server,
-          {.on_frame = std::bind_front(&ServerLink::handle_frame, this),
-           .on_route_failed = [this](const Route& route) { unassign_calls(route); },
-           .on_routes_changed = [this] { handle_routes_changed(); },
-           .on_ping_overdue = [this] { observer_.handle_overdue_ping(); },
-           .send_audit = [this](const Route& route) { send_audit(route); },
-           .choose_forwarder =
-               [this](size_t attempt) { return observer_.choose_forwarder(server_, attempt); }}) {}
+      routes_(loop, network, server,
+              {.on_frame = std::bind_front(&ServerLink::handle_frame, this),
+               .on_route_failed = [this](const Route& route) { unassign_calls(route); },
+               .on_routes_changed = [this] { handle_routes_changed(); },
+               .on_ping_overdue = [this] { observer_.handle_overdue_ping(); },
+               .send_audit = [this](const Route& route) { send_audit(route); },
+               .choose_forwarder =
+                   [this](size_t attempt) { return observer_.choose_forwarder(server_, attempt); },
+               .list_reached_servers = [this] { return observer_.list_reached_servers(); }}) {}
 
 ServerLink::CallId ServerLink::send_io(IoCall call) {
   call.request.request_id = next_id_;
@@ -128,6 +128,7 @@ void ServerLink::transmit_io(Call& call, IoCall& io) {
   request.headroom = io.schedule.headroom;
   request.hints = io.schedule.hints;
   request.hints.is_surplus_delay = report && report->is_surplus;
+  request.hints.follows_silence = routes_.record_request(*call.route, now);
   call.awaits_credit = false;
   // Only the server can bound the light disks together, so their larger writes need credit too.
   const bool is_exempt =

@@ -40,6 +40,7 @@ class ServerLink {
     virtual void handle_route_failure() = 0;
     virtual void handle_overdue_ping() = 0;
     virtual std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) = 0;
+    virtual std::vector<ServerId> list_reached_servers() const = 0;
   };
 
   ServerLink(EventLoop& loop, Network& network, ServerId server, Observer& observer);
@@ -49,6 +50,12 @@ class ServerLink {
     routes_.set_server(std::move(description), is_up);
   }
   void ping_idle_routes() { routes_.ping_idle_routes(); }
+  /// Returns the server's address on a path that answers, if there is one.
+  std::optional<RouteTarget> find_direct_target() {
+    const Route* route = routes_.get_best_route();
+    return route != nullptr && route->forwarder_name.empty() ? std::optional(route->target)
+                                                             : std::nullopt;
+  }
   const ServerState& get_state() const { return state_; }
 
   CallId send_io(IoCall call);

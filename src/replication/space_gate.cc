@@ -39,7 +39,7 @@ bool SpaceGate::has_credit(const Fragment& write) const {
 bool SpaceGate::try_resolve(Fragment& fragment) {
   const auto [group, range] = fragment.location;
   const bool is_write = fragment.operation == Operation::kWrite;
-  if (!is_group_full(group)) {
+  if (!is_group_full(group) || (!is_write && pool_.map->groups(group).needs_tombstones())) {
     if (is_write && !has_credit(fragment)) {
       groups_without_credit_.push_back(group);
       retry_timer_.start_no_later_than(pool_.loop.now() + kCreditRetryDelay);

@@ -59,7 +59,21 @@ class IpcHandler {
   virtual void handle_hangup() = 0;
 };
 
-/// The destructor closes the connection.
+/// What the peer expects, for a process that inherits the connection when its owner ends.
+enum class IpcState : uint8_t {
+  /// No byte has been read.
+  kNew,
+  /// A message is being processed, or has failed. The connection can only be closed.
+  kUnknown,
+  kStopped,
+  kStarted,
+  /// Started, and the peer reads the dirty log.
+  kLogging,
+  /// The peer waits for the reply to a stop.
+  kStopping,
+};
+
+/// The destructor closes the connection, or passes it to the process that inherits it.
 class IpcConnection {
  public:
   virtual ~IpcConnection() = default;
@@ -67,6 +81,10 @@ class IpcConnection {
   /// Must be called before control returns to the event loop.
   virtual void set_handler(IpcHandler& handler) = 0;
   virtual void set_traffic_class(TrafficClass traffic_class) = 0;
+  /// Makes no system call. `receive` sets `IpcState::kUnknown` when it takes bytes.
+  virtual void set_state(IpcState /*state*/) {}
+  /// Passes a result of `receive` to the process that inherits the connection.
+  virtual void set_dirty_log(const Descriptor& /*descriptor*/) {}
   virtual void schedule_receive_turn() = 0;
   virtual void schedule_send_turn() = 0;
 

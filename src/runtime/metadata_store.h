@@ -35,6 +35,10 @@ struct MetadataTransaction {
     std::string key;
     /// 0 requires that the key does not exist.
     int64_t revision = 0;
+    /// Optional: the key must have this value too. Revisions repeat after a restore.
+    std::optional<std::string> value;
+    /// Optional, for a large value: the key's value must start with this, and be longer.
+    std::string value_prefix;
   };
   struct Mutation {
     std::string key;

@@ -38,6 +38,9 @@ class StateFile {
   virtual Result<std::string> load() = 0;
   /// The contents are durable on completion. At most one `save` may be in progress.
   virtual void save(std::string contents, CompletionCallback on_done) = 0;
+  /// Returns true if the latest completed `save` failed, but the next process loads its contents
+  /// unless the machine restarts.
+  virtual bool has_fallback_copy() const { return false; }
 };
 
 }  // namespace flowdisk

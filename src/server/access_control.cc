@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <limits>
 
 #include "base/safety_rule.h"
 #include "protocol/attachment_token.h"
@@ -16,8 +15,6 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kLoadRetryDelay = 100ms;
 constexpr size_t kRevocationPageSize = 1024;
-/// The minimum attach epoch of a deleted disk.
-constexpr uint32_t kDeletedEpoch = std::numeric_limits<uint32_t>::max();
 
 }  // namespace
 
@@ -33,10 +30,9 @@ Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::
   if (!verify_attachment_token(request.token(), secret_, disk, session.attach_epoch, host_name)) {
     return make_error(ErrorCode::kPermissionDenied, "the attachment token is invalid");
   }
-  const auto minimum = minimum_attach_epochs_.find(disk);
   const Session fence = store_.get_fence(disk);
   if (is_enforced(SafetyRule::kCheckFence)) {
-    if (minimum != minimum_attach_epochs_.end() && session.attach_epoch < minimum->second) {
+    if (session.attach_epoch < revocations_.get_minimum_attach_epoch(disk)) {
       return make_error(ErrorCode::kPermissionDenied, "attach epoch {} is revoked",
                         session.attach_epoch);
     }
@@ -64,20 +60,20 @@ IoStatus AccessControl::check_session(DiskId disk, Session session,
   return is_open ? IoStatus::kOk : IoStatus::kNotOpen;
 }
 
-bool AccessControl::is_deleted(DiskId disk) const {
-  const auto minimum = minimum_attach_epochs_.find(disk);
-  return minimum != minimum_attach_epochs_.end() && minimum->second == kDeletedEpoch;
+void AccessControl::handle_joined() {
+  has_joined_ = true;
+  revocations_.save_revocations();
 }
 
 uint32_t AccessControl::get_minimum_attach_epoch(DiskId disk) const {
-  const auto minimum = minimum_attach_epochs_.find(disk);
-  return std::max(store_.get_fence(disk).attach_epoch,
-                  minimum != minimum_attach_epochs_.end() ? minimum->second : 0);
+  return std::max(store_.get_fence(disk).attach_epoch, revocations_.get_minimum_attach_epoch(disk));
 }
 
 std::string AccessControl::get_owner_name(DiskId disk) const {
   const auto owner = owners_.find(disk);
-  return owner != owners_.end() ? owner->second.host_name : "";
+  const bool is_current =
+      owner != owners_.end() && owner->second.attach_epoch == store_.get_fence(disk).attach_epoch;
+  return is_current ? owner->second.host_name : "";
 }
 
 void AccessControl::poll() {
@@ -109,6 +105,9 @@ void AccessControl::read_revocations() {
                      }
                      next_revocation_key_ = entry.key + '\0';
                    }
+                   if (has_joined_) {
+                     revocations_.save_revocations();
+                   }
                    const bool has_more = entries->size() == kRevocationPageSize;
                    is_loaded_ = is_loaded_ || !has_more;
                    poll_timer_.start_after(has_more ? Duration::zero() : kPollInterval);
@@ -117,17 +116,11 @@ void AccessControl::read_revocations() {
 
 void AccessControl::apply_revocation(const pb::Revocation& revocation) {
   const DiskId disk = revocation.disk();
-  uint32_t& minimum = minimum_attach_epochs_[disk];
-  minimum = std::max(minimum,
-                     revocation.is_deleted() ? kDeletedEpoch : revocation.minimum_attach_epoch());
+  revocations_.add_revocation(revocation);
   if (const auto owner = owners_.find(disk);
-      owner != owners_.end() && owner->second.attach_epoch < minimum) {
+      owner != owners_.end() &&
+      owner->second.attach_epoch < revocations_.get_minimum_attach_epoch(disk)) {
     owners_.erase(owner);
-  }
-  // A disk has no extent without a fence.
-  if (revocation.is_deleted() && store_.get_fence(disk) != Session{}) {
-    store_.drop_disk(disk);
-    history_.drop_disk(disk);
   }
 }
 

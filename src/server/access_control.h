@@ -10,7 +10,7 @@
 #include "protocol/frame.h"
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"
-#include "server/session_history.h"
+#include "server/revocation_table.h"
 
 namespace flowdisk {
 
@@ -20,6 +20,9 @@ class AccessControl {
 
   /// Starts to read etcd, which must hold this server's pool by now.
   void start() { poll_timer_.start_soon(); }
+  /// Lets revocations change the store. A commit before the server has joined would raise the
+  /// durable position, and could hide a rollback.
+  void handle_joined();
   /// Returns true once the secret and all revocations have been read. `open_session` requires that.
   bool is_loaded() const { return is_loaded_; }
   /// Raises the disk's fence and authorizes the session on this process. Fails with
@@ -27,7 +30,8 @@ class AccessControl {
   Result<> open_session(const pb::OpenRequest& request, const std::string& host_name);
   /// Returns `kOk`, `kNotOpen` or `kFenced`.
   IoStatus check_session(DiskId disk, Session session, const std::string& host_name) const;
-  bool is_deleted(DiskId disk) const;
+  bool is_deleted(DiskId disk) const { return revocations_.is_purged(disk); }
+  const RevocationTable& get_revocations() const { return revocations_; }
   /// Returns the lowest attach epoch that neither a revocation nor the fence refuses.
   uint32_t get_minimum_attach_epoch(DiskId disk) const;
   /// Returns an empty string unless a host has opened the disk on this process, and still may.
@@ -50,8 +54,9 @@ class AccessControl {
   std::string secret_;
   std::string next_revocation_key_;
   bool is_loaded_ = false;
+  bool has_joined_ = false;
   absl::flat_hash_map<DiskId, Owner> owners_;
-  absl::flat_hash_map<DiskId, uint32_t> minimum_attach_epochs_;
+  RevocationTable revocations_{store_, history_};
   Timer poll_timer_;
   Lifetime lifetime_;
 };

@@ -70,7 +70,8 @@ void ConnectionTable::resume_frames(uint64_t id) {
 }
 
 void ConnectionTable::notify_hosts() {
-  const pb::ClientMessage notice = create_notice(context_);
+  pb::ClientMessage notice = create_notice(context_);
+  notice.mutable_notice()->set_is_unsolicited(true);
   for (const auto& [id, connection] : connections_) {
     if (!connection->host_name.empty()) {
       connection->send(MessageType::kClient, notice);
@@ -88,15 +89,80 @@ uint32_t ConnectionTable::count_hosts() const {
   return names.size();
 }
 
+HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
+  constexpr Duration kEchoInterval = 1s;
+  // A host without `supports_echo` pings an idle route after 3.5 s at the latest.
+  constexpr Duration kEchoLifetime = 4s;
+  const Time now = context_.loop.now();
+  const auto index = std::to_underlying(size);
+  pb::ClientMessage request = create_notice(context_);
+  request.mutable_notice()->set_is_unsolicited(true);
+  request.mutable_notice()->set_requests_echo(true);
+  absl::flat_hash_set<std::string_view> connected_names;
+  absl::flat_hash_set<std::string_view> echoing_names;
+  // By host name: the connection with the latest echo.
+  std::map<std::string_view, const InboundConnection*> reached_hosts;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->host_name.empty()) {
+      continue;
+    }
+    connected_names.insert(connection->host_name);
+    if (connection->supports_echo) {
+      echoing_names.insert(connection->host_name);
+    }
+    if (connection->echo_times[index] >= std::max(start_time, now - kEchoLifetime)) {
+      const InboundConnection*& latest = reached_hosts[connection->host_name];
+      if (latest == nullptr || latest->echo_times[index] < connection->echo_times[index]) {
+        latest = connection.get();
+      }
+    }
+    if (connection->supports_echo &&
+        connection->echo_request_times[index] < std::max(start_time, now - kEchoInterval)) {
+      connection->echo_request_times[index] = now;
+      connection->send(MessageType::kClient, request,
+                       size == EchoSize::kLarge
+                           ? Payload::create(Buffer::allocate_zeroed(kProbeBytes))
+                           : Payload{});
+    }
+  }
+  HostReach reach{connected_names.size(), reached_hosts.size()};
+  reach.unsupported_count = connected_names.size() - echoing_names.size();
+  for (int server = 0; server < context_.maps.get_map().servers_size(); ++server) {
+    const size_t host_count = std::ranges::count_if(reached_hosts, [&](const auto& host) {
+      const std::vector<bool>& is_reached = host.second->is_server_reached;
+      return server < std::ssize(is_reached) && is_reached[server];
+    });
+    if (2 * host_count > reach.connected_count) {
+      reach.reached_servers.insert(server);
+    }
+  }
+  return reach;
+}
+
 Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& connection,
                                        Frame& frame) {
   connection->has_received_since_sweep = true;
   connection->activity_number = ++activity_count_;
+  if (!connection->supports_echo) {
+    connection->echo_times[std::to_underlying(EchoSize::kSmall)] = context_.loop.now();
+  }
   if (frame.type == MessageType::kIoRequest && !connection->host_name.empty()) {
     speed_.record_request(frame.payload.data.size());
     return io_.handle_request(connection, frame);
   }
   if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
+    connection->supports_echo |= message.ping().supports_echo();
+    if (message.ping().is_echo()) {
+      const EchoSize size = frame.payload.data.empty() ? EchoSize::kSmall : EchoSize::kLarge;
+      connection->echo_times[std::to_underlying(size)] = context_.loop.now();
+      connection->is_server_reached.assign(context_.maps.get_map().servers_size(), false);
+      for (const ServerId server : message.ping().reached_servers()) {
+        if (server < connection->is_server_reached.size()) {
+          connection->is_server_reached[server] = true;
+        }
+      }
+      return {};
+    }
     return handle_client_message(id, connection, message);
   }
   if (pb::PeerMessage message; frame.type == MessageType::kPeer &&
@@ -147,7 +213,7 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     return {};
   }
   apply_connection_class(*connection->channel, message.ping().connection_class());
-  return answer_client_message(context_, connection, message);
+  return answer_client_message(context_, io_.get_activator(), connection, message);
 }
 
 void ConnectionTable::answer_audit(InboundConnection& connection, pb::ClientMessage message) {

@@ -22,6 +22,8 @@ class ConnectionTable {
   void notify_hosts();
   /// Counts the hosts that have a direct connection.
   uint32_t count_hosts() const;
+  /// See `HostSurvey`.
+  HostReach survey_hosts(EchoSize size, Time start_time);
 
  private:
   using SharedConnection = std::shared_ptr<InboundConnection>;

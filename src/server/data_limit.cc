@@ -9,6 +9,8 @@ namespace {
 
 /// Above the limit, the sum over the groups is computed this often at most.
 constexpr Duration kResultLifetime = 2ms;
+/// The rest of the store's reserve is for the writes in flight.
+constexpr double kMaxShareWithSubstitutes = 1.045;
 
 }  // namespace
 
@@ -16,7 +18,7 @@ bool DataLimit::is_first_pool_version() const {
   return maps_.get_map().pool_version() < kSecondPoolVersion;
 }
 
-uint64_t DataLimit::compute_free_bytes() const {
+double DataLimit::compute_home_share() const {
   const pb::ClusterMap& map = maps_.get_map();
   double stored_bytes = 0;
   double substitute_bytes = 0;
@@ -25,12 +27,21 @@ uint64_t DataLimit::compute_free_bytes() const {
     stored_bytes += bytes;
     substitute_bytes += is_home_server(map.groups(group), maps_.get_own_id()) ? 0 : bytes;
   }
+  return store_.get_space_usage().get_used_share() *
+         (1 - substitute_bytes / std::max(1.0, stored_bytes));
+}
+
+uint64_t DataLimit::compute_free_bytes() const {
   const SpaceUsage usage = store_.get_space_usage();
-  const double used_share = usage.get_used_share();
-  const double home_share = used_share * (1 - substitute_bytes / std::max(1.0, stored_bytes));
-  const double taken_share = std::max(used_share, needed_bytes_ / usage.capacity_bytes);
+  const double home_share = compute_home_share();
+  const double taken_share = std::max(usage.get_used_share(), needed_bytes_ / usage.capacity_bytes);
   return static_cast<uint64_t>(std::max(0.0, std::min(share_ - home_share, 1 - taken_share)) *
                                static_cast<double>(usage.capacity_bytes));
+}
+
+bool DataLimit::is_store_full() const {
+  const double used_share = store_.get_space_usage().get_used_share();
+  return used_share >= 1 && (used_share >= kMaxShareWithSubstitutes || compute_home_share() >= 1);
 }
 
 bool DataLimit::is_reached() {

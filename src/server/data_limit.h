@@ -15,17 +15,24 @@ class DataLimit {
   DataLimit(EventLoop& loop, const BlockStore& store, const MapKeeper& maps, bool is_enabled)
       : loop_(loop), store_(store), maps_(maps), is_enabled_(is_enabled) {}
 
+  /// Returns false while the limit is the store's capacity, whatever `set_share` says.
+  bool has_rebuild_reserve() const { return is_enabled_ && !is_first_pool_version(); }
   /// Sets the limit as a share of the store's capacity.
-  void set_share(double share) { share_ = is_enabled_ && !is_first_pool_version() ? share : 1; }
+  void set_share(double share) { share_ = has_rebuild_reserve() ? share : 1; }
   /// Sets the space that the groups will take once they are copied. New data must not use it up.
   void set_needed_bytes(double needed_bytes) {
     needed_bytes_ = is_first_pool_version() ? 0 : needed_bytes;
   }
   double get_share() const { return share_; }
+  /// Returns the share of the store's capacity that counts towards the limit.
+  double compute_home_share() const;
   /// Returns the new data that the server still accepts.
   uint64_t compute_free_bytes() const;
   /// Called for every reply, so it is cheap.
   bool is_reached();
+  /// Returns true if a host of the first release must refuse writes. It refuses overwrites too, so
+  /// the copies of a substitute, which are temporary, may take half of the store's reserve first.
+  bool is_store_full() const;
 
  private:
   /// The first release had no limit, and its pools must not refuse data in the middle of an

@@ -19,8 +19,12 @@ void DeviceLatencyProbe::submit_probe() {
   auto write = [this](Callback<void(bool)> on_done) {
     service_start_ = context_.loop.now();
     wait_time_ = *service_start_ - *std::exchange(wait_start_, std::nullopt);
-    context_.store.probe_write(context_.loop.generate_random(), kProbeUnits,
-                               std::bind_front(std::move(on_done), true));
+    // Like a client's write, it waits for the commit in progress and then for its own write.
+    context_.store.wait_until_durable(
+        lifetime_.guard([this, on_done = std::move(on_done)]() mutable {
+          context_.store.probe_write(context_.loop.generate_random(), kProbeUnits,
+                                     std::bind_front(std::move(on_done), true));
+        }));
   };
   auto on_finish = [this](bool) {
     service_time_ = context_.loop.now() - *std::exchange(service_start_, std::nullopt);

@@ -66,6 +66,8 @@ class DeviceQueue {
   virtual void measure_capacity(Task on_done) = 0;
   /// The units per second that the CPU or the network allows. The floor of the surplus follows it.
   virtual void set_server_limit(double units) = 0;
+  /// A server that is too slow stays until its last copies are rebuilt, so that rebuild goes first.
+  virtual void set_awaiting_eviction(bool is_awaiting) = 0;
   /// Called for every reply, so it is cheap.
   virtual ServerLoad get_load() const = 0;
   /// See `IoReply::common_delay`.
@@ -73,6 +75,7 @@ class DeviceQueue {
   virtual DeviceStatistics get_statistics() const = 0;
   /// Changes the speed of the device model only; 1 is the configured speed.
   virtual void set_model_speed(double speed) = 0;
+  virtual void set_maintenance_paused(bool is_paused) = 0;
 };
 
 std::unique_ptr<DeviceQueue> create_device_queue(EventLoop& loop, BlockStore& store,

@@ -28,6 +28,7 @@ void DeviceWatchdog::observe_device(Duration elapsed) {
   }
   diagnosis_ = diagnose_device({.request_age = std::max(job_age_, commit_age_.value_or(0s)),
                                 .silence_time = silence_time_,
+                                .completes_commits = commit_age_ <= kMaxFailureTimeout,
                                 .mean_timer_delay = mean_timer_delay_,
                                 .time_since_drop = drop_time_.transform(
                                     [this](Time time) { return context_.loop.now() - time; }),

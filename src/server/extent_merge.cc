@@ -64,6 +64,39 @@ MergePlan plan_merge(const BlockStore& store, GroupId group, const Extent& exten
   return plan;
 }
 
+/// Returns true if the index has more entries once each of `ranges` is one extent.
+bool adds_extents(const BlockStore& store, GroupId group, DiskId disk,
+                  std::span<const ByteRange> ranges) {
+  return std::ranges::any_of(ranges, [&](ByteRange range) {
+    // An extent that crosses an end of the range is visited with a sector beyond that end.
+    const uint64_t begin = range.offset - std::min<uint64_t>(range.offset, kSectorBytes);
+    int added_count = 1;
+    store.visit_extents(group, {disk, begin}, {disk, range.end() + kSectorBytes},
+                        [&](const Extent& local) {
+                          added_count += (local.range.offset < range.offset ? 1 : 0) +
+                                         (local.range.end() > range.end() ? 1 : 0) - 1;
+                          return added_count >= 0;
+                        });
+    return added_count > 0;
+  });
+}
+
+/// A write that adds neither data nor an extent passes beyond the limits for the others.
+bool has_room(const BlockStore& store, GroupId group, const Extent& extent,
+              std::span<const ByteRange> replaced_ranges) {
+  const bool is_data = extent.kind == ExtentKind::kData;
+  if (store.can_accept(extent.kind) && (is_data || !store.get_space_usage().is_index_exhausted())) {
+    return true;
+  }
+  const auto is_hole = [](const Extent& local) { return local.kind == ExtentKind::kZero; };
+  if (is_data && !select_ranges(store, group, extent.disk, extent.range, is_hole).empty()) {
+    return false;
+  }
+  return store.can_accept_overwrite() ||
+         ((is_data ? store.can_accept_replacement() : store.can_accept(extent.kind)) &&
+          !adds_extents(store, group, extent.disk, replaced_ranges));
+}
+
 }  // namespace
 
 bool is_valid_range(ByteRange range) {
@@ -153,12 +186,16 @@ bool release_replaced_versions(BlockStore& store, GroupId group, const Extent& e
 }
 
 bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const Buffer& data,
-                  ExtentPredicate should_replace) {
+                  ExtentPredicate should_replace, bool may_use_reserve) {
   const MergePlan plan = plan_merge(store, group, extent, should_replace);
-  const auto is_hole = [](const Extent& local) { return local.kind == ExtentKind::kZero; };
-  if ((!plan.replaced_ranges.empty() && !store.can_accept(extent.kind) &&
-       !(store.can_accept_overwrite() &&
-         select_ranges(store, group, extent.disk, extent.range, is_hole).empty())) ||
+  const auto replaces_unreadable_block = [&](const Extent& local) {
+    return local.has_unreadable_block && should_replace(local);
+  };
+  if ((!plan.replaced_ranges.empty() && !has_room(store, group, extent, plan.replaced_ranges) &&
+       !(may_use_reserve && store.can_accept_overwrite()) &&
+       !(store.can_accept_repair() &&
+         !select_ranges(store, group, extent.disk, extent.range, replaces_unreadable_block)
+              .empty())) ||
       (!plan.retained_ranges.empty() && !store.can_accept(ExtentKind::kZero))) {
     return false;
   }

@@ -41,9 +41,9 @@ bool release_replaced_versions(BlockStore& store, GroupId group, const Extent& e
 /// Stores `extent` over the stored extents that satisfy `should_replace`. An extent with the
 /// default version erases them. Where a newer extent stays and is in doubt, `extent` becomes a
 /// retained version, because it may be the acknowledged one. Returns false, and changes nothing, if
-/// the store has no room.
+/// the store has no room. With `may_use_reserve`, new data has as much room as an overwrite.
 bool merge_extent(BlockStore& store, GroupId group, const Extent& extent, const Buffer& data,
-                  ExtentPredicate should_replace);
+                  ExtentPredicate should_replace, bool may_use_reserve = false);
 
 /// The digest of an interval is the sum of these values. It does not depend on how a store has
 /// split its extents.

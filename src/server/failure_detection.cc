@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "placement/machines.h"
+#include "placement/merge.h"
 
 namespace flowdisk {
 namespace {
@@ -15,11 +16,58 @@ constexpr Duration kDroppedRequestMemory = 60s;
 /// A suspicion that the other servers do not share leads to an eviction after this long. By then a
 /// majority has evicted the observer, if it is the isolated one.
 constexpr Duration kUnsharedSuspicionTimeout = 2s;
+/// Longer than `kUnsharedSuspicionTimeout`, so that the hosts weigh more than the servers' votes.
+constexpr Duration kHostRankDelay = 3s;
+/// Devices that stall together usually share a cause, and recover together.
+constexpr Duration kSharedStallTimeout = 3s;
+constexpr std::string_view kLateRequestProblem = "a device request has been incomplete";
 
-/// Returns true if every group is available without `server`. Otherwise it might rejoin at once.
-bool is_replaceable(const pb::ClusterMap& map, ServerId server) {
-  const Eviction eviction{server};
-  return summarize_groups(evict_servers(map, {&eviction, 1})).unavailable_count == 0;
+bool has_device_problem(const PeerObservation& peer) { return !peer.device.problem.empty(); }
+
+/// A suspect that answers cannot send its suspicions.
+bool is_voter(const PeerObservation& peer) { return peer.is_responsive && !peer.suspicion_age; }
+
+/// A refused connection is no proof of an exit: a firewall may have sent the reset.
+bool may_be_partitioned(const PeerObservation& peer) { return !is_voter(peer); }
+
+/// Returns true if no group needs `server` to be available. Otherwise it might rejoin at once.
+bool is_replaceable(const pb::ClusterMap& map, const PeerObservation& peer) {
+  const Eviction eviction{peer.server};
+  const pb::ClusterMap next = evict_servers(map, {&eviction, 1});
+  // Only a late device request keeps a needed server out while a merge starts.
+  const bool stays_out = peer.device.problem.starts_with(kLateRequestProblem);
+  return std::ranges::all_of(next.groups(), [&](const pb::Group& group) {
+    const std::optional<std::vector<ServerId>> servers = plan_merge(next, group);
+    return servers
+               ? stays_out && servers->size() >= 2 && can_arbitrate(next, group, servers->front())
+               : has_live_data(next, group) && group.members_size() >= 2;
+  });
+}
+
+/// Returns true if every group can serve reads without any of the peers that have a device problem,
+/// and their stalls have lasted.
+bool can_spare_faulty_devices(const pb::ClusterMap& map, const PoolObservation& observation) {
+  std::vector<Eviction> evictions;
+  for (const PeerObservation& peer : observation.peers) {
+    if (has_device_problem(peer)) {
+      if (peer.device.is_stuck && peer.problem_age < kSharedStallTimeout) {
+        return false;
+      }
+      evictions.push_back({peer.server});
+    }
+  }
+  const pb::ClusterMap next = evict_servers(map, evictions);
+  return std::ranges::all_of(next.groups(),
+                             [&](const pb::Group& group) { return has_live_data(next, group); });
+}
+
+/// Both sides of a partition may reach etcd. The side that serves more hosts commits first.
+bool has_won_contest(const PoolObservation& observation, bool is_agreed) {
+  const HostReach& hosts = observation.hosts;
+  const int rank = hosts.has_most_hosts() ? 0 : hosts.reached_count > 0 ? 1 : 2;
+  return !hosts.has_lost_all_hosts() &&
+         observation.contest_time >=
+             rank * kHostRankDelay + (is_agreed ? Duration{} : kUnsharedSuspicionTimeout);
 }
 
 /// Each machine has one vote, which its servers that are up share.
@@ -66,29 +114,46 @@ Duration compute_failure_timeout(Duration mean_timer_delay) {
 }
 
 DeviceDiagnosis diagnose_device(const DeviceObservation& observation) {
+  const bool is_silent = std::min(observation.request_age, observation.silence_time) >
+                         compute_failure_timeout(observation.mean_timer_delay);
   // On a device that completes other jobs, a job of several writes may only be slow.
-  if (observation.request_age > kMaxFailureTimeout ||
-      std::min(observation.request_age, observation.silence_time) >
-          compute_failure_timeout(observation.mean_timer_delay)) {
-    return {fmt::format("a device request has been incomplete for {:.1f} s",
-                        to_seconds(observation.request_age)),
-            true};
+  if (is_silent || observation.request_age > kMaxFailureTimeout) {
+    return {
+        fmt::format("{} for {:.1f} s", kLateRequestProblem, to_seconds(observation.request_age)),
+        is_silent || !observation.completes_commits};
   }
   if (observation.time_since_drop && *observation.time_since_drop < kDroppedRequestMemory) {
     return {"the server dropped requests"};
   }
   if (observation.drops_large_messages) {
-    return {"its networks pass heartbeats but drop large packets; check the MTU"};
+    return {std::string(kLargePacketProblem)};
   }
   return {};
+}
+
+bool is_contested(const pb::ClusterMap& map, const PoolObservation& observation) {
+  std::vector<ServerId> suspects;
+  for (const PeerObservation& peer : observation.peers) {
+    if (peer.suspicion_age) {
+      suspects.push_back(peer.server);
+    }
+  }
+  if (suspects.empty()) {
+    return false;
+  }
+  const auto has_suspect_copy = [&](const pb::Group& group) {
+    return std::ranges::any_of(group.members(), [&](const pb::Member& member) {
+      return is_full_copy(member) && std::ranges::count(suspects, member.server()) > 0;
+    });
+  };
+  const VoteCounter votes(map, observation);
+  return votes.weigh_peers(may_be_partitioned) >= votes.weigh_observer_and_peers(is_voter) ||
+         (suspects.size() >= 2 && std::ranges::all_of(map.groups(), has_suspect_copy));
 }
 
 std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
                                        const PoolObservation& observation) {
   const std::vector<PeerObservation>& peers = observation.peers;
-  const auto has_device_problem = [](const PeerObservation& peer) {
-    return !peer.device.problem.empty();
-  };
   if (std::ranges::none_of(peers, [&](const PeerObservation& peer) {
         return peer.suspicion_age || has_device_problem(peer);
       })) {
@@ -96,33 +161,39 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
   }
   const VoteCounter votes(map, observation);
   const int64_t up_weight = votes.weigh_observer_and_peers([](const auto&) { return true; });
-  const int64_t voter_weight = votes.weigh_observer_and_peers(&PeerObservation::is_responsive);
+  const int64_t voter_weight = votes.weigh_observer_and_peers(is_voter);
   const bool has_quorum = 2 * voter_weight >= up_weight;
-  // A stall that most devices share is not cured by evicting some of them.
-  const bool can_judge_devices = observation.oldest_job_age < kHealthyJobAge &&
-                                 2 * votes.weigh_peers(has_device_problem) < up_weight;
+  // A stall that most devices share is cured only if the others have a copy of every group.
+  const bool can_judge_devices =
+      observation.oldest_job_age < kHealthyJobAge &&
+      (2 * votes.weigh_peers(has_device_problem) < up_weight ||
+       (!observation.has_device_problem && can_spare_faulty_devices(map, observation)));
+  const bool has_contest = is_contested(map, observation);
   std::vector<Eviction> evictions;
   for (const PeerObservation& peer : peers) {
     if (!peer.suspicion_age) {
       if (can_judge_devices && has_device_problem(peer) &&
-          (peer.device.is_stuck || is_replaceable(map, peer.server))) {
+          (peer.device.is_stuck ||
+           (!observation.is_network_suspect && is_replaceable(map, peer)))) {
         evictions.push_back({peer.server, peer.device.problem});
       }
       continue;
     }
     const int64_t vote_weight = votes.weigh_observer_and_peers([&](const PeerObservation& voter) {
-      return voter.is_responsive && std::ranges::count(voter.suspects, peer.server) > 0;
+      return is_voter(voter) && std::ranges::count(voter.suspects, peer.server) > 0;
     });
-    if ((has_quorum && 2 * vote_weight > voter_weight) ||
-        *peer.suspicion_age > kUnsharedSuspicionTimeout) {
-      // The peers still reach the observer, so they will never evict it, although it is the one at
-      // fault.
-      if (!has_quorum && peer.reaches_observer) {
-        return {{observation.observer, "cannot reach most servers"}};
-      }
-      evictions.push_back({peer.server, fmt::format("does not answer {}",
-                                                    map.servers(observation.observer).name())});
+    const bool is_agreed = has_quorum && 2 * vote_weight > voter_weight;
+    if ((!is_agreed && *peer.suspicion_age <= kUnsharedSuspicionTimeout) ||
+        (has_contest && !has_won_contest(observation, is_agreed))) {
+      continue;
     }
+    // The peers still reach the observer, which is the one at fault.
+    if (!has_quorum && peer.reaches_observer) {
+      return {{observation.observer, "cannot reach most servers"}};
+    }
+    evictions.push_back(
+        {peer.server, fmt::format("{} {}", peer.is_responsive ? "cannot reach" : "does not answer",
+                                  map.servers(observation.observer).name())});
   }
   return evictions;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "placement/map_transitions.h"
+#include "server/host_reach.h"
 
 namespace flowdisk {
 
@@ -16,6 +17,9 @@ inline constexpr Duration kMinFailureTimeout = 1100ms;
 inline constexpr Duration kMaxFailureTimeout = 1700ms;
 /// A server whose own device is this late does not judge other devices.
 inline constexpr Duration kHealthyJobAge = 500ms;
+
+inline constexpr std::string_view kLargePacketProblem =
+    "its networks pass heartbeats but drop large packets; check the MTU";
 
 /// Returns the time after which a silent server or device counts as failed. It grows with the mean
 /// lateness of the observer's timers: on a busy machine, healthy peers are late too.
@@ -27,6 +31,8 @@ struct DeviceObservation {
   Duration request_age{};
   /// The time since the device last completed a job.
   Duration silence_time{};
+  /// No commit is overdue, so an old job is a read, perhaps of one bad sector.
+  bool completes_commits = false;
   Duration mean_timer_delay{};
   /// The time since a request reached the server's connection and vanished.
   std::optional<Duration> time_since_drop;
@@ -37,7 +43,8 @@ struct DeviceObservation {
 struct DeviceDiagnosis {
   /// Why the server should be evicted. Empty if it is healthy.
   std::string problem;
-  /// The problem is an I/O timeout, so an eviction helps even if the server holds a last copy.
+  /// The device completes no job or no commit, so an eviction helps even if the server holds a last
+  /// copy.
   bool is_stuck = false;
 };
 
@@ -54,6 +61,8 @@ struct PeerObservation {
   /// These two are its latest reports.
   std::vector<ServerId> suspects;
   DeviceDiagnosis device;
+  /// For how long it has reported a problem in `device`.
+  Duration problem_age{};
 };
 
 struct PoolObservation {
@@ -62,7 +71,18 @@ struct PoolObservation {
   Duration oldest_job_age{};
   /// The other servers that are up.
   std::vector<PeerObservation> peers;
+  bool has_device_problem = false;
+  /// See `SpeedMonitor::is_network_suspect`.
+  bool is_network_suspect = false;
+  /// Only if `is_contested`: the hosts since the latest suspicion, and for how long the other side
+  /// has had the chance to evict the observer.
+  HostReach hosts;
+  Duration contest_time{};
 };
+
+/// Returns true if the suspects may be the side of a partition that should stay: they have as many
+/// votes as the others, or a copy of every group.
+bool is_contested(const pb::ClusterMap& map, const PoolObservation& observation);
 
 std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
                                        const PoolObservation& observation);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/safety_rule.h"
+#include "server/rollback_repair.h"
 
 namespace flowdisk {
 namespace {
@@ -16,6 +17,12 @@ constexpr Duration kPageRetryDelay = 100ms;
 /// The source has this many attempts to repair a lost extent before the loss is copied.
 constexpr int kRepairAttemptCount = 20;
 constexpr int kMaxPageFailureCount = 30;
+
+/// The version beneath a member's own copy of a torn write may be older than one that it has
+/// missed, so the member resolves that write with its source, before it is promoted.
+bool is_same_torn_write(const Extent& incoming, const Extent& local) {
+  return incoming.is_torn && local.is_torn && incoming.version == local.version;
+}
 
 }  // namespace
 
@@ -35,11 +42,18 @@ void GroupSync::scan_page() {
   uint64_t digest = 0;
   uint64_t local_bytes = 0;
   ExtentKey end = kLastExtentKey;
+  const pb::Group& group = context_.maps.get_map().groups(plan_.source.group);
+  confirmed_versions_.clear();
   context_.store.visit_extents(
       plan_.source.group, page_start_, kLastExtentKey, [&](const Extent& extent) {
         if (extent_count++ == kPageExtents) {
           end = {extent.disk, extent.range.offset};
           return false;
+        }
+        if (!extent.is_in_doubt &&
+            (group.has_accepted_loss() ||
+             (extent.kind != ExtentKind::kZero && !group.needs_tombstones()))) {
+          confirmed_versions_.emplace(extent.disk, extent.version);
         }
         // The source may have the same torn write, which is no evidence of what it has replaced.
         digest += compute_extent_digest(extent) + (extent.is_torn ? 1 : 0);
@@ -92,8 +106,9 @@ void GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
     return true;
   });
   for (const Extent& local : extents) {
-    has_page_failed_ |= !copier_.store_extent(
-        {.disk = local.disk, .range = local.range, .kind = ExtentKind::kZero}, {});
+    const Extent hole{.disk = local.disk, .range = local.range, .kind = ExtentKind::kZero};
+    collect_offers(hole);
+    has_page_failed_ |= !copier_.store_extent(hole, {});
   }
 }
 
@@ -101,6 +116,7 @@ void GroupSync::compare_extent(Extent incoming) {
   if (context_.access.is_deleted(incoming.disk)) {
     return;
   }
+  collect_offers(incoming);
   // A failing device may lose each repaired block again, so that no scan lists it as lost.
   const auto is_inside = [&](const DiskRange& corrupt) {
     return corrupt.disk == incoming.disk && corrupt.range.offset >= incoming.range.offset &&
@@ -111,8 +127,9 @@ void GroupSync::compare_extent(Extent incoming) {
     incoming.kind = ExtentKind::kLost;
   }
   const RangeList ranges =
-      list_missing_ranges(context_.store, plan_.source.group, incoming,
-                          [&](const Extent& local) { return should_replace(incoming, local); });
+      list_missing_ranges(context_.store, plan_.source.group, incoming, [&](const Extent& local) {
+        return should_replace(incoming, local) || is_same_torn_write(incoming, local);
+      });
   has_page_failed_ |= !release_replaced_versions(
       context_.store, plan_.source.group, incoming,
       [&](const Extent& local) { return should_replace(incoming, local); });
@@ -185,8 +202,48 @@ void GroupSync::continue_page() {
     });
   }
   if (outstanding_units_ == 0) {
-    resolve_lost_writes();
+    offer_extents(0);
   }
+}
+
+void GroupSync::collect_offers(const Extent& incoming) {
+  if (plan_.mode != SyncMode::kAuthoritative) {
+    return;
+  }
+  for (const Extent& extent : list_rolled_back_versions(context_, plan_.source.group, incoming)) {
+    offered_extents_.push_back(extent);
+    // No such write was in flight during the scan, and an older release ignores the offer.
+    has_page_failed_ |= is_superseded(*fences_, extent);
+  }
+}
+
+void GroupSync::offer_extents(int member_index) {
+  const auto& members = context_.maps.get_map().groups(plan_.source.group).members();
+  if (offered_extents_.empty() || member_index > members.size()) {
+    offered_extents_.clear();
+    return resolve_lost_writes();
+  }
+  const bool is_last = member_index == members.size();
+  const ServerId server = is_last ? plan_.source.server : members[member_index].server();
+  if (!is_last && (server == plan_.source.server || server == context_.maps.get_own_id())) {
+    return offer_extents(member_index + 1);
+  }
+  pb::SyncRequest request;
+  pb::ScanRequest& scan = *request.mutable_scan();
+  encode_group_epoch(plan_.source, scan.mutable_group());
+  encode_key({.offset = kSectorBytes}, scan.mutable_end());
+  for (const Extent& extent : offered_extents_) {
+    encode_extent(extent, scan.add_offered_extents());
+  }
+  links_.send_sync_request(
+      server, std::move(request),
+      lifetime_.guard([this, member_index](const pb::SyncReply& reply, const Buffer&) {
+        if (reply.status() == pb::SyncReply::UNAVAILABLE || reply.lacks_offered_extent()) {
+          has_page_failed_ = true;
+          offered_extents_.clear();
+        }
+        offer_extents(member_index + 1);
+      }));
 }
 
 void GroupSync::resolve_lost_writes() {
@@ -195,8 +252,14 @@ void GroupSync::resolve_lost_writes() {
     lost_writes_.clear();
     return finish_page();
   }
+  auto replaces_lost_write = [this, lost_writes = lost_writes_](const Extent& incoming,
+                                                                const Extent& local) {
+    return should_replace(incoming, local) ||
+           std::ranges::any_of(lost_writes,
+                               [&](const Extent& lost) { return is_same_torn_write(lost, local); });
+  };
   resolver_ = std::make_unique<LostWriteResolver>(
-      context_, links_, plan_.source, std::bind_front(&GroupSync::should_replace, this),
+      context_, links_, plan_.source, std::move(replaces_lost_write),
       std::exchange(lost_writes_, {}), [this](bool is_resolved) {
         has_page_failed_ = !is_resolved && !wait_for_down_witness();
         finish_page();
@@ -243,7 +306,10 @@ bool GroupSync::should_replace(const Extent& incoming, const Extent& local) cons
          // A complete source has every acknowledged write, and the host resends any other.
          (plan_.mode == SyncMode::kAuthoritative && local.is_torn) ||
          (plan_.mode == SyncMode::kAuthoritative && local.version > incoming.version &&
-          is_superseded(*fences_, local) && is_enforced(SafetyRule::kReplaceSuperseded));
+          (is_superseded(*fences_, local) ||
+           confirmed_versions_.contains({local.disk, local.version})) &&
+          is_enforced(SafetyRule::kReplaceSuperseded) &&
+          !replaces_confirmed_version(context_, plan_.source.group, incoming, local));
 }
 
 }  // namespace flowdisk

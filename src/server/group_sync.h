@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "server/extent_merge.h"
@@ -15,7 +16,8 @@
 namespace flowdisk {
 
 enum class SyncMode : uint8_t {
-  /// The source is complete. Its state, absence included, replaces that of superseded sessions.
+  /// The source is complete. Its state, absence included, replaces the in-doubt writes of
+  /// superseded sessions.
   kAuthoritative,
   /// No member is complete, and each may have writes that the others lack. The newer version wins.
   kMerge,
@@ -59,6 +61,11 @@ class GroupSync {
   /// server can hold a better version.
   bool defer_lost_write(const Extent& incoming, const RangeList& ranges);
   void continue_page();
+  /// Adds to `offered_extents_` what the source lacks, if `incoming` is its state.
+  void collect_offers(const Extent& incoming);
+  /// Offers the extents to the members from `member_index` on, and then to the source. Once that
+  /// has them, no comparison finds them again.
+  void offer_extents(int member_index);
   void resolve_lost_writes();
   /// Returns true if this synchronization cannot end, because a witness is down.
   bool wait_for_down_witness();
@@ -79,6 +86,11 @@ class GroupSync {
   /// The parts of this page whose fetch the source could not read.
   std::vector<DiskRange> corrupt_ranges_;
   std::deque<Extent> lost_writes_;
+  /// See server/rollback_repair.h. A write that is confirmed during a scan is among them too.
+  std::vector<Extent> offered_extents_;
+  /// The versions of this page that were confirmed before its scan, and that may not be restored.
+  /// One that the source lacks is then given up, even if its session still runs.
+  std::set<std::pair<DiskId, Version>> confirmed_versions_;
   std::unique_ptr<LostWriteResolver> resolver_;
   /// A lost write needs a witness that is down. Everything else is still copied.
   bool is_waiting_for_witness_ = false;

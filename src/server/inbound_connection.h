@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <list>
 #include <memory>
 #include <optional>
@@ -28,6 +29,15 @@ class InboundConnection {
   /// Higher for a connection whose latest frame, or whose start, is more recent.
   uint64_t activity_number = 0;
   uint64_t io_reply_count = 0;
+  /// See `pb::Ping::supports_echo`. Without it, any frame counts as a small echo.
+  bool supports_echo = false;
+  /// These two are indexed by `EchoSize`.
+  std::array<Time, 2> echo_times{Time::min(), Time::min()};
+  std::array<Time, 2> echo_request_times{Time::min(), Time::min()};
+  /// Indexed by server: `pb::Ping::reached_servers` of the latest echo.
+  std::vector<bool> is_server_reached;
+  /// Earlier heartbeats give this connection no read lease. See `RequestHints::follows_silence`.
+  Time lease_start_time = Time::min();
   /// Sorted. See `pb::ResendNotice`.
   std::vector<uint64_t> resent_request_ids;
 

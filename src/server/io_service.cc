@@ -2,13 +2,17 @@
 
 #include "base/safety_rule.h"
 #include "placement/merge.h"
+#include "placement/unused_epoch.h"
 #include "protocol/session_codec.h"
 #include "server/extent_merge.h"
 #include "server/merged_read.h"
-#include "server/tombstone_merge.h"
+#include "server/storage_server.h"
 
 namespace flowdisk {
 namespace {
+
+/// Long enough for a partner whose device is as slow to have reported that.
+constexpr Duration kDeviceReadTimeout = 3s;
 
 Result<> validate_request(const IoRequest& request, size_t data_bytes, GroupId group_count) {
   const bool is_valid =
@@ -67,7 +71,13 @@ class IoService::Job final : public DeviceJob {
         permit_(connection, has_data(request.operation) ? request.length : 0),
         request_(request),
         arrival_time_(service.context_.loop.now()),
-        data_(std::move(data)) {}
+        data_(std::move(data)) {
+    if (request.hints.follows_silence) {
+      connection->lease_start_time = arrival_time_;
+    }
+    lease_start_time_ =
+        request.operation == Operation::kBlockStatus ? arrival_time_ : connection->lease_start_time;
+  }
 
   /// Returns the cause for which the request is refused now, or `kOk`.
   IoStatus check_request() const {
@@ -80,10 +90,15 @@ class IoService::Job final : public DeviceJob {
 
   /// A block status is also a host's probe of its ownership, which no evicted server may answer.
   bool check_lease() {
-    return changes_data(request_.operation) ||
-           service_.monitor_.check_read_lease(
-               service_.context_.maps.get_map().groups(request_.group), arrival_time_,
-               request_.operation == Operation::kBlockStatus);
+    if (changes_data(request_.operation)) {
+      return true;
+    }
+    const pb::Group& group = service_.context_.maps.get_map().groups(request_.group);
+    // No other member could report that a merge has replaced this server.
+    if (is_epoch_unused(group) && is_enforced(SafetyRule::kLeaseFromEtcd)) {
+      return service_.check_etcd_lease(arrival_time_, lease_start_time_);
+    }
+    return service_.monitor_.check_read_lease(group, arrival_time_, lease_start_time_);
   }
 
   JobTag create_tag() const { return create_job_tag(request_, !data_.empty(), arrival_time_); }
@@ -126,6 +141,9 @@ class IoService::Job final : public DeviceJob {
   }
 
   void finish() override {
+    if (std::exchange(has_replied_, true)) {
+      return;
+    }
     const Duration residence = service_.context_.loop.now() - arrival_time_;
     const IoReply reply{.request_id = request_.request_id,
                         .map_epoch = service_.context_.maps.get_map().epoch(),
@@ -135,7 +153,7 @@ class IoService::Job final : public DeviceJob {
                         .status = status_ ? *status_ : get_refusal(),
                         .is_full = (request_.flags & kIoFlagAllowsOverwrites) != 0
                                        ? service_.context_.data_limit.is_reached()
-                                       : is_full(store_),
+                                       : service_.context_.data_limit.is_store_full(),
                         .was_due = is_due,
                         .common_delay = ShortDuration(service_.context_.device.get_common_delay())};
     ++permit_.get_connection().io_reply_count;
@@ -159,15 +177,36 @@ class IoService::Job final : public DeviceJob {
                          [](const Extent& extent) { return extent.kind != ExtentKind::kZero; });
   }
 
+  /// A drive may retry a bad sector for many seconds, and not every pool can evict its server.
+  void redirect_late_read() {
+    const MapKeeper& maps = service_.context_.maps;
+    const auto is_healthy_copy = [&](const pb::Member& member) {
+      return member.server() != maps.get_own_id() && member.state() == pb::Member::COMPLETE &&
+             service_.monitor_.is_responsive(member.server()) &&
+             service_.monitor_.get_peer(member.server()).reply.device_problem().empty();
+    };
+    if (std::ranges::any_of(maps.get_map().groups(request_.group).members(), is_healthy_copy)) {
+      status_ = IoStatus::kRetryLater;
+      finish();
+    }
+  }
+
   void read_data() {
+    read_timer_.emplace(service_.context_.loop, [this] { redirect_late_read(); });
+    read_timer_->start_after(kDeviceReadTimeout);
     store_.read(request_.group, request_.disk, get_range(), [this](Result<Buffer> data) {
+      read_timer_.reset();
       if (data) {
         result_ = Payload::create(std::move(*data));
       } else {
-        status_ = has_torn_extent(store_, request_.group, request_.disk, get_range())
-                      ? IoStatus::kRetryLater
-                      : IoStatus::kCorrupt;
-        service_.repairs_.add_range(request_.group, request_.disk, get_range());
+        const bool is_repairable =
+            service_.repairs_.add_awaited_range(request_.group, request_.disk, get_range());
+        // An in-doubt repair defers a lost sector, so that other fragments do not wait for it.
+        const bool must_wait =
+            (request_.flags & kIoFlagRepairRead) != 0
+                ? has_torn_extent(store_, request_.group, request_.disk, get_range())
+                : is_repairable;
+        status_ = must_wait ? IoStatus::kRetryLater : IoStatus::kCorrupt;
       }
       complete();
     });
@@ -240,14 +279,17 @@ class IoService::Job final : public DeviceJob {
       has_stored = has_stored || is_replaced;
       return is_replaced;
     };
+    const bool is_repair =
+        extent.kind == ExtentKind::kData && (request_.flags & kIoFlagRepairWrite) != 0;
     if (extent.range.length > 0 &&
-        !merge_extent(store_, request_.group, extent, data_, should_replace)) {
+        !merge_extent(store_, request_.group, extent, data_, should_replace, is_repair)) {
       status_ = IoStatus::kRetryLater;
     }
     // The host had this group epoch at its watermark, so a complete member has all earlier writes.
-    if (has_stored && extent.kind == ExtentKind::kZero && can_omit_tombstone()) {
-      merge_tombstones(store_, request_.group, {request_.disk, extent.range.offset},
-                       {request_.session, request_.watermark});
+    if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero_on_complete_member()) {
+      service_.tombstone_merger_.merge_tombstones(store_, service_.context_.maps.get_map(),
+                                                  request_.group, extent,
+                                                  {request_.session, request_.watermark});
     }
     data_ = {};
     if (status_ != IoStatus::kOk ||
@@ -262,11 +304,16 @@ class IoService::Job final : public DeviceJob {
     });
   }
 
-  /// On any other member, backfill could still bring older data into the range.
-  bool can_omit_tombstone() const {
+  bool is_sparse_zero_on_complete_member() const {
     const pb::Member* member = service_.context_.maps.find_own_member(request_.group);
     return (request_.flags & kIoFlagSparseZero) != 0 && member != nullptr &&
            member->state() == pb::Member::COMPLETE;
+  }
+
+  /// Otherwise, backfill or the repair of a rollback could still bring older data into the range.
+  bool can_omit_tombstone() const {
+    return is_sparse_zero_on_complete_member() &&
+           !service_.context_.maps.get_map().groups(request_.group).needs_tombstones();
   }
 
   IoService& service_;
@@ -274,9 +321,12 @@ class IoService::Job final : public DeviceJob {
   RequestPermit permit_;
   const IoRequest request_;
   const Time arrival_time_;
+  Time lease_start_time_;
   Buffer data_;
   /// No value before `start`.
   std::optional<IoStatus> status_;
+  bool has_replied_ = false;
+  std::optional<Timer> read_timer_;
   Payload result_;
   Task on_done_;
   std::unique_ptr<MergedRead> merged_read_;
@@ -315,6 +365,22 @@ void IoService::resume_reads() {
   for (std::unique_ptr<Job>& job : std::exchange(reads_without_lease_, {})) {
     admit_job(std::move(job));
   }
+}
+
+bool IoService::check_etcd_lease(Time time, Time start_time) {
+  if (context_.maps.get_confirmation_time() >=
+      std::max(start_time, time - context_.config.read_lease)) {
+    return true;
+  }
+  if (!std::exchange(is_confirming_map_, true)) {
+    // A proposal without a change only reads the map.
+    context_.maps.propose([] { return std::optional<pb::ClusterMap>(); },
+                          [this] {
+                            is_confirming_map_ = false;
+                            resume_reads();
+                          });
+  }
+  return false;
 }
 
 void IoService::admit_job(std::unique_ptr<Job> job) {

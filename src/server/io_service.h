@@ -6,10 +6,12 @@
 #include <vector>
 
 #include "protocol/client.pb.h"
+#include "server/epoch_activator.h"
 #include "server/inbound_connection.h"
 #include "server/peer_monitor.h"
 #include "server/repair_queue.h"
 #include "server/sync_planner.h"
+#include "server/tombstone_merge.h"
 
 namespace flowdisk {
 
@@ -26,10 +28,13 @@ class IoService {
                              const pb::OverdueReport& report) const;
   /// Checks the reads that wait for a lease again.
   void resume_reads();
+  EpochActivator& get_activator() { return activator_; }
 
  private:
   class Job;
 
+  /// Like `PeerMonitor::check_read_lease`, with etcd as the only other member.
+  bool check_etcd_lease(Time time, Time start_time);
   void admit_job(std::unique_ptr<Job> job);
   IoStatus check_request(const IoRequest& request, const std::string& host_name) const;
 
@@ -37,13 +42,11 @@ class IoService {
   PeerMonitor& monitor_;
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
+  EpochActivator activator_{context_};
+  TombstoneMerger tombstone_merger_;
+  bool is_confirming_map_ = false;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
   std::list<std::unique_ptr<Job>> merged_reads_;
 };
-
-inline bool is_full(const BlockStore& store) {
-  const SpaceUsage usage = store.get_space_usage();
-  return usage.used_bytes >= usage.capacity_bytes;
-}
 
 }  // namespace flowdisk

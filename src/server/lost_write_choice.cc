@@ -98,6 +98,10 @@ class Chooser {
       std::ranges::transform(stack.extents, std::inserter(versions, versions.end()),
                              &Extent::version);
     }
+    // A power loss can tear the write on every server that has it.
+    if (lost_.is_torn && lost_.has_history && !may_be_acknowledged(lost_)) {
+      versions.erase(lost_.version);
+    }
     for (const Version version : versions) {
       const auto has_version = [&](const VersionStack& stack) {
         return std::ranges::count(stack.extents, version, &Extent::version) > 0;

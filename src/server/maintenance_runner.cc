@@ -51,7 +51,7 @@ MaintenanceRunner::MaintenanceRunner(EventLoop& loop, BlockStore& store, DeviceQ
       retry_timer_(loop, [this] { submit_steps(store_.get_maintenance_need()); }) {}
 
 void MaintenanceRunner::submit_steps(MaintenanceNeed need) {
-  if (need == MaintenanceNeed::kNone || retry_timer_.is_pending()) {
+  if (need == MaintenanceNeed::kNone || is_paused_ || retry_timer_.is_pending()) {
     return;
   }
   const int max_count = need == MaintenanceNeed::kUrgent ? kUrgentStepCount : kBackgroundStepCount;

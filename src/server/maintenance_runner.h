@@ -15,6 +15,7 @@ class MaintenanceRunner {
   /// Submits steps up to the concurrency that `need` calls for.
   void submit_steps(MaintenanceNeed need);
   bool has_steps() const { return step_count_ > 0; }
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
 
  private:
   class StepJob;
@@ -28,6 +29,7 @@ class MaintenanceRunner {
   /// Pending after a step that found nothing to do.
   Timer retry_timer_;
   int step_count_ = 0;
+  bool is_paused_ = false;
   Lifetime lifetime_;
 };
 

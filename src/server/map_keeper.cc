@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "placement/merge.h"
 #include "protocol/metadata_keys.h"
+#include "server/extent_merge.h"
 #include "store/format.h"
 
 namespace flowdisk {
@@ -25,7 +27,28 @@ bool have_same_processes(const pb::ClusterMap& first, const pb::ClusterMap& seco
                             get_process_state);
 }
 
+/// Returns true if `group` may need a write that `server` stored before the accepted loss, or in a
+/// group epoch up to `last_write_epoch`.
+bool needs_stored_writes(const pb::Group& group, ServerId server, Epoch last_write_epoch) {
+  // A server of the loss's own merge may have joined in that epoch.
+  const bool is_merged = std::ranges::count(list_merged_servers(group), server) > 0;
+  const Epoch last_epoch =
+      std::max(last_write_epoch, group.accepted_loss_epoch() - (is_merged ? 0 : 1));
+  return std::ranges::any_of(list_holdings(group), [&](const Holding& holding) {
+    return holding.server == server && holding.from_epoch <= last_epoch;
+  });
+}
+
 }  // namespace
+
+MetadataTransaction::Condition create_map_condition(const MetadataEntry& stored_map) {
+  // A restored etcd repeats revisions, but no epoch. Two whole maps can exceed its request limit,
+  // and the pool id and the epoch are among the first bytes.
+  constexpr size_t kPrefixBytes = 32;
+  return {.key = stored_map.key,
+          .revision = stored_map.revision,
+          .value_prefix = stored_map.value.substr(0, kPrefixBytes)};
+}
 
 MapKeeper::MapKeeper(EventLoop& loop, MetadataStore& metadata, BlockStore& store,
                      std::string server_name, Callbacks callbacks)
@@ -37,9 +60,7 @@ MapKeeper::MapKeeper(EventLoop& loop, MetadataStore& metadata, BlockStore& store
   poll_timer_.start_soon();
 }
 
-bool MapKeeper::is_up() const {
-  return get_own_entry().is_up() && get_own_entry().incarnation() == incarnation_;
-}
+bool MapKeeper::is_up() const { return get_own_entry().is_up() && has_joined(); }
 
 const pb::Member* MapKeeper::find_own_member(GroupId group) const {
   const bool is_known = group < static_cast<GroupId>(map_->groups_size());
@@ -75,8 +96,7 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
   if (!own_id) {
     return;
   }
-  if (map_ && get_own_entry().incarnation() == incarnation_ &&
-      map.servers(own_id_).incarnation() != incarnation_) {
+  if (map_ && has_joined() && map.servers(own_id_).incarnation() != incarnation_) {
     fail("was replaced by another process with the same name");
     return;
   }
@@ -84,10 +104,50 @@ void MapKeeper::offer_map(pb::ClusterMap map) {
   own_id_ = *own_id;
   map_ = std::move(map);
   // A commit before the join would raise the durable position, and could hide a rollback.
-  if (get_own_entry().incarnation() == incarnation_) {
-    save_timer_.start_no_later_than(has_server_changed ? Time{} : loop_.now() + kSaveDelay);
+  if (has_joined()) {
+    store_.allow_writes();
+    drop_copies_from_before_losses();
+    const auto is_new_membership = [this](const pb::Group& group) {
+      return group.epoch() > saved_epoch_ && find_member(group, own_id_) != nullptr;
+    };
+    // The log is ordered, so the map is durable before a write of its group epochs is acknowledged.
+    if (has_server_changed || std::ranges::any_of(map_->groups(), is_new_membership)) {
+      save_map();
+    } else {
+      save_timer_.start_no_later_than(loop_.now() + kSaveDelay);
+    }
+  } else if (is_label_delayed_) {
+    delayed_label_end_epoch_ = map_->epoch();
   }
   callbacks_.on_adopted(has_server_changed);
+}
+
+void MapKeeper::drop_copies_from_before_losses() {
+  for (int index = 0; index < map_->groups_size(); ++index) {
+    const pb::Group& group = map_->groups(index);
+    if (group.accepted_loss_epoch() > saved_epoch_ &&
+        !needs_stored_writes(group, own_id_, delayed_label_end_epoch_) &&
+        has_extents(store_, index)) {
+      spdlog::warn(
+          "dropping a copy of group {} from before the data loss that was accepted in epoch {}",
+          index, group.accepted_loss_epoch());
+      store_.drop_group(index);
+    }
+  }
+}
+
+void MapKeeper::save_map() {
+  save_timer_.cancel();
+  saved_epoch_ = map_->epoch();
+  pb::ClusterMap label_fields;
+  label_fields.set_saving_incarnation(incarnation_);
+  std::string label = map_->SerializeAsString();
+  if (label.size() + label_fields.ByteSizeLong() <= kMaxMapBytes) {
+    label_fields.AppendToString(&label);
+  }
+  store_.set_label(std::move(label));
+  store_.wait_until_durable(
+      lifetime_.guard([this, epoch = saved_epoch_] { durable_epoch_ = epoch; }));
 }
 
 void MapKeeper::poll() {
@@ -101,17 +161,21 @@ void MapKeeper::poll() {
               : saved.error());
       return;
     }
+    saved_epoch_ = saved->epoch();
+    is_label_delayed_ = saved->saving_incarnation() !=
+                        saved->servers(*find_server(*saved, server_name_)).incarnation();
+    saved->clear_saving_incarnation();
     offer_map(std::move(*saved));
   }
-  read_map([this](std::optional<int64_t>) {
+  read_map([this](const std::optional<Condition>&) {
     poll_timer_.start_after(is_pool_confirmed_ ? kPollInterval : kFirstMapPollInterval);
   });
 }
 
-void MapKeeper::read_map(Callback<void(std::optional<int64_t>)> on_done) {
+void MapKeeper::read_map(Callback<void(std::optional<Condition>)> on_done) {
   metadata_.read(
       {.start_key = std::string(kMapKey)},
-      lifetime_.guard([this, on_done = std::move(on_done)](
+      lifetime_.guard([this, send_time = loop_.now(), on_done = std::move(on_done)](
                           Result<std::vector<MetadataEntry>> entries) mutable {
         if (!entries || entries->empty()) {
           on_done(std::nullopt);
@@ -130,7 +194,10 @@ void MapKeeper::read_map(Callback<void(std::optional<int64_t>)> on_done) {
           callbacks_.on_pool_confirmed();
         }
         const bool is_adopted = map_ && identity == std::pair(map_->pool_id(), map_->epoch());
-        on_done(is_adopted ? std::optional(entries->front().revision) : std::nullopt);
+        if (is_adopted) {
+          confirmation_time_ = std::max(confirmation_time_, send_time);
+        }
+        on_done(is_adopted ? std::optional(create_map_condition(entries->front())) : std::nullopt);
       }));
 }
 
@@ -142,16 +209,16 @@ void MapKeeper::propose(Transition transition, Task on_done) {
 }
 
 void MapKeeper::attempt_proposal() {
-  read_map([this](std::optional<int64_t> revision) {
-    if (revision) {
-      commit_proposal(*revision);
+  read_map([this](std::optional<Condition> condition) {
+    if (condition) {
+      commit_proposal(std::move(*condition));
     } else {
       retry_proposal();
     }
   });
 }
 
-void MapKeeper::commit_proposal(int64_t revision) {
+void MapKeeper::commit_proposal(Condition condition) {
   std::optional<pb::ClusterMap> next = proposals_.front().transition();
   if (!next) {
     finish_proposal();
@@ -162,7 +229,7 @@ void MapKeeper::commit_proposal(int64_t revision) {
     retry_proposal();
     return;
   }
-  MetadataTransaction transaction{.conditions = {{std::string(kMapKey), revision}},
+  MetadataTransaction transaction{.conditions = {std::move(condition)},
                                   .mutations = {{std::string(kMapKey), next->SerializeAsString()}}};
   metadata_.commit(
       std::move(transaction),

@@ -13,6 +13,9 @@
 
 namespace flowdisk {
 
+/// Returns the condition that etcd still holds `stored_map`.
+MetadataTransaction::Condition create_map_condition(const MetadataEntry& stored_map);
+
 class MapKeeper {
  public:
   struct Callbacks {
@@ -36,11 +39,17 @@ class MapKeeper {
   ServerId get_own_id() const { return own_id_; }
   const pb::ServerEntry& get_own_entry() const { return map_->servers(own_id_); }
   uint64_t get_incarnation() const { return incarnation_; }
+  /// Returns true once the map names this process. Until then nothing may change the store.
+  bool has_joined() const { return get_own_entry().incarnation() == incarnation_; }
+  /// Returns the epoch of the latest map that this process has saved durably, or 0.
+  Epoch get_durable_epoch() const { return durable_epoch_; }
   /// Returns true once etcd has held a map of this server's pool. Until then the store, or etcd's
   /// other keys, may be those of another pool.
   bool is_pool_confirmed() const { return is_pool_confirmed_; }
   /// Returns true if the map lists this process as up.
   bool is_up() const;
+  /// Returns the latest time at which etcd is known to have had no newer map.
+  Time get_confirmation_time() const { return confirmation_time_; }
   /// Returns null unless this process is up and a member of `group`.
   const pb::Member* find_own_member(GroupId group) const;
 
@@ -51,17 +60,21 @@ class MapKeeper {
   void propose(Transition transition, Task on_done);
 
  private:
+  using Condition = MetadataTransaction::Condition;
   struct Proposal {
     Transition transition;
     Task on_done;
     int attempt_count = 0;
   };
 
+  /// A merge would otherwise restore their data in the holes that the loss has left.
+  void drop_copies_from_before_losses();
+  void save_map();
   void poll();
-  /// Passes the revision of `get_map()` in etcd, or nothing if that is unknown.
-  void read_map(Callback<void(std::optional<int64_t>)> on_done);
+  /// Passes the condition that etcd holds `get_map()`, or nothing if it may not.
+  void read_map(Callback<void(std::optional<Condition>)> on_done);
   void attempt_proposal();
-  void commit_proposal(int64_t revision);
+  void commit_proposal(Condition condition);
   void retry_proposal();
   void finish_proposal();
 
@@ -72,14 +85,21 @@ class MapKeeper {
   Callbacks callbacks_;
   const uint64_t incarnation_ = loop_.generate_random() | 1;
   std::optional<pb::ClusterMap> map_;
+  Epoch saved_epoch_ = 0;
+  /// An earlier release may have stored writes of later group epochs than its saved map has.
+  bool is_label_delayed_ = true;
+  /// The last epoch in which such a release may have stored a write, or 0.
+  Epoch delayed_label_end_epoch_ = 0;
+  Epoch durable_epoch_ = 0;
   ServerId own_id_ = 0;
   bool is_pool_confirmed_ = false;
+  Time confirmation_time_ = Time::min();
   uint64_t refused_pool_id_ = 0;
   /// Each caller has at most one proposal here.
   std::deque<Proposal> proposals_;
   Timer poll_timer_{loop_, [this] { poll(); }};
   Timer proposal_timer_{loop_, [this] { attempt_proposal(); }};
-  Timer save_timer_{loop_, [this] { store_.set_label(map_->SerializeAsString()); }};
+  Timer save_timer_{loop_, [this] { save_map(); }};
   Lifetime lifetime_;
 };
 

@@ -8,8 +8,6 @@
 namespace flowdisk {
 namespace {
 
-/// Larger than a jumbo frame, and within TCP's initial congestion window.
-constexpr size_t kProbeBytes = 10 * kKiB;
 /// Above the failure timeout, so that a queue that heartbeats survive closes no connection.
 constexpr Duration kReplyTimeout = 2s;
 

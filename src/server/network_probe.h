@@ -12,6 +12,9 @@
 
 namespace flowdisk {
 
+/// Larger than a jumbo frame, and within TCP's initial congestion window.
+inline constexpr size_t kProbeBytes = 10 * kKiB;
+
 class NetworkProbe {
  public:
   NetworkProbe(const ServerContext& context, Network& network)

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <limits>
+
 #include "placement/striping.h"
 #include "server/extent_merge.h"
 
@@ -14,11 +16,35 @@ constexpr Duration kSliceInterval = 1ms;
 /// Keeps the report within one frame.
 constexpr size_t kMaxOrphanCount = 250'000;
 
+void add_deletion(const RevocationTable& revocations, DiskId disk, pb::AccessReport& report) {
+  if (revocations.is_purged(disk) || revocations.get_deletion_count(disk) > 0) {
+    pb::Revocation& deletion = *report.add_deletions();
+    deletion.set_disk(disk);
+    deletion.set_is_deleted(revocations.is_purged(disk));
+    deletion.set_deletion_count(revocations.get_deletion_count(disk));
+  }
+}
+
+void add_access(const ServerContext& context, DiskId disk, pb::AccessReport& report) {
+  const RevocationTable& revocations = context.access.get_revocations();
+  const uint32_t minimum = revocations.get_minimum_attach_epoch(disk);
+  if (const uint32_t epoch = context.store.get_fence(disk).attach_epoch;
+      epoch != 0 && epoch >= minimum) {
+    pb::AccessReport::Owner& owner = *report.add_owners();
+    owner.set_disk(disk);
+    owner.set_attach_epoch(epoch);
+    owner.set_host(context.access.get_owner_name(disk));
+  }
+  add_deletion(revocations, disk, report);
+}
+
 }  // namespace
 
 void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
   const absl::flat_hash_set<DiskId> known_disks(request.known_disks().begin(),
                                                 request.known_disks().end());
+  pb::ControlMessage message;
+  pb::AccessReport& access_report = *message.mutable_access_report();
   report_.Clear();
   report_.set_request_id(request.id());
   for (int index = 0; index < std::min(request.known_disks_size(), request.attach_epochs_size());
@@ -31,11 +57,21 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
       revocation.set_minimum_attach_epoch(minimum);
       revocation.set_is_deleted(context_.access.is_deleted(disk));
     }
+    if (request.attach_epochs(index) != std::numeric_limits<uint32_t>::max()) {
+      add_access(context_, disk, access_report);
+    }
+  }
+  for (const DiskId disk : request.orphans()) {
+    if (context_.access.is_deleted(disk)) {
+      pb::Revocation& revocation = *report_.add_revocations();
+      revocation.set_disk(disk);
+      revocation.set_is_deleted(true);
+    }
   }
   orphans_.clear();
   // A disk has no extent without a fence.
   context_.store.visit_fences([&](DiskId disk, Session fence) {
-    if (!known_disks.contains(disk)) {
+    if (!known_disks.contains(disk) && !is_saved_revocation(fence)) {
       pb::Orphan& orphan = orphans_[disk];
       orphan.set_disk(disk);
       orphan.set_attach_epoch(fence.attach_epoch);
@@ -46,6 +82,10 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
   while (orphans_.size() > kMaxOrphanCount) {
     orphans_.erase(std::prev(orphans_.end()));
   }
+  for (const auto& [disk, orphan] : orphans_) {
+    add_deletion(context_.access.get_revocations(), disk, access_report);
+  }
+  manager_.send(message);
   group_ = 0;
   cursor_ = {};
   timer_.start_soon();

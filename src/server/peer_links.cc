@@ -8,6 +8,9 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kSilenceTimeout = 2s;
+/// A path that drops large packets answers heartbeats on each new connection, until a call blocks
+/// that connection too. After a timeout, the other path is therefore preferred for this long.
+constexpr Duration kPathAvoidanceTime = 60s;
 /// Paths whose latest frames are closer together than this are equally good.
 constexpr Duration kActivityTolerance = 400ms;
 /// A peer stops reading a connection at twice this many requests, which would stop its heartbeats.
@@ -38,9 +41,7 @@ void PeerLinks::broadcast_heartbeat(pb::PeerMessage message) {
     }
     for (int path = 0; path < entry.addresses_size(); ++path) {
       Link& link = links_[server][path];
-      if (link.channel && previous_time - link.activity_time > kSilenceTimeout) {
-        close_link(link);
-      }
+      close_silent_link(server, path, link, previous_time);
       if (!link.channel) {
         connect(server, path);
       }
@@ -60,7 +61,8 @@ void PeerLinks::maintain_sync_link(ServerId server, uint32_t path, Time previous
   const bool is_needed =
       previous_time - sync_links_[server].request_time <= kSilenceTimeout ||
       std::ranges::any_of(calls_, [&](const auto& call) { return call.second.link == &link; });
-  if (link.channel && (!is_needed || previous_time - link.activity_time > kSilenceTimeout)) {
+  close_silent_link(server, path, link, previous_time);
+  if (link.channel && !is_needed) {
     close_link(link);
   }
   if (!link.channel && is_needed && choose_link(server) == &links_[server][path] &&
@@ -116,17 +118,37 @@ PeerLinks::Link* PeerLinks::choose_link(ServerId server) {
   if (server >= links_.size()) {
     return nullptr;
   }
+  // Half of the server pairs prefer each path.
+  static_assert(kMaxPathCount == 2);
+  uint32_t path = (server + context_.maps.get_own_id()) % kMaxPathCount;
+  if (get_timeout_time(server, path) > get_timeout_time(server, 1 - path)) {
+    path = 1 - path;
+  }
   Link* best = nullptr;
-  for (size_t step = 0; step < kMaxPathCount; ++step) {
-    // Half of the server pairs prefer each path.
-    Link& link = links_[server][(server + context_.maps.get_own_id() + step) % kMaxPathCount];
-    if (link.channel &&
-        (best == nullptr || std::pair(link.has_answered, link.activity_time - kActivityTolerance) >
-                                std::pair(best->has_answered, best->activity_time))) {
-      best = &link;
+  for (Link* link : {&links_[server][path], &links_[server][1 - path]}) {
+    if (link->channel && (best == nullptr ||
+                          std::pair(link->has_answered, link->activity_time - kActivityTolerance) >
+                              std::pair(best->has_answered, best->activity_time))) {
+      best = link;
     }
   }
   return best;
+}
+
+Time PeerLinks::get_timeout_time(ServerId server, uint32_t path) const {
+  const auto entry = timeout_times_.find({server, path});
+  return entry != timeout_times_.end() && entry->second > context_.loop.now() - kPathAvoidanceTime
+             ? entry->second
+             : Time::min();
+}
+
+void PeerLinks::close_silent_link(ServerId server, uint32_t path, Link& link, Time previous_time) {
+  if (link.channel && previous_time - link.activity_time > kSilenceTimeout) {
+    if (link.has_answered) {
+      timeout_times_[{server, path}] = previous_time;
+    }
+    close_link(link);
+  }
 }
 
 PeerLinks::Link& PeerLinks::choose_sync_link(ServerId server, Link& link) {

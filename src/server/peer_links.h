@@ -53,6 +53,9 @@ class PeerLinks {
   };
 
   Link* choose_link(ServerId server);
+  /// Returns `Time::min()` unless the path is still avoided.
+  Time get_timeout_time(ServerId server, uint32_t path) const;
+  void close_silent_link(ServerId server, uint32_t path, Link& link, Time previous_time);
   /// Returns the link for a scan or fetch that would otherwise use `link`.
   Link& choose_sync_link(ServerId server, Link& link);
   /// Opens, checks and closes the sync link on `path`.
@@ -71,6 +74,8 @@ class PeerLinks {
   /// Indexed by server. A deque keeps references valid as the pool grows.
   std::deque<std::array<Link, kMaxPathCount>> links_;
   std::deque<SyncLinks> sync_links_;
+  /// When a connection that had answered last timed out, by server and path.
+  absl::btree_map<std::pair<ServerId, uint32_t>, Time> timeout_times_;
   absl::btree_map<uint64_t, SyncCall> calls_;
   uint64_t next_call_id_ = 1;
   Time broadcast_time_;

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/safety_rule.h"
+#include "placement/map_transitions.h"
 
 namespace flowdisk {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 constexpr Duration kStartTimeout = 6s;
 /// For a server of a new pool.
 constexpr Duration kFirstStartTimeout = 20s;
+/// A peer whose own heartbeats do not arrive has no read lease. If it reaches etcd, it has acted on
+/// that within these 3.5 s.
+constexpr int kMaxOneWayRoundCount = 14;
 
 /// A server of release d64d0fd gives up complete copies to less loaded peers, which can lose
 /// writes. One peer that reports this load stops that in the whole pool for the rest of the
@@ -64,8 +68,8 @@ void PeerMonitor::set_drops_large_messages(bool value) {
                                      drop_report_time_ > context_.loop.now() - kMinFailureTimeout);
 }
 
-bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, bool needs_confirmation) {
-  const Time earliest_time = needs_confirmation ? time : time - read_lease_;
+bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, Time start_time) {
+  const Time earliest_time = std::max(start_time, time - read_lease_);
   bool is_valid = true;
   for (const pb::Member& member : group.members()) {
     Peer& peer = peers_[member.server()];
@@ -88,20 +92,22 @@ bool PeerMonitor::record_positions(pb::ClusterMap& map) const {
     const pb::PeerHeartbeatReply& reply = peers_[server].reply;
     const bool is_self = server == context_.maps.get_own_id();
     const uint64_t incarnation = is_self ? context_.maps.get_incarnation() : reply.incarnation();
-    const uint64_t position = is_self ? written_position_ : reply.durable_position();
-    if (incarnation == entry.incarnation() && position > entry.durable_position()) {
-      entry.set_durable_position(position);
+    StorePosition position = is_self ? context_.positions.get_written_position()
+                                     : StorePosition{reply.saved_epoch(), reply.durable_position()};
+    if (incarnation == entry.incarnation() && get_store_position(entry).is_behind(position)) {
+      position.raise_to(get_store_position(entry));
+      set_store_position(entry, position);
       has_grown = true;
     }
   }
   return has_grown;
 }
 
-uint64_t PeerMonitor::get_witnessed_position() const {
-  uint64_t position = 0;
+StorePosition PeerMonitor::get_witnessed_position() const {
+  StorePosition position = context_.positions.get_recorded_position();
   for (const Peer& peer : peers_) {
     if (peer.reply.sender_incarnation() == context_.maps.get_own_entry().incarnation()) {
-      position = std::max(position, peer.reply.sender_position());
+      position.raise_to({peer.reply.sender_saved_epoch(), peer.reply.sender_position()});
     }
   }
   return position;
@@ -111,6 +117,7 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
                                                      const pb::PeerHeartbeat& heartbeat) {
   peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
   peers_[sender].heartbeat_time = context_.loop.now();
+  peers_[sender].one_way_round_count = 0;
   if (heartbeat.has_dropping_server() &&
       heartbeat.dropping_server() == context_.maps.get_own_id()) {
     drop_report_time_ = context_.loop.now();
@@ -124,12 +131,18 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_send_time_ns(heartbeat.send_time_ns());
   reply.set_map_epoch(map.epoch());
   reply.set_incarnation(context_.maps.get_incarnation());
-  reply.set_durable_position(written_position_);
+  const StorePosition position = context_.positions.get_written_position();
+  reply.set_durable_position(position.sequence);
+  reply.set_saved_epoch(position.saved_epoch);
+  reply.set_is_position_overdue(context_.positions.is_overdue());
   const DeviceStatistics device = context_.device.get_statistics();
   reply.set_capacity_units(device.device_capacity_units);
   reply.set_proved_capacity_units(device.proved_capacity_units);
   reply.set_sender_incarnation(peers_[sender].reply.incarnation());
   reply.set_sender_position(peers_[sender].reply.durable_position());
+  reply.set_sender_saved_epoch(peers_[sender].reply.saved_epoch());
+  reply.set_is_sender_duplicate(is_responsive(sender) &&
+                                heartbeat.incarnation() != map.servers(sender).incarnation());
   reply.set_device_problem(get_device_problem());
   reply.set_is_stuck(watchdog_.get_diagnosis().is_stuck);
   if (heartbeat.map_epoch() < map.epoch() && !heartbeat.omits_map()) {
@@ -157,6 +170,7 @@ void PeerMonitor::handle_map() {
       peer = {};
     }
     peer.process = process;
+    peer.has_exited = false;
     peer.reply.clear_device_problem();
     peer.reply.clear_slowness();
     peer.suspicion_time = context_.loop.now() + timeout;
@@ -178,6 +192,13 @@ void PeerMonitor::send_heartbeats() {
   }
   watchdog_.observe_device(now - round_time_);
   round_time_ = now;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    Peer& peer = peers_[server];
+    peer.one_way_round_count = is_responsive(server) ? peer.one_way_round_count + 1 : 0;
+    if (peer.one_way_round_count > kMaxOneWayRoundCount) {
+      peer.suspicion_time = std::min(peer.suspicion_time, now);
+    }
+  }
   has_requested_map_ = false;
   round_timer_.start_after(kPeerHeartbeatInterval);
   links_.broadcast_heartbeat(create_heartbeat());
@@ -225,9 +246,19 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
     return;
   }
   Peer& peer = peers_[server];
+  if (peer.reply.device_problem().empty()) {
+    peer.problem_time = context_.loop.now();
+  }
   peer.reply = reply;
+  if (reply.is_position_overdue()) {
+    context_.positions.add_peer_position(reply.incarnation(),
+                                         {reply.saved_epoch(), reply.durable_position()});
+  }
   peer.reply_time = context_.loop.now();
-  peer.suspicion_time = peer.reply_time + watchdog_.get_failure_timeout();
+  peer.has_exited = false;
+  if (peer.one_way_round_count <= kMaxOneWayRoundCount) {
+    peer.suspicion_time = peer.reply_time + watchdog_.get_failure_timeout();
+  }
   if (!reply.device_problem().empty() || !context_.maps.is_up()) {
     callbacks_.on_health_update();
   }
@@ -240,6 +271,7 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
 }
 
 void PeerMonitor::handle_process_exit(ServerId server) {
+  peers_[server].has_exited = true;
   // A process that never answered may be starting, and gets its whole timeout.
   if (is_responsive(server)) {
     peers_[server].reply_time = Time::min();

@@ -16,6 +16,8 @@ struct PeerState {
   /// The peer is suspected from this time on, unless it answers first.
   Time suspicion_time;
   Time reply_time = Time::min();
+  /// Of the first of the consecutive replies that have a `device_problem`.
+  Time problem_time;
   /// The arrival and the sender of the peer's latest own heartbeat.
   Time heartbeat_time = Time::min();
   uint64_t heartbeat_incarnation = 0;
@@ -23,6 +25,8 @@ struct PeerState {
   Time confirmation_time = Time::min();
   /// The servers that the peer suspects.
   std::vector<ServerId> suspects;
+  /// Its machine has refused a connection, or another process has answered, since the latest reply.
+  bool has_exited = false;
 };
 
 class PeerMonitor {
@@ -38,7 +42,8 @@ class PeerMonitor {
 
   PeerLinks& get_links() { return links_; }
   const PeerState& get_peer(ServerId server) const { return peers_[server]; }
-  /// Returns true for another server that is up in the map, but silent or crashed.
+  /// Returns true for another server that is up in the map, but silent, crashed or unable to reach
+  /// this one.
   bool is_suspected(ServerId server) const;
   Duration get_suspicion_age(ServerId server) const {
     return round_time_ - peers_[server].suspicion_time;
@@ -59,15 +64,15 @@ class PeerMonitor {
   void set_dropping_peer(std::optional<ServerId> peer) { dropping_peer_ = peer; }
 
   /// Returns true if no later owner can have written to `group` before `time`. Otherwise asks the
-  /// other members for a confirmation. With `needs_confirmation`, only one from after `time`
-  /// counts.
-  bool check_read_lease(const pb::Group& group, Time time, bool needs_confirmation);
+  /// other members for a confirmation. None from before `start_time` counts.
+  bool check_read_lease(const pb::Group& group, Time time, Time start_time);
   /// Records that the store's durable position now covers a host's write.
-  void record_durable_write() { written_position_ = context_.store.get_durable_position(); }
+  void record_durable_write() { context_.positions.record_durable_write(); }
   /// Copies the known durable positions into `map`. Returns true if one has grown.
   bool record_positions(pb::ClusterMap& map) const;
-  /// Returns the highest durable position that a peer saw in the process that the map names.
-  uint64_t get_witnessed_position() const;
+  /// Returns the highest durable position that a peer or etcd has for the process that the map
+  /// names.
+  StorePosition get_witnessed_position() const;
 
   /// Returns the fields that other services contribute to the answers to heartbeats.
   pb::PeerHeartbeatReply& get_own_report() { return own_report_; }
@@ -80,6 +85,8 @@ class PeerMonitor {
     /// From the map.
     std::optional<std::pair<bool, uint64_t>> process;
     bool needs_confirmation = false;
+    /// The consecutive rounds in which it has answered heartbeats, but none of its own has arrived.
+    int one_way_round_count = 0;
     /// The send time of the latest heartbeat that a read asked for.
     Time request_time = Time::min();
   };
@@ -96,7 +103,6 @@ class PeerMonitor {
   PeerLinks links_;
   std::deque<Peer> peers_;
   pb::PeerHeartbeatReply own_report_;
-  uint64_t written_position_ = 0;
   std::optional<ServerId> dropping_peer_;
   /// When a peer's heartbeat last named this server in `dropping_server`.
   Time drop_report_time_ = Time::min();

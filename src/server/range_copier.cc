@@ -16,6 +16,18 @@ constexpr double kMaxSubstituteUsage = 1;
 /// writes that already have a sequence and cannot be refused.
 constexpr double kMaxHomeUsage = 1.045;
 
+std::vector<ByteRange> list_intact_ranges(const pb::SyncReply& reply, ByteRange range) {
+  std::vector<ByteRange> ranges;
+  for (const pb::Extent& message : reply.extents()) {
+    const Extent extent = decode_extent(message);
+    if (is_valid_extent(message) && extent.kind != ExtentKind::kLost &&
+        extent.range.length < range.length) {
+      ranges.push_back(extent.range);
+    }
+  }
+  return ranges;
+}
+
 }  // namespace
 
 void encode_group_epoch(const CopySource& source, pb::GroupEpoch* message) {
@@ -50,6 +62,7 @@ void RangeCopier::copy_range(DiskId disk, ByteRange range, Callback<void(CopyRes
   auto on_reply = [this, disk, range, on_done = std::move(on_done)](pb::SyncReply reply,
                                                                     Buffer data) mutable {
     if (reply.status() != pb::SyncReply::OK) {
+      intact_ranges_ = list_intact_ranges(reply, range);
       on_done(reply.status() == pb::SyncReply::CORRUPT ? CopyResult::kCorrupt
                                                        : CopyResult::kFailed);
       return;

@@ -48,6 +48,8 @@ class RangeCopier {
   bool store_extent(Extent extent, const Buffer& data);
   /// Returns false if data in `range` would take space that the hosts' writes need.
   bool has_room(DiskId disk, ByteRange range) const;
+  /// After `CopyResult::kCorrupt`: the shorter ranges that the source has not lost.
+  const std::vector<ByteRange>& get_intact_ranges() const { return intact_ranges_; }
 
  private:
   bool store_reply(DiskId disk, ByteRange range, const pb::SyncReply& reply, const Buffer& data);
@@ -56,6 +58,7 @@ class RangeCopier {
   PeerLinks& links_;
   const CopySource source_;
   const ReplacementRule should_replace_;
+  std::vector<ByteRange> intact_ranges_;
   Lifetime lifetime_;
 };
 

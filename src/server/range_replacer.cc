@@ -1,6 +1,7 @@
 #include "server/range_replacer.h"
 
 #include "server/extent_merge.h"
+#include "server/rollback_repair.h"
 
 namespace flowdisk {
 namespace {
@@ -72,7 +73,9 @@ void RangeReplacer::resolve_lost_write(Extent lost, ServerId holder) {
 
 bool RangeReplacer::should_replace(const Extent& incoming, const Extent& local) const {
   return (incoming.version != local.version || is_newer_extent(incoming, local)) &&
-         request_.is_replaceable(local);
+         request_.is_replaceable(local) &&
+         !(request_.keeps_confirmed_versions &&
+           replaces_confirmed_version(context_, request_.sources.group, incoming, local));
 }
 
 void RangeReplacer::finish_extent(const Extent& extent, bool is_stored) {

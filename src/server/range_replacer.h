@@ -20,6 +20,8 @@ class RangeReplacer {
     Callback<bool(const Extent& local) const> is_replaceable;
     /// Otherwise a range that the sources have lost stays as it is.
     bool copies_losses = false;
+    /// Leaves the ranges in which a source lacks a confirmed version to the synchronization.
+    bool keeps_confirmed_versions = false;
   };
 
   /// `on_done` gets true once the result is durable, and false if a step failed and can be

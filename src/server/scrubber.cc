@@ -11,6 +11,14 @@ namespace {
 constexpr Duration kMaxStepInterval = 1s;
 /// The tombstones and empty groups that one step may skip.
 constexpr int kMaxSkipCount = 1024;
+/// A pass is planned to leave this share of the period for delays.
+constexpr double kSlackShare = 0.1;
+/// Beyond this share of the period, a delay raises the scrub to the rank of a planned move.
+constexpr double kMaxRoutineDelayShare = 0.02;
+
+Duration scale_duration(Duration duration, double share) {
+  return from_seconds(to_seconds(duration) * share);
+}
 
 }  // namespace
 
@@ -20,7 +28,18 @@ Scrubber::Scrubber(const ServerContext& context, RepairQueue& repairs, Duration 
       period_(period),
       // A random start keeps frequent restarts from scrubbing the same groups only.
       group_(context.loop.generate_random() % context.maps.get_map().groups_size()) {
-  step_timer_.start_after(kMaxStepInterval);
+  due_time_ += kMaxStepInterval;
+  step_timer_.start_at(due_time_);
+  log_timer_.start_after(scale_duration(period_, 1 - kSlackShare));
+}
+
+void Scrubber::renew_log() {
+  context_.store.request_checkpoint();
+  log_timer_.start_after(scale_duration(period_, 1 - kSlackShare));
+}
+
+Duration Scrubber::get_reported_delay() const {
+  return get_delay() > scale_duration(period_, kSlackShare) ? get_delay() : 0s;
 }
 
 std::optional<Extent> Scrubber::find_next_extent() {
@@ -48,13 +67,17 @@ void Scrubber::scrub_next_extent() {
   const uint64_t used_bytes = context_.store.get_space_usage().used_bytes;
   const std::optional<Extent> extent = used_bytes > 0 ? find_next_extent() : std::nullopt;
   if (!extent) {
-    step_timer_.start_after(kMaxStepInterval);
+    due_time_ = context_.loop.now() + kMaxStepInterval;
+    step_timer_.start_at(due_time_);
     return;
   }
   const double fraction =
       static_cast<double>(extent->range.length) / static_cast<double>(used_bytes);
-  const Time next_time = context_.loop.now() +
-                         std::min(kMaxStepInterval, from_seconds(to_seconds(period_) * fraction));
+  // One whole pass makes up any delay.
+  const Time next_time = std::min(context_.loop.now() + kMaxStepInterval,
+                                  std::max(due_time_, context_.loop.now() - period_) +
+                                      scale_duration(period_, (1 - kSlackShare) * fraction));
+  const bool is_late = get_delay() > scale_duration(period_, kMaxRoutineDelayShare);
   auto read = [this, extent](Callback<void(Result<Buffer>)> on_done) {
     context_.store.read(group_, extent->disk, extent->range, std::move(on_done));
   };
@@ -63,10 +86,11 @@ void Scrubber::scrub_next_extent() {
     if (!data) {
       repairs_.add_range(group_, extent->disk, extent->range);
     }
-    step_timer_.start_at(next_time);
+    due_time_ = next_time;
+    step_timer_.start_at(due_time_);
   };
   context_.device.submit(
-      {.job_class = JobClass::kScrub,
+      {.job_class = is_late ? JobClass::kRebalance : JobClass::kScrub,
        .units = count_device_units(Operation::kRead, extent->range.length)},
       std::make_unique<CallbackJob<Result<Buffer>>>(lifetime_.get_token(), read, on_read));
 }

@@ -9,18 +9,22 @@ namespace {
 
 /// Half of the delay that P5 allows beyond an idle pool's latency.
 constexpr Duration kMinReportedDelay = 250us;
+/// How long health stays degraded after the repair of a rollback. Outlasts a manager's failover.
+constexpr Duration kRollbackReportDuration = 600s;
 
 }  // namespace
 
 ServerServices::ServerServices(const ServerContext& context, Network& network,
-                               const ServerConfig& config, uint64_t recovered_position)
+                               const ServerConfig& config)
     : context_(context),
       device_warning_(config.device_warning),
       monitor_(context, network, config.read_lease,
                {.on_health_update = [this] { membership_.request_review(); },
                 .on_confirmation = [this] { io_.resume_reads(); }}),
-      speed_(context, network, monitor_, config.get_cpu_time),
-      membership_(context, monitor_, speed_, recovered_position),
+      speed_(context, network, monitor_, config.get_cpu_time,
+             std::bind_front(&ConnectionTable::survey_hosts, &connections_)),
+      membership_(context, monitor_, speed_,
+                  std::bind_front(&ConnectionTable::survey_hosts, &connections_)),
       planner_(context, monitor_),
       repairs_(context, monitor_.get_links()),
       scrubber_(context, repairs_, config.scrub_period),
@@ -28,21 +32,26 @@ ServerServices::ServerServices(const ServerContext& context, Network& network,
       connections_(context, network, io_, monitor_, speed_),
       listeners_(context.loop, network,
                  std::bind_front(&ConnectionTable::add_connection, &connections_)),
-      manager_(
-          create_manager_link(context.loop, network, config.managers,
-                              {.on_connected = [this] { report_timer_.start_soon(); },
-                               .on_message =
-                                   [this](const pb::ControlMessage& message) {
-                                     if (message.has_orphan_request()) {
-                                       orphan_scanner_.start_scan(message.orphan_request());
-                                     }
-                                   },
-                               .get_pool_id = [this] { return context_.maps.get_map().pool_id(); },
-                               .revocations = config.revocations})) {
+      manager_(create_manager_link(
+          context.loop, network, config.managers,
+          {.on_connected = [this] { report_timer_.start_soon(); },
+           .on_message =
+               [this](const pb::ControlMessage& message) {
+                 if (message.has_orphan_request()) {
+                   orphan_scanner_.start_scan(message.orphan_request());
+                 } else if (message.has_disk_usage_request()) {
+                   space_balancer_.request_disk_usages(message.disk_usage_request());
+                 }
+               },
+           .get_pool_id = [this] { return context_.maps.get_map().pool_id(); },
+           .revocations = config.revocations})) {
   report_timer_.start_soon();
 }
 
 void ServerServices::handle_map(bool has_server_changed) {
+  if (context_.maps.is_up()) {
+    context_.access.handle_joined();
+  }
   monitor_.handle_map();
   planner_.handle_map();
   io_.resume_reads();
@@ -62,7 +71,7 @@ void ServerServices::handle_corruption(GroupId group, DiskId disk, ByteRange ran
 }
 
 void ServerServices::notify_hosts_of_changes() {
-  const std::pair fullness(is_full(context_.store), context_.data_limit.is_reached());
+  const std::pair fullness(context_.data_limit.is_store_full(), context_.data_limit.is_reached());
   const Duration delay = context_.queue_delay.get_delay();
   const pb::Resource resource = context_.queue_delay.get_resource();
   // Hosts only ask whether the delay is most of their own.
@@ -91,7 +100,6 @@ void ServerServices::send_report() {
   notify_hosts_of_changes();
   monitor_.get_own_report().set_host_count(connections_.count_hosts());
   const DeviceStatistics device = context_.device.get_statistics();
-  const SpaceUsage space = context_.store.get_space_usage();
   pb::ControlMessage message;
   pb::ServerReport& report = *message.mutable_server_report();
   report.set_server(context_.maps.get_own_id());
@@ -109,18 +117,23 @@ void ServerServices::send_report() {
   report.set_busy_fraction(load.busy_fraction);
   report.set_client_units(device.client_units);
   report.set_background_units(device.background_units);
-  report.set_used_bytes(space.used_bytes);
-  report.set_capacity_bytes(space.capacity_bytes);
-  report.set_needed_bytes(monitor_.get_own_report().needed_bytes());
-  report.set_free_bytes(context_.data_limit.compute_free_bytes());
+  space_balancer_.report_space(report);
   report.set_map_epoch(context_.maps.get_map().epoch());
   report.set_backfill_copied_bytes(planner_.get_copied_bytes());
   report.set_backfill_remaining_bytes(planner_.estimate_remaining_bytes());
   report.set_scrubbed_bytes(scrubber_.get_scrubbed_bytes());
   report.set_corrupt_extent_count(corrupt_extent_count_);
   report.set_repaired_extent_count(repairs_.get_repaired_count());
+  *report.mutable_unrepaired_data() = repairs_.get_unrepaired_data();
+  report.set_scrub_delay_seconds(scrubber_.get_reported_delay() / 1s);
   report.set_device_warning(device_warning_);
   report.set_device_problem(describe_problem());
+  report.set_is_starting(!context_.maps.has_joined());
+  for (const auto& [disk, time] : context_.rollbacks.detection_times) {
+    if (context_.loop.now() - time < kRollbackReportDuration) {
+      report.add_rolled_back_disks(disk);
+    }
+  }
   manager_->send(message);
 }
 

@@ -18,8 +18,7 @@ namespace flowdisk {
 
 class ServerServices {
  public:
-  ServerServices(const ServerContext& context, Network& network, const ServerConfig& config,
-                 uint64_t recovered_position);
+  ServerServices(const ServerContext& context, Network& network, const ServerConfig& config);
 
   Result<> listen(std::span<const std::string> addresses) { return listeners_.start(addresses); }
   void handle_map(bool has_server_changed);
@@ -38,7 +37,7 @@ class ServerServices {
   SpeedMonitor speed_;
   Membership membership_;
   SyncPlanner planner_;
-  GroupCollector collector_{context_};
+  GroupCollector collector_{context_, monitor_.get_links()};
   SpaceBalancer space_balancer_{context_, monitor_, planner_};
   RepairQueue repairs_;
   TornWriteRecovery torn_writes_{context_, monitor_.get_links()};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/session_codec.h"
+#include "server/revocation_table.h"
 
 namespace flowdisk {
 namespace {
@@ -55,6 +56,9 @@ bool SessionHistory::is_acknowledged(DiskId disk, Version version) const {
 
 void SessionHistory::encode_fences(pb::SyncReply& reply) const {
   store_.visit_fences([&](DiskId disk, Session session) {
+    if (is_saved_revocation(session)) {
+      return;
+    }
     pb::Fence& fence = *reply.add_fences();
     fence.set_disk(disk);
     encode_session(session, fence.mutable_session());

@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "placement/map_delta.h"
+#include "placement/unused_epoch.h"
 #include "protocol/pool_id.h"
 #include "protocol/session_codec.h"
 #include "server/io_service.h"
@@ -31,7 +32,8 @@ void send_open_replies(InboundConnection& connection, pb::ClientMessage message,
   connection.send(MessageType::kClient, message);
 }
 
-void answer_open(const ServerContext& context, const std::shared_ptr<InboundConnection>& connection,
+void answer_open(const ServerContext& context, EpochActivator& activator,
+                 const std::shared_ptr<InboundConnection>& connection,
                  const pb::OpenRequest& request) {
   pb::ClientMessage message;
   pb::OpenReply& reply = *message.mutable_open_reply();
@@ -42,6 +44,15 @@ void answer_open(const ServerContext& context, const std::shared_ptr<InboundConn
     reply.set_status(pb::OpenReply::RETRY_LATER);
     connection->send(MessageType::kClient, message);
     return;
+  }
+  if (has_unused_epoch(context.maps.get_map(), context.maps.get_own_id()) &&
+      is_enforced(SafetyRule::kActivateBeforeFence)) {
+    // This reply fences no group. Only a session that still has to fence one asks again.
+    reply.set_map_epoch(0);
+    if (context.access.check_session(request.disk(), decode_session(request.session()),
+                                     connection->host_name) == IoStatus::kOk) {
+      activator.request_activation();
+    }
   }
   const Session previous_fence = context.store.get_fence(request.disk());
   if (const Result<> opened = context.access.open_session(request, connection->host_name);
@@ -56,9 +67,11 @@ void answer_open(const ServerContext& context, const std::shared_ptr<InboundConn
     return;
   }
   encode_session(previous_fence, reply.mutable_fence());
-  Task send = [permit = RequestPermit(connection, 0), message = std::move(message),
+  Task send = [&positions = context.positions, permit = RequestPermit(connection, 0),
+               message = std::move(message),
                ranges =
                    context.store.list_in_doubt(request.disk(), decode_session(request.session()))] {
+    positions.record_durable_write();
     send_open_replies(permit.get_connection(), message, ranges);
   };
   if (is_enforced(SafetyRule::kOpenAfterDurable)) {
@@ -77,14 +90,28 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
             IoStatus::kOk) {
       context.access.get_history().advance_watermark(watermark.disk(),
                                                      {session, watermark.sequence()});
+      if (watermark.acknowledged_end() > 0 &&
+          std::ranges::is_sorted(watermark.pending_sequences())) {
+        context.store.confirm_writes(watermark.disk(), {session, watermark.acknowledged_end()},
+                                     {watermark.pending_sequences().data(),
+                                      static_cast<size_t>(watermark.pending_sequences_size())});
+      }
     }
   }
-  connection.send(MessageType::kClient, create_notice(context));
+  pb::ClientMessage reply = create_notice(context);
+  // On a direct route, the host has checked the server's certificate.
+  if (connection.channel->get_peer().role != Role::kHost) {
+    reply.mutable_notice()->set_server_name(context.maps.get_own_entry().name());
+  }
+  const size_t data_bytes = std::min<size_t>(ping.reply_data_bytes(), kMaxFragmentBytes);
+  connection.send(
+      MessageType::kClient, reply,
+      data_bytes > 0 ? Payload::create(Buffer::allocate_zeroed(data_bytes)) : Payload());
 }
 
 }  // namespace
 
-Result<> answer_client_message(const ServerContext& context,
+Result<> answer_client_message(const ServerContext& context, EpochActivator& activator,
                                const std::shared_ptr<InboundConnection>& connection,
                                const pb::ClientMessage& message) {
   const Role role = connection->channel->get_peer().role;
@@ -98,7 +125,7 @@ Result<> answer_client_message(const ServerContext& context,
     }
     connection->send(MessageType::kClient, reply);
   } else if (is_host && message.has_open_request()) {
-    answer_open(context, connection, message.open_request());
+    answer_open(context, activator, connection, message.open_request());
   } else if (is_host && message.has_ping()) {
     answer_ping(context, *connection, message.ping());
   } else {
@@ -111,7 +138,7 @@ Result<> answer_client_message(const ServerContext& context,
 pb::ClientMessage create_notice(const ServerContext& context) {
   pb::ClientMessage message;
   message.mutable_notice()->set_map_epoch(context.maps.get_map().epoch());
-  message.mutable_notice()->set_is_full(is_full(context.store));
+  message.mutable_notice()->set_is_full(context.data_limit.is_store_full());
   message.mutable_notice()->set_refuses_new_data(context.data_limit.is_reached());
   message.mutable_notice()->set_queue_delay_us(context.queue_delay.get_delay() / 1us);
   message.mutable_notice()->set_queue_resource(context.queue_delay.get_resource());

@@ -14,6 +14,8 @@ constexpr Duration kCollapseConfirmationTime = 750ms;
 
 /// Shared machines lose up to 40% of their time to the hypervisor.
 constexpr double kStarvedTimeShare = 0.7;
+/// For a process that hardly runs, so that its own work explains none of the delay.
+constexpr double kFrozenTimeShare = 0.5;
 /// A loop that its own work makes late runs for 60% of the time or more.
 constexpr double kStarvedCpuShare = 0.25;
 /// A late server's probes take this many times as long as its peers'.
@@ -34,6 +36,9 @@ constexpr double kSlowDeviceFactor = 6;
 constexpr double kCollapsedDeviceFactor = 30;
 constexpr double kRecoveredDeviceFactor = 2;
 
+constexpr std::string_view kCpuResource = "CPU";
+constexpr std::string_view kDeviceResource = "device";
+
 double get_latency(const pb::SpeedReport& report) {
   return report.network_seconds() + report.device_wait_seconds() + report.device_seconds();
 }
@@ -44,8 +49,8 @@ bool is_late(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
          get_latency(own) > std::max(late_seconds, kLatencyFactor * get_latency(peers));
 }
 
-bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
-  return own.late_time_share() > std::max(kStarvedTimeShare, 2 * peers.late_time_share());
+bool has_late_timers(const pb::SpeedReport& own, const pb::SpeedReport& peers, double time_share) {
+  return own.late_time_share() > std::max(time_share, 2 * peers.late_time_share());
 }
 
 /// A device that has always been slower than the others is no failure, within limits.
@@ -88,6 +93,17 @@ bool has_under_half_the_throughput(const pb::SpeedReport& own, const pb::SpeedRe
          own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
 }
 
+/// Disks that wait for this server send less to its peers, whose throughput then understates the
+/// difference in speed. A workload that lowers the capacity of every device causes no difference.
+bool is_device_bottleneck(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return is_late(own, peers) &&
+         own.device_wait_seconds() >
+             kLatencyFactor * std::max(own.timer_delay_seconds(), own.network_seconds()) &&
+         kEqualWriteFactor * own.current().units() < peers.current().units() &&
+         own.current().requests() < peers.current().requests() &&
+         own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
+}
+
 /// The capacity estimate also falls while a busy event loop starts few jobs. Its timers are then
 /// late too.
 bool has_slow_device_probes(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
@@ -102,9 +118,9 @@ std::string describe_slowness(std::string_view resource, double rate, double exp
 
 std::string_view name_slow_resource(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
   if (is_starved(own, peers)) {
-    return "CPU";
+    return kCpuResource;
   }
-  return own.network_seconds() > get_latency(own) / 2 ? "network" : "device";
+  return own.network_seconds() > get_latency(own) / 2 ? "network" : kDeviceResource;
 }
 
 template <typename Getter>
@@ -136,6 +152,10 @@ pb::Throughput compute_median_throughput(std::span<const pb::SpeedReport* const>
 
 }  // namespace
 
+bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return has_late_timers(own, peers, kStarvedTimeShare);
+}
+
 pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports) {
   using Report = pb::SpeedReport;
   Report median;
@@ -151,7 +171,7 @@ pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> rep
 
 std::optional<Slowness> diagnose_starvation(const pb::SpeedReport& own,
                                             const pb::SpeedReport& peers, double cpu_share) {
-  if (!is_starved(own, peers) || cpu_share >= kStarvedCpuShare) {
+  if (!has_late_timers(own, peers, kFrozenTimeShare) || cpu_share >= kStarvedCpuShare) {
     return std::nullopt;
   }
   return Slowness{
@@ -165,18 +185,24 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
     return std::nullopt;
   }
   const double expected_capacity = compute_expected_capacity(peers, peak_capacity);
-  if (kSlowDeviceFactor * own.device_capacity() < expected_capacity &&
-      has_slow_device_probes(own, peers)) {
-    return Slowness{describe_slowness("device", own.device_capacity(), expected_capacity),
+  if ((kSlowDeviceFactor * own.device_capacity() < expected_capacity &&
+       has_slow_device_probes(own, peers)) ||
+      (kRecoveredDeviceFactor * own.device_capacity() < expected_capacity &&
+       is_device_bottleneck(own, peers))) {
+    // A probe write takes several iterations of a saturated event loop.
+    const std::string_view resource = is_starved(own, peers) ? kCpuResource : kDeviceResource;
+    return Slowness{describe_slowness(resource, own.device_capacity(), expected_capacity),
                     kCollapsedDeviceFactor * own.device_capacity() < expected_capacity
                         ? kCollapseConfirmationTime
-                        : kConfirmationTime};
+                        : kConfirmationTime,
+                    resource == kDeviceResource};
   }
   if ((is_late(own, peers) || is_starved(own, peers)) &&
       (has_low_throughput(own.current(), peers) || has_under_half_the_throughput(own, peers))) {
-    return Slowness{describe_slowness(name_slow_resource(own, peers), own.current().units(),
-                                      compute_expected_units(peers)),
-                    kConfirmationTime};
+    const std::string_view resource = name_slow_resource(own, peers);
+    return Slowness{
+        describe_slowness(resource, own.current().units(), compute_expected_units(peers)),
+        kConfirmationTime, resource == kDeviceResource};
   }
   return std::nullopt;
 }

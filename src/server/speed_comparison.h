@@ -20,6 +20,8 @@ struct Slowness {
   std::string reason;
   /// How much longer it must have been present than absent before the server is evicted.
   Duration confirmation_time{};
+  /// The cause is the device, whose recovery the probes and the probation show without load.
+  bool is_device = false;
 };
 
 /// Returns the median of each field. Requires a report.
@@ -36,5 +38,7 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
                                           double peak_capacity);
 /// Returns true if a server without load is still late, or has under half of its device's speed.
 bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity);
+/// Returns true if the server's timers are overdue for most of the time, unlike its peers'.
+bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers);
 
 }  // namespace flowdisk

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "placement/machines.h"
+#include "placement/voluntary_eviction.h"
+#include "server/failure_detection.h"
 #include "server/speed_comparison.h"
 
 namespace flowdisk {
@@ -15,14 +17,17 @@ constexpr Duration kIdleProbeInterval = 1s;
 constexpr Duration kSuccessorProbeInterval = 2s;
 /// 3 s, in which every path has been tried twice.
 constexpr int kMaxUnansweredProbeCount = 12;
+/// Ends before this server would report its successor.
+constexpr Duration kLargeEchoTimeout = 1500ms;
 
 }  // namespace
 
 SpeedMonitor::SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor,
-                           std::function<Duration()> get_cpu_time)
+                           std::function<Duration()> get_cpu_time, HostSurvey survey_hosts)
     : context_(context),
       network_(network),
       monitor_(monitor),
+      survey_hosts_(std::move(survey_hosts)),
       meter_(context, network, std::move(get_cpu_time)),
       round_deadline_(context.loop.now() + kPeerHeartbeatInterval) {
   round_timer_.start_at(round_deadline_);
@@ -35,16 +40,63 @@ void SpeedMonitor::run_round() {
   round_timer_.start_at(round_deadline_);
   peak_capacity_ = std::max(peak_capacity_, own.device_capacity());
   const int unanswered_count = meter_.get_network_probe().get_unanswered_count();
-  monitor_.set_drops_large_messages(unanswered_count >= kMaxUnansweredProbeCount);
-  probe_successor(unanswered_count < kMaxUnansweredProbeCount / 3);
+  const bool is_answered = unanswered_count < kMaxUnansweredProbeCount / 3;
   const std::vector<ServerId> peers = list_reference_peers();
+  answered_time_ = is_answered ? now : answered_time_;
+  is_network_suspect_ = !is_answered && !is_cleared_by_hosts(peers);
+  probe_successor(is_answered);
+  const bool drops_large_echoes = check_large_echoes();
+  monitor_.set_drops_large_messages(
+      drops_large_echoes || (is_network_suspect_ && unanswered_count >= kMaxUnansweredProbeCount));
+  if (drops_large_echoes) {
+    is_network_suspect_ = true;
+    monitor_.set_dropping_peer(std::nullopt);
+  }
   const bool is_slow = compare_speed(peers);
+  context_.device.set_awaiting_eviction(is_departing(context_.maps.get_own_entry()));
   slow_time_ = is_slow ? now : slow_time_;
+  // Without load, the device's capacity would be measured only every 5 s.
+  if (is_slow && !context_.maps.is_up() && capacity_time_ <= now - kIdleProbeInterval) {
+    capacity_time_ = Time::max();
+    context_.device.measure_capacity(
+        lifetime_.guard([this] { capacity_time_ = context_.loop.now(); }));
+  }
   if (is_slow || meter_.get_probe_latency() > kLateProbeLatency ||
       probe_time_ <= now - kIdleProbeInterval) {
     probe_time_ = now;
     send_probes(peers);
   }
+}
+
+bool SpeedMonitor::is_cleared_by_hosts(const std::vector<ServerId>& peers) const {
+  const auto has_probed_peer = [&](const std::vector<ServerId>& machine) {
+    return std::ranges::count(machine, context_.maps.get_own_id()) == 0 &&
+           std::ranges::find_first_of(machine, peers) != machine.end();
+  };
+  return std::ranges::count_if(list_machines(context_.maps.get_map()), has_probed_peer) <= 1 &&
+         survey_hosts_(EchoSize::kLarge, answered_time_).has_most_hosts();
+}
+
+bool SpeedMonitor::check_large_echoes() {
+  bool has_loss =
+      successor_ && successor_probe_->get_unanswered_count() >= kMaxUnansweredProbeCount / 3;
+  for (int server = 0; server < context_.maps.get_map().servers_size(); ++server) {
+    has_loss |= monitor_.is_responsive(server) &&
+                monitor_.get_peer(server).reply.device_problem() == kLargePacketProblem;
+  }
+  const Time now = context_.loop.now();
+  if (!has_loss) {
+    lossless_time_ = now;
+    return false;
+  }
+  const HostReach hosts = survey_hosts_(EchoSize::kLarge, lossless_time_);
+  // A TLS handshake has large packets too, so the hosts may be unable to connect.
+  size_t host_count = hosts.connected_count;
+  for (const ServerId peer : list_reference_peers()) {
+    host_count = std::max<size_t>(host_count, monitor_.get_peer(peer).reply.host_count());
+  }
+  return now - lossless_time_ >= kLargeEchoTimeout &&
+         2 * (hosts.reached_count + hosts.unsupported_count) < host_count;
 }
 
 bool SpeedMonitor::answers_probes(ServerId peer) const {
@@ -101,16 +153,24 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     reports.push_back(&monitor_.get_peer(peer).reply.speed());
   }
   const pb::SpeedReport median = compute_median_speed(reports);
-  if (!context_.maps.is_up()) {
-    return is_still_slow(report.speed(), median, peak_capacity_);
-  }
   std::optional<Slowness> slowness =
       diagnose_starvation(report.speed(), median, meter_.get_cpu_share());
+  if (!context_.maps.is_up()) {
+    has_inherited_eviction_ |=
+        !context_.maps.has_joined() && is_out_voluntarily(context_.maps.get_own_entry());
+    // A capacity that was measured during starvation says nothing about the device.
+    if (std::exchange(was_starved_, slowness || is_starved(report.speed(), median)) &&
+        !was_starved_) {
+      context_.device.measure_capacity([] {});
+    }
+    return slowness || is_still_slow(report.speed(), median, peak_capacity_);
+  }
   if (!slowness) {
     slowness = diagnose_slowness(report.speed(), median, peak_capacity_);
   }
   if (!slowness) {
-    return false;
+    return is_departing(context_.maps.get_own_entry()) &&
+           is_still_slow(report.speed(), median, peak_capacity_);
   }
   // One pause of this process is one observation.
   evidence_ = std::min(evidence + std::min(elapsed, 2 * kPeerHeartbeatInterval),
@@ -122,6 +182,10 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
           slowness->reason, report.speed().ShortDebugString(), median.ShortDebugString());
     }
     report.set_slowness(slowness->reason);
+    was_device_slow_ = slowness->is_device;
+    if (was_device_slow_ && has_inherited_eviction_) {
+      peak_capacity_ = std::max(peak_capacity_, median.device_capacity());
+    }
   }
   return true;
 }

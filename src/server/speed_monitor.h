@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/host_reach.h"
 #include "server/peer_monitor.h"
 #include "server/speed_meter.h"
 
@@ -12,7 +13,7 @@ namespace flowdisk {
 class SpeedMonitor {
  public:
   SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor,
-               std::function<Duration()> get_cpu_time);
+               std::function<Duration()> get_cpu_time, HostSurvey survey_hosts);
 
   void record_request(size_t data_bytes) { meter_.record_request(data_bytes); }
   void record_reply(size_t data_bytes) { meter_.record_reply(data_bytes); }
@@ -20,13 +21,21 @@ class SpeedMonitor {
   /// Returns when this server was last much slower than its peers. Without load, only a slow device
   /// or a long delay shows.
   Time get_slow_time() const { return slow_time_; }
-  /// Returns true if the network and CPU have been as fast as ever since `get_slow_time()`.
+  /// Returns true if the device was the cause, which the probation tests, or if the
+  /// network and CPU have been as fast as ever since `get_slow_time()`.
   bool has_proved_recovery() const {
-    return meter_.get_network_probe().get_fast_reply_time() > slow_time_;
+    return was_device_slow_ || meter_.get_network_probe().get_fast_reply_time() > slow_time_;
   }
+  /// Returns true if large packets are being lost, and this server's network may be the cause.
+  bool is_network_suspect() const { return is_network_suspect_; }
 
  private:
   void run_round();
+  /// Probes of a single other machine cannot tell which of the two drops large packets.
+  bool is_cleared_by_hosts(const std::vector<ServerId>& peers) const;
+  /// Behind a rack's faulty uplink, the probes of a neighbor pass. So while any server loses large
+  /// packets, this asks the hosts, and returns true if most of them return no large echo.
+  bool check_large_echoes();
   bool answers_probes(ServerId peer) const;
   /// Returns the next server in index order that answers probes, even if it is down.
   std::optional<ServerId> find_successor() const;
@@ -41,18 +50,34 @@ class SpeedMonitor {
   const ServerContext context_;
   Network& network_;
   PeerMonitor& monitor_;
+  const HostSurvey survey_hosts_;
   SpeedMeter meter_;
   std::optional<ServerId> successor_;
   std::optional<NetworkProbe> successor_probe_;
   Time successor_probe_time_ = Time::min();
   double peak_capacity_ = 0;
+  /// `Slowness::is_device` of the latest request for an eviction.
+  bool was_device_slow_ = false;
+  /// This process has been out for slowness that it did not find itself, so `peak_capacity_` may be
+  /// the speed of a degraded device.
+  bool has_inherited_eviction_ = false;
+  /// Of the latest round in which this server's probes were answered.
+  Time answered_time_ = context_.loop.now();
+  bool is_network_suspect_ = false;
+  /// Of the latest round in which no server seemed to lose large packets.
+  Time lossless_time_ = context_.loop.now();
+  /// In the latest round in which this server was out.
+  bool was_starved_ = false;
   /// Grows while this server is too slow, and otherwise falls at the same rate.
   Duration evidence_{};
   Time comparison_time_ = context_.loop.now();
   Time slow_time_ = Time::min();
   Time probe_time_ = Time::min();
+  /// The end of the latest measurement of the device, or `Time::max()` during one.
+  Time capacity_time_ = Time::min();
   Time round_deadline_;
   Timer round_timer_{context_.loop, [this] { run_round(); }};
+  Lifetime lifetime_;
 };
 
 }  // namespace flowdisk

@@ -27,6 +27,10 @@ class StagedStorageServer final : public StorageServer {
   bool is_serving() const override { return services_ && maps_->is_up(); }
   const BlockStore* get_store() const override { return store_.get(); }
 
+  std::optional<MetadataTransaction> create_final_transaction() const override {
+    return positions_ ? positions_->create_transaction() : std::nullopt;
+  }
+
   void set_model_speed(double speed) override {
     model_speed_ = speed;
     if (device_) {
@@ -50,16 +54,23 @@ class StagedStorageServer final : public StorageServer {
       return;
     }
     store_ = std::move(*store);
-    recovered_position_ = store_->get_durable_position();
+    update_store_limits();
     device_ = create_device_queue(loop_, *store_, config_.device_model);
     device_->set_model_speed(model_speed_);
+    // A commit before the join would raise the durable position, and could hide a rollback.
+    device_->set_maintenance_paused(true);
     access_.emplace(loop_, metadata_, *store_);
     maps_.emplace(
         loop_, metadata_, *store_, config_.name,
         MapKeeper::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
                              .on_committed = [this] { services_->broadcast_map(); },
-                             .on_pool_confirmed = [this] { access_->start(); },
+                             .on_pool_confirmed =
+                                 [this] {
+                                   access_->start();
+                                   positions_->start();
+                                 },
                              .on_fatal_error = [this](const Error& error) { fail(error); }});
+    positions_.emplace(loop_, metadata_, *store_, *maps_);
     if (store_->get_label().empty()) {
       blank_store_link_ = create_manager_link(loop_, network_, config_.managers,
                                               {.get_pool_id = [] { return uint64_t{0}; }});
@@ -70,8 +81,14 @@ class StagedStorageServer final : public StorageServer {
     });
   }
 
+  void update_store_limits() {
+    store_->set_limits(config_.get_store_limits());
+    limit_timer_.start_after(1s);
+  }
+
   void handle_map(bool has_server_changed) {
     blank_store_link_.reset();
+    device_->set_maintenance_paused(!maps_->has_joined());
     if (services_) {
       services_->handle_map(has_server_changed);
     } else {
@@ -85,8 +102,8 @@ class StagedStorageServer final : public StorageServer {
     }
     data_limit_.emplace(loop_, *store_, *maps_, config_.has_rebuild_reserve);
     services_.emplace(ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_,
-                                    queue_delay_, load_},
-                      network_, config_, recovered_position_);
+                                    queue_delay_, load_, *positions_, config_, rollbacks_},
+                      network_, config_);
     if (const Result<> listening = services_->listen(config_.listen_addresses); !listening) {
       fail(listening.error());
     }
@@ -107,19 +124,21 @@ class StagedStorageServer final : public StorageServer {
   Callback<void(const Error&)> on_fatal_error_;
   std::optional<Error> fatal_error_;
   double model_speed_ = 1;
-  uint64_t recovered_position_ = 0;
   bool is_measured_ = false;
   std::optional<StoreOpener> opener_;
   std::unique_ptr<BlockStore> store_;
   std::unique_ptr<DeviceQueue> device_;
   std::optional<AccessControl> access_;
   std::optional<MapKeeper> maps_;
+  std::optional<PositionRecorder> positions_;
   std::optional<DataLimit> data_limit_;
   QueueDelayMeter queue_delay_;
+  RollbackState rollbacks_;
   LoadMeter load_{config_.get_busy_time};
   /// Until there is a map. A manager creates a pool only for servers that report a blank store.
   std::unique_ptr<ManagerLink> blank_store_link_;
   std::optional<ServerServices> services_;
+  Timer limit_timer_{loop_, [this] { update_store_limits(); }};
   Timer failure_timer_{loop_,
                        [this] { std::exchange(on_fatal_error_, nullptr)(Error(*fatal_error_)); }};
   Lifetime lifetime_;

@@ -22,6 +22,10 @@ struct ServerConfig {
   /// The server's name in the cluster map. It waits until the map has that name.
   std::string name;
   std::vector<std::string> listen_addresses;
+  /// As other nodes reach them. Unless this is empty, a join requires that the map has one of them.
+  std::vector<std::string> addresses;
+  /// See `ServerEntry::boot_id`.
+  uint64_t boot_id = 0;
   std::vector<NodeAddress> managers;
   std::optional<DeviceModelConfig> device_model;
   /// The target duration of one scrub pass over all stored data.
@@ -32,6 +36,8 @@ struct ServerConfig {
   std::string device_warning;
   /// Refuses new data early enough that the pool can rebuild after the loss of any one machine.
   bool has_rebuild_reserve = true;
+  /// Called every second, because an operator may change the process's limits.
+  std::function<StoreLimits()> get_store_limits = [] { return StoreLimits(); };
   /// Returns the cumulative time in which the event loop did not wait for events.
   std::function<Duration()> get_busy_time = [] { return Duration{}; };
   /// Returns the cumulative time for which the event loop's thread ran on a core.
@@ -48,6 +54,8 @@ class StorageServer {
   virtual bool is_serving() const = 0;
   /// Returns null until recovery has ended.
   virtual const BlockStore* get_store() const = 0;
+  /// Returns what the process must commit when it stops, after its last reply to a host.
+  virtual std::optional<MetadataTransaction> create_final_transaction() const = 0;
   /// For test clusters: changes the speed of the device model.
   virtual void set_model_speed(double speed) = 0;
 };

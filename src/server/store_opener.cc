@@ -6,6 +6,7 @@
 
 #include "placement/map_transitions.h"
 #include "protocol/metadata_keys.h"
+#include "server/map_keeper.h"
 #include "server/store_owner.h"
 
 namespace flowdisk {
@@ -34,7 +35,7 @@ void StoreOpener::read_map() {
                    if (entries && !entries->empty()) {
                      if (Result<pb::ClusterMap> map = parse_cluster_map(entries->front().value)) {
                        pool_map_ = std::move(*map);
-                       map_revision_ = entries->front().revision;
+                       map_condition_ = create_map_condition(entries->front());
                      }
                    }
                    open_store();
@@ -58,7 +59,8 @@ void StoreOpener::open_store() {
       lifetime_.guard(std::bind_front(&StoreOpener::handle_store, this)),
       {.check_store = guard(check_store),
        .damage_code = ErrorCode::kUnavailable,
-       .permit_truncation = guard(std::bind_front(&StoreOpener::permit_truncation, this))});
+       .permit_truncation = guard(std::bind_front(&StoreOpener::permit_truncation, this)),
+       .defers_writes = true});
 }
 
 Result<> StoreOpener::permit_truncation(const Error& damage) {
@@ -93,7 +95,7 @@ Result<> StoreOpener::permit_truncation(const Error& damage) {
 void StoreOpener::mark_store_outdated(ServerId server) {
   pb::ClusterMap next = advance_epoch(*pool_map_);
   next.mutable_servers(static_cast<int>(server))->set_durable_position(kUnreachablePosition);
-  metadata_.commit({.conditions = {{std::string(kMapKey), map_revision_}},
+  metadata_.commit({.conditions = {map_condition_},
                     .mutations = {{std::string(kMapKey), next.SerializeAsString()}}},
                    [](const Result<int64_t>&) {});
 }

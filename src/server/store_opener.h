@@ -12,10 +12,6 @@
 
 namespace flowdisk {
 
-/// A durable position that no store reaches, so that the next join takes the store for an old
-/// image.
-inline constexpr uint64_t kUnreachablePosition = uint64_t{1} << 62;
-
 /// Refuses another server's store. Waits, and repeats the recovery, while the store belongs to
 /// another pool than etcd's, or while its log is damaged. It never formats a damaged store, which
 /// may hold the only intact copy of a sector that its partner has lost.
@@ -47,7 +43,7 @@ class StoreOpener {
   Callbacks callbacks_;
   /// As of the start of the current attempt.
   std::optional<pb::ClusterMap> pool_map_;
-  int64_t map_revision_ = 0;
+  MetadataTransaction::Condition map_condition_;
   std::optional<Time> truncation_time_;
   std::string logged_message_;
   Timer retry_timer_{loop_, [this] { read_map(); }};

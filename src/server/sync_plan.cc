@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "placement/merge.h"
+#include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
 namespace {
@@ -12,8 +13,9 @@ bool is_copy_urgent(const pb::ClusterMap& map, const pb::Group& group) {
          std::ranges::any_of(
              group.members(),
              [&](const pb::Member& member) {
-               return map.servers(member.server()).is_short_of_space() &&
-                      !is_home_server(group, member.server());
+               const pb::ServerEntry& entry = map.servers(member.server());
+               return is_departing(entry) ||
+                      (entry.is_short_of_space() && !is_home_server(group, member.server()));
              });
 }
 
@@ -34,10 +36,13 @@ MemberPlan choose_member_plan(const pb::ClusterMap& map, GroupId index, const pb
          plan.sources.size() == servers.size());
     return plan;
   };
-  for (int step = 0; step < group.members_size(); ++step) {
-    const pb::Member& source = group.members((index + step) % group.members_size());
-    if (source.state() == pb::Member::COMPLETE && map.servers(source.server()).is_up()) {
-      return create_plan(SyncTask::kCopyData, {source.server()}, SyncMode::kAuthoritative);
+  for (const bool allows_departing : {false, true}) {
+    for (int step = 0; step < group.members_size(); ++step) {
+      const pb::Member& source = group.members((index + step) % group.members_size());
+      if (source.state() == pb::Member::COMPLETE && map.servers(source.server()).is_up() &&
+          (allows_departing || !is_departing(map.servers(source.server())))) {
+        return create_plan(SyncTask::kCopyData, {source.server()}, SyncMode::kAuthoritative);
+      }
     }
   }
   if (has_live_data(map, group)) {

@@ -16,6 +16,7 @@ constexpr int kMaxSyncCountPerSource = 4;
 /// For the steps that the group's requests wait for.
 constexpr Duration kUrgentRetryDelay = 20ms;
 constexpr Duration kSyncRetryDelay = 2s;
+constexpr Duration kApprovalRetryDelay = 100ms;
 /// Batches the promotions of a rebuild into few map changes.
 constexpr Duration kProposalDelay = 500ms;
 /// For a group that has no complete member.
@@ -65,6 +66,25 @@ uint64_t SyncPlanner::estimate_missing_bytes(GroupId group) const {
   const auto entry = entries_.find(group);
   const uint64_t source_bytes = entry == entries_.end() ? 0 : entry->second.source_bytes;
   return source_bytes - std::min(source_bytes, context_.store.get_group_bytes(group));
+}
+
+bool SyncPlanner::will_exceed_data_limit() const {
+  double missing_bytes = 0;
+  for (const GroupId group : std::views::keys(entries_)) {
+    if (is_home_server(context_.maps.get_map().groups(group), context_.maps.get_own_id())) {
+      missing_bytes += estimate_missing_bytes(group);
+    }
+  }
+  return missing_bytes > 0 &&
+         context_.data_limit.compute_home_share() +
+                 missing_bytes / context_.store.get_space_usage().capacity_bytes >
+             context_.data_limit.get_share();
+}
+
+void SyncPlanner::approve_copies() {
+  for (auto& [group, entry] : entries_) {
+    entry.is_approved = entry.source_bytes > 0;
+  }
 }
 
 void SyncPlanner::handle_map() {
@@ -196,6 +216,7 @@ void SyncPlanner::start_cleaners() {
                    return is_superseded(*source.fences, local);
                  });
         }};
+    request.keeps_confirmed_versions = true;
     progress.is_clean = request.ranges.empty();
     if (progress.is_clean) {
       continue;
@@ -217,6 +238,8 @@ void SyncPlanner::start_steps() {
   int sync_count = 0;
   std::map<ServerId, int> source_sync_counts;
   std::vector<Entry*> waiting_entries;
+  // The copy of a group that moves away again would keep its space until `GroupCollector` drops it.
+  const bool needs_approval = will_exceed_data_limit();
   for (auto& [group, entry] : entries_) {
     if (entry.progress.sync) {
       ++sync_count;
@@ -227,6 +250,8 @@ void SyncPlanner::start_steps() {
       start_finder(group, entry);
     } else if (entry.progress.source_index == entry.plan.sources.size()) {
       start_last_step(group, entry);
+    } else if (needs_approval && !entry.is_approved && estimate_missing_bytes(group) > 0) {
+      work_timer_.start_no_later_than(context_.loop.now() + kApprovalRetryDelay);
     } else if (!is_yielding_to_former_member(context_.maps.get_map().groups(group),
                                              context_.maps.get_own_id())) {
       waiting_entries.push_back(&entry);
@@ -370,7 +395,10 @@ std::optional<pb::ClusterMap> SyncPlanner::compute_next_map() {
     };
     const pb::Group& state = map.groups(static_cast<int>(group));
     if (entry.progress.is_done && entry.plan.task == SyncTask::kPrepareMerge) {
-      starts.push_back({group, entry.plan.group_epoch, entry.plan.merge_servers, has_disputes()});
+      if (const bool is_disputed = has_disputes();
+          !is_disputed || can_arbitrate(map, state, own_id)) {
+        starts.push_back({group, entry.plan.group_epoch, entry.plan.merge_servers, is_disputed});
+      }
     } else if (entry.progress.is_done) {
       promotions.push_back({group, entry.plan.group_epoch});
     } else if (is_merge_base(state, own_id) && has_arbiters(state) && !has_disputes()) {

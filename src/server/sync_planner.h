@@ -11,6 +11,7 @@
 #include "server/dispute_finder.h"
 #include "server/peer_monitor.h"
 #include "server/range_replacer.h"
+#include "server/rollback_repair.h"
 #include "server/sync_plan.h"
 
 namespace flowdisk {
@@ -25,6 +26,9 @@ class SyncPlanner {
   uint64_t estimate_remaining_bytes() const;
   /// Returns by how much the source's copy of `group` was larger than the local one is.
   uint64_t estimate_missing_bytes(GroupId group) const;
+  /// Permits the copies that wait because they would exceed the data limit. Call it when none of
+  /// the present groups can move away.
+  void approve_copies();
   void handle_map();
 
  private:
@@ -56,6 +60,7 @@ class SyncPlanner {
     Progress progress;
     uint64_t source_bytes = 0;
     uint64_t remaining_bytes = 0;
+    bool is_approved = false;
   };
 
   void update_entry(GroupId group, const pb::Member& member);
@@ -67,6 +72,8 @@ class SyncPlanner {
   /// catch-up finds no dispute.
   void start_cleaners();
   void start_steps();
+  /// Returns true if the home groups will exceed the data limit once they are copied.
+  bool will_exceed_data_limit() const;
   /// Returns true if `entry` has a step to start now.
   bool check_next_step(const Entry& entry);
   void start_finder(GroupId group, Entry& entry);
@@ -80,6 +87,7 @@ class SyncPlanner {
 
   const ServerContext context_;
   PeerMonitor& monitor_;
+  RollbackRepair rollback_repair_{context_, monitor_.get_links()};
   std::map<GroupId, Entry> entries_;
   absl::btree_set<ServerId> sources_with_fence_request_;
   bool is_proposing_ = false;

@@ -1,6 +1,7 @@
 #include "server/sync_source.h"
 
 #include "base/safety_rule.h"
+#include "placement/map_transitions.h"
 #include "protocol/session_codec.h"
 #include "server/callback_job.h"
 #include "server/extent_merge.h"
@@ -27,8 +28,11 @@ bool can_serve(const ServerContext& context, const pb::GroupEpoch& group) {
 /// Returns false if the map would take this store for a replaced or rolled-back one.
 bool has_recorded_store(const ServerContext& context) {
   const pb::ServerEntry& entry = context.maps.get_own_entry();
-  return entry.store_id() == context.store.get_store_id() &&
-         entry.durable_position() <= context.store.get_durable_position();
+  const StorePosition position = context.positions.get_recovered_position();
+  return context.maps.has_joined() ||
+         (entry.store_id() == context.store.get_store_id() &&
+          !position.is_behind(get_store_position(entry)) && context.positions.is_loaded() &&
+          !position.is_behind(context.positions.get_recorded_position()));
 }
 
 void send_reply(const RequestPermit& permit, uint64_t id, pb::SyncReply reply, Buffer data = {}) {
@@ -87,6 +91,16 @@ pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& 
     encode_extent(extent, message);
     message->set_is_never_hidden(request.purpose() == pb::ScanRequest::MERGED_READ &&
                                  extent.is_in_doubt && !may_be_hidden(context, group, extent));
+  }
+  return reply;
+}
+
+pb::SyncReply answer_scan(const ServerContext& context, const std::string& sender_name,
+                          const pb::ScanRequest& request) {
+  pb::SyncReply reply = scan_extents(context, request);
+  if (!request.offered_extents().empty() && reply.status() != pb::SyncReply::UNAVAILABLE) {
+    const std::optional<ServerId> sender = find_server(context.maps.get_map(), sender_name);
+    reply.set_lacks_offered_extent(!sender || context.rollbacks.handle_offer(*sender, request));
   }
   return reply;
 }
@@ -177,7 +191,8 @@ Result<> answer_sync_request(const ServerContext& context,
     context.store.wait_until_durable(
         [permit = RequestPermit(connection, kMaxFragmentBytes), id = request.id(),
          reply = request.has_fences() ? list_fences(context, request.fences())
-                                      : scan_extents(context, request.scan())]() mutable {
+                                      : answer_scan(context, connection->channel->get_peer().name,
+                                                    request.scan())]() mutable {
           send_reply(permit, id, std::move(reply));
         });
     return {};

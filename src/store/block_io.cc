@@ -162,18 +162,13 @@ void BlockIo::finish_run(Read& read) {
 void BlockIo::verify_part(const BlockBatch& batch, BlockBatch::Part& part,
                           std::vector<IndexedEntry>& damaged_entries) {
   const ByteRange block = part.source.entry.get_block();
-  if (has_unreadable_page(batch.runs_[part.run_index].unreadable_pages, block)) {
-    if (unreadable_blocks_.try_emplace(block.offset, part.source).second) {
-      std::ranges::copy(find_all_references(part.source), std::back_inserter(damaged_entries));
-    }
-    return;
-  }
-  unreadable_blocks_.erase(block.offset);
   part.is_intact =
+      !has_unreadable_page(batch.runs_[part.run_index].unreadable_pages, block) &&
       compute_crc32c(batch.slice_run(part, block).span()) == part.source.entry.get_checksum();
-  if (!part.is_intact) {
+  if (part.is_intact) {
+    recovered_block_count_ += unreadable_blocks_.erase(block.offset);
+  } else if (unreadable_blocks_.try_emplace(block.offset, part.source).second) {
     std::ranges::copy(find_all_references(part.source), std::back_inserter(damaged_entries));
-    mark_lost(part.source);
   }
 }
 
@@ -182,13 +177,6 @@ std::vector<IndexedEntry> BlockIo::list_unreadable_blocks() {
                  [this](const auto& block) { return find_all_references(block.second).empty(); });
   const auto sources = std::views::values(unreadable_blocks_);
   return {sources.begin(), sources.end()};
-}
-
-void BlockIo::mark_lost(const IndexedEntry& source) {
-  for (IndexedEntry& reference : find_all_references(source)) {
-    reference.entry = reference.entry.create_lost_marker();
-    write_entry(reference);
-  }
 }
 
 absl::InlinedVector<IndexedEntry, 2> BlockIo::find_all_references(

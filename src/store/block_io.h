@@ -63,21 +63,20 @@ class BlockIo {
   void write_entry(const IndexedEntry& added);
 
   /// Reads and verifies `batch`, which is not empty, once its blocks and commit `sequence` are
-  /// durable. Turns the entries of blocks that fail their checksum into `kLost`. The blocks'
-  /// segments are not reused before `on_done` starts, so an entry with the same device offset then
-  /// has the same block. Fails only if the whole device has failed.
+  /// durable. The blocks' segments are not reused before `on_done` starts, so an entry with the
+  /// same device offset then has the same block. Fails only if the whole device has failed.
   void read(BlockBatch batch, uint64_t sequence, ReadCallback on_done);
 
-  /// Returns true if the last read of `entry`'s block met a media error. The entry stays in the
-  /// index, because the error may be transient and the block may be the last copy.
+  /// Returns true if the last read of `entry`'s block met a media error or a checksum mismatch. The
+  /// entry stays in the index, because either may be transient and the block may be the last copy.
   bool is_unreadable(const Entry& entry) const {
     return !unreadable_blocks_.empty() && entry.has_data() &&
            unreadable_blocks_.contains(entry.get_block().offset);
   }
   /// Returns one entry of each unreadable block that is still referenced, in no particular order.
   std::vector<IndexedEntry> list_unreadable_blocks();
-  /// Turns the entries that refer to the block of `source` into `kLost`.
-  void mark_lost(const IndexedEntry& source);
+  /// Counts the unreadable blocks that a later read has returned intact.
+  uint64_t get_recovered_block_count() const { return recovered_block_count_; }
 
  private:
   struct Read {
@@ -103,6 +102,7 @@ class BlockIo {
   Callback<void(GroupId, DiskId, ByteRange)> on_corruption_;
   /// By device offset. Not stored: the next read after a restart finds them again.
   absl::flat_hash_map<uint64_t, IndexedEntry> unreadable_blocks_;
+  uint64_t recovered_block_count_ = 0;
   Lifetime lifetime_;
 };
 

@@ -6,6 +6,7 @@
 #include "store/block_io.h"
 #include "store/commit_log.h"
 #include "store/recovery.h"
+#include "store/slow_error_cache.h"
 #include "store/space_manager.h"
 
 namespace flowdisk {
@@ -59,17 +60,19 @@ IndexedEntry create_removal(GroupId group, const Extent& extent) {
 class LogStructuredStore final : public BlockStore {
  public:
   LogStructuredStore(EventLoop& loop, Storage& storage, RecoveredStore recovered, Observer observer)
-      : storage_(storage),
+      : storage_(loop, storage),
         state_(std::move(recovered.state)),
-        log_(loop, storage, state_->get_segments(), std::move(recovered.log),
+        log_(loop, storage_, state_->get_segments(), std::move(recovered.log),
              std::move(observer.on_failure)),
-        block_io_(storage, *state_, log_, std::move(observer.on_corruption)),
+        block_io_(storage_, *state_, log_, std::move(observer.on_corruption)),
         space_(*state_, log_, block_io_) {
+    log_.defer_writes(std::move(recovered.write_repairs));
     for (const IndexedEntry& correction : recovered.corrections) {
       put_marker(correction);
     }
   }
 
+  void allow_writes() override { log_.allow_writes(); }
   uint64_t get_store_id() const override { return log_.get_superblock().store_id; }
   uint64_t get_durable_position() const override { return log_.get_durable_sequence(); }
   const std::string& get_label() const override { return state_->get_label(); }
@@ -109,6 +112,8 @@ class LogStructuredStore final : public BlockStore {
 
   bool can_accept(ExtentKind kind) const override { return space_.can_accept(kind); }
   bool can_accept_overwrite() const override { return space_.can_accept_overwrite(); }
+  bool can_accept_replacement() const override { return space_.can_accept_replacement(); }
+  bool can_accept_repair() const override { return space_.can_accept_repair(); }
 
   void drop_group(GroupId group) override {
     mutate({.type = RecordType::kDropGroup, .group = group});
@@ -216,11 +221,24 @@ class LogStructuredStore final : public BlockStore {
     }
   }
 
+  void confirm_writes(DiskId disk, Version end,
+                      std::span<const uint64_t> pending_sequences) override {
+    state_->remove_doubt_hints(disk, end, [&](Version version, const StoredRange& location) {
+      return !std::ranges::binary_search(pending_sequences, version.sequence) &&
+             confirm_version(location, version);
+    });
+  }
+
   std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const override {
     return state_->list_in_doubt(disk, session);
   }
 
+  void set_limits(StoreLimits limits) override { space_.set_limits(limits); }
   SpaceUsage get_space_usage() const override { return space_.get_space_usage(); }
+  uint64_t get_disk_used_bytes(DiskId disk) const override {
+    return space_.get_disk_used_bytes(disk);
+  }
+  void request_checkpoint() override { space_.request_checkpoint(); }
   MaintenanceNeed get_maintenance_need() const override { return space_.get_maintenance_need(); }
 
   void run_maintenance_step(Callback<void(MaintenanceCost)> on_done) override {
@@ -266,15 +284,15 @@ class LogStructuredStore final : public BlockStore {
 
   Extent create_extent(const IndexedEntry& source) const {
     const Entry& entry = source.entry;
+    const bool is_unreadable = block_io_.is_unreadable(entry);
     return {source.disk,
             entry.get_range(),
             source.get_version(),
-            !source.is_retained && block_io_.is_unreadable(entry)
-                ? ExtentKind::kLost
-                : static_cast<ExtentKind>(entry.kind),
+            is_unreadable ? ExtentKind::kLost : static_cast<ExtentKind>(entry.kind),
             entry.is_in_doubt != 0,
             entry.has_history != 0,
-            entry.is_torn()};
+            entry.is_torn(),
+            is_unreadable};
   }
 
   /// Returns the current and retained entries of `version`, in ascending order.
@@ -290,6 +308,28 @@ class LogStructuredStore final : public BlockStore {
                                });
     std::ranges::sort(entries, {}, &IndexedEntry::get_start_key);
     return entries;
+  }
+
+  /// Restates the entries of `version` without doubt, and ends the older retained versions of their
+  /// sectors. Returns false if the log has no room.
+  bool confirm_version(const StoredRange& location, Version version) {
+    if (!can_accept(ExtentKind::kZero)) {
+      return false;
+    }
+    for (IndexedEntry& confirmed : find_version(location, version)) {
+      if (!confirmed.entry.is_in_doubt) {
+        continue;
+      }
+      confirmed.entry.confirm();
+      block_io_.write_entry(confirmed);
+      for (const Extent& older :
+           list_retained(location.group, location.disk, confirmed.entry.get_range())) {
+        if (older.version < version) {
+          release_retained(location.group, older);
+        }
+      }
+    }
+    return true;
   }
 
   /// `entries` are ascending, disjoint and inside `location`.
@@ -387,6 +427,9 @@ class LogStructuredStore final : public BlockStore {
         source.entry.is_in_doubt = marker.entry.is_in_doubt;
         source.entry.has_history = marker.entry.has_history;
         put_marker(source);
+        if (block_io_.is_unreadable(source.entry)) {
+          state_->add_lost_entry(source);
+        }
         sector = source.entry.get_end();
       }
     }
@@ -411,7 +454,7 @@ class LogStructuredStore final : public BlockStore {
                     position == last_marker_sequences_.end() ? 0 : position->second);
   }
 
-  Storage& storage_;
+  SlowErrorCache storage_;
   std::unique_ptr<StoreState> state_;
   CommitLog log_;
   BlockIo block_io_;

@@ -13,6 +13,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -56,6 +57,9 @@ struct Extent {
   /// `kLost` and in doubt, because its data failed the checksum in the last commit before a crash.
   /// Either the crash tore the write, or it was durable and is damaged. Only recovery sets it.
   bool is_torn = false;
+  /// `kLost` because the last read of its block failed. A later one may succeed. Only the store
+  /// sets it.
+  bool has_unreadable_block = false;
 };
 
 struct GroupRange {
@@ -76,11 +80,27 @@ struct SpaceUsage {
   /// accepts a reserve of 9% more.
   uint64_t capacity_bytes = 0;
   /// Live data and its metadata. Overwritten and trimmed data does not count, even while retained.
+  /// If the index has used a larger share of its capacity, this is that share of `capacity_bytes`,
+  /// so that every limit on space also protects the memory.
   uint64_t used_bytes = 0;
+  uint64_t index_bytes = 0;
+  uint64_t index_capacity_bytes = 0;
+  /// `StoreLimits::writable_bytes` excludes a part of the storage.
+  bool is_capacity_reduced = false;
 
+  /// Returns true if not even a trim may add an extent.
+  bool is_index_exhausted() const { return index_bytes / 6 * 5 > index_capacity_bytes; }
   double get_used_share() const {
     return static_cast<double>(used_bytes) / static_cast<double>(capacity_bytes);
   }
+};
+
+/// What the machine can provide, apart from the storage's size.
+struct StoreLimits {
+  /// The index's capacity is 70% of this.
+  uint64_t memory_bytes = std::numeric_limits<uint64_t>::max();
+  /// The prefix of the storage for which its file system has room.
+  uint64_t writable_bytes = std::numeric_limits<uint64_t>::max();
 };
 
 enum class MaintenanceNeed : uint8_t {
@@ -104,12 +124,15 @@ class BlockStore {
   struct Observer {
     Callback<void(const Error&)> on_failure;
     /// A read or compaction met a checksum mismatch or a media error, and the range is now
-    /// `kLost`. After a media error, a later read that succeeds makes it `kData` again.
+    /// `kLost`. A later read that succeeds makes it `kData` again.
     Callback<void(GroupId, DiskId, ByteRange)> on_corruption;
   };
 
   virtual ~BlockStore() = default;
 
+  /// Ends `OpenPolicy::defers_writes`. The store fails if another process has committed to the
+  /// storage since the recovery.
+  virtual void allow_writes() = 0;
   /// Random and non-zero, chosen when the storage was formatted.
   virtual uint64_t get_store_id() const = 0;
   /// Grows with every durable commit, across restarts. A lower value than one seen earlier proves
@@ -137,6 +160,12 @@ class BlockStore {
   /// Replaces `can_accept(ExtentKind::kData)` for a range without holes, which has a larger
   /// reserve.
   virtual bool can_accept_overwrite() const = 0;
+  /// Likewise, for an overwrite that adds no extent. It has the largest reserve, and needs no
+  /// memory.
+  virtual bool can_accept_replacement() const = 0;
+  /// Replaces both for an extent that replaces an unreadable block. That block keeps its segment,
+  /// so it may be the reason why the log has no room.
+  virtual bool can_accept_repair() const = 0;
   virtual void drop_group(GroupId group) = 0;
   /// Drops the disk's extents, fence and watermark.
   virtual void drop_disk(DiskId disk) = 0;
@@ -156,8 +185,7 @@ class BlockStore {
   /// `visitor` returns false. `visitor` must not mutate the store.
   virtual void visit_extents(GroupId group, ExtentKey start, ExtentKey end,
                              absl::FunctionRef<bool(const Extent&)> visitor) const = 0;
-  /// Returns the retained versions of `range`, clipped to it. They may overlap each other. Only a
-  /// read reveals that one is unreadable.
+  /// Returns the retained versions of `range`, clipped to it. They may overlap each other.
   virtual std::vector<Extent> list_retained(GroupId group, DiskId disk, ByteRange range) const = 0;
   /// Returns the ranges that were torn when the store opened. They may have been replaced since.
   virtual std::vector<StoredRange> list_torn_ranges() const = 0;
@@ -179,10 +207,19 @@ class BlockStore {
   /// Called with every write, so it is cheap. It starts no commit of its own, and a crash may undo
   /// it.
   virtual void advance_watermark(DiskId disk, Version watermark) = 0;
+  /// Like `advance_watermark` to `end`, except for `pending_sequences`, which ascend. It takes log
+  /// space for each extent, and confirms nothing without it.
+  virtual void confirm_writes(DiskId disk, Version end,
+                              std::span<const uint64_t> pending_sequences) = 0;
   /// Returns the ranges of the disk's in-doubt extents whose session is lower than `session`.
   virtual std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const = 0;
 
+  virtual void set_limits(StoreLimits limits) = 0;
   virtual SpaceUsage get_space_usage() const = 0;
+  /// Returns the disk's part of `SpaceUsage::used_bytes`.
+  virtual uint64_t get_disk_used_bytes(DiskId disk) const = 0;
+  /// Makes maintenance rewrite the superblocks and all of the log that recovery would read.
+  virtual void request_checkpoint() = 0;
   /// Compaction and checkpoints run only through these two calls, so that they are scheduled like
   /// any other device work. One step moves about 256 KiB at most. Steps may run concurrently.
   virtual MaintenanceNeed get_maintenance_need() const = 0;
@@ -204,6 +241,10 @@ struct OpenPolicy {
   /// The log ends at an unreadable page, which a power loss can leave. Success erases the commit
   /// that the page may belong to.
   Callback<Result<>(const Error& damage)> permit_truncation;
+  /// Until `BlockStore::allow_writes`, nothing but a probe writes to an existing store, which
+  /// another machine may be using. The caller makes no mutation until then. The store's own marks
+  /// of damage count as durable, because the next process would find that damage again.
+  bool defers_writes = false;
 };
 
 /// Recovers the store on `storage`, or formats `storage` if it is blank. Refuses storage that holds

@@ -11,6 +11,7 @@ constexpr Duration kSealDelay = 50ms;
 /// A few parallel durable writes save the round trip of a separate sync. More of them would each
 /// flush the device's cache.
 constexpr size_t kMaxRunsWithoutSync = 2;
+constexpr RecordHeader kFirstRecord{.type = RecordType::kHistoryMarker, .disk = kSyncMarkFlag};
 
 }  // namespace
 
@@ -38,6 +39,20 @@ CommitLog::CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, 
   open_commit(state.tail);
 }
 
+void CommitLog::defer_writes(Callback<void(CompletionCallback)> prepare) {
+  prepare_writes_ = std::move(prepare);
+  is_writing_ = prepare_writes_ != nullptr;
+}
+
+void CommitLog::allow_writes() {
+  if (prepare_writes_) {
+    std::exchange(prepare_writes_, nullptr)(continue_on_success([this] {
+      is_writing_ = false;
+      write_next_commit();
+    }));
+  }
+}
+
 void CommitLog::open_commit(LogPosition position) {
   segments_.set_open_sequence(position.sequence);
   commits_.push_back({.header = {.salt = superblock_.salt, .position = position}});
@@ -51,7 +66,7 @@ LogPosition CommitLog::start_new_commit() {
   }
   const Geometry& geometry = superblock_.geometry;
   LogPosition next{position.sequence + 1, position.offset + commit.get_bytes()};
-  if (geometry.get_room(position.offset) < commit.get_bytes() + kMinCommitRoomBytes) {
+  if (geometry.get_room(position.offset) < commit.get_bytes() + kCommitRoomBytes) {
     if (std::optional<SegmentId> segment = segments_.find_free()) {
       segments_.pin(*segment);
       log_segments_.push_back({*segment, next.sequence});
@@ -74,12 +89,16 @@ LogPosition CommitLog::start_new_commit() {
 }
 
 void CommitLog::reserve_room(uint64_t data_bytes, uint64_t record_bytes) {
-  FLOWDISK_CHECK(get_commit_bytes_with_parity(data_bytes, record_bytes) <= kMinCommitRoomBytes);
-  const Commit& commit = commits_.back();
+  FLOWDISK_CHECK(get_commit_bytes_with_parity(data_bytes, record_bytes) <= kCommitRoomBytes);
+  Commit& commit = commits_.back();
   const uint64_t commit_bytes = get_commit_bytes_with_parity(commit.header.data_bytes + data_bytes,
                                                              commit.records.size() + record_bytes);
   if (commit_bytes > superblock_.geometry.get_room(commit.header.position.offset) ||
       commit_bytes + commit.run_bytes > kMaxCommitBytes) {
+    // The tail that an earlier release has left may be too short even for one record.
+    if (commit.records.empty()) {
+      encode_record(kFirstRecord, {}, commit.records);
+    }
     start_new_commit();
   }
 }
@@ -131,7 +150,7 @@ void CommitLog::append_record(RecordHeader header, ByteSpan payload) {
   std::vector<std::byte>& records = commits_.back().records;
   if (records.empty()) {
     records.reserve(kTypicalRecordBytes);
-    encode_record({.type = RecordType::kHistoryMarker}, {}, records);
+    encode_record(kFirstRecord, {}, records);
   }
   encode_record(header, payload, records);
 }
@@ -156,7 +175,7 @@ uint64_t CommitLog::flush() {
 }
 
 void CommitLog::wait_for_commit(uint64_t sequence, Task task) {
-  if (sequence <= durable_sequence_) {
+  if (sequence <= durable_sequence_ || prepare_writes_) {
     ready_tasks_.push_back(std::move(task));
     ready_timer_.start_soon();
     return;
@@ -189,10 +208,10 @@ uint64_t CommitLog::find_pending_commit(uint64_t device_offset) const {
 }
 
 void CommitLog::write_next_commit() {
-  if (is_writing_ || requested_sequence_ <= durable_sequence_) {
+  if (is_writing_ || requested_sequence_ <= written_sequence_) {
     return;
   }
-  if (commits_.size() == 1) {
+  if (&get_unwritten_commit() == &commits_.back()) {
     start_new_commit();
     write_timer_.cancel();
   }
@@ -200,7 +219,7 @@ void CommitLog::write_next_commit() {
     return;
   }
   is_writing_ = true;
-  Commit& commit = commits_.front();
+  Commit& commit = get_unwritten_commit();
   write_part(commit.header.position.offset,
              encode_commit(commit.header, commit.records, std::exchange(commit.data, {})));
   if (commit.runs.empty()) {
@@ -220,28 +239,44 @@ void CommitLog::write_next_commit() {
 
 void CommitLog::write_part(uint64_t offset, Buffer bytes) {
   ++pending_part_count_;
-  if (commits_.front().runs.size() <= kMaxRunsWithoutSync) {
+  if (get_unwritten_commit().runs.size() <= kMaxRunsWithoutSync) {
     return storage_.write_durably(offset, std::move(bytes), continue_on_success([this] {
                                     if (--pending_part_count_ == 0) {
-                                      finish_commit();
+                                      finish_write();
                                     }
                                   }));
   }
   storage_.write(offset, std::move(bytes), continue_on_success([this] {
                    if (--pending_part_count_ == 0) {
-                     storage_.sync(continue_on_success([this] { finish_commit(); }));
+                     storage_.sync(continue_on_success([this] { finish_write(); }));
                    }
                  }));
 }
 
-void CommitLog::finish_commit() {
+void CommitLog::finish_write() {
   is_writing_ = false;
-  ++durable_sequence_;
-  std::ranges::move(commits_.front().waiters, std::back_inserter(ready_tasks_));
-  commits_.pop_front();
-  if (requested_sequence_ > durable_sequence_) {
+  if (written_sequence_++ == durable_sequence_) {
+    write_sync_mark();
+  }
+  if (requested_sequence_ > written_sequence_) {
     write_timer_.start_soon();
-  } else if (!seal_timer_.is_pending()) {
+  }
+}
+
+void CommitLog::write_sync_mark() {
+  storage_.write_durably(
+      kSyncMarkOffset, encode_sync_mark(superblock_.salt, written_sequence_),
+      continue_on_success([this, sequence = written_sequence_] { finish_commits(sequence); }));
+}
+
+void CommitLog::finish_commits(uint64_t sequence) {
+  for (; durable_sequence_ < sequence; ++durable_sequence_) {
+    std::ranges::move(commits_.front().waiters, std::back_inserter(ready_tasks_));
+    commits_.pop_front();
+  }
+  if (written_sequence_ > durable_sequence_) {
+    write_sync_mark();
+  } else if (requested_sequence_ <= durable_sequence_ && !seal_timer_.is_pending()) {
     start_seal_timer();
   }
   run_ready_tasks();
@@ -252,7 +287,8 @@ void CommitLog::start_seal_timer() {
   seal_timer_.start_after(kSealDelay);
 }
 
-// Without a seal, recovery cannot distinguish corruption of the last commit from a torn write.
+// An earlier release ignores the sync mark, and needs a seal to know that the last commit is not
+// torn.
 void CommitLog::seal_if_idle() {
   if (has_failed() || requested_sequence_ > durable_sequence_) {
     return;

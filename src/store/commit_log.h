@@ -52,10 +52,17 @@ enum class Placement : uint8_t {
 
 /// A commit is written only after the previous one is durable. So only the last commit can be
 /// torn, and a segment may be reused as soon as the record that empties it has been appended.
+/// Callers see a commit as durable only once the sync mark covers it too, which lets recovery tell
+/// a torn commit from an acknowledged one that is damaged.
 class CommitLog {
  public:
   CommitLog(EventLoop& loop, Storage& storage, SegmentTable& segments, LogState state,
             Callback<void(const Error&)> on_failure);
+
+  /// Unless `prepare` is null, nothing is written until `allow_writes` has run it, and no task
+  /// waits for a commit before that call. Precedes the first append.
+  void defer_writes(Callback<void(CompletionCallback)> prepare);
+  void allow_writes();
 
   /// Ensures that the next `data_bytes` of blocks and `record_bytes` of records go into one commit.
   void reserve_room(uint64_t data_bytes, uint64_t record_bytes);
@@ -116,9 +123,12 @@ class CommitLog {
   void open_commit(LogPosition position);
   std::optional<uint64_t> append_out_of_line(const Buffer& block);
   void write_next_commit();
-  /// The commit finishes when all of these writes are durable.
+  Commit& get_unwritten_commit() { return commits_[written_sequence_ - durable_sequence_]; }
+  /// The commit is written when all of these writes are durable.
   void write_part(uint64_t offset, Buffer bytes);
-  void finish_commit();
+  void finish_write();
+  void write_sync_mark();
+  void finish_commits(uint64_t sequence);
   void start_seal_timer();
   void seal_if_idle();
   void run_ready_tasks();
@@ -132,11 +142,15 @@ class CommitLog {
   PageAllocator page_allocator_;
   LogSize size_since_checkpoint_;
   uint64_t durable_sequence_;
+  /// Above `durable_sequence_` while the sync mark is being written, beside the next commit.
+  uint64_t written_sequence_ = durable_sequence_;
   /// Commits up to this one are written as soon as possible.
   uint64_t requested_sequence_ = 0;
   /// The commits after `durable_sequence_`. Only the last one accepts appends.
   std::deque<Commit> commits_;
   bool is_writing_ = false;
+  /// See `defer_writes`.
+  Callback<void(CompletionCallback)> prepare_writes_;
   size_t pending_part_count_ = 0;
   /// `durable_sequence_` when `seal_timer_` started.
   uint64_t idle_sequence_ = 0;

@@ -9,49 +9,88 @@ namespace {
 /// 5 ns each) for each block that it moves.
 constexpr uint64_t kSegmentsPerVictim = 32;
 constexpr size_t kMinVictimCount = 2;
+/// A damaged segment is fragmented if over this fraction of it is neither live nor allocatable.
+constexpr uint64_t kWasteDivisor = 8;
 constexpr size_t kEntriesPerScanStep = 32768;
 constexpr size_t kMaxCandidatesPerStep = 512;
 constexpr uint64_t kMaxStepBytes = 256 * kKiB;
 
 }  // namespace
 
-bool Compactor::start_round(uint64_t max_live_bytes, Placement placement, bool is_space_low) {
-  placement_ = placement;
+std::vector<Compactor::Choice> Compactor::list_choices() {
   // A victim must not gain entries after the scan.
   log_.release_allocation_segment();
-  SegmentTable& segments = state_.get_segments();
+  const SegmentTable& segments = state_.get_segments();
   std::vector<bool> is_in_log(segments.get_high_water_mark());
   for (const LogSegment& log_segment : log_.get_log_segments()) {
     is_in_log[log_segment.segment] = true;
   }
-  std::vector<std::pair<uint64_t, SegmentId>> choices;
+  std::vector<uint64_t> unreadable_bytes(is_in_log.size());
+  for (const IndexedEntry& block : block_io_.list_unreadable_blocks()) {
+    unreadable_bytes[segments.get_geometry().get_segment(block.entry.get_data_offset())] +=
+        block.entry.get_block().length + kMaxBlockSectors * kMaxEntryLogBytes;
+  }
+  std::vector<Choice> choices;
   for (SegmentId segment = 1; segment < is_in_log.size(); ++segment) {
-    const uint64_t live_bytes = segments.get_live_bytes(segment);
-    if (!is_in_log[segment] && live_bytes > 0 && live_bytes <= max_live_bytes) {
-      choices.emplace_back(live_bytes, segment);
+    if (const uint64_t live_bytes = segments.get_live_bytes(segment);
+        !is_in_log[segment] && live_bytes > 0) {
+      choices.push_back({live_bytes, segment, unreadable_bytes[segment]});
     }
   }
-  std::vector<bool> is_damaged(is_in_log.size());
-  for (const IndexedEntry& block : block_io_.list_unreadable_blocks()) {
-    is_damaged[segments.get_geometry().get_segment(block.entry.get_data_offset())] = true;
+  return choices;
+}
+
+bool Compactor::start_round(uint64_t max_live_bytes, Placement placement) {
+  std::vector<Choice> choices = list_choices();
+  std::erase_if(choices, [&](const Choice& choice) {
+    return choice.live_bytes > max_live_bytes || choice.unreadable_bytes > 0;
+  });
+  return select_victims(
+      std::move(choices),
+      std::max(kMinVictimCount, state_.get_segments().get_occupied_count() / kSegmentsPerVictim),
+      placement);
+}
+
+bool Compactor::start_round_around_damage(bool may_use_segment) {
+  const SegmentTable& segments = state_.get_segments();
+  const uint64_t segment_bytes = segments.get_geometry().segment_bytes;
+  std::vector<Choice> intact_choices;
+  std::vector<Choice> fragmented_choices;
+  uint64_t total_free_bytes = 0;
+  for (const Choice& choice : list_choices()) {
+    if (choice.unreadable_bytes == 0) {
+      intact_choices.push_back(choice);
+      continue;
+    }
+    uint64_t free_bytes = 0;
+    for (const ByteRange range : segments.list_unreferenced_pages(choice.segment)) {
+      free_bytes += range.length - range.length % kUnitBytes;
+    }
+    total_free_bytes += free_bytes;
+    if (choice.live_bytes > choice.unreadable_bytes &&
+        choice.live_bytes + free_bytes + segment_bytes / kWasteDivisor < segment_bytes) {
+      fragmented_choices.push_back(choice);
+    }
   }
-  const auto is_damaged_choice = [&](const auto& choice) { return is_damaged[choice.second]; };
-  discards_unreadable_blocks_ = is_space_low && std::ranges::all_of(choices, is_damaged_choice);
-  if (!discards_unreadable_blocks_) {
-    std::erase_if(choices, is_damaged_choice);
-  }
-  const size_t victim_count =
-      std::min(choices.size(),
-               std::max(kMinVictimCount, segments.get_occupied_count() / kSegmentsPerVictim));
+  // Twice the victim's size, because the page allocator skips some of the room.
+  return (total_free_bytes >= 2 * segment_bytes &&
+          select_victims(std::move(intact_choices), 1, Placement::kOutOfLine)) ||
+         (may_use_segment && select_victims(std::move(fragmented_choices), 1, Placement::kInline));
+}
+
+bool Compactor::select_victims(std::vector<Choice> choices, size_t max_count, Placement placement) {
+  const size_t victim_count = std::min(choices.size(), max_count);
   if (victim_count == 0) {
     return false;
   }
+  SegmentTable& segments = state_.get_segments();
   std::partial_sort(choices.begin(), choices.begin() + victim_count, choices.end());
-  victims_by_segment_.resize(is_in_log.size());
-  for (const auto& [live_bytes, segment] : std::span(choices).first(victim_count)) {
-    segments.pin(segment);
-    victims_by_segment_[segment] = &victims_.emplace_back(segment);
+  victims_by_segment_.resize(segments.get_high_water_mark());
+  for (const Choice& choice : std::span(choices).first(victim_count)) {
+    segments.pin(choice.segment);
+    victims_by_segment_[choice.segment] = &victims_.emplace_back(choice.segment);
   }
+  placement_ = placement;
   next_key_ = {};
   return true;
 }
@@ -140,9 +179,6 @@ uint64_t Compactor::move_blocks(const BlockBatch& batch) {
   std::vector<std::pair<IndexedEntry, Buffer>> moves;
   for (const BlockBatch::Part& part : batch.get_parts()) {
     if (!part.is_intact) {
-      if (discards_unreadable_blocks_) {
-        block_io_.mark_lost(part.source);
-      }
       continue;
     }
     const Entry& entry = part.source.entry;

@@ -19,9 +19,12 @@ class Compactor {
       : state_(state), log_(log), block_io_(block_io) {}
 
   /// Starts a round over segments with at most `max_live_bytes`. Returns false if there is none.
-  /// Requires `!is_active()`. An unreadable block keeps its segment until it is repaired, unless
-  /// `is_space_low` and no other victim exists: then the round gives the block up.
-  bool start_round(uint64_t max_live_bytes, Placement placement, bool is_space_low);
+  /// Requires `!is_active()`. An unreadable block keeps its segment until it is repaired.
+  bool start_round(uint64_t max_live_bytes, Placement placement);
+  /// Replaces a failed `start_round`, to use the other pages of the segments with unreadable
+  /// blocks. It empties a segment into them, or else moves the intact blocks out of one if
+  /// `may_use_segment`, since that takes a free segment.
+  bool start_round_around_damage(bool may_use_segment);
   bool is_active() const { return !victims_.empty() || read_count_ > 0; }
   bool can_step() const { return !victims_.empty() && read_count_ < kMaxReadCount; }
   void run_step(Callback<void(MaintenanceCost)> on_done);
@@ -43,6 +46,19 @@ class Compactor {
     bool is_sorted = false;
   };
 
+  struct Choice {
+    uint64_t live_bytes;
+    SegmentId segment;
+    /// An upper bound on the part of `live_bytes` that cannot be moved.
+    uint64_t unreadable_bytes;
+
+    auto operator<=>(const Choice&) const = default;
+  };
+
+  /// Returns the occupied segments outside the log.
+  std::vector<Choice> list_choices();
+  /// Takes the emptiest of `choices`.
+  bool select_victims(std::vector<Choice> choices, size_t max_count, Placement placement);
   void scan_index();
   BlockBatch collect_batch();
   /// Returns the moved bytes.
@@ -57,7 +73,6 @@ class Compactor {
   std::vector<Victim*> victims_by_segment_;
   IndexKey next_key_;
   Placement placement_ = Placement::kInline;
-  bool discards_unreadable_blocks_ = false;
   size_t read_count_ = 0;
 };
 

@@ -11,6 +11,10 @@ constexpr size_t kMaxLeafSessions = 250;
 /// Leaves grow by a constant, since doubling would waste a quarter of the index.
 constexpr size_t kLeafGrowthEntries = 16;
 constexpr size_t kLeavesPerRelease = 128;
+/// An entry with its part of the leaf's spare capacity and of the heap's fragmentation.
+constexpr uint64_t kEntryMemoryBytes = sizeof(Entry) + 8;
+/// A leaf's two allocations and its slot in the B-tree.
+constexpr uint64_t kLeafMemoryBytes = 160;
 
 /// Returns the first entry that ends after `sector`.
 template <typename Entries>
@@ -43,7 +47,10 @@ auto find_leaf(Leaves& leaves, DiskId disk, uint64_t sector) {
 void ExtentIndex::assign(GroupId group, DiskId disk, Session session,
                          std::span<const Entry> entries) {
   while (!entries.empty()) {
-    entries = entries.subspan(assign_to_leaf(groups_[group], disk, session, entries));
+    Group& target = groups_[group];
+    leaf_count_ -= target.leaves.size();
+    entries = entries.subspan(assign_to_leaf(target, disk, session, entries));
+    leaf_count_ += target.leaves.size();
   }
 }
 
@@ -53,7 +60,7 @@ size_t ExtentIndex::assign_to_leaf(Group& group, DiskId disk, Session session,
   const uint64_t end = entries.front().get_end();
   auto position = find_leaf(group.leaves, disk, begin);
   if (position == group.leaves.end() || position->first > LeafKey(disk, begin)) {
-    position = group.leaves.emplace_hint(position, LeafKey(disk, 0), std::make_unique<Leaf>());
+    position = group.leaves.emplace_hint(position, LeafKey(disk, 0), std::make_unique<Leaf>(disk));
   }
   if (auto next = std::next(position);
       next != group.leaves.end() && next->first < LeafKey(disk, end)) {
@@ -95,13 +102,14 @@ size_t ExtentIndex::extend_leaf(Group& group, Leaf& leaf, uint64_t sector_limit,
     }
   }
   leaf.entries.reserve(leaf.entries.size() + count);
+  const uint64_t previous_bytes = leaf.data_bytes;
   for (Entry entry : entries.first(count)) {
     entry.session_index = leaf.entries.back().session_index;
     leaf.entries.push_back(entry);
     segments_.add_entry(entry);
     leaf.data_bytes += entry.get_data_bytes();
-    subtract_totals(group, {-uint64_t{1}, -entry.get_data_bytes()});
   }
+  subtract_totals(group, leaf.disk, {-uint64_t{count}, previous_bytes - leaf.data_bytes});
   return count;
 }
 
@@ -136,7 +144,7 @@ void ExtentIndex::splice(Group& group, Leaf& leaf, uint64_t begin, uint64_t end,
     removed.data_bytes += entry.get_data_bytes();
   }
   leaf.data_bytes -= removed.data_bytes;
-  subtract_totals(group, removed);
+  subtract_totals(group, leaf.disk, removed);
 
   if (inserted.size() > removed_count) {
     const size_t added_count = inserted.size() - removed_count;
@@ -163,7 +171,7 @@ void ExtentIndex::remove_leaves(Group& group, LeafMap::iterator first, DiskId di
                             (next != group.leaves.end() && next->first <= LeafKey(disk, end)) ||
                             leaf.entries.back().get_end() <= end;
     if (is_covered) {
-      subtract_totals(group, {leaf.entries.size(), leaf.data_bytes});
+      subtract_totals(group, disk, {leaf.entries.size(), leaf.data_bytes});
       detached_leaves_.push_back(std::move(last->second));
     } else {
       splice(group, leaf, 0, end, nullptr);
@@ -180,7 +188,7 @@ void ExtentIndex::split_leaf(LeafMap& leaves, LeafMap::iterator position, bool i
   Leaf& lower = *position->second;
   // Ascending insertion, as in the replay of a checkpoint, leaves full leaves behind.
   const size_t lower_count = is_append ? kMaxLeafEntries : lower.entries.size() / 2;
-  auto upper = std::make_unique<Leaf>();
+  auto upper = std::make_unique<Leaf>(lower.disk);
   upper->entries.assign(lower.entries.begin() + lower_count, lower.entries.end());
   upper->sessions = lower.sessions;
   for (const Entry& entry : upper->entries) {
@@ -218,10 +226,14 @@ void ExtentIndex::remove_unused_sessions(Leaf& leaf) {
   leaf.sessions = std::move(used);
 }
 
-void ExtentIndex::subtract_totals(Group& group, Totals removed) {
-  for (Totals* totals : {&group.totals, &totals_}) {
+void ExtentIndex::subtract_totals(Group& group, DiskId disk, Totals removed) {
+  Totals& disk_totals = disk_totals_[disk];
+  for (Totals* totals : {&group.totals, &disk_totals, &totals_}) {
     totals->entry_count -= removed.entry_count;
     totals->data_bytes -= removed.data_bytes;
+  }
+  if (disk_totals.entry_count == 0) {
+    disk_totals_.erase(disk);
   }
 }
 
@@ -230,7 +242,10 @@ void ExtentIndex::drop_group(GroupId group) {
   if (position == groups_.end()) {
     return;
   }
-  subtract_totals(position->second, position->second.totals);
+  for (const auto& [key, leaf] : position->second.leaves) {
+    subtract_totals(position->second, leaf->disk, {leaf->entries.size(), leaf->data_bytes});
+  }
+  leaf_count_ -= position->second.leaves.size();
   if (!position->second.leaves.empty()) {
     detached_groups_.push_back(std::move(position->second.leaves));
   }
@@ -239,7 +254,9 @@ void ExtentIndex::drop_group(GroupId group) {
 
 void ExtentIndex::drop_disk(DiskId disk) {
   for (auto& [id, group] : groups_) {
+    leaf_count_ -= group.leaves.size();
     remove_leaves(group, group.leaves.lower_bound(LeafKey(disk, 0)), disk, kSectorLimit);
+    leaf_count_ += group.leaves.size();
   }
 }
 
@@ -338,6 +355,16 @@ void ExtentIndex::release_leaf(const Leaf& leaf) {
 uint64_t ExtentIndex::get_group_bytes(GroupId group) const {
   auto position = groups_.find(group);
   return position == groups_.end() ? 0 : position->second.totals.data_bytes;
+}
+
+ExtentIndex::Totals ExtentIndex::get_disk_totals(DiskId disk) const {
+  const auto position = disk_totals_.find(disk);
+  return position == disk_totals_.end() ? Totals() : position->second;
+}
+
+uint64_t ExtentIndex::estimate_memory_bytes() const {
+  return totals_.entry_count * kEntryMemoryBytes + leaf_count_ * kLeafMemoryBytes +
+         totals_.data_bytes / kPageBytes / 2;
 }
 
 }  // namespace flowdisk::store

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
@@ -45,6 +46,11 @@ struct IndexedEntry {
 /// `release_detached` gets to them.
 class ExtentIndex {
  public:
+  struct Totals {
+    uint64_t entry_count = 0;
+    uint64_t data_bytes = 0;
+  };
+
   explicit ExtentIndex(SegmentTable& segments) : segments_(segments) {}
 
   /// Replaces the sectors of each entry in turn. `EntryKind::kAbsent` only removes.
@@ -69,13 +75,13 @@ class ExtentIndex {
   uint64_t get_entry_count() const { return totals_.entry_count; }
   uint64_t get_data_bytes() const { return totals_.data_bytes; }
   uint64_t get_group_bytes(GroupId group) const;
+  Totals get_disk_totals(DiskId disk) const;
+  /// Includes the allocator's overhead and the reference counts of the data's pages.
+  uint64_t estimate_memory_bytes() const;
 
  private:
-  struct Totals {
-    uint64_t entry_count = 0;
-    uint64_t data_bytes = 0;
-  };
   struct Leaf {
+    DiskId disk = 0;
     std::vector<Entry> entries;
     absl::InlinedVector<Session, 1> sessions;
     uint64_t data_bytes = 0;
@@ -102,12 +108,14 @@ class ExtentIndex {
   void splice(Group& group, Leaf& leaf, uint64_t begin, uint64_t end, const Entry* replacement);
   /// Removes the sectors below `end` from the leaves of `disk` that start at `first`.
   void remove_leaves(Group& group, LeafMap::iterator first, DiskId disk, uint64_t end);
-  void subtract_totals(Group& group, Totals removed);
+  void subtract_totals(Group& group, DiskId disk, Totals removed);
   void release_leaf(const Leaf& leaf);
 
   SegmentTable& segments_;
   absl::btree_map<GroupId, Group> groups_;
   Totals totals_;
+  absl::flat_hash_map<DiskId, Totals> disk_totals_;
+  uint64_t leaf_count_ = 0;
   std::deque<std::unique_ptr<Leaf>> detached_leaves_;
   std::deque<LeafMap> detached_groups_;
 };

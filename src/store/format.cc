@@ -16,6 +16,14 @@ uint32_t compute_header_checksum(Header header) {
   return compute_crc32c(view_bytes(header));
 }
 
+template <typename Header>
+Buffer encode_page(Header header) {
+  header.checksum = compute_header_checksum(header);
+  Buffer page = Buffer::allocate_zeroed(kPageBytes, kStorageAlignment);
+  std::memcpy(page.data(), &header, sizeof(header));
+  return page;
+}
+
 bool is_valid_entry(const Entry& entry, const Geometry& geometry) {
   if (entry.get_sector_count() == 0 || entry.get_end() > kSectorLimit) {
     return false;
@@ -88,16 +96,23 @@ void add_parity(std::byte* destination, ByteSpan source) {
                          std::bit_xor());
 }
 
-void add_record_parity(std::byte* parity, ByteSpan records) {
-  for (size_t offset = 0; offset < records.size(); offset += kParityBytes) {
-    add_parity(parity, records.subspan(offset, std::min(kParityBytes, records.size() - offset)));
+void add_record_parity(std::byte* parity, ByteSpan records, size_t row_bytes) {
+  for (size_t offset = 0; offset < records.size(); offset += row_bytes) {
+    add_parity(parity, records.subspan(offset, std::min(row_bytes, records.size() - offset)));
   }
 }
 
-uint64_t get_parity_offset(const CommitHeader& header) {
-  return header.record_bytes > kParityBytes
-             ? get_commit_bytes(header.data_bytes, header.record_bytes)
-             : kInlineParityOffset;
+bool is_parity_offset(const CommitHeader& header, uint64_t offset) {
+  return offset == kInlineParityOffset
+             ? header.record_bytes <= kParityBytes
+             : offset == get_commit_bytes(header.data_bytes, header.record_bytes);
+}
+
+/// Returns the end of the parity block.
+std::byte* write_parity_block(std::byte* block, const CommitHeader& header, ByteSpan records) {
+  std::byte* parity = std::ranges::copy(view_bytes(header), block).out;
+  add_record_parity(parity, records, kParityBytes);
+  return parity + kParityBytes;
 }
 
 Buffer copy_records(const CommitHeader& header, ByteSpan commit) {
@@ -109,18 +124,19 @@ Buffer copy_records(const CommitHeader& header, ByteSpan commit) {
   return records;
 }
 
-/// The parity gives the error of each column, and the checksum selects the damaged row.
-std::optional<Buffer> reconstruct_records(const CommitHeader& header, ByteSpan commit) {
+/// `parity` gives the error of each column, and the checksum selects the damaged row. A row starts
+/// at the start of the records, or at `row_start` modulo the sector size.
+std::optional<Buffer> correct_row(const CommitHeader& header, ByteSpan commit, ByteSpan parity,
+                                  size_t row_start) {
   Buffer records = copy_records(header, commit);
-  const Buffer errors =
-      Buffer::copy_from(commit.subspan(get_parity_offset(header) + sizeof(header), kParityBytes));
-  add_record_parity(errors.data(), records.span());
+  const Buffer errors = Buffer::copy_from(parity);
+  add_record_parity(errors.data(), records.span(), parity.size());
   const auto toggle_errors = [&](size_t start) {
-    for (size_t index = start; index < std::min(start + kParityBytes, records.size()); ++index) {
-      records.data()[index] ^= errors.data()[index % kParityBytes];
+    for (size_t index = start; index < std::min(start + parity.size(), records.size()); ++index) {
+      records.data()[index] ^= errors.data()[index % parity.size()];
     }
   };
-  for (size_t start = 0; start <= records.size(); start += kSectorBytes) {
+  for (size_t start = 0; start <= records.size(); start += start == 0 ? row_start : kSectorBytes) {
     toggle_errors(start);
     if (compute_crc32c(records.span()) == header.records_checksum) {
       return records;
@@ -128,6 +144,20 @@ std::optional<Buffer> reconstruct_records(const CommitHeader& header, ByteSpan c
     toggle_errors(start);
   }
   return std::nullopt;
+}
+
+std::optional<Buffer> reconstruct_records(const CommitHeader& header, ByteSpan commit,
+                                          uint64_t parity_offset) {
+  const ByteSpan parity = commit.subspan(parity_offset + sizeof(header));
+  std::optional<Buffer> records =
+      correct_row(header, commit, parity.first(kParityBytes), kSectorBytes);
+  // A commit of an earlier release has no second parity, and may end its segment.
+  const size_t row_bytes = std::min<size_t>(header.record_bytes, kPageBytes);
+  if (records || parity_offset == kInlineParityOffset || parity.size() < kParityBytes + row_bytes) {
+    return records;
+  }
+  return correct_row(header, commit, parity.subspan(kParityBytes, row_bytes),
+                     kInlineRecordBytes % kSectorBytes);
 }
 
 }  // namespace
@@ -147,11 +177,17 @@ Geometry choose_geometry(uint64_t storage_bytes) {
           static_cast<uint32_t>(storage_bytes / segment_bytes)};
 }
 
-Buffer encode_superblock(Superblock superblock) {
-  superblock.checksum = compute_header_checksum(superblock);
-  Buffer page = Buffer::allocate_zeroed(kPageBytes, kStorageAlignment);
-  std::memcpy(page.data(), &superblock, sizeof(superblock));
-  return page;
+Buffer encode_superblock(Superblock superblock) { return encode_page(superblock); }
+
+Buffer encode_sync_mark(uint64_t salt, uint64_t sequence) {
+  return encode_page(SyncMark{.salt = salt, .sequence = sequence});
+}
+
+std::optional<uint64_t> decode_sync_mark(ByteSpan page, uint64_t salt) {
+  const auto mark = load_value<SyncMark>(page);
+  return mark.salt == salt && mark.checksum == compute_header_checksum(mark)
+             ? std::optional(mark.sequence)
+             : std::nullopt;
 }
 
 Result<Superblock> decode_superblock(ByteSpan page) {
@@ -199,8 +235,13 @@ Buffer encode_commit(CommitHeader header, ByteSpan records, std::span<const Buff
   }
   cursor = std::ranges::copy(records.subspan(inline_bytes), cursor).out;
   std::fill(cursor, commit.data() + commit.size(), std::byte{});
-  cursor = std::ranges::copy(view_bytes(header), commit.data() + get_parity_offset(header)).out;
-  add_record_parity(cursor, records);
+  if (is_parity_offset(header, kInlineParityOffset)) {
+    write_parity_block(commit.data() + kInlineParityOffset, header, records);
+  }
+  if (!header.is_seal()) {
+    std::byte* trailer = commit.data() + get_commit_bytes(header.data_bytes, records.size());
+    add_record_parity(write_parity_block(trailer, header, records), records, kPageBytes);
+  }
   return commit;
 }
 
@@ -237,21 +278,24 @@ std::optional<DecodedCommit> decode_commit(ByteSpan bytes, LogPosition position,
     return header && header->position.sequence == position.sequence ? header : std::nullopt;
   };
   const std::optional<CommitHeader> header = decode_header(0);
+  std::optional<DecodedCommit> commit;
   if (std::optional<Buffer> records = header ? extract_records(*header, bytes) : std::nullopt) {
-    return DecodedCommit{*header, std::move(*records)};
+    commit = {*header, std::move(*records)};
   }
-  for (uint64_t offset = kInlineParityOffset; offset < std::min(bytes.size(), kMaxCommitBytes);
+  // A device that loses the write of a commit's first page leaves the seal in its place.
+  for (uint64_t offset = kInlineParityOffset;
+       (!commit || commit->header.is_seal()) && offset < std::min(bytes.size(), kMaxCommitBytes);
        offset = round_up(offset + 1, kPageBytes)) {
     const std::optional<CommitHeader> copy = decode_header(offset);
-    if (!copy || get_parity_offset(*copy) != offset ||
-        (header && header->checksum != copy->checksum)) {
+    if (!copy || !is_parity_offset(*copy, offset) ||
+        (header && !header->is_seal() && header->checksum != copy->checksum)) {
       continue;
     }
-    if (std::optional<Buffer> records = reconstruct_records(*copy, bytes)) {
-      return DecodedCommit{*copy, std::move(*records), /*is_reconstructed=*/true};
+    if (std::optional<Buffer> records = reconstruct_records(*copy, bytes, offset)) {
+      commit = {*copy, std::move(*records), /*is_reconstructed=*/true};
     }
   }
-  return std::nullopt;
+  return commit;
 }
 
 void Entry::set_block(uint64_t device_offset, ByteSpan block) {
@@ -270,7 +314,9 @@ void encode_record(RecordHeader header, ByteSpan payload, std::vector<std::byte>
   LabelChunkHeader extension;
   const ByteSpan prefix = view_bytes(extension).first(get_extension_bytes(header.type));
   if (header.type == RecordType::kHistoryMarker) {
-    header = {.type = RecordType::kWatermark, .group = std::to_underlying(header.type)};
+    header = {.type = RecordType::kWatermark,
+              .disk = header.disk,
+              .group = std::to_underlying(header.type)};
   } else if (!prefix.empty()) {
     extension = {std::to_underlying(header.type), kMaxLabelBytes};
     header.type = RecordType::kLabelChunk;

@@ -25,8 +25,10 @@ inline constexpr uint64_t kMaxLabelBytes = kMiB;
 inline constexpr uint64_t kMaxBlockSectors = kUnitBytes / kSectorBytes;
 inline constexpr uint64_t kSectorLimit = (uint64_t{1} << 40) - 1;
 inline constexpr uint64_t kSequenceLimit = uint64_t{1} << 48;
-/// Every commit starts with this much room in its segment, so that any one record fits.
+/// Every commit of any release starts with this much room in its segment.
 inline constexpr uint64_t kMinCommitRoomBytes = kPageBytes + kMaxFragmentBytes;
+/// This writer leaves each commit this much room, so that any one record fits.
+inline constexpr uint64_t kCommitRoomBytes = kMinCommitRoomBytes + kPageBytes;
 inline constexpr uint64_t kMaxCommitBytes = kMiB;
 
 using SegmentId = uint32_t;
@@ -49,7 +51,7 @@ Value load_value(ByteSpan bytes, size_t offset = 0) {
   return value;
 }
 
-/// Segment 0 holds only the superblocks.
+/// Segment 0 holds only the superblocks and the sync mark.
 struct Geometry {
   uint32_t segment_bytes = 0;
   uint32_t segment_count = 0;
@@ -87,9 +89,27 @@ struct Superblock {
 Buffer encode_superblock(Superblock superblock);
 Result<Superblock> decode_superblock(ByteSpan page);
 
+/// Written after commit `sequence` is durable, and before anyone is told so. It has a page of its
+/// own, away from the log, so that no single fault damages both.
+struct SyncMark {
+  uint64_t salt = 0;
+  uint32_t checksum = 0;
+  uint32_t reserved = 0;
+  uint64_t sequence = 0;
+};
+
+inline constexpr uint64_t kSyncMarkOffset = kSuperblockCount * kPageBytes;
+/// In the `disk` field of a history marker: the commit's writer maintains the sync mark.
+inline constexpr DiskId kSyncMarkFlag = 1;
+
+Buffer encode_sync_mark(uint64_t salt, uint64_t sequence);
+/// Returns the sequence, or nothing if `page` is damaged or was never written.
+std::optional<uint64_t> decode_sync_mark(ByteSpan page, uint64_t salt);
+
 /// A commit is this header and the first records in one page, the inline blocks, the remaining
 /// records, and zeros up to a page boundary. It has a *parity block*: a copy of the header, and the
-/// XOR of the records in rows of `kParityBytes`.
+/// XOR of the records in rows of `kParityBytes`. A *trailer* follows in pages of its own: the
+/// parity block, and the XOR of the records in rows of `kPageBytes`.
 struct CommitHeader {
   uint64_t salt = 0;
   uint32_t checksum = 0;
@@ -104,8 +124,7 @@ struct CommitHeader {
   bool is_seal() const { return record_bytes == 0; }
 };
 
-/// The parity block is here in the first page if the records have one row at most. Otherwise it
-/// starts an additional page after the commit.
+/// The parity block is also here in the first page if the records have one row at most.
 inline constexpr uint64_t kInlineParityOffset = kPageBytes / 2;
 inline constexpr uint64_t kParityBytes = kInlineParityOffset - sizeof(CommitHeader);
 inline constexpr uint64_t kInlineRecordBytes = kPageBytes - sizeof(CommitHeader);
@@ -117,7 +136,7 @@ constexpr uint64_t get_commit_bytes(uint64_t data_bytes, uint64_t record_bytes) 
 }
 
 constexpr uint64_t get_commit_bytes_with_parity(uint64_t data_bytes, uint64_t record_bytes) {
-  return get_commit_bytes(data_bytes, record_bytes) +
+  return get_commit_bytes(data_bytes, record_bytes) + (record_bytes > 0 ? kPageBytes : 0) +
          (record_bytes > kParityBytes ? kPageBytes : 0);
 }
 
@@ -138,7 +157,7 @@ struct DecodedCommit {
 };
 
 /// Returns the commit or seal at `position`. `bytes` are the rest of the segment from there. The
-/// parity block replaces one damaged sector of the header and the records.
+/// trailer replaces one damaged page of the header and the records.
 std::optional<DecodedCommit> decode_commit(ByteSpan bytes, LogPosition position,
                                            const Superblock& superblock);
 

@@ -12,14 +12,17 @@ namespace {
 constexpr uint64_t kBlankCheckBytes = 128 * kKiB;
 constexpr size_t kMaxRunningCheckCount = 64;
 
-bool has_history_marker(const DecodedCommit& commit, const Geometry& geometry) {
-  bool has_marker = false;
+std::optional<RecordHeader> find_history_marker(const DecodedCommit& commit,
+                                                const Geometry& geometry) {
+  std::optional<RecordHeader> marker;
   std::ignore = visit_records(commit.records.span().first(std::min(
                                   commit.records.size(), sizeof(RecordHeader) + kExtensionBytes)),
                               geometry, [&](const RecordHeader& header, ByteSpan) {
-                                has_marker = header.type == RecordType::kHistoryMarker;
+                                if (header.type == RecordType::kHistoryMarker) {
+                                  marker = header;
+                                }
                               });
-  return has_marker;
+  return marker;
 }
 
 /// Pending storage operations own the recovery.
@@ -97,7 +100,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                       .salt = loop_.generate_random() | 1,
                       .geometry = geometry,
                       .replay_start = {1, geometry.get_start(1)}});
-    repair_superblocks();
+    queue_superblock_repairs();
+    write_next_pages();
   }
 
   /// Ends a recovery that has found `damage_`. The label may be missing or outdated.
@@ -115,12 +119,14 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Result<> load_superblock() {
-    if (std::ranges::all_of(window_.span(), [](std::byte value) { return value == std::byte{}; })) {
-      if (!unreadable_pages_.empty()) {
-        return make_error(ErrorCode::kIo,
-                          "the page at offset {} is unreadable, and no superblock is readable",
-                          unreadable_pages_.front());
-      }
+    const auto is_zero = [](std::byte value) { return value == std::byte{}; };
+    if (!unreadable_pages_.empty() &&
+        std::ranges::all_of(window_.span().first(kSyncMarkOffset), is_zero)) {
+      return make_error(ErrorCode::kIo,
+                        "the page at offset {} is unreadable, and no superblock is readable",
+                        unreadable_pages_.front());
+    }
+    if (std::ranges::all_of(window_.span(), is_zero)) {
       format_storage();
       return {};
     }
@@ -140,6 +146,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                         store_bytes, storage_.get_size());
     }
     adopt_superblock(*superblock);
+    marked_sequence_ = decode_sync_mark(window_.span().subspan(kSyncMarkOffset), superblock->salt);
     read_log();
     return {};
   }
@@ -211,7 +218,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const Buffer data = Buffer::copy_from(bytes.subspan(kPageBytes, header.data_bytes));
     const Buffer encoded =
         encode_commit(header, commit.records.span(), std::span(&data, data.empty() ? 0 : 1));
-    for (uint64_t offset = 0; offset < encoded.size(); offset += kPageBytes) {
+    // An earlier release has its next commit where this one writes the trailer.
+    const uint64_t commit_bytes = get_commit_bytes(header.data_bytes, header.record_bytes);
+    for (uint64_t offset = 0; offset < commit_bytes; offset += kPageBytes) {
       const Buffer page = encoded.slice(offset, kPageBytes);
       // An unreadable page may also hold blocks, and become readable again.
       if (!std::ranges::equal(page.span(), bytes.subspan(offset, kPageBytes)) &&
@@ -225,7 +234,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const CommitHeader& commit_header = commit.header;
     const LogPosition position = commit_header.position;
     const bool is_state_complete = position.sequence > log_.superblock.checkpoint_end_sequence;
-    if (has_history_marker(commit, geometry_) != state_->keeps_history()) {
+    if (find_history_marker(commit, geometry_).has_value() != state_->keeps_history()) {
       batch_->apply_records();
       state_->set_keeps_history(!state_->keeps_history());
     }
@@ -255,6 +264,16 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         last_commit_->header.position.sequence <= log_.superblock.checkpoint_end_sequence) {
       return finish_replay();
     }
+    const std::optional<RecordHeader> marker = find_history_marker(*last_commit_, geometry_);
+    if (marker && marker->disk == kSyncMarkFlag) {
+      // A damaged mark may have covered the commit, and a successor starts only after it.
+      if (!marked_sequence_ || *marked_sequence_ >= last_commit_->header.position.sequence ||
+          discarded_header_) {
+        return finish_replay();
+      }
+      is_last_commit_unacknowledged_ = true;
+    }
+    batch_->apply_records();
     // `apply_commit` reports a malformed record.
     std::ignore = visit_records(
         last_commit_->records.span(), geometry_, [&](const RecordHeader& header, ByteSpan payload) {
@@ -270,14 +289,26 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return run_checks();
   }
 
+  /// Returns true if an earlier commit has written the block of `source`. Its failure is no
+  /// evidence of a torn write: if the last commit also frees it, the next one may have overwritten
+  /// it.
+  bool is_restated_block(const IndexedEntry& source) const {
+    return std::ranges::any_of(
+        state_->find_references(source, source.entry.sector, source.entry.get_end()),
+        [&](const IndexedEntry& reference) {
+          return reference.entry.get_checksum() == source.entry.get_checksum();
+        });
+  }
+
   void add_block_check(const IndexedEntry& source) {
-    if (!source.entry.has_data()) {
+    if (!source.entry.has_data() || is_restated_block(source)) {
       return;
     }
     checks_.push_back({source.entry.get_block(), [this, source](ByteSpan block) {
                          // A media error is no evidence of a torn write.
                          if (compute_crc32c(block) != source.entry.get_checksum() &&
-                             !has_unreadable_page(unreadable_pages_, source.entry.get_block())) {
+                             (is_last_commit_unacknowledged_ ||
+                              !has_unreadable_page(unreadable_pages_, source.entry.get_block()))) {
                            failed_entries_.push_back(source);
                          }
                        }});
@@ -304,9 +335,17 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     if (failed_entries_.empty()) {
       return apply_commit(*last_commit_);
     }
+    if (is_last_commit_unacknowledged_) {
+      // The next recovery would otherwise find the trailer behind the seal.
+      const CommitHeader& header = last_commit_->header;
+      writes_.push_back(
+          {header.position.offset + get_commit_bytes(header.data_bytes, header.record_bytes),
+           Buffer::allocate_zeroed(kPageBytes, kStorageAlignment)});
+      return {};
+    }
     // Release 0.1.0 has retained nothing, so a torn write would replace acknowledged data. The
     // header of a successor proves that the commit is not torn.
-    if (!discarded_header_ && !has_history_marker(*last_commit_, geometry_)) {
+    if (!discarded_header_ && !find_history_marker(*last_commit_, geometry_)) {
       discarded_header_ = last_commit_->header;
       return {};
     }
@@ -354,6 +393,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   Result<> check_truncation() {
+    if (!policy_.permit_truncation ||
+        (is_last_commit_unacknowledged_ && !failed_entries_.empty())) {
+      return {};
+    }
     std::vector<ByteRange> ranges{{log_.tail.offset, kPageBytes}};
     if (const auto& header = discarded_header_) {
       ranges.front().length =
@@ -363,11 +406,18 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     for (const uint64_t offset : unreadable_pages_) {
       const auto contains_page = [&](ByteRange range) { return range.overlaps({offset, 1}); };
-      if (policy_.permit_truncation && std::ranges::any_of(ranges, contains_page)) {
+      if (std::ranges::any_of(ranges, contains_page)) {
         return policy_.permit_truncation(
             {ErrorCode::kIo,
              fmt::format("the page at offset {}, at the end of the log, is unreadable", offset)});
       }
+    }
+    if (marked_sequence_ >= log_.tail.sequence) {
+      return policy_.permit_truncation(
+          {ErrorCode::kCorrupt,
+           fmt::format(
+               "the page at offset {} names commit {}, which is missing at the end of the log",
+               kSyncMarkOffset, *marked_sequence_)});
     }
     return {};
   }
@@ -388,17 +438,52 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         {log_.tail.offset, corrections_.empty()
                                ? encode_seal(log_.superblock.salt, log_.tail)
                                : Buffer::allocate_zeroed(kPageBytes, kStorageAlignment)});
-    repair_superblocks();
+    queue_superblock_repairs();
+    if (policy_.defers_writes) {
+      defer_writes();
+    } else {
+      write_next_pages();
+    }
   }
 
-  void repair_superblocks() {
+  void queue_superblock_repairs() {
     const Buffer page = encode_superblock(log_.superblock);
     for (uint64_t offset = 0; offset < kSuperblockCount * kPageBytes; offset += kPageBytes) {
       if (std::memcmp(page.data(), superblock_pages_.data() + offset, kPageBytes) != 0) {
         writes_.push_back({offset, page});
       }
     }
-    write_next_pages();
+    writes_.push_back(
+        {kSyncMarkOffset, encode_sync_mark(log_.superblock.salt, log_.tail.sequence - 1)});
+  }
+
+  void defer_writes() {
+    window_ = {};
+    batch_.reset();
+    auto write_repairs = [self = shared_from_this(), salt = log_.superblock.salt,
+                          sequence = std::max(marked_sequence_.value_or(0),
+                                              log_.tail.sequence - 1)](CompletionCallback on_done) {
+      self->on_done_ = [on_done = std::move(on_done)](Result<RecoveredStore> result) mutable {
+        on_done(result ? Result<>() : std::unexpected(std::move(result.error())));
+      };
+      self->write_unless_changed(salt, sequence);
+    };
+    std::exchange(on_done_, nullptr)(RecoveredStore{
+        std::move(state_), std::move(log_), std::move(corrections_), std::move(write_repairs)});
+  }
+
+  /// `sequence` is the last commit that the recovery knew of.
+  void write_unless_changed(uint64_t salt, uint64_t sequence) {
+    read_window({kSyncMarkOffset, kPageBytes}, [this, salt, sequence]() -> Result<> {
+      if (const auto marked = decode_sync_mark(window_.span(), salt); marked > sequence) {
+        return make_error(ErrorCode::kConflict,
+                          "another process has written commit {} to the device, which ended at "
+                          "commit {} when this process opened it; let only one machine use it",
+                          *marked, sequence);
+      }
+      write_next_pages();
+      return {};
+    });
   }
 
   void write_next_pages() {
@@ -431,6 +516,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   /// The position of the next header to decode.
   LogPosition cursor_;
   std::optional<DecodedCommit> last_commit_;
+  /// Of the sync mark, if that is intact.
+  std::optional<uint64_t> marked_sequence_;
+  /// The sync mark proves that nobody depends on `last_commit_`, so it is discarded if it is torn.
+  bool is_last_commit_unacknowledged_ = false;
   /// The entries of `last_commit_` whose blocks fail their checksums.
   std::vector<IndexedEntry> failed_entries_;
   std::vector<IndexedEntry> corrections_;

@@ -16,6 +16,8 @@ struct RecoveredStore {
   /// The first mutations of the store, which replace the failed blocks of its last commit. The log
   /// has no seal unless this is empty.
   std::vector<IndexedEntry> corrections;
+  /// Null without `OpenPolicy::defers_writes`. Makes the writes that must precede the first commit.
+  Callback<void(CompletionCallback)> write_repairs;
 };
 
 /// Writes nothing to storage that it refuses. The recovered state is durable.

@@ -49,7 +49,7 @@ class SegmentTable {
   /// Returns true if `segment` is occupied and the open commit may overwrite its unreferenced
   /// pages.
   bool can_reuse_pages(SegmentId segment) const;
-  /// Returns device ranges in ascending order. Requires `can_reuse_pages(segment)`.
+  /// Returns device ranges in ascending order. Requires that `segment` has live bytes.
   std::vector<ByteRange> list_unreferenced_pages(SegmentId segment) const;
 
  private:

@@ -6,6 +6,8 @@ namespace {
 /// Free segments that only compaction, fences, labels and drops may use, beside the room for one
 /// checkpoint.
 constexpr int64_t kReservedSegments = 3;
+/// Unreadable blocks keep their segments, so the work that frees them may use part of the reserve.
+constexpr int64_t kMinRepairSpareSegments = -1;
 /// Segments that do not count as capacity: the superblocks, the reserve, the rounding of a
 /// checkpoint's room, and the two ends of the log.
 constexpr uint64_t kOverheadSegments = 1 + kReservedSegments + 1 + 3;
@@ -15,11 +17,17 @@ constexpr double kCapacityShare = 0.80;
 /// The difference to `kMaxUsedShare` is for the extents that overwrites split.
 constexpr double kMaxNewDataShare = 0.875;
 constexpr double kMaxUsedShare = 0.89;
+/// An overwrite that adds nothing still needs room for the version that it replaces.
+constexpr double kMaxReplacementShare = 0.892;
 constexpr double kMaxShareWithHistory = 0.90;
 constexpr double kMaxVictimShare = 0.92;
 /// With plenty of free space, compaction only keeps a sparse file small, so it takes victims that
 /// cost at most 2% of the device time that filled them.
 constexpr double kCheapVictimShare = 0.01;
+/// Of `StoreLimits::memory_bytes`. Trims may take the index to 120% of its capacity.
+constexpr double kIndexCapacityShare = 0.7;
+/// Those of the smallest supported storage.
+constexpr uint64_t kMinWritableSegments = 32;
 /// Bounds the memory of the retained versions.
 constexpr uint64_t kMaxRetainedEntryCount = uint64_t{1} << 20;
 constexpr uint64_t kToleratedGarbageBytes = 192 * kMiB;
@@ -43,20 +51,51 @@ uint64_t scale_bytes(uint64_t byte_count, double share) {
 SpaceManager::SpaceManager(StoreState& state, CommitLog& log, BlockIo& block_io)
     : state_(state),
       log_(log),
+      block_io_(block_io),
       checkpointer_(state, log),
       compactor_(state, log, block_io),
       segment_bytes_(log.get_superblock().geometry.segment_bytes),
-      storage_bytes_(segment_bytes_ * log.get_superblock().geometry.segment_count),
-      segment_payload_bytes_(segment_bytes_ - kMinCommitRoomBytes),
-      payload_bytes_((storage_bytes_ / segment_bytes_ - kOverheadSegments) *
-                     segment_payload_bytes_),
-      urgent_segments_(std::max<int64_t>(1, storage_bytes_ / segment_bytes_ / 100)) {}
+      segment_payload_bytes_(segment_bytes_ - kMinCommitRoomBytes) {
+  set_limits({});
+}
+
+void SpaceManager::set_limits(StoreLimits limits) {
+  const uint64_t total_count = log_.get_superblock().geometry.segment_count;
+  const uint64_t segment_count =
+      std::min(total_count, std::max(kMinWritableSegments, limits.writable_bytes / segment_bytes_));
+  unwritable_segments_ = static_cast<int64_t>(total_count - segment_count);
+  storage_bytes_ = segment_count * segment_bytes_;
+  payload_bytes_ = (segment_count - kOverheadSegments) * segment_payload_bytes_;
+  urgent_segments_ = std::max<int64_t>(1, segment_count / 100);
+  index_capacity_bytes_ =
+      std::max<uint64_t>(1, scale_bytes(limits.memory_bytes, kIndexCapacityShare));
+}
+
+uint64_t SpaceManager::get_stored_bytes() const {
+  // Metadata is stored three times at most: beside its data, and in two checkpoints.
+  return state_.get_index().get_data_bytes() + 3 * state_.get_max_checkpoint_bytes();
+}
 
 SpaceUsage SpaceManager::get_space_usage() const {
-  // Metadata is stored three times at most: beside its data, and in two checkpoints.
-  return {
-      .capacity_bytes = scale_bytes(payload_bytes_, kCapacityShare),
-      .used_bytes = state_.get_index().get_data_bytes() + 3 * state_.get_max_checkpoint_bytes()};
+  const uint64_t capacity_bytes = scale_bytes(payload_bytes_, kCapacityShare);
+  const uint64_t index_bytes = state_.get_index().estimate_memory_bytes();
+  // The bound keeps the product within 64 bits.
+  const double index_share =
+      std::min(2.0, static_cast<double>(index_bytes) / index_capacity_bytes_);
+  return {.capacity_bytes = capacity_bytes,
+          .used_bytes = std::max(get_stored_bytes(), scale_bytes(capacity_bytes, index_share)),
+          .index_bytes = index_bytes,
+          .index_capacity_bytes = index_capacity_bytes_,
+          .is_capacity_reduced = unwritable_segments_ > 0};
+}
+
+uint64_t SpaceManager::get_disk_used_bytes(DiskId disk) const {
+  const ExtentIndex::Totals totals = state_.get_index().get_disk_totals(disk);
+  if (const uint64_t used_bytes = get_space_usage().used_bytes; used_bytes > get_stored_bytes()) {
+    return scale_bytes(
+        used_bytes, static_cast<double>(totals.entry_count) / state_.get_index().get_entry_count());
+  }
+  return totals.data_bytes + 3 * totals.entry_count * kMaxEntryLogBytes;
 }
 
 int64_t SpaceManager::get_spare_segments() const {
@@ -66,7 +105,7 @@ int64_t SpaceManager::get_spare_segments() const {
           segment_payload_bytes_ +
       1;
   return static_cast<int64_t>(state_.get_segments().get_free_count() - checkpoint_segments) -
-         kReservedSegments;
+         kReservedSegments - unwritable_segments_;
 }
 
 bool SpaceManager::can_accept(ExtentKind kind) const {
@@ -80,18 +119,27 @@ bool SpaceManager::can_accept_overwrite() const {
          get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare);
 }
 
+bool SpaceManager::can_accept_replacement() const {
+  return get_spare_segments() > 0 &&
+         get_stored_bytes() <= scale_bytes(payload_bytes_, kMaxReplacementShare);
+}
+
+bool SpaceManager::can_accept_repair() const {
+  return get_spare_segments() >= kMinRepairSpareSegments &&
+         get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxShareWithHistory);
+}
+
 bool SpaceManager::has_excess_history() const {
   const RetainedVersions& retained = state_.get_retained();
   return retained.get_entry_count() > kMaxRetainedEntryCount ||
-         (retained.get_entry_count() > 0 && get_space_usage().used_bytes +
-                                                    retained.get_data_bytes() +
-                                                    3 * get_retained_checkpoint_bytes() >
-                                                scale_bytes(payload_bytes_, kMaxShareWithHistory));
+         (retained.get_entry_count() > 0 &&
+          get_stored_bytes() + retained.get_data_bytes() + 3 * get_retained_checkpoint_bytes() >
+              scale_bytes(payload_bytes_, kMaxShareWithHistory));
 }
 
 bool SpaceManager::has_excess_garbage() const {
   return state_.get_segments().get_occupied_count() * segment_bytes_ >
-         2 * get_space_usage().used_bytes + std::min(kToleratedGarbageBytes, storage_bytes_ / 4);
+         2 * get_stored_bytes() + std::min(kToleratedGarbageBytes, storage_bytes_ / 4);
 }
 
 uint64_t SpaceManager::get_checkpoint_interval() const {
@@ -118,14 +166,36 @@ Placement SpaceManager::choose_placement() const {
 
 uint64_t SpaceManager::get_victim_generation() const {
   const uint64_t released_step = get_spare_segments() > 0 ? segment_bytes_ : 1;
-  return 2 * (checkpointer_.get_completed_count() +
+  return 2 * (checkpointer_.get_completed_count() + block_io_.get_recovered_block_count() +
               state_.get_segments().get_released_bytes() / released_step) +
          (is_space_low() ? 1 : 0);
+}
+
+bool SpaceManager::is_log_exhausted() const {
+  return get_spare_segments() <= 0 && !checkpointer_.is_active() &&
+         log_.get_size_since_checkpoint().total_bytes < segment_payload_bytes_;
+}
+
+bool SpaceManager::has_releasable_log() const {
+  // While writes wait, even a little log is worth a checkpoint if it has entered another segment.
+  return log_.get_size_since_checkpoint().total_bytes >= segment_payload_bytes_ ||
+         (get_spare_segments() <= 0 && log_.get_log_segments().size() > 1 &&
+          log_.get_log_segments().back().first_sequence >
+              log_.get_superblock().checkpoint_end_sequence + 1);
 }
 
 bool SpaceManager::should_start_round() const {
   return !compactor_.is_active() && (is_space_low() || has_excess_garbage()) &&
          exhausted_generation_ != get_victim_generation();
+}
+
+bool SpaceManager::start_round() {
+  const double max_share = is_space_low() ? kMaxVictimShare : kCheapVictimShare;
+  // The rounds around damage may gain nothing, so they leave most of the reserve alone.
+  return compactor_.start_round(scale_bytes(segment_payload_bytes_, max_share),
+                                choose_placement()) ||
+         (is_log_exhausted() && get_spare_segments() >= kMinRepairSpareSegments &&
+          compactor_.start_round_around_damage(/*may_use_segment=*/get_spare_segments() == 0));
 }
 
 bool SpaceManager::can_step_checkpoint() const {
@@ -135,8 +205,9 @@ bool SpaceManager::can_step_checkpoint() const {
   // Without victims, the garbage is in the segments that only a checkpoint releases.
   const bool is_log_in_the_way = is_space_low() && !compactor_.is_active() && !should_start_round();
   return get_replay_cost() >= get_checkpoint_interval() ||
-         (is_log_in_the_way &&
-          log_.get_size_since_checkpoint().total_bytes >= segment_payload_bytes_);
+         (checkpointer_.get_completed_count() < requested_checkpoint_count_ &&
+          get_spare_segments() > 0) ||
+         (is_log_in_the_way && has_releasable_log());
 }
 
 MaintenanceNeed SpaceManager::get_maintenance_need() const {
@@ -154,10 +225,7 @@ void SpaceManager::run_maintenance_step(Callback<void(MaintenanceCost)> on_done)
   if (state_.get_index().has_detached()) {
     state_.get_index().release_detached();
   } else {
-    if (should_start_round() &&
-        !compactor_.start_round(scale_bytes(segment_payload_bytes_,
-                                            is_space_low() ? kMaxVictimShare : kCheapVictimShare),
-                                choose_placement(), is_space_low())) {
+    if (should_start_round() && !start_round()) {
       exhausted_generation_ = get_victim_generation();
     }
     was_last_step_checkpoint_ =

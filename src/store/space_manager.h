@@ -11,9 +11,16 @@ class SpaceManager {
  public:
   SpaceManager(StoreState& state, CommitLog& log, BlockIo& block_io);
 
+  void set_limits(StoreLimits limits);
   SpaceUsage get_space_usage() const;
+  uint64_t get_disk_used_bytes(DiskId disk) const;
   bool can_accept(ExtentKind kind) const;
   bool can_accept_overwrite() const;
+  bool can_accept_replacement() const;
+  bool can_accept_repair() const;
+  void request_checkpoint() {
+    requested_checkpoint_count_ = checkpointer_.get_completed_count() + 1;
+  }
   /// Returns true if the retained versions exceed the room that the live data leaves them.
   bool has_excess_history() const;
   Placement choose_placement() const;
@@ -21,9 +28,14 @@ class SpaceManager {
   void run_maintenance_step(Callback<void(MaintenanceCost)> on_done);
 
  private:
+  /// Returns the live data and its metadata, without regard to the index's memory.
+  uint64_t get_stored_bytes() const;
   /// Returns the free segments that clients may use; negative once the reserve is in use.
   int64_t get_spare_segments() const;
   bool is_space_low() const { return get_spare_segments() <= 2 * urgent_segments_; }
+  /// Returns true if writes wait, and the log since the checkpoint is shorter than a segment.
+  bool is_log_exhausted() const;
+  bool has_releasable_log() const;
   bool has_excess_garbage() const;
   uint64_t get_retained_checkpoint_bytes() const {
     return state_.get_retained().get_entry_count() * kMaxRetainedEntryLogBytes;
@@ -34,21 +46,28 @@ class SpaceManager {
   uint64_t get_replay_cost() const;
   bool can_step_checkpoint() const;
   bool should_start_round() const;
+  bool start_round();
   /// Changes whenever a search for victims could have a new result.
   uint64_t get_victim_generation() const;
 
   StoreState& state_;
   CommitLog& log_;
+  const BlockIo& block_io_;
   Checkpointer checkpointer_;
   Compactor compactor_;
   const uint64_t segment_bytes_;
-  const uint64_t storage_bytes_;
   /// The bytes of a segment that a sequence of full commits is sure to fill.
   const uint64_t segment_payload_bytes_;
-  const uint64_t payload_bytes_;
-  const int64_t urgent_segments_;
+  /// These follow from the `StoreLimits`. The log takes the lowest free segment, so it reaches no
+  /// unwritable one while it has spare segments.
+  int64_t unwritable_segments_ = 0;
+  uint64_t storage_bytes_ = 0;
+  uint64_t payload_bytes_ = 0;
+  int64_t urgent_segments_ = 0;
+  uint64_t index_capacity_bytes_ = 0;
   /// The generation in which the last search found no victim.
   std::optional<uint64_t> exhausted_generation_;
+  uint64_t requested_checkpoint_count_ = 0;
   bool was_last_step_checkpoint_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "store/store_state.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 namespace flowdisk::store {
@@ -203,6 +204,23 @@ bool StoreState::advance_watermark(DiskId disk, Version watermark) {
                                      {start.group, disk, hint->end}, hint->version);
   }
   return has_changed;
+}
+
+void StoreState::remove_doubt_hints(DiskId disk, Version end,
+                                    absl::FunctionRef<bool(Version, const StoredRange&)> confirm) {
+  const auto position = doubt_hints_.find(disk);
+  if (position == doubt_hints_.end()) {
+    return;
+  }
+  auto& hints = position->second;
+  const std::vector<DoubtHint> candidates(hints.lower_bound(DoubtHint{{end.session, 0}, 0, 0, 0}),
+                                          hints.lower_bound(DoubtHint{end, 0, 0, 0}));
+  for (const DoubtHint& hint : std::views::reverse(candidates)) {
+    const ByteRange range{hint.begin * kSectorBytes, (hint.end - hint.begin) * kSectorBytes};
+    if (confirm(hint.version, {hint.group, disk, range})) {
+      hints.erase(hint);
+    }
+  }
 }
 
 void StoreState::collect_in_doubt(DiskId disk, const DoubtHint& hint,

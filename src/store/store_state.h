@@ -34,6 +34,10 @@ class StoreState {
   void apply(const RecordHeader& header, ByteSpan payload);
   /// Applies a watermark record, and returns true if that changed an entry.
   bool advance_watermark(DiskId disk, Version watermark);
+  /// Calls `confirm` for each write of `end.session` below `end` that may be in doubt, newest
+  /// first. It returns true if that write no longer is.
+  void remove_doubt_hints(DiskId disk, Version end,
+                          absl::FunctionRef<bool(Version, const StoredRange&)> confirm);
   /// False while replay applies the commits of a writer that retains nothing. Such a writer may
   /// overwrite any retained block, so false drops the history of every disk.
   void set_keeps_history(bool keeps_history);
@@ -59,6 +63,7 @@ class StoreState {
   std::vector<GroupRange> list_in_doubt(DiskId disk, Session session) const;
   /// Removes and returns the oldest applied `kLost` entry that no earlier call has returned.
   std::optional<IndexedEntry> take_lost_entry();
+  void add_lost_entry(const IndexedEntry& lost) { lost_entries_.push_back(lost); }
   /// Returns every range that has had a torn entry since the store was opened.
   const std::vector<StoredRange>& get_torn_ranges() const { return torn_ranges_; }
   /// Returns an upper bound on the record bytes of a checkpoint, without the retained versions.

@@ -9,7 +9,7 @@ namespace {
 constexpr uint32_t kMaxDataSegmentCount = 126;
 constexpr uint32_t kMaxSegmentBytes = 256 * kKiB;
 static_assert(uint64_t{kMaxDataSegmentCount} * kMaxSegmentBytes <= kMaxRequestBytes);
-/// A queue cannot stop before its requests are complete, so one should not take long.
+/// A request that a stop returns to its ring starts again, so one should not take long.
 constexpr uint32_t kMaxZeroSectors = 1 * kGiB / kSectorBytes;
 
 void set_operation(BlockRequest& request, Operation operation, uint64_t sector, uint64_t length,

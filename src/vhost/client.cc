@@ -17,6 +17,21 @@ constexpr uint64_t kMaxLogBytes = 1 * kGiB;
 
 }  // namespace
 
+std::optional<uint64_t> find_constant_reply(MessageType type) {
+  switch (type) {
+    case MessageType::kGetFeatures:
+      return kFeatures;
+    case MessageType::kGetProtocolFeatures:
+      return kProtocolFeatures;
+    case MessageType::kGetQueueCount:
+      return kMaxQueueCount;
+    case MessageType::kGetMaxMemorySlots:
+      return kMaxRegionCount;
+    default:
+      return std::nullopt;
+  }
+}
+
 Client::Client(std::unique_ptr<IpcConnection> connection, ExportContext& context)
     : context_(context), connection_(std::move(connection)), device_(*connection_, context) {
   connection_->set_handler(*this);
@@ -53,6 +68,7 @@ void Client::close() {
     device_.close();
     message_ = {};
     backend_channel_.reset();
+    connection_->set_state(IpcState::kUnknown);
     connection_.reset();
   }
 }
@@ -78,11 +94,14 @@ Result<> Client::receive_messages() {
   if (!*is_complete) {
     return {};
   }
+  connection_->set_state(IpcState::kUnknown);
   if (const Result<> result = execute_message(); !result) {
     return make_error(result.error().code, "message type {}: {}", message_.get_header().type,
                       result.error().message);
   }
   if (is_message_deferred_) {
+    connection_->set_state(message_.get_type() == MessageType::kGetRingBase ? IpcState::kStopping
+                                                                            : IpcState::kUnknown);
     return {};
   }
   if (!message_.has_reply() && (message_.get_header().flags & kFlagNeedReply) != 0 &&
@@ -90,6 +109,10 @@ Result<> Client::receive_messages() {
     FLOWDISK_RETURN_IF_ERROR(send_number(0));
   }
   message_ = {};
+  const IpcState started_state = (device_.get_state().features & kFeatureLogAll) != 0
+                                     ? IpcState::kLogging
+                                     : IpcState::kStarted;
+  connection_->set_state(device_.has_started_queue() ? started_state : IpcState::kStopped);
   announce_size();
   // A message may cost several system calls, so each has a turn of its own.
   connection_->schedule_receive_turn();
@@ -100,17 +123,14 @@ Result<> Client::execute_message() {
   using enum MessageType;
   switch (message_.get_type()) {
     case kGetFeatures:
-      return send_number(kFeatures);
+    case kGetProtocolFeatures:
+    case kGetQueueCount:
+    case kGetMaxMemorySlots:
+      return send_number(*find_constant_reply(message_.get_type()));
     case kSetFeatures:
       return set_features();
-    case kGetProtocolFeatures:
-      return send_number(kProtocolFeatures);
     case kSetProtocolFeatures:
       return set_protocol_features();
-    case kGetQueueCount:
-      return send_number(kMaxQueueCount);
-    case kGetMaxMemorySlots:
-      return send_number(kMaxRegionCount);
     case kSetMemoryTable:
     case kAddMemoryRegion:
     case kRemoveMemoryRegion:
@@ -214,14 +234,18 @@ Result<> Client::set_log_base() {
       return make_error(ErrorCode::kInvalidArgument, "log size {} exceeds {}", description->size,
                         kMaxLogBytes);
     }
-    auto bitmap = map_descriptor(0, description->file_offset, description->size);
+    const auto descriptor = message_.take_descriptor();
+    FLOWDISK_RETURN_IF_ERROR(descriptor);
+    auto bitmap =
+        context_.mappings.map_memory(**descriptor, description->file_offset, description->size);
     FLOWDISK_RETURN_IF_ERROR(bitmap);
+    connection_->set_dirty_log(**descriptor);
     // The migration began before this connection. QEMU discards the log of a lost connection
     // unread, so any page may have changed since it was sent.
     is_message_deferred_ = log.is_missing();
     log.set_bitmap(std::move(*bitmap));
   }
-  if (is_message_deferred_ && !log.mark_next_part()) {
+  if (is_message_deferred_ && !log.mark_next_part(*device_.get_state().memory)) {
     connection_->schedule_receive_turn();
     return {};
   }

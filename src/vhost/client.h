@@ -6,6 +6,9 @@
 
 namespace flowdisk::vhost {
 
+/// Returns nothing unless `type` is a query whose reply is the same number for every disk.
+std::optional<uint64_t> find_constant_reply(MessageType type);
+
 class Client final : private IpcHandler {
  public:
   Client(std::unique_ptr<IpcConnection> connection, ExportContext& context);
@@ -15,7 +18,7 @@ class Client final : private IpcHandler {
   bool is_finished() const { return !is_open() && device_.is_idle(); }
   /// Returns true if the front end has not negotiated features.
   bool is_negotiating() const { return is_open() && !is_negotiated_; }
-  bool has_unread_replies() const { return device_.count_unread_replies() > 0; }
+  Time find_space_wait_start() const { return device_.find_space_wait_start(); }
   void set_traffic_class(TrafficClass traffic_class);
 
   /// Tells the front end to read the configuration space, if the size in its copy may be outdated.

@@ -16,14 +16,23 @@ uint64_t count_limit_units(const BlockRequest& request) {
   return request.operation ? count_device_units(*request.operation, request.range.length) : 0;
 }
 
+/// Of the lists of its buffers.
+uint64_t count_chain_bytes(const DescriptorChain& chain) {
+  return chain.readable.count_heap_bytes() + chain.writable.count_heap_bytes();
+}
+
 }  // namespace
 
 Device::Device(IpcConnection& connection, ExportContext& context)
-    : frontend::Client(context.registry),
+    : frontend::Client(context.loop, context.registry),
       connection_(&connection),
       context_(context),
+      stop_timer_(context.loop, [this] { return_requests(); }),
       memory_(frontend::kMaxConnectionBytes, frontend::kGuaranteedConnectionBytes, context.memory),
-      retry_timer_(context.loop, [this] { retry_writes(); }) {}
+      retry_timer_(context.loop, [this] {
+        due_retry_count_ = retry_tags_.size();
+        retry_next_write();
+      }) {}
 
 Result<Virtqueue*> Device::get_queue(uint32_t index) {
   if (index >= kMaxQueueCount) {
@@ -61,7 +70,47 @@ Result<> Device::set_inflight_region(InflightRegion region) {
 Result<> Device::set_kick(Virtqueue& queue, std::unique_ptr<Event> kick) {
   kick->watch_signals([this, &queue] { mark_ready(queue); });
   mark_ready(queue);
-  return queue.set_kick(std::move(kick));
+  stop_timer_.cancel();
+  const bool was_started = queue.is_started();
+  FLOWDISK_RETURN_IF_ERROR(queue.set_kick(std::move(kick)));
+  if (was_started) {
+    return {};
+  }
+  if (!queue.was_stopped()) {
+    record_inherited_replies(queue);
+  } else if (queue.was_reset()) {
+    // The firmware starts only the first queue.
+    for (auto& [index, other_queue] : queues_) {
+      other_queue.forget_unread_completions();
+    }
+  }
+  return {};
+}
+
+void Device::record_inherited_replies(const Virtqueue& queue) {
+  if (context_.limit_units == 0 && context_.limit_bytes == 0) {
+    return;
+  }
+  // The driver keeps a request's descriptors until it has read the completion.
+  for (const uint16_t head : queue.list_unread_heads()) {
+    DescriptorChain chain;
+    if (!queue.read_chain(head, chain)) {
+      continue;
+    }
+    if (const Result<BlockRequest> request = parse_block_request(chain, context_.disk_bytes)) {
+      context_.registry.get_backend().record_inherited_reply(*this, count_limit_units(*request),
+                                                             request->count_data_bytes());
+    }
+  }
+}
+
+void Device::set_backpressure(bool is_enabled) {
+  // The driver sends no kick when it reads its completions.
+  if (std::exchange(has_backpressure_, is_enabled)) {
+    for (auto& [index, queue] : queues_) {
+      mark_ready(queue);
+    }
+  }
 }
 
 void Device::mark_ready(Virtqueue& queue) {
@@ -76,7 +125,8 @@ std::optional<uint16_t> Device::stop_queue(Virtqueue& queue) {
   if (stopping_queue_ == nullptr) {
     stopping_queue_ = &queue;
     queue.begin_stop();
-    retry_writes();
+    stop_timer_.start_no_later_than(context_.loop.now() +
+                                    (retry_tags_.empty() ? kStopTimeout : 0s));
   }
   const std::optional<uint16_t> available_index = queue.finish_stop();
   if (available_index) {
@@ -85,13 +135,58 @@ std::optional<uint16_t> Device::stop_queue(Virtqueue& queue) {
   return available_index;
 }
 
+void Device::return_requests() {
+  if (stopping_queue_ == nullptr) {
+    return;
+  }
+  entries_.clear();
+  free_tags_.clear();
+  incoming_tag_.reset();
+  resumed_tags_.clear();
+  retry_tags_.clear();
+  retried_tag_.reset();
+  completed_tags_.clear();
+  interrupted_requests_.clear();
+  write_order_ = {};
+  zero_tags_.clear();
+  blocked_read_tags_.clear();
+  due_retry_count_ = taken_units_ = taken_bytes_ = 0;
+  for (auto& [index, queue] : queues_) {
+    queue.return_requests();
+    mark_ready(queue);
+  }
+  if (state_.inflight_region) {
+    state_.inflight_region->scan_queues();
+    is_recovery_pending_ = true;
+  }
+  has_returned_requests_ = true;
+  discard_requests();
+  connection_->schedule_receive_turn();
+}
+
 Result<> Device::take_requests() {
-  if (state_.log.is_missing() && !incoming_tag_ && interrupted_requests_.empty()) {
+  if (has_returned_requests_) {
+    if (!is_idle()) {
+      return {};
+    }
+    has_returned_requests_ = false;
+    memory_.set_usage(0);
+    context_.service_timer.start_soon();
+  }
+  if (state_.log.is_missing() && !incoming_tag_ && interrupted_requests_.empty() &&
+      resumed_tags_.empty()) {
     return {};
   }
   for (turn_budget_ = kTurnBytes; turn_budget_ > 0;) {
     if (incoming_tag_) {
       FLOWDISK_RETURN_IF_ERROR(continue_incoming_request());
+      continue;
+    }
+    if (!resumed_tags_.empty()) {
+      if (!begin_resumed_request(resumed_tags_.front())) {
+        return {};
+      }
+      resumed_tags_.pop_front();
       continue;
     }
     if (is_recovery_pending_ && !collect_interrupted_requests()) {
@@ -149,8 +244,9 @@ Result<bool> Device::take_available_request() {
     }
     return true;
   };
+  const bool is_held = has_backpressure_ && queue.is_driver_behind();
   const Result<std::optional<uint16_t>> head =
-      queue.is_running() ? queue.peek_request() : std::nullopt;
+      queue.is_running() && !is_held ? queue.peek_request() : std::nullopt;
   if (!head || !*head) {
     return remove_queue(head ? nullptr : &head.error());
   }
@@ -169,7 +265,11 @@ Result<bool> Device::take_available_request() {
 
 bool Device::has_room_for_request() const {
   return entries_.size() - free_tags_.size() < frontend::kMaxConnectionRequestCount &&
-         (context_.limit_units == 0 || taken_units_ < context_.limit_units) &&
+         has_limit_budget();
+}
+
+bool Device::has_limit_budget() const {
+  return (context_.limit_units == 0 || taken_units_ < context_.limit_units) &&
          (context_.limit_bytes == 0 || taken_bytes_ < context_.limit_bytes);
 }
 
@@ -191,27 +291,104 @@ Result<bool> Device::admit_request(Virtqueue& queue, uint16_t head) {
   Result<BlockRequest> request = parse_block_request(chain, context_.disk_bytes);
   FLOWDISK_RETURN_IF_ERROR(request);
   FLOWDISK_RETURN_IF_ERROR(check_memory_fault());
-  const uint64_t memory_bytes =
-      std::max(request->count_data_bytes(),
-               chain.readable.count_heap_bytes() + chain.writable.count_heap_bytes());
-  if (!memory_.can_add(memory_bytes)) {
+  if (!memory_.can_add(std::max(request->count_data_bytes(), count_chain_bytes(chain)))) {
     context_.has_waiting_request = true;
     return false;
   }
-  memory_.set_usage(memory_.get_usage() + memory_bytes);
-  taken_units_ += count_limit_units(*request);
-  taken_bytes_ += request->count_data_bytes();
+  const uint64_t tag = free_tags_.back();
+  free_tags_.pop_back();
   entry.queue = &queue;
   entry.head = head;
   entry.chain = std::move(chain);
   entry.request = std::move(*request);
-  entry.memory_bytes = memory_bytes;
+  if (!add_to_order(tag)) {
+    entry.blocked_time = context_.loop.now();
+    release_budgets(entry);
+    return true;
+  }
+  take_limit_budget(entry);
+  return begin_incoming_request(tag);
+}
+
+void Device::take_limit_budget(Entry& entry) {
+  // A discard runs in steps between the other requests, which must not wait for its end.
+  entry.taken_bytes = entry.request.count_data_bytes();
+  entry.taken_units = entry.taken_bytes > 0 ? count_limit_units(entry.request) : 0;
+  taken_bytes_ += entry.taken_bytes;
+  taken_units_ += entry.taken_units;
+}
+
+bool Device::add_to_order(uint64_t tag) {
+  Entry& entry = *entries_[tag];
+  const BlockRequest& request = entry.request;
+  const bool is_read = request.operation == Operation::kRead;
+  const auto is_overlapping = [&](uint64_t zero_tag) {
+    return entries_[zero_tag]->request.range.overlaps(request.range);
+  };
+  entry.is_ordered = is_read ? std::ranges::any_of(zero_tags_, is_overlapping) : entry.is_write();
+  if (request.operation == Operation::kZero) {
+    zero_tags_.push_back(tag);
+  }
+  if (!entry.is_ordered ||
+      write_order_.add_request(*this, tag, *request.operation, request.range)) {
+    return true;
+  }
+  if (is_read) {
+    blocked_read_tags_.push_back(tag);
+  }
+  return false;
+}
+
+void Device::remove_from_order(uint64_t tag) {
+  if (std::exchange(entries_[tag]->is_ordered, false)) {
+    std::erase(zero_tags_, tag);
+    write_order_.remove_request(*this, tag,
+                                [this](auto& /*client*/, uint64_t key) { resume_request(key); });
+  }
+}
+
+bool Device::begin_resumed_request(uint64_t tag) {
+  Entry& entry = *entries_[tag];
+  if (entry.is_write()) {
+    return begin_incoming_request(tag);
+  }
+  if (!has_limit_budget() || !begin_incoming_request(tag)) {
+    context_.has_waiting_request = true;
+    return false;
+  }
+  take_limit_budget(entry);
+  return true;
+}
+
+bool Device::begin_incoming_request(uint64_t tag) {
+  Entry& entry = *entries_[tag];
+  const uint64_t added_bytes =
+      std::max(entry.request.count_data_bytes(), count_chain_bytes(entry.chain)) -
+      entry.memory_bytes;
+  if (added_bytes > 0 && !memory_.can_add(added_bytes)) {
+    context_.has_waiting_request = true;
+    return false;
+  }
+  memory_.set_usage(memory_.get_usage() + added_bytes);
+  entry.memory_bytes += added_bytes;
   if (entry.request.operation == Operation::kWrite) {
     entry.write_data = Buffer::allocate(entry.request.range.length);
+    incoming_data_ = entry.chain.readable;
   }
-  incoming_tag_ = free_tags_.back();
-  free_tags_.pop_back();
+  incoming_tag_ = tag;
   return true;
+}
+
+void Device::release_budgets(Entry& entry) {
+  const uint64_t chain_bytes = count_chain_bytes(entry.chain);
+  memory_.set_usage(memory_.get_usage() - std::exchange(entry.memory_bytes, chain_bytes) +
+                    chain_bytes);
+  taken_units_ -= std::exchange(entry.taken_units, 0);
+  taken_bytes_ -= std::exchange(entry.taken_bytes, 0);
+  entry.write_data = {};
+  if (context_.has_waiting_request) {
+    context_.service_timer.start_soon();
+  }
 }
 
 Result<> Device::continue_incoming_request() {
@@ -219,7 +396,7 @@ Result<> Device::continue_incoming_request() {
   Entry& entry = *entries_[tag];
   if (entry.request.operation == Operation::kWrite) {
     // Checksums and encryption need data that the guest cannot change.
-    GuestBuffer& source = entry.chain.readable;
+    GuestBuffer& source = incoming_data_;
     const auto remainder = std::span(entry.write_data.data(), entry.write_data.size())
                                .last(source.get_remaining_bytes());
     const size_t size = std::min<size_t>(remainder.size(), kTurnBytes);
@@ -238,50 +415,71 @@ Result<> Device::continue_incoming_request() {
   if (!entry.request.operation) {
     record_local_reply();
     queue_completion(tag);
-  } else if (!entry.is_write() || write_order_.add_write(tag, entry.request.range)) {
+  } else {
     submit_request(tag);
   }
   return {};
 }
 
 void Device::submit_request(uint64_t tag) {
-  const Entry& entry = *entries_[tag];
+  Entry& entry = *entries_[tag];
+  const std::optional<Time> blocked_time = std::exchange(entry.blocked_time, std::nullopt);
   ++submitted_count_;
   submit_to_backend({.client = this,
                      .operation = *entry.request.operation,
                      .tag = tag,
                      .range = entry.request.range,
-                     .data = entry.write_data});
+                     .data = entry.write_data,
+                     .blocked_time = blocked_time,
+                     .is_queue_shallow = blocked_time && write_order_.is_shallow()});
 }
 
-void Device::retry_writes() {
-  for (const uint64_t tag : std::exchange(retry_tags_, {})) {
-    submit_request(tag);
+void Device::resume_request(uint64_t tag) {
+  std::erase(blocked_read_tags_, tag);
+  resumed_tags_.push_back(tag);
+  connection_->schedule_receive_turn();
+}
+
+void Device::retry_next_write() {
+  if (!retried_tag_ && due_retry_count_ > 0) {
+    --due_retry_count_;
+    retried_tag_ = retry_tags_.front();
+    retry_tags_.pop_front();
+    resume_request(*retried_tag_);
   }
 }
 
-void Device::send_success(const frontend::Request& request, std::span<Buffer> data) {
-  if (record_backend_reply()) {
+void Device::deliver_success(const frontend::Request& request, std::span<Buffer> data) {
+  if (record_backend_reply(request.tag)) {
     std::ranges::move(data, std::back_inserter(entries_[request.tag]->reply_data));
     queue_completion(request.tag);
   }
 }
 
-void Device::send_block_status(const frontend::Request& /*request*/,
-                               std::span<const ByteRange> /*allocated_ranges*/) {
+void Device::deliver_block_status(const frontend::Request& /*request*/,
+                                  std::span<const ByteRange> /*allocated_ranges*/) {
   FLOWDISK_CHECK(!"virtio-blk has no block status request");
 }
 
-void Device::send_error(const frontend::Request& request, const Error& error) {
-  if (!record_backend_reply()) {
+void Device::deliver_error(const frontend::Request& request, const Error& error) {
+  if (!record_backend_reply(request.tag)) {
     return;
   }
   Entry& entry = *entries_[request.tag];
-  // QEMU cannot pause the VM on an error of this device, as it does for NBD. It does nothing
-  // at all while a queue stops, so that must not wait for space.
-  if (error.code == ErrorCode::kNoSpace && stopping_queue_ == nullptr) {
+  // QEMU cannot pause the VM on an error of this device, as it does for NBD.
+  if (error.code == ErrorCode::kNoSpace) {
+    if (stopping_queue_ != nullptr) {
+      stop_timer_.start_soon();
+    }
+    release_budgets(entry);
+    entry.first_refusal_time = std::min(entry.first_refusal_time, context_.loop.now());
     retry_tags_.push_back(request.tag);
     retry_timer_.start_no_later_than(context_.loop.now() + kSpaceRetryInterval);
+    // No read waits for space. `submit_to_backend` still orders it with the submitted writes.
+    for (const uint64_t tag : std::exchange(blocked_read_tags_, {})) {
+      resume_request(tag);
+      remove_from_order(tag);
+    }
     return;
   }
   context_.log_warning(fmt::format("the guest gets an I/O error at offset {}: {}",
@@ -290,11 +488,23 @@ void Device::send_error(const frontend::Request& request, const Error& error) {
   queue_completion(request.tag);
 }
 
-bool Device::record_backend_reply() {
-  if (--submitted_count_ == 0 && connection_ == nullptr) {
-    context_.service_timer.start_soon();
+bool Device::record_backend_reply(uint64_t tag) {
+  --submitted_count_;
+  if (connection_ == nullptr) {
+    if (is_idle()) {
+      context_.service_timer.start_soon();
+    }
+    return false;
   }
-  return connection_ != nullptr;
+  if (has_returned_requests_) {
+    connection_->schedule_receive_turn();
+    return false;
+  }
+  if (retried_tag_ == tag) {
+    retried_tag_.reset();
+    retry_next_write();
+  }
+  return true;
 }
 
 void Device::queue_completion(uint64_t tag) {
@@ -353,18 +563,19 @@ bool Device::copy_reply_data(Entry& entry) {
 
 void Device::release_entry(uint64_t tag) {
   Entry& entry = *entries_[tag];
-  const bool is_write = entry.is_write();
-  memory_.set_usage(memory_.get_usage() - entry.memory_bytes);
-  taken_units_ -= count_limit_units(entry.request);
-  taken_bytes_ -= entry.request.count_data_bytes();
+  remove_from_order(tag);
+  entry.chain = {};
+  release_budgets(entry);
   entry = {};
   free_tags_.push_back(tag);
-  if (context_.has_waiting_request) {
-    context_.service_timer.start_soon();
+}
+
+Time Device::find_space_wait_start() const {
+  Time start_time = Time::max();
+  for (const std::unique_ptr<Entry>& entry : entries_) {
+    start_time = std::min(start_time, entry->first_refusal_time);
   }
-  if (is_write) {
-    write_order_.remove_write(tag, [this](uint64_t next_tag) { submit_request(next_tag); });
-  }
+  return start_time;
 }
 
 size_t Device::count_unread_replies() const {
@@ -378,12 +589,14 @@ size_t Device::count_unread_replies() const {
 void Device::close() {
   connection_ = nullptr;
   retry_timer_.cancel();
+  stop_timer_.cancel();
   completed_tags_.clear();
   entries_.clear();
   ready_queues_.clear();
   queues_.clear();
   state_ = {};
   record_close();
+  memory_.clear_guarantee();
   discard_requests();
   context_.service_timer.start_soon();
 }

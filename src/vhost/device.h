@@ -1,6 +1,6 @@
 // The data path of one vhost-user-blk connection:
 //
-//   ring -> copy of a write's data -> write order -> backend -> copy of a read's data -> ring
+//   ring -> write order -> copy of a write's data -> backend -> copy of a read's data -> ring
 //
 // The two copies run in the connection's turns, a bounded amount at a time.
 #pragma once
@@ -10,12 +10,14 @@
 
 #include "vhost/block_format.h"
 #include "vhost/export_context.h"
-#include "vhost/write_order.h"
 
 namespace flowdisk::vhost {
 
 /// How often a write is repeated while the pool has no space for it.
 inline constexpr Duration kSpaceRetryInterval = 1s;
+/// QEMU does nothing else while it stops a device. After this time the incomplete requests return
+/// to their rings.
+inline constexpr Duration kStopTimeout = 2s;
 
 class Device final : public frontend::Client {
  public:
@@ -33,8 +35,8 @@ class Device final : public frontend::Client {
   Result<> set_kick(Virtqueue& queue, std::unique_ptr<Event> kick);
   /// Makes the next receive turn examine `queue`.
   void mark_ready(Virtqueue& queue);
-  /// Like `Virtqueue::finish_stop`. A receive turn follows the queue's last completion. No other
-  /// queue may stop meanwhile.
+  /// Like `Virtqueue::finish_stop`. A receive turn follows the queue's last completion, or
+  /// `kStopTimeout`. No other queue may stop meanwhile.
   std::optional<uint16_t> stop_queue(Virtqueue& queue);
 
   /// These two do the work of one turn. After an error the caller closes the connection.
@@ -45,12 +47,17 @@ class Device final : public frontend::Client {
   void close();
   /// Returns true if the backend holds none of the requests.
   bool is_idle() const { return submitted_count_ == 0; }
+  /// Returns the earliest refusal of a write that still waits for space, or `Time::max()`.
+  Time find_space_wait_start() const;
 
   size_t count_unread_replies() const override;
-  void send_success(const frontend::Request& request, std::span<Buffer> data) override;
-  void send_block_status(const frontend::Request& request,
-                         std::span<const ByteRange> allocated_ranges) override;
-  void send_error(const frontend::Request& request, const Error& error) override;
+  /// A stopping queue waits for its replies.
+  bool can_defer_replies() const override { return false; }
+  void set_backpressure(bool is_enabled) override;
+  void deliver_success(const frontend::Request& request, std::span<Buffer> data) override;
+  void deliver_block_status(const frontend::Request& request,
+                            std::span<const ByteRange> allocated_ranges) override;
+  void deliver_error(const frontend::Request& request, const Error& error) override;
 
  private:
   /// A request that has been taken from its queue. Its tag is its index in `entries_`.
@@ -60,7 +67,15 @@ class Device final : public frontend::Client {
     DescriptorChain chain;
     BlockRequest request;
     uint64_t memory_bytes = 0;
+    /// Its part of `taken_units_` and `taken_bytes_`.
+    uint64_t taken_units = 0;
+    uint64_t taken_bytes = 0;
+    /// True if it is in `write_order_`.
+    bool is_ordered = false;
     Buffer write_data;
+    /// See `frontend::Request`.
+    std::optional<Time> blocked_time;
+    Time first_refusal_time = Time::max();
     absl::InlinedVector<Buffer, 1> reply_data;
     /// Of the copy to the guest.
     size_t piece_index = 0;
@@ -70,20 +85,37 @@ class Device final : public frontend::Client {
     bool is_write() const { return request.operation && changes_data(*request.operation); }
   };
 
+  /// Reports the completions that a restored or migrated guest has not read.
+  void record_inherited_replies(const Virtqueue& queue);
   /// Returns false while a queue with interrupted requests is not running.
   bool collect_interrupted_requests();
   /// These return false if no request can be taken now.
   Result<bool> take_interrupted_request();
   Result<bool> take_available_request();
   bool has_room_for_request() const;
+  bool has_limit_budget() const;
+  void take_limit_budget(Entry& entry);
+  /// Returns true if the request may start now.
+  bool add_to_order(uint64_t tag);
+  void remove_from_order(uint64_t tag);
   /// Returns false if the request must wait for room or memory. Fails if it is malformed.
   Result<bool> admit_request(Virtqueue& queue, uint16_t head);
+  /// Makes `tag` the incoming request. Returns false if it must wait for memory.
+  bool begin_incoming_request(uint64_t tag);
+  /// Like `begin_incoming_request`, but a read also waits for `has_limit_budget`.
+  bool begin_resumed_request(uint64_t tag);
   /// Copies a part of the incoming request's data, and starts the request after the last one.
   Result<> continue_incoming_request();
   void submit_request(uint64_t tag);
-  void retry_writes();
-  /// Returns false if the connection is closed.
-  bool record_backend_reply();
+  /// Releases the data and the budgets of `entry`, so that it holds up no other request.
+  void release_budgets(Entry& entry);
+  void resume_request(uint64_t tag);
+  /// Only one at a time, because other requests queue behind it in the limiter.
+  void retry_next_write();
+  /// Makes the next start of the queues repeat all incomplete requests, as after a crash.
+  void return_requests();
+  /// Returns false if the connection is closed, or the request has returned to its ring.
+  bool record_backend_reply(uint64_t tag);
   void queue_completion(uint64_t tag);
   /// Returns true once all of the reply's data is in guest memory.
   bool copy_reply_data(Entry& entry);
@@ -100,6 +132,10 @@ class Device final : public frontend::Client {
   /// By queue index.
   std::bitset<kMaxQueueCount> is_ready_;
   Virtqueue* stopping_queue_ = nullptr;
+  Timer stop_timer_;
+  /// The backend still holds returned requests. No request may overtake those.
+  bool has_returned_requests_ = false;
+  bool has_backpressure_ = false;
   bool is_recovery_pending_ = false;
   /// In their original order. They go before all available requests.
   std::deque<InflightRequest> interrupted_requests_;
@@ -112,10 +148,21 @@ class Device final : public frontend::Client {
   uint64_t taken_bytes_ = 0;
   /// The request whose data is being copied from the guest.
   std::optional<uint64_t> incoming_tag_;
-  WriteOrder write_order_;
+  GuestBuffer incoming_data_;
+  /// Requests that have waited for others or for space, and go before those in the rings.
+  std::deque<uint64_t> resumed_tags_;
+  /// Unlike the order of all connections, this includes the writes that wait for space. It has a
+  /// read only if that overlaps a discard or write-zeroes, which may run for minutes.
+  frontend::RequestOrder write_order_;
+  /// Of `write_order_`: the discards and write-zeroes, and the reads that still wait.
+  std::vector<uint64_t> zero_tags_;
+  std::vector<uint64_t> blocked_read_tags_;
   size_t submitted_count_ = 0;
   /// Writes for which the pool had no space.
-  std::vector<uint64_t> retry_tags_;
+  std::deque<uint64_t> retry_tags_;
+  /// The first so many of those are due.
+  size_t due_retry_count_ = 0;
+  std::optional<uint64_t> retried_tag_;
   Timer retry_timer_;
   std::deque<uint64_t> completed_tags_;
   /// The work that remains in the current turn, in bytes of a copy.

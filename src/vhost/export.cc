@@ -51,16 +51,25 @@ void Export::set_traffic_class(TrafficClass traffic_class) {
   }
 }
 
-bool Export::has_unread_replies() const {
-  return std::ranges::any_of(clients_, &Client::has_unread_replies);
+Time Export::find_space_wait_start() const {
+  Time start_time = Time::max();
+  for (const auto& client : clients_) {
+    start_time = std::min(start_time, client->find_space_wait_start());
+  }
+  return start_time;
+}
+
+size_t Export::count_open_connections() const {
+  return std::ranges::count_if(clients_, &Client::is_open);
 }
 
 void Export::add_connection(std::unique_ptr<IpcConnection> connection) {
-  if (clients_.size() == kMaxExportConnectionCount) {
+  if (!context_->registry.get_backend().is_accepting_connections()) {
+    return;
+  }
+  if (count_open_connections() == kMaxExportConnectionCount) {
     // Connections that never send a message must not lock out a reconnecting VM.
-    const auto evicted = std::ranges::find_if(clients_, [](const auto& client) {
-      return client->is_negotiating() || client->is_finished();
-    });
+    const auto evicted = std::ranges::find_if(clients_, &Client::is_negotiating);
     if (evicted == clients_.end()) {
       context_->log_warning(
           fmt::format("refusing a vhost-user connection: the connection count is at its limit {}",
@@ -68,7 +77,6 @@ void Export::add_connection(std::unique_ptr<IpcConnection> connection) {
       return;
     }
     (*evicted)->close();
-    clients_.erase(evicted);
   }
   connection->set_traffic_class(traffic_class_);
   clients_.push_back(std::make_unique<Client>(std::move(connection), *context_));

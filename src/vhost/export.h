@@ -12,7 +12,7 @@
 
 namespace flowdisk::vhost {
 
-/// Includes closed connections whose requests are still in progress.
+/// Of open connections.
 inline constexpr size_t kMaxExportConnectionCount = 8;
 
 class Client;
@@ -35,8 +35,10 @@ class Export {
   void set_limits(uint64_t units, uint64_t bytes);
   /// Applies to the open connections and to later ones.
   void set_traffic_class(TrafficClass traffic_class);
+  /// See `Device::find_space_wait_start`.
+  Time find_space_wait_start() const;
   size_t get_connection_count() const { return clients_.size(); }
-  bool has_unread_replies() const;
+  size_t count_open_connections() const;
 
  private:
   void add_connection(std::unique_ptr<IpcConnection> connection);

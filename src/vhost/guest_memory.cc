@@ -14,6 +14,7 @@ constexpr uint64_t kMaxMappedBytes = 16 * kTiB;
 /// A descriptor that crosses into another region is one segment in each.
 constexpr size_t kMaxSegmentCount = 2 * kMaxQueueSize;
 constexpr size_t kLogPartBytes = 256 * kKiB;
+constexpr uint64_t kGuestBytesPerLogByte = 8 * kLogPageBytes;
 
 }  // namespace
 
@@ -78,14 +79,32 @@ std::span<std::byte> GuestMemory::find_guest_bytes(uint64_t guest_address) const
       .subspan(guest_address - region->description.guest_address);
 }
 
+const GuestMemory::Region* GuestMemory::find_user_region(uint64_t user_address) const {
+  const auto region = std::ranges::find_if(regions_, [=](const Region& candidate) {
+    return user_address - candidate.description.user_address < candidate.description.size;
+  });
+  return region != regions_.end() ? &*region : nullptr;
+}
+
 std::span<std::byte> GuestMemory::find_user_bytes(uint64_t user_address) const {
-  for (const Region& region : regions_) {
-    if (const uint64_t offset = user_address - region.description.user_address;
-        offset < region.description.size) {
-      return std::span(region.data, region.description.size).subspan(offset);
-    }
+  const Region* region = find_user_region(user_address);
+  if (region == nullptr) {
+    return {};
   }
-  return {};
+  return std::span(region->data, region->description.size)
+      .subspan(user_address - region->description.user_address);
+}
+
+uint64_t GuestMemory::get_guest_address(uint64_t user_address) const {
+  const RegionDescription& region = find_user_region(user_address)->description;
+  return region.guest_address + (user_address - region.user_address);
+}
+
+const RegionDescription* GuestMemory::find_next_region(uint64_t guest_address) const {
+  const auto region = std::ranges::find_if(regions_, [=](const Region& candidate) {
+    return candidate.description.guest_address + candidate.description.size > guest_address;
+  });
+  return region != regions_.end() ? &region->description : nullptr;
 }
 
 void DirtyLog::set_bitmap(std::shared_ptr<SharedMemory> bitmap) {
@@ -93,12 +112,20 @@ void DirtyLog::set_bitmap(std::shared_ptr<SharedMemory> bitmap) {
   marked_bytes_ = 0;
 }
 
-bool DirtyLog::mark_next_part() {
-  const std::span<std::byte> remainder = bitmap_->get_bytes().subspan(marked_bytes_);
-  const size_t size = std::min(remainder.size(), kLogPartBytes);
-  std::memset(remainder.data(), 0xff, size);
-  marked_bytes_ += size;
-  return size == remainder.size();
+bool DirtyLog::mark_next_part(const GuestMemory& memory) {
+  const RegionDescription* region = memory.find_next_region(marked_bytes_ * kGuestBytesPerLogByte);
+  if (region == nullptr) {
+    return true;
+  }
+  const std::span<std::byte> bitmap = bitmap_->get_bytes();
+  const size_t first_index = std::max(marked_bytes_, region->guest_address / kGuestBytesPerLogByte);
+  if (first_index >= bitmap.size()) {
+    return true;
+  }
+  const size_t last_index = (region->guest_address + region->size - 1) / kGuestBytesPerLogByte;
+  marked_bytes_ = std::min({first_index + kLogPartBytes, last_index + 1, bitmap.size()});
+  std::memset(&bitmap[first_index], 0xff, marked_bytes_ - first_index);
+  return marked_bytes_ == bitmap.size();
 }
 
 void DirtyLog::mark_pages(uint64_t first_page, uint64_t last_page) const {

@@ -38,6 +38,10 @@ class GuestMemory {
   std::span<std::byte> find_guest_bytes(uint64_t guest_address) const;
   /// The same for an address of the front end's process.
   std::span<std::byte> find_user_bytes(uint64_t user_address) const;
+  /// `user_address` is in a region.
+  uint64_t get_guest_address(uint64_t user_address) const;
+  /// Returns the first region that ends after `guest_address`, or null.
+  const RegionDescription* find_next_region(uint64_t guest_address) const;
 
  private:
   struct Region {
@@ -45,6 +49,8 @@ class GuestMemory {
     std::byte* data = nullptr;
     std::shared_ptr<SharedMemory> mapping;
   };
+
+  const Region* find_user_region(uint64_t user_address) const;
 
   /// In ascending order of their disjoint guest addresses.
   std::vector<Region> regions_;
@@ -64,8 +70,9 @@ class DirtyLog {
       mark_pages(guest_address / kLogPageBytes, (guest_address + size - 1) / kLogPageBytes);
     }
   }
-  /// Marks a further part of the whole bitmap. Returns true once all of it is marked.
-  bool mark_next_part();
+  /// Marks a further part of `memory`. Returns true once all of it is marked. Skips the addresses
+  /// without a region, whose bits QEMU never clears.
+  bool mark_next_part(const GuestMemory& memory);
 
  private:
   void mark_pages(uint64_t first_page, uint64_t last_page) const;

@@ -43,17 +43,22 @@ Result<InflightRegion> InflightRegion::open_region(std::shared_ptr<SharedMemory>
                       "the inflight region has format {:#x}; expected {:#x}", format, kFormatWord);
   }
   store_word(*region.words_, kFormatWord);
-  for (uint32_t queue_index = 0; queue_index < region.queue_count_; ++queue_index) {
+  region.scan_queues();
+  return region;
+}
+
+void InflightRegion::scan_queues() {
+  interrupted_queues_.clear();
+  for (uint32_t queue_index = 0; queue_index < queue_count_; ++queue_index) {
     uint64_t last_sequence = 0;
-    for (uint64_t& word : std::span(region.get_queue_words(queue_index) + 1, region.queue_size_)) {
+    for (uint64_t& word : std::span(get_queue_words(queue_index) + 1, queue_size_)) {
       last_sequence = std::max(last_sequence, load_word(word));
     }
     if (last_sequence != 0) {
-      region.interrupted_queues_.push_back(queue_index);
-      region.last_sequence_ = std::max(region.last_sequence_, last_sequence);
+      interrupted_queues_.push_back(queue_index);
+      last_sequence_ = std::max(last_sequence_, last_sequence);
     }
   }
-  return region;
 }
 
 std::vector<InflightRequest> InflightRegion::recover_queue(uint32_t queue_index,

@@ -29,7 +29,9 @@ class InflightRegion {
   bool covers_queue(uint32_t queue_index, uint32_t queue_size) const {
     return queue_index < queue_count_ && queue_size <= queue_size_;
   }
-  /// Returns the queues that had requests when the region was opened.
+  /// Treats all recorded requests as interrupted, as at the opening.
+  void scan_queues();
+  /// Returns the queues that had requests at the latest scan.
   const std::vector<uint32_t>& get_interrupted_queues() const { return interrupted_queues_; }
   /// `used_index` is the value in the queue's used ring.
   std::vector<InflightRequest> recover_queue(uint32_t queue_index, uint16_t used_index);

@@ -2,6 +2,14 @@
 
 namespace flowdisk::vhost {
 
+MessageFrame encode_reply(MessageType type, ByteSpan payload) {
+  FLOWDISK_CHECK(payload.size() <= kMaxPayloadBytes);
+  MessageFrame reply{
+      {std::to_underlying(type), kVersion | kFlagReply, static_cast<uint32_t>(payload.size())}};
+  std::ranges::copy(payload, reply.payload.begin());
+  return reply;
+}
+
 Result<bool> Message::receive_from(IpcConnection& connection) {
   const MessageHeader& header = frame_.header;
   while (true) {
@@ -43,12 +51,8 @@ Result<std::unique_ptr<Descriptor>> Message::take_descriptor(size_t index) {
 
 Result<> Message::send_reply(IpcConnection& connection, ByteSpan payload,
                              const Descriptor* descriptor) {
-  FLOWDISK_CHECK(payload.size() <= kMaxPayloadBytes);
-  Frame reply{{frame_.header.type, kVersion | kFlagReply, static_cast<uint32_t>(payload.size())}};
-  std::ranges::copy(payload, reply.payload.begin());
   has_reply_ = true;
-  return connection.send(view_bytes(reply).first(sizeof(reply.header) + payload.size()),
-                         descriptor);
+  return connection.send(encode_reply(get_type(), payload).get_bytes(), descriptor);
 }
 
 }  // namespace flowdisk::vhost

@@ -12,6 +12,17 @@ namespace flowdisk::vhost {
 /// Above the longest message that the back end supports.
 inline constexpr size_t kMaxPayloadBytes = 512;
 
+struct MessageFrame {
+  ByteSpan get_bytes() const {
+    return view_bytes(*this).first(sizeof(header) + header.payload_size);
+  }
+
+  MessageHeader header;
+  std::array<std::byte, kMaxPayloadBytes> payload;
+};
+
+MessageFrame encode_reply(MessageType type, ByteSpan payload);
+
 /// One message from the front end, which may arrive in parts.
 class Message {
  public:
@@ -41,12 +52,7 @@ class Message {
   bool has_reply() const { return has_reply_; }
 
  private:
-  struct Frame {
-    MessageHeader header;
-    std::array<std::byte, kMaxPayloadBytes> payload;
-  };
-
-  Frame frame_{};
+  MessageFrame frame_{};
   size_t received_bytes_ = 0;
   DescriptorList descriptors_;
   bool has_reply_ = false;

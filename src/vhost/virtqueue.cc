@@ -1,9 +1,16 @@
 #include "vhost/virtqueue.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "vhost/shared_word.h"
 
 namespace flowdisk::vhost {
 namespace {
+
+/// Marks a used element whose `id` is the driver's value of an available slot. No request is as
+/// long.
+constexpr uint32_t kSavedSlotLength = 0xfd51'07ed;
 
 template <typename Part>
 Result<Part*> find_ring_part(const GuestMemory& memory, uint64_t user_address, size_t size,
@@ -91,16 +98,28 @@ void Virtqueue::handle_memory_changed() {
   }
 }
 
+void Virtqueue::return_requests() {
+  if (is_started()) {
+    is_taken_.reset();
+    next_available_index_ -= std::exchange(incomplete_heads_, {}).size();
+    recover_requests();
+  }
+}
+
 std::optional<uint16_t> Virtqueue::finish_stop() {
   if (is_taken_.any()) {
     return std::nullopt;
   }
   // A paused guest reads them when it continues.
   unread_count_at_stop_ = count_unread_completions();
+  if (is_started()) {
+    stop_position_ = get_used_position();
+  }
   is_stopping_ = has_failed_ = false;
   kick_.reset();
   rings_ = {};
   interrupted_requests_.clear();
+  next_available_index_ -= std::exchange(incomplete_heads_, {}).size();
   return next_available_index_;
 }
 
@@ -139,7 +158,10 @@ Result<std::optional<uint16_t>> Virtqueue::peek_request() {
 
 void Virtqueue::take_request(uint16_t head) {
   ++next_available_index_;
+  is_polled_ = has_event_index() && load_word(get_used_event()) == 0 &&
+               (is_polled_ || was_completed_.test(head));
   is_taken_.set(head);
+  incomplete_heads_.push_back(head);
   if (state_.inflight_region) {
     state_.inflight_region->record_start(index_, head);
   }
@@ -190,17 +212,26 @@ Result<> Virtqueue::read_chain(uint16_t head, DescriptorChain& chain) const {
 }
 
 void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
-  vring_used_elem& element = rings_.used->ring[used_index_++ & (size_ - 1)];
+  vring_used_elem& element = rings_.used->ring[used_index_ & (size_ - 1)];
+  if (load_word(element.len) == kSavedSlotLength) {
+    store_available_slot(used_index_, load_word(element.id));
+  }
+  ++used_index_;
   store_used_word<uint32_t>(element.id, head);
   store_used_word(element.len, written_bytes);
   if (state_.inflight_region) {
     state_.inflight_region->begin_completion(index_, head, used_index_);
   }
+  const auto position = std::ranges::find(incomplete_heads_, head);
+  const size_t overtaken_count = position - incomplete_heads_.begin();
+  incomplete_heads_.erase(position);
+  store_incomplete_heads(overtaken_count);
   store_used_word(rings_.used->idx, used_index_);
   if (state_.inflight_region) {
     state_.inflight_region->end_completion(index_, head);
   }
   is_taken_.reset(head);
+  was_completed_.set(head);
 }
 
 void Virtqueue::notify_driver() {
@@ -224,8 +255,21 @@ size_t Virtqueue::count_unread_completions() const {
     return 0;
   }
   // A driver that uses interrupts keeps this field at the next completion that it will read.
-  const uint16_t unread_count = used_index_ - load_word(get_used_event());
-  return unread_count <= size_ ? unread_count : 0;
+  const uint16_t used_event = load_word(get_used_event());
+  const uint16_t unread_count = used_index_ - used_event;
+  return unread_count <= size_ && (used_event != 0 || !is_polled_) ? unread_count : 0;
+}
+
+bool Virtqueue::is_driver_behind() const {
+  return is_started() && count_unread_completions() > 0 && load_word(get_used_event()) != 0;
+}
+
+std::vector<uint16_t> Virtqueue::list_unread_heads() const {
+  std::vector<uint16_t> heads;
+  for (size_t count = count_unread_completions(); count > 0; --count) {
+    heads.push_back(load_word(rings_.used->ring[(used_index_ - count) & (size_ - 1)].id));
+  }
+  return heads;
 }
 
 Result<> Virtqueue::map_rings() {
@@ -243,7 +287,8 @@ Result<> Virtqueue::map_rings() {
   FLOWDISK_RETURN_IF_ERROR(descriptors);
   FLOWDISK_RETURN_IF_ERROR(available);
   FLOWDISK_RETURN_IF_ERROR(used);
-  rings_ = {state_.memory, *descriptors, *available, *used};
+  rings_ = {state_.memory, *descriptors, *available, *used,
+            memory.get_guest_address(addresses_.avail_user_addr)};
   return {};
 }
 
@@ -256,16 +301,48 @@ Result<> Virtqueue::start_rings() {
   }
   FLOWDISK_RETURN_IF_ERROR(map_rings());
   notified_index_ = used_index_ = load_word(rings_.used->idx);
-  if (region) {
-    interrupted_requests_ = region->recover_queue(index_, used_index_);
+  recover_requests();
+  return {};
+}
+
+void Virtqueue::recover_requests() {
+  if (state_.inflight_region) {
+    interrupted_requests_ = state_.inflight_region->recover_queue(index_, used_index_);
   }
   if (!interrupted_requests_.empty()) {
     // After a crash the front end knows only the used index. Each request before the next
     // available one is either used or in flight.
     next_available_index_ = used_index_ + interrupted_requests_.size();
+    std::ranges::sort(interrupted_requests_, {}, &InflightRequest::sequence);
+    std::ranges::transform(interrupted_requests_, std::back_inserter(incomplete_heads_),
+                           &InflightRequest::head);
+    store_incomplete_heads(incomplete_heads_.size());
   }
   available_index_ = next_available_index_;
-  return {};
+}
+
+void Virtqueue::store_incomplete_heads(size_t count) {
+  // The driver reuses a slot, and reads a used element, only after the used index has passed it.
+  uint16_t index = next_available_index_ - incomplete_heads_.size();
+  for (const uint16_t head : incomplete_heads_ | std::views::take(count)) {
+    vring_used_elem& element = rings_.used->ring[index & (size_ - 1)];
+    if (const uint16_t value = load_word(rings_.available->ring[index & (size_ - 1)]);
+        value != head) {
+      if (load_word(element.len) != kSavedSlotLength) {
+        store_used_word<uint32_t>(element.id, value);
+        store_used_word(element.len, kSavedSlotLength);
+      }
+      store_available_slot(index, head);
+    }
+    ++index;
+  }
+}
+
+void Virtqueue::store_available_slot(uint16_t index, uint16_t head) {
+  const size_t slot = index & (size_ - 1);
+  store_word(rings_.available->ring[slot], head);
+  state_.log.mark_range(rings_.available_guest_address + sizeof(vring_avail) + slot * sizeof(head),
+                        sizeof(head));
 }
 
 Result<> Virtqueue::check_stopped() const {

@@ -1,7 +1,13 @@
 // The device's side of one split virtqueue (section 2.7 of the virtio specification, version 1.2).
+//
+// A saved or migrated VM has no inflight region, only an index into the available ring. So the
+// slots of that ring from the used index on always hold the incomplete requests, in their order. A
+// driver may fill that ring only once, so each slot gets its value back before the used index
+// passes it. Until then the used ring's unpublished element of the same index has that value.
 #pragma once
 
 #include <bitset>
+#include <deque>
 #include <optional>
 
 #include "vhost/guest_memory.h"
@@ -47,7 +53,9 @@ class Virtqueue {
 
   /// Takes no more requests.
   void begin_stop() { is_stopping_ = true; }
-  /// Returns nothing while a request is incomplete, and otherwise the next available index.
+  /// Makes the taken requests interrupted ones, or available ones without an inflight region.
+  void return_requests();
+  /// Returns nothing while a request is taken, and otherwise the index at which to continue.
   std::optional<uint16_t> finish_stop();
   /// Takes no more requests, until a restart or a change of the memory table.
   void mark_failed() { has_failed_ = true; }
@@ -67,6 +75,16 @@ class Virtqueue {
   void notify_driver();
   /// Needs the event index feature, and returns 0 without it.
   size_t count_unread_completions() const;
+  /// Returns true if there are such completions, and the driver is known to report its progress.
+  bool is_driver_behind() const;
+  /// Returns their heads. Requires a started queue.
+  std::vector<uint16_t> list_unread_heads() const;
+  /// The guest has reset the device, and will not read what it left at the stop.
+  void forget_unread_completions() { unread_count_at_stop_ = 0; }
+  /// Returns true if the queue has been stopped on this connection.
+  bool was_stopped() const { return stop_position_.has_value(); }
+  /// Returns true if the started queue does not continue where it stopped.
+  bool was_reset() const { return stop_position_ && *stop_position_ != get_used_position(); }
 
  private:
   struct Rings {
@@ -74,10 +92,19 @@ class Virtqueue {
     vring_desc* descriptors = nullptr;
     vring_avail* available = nullptr;
     vring_used* used = nullptr;
+    uint64_t available_guest_address = 0;
   };
 
+  /// The address of the used ring, and its index.
+  using UsedPosition = std::pair<uint64_t, uint16_t>;
+
+  UsedPosition get_used_position() const { return {addresses_.used_user_addr, used_index_}; }
   Result<> map_rings();
   Result<> start_rings();
+  void recover_requests();
+  /// Stores the first `count` of `incomplete_heads_` to their slots.
+  void store_incomplete_heads(size_t count);
+  void store_available_slot(uint16_t index, uint16_t head);
   Result<> check_stopped() const;
   bool has_event_index() const { return (state_.features & kFeatureEventIndex) != 0; }
   uint16_t& get_used_event() const { return rings_.available->ring[size_]; }
@@ -103,8 +130,15 @@ class Virtqueue {
   /// `used_index_` at the last `notify_driver`.
   uint16_t notified_index_ = 0;
   size_t unread_count_at_stop_ = 0;
+  /// Of the taken and the interrupted requests, whose slots precede `next_available_index_`.
+  std::deque<uint16_t> incomplete_heads_;
+  std::optional<UsedPosition> stop_position_;
   /// By head.
   std::bitset<kMaxQueueSize> is_taken_;
+  std::bitset<kMaxQueueSize> was_completed_;
+  /// The driver has reused a head while its event index was 0. Linux leaves that index at 0 in a
+  /// queue that it polls, and sets no flag.
+  bool is_polled_ = false;
   std::vector<InflightRequest> interrupted_requests_;
 };
 

@@ -172,13 +172,14 @@ def test_one_slow_request_breaks_p3_unless_the_queue_is_deep(record, queue_depth
     assert record.find_broken_promises(queue_depth=queue_depth) == expected
 
 
+@pytest.mark.parametrize("kind", ["kill", "wipe"])
 @pytest.mark.parametrize("is_repaired", [False, True])
-def test_second_server_fault_is_exempt_only_before_the_repair(record, is_repaired):
-    record.add_fault("kill", ["server-0"], 1, 2)
+def test_second_server_fault_is_exempt_only_before_the_repair_of_a_wipe(record, kind, is_repaired):
+    record.add_fault(kind, ["server-0"], 1, 2)
     record.add_fault("kill", ["server-1"], 10, 30)
     record.add_sample(9 if is_repaired else 0)
     record.add_read(10, 21)
-    assert record.find_broken_promises() == ({"P3"} if is_repaired else set())
+    assert record.find_broken_promises() == ({"P3"} if is_repaired or kind != "wipe" else set())
 
 
 @pytest.mark.parametrize("policy", [dict(limit=10), dict(bandwidth=10 * 8192)])
@@ -287,3 +288,14 @@ def test_register_check_agrees_with_exhaustive_search(write_values):
             missed_count += violation is None
     assert 500 < illegal_count < 2500
     assert missed_count <= (0.03 * illegal_count if 0 in write_values else 0)
+
+
+@pytest.mark.parametrize("is_seen_early", [False, True])
+def test_resent_write_takes_effect_once(record, is_seen_early):
+    original = record.add_write(1, 6, outcome=Outcome.ABANDONED)
+    record.add_read(2, 3, original if is_seen_early else 0)
+    record.add_write(4, 5)
+    resend = record.add_write(7, 8)
+    with (record.directory / "host-0/disk.log").open("a") as log:
+        log.write(f"R {resend} {original}\n")
+    assert record.find_broken_promises(resend) == ({"P2"} if is_seen_early else set())

@@ -7,18 +7,19 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from local_cluster import FLOWDISK, Cluster
+from local_cluster import FLOWDISK, Cluster, wait_until
 
 DEFAULT_OPTIONS = {"server_size": "1G"}
 LOG_TAIL_LINE_COUNT = 25
 
 
 def list_node_processes(cluster):
-    """Returns the command lines that name a node's configuration file."""
+    """Returns the name and command line of each process that names a node's configuration file."""
     commands = []
     for path in Path("/proc").glob("[0-9]*/cmdline"):
         with contextlib.suppress(OSError):
-            commands.append(path.read_text(errors="replace").replace("\0", " "))
+            name = path.with_name("comm").read_text(errors="replace").strip()
+            commands.append(f"{name}: " + path.read_text(errors="replace").replace("\0", " "))
     return [command for command in commands if f"--config {cluster.directory}/nodes/" in command]
 
 
@@ -30,7 +31,11 @@ def remove_cluster(cluster):
         print(f"--- {path}", *lines[-LOG_TAIL_LINE_COUNT:], sep="\n")
     if not os.environ.get("FLOWDISK_KEEP"):
         shutil.rmtree(cluster.directory)
-    assert list_node_processes(cluster) == []
+    # These children exit only after their node, and a holder also after its last guest.
+    child_names = ("flowdisk-holder:", "flowdisk-crl:")
+    processes = list_node_processes(cluster)
+    assert [process for process in processes if not process.startswith(child_names)] == []
+    wait_until(lambda: not list_node_processes(cluster), "the nodes' children exit", 10)
 
 
 def provide_cluster_factory():

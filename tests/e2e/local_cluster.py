@@ -115,6 +115,23 @@ class Cluster:
         """Waits until every node is connected and every group has two complete copies."""
         wait_until(lambda: self.get_status()["ready"], "the pool is ready")
 
+    def wait_for_data_nodes(self):
+        """Like `wait_until_ready`, while an etcd member or a manager is down."""
+
+        def are_nodes_ready():
+            result = self.run("status", "--json", check=False)
+            status = json.loads(result.stdout or "{}")
+            return (
+                status.get("degraded_groups") == 0
+                and status["capacity_device_iops"] > 0
+                and all(
+                    node["connected"] or node["role"] in ("etcd", "manager")
+                    for node in self.run_json("node", "list")
+                )
+            )
+
+        wait_until(are_nodes_ready, "the servers, coordinators and hosts are ready")
+
     def attach_disk(self, name, host="host-0", **options):
         """Returns the NBD URI."""
         return self.run("disk", "attach", name, host=host, **options).stdout.strip()

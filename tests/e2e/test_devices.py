@@ -71,7 +71,9 @@ def test_server_with_a_damaged_log_changes_nothing_until_it_is_wiped(start_clust
     with get_device_path(cluster, "server-0").open("r+b") as device:
         (first_commit_offset,) = struct.unpack_from("<Q", device.read(64), 48)
         device.seek(first_commit_offset)
-        device.write(bytes(4096))
+        (next_commit_offset,) = struct.unpack_from("<Q", device.read(48), 32)
+        device.seek(first_commit_offset)
+        device.write(bytes(next_commit_offset - first_commit_offset))
     digest = compute_digest(get_device_path(cluster, "server-0"))
     with cluster.expect_log_message("server-0", "the store is damaged"):
         cluster.control("start", "server-0")

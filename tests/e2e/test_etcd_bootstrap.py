@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import re
 import ssl
 import tomllib
 
@@ -49,8 +50,8 @@ def test_member_that_was_off_during_a_restore_stays_out_until_it_is_erased(start
 
     with cluster.expect_log_message("etcd-0", "no record of this member's start.*erase"):
         cluster.control("start", "etcd-0", "manager-0")
-    cluster.run("wait")
     cluster.run("disk", "create", "new", size="1G")
+    assert cluster.run("wait", timeout=3, check=False).returncode != 0
     assert read_cluster_id(cluster, "etcd-0") is None
     problem = "etcd-0: is down or outside the etcd quorum"
     wait_until(lambda: problem in cluster.get_status()["problems"], "status names etcd-0")
@@ -59,10 +60,25 @@ def test_member_that_was_off_during_a_restore_stays_out_until_it_is_erased(start
     cluster.control("start", "etcd-0")
     assert wait_for_cluster_id(cluster, "etcd-0") == cluster_id
     wait_until(lambda: problem not in cluster.get_status()["problems"], "status omits etcd-0")
+    cluster.run("wait")
     cluster.control("kill", "etcd-1", "manager-0")
     cluster.control("start", "manager-0")
-    cluster.run("wait")
     assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["new"]
+
+
+def test_restore_refuses_a_member_that_was_bootstrapped_from_an_older_file(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, managers=1, hosts=0, coordinators=0)
+    cluster.run("metadata", "backup", tmp_path / "backup.json")
+    cluster.control("kill", "manager-0", "etcd-0", "etcd-1", "etcd-2")
+    node_file = cluster.directory / "nodes/etcd-0/node.toml"
+    sections = node_file.read_text().split("\n\n")
+    kept = [text for text in sections if not re.search(r"name = .etcd-[12]", text)]
+    assert len(kept) == len(sections) - 2
+    node_file.write_text("\n\n".join(kept))
+    bootstrap_members(cluster, "etcd-0")
+    wait_for_cluster_id(cluster, "etcd-0")
+    result = cluster.run("metadata", "restore", tmp_path / "backup.json", check=False)
+    assert "a cluster of 1 members, but the cluster file has 3" in result.stderr
 
 
 def test_late_member_joins_the_new_cluster_and_not_an_earlier_one(start_cluster):

@@ -1,7 +1,9 @@
 """QEMU reconnects to its own export after any restart, and never to another export."""
 
 import os
+import time
 
+import nbd
 import pytest
 from local_cluster import FLOWDISK, Cluster, connect_nbd, get_socket_path, wait_until
 from qemu_workload import QemuWorkload
@@ -66,3 +68,21 @@ def test_export_from_the_middle_of_an_upgrade_keeps_its_socket(
     assert cluster.attach_disk("vm") == uri
     cluster.run("disk", "detach", "vm")
     assert cluster.attach_disk("vm") != uri
+
+
+def test_write_before_a_disconnect_does_not_wait_for_the_ownership(start_cluster):
+    cluster = start_cluster(servers=3, hosts=2, managers=1, etcd=1)
+    with connect_nbd(cluster.create_attached_disk("vm")) as owner:
+        standby = nbd.NBD()
+        standby.connect_uri(cluster.attach_disk("vm", "host-1", migrate=True))
+        cluster.control("kill", "manager-0")
+        standby.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"a" * 512)), 0)
+        standby.aio_disconnect()
+        time.sleep(0.5)
+        # Closes the socket.
+        del standby
+        owner.pwrite(b"b" * 512, 0)
+        cluster.control("start", "manager-0")
+        cluster.wait_until_ready()
+        time.sleep(3)
+        assert owner.pread(512, 0) == b"b" * 512

@@ -43,7 +43,7 @@ def test_leader_is_killed_and_its_successor_paused(cluster, role):
             handle.pwrite(data, 0)
             wait_until(lambda: create_disk(cluster, fault), "the disk exists")
             names.append(fault)
-            cluster.wait_until_ready()
+            cluster.wait_for_data_nodes()
             with connect_nbd(cluster.attach_disk(fault, "host-1")) as new_handle:
                 assert new_handle.pread(512, 0) == bytes(512)
             cluster.control(recovery, leader)

@@ -110,7 +110,7 @@ def test_wiped_etcd_members_rejoin_with_the_metadata(start_cluster):
     # From here on, a quorum needs the wiped member.
     cluster.control("kill", "etcd-1", "manager-0")
     cluster.control("start", "manager-0")
-    cluster.run("wait")
+    cluster.wait_for_data_nodes()
     cluster.run("disk", "create", "after", size="1G")
     assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["after", "before"]
 
@@ -119,7 +119,7 @@ def test_wiped_etcd_member_does_not_help_elect_a_stale_one(start_cluster):
     cluster = start_cluster(servers=2, managers=1)
     cluster.control("kill", "etcd-2", "manager-0")
     cluster.control("start", "manager-0")
-    cluster.run("wait")
+    cluster.wait_for_data_nodes()
     cluster.run("disk", "create", "committed", size="1G")
     cluster.control("kill", "etcd-1", "manager-0")
     cluster.control("wipe", "etcd-0")
@@ -215,14 +215,17 @@ def test_several_edits_of_the_cluster_file_take_effect_by_the_printed_steps(star
     contents = write_random_contents(uri)
     cluster.control("stop", "etcd-2")
     steps = generate(text + "[pool]\ndeletion_retention_hours = 0\n").stdout
-    names = ", ".join(re.findall("restart, one at a time: (.*)", steps)).split(", ")
-    assert names == ["manager-0", "server-0", "server-1", "server-2", "coordinator-0"]
+    names = ", ".join(re.findall("one at a time.*: (.*)", steps)).split(", ")
+    servers = ["server-0", "server-1", "server-2"]
+    assert names == ["manager-0", "etcd-0", "etcd-1", *servers, "coordinator-0"]
+    commands = re.findall(": flowdisk (.*)", steps)
+    updates = ["wait", "server update server-0", "wait", "server update server-1"]
+    assert commands == updates
     cluster.control("stop", *names)
     cluster.control("start", *names)
-    commands = re.findall("flowdisk (.*)", steps)
-    assert commands == ["server update server-0", "server update server-1", "etcd remove etcd-2"]
     for command in commands:
-        cluster.run(*command.split())
+        if command != "wait":
+            cluster.run(*command.split())
     wait_until(lambda: cluster.get_status()["health"] == "ok", "the pool is healthy")
     verify_contents(uri, contents)
     assert "no such member" in cluster.run("etcd", "remove", "etcd-2", check=False).stderr

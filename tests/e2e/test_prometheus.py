@@ -25,7 +25,7 @@ FAULTS = {
     "FlowdiskCopiesShareMachine": ("flowdisk_colocated_groups", "0+0", "3+0"),
     "FlowdiskGroupsDegraded": ("flowdisk_degraded_groups", "0+0", "3+0"),
     "FlowdiskReservationUnmet": ("flowdisk_flow_unmet", "_", "1+0"),
-    "FlowdiskReservationWasUnmet": ("flowdisk_unmet_events_total", "5+0", "5+1"),
+    "FlowdiskReservationWasUnmet": ("flowdisk_last_unmet_event_timestamp_seconds", "5+0", "5+60"),
     "FlowdiskDisksStalled": ("flowdisk_stalled_flows", "0+0", "1+0"),
     "FlowdiskLongWaits": ("flowdisk_longest_wait_seconds", "4+0", "6+0"),
     "FlowdiskOvercommitted": ("flowdisk_reserved_iops", "89+0", "91+0"),
@@ -74,6 +74,24 @@ def make_rule_test(alert):
 
 def test_each_fault_fires_its_alert_and_no_other(tmp_path):
     tests = [make_rule_test(rule["alert"]) for rule in RULES]
+    path = tmp_path / "tests.yml"
+    path.write_text(yaml.safe_dump({"rule_files": [str(RULE_FILE)], "tests": tests}))
+    subprocess.run(["promtool", "test", "rules", path], check=True)
+
+
+def test_alerts_fire_for_what_precedes_the_first_scrape_of_a_new_leader(tmp_path):
+    tests = []
+    for alert, before, after in [
+        ("FlowdiskReservationWasUnmet", 0, 890),
+        ("FlowdiskCorruptData", 2, 3),
+    ]:
+        metric = FAULTS[alert][0]
+        test = make_rule_test(alert)
+        test["input_series"] = [
+            {"series": metric + '{instance="a"}', "values": f"{before}+0x13 stale"},
+            {"series": metric + '{instance="b"}', "values": f"_x15 {after}+0x5"},
+        ]
+        tests.append(test)
     path = tmp_path / "tests.yml"
     path.write_text(yaml.safe_dump({"rule_files": [str(RULE_FILE)], "tests": tests}))
     subprocess.run(["promtool", "test", "rules", path], check=True)

@@ -6,6 +6,7 @@ import ssl
 
 import pytest
 from local_cluster import connect_tls, wait_until
+from mock_manager import replace_first_manager
 from verified_workload import VerifiedWorkload, verify_contents, write_random_contents
 from wire_client import WireClient
 
@@ -84,7 +85,7 @@ def test_removed_host_loses_open_and_new_connections(start_cluster, is_plaintext
             for section in ("servers", "servers", "coordinators")
         ]
         for client in relayed:
-            client.send_message(forward_request={"server": 1})
+            client.send_message(forward_request={"server_name": "server-1"})
         assert all(client.fetch_map().epoch > 0 for client in clients)
 
         remove_second_host(cluster)
@@ -170,6 +171,85 @@ def test_administrators_lose_the_api_and_etcd(start_cluster):
     cluster.run("status", config=cluster.directory / "clients/alice/client.toml")
 
 
+def test_etcd_members_with_their_own_files_refuse_revoked_keys(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, managers=1, coordinators=0, etcd=3)
+    edit_cluster_file(cluster, "\n[[hosts]]", ADDED_CLIENT + "\n[[hosts]]")
+    generate(cluster)
+    context = load_etcd_context(cluster.directory / "clients/alice")
+
+    def open_connection(index):
+        connection = http.client.HTTPConnection("etcd")
+        connection.sock = connect_tls(cluster, "etcd", "address", context, index)
+        return connection
+
+    def read_key(connection):
+        connection.request("POST", "/v3/kv/range", '{"key": "AA=="}')
+        assert b"header" in connection.getresponse().read()
+
+    cluster.control("stop", "etcd-2")
+    connections = [open_connection(index) for index in range(2)]
+    for connection in connections:
+        read_key(connection)
+    # The command does not write the members' own files.
+    output = tmp_path / "authority"
+    output.mkdir()
+    for name in ("authority", "nodes", "clients"):
+        shutil.copytree(cluster.directory / name, output / name)
+    for name in ("cluster.toml", "client.toml", ".generated.toml"):
+        shutil.copy(cluster.directory / name, output)
+    with VerifiedWorkload(cluster.create_attached_disk("data")):
+        cluster.run("config", "generate", output / "cluster.toml", output=output, reissue="alice")
+        assert not any(can_call(lambda: read_key(connection)) for connection in connections)
+        assert not any(can_call(lambda: read_key(open_connection(index))) for index in range(2))
+        path = "nodes/etcd-0/etcd.crl"
+        assert (cluster.directory / path).read_bytes() == (output / path).read_bytes()
+        cluster.control("start", "etcd-2")
+        cluster.wait_until_ready()
+        wait_until(lambda: not can_call(lambda: read_key(open_connection(2))), "etcd-2 refuses")
+
+
+def test_reissued_etcd_members_join_again_in_turn(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, coordinators=0, etcd=3)
+    with VerifiedWorkload(cluster.create_attached_disk("data")):
+        for name in ("etcd-0", "etcd-1", "etcd-2"):
+            assert f"Stop {name}, install its files" in generate(cluster, reissue=name).stdout
+            cluster.control("stop", name)
+            shutil.rmtree(cluster.get_state_directory(name) / "etcd")
+            cluster.control("start", name)
+            wait_until(lambda: count_started_etcd_members(cluster) == 3, f"{name} has joined")
+            cluster.wait_until_ready()
+    cluster.run("disk", "create", "later", size="1M")
+
+
+def test_retry_removes_a_reissued_etcd_member(start_cluster):
+    cluster = start_cluster(servers=2, hosts=0, managers=1, coordinators=0, etcd=3)
+    cluster.control("stop", "etcd-1")
+    assert "again, without --reissue" in generate(cluster, reissue="etcd-2", check=False).stderr
+    cluster.control("start", "etcd-1")
+    results = []
+
+    def try_generation():
+        results.append(generate(cluster, check=False))
+        return results[-1].returncode == 0
+
+    wait_until(try_generation, "'config generate' succeeds")
+    assert "".join(result.stdout for result in results).count("Stop etcd-2, install") == 1
+    wait_until(lambda: count_started_etcd_members(cluster) == 2, "etcd-2 is removed")
+
+
+def count_started_etcd_members(cluster):
+    connection = http.client.HTTPConnection("etcd")
+    context = load_etcd_context(cluster.directory / "clients/admin")
+    try:
+        connection.sock = connect_tls(cluster, "etcd", "address", context, 0)
+        connection.request("POST", "/v3/cluster/member/list", "{}")
+        return connection.getresponse().read().count(b"clientURLs")
+    except OSError:
+        return 0
+    finally:
+        connection.close()
+
+
 def test_reissued_nodes_stop_until_they_have_their_new_keys(start_cluster):
     cluster = start_cluster(servers=3, managers=2, coordinators=1, etcd=1)
     names = ["server-0", "coordinator-0", cluster.get_status()["leader"]]
@@ -184,6 +264,23 @@ def test_reissued_nodes_stop_until_they_have_their_new_keys(start_cluster):
     for context in contexts:
         wait_until(lambda: count_accepting_nodes(cluster, context) == 0, "refusal")
     wait_until(lambda: read_saved_list(cluster, "host-0", b"manager"), "the hosts have the list")
+
+
+def test_etcd_file_changes_only_after_the_pool_has_the_revocation(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, coordinators=1, etcd=1)
+    path = cluster.directory / "nodes/etcd-0/etcd.crl"
+    previous_list = path.read_bytes()
+    observed_lists = []
+
+    def create_response(method):
+        if method == "POST":
+            observed_lists.append(path.read_bytes())
+        return 200, {"items": [], "next": None, "leader": "manager-0"}
+
+    with replace_first_manager(cluster, create_response):
+        generate(cluster, reissue="coordinator-0")
+    assert observed_lists == [previous_list]
+    assert path.read_bytes() != previous_list
 
 
 def read_saved_list(cluster, node, expected_text):

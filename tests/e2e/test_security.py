@@ -50,7 +50,7 @@ def connect_first_server(cluster, node, section="servers"):
     context = create_context(cluster.get_credentials_directory(node))
     client = WireClient(connect_tls(cluster, section, "address", context))
     if section == "coordinators":
-        client.send_message(forward_request={"server": 0})
+        client.send_message(forward_request={"server_name": "server-0"})
     return client
 
 

@@ -16,13 +16,19 @@ def test_deleted_sockets_return_or_degrade_the_health(start_cluster):
         for path in sockets:
             path.unlink()
         wait_until(lambda: all(path.is_socket() for path in sockets))
+        nbd_socket.parent.rename(nbd_socket.parent.with_name("deleted"))
+        wait_until(lambda: all(path.is_socket() for path in sockets))
+        # The agent cannot replace a file with its directory.
+        cluster.control("pause", "host-0")
         shutil.rmtree(nbd_socket.parent)
+        nbd_socket.parent.touch()
+        cluster.control("resume", "host-0")
         wait_until(
             lambda: cluster.run_json("disk", "diagnose", "vm")["bottleneck"] == "not_serving"
         )
         assert cluster.get_status()["health"] == "degraded"
         handle.pwrite(b"a" * 512, 0)
-    nbd_socket.parent.mkdir()
+    nbd_socket.parent.unlink()
     wait_until(lambda: cluster.get_status()["health"] == "ok")
     with connect_nbd(uri) as handle:
         assert handle.pread(512, 0) == b"a" * 512

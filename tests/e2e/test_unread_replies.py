@@ -67,7 +67,7 @@ def test_least_active_of_a_hosts_many_connections_is_closed(cluster: Cluster, se
     for _ in range(40):
         clients.append(WireClient(connect_tls(cluster, section, "address", context)))
         if section == "coordinators":
-            clients[-1].send_message(forward_request={"server": 0})
+            clients[-1].send_message(forward_request={"server_name": "server-0"})
         clients[-1].fetch_map()
         clients[0].fetch_map()
     with pytest.raises(OSError):

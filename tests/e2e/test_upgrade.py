@@ -5,9 +5,10 @@ scripts/test builds the released program. FLOWDISK_RELEASED_PROGRAM names anothe
 import contextlib
 
 import pytest
-from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, wait_until
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, connect_tls, wait_until
 from qemu_workload import QemuWorkload
 from verified_workload import verify_contents, write_random_contents
+from wire_client import WireClient
 
 NODE_ORDERS = {
     "documented": "etcd-0 etcd-1 etcd-2 manager-0 manager-1 coordinator-0 "
@@ -34,6 +35,20 @@ def move_to_second_machine(cluster, names):
         cluster.run("server", "update", name)
     cluster.control("start", *names)
     cluster.wait_until_ready()
+
+
+def count_groups_on_one_address(cluster):
+    """Replaces `colocated_groups` of the status, which knows that all servers share a kernel."""
+    context = cluster.create_tls_context("host-0")
+    with connect_tls(cluster, "servers", "address", context) as connection:
+        pool_map = WireClient(connection).fetch_map()
+    assert pool_map.groups
+    hosts = [server.addresses[0].partition(":")[0] for server in pool_map.servers]
+    return sum(
+        len({hosts[member.server] for member in group.members if member.state == member.COMPLETE})
+        < 2
+        for group in pool_map.groups
+    )
 
 
 def write_detached_disk(cluster):
@@ -89,7 +104,7 @@ def test_released_pool_is_upgraded_without_a_failed_request(start_cluster, order
                 workload.wait_for_progress()
         for node in cluster.list_nodes():
             assert node["role"] == "etcd" or FLOWDISK.samefile(f"/proc/{node['pid']}/exe")
-        wait_until(lambda: cluster.get_status()["colocated_groups"] == 0, "copies are separated")
+        wait_until(lambda: count_groups_on_one_address(cluster) == 0, "copies are separated")
         cluster.run("upgrade", "finalize")
         for workload in workloads:
             workload.wait_for_progress()

@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import os
+import select
 import socket
 import struct
 import time
@@ -11,8 +12,9 @@ import pytest
 from local_cluster import connect_nbd, wait_until
 from test_space import CHUNK_BYTES, SMALL_CLUSTER_OPTIONS, fill_pool, try_write_chunk
 
-SET_FEATURES, SET_MEM_TABLE = 2, 5
+SET_FEATURES, SET_MEM_TABLE, SET_LOG_BASE = 2, 5, 6
 SET_VRING_NUM, SET_VRING_ADDR, SET_VRING_KICK, GET_QUEUE_NUM = 8, 9, 12, 17
+FEATURE_LOG_ALL = 1 << 26
 QUEUE_SIZE = 8
 # Guest addresses. Each part has its own pages.
 DESCRIPTORS, AVAILABLE, USED, HEADER, DATA = range(0, 5 * 4096, 4096)
@@ -85,6 +87,33 @@ def test_truncated_guest_memory_ends_only_its_connection(shared_cluster, size):
         front_end.start_request()
         assert front_end.socket.recv(1) == b""
         assert not any(reader.pread(CHUNK_BYTES, 0))
+
+
+@pytest.mark.parametrize("is_migrating", [True, False])
+def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_cluster, is_migrating):
+    log_bytes = 3 << 20
+    cluster = start_cluster(**SMALL_CLUSTER_OPTIONS)
+    cluster.run("disk", "create", "vm", size=1 << 20)
+    with (
+        connect_front_end(cluster, "vm") as front_end,
+        open(os.memfd_create("log"), "wb") as log,
+    ):
+        os.pwrite(log.fileno(), b"\1", log_bytes - 1)
+        front_end.send_message(SET_LOG_BASE, struct.pack("<QQ", log_bytes, 0), log.fileno())
+        assert len(front_end.socket.recv(20)) == 20
+        front_end.send_message(SET_FEATURES, struct.pack("<Q", FEATURE_LOG_ALL))
+        if not is_migrating:
+            front_end.send_message(SET_FEATURES, bytes(8))
+        front_end.send_message(GET_QUEUE_NUM, b"")
+        assert len(front_end.socket.recv(20)) == 20
+        cluster.control("kill", "host-0")
+        cluster.control("start", "host-0")
+        cluster.wait_until_ready()
+        if is_migrating:
+            front_end.send_message(SET_MEM_TABLE, bytes(8))
+            assert not select.select([front_end.socket], [], [], 3)[0]
+            os.pwrite(log.fileno(), b"\0", log_bytes - 1)
+        assert front_end.socket.recv(1) == b""
 
 
 def test_write_waits_while_the_pool_is_full(start_cluster):

@@ -1,6 +1,7 @@
 """A Linux guest on vhost-user-blk that verifies its data at a queue depth of 64."""
 
 import hashlib
+import time
 
 import pytest
 from console_guest import (
@@ -128,3 +129,62 @@ def test_guest_migrates_there_and_back_under_load(cluster, directory, start_gues
                 second.wait_for_progress()
                 finish_migration(second, third)
                 third.stop_load()
+
+
+@pytest.mark.parametrize("signal", ["stop", "kill"])
+def test_paused_guest_survives_agent_restarts(cluster, start_guest, signal):
+    with start_guest("vm") as guest:
+        guest.start_load()
+        guest.wait_for_progress()
+        guest.execute_qmp("stop")
+        for _ in range(2):
+            cluster.control(signal, "host-0")
+            cluster.control("start", "host-0")
+        time.sleep(2)
+        assert "1 connected client" in cluster.run("disk", "detach", "vm", check=False).stderr
+        guest.execute_qmp("cont")
+        guest.wait_for_progress()
+        # QEMU still notices a close.
+        restart_agent(cluster)
+        guest.wait_for_progress()
+        guest.stop_load()
+
+
+def test_guest_survives_an_agent_crash_in_the_handshake(cluster, start_guest):
+    with start_guest("vm") as guest:
+        guest.start_load()
+        guest.wait_for_progress()
+        restart_agent(cluster)
+        # QEMU reconnects a second later.
+        time.sleep(0.2)
+        cluster.control("pause", "host-0")
+        time.sleep(2)
+        restart_agent(cluster)
+        guest.wait_for_progress()
+        guest.stop_load()
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_guest_migrates_during_an_outage_of_its_agent(
+    cluster, directory, start_guest, is_paused  # noqa: F811
+):
+    with (
+        start_guest("source") as source,
+        start_guest(
+            "destination", "-incoming", "defer", host="host-1", migrate=True
+        ) as destination,
+    ):
+        source.start_load()
+        source.wait_for_progress()
+        restart_agent(cluster, "host-1")
+        cluster.control("kill", "host-0")
+        if is_paused:
+            source.execute_qmp("stop")
+            cluster.control("start", "host-0")
+            time.sleep(2)
+        start_migration(source, destination, directory / "channel")
+        source.execute_qmp("migrate-set-parameters", {"max-bandwidth": 1 << 30})
+        wait_until(lambda: destination.execute_qmp("query-status")["status"] != "inmigrate")
+        destination.execute_qmp("cont")
+        destination.wait_for_progress()
+        destination.stop_load()

@@ -111,7 +111,9 @@ class VhostFuzzer final : frontend::Backend {
     } else {
       send_single_message();
     }
-    export_.has_unread_replies();
+    for (const Request& request : requests_) {
+      request.client->set_backpressure(request.client->has_unread_replies());
+    }
   }
 
   void submit_request() {

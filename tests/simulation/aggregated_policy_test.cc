@@ -70,6 +70,24 @@ TEST_P(AggregatedLimit, HoldsWhileTheShareOfASaturatingDiskIsLowered) {
 
 INSTANTIATE_TEST_SUITE_P(RequestSizes, AggregatedLimit, testing::Values(8 * kKiB, kMiB, 4 * kMiB));
 
+TEST(AggregatedPolicy, DiskKeepsItsShareWhileALargeReplyWaits) {
+  SimCluster cluster({.host_count = 2});
+  create_aggregated_policy(cluster, "limit", 200);
+  for (size_t index = 2; index < 20; ++index) {
+    cluster.add_disk({.host = index % 2, .policy = "tenant"});
+  }
+  for (const auto& disk : cluster.get_disks()) {
+    disk->start_workload({.queue_depth = 1, .sizes = {{kMiB}}});
+  }
+  // A request costs 12.9 s of an even share, and a stall may add 10 s.
+  for (int period_index = 0; period_index < 8; ++period_index) {
+    const check::Period period = cluster.run_period(23s);
+    for (const auto& disk : cluster.get_disks()) {
+      ASSERT_GT(disk->measure_period(period).units_per_second, 0) << "period " << period_index;
+    }
+  }
+}
+
 TEST(AggregatedPolicy, GivesOneDemandingDiskNearlyTheWholeLimit) {
   SimCluster cluster({.host_count = 3});
   create_aggregated_policy(cluster, "limit", 1000);
@@ -190,6 +208,91 @@ TEST(AggregatedPolicy, ReportsAReservationThatAFrozenLimitShareWithholds) {
     unmet_seconds += event.at("duration_seconds").get<double>();
   }
   EXPECT_THAT(unmet_seconds, testing::AllOf(testing::Gt(1), testing::Lt(15)));
+}
+
+/// The parameter tells whether the disk is also deleted.
+class DetachedMember : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, DetachedMember, testing::Bool());
+
+TEST_P(DetachedMember, KeepsItsShareForItsLead) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, "limit", 200);
+  SimDisk& detached = *cluster.get_disks()[0];
+  const double start = cluster.run_period(7s).start;
+  ASSERT_TRUE(detached.get_client().execute_request(check::RequestType::kRead, {0, 3 * kMiB}));
+  detached.get_client().close();
+  cluster.run_for(100ms);
+  call_api_checked(cluster, "POST", "/v1/disks/" + detached.get_name() + "/detach", Json::object());
+  if (GetParam()) {
+    call_api_checked(cluster, "DELETE", "/v1/disks/" + detached.get_name());
+  }
+  cluster.get_disks()[1]->start_workload(kSectorFlood);
+  const double highest = measure_window_range(cluster, {start, cluster.run_period(13s).end}).max;
+  EXPECT_THAT(highest, testing::AllOf(testing::Le(200), testing::Ge(195)));
+}
+
+TEST(AggregatedPolicy, ShortBurstsOfOtherDisksLeaveABusyOneTheReservation) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, "limit", 2000);
+  call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"reservation", 1500}});
+  for (size_t index = 0; index < 20; ++index) {
+    cluster.add_disk({.host = index % 2, .policy = "tenant"})
+        .start_workload({.rate = 2, .is_poisson = true, .batch_size = 4, .write_share = 0});
+  }
+  cluster.get_disks()[0]->start_workload({.write_share = 0, .sizes = {{kSectorBytes}}});
+  cluster.run_for(3s);
+  const auto [lowest, highest] = measure_window_range(cluster, cluster.run_period(20s));
+  RecordProperty("lowest_window", std::to_string(lowest));
+  EXPECT_GE(lowest, 1500);
+  EXPECT_LE(highest, 2000);
+}
+
+/// The parameter names the rate that the policy limits.
+class WithheldReservation : public testing::TestWithParam<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, WithheldReservation,
+                         testing::Values("limit", "bandwidth"));
+
+TEST_P(WithheldReservation, IsReportedWhileASilentHostHoldsTheShare) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, GetParam(), GetParam() == "limit" ? 2000 : 2000 * kUnitBytes);
+  call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"reservation", 1000}});
+  const auto& disks = cluster.get_disks();
+  disks[0]->start_workload({.write_share = 0});
+  cluster.run_for(3s);
+  cluster.get_host(0).crash();
+  cluster.run_for(8s);
+  disks[1]->start_workload({.write_share = 0});
+  ASSERT_LT(measure_rate(cluster, *disks[1], 8s), 1000);
+  const Json page = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  ASSERT_THAT(page.at("items"), testing::Not(testing::IsEmpty()));
+  for (const Json& event : page.at("items")) {
+    EXPECT_EQ(event.at("disk"), disks[1]->get_name());
+    EXPECT_EQ(event.at("cause"), "limit");
+  }
+}
+
+/// The parameter is the limit. Only the lower one leaves a disk that wakes up too small a share.
+class AlternatingLoad : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, AlternatingLoad, testing::Values(1100, 100'000));
+
+TEST_P(AlternatingLoad, HasEventsExactlyIfThePolicyMissesItsReservation) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, "limit", GetParam());
+  call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"reservation", 1000}});
+  const double start = cluster.run_period(6s).end;
+  for (size_t turn = 0; turn < 6; ++turn) {
+    SimDisk& disk = *cluster.get_disks()[turn % 2];
+    disk.start_workload({.write_share = 0, .sizes = {{kSectorBytes}}});
+    cluster.run_for(2s);
+    disk.stop_workloads();
+  }
+  const bool is_missed = measure_window_range(cluster, {start, cluster.get_seconds()}).min < 1000;
+  cluster.run_for(3s);
+  const Json page = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
+  EXPECT_EQ(page.at("items").empty(), !is_missed) << page;
 }
 
 }  // namespace

@@ -73,7 +73,7 @@ AuditCluster::AuditCluster(uint64_t seed)
   run_for(5s);
 }
 
-void AuditCluster::expect_latency_below(Duration max_latency, double start_seconds) {
+double AuditCluster::expect_latency_below(Duration max_latency, double start_seconds) {
   EXPECT_TRUE(stop_workloads());
   EXPECT_THAT(list_safety_violations(), testing::IsEmpty());
   const std::vector<AuditDisk> disks = list_audit_disks();
@@ -89,6 +89,7 @@ void AuditCluster::expect_latency_below(Duration max_latency, double start_secon
     }
   }
   fmt::print("longest latency: {:.3f} s\n", longest_seconds);
+  return longest_seconds;
 }
 
 }  // namespace flowdisk::sim

@@ -12,8 +12,9 @@ class AuditCluster : public SimCluster {
   explicit AuditCluster(uint64_t seed = 1);
 
   /// Ends the workloads and expects P1 and P2. On each disk that queues at most 1 MiB, no request
-  /// may spend `max_latency` or more in the pool after `start_seconds`.
-  void expect_latency_below(Duration max_latency, double start_seconds);
+  /// may spend `max_latency` or more in the pool after `start_seconds`. Returns the longest
+  /// such time, in seconds.
+  double expect_latency_below(Duration max_latency, double start_seconds);
 };
 
 }  // namespace flowdisk::sim

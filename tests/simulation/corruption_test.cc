@@ -117,9 +117,14 @@ TEST(Repair, ResolvesALostWriteOnceWhileAnotherExtentOfItsPageIsRetried) {
 }
 
 /// Afterwards, server 0 has only a corrupt repair of the block, and server 1 is down.
-void corrupt_unacknowledged_repair(SingleGroupCluster& cluster) {
+void corrupt_unacknowledged_repair(SingleGroupCluster& cluster, bool splits_block = false) {
   // The write is acknowledged, and its owner crashes before it sends a watermark.
-  ASSERT_TRUE(cluster.write_block());
+  if (splits_block) {
+    cluster.disk.get_client().submit_request(check::RequestType::kWrite, {0, kSectorBytes});
+    ASSERT_TRUE(cluster.disk.write_range({kSectorBytes, kUnitBytes - kSectorBytes}));
+  } else {
+    ASSERT_TRUE(cluster.write_block());
+  }
   cluster.crash_owner();
   SingleGroupCluster::delay_messages(cluster.get_server(1), &Message::is_write);
   cluster.move_disk();
@@ -134,6 +139,24 @@ TEST(Repair, UsesTheDataThatAnUnacknowledgedInDoubtRepairHasRewritten) {
   SingleGroupCluster cluster;
   corrupt_unacknowledged_repair(cluster);
   cluster.get_server(1).start();
+  cluster.run_for(30s);
+  cluster.get_host(1).start();
+  EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());
+}
+
+TEST(Repair, KeepsARewrittenBlockOfWhichASubstituteHasCopiedOneSector) {
+  SingleGroupCluster cluster;
+  // Two versions in the block make the substitute copy it in two steps.
+  corrupt_unacknowledged_repair(cluster, /*splits_block=*/true);
+  SingleGroupCluster::delay_messages(cluster.get_server(1), [](const Message& message) {
+    return message.sender == "server-2" && message.peer.sync_request().fetch().offset() > 0;
+  });
+  // Server 1 answers fetches, but cannot rejoin while it does not reach every server.
+  cluster.get_network().block_both_ways({"server-1", "server-3"});
+  cluster.get_server(1).start();
+  const BlockStore& substitute = *cluster.get_server(2).get_role().get_store();
+  ASSERT_TRUE(cluster.wait_until([&] { return substitute.get_group_bytes(0) == kSectorBytes; }));
+  cluster.get_network().heal_all();
   cluster.run_for(30s);
   cluster.get_host(1).start();
   EXPECT_THAT(cluster.heal_and_list_violations(), testing::IsEmpty());

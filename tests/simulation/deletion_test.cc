@@ -93,6 +93,107 @@ TEST_F(LongRetention, NearlyFullPoolPurgesOnlyTheOldestDisks) {
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("second"));
 }
 
+TEST_F(LongRetention, RestartWithoutOneLargeServerPurgesNothing) {
+  for (const size_t index : {2, 3}) {
+    ServerNode& server = cluster.get_server(index);
+    server.crash();
+    server.device.wipe();
+    server.device.set_size(64 * kMiB);
+    server.start();
+    cluster.run_for(10s);
+    ASSERT_TRUE(cluster.wait_until_replicated());
+  }
+  const uint64_t free_bytes = call_api("GET", "/v1/status").at("free_bytes");
+  add_deleted_disk({.name = "old", .size_bytes = kGiB}, 4 * kMiB);
+  SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = kGiB, .limit = 100});
+  ASSERT_TRUE(disk.write_range({0, (free_bytes / 2 * 3 / 4 / kMiB - 4) * kMiB}));
+  cluster.run_for(20s);
+  ASSERT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+  for (ServerNode* server : cluster.get_servers()) {
+    server->crash();
+  }
+  for (const size_t index : {0, 1, 2}) {
+    cluster.get_server(index).start();
+  }
+  cluster.run_for(60s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+}
+
+class ReducedCapacity : public LongRetention {
+ protected:
+  /// Halves the files of the first `server_count` servers, beside a deleted disk of 6 MiB.
+  void reduce_capacity(size_t server_count, uint64_t live_bytes) {
+    add_deleted_disk({.name = "old", .size_bytes = kGiB}, 6 * kMiB);
+    SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = live_bytes});
+    ASSERT_TRUE(disk.write_range({0, live_bytes}));
+    disk.get_client().close();
+    for (size_t index = 0; index < server_count; ++index) {
+      cluster.get_server(index).config.get_store_limits = [] {
+        return StoreLimits{.writable_bytes = 16 * kMiB};
+      };
+      cluster.get_server(index).restart();
+    }
+  }
+};
+
+using SlowReducedCapacity = ReducedCapacity;
+
+TEST_F(ReducedCapacity, OfOtherServersPurgesNothingAtOnce) {
+  reduce_capacity(3, 6 * kMiB);
+  cluster.run_for(60s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+}
+
+TEST_F(SlowReducedCapacity, PurgesNothingIfTheOtherDisksExceedTheLimit) {
+  reduce_capacity(4, 14 * kMiB);
+  cluster.run_for(11min);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+}
+
+TEST_F(SlowReducedCapacity, PurgesAfterTenMinutesIfThatMakesRoomForNewData) {
+  reduce_capacity(4, 6 * kMiB);
+  cluster.run_for(9min);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+  cluster.run_for(2min);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), IsEmpty());
+}
+
+TEST_F(LongRetention, ALeaderWithAWrongDatePurgesNothing) {
+  add_deleted_disk({.name = "vm"});
+  for (ManagerNode* manager : cluster.get_managers()) {
+    manager->clock.wall_offset = 25h;
+    manager->restart();
+  }
+  cluster.run_for(15s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("vm"));
+}
+
+TEST_F(LongRetention, AFullPoolKeepsTheDisksThatWouldFreeNothing) {
+  add_deleted_disk({.name = "small"}, 4 * kKiB);
+  add_deleted_disk({.name = "large", .size_bytes = kGiB}, 3 * kMiB);
+  SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = kGiB});
+  for (uint64_t offset = 0; disk.write_range({offset, 256 * kKiB});) {
+    offset += 256 * kKiB;
+  }
+  cluster.run_for(20s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("small"));
+}
+
+TEST_F(LongRetention, SlowRebuildThatDoesNotFitPurgesOnlyAfterTenMinutes) {
+  add_deleted_disk({.name = "old", .size_bytes = kGiB}, 4 * kMiB);
+  SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = 16 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  disk.get_client().close();
+  for (const size_t server : {0, 1}) {
+    cluster.get_server(server).crash();
+    cluster.run_for(20s);
+  }
+  cluster.run_for(9min);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+  cluster.run_for(90s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), IsEmpty());
+}
+
 TEST_F(Deletion, ReusedNameNeedsAnIdentifierAndANewName) {
   add_deleted_disk({.name = "vm"});
   add_deleted_disk({.name = "vm"});

@@ -67,6 +67,20 @@ TEST_F(Detachment, WaitsForTheClientOfARestartedAgentForALimitedTime) {
   EXPECT_EQ(try_detachment(), "detached");
 }
 
+TEST_F(Detachment, AcceptsNoClientUntilItsCommitIsDecided) {
+  const std::string socket_path = disk.get_client().get_socket_path();
+  disk.get_client().close();
+  cluster.get_metadata().set_available(false);
+  cluster.call_api("POST", "/v1/disks/vm/detach", {}, 500ms);
+  EXPECT_FALSE(cluster.get_host(0).get_role().list_exports().exports(0).is_usable());
+  disk.connect_client("host-0", socket_path);
+  cluster.run_for(10s);
+  EXPECT_FALSE(disk.get_client().is_connected());
+  // The leader has stepped down, and its transaction never applies.
+  cluster.get_metadata().set_available(true);
+  EXPECT_TRUE(write_sector());
+}
+
 TEST_F(Detachment, ConsidersOnlyTheSelectedExportOfAMigration) {
   const std::string standby_socket = start_migration(cluster, "vm", 1);
   const nlohmann::json exports = list_exports();

@@ -101,9 +101,18 @@ TEST_F(DiagnosisTest, BusyPool) {
 
 TEST_F(DiagnosisTest, DeepQueueInABusyPoolIsNoStall) {
   cluster.add_disk({.host = 1}).start_workload({.queue_depth = 32, .sizes = {{64 * kKiB}}});
-  const Json diagnosis = run_workload({.queue_depth = 64, .write_share = 1, .sizes = {{kMiB}}});
+  const Json diagnosis =
+      run_workload({.queue_depth = 64, .write_share = 1, .sizes = {{kMiB}}, .is_sequential = true},
+                   {.size_bytes = 64 * kMiB});
   EXPECT_GT(diagnosis["flow"]["wait_seconds"], 2);
   EXPECT_EQ(diagnosis["bottleneck"], "fair_share");
+}
+
+TEST_F(DiagnosisTest, DeepQueueOfOverlappingWritesInABusyPoolIsNoStall) {
+  cluster.add_disk({.host = 1}).start_workload({.queue_depth = 32, .sizes = {{64 * kKiB}}});
+  const Json diagnosis = run_workload({.queue_depth = 64, .write_share = 1, .sizes = {{kMiB}}});
+  EXPECT_GT(diagnosis["flow"]["wait_seconds"], 2) << diagnosis;
+  EXPECT_EQ(diagnosis["bottleneck"], "fair_share") << diagnosis;
 }
 
 TEST_F(DiagnosisTest, SlowDevice) {

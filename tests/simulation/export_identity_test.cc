@@ -82,7 +82,8 @@ TEST_F(ExportIdentity, SocketsOfAMigrationSurviveTransfersAndLostStateFiles) {
   DiskClient destination(cluster.get_client_environment(), disk.get_history(),
                          start_migration(cluster, "vm", 1), 0);
   for (const size_t host : {0, 1}) {
-    EXPECT_TRUE(write_sector(destination) && write_sector(first_client));
+    EXPECT_TRUE(destination.execute_request(check::RequestType::kRead, {0, kSectorBytes}));
+    EXPECT_TRUE(write_sector(first_client));
     restart_without_state(host);
     cluster.get_manager(0).restart();
     cluster.run_for(8s);

@@ -171,6 +171,17 @@ bool set_server_addresses(SimCluster& cluster, const std::vector<std::string>& a
   return cluster.call_api("PUT", "/v1/servers/server-1", {{"addresses", addresses}}).status == 200;
 }
 
+TEST(ServerAddresses, AnotherSpellingOfAPeersAddressIsRefused) {
+  SimCluster cluster;
+  ASSERT_LT(cluster.call_api("POST", "/v1/servers", {{"name", "new"}, {"addresses", {"new:7400"}}})
+                .status,
+            300);
+  for (const char* address : {"new:07400", "new:+7400", "new: 7400", "new:7400 ", "NEW:7400"}) {
+    EXPECT_FALSE(set_server_addresses(cluster, {address})) << address;
+  }
+  EXPECT_TRUE(set_server_addresses(cluster, {"new:7401"}));
+}
+
 TEST(FailureDetection, PeersSurviveTheRemovalOfAServersSecondAddress) {
   SimCluster cluster;
   cluster.add_disk().start_workload({.rate = 100});

@@ -83,8 +83,12 @@ TEST(SlowFencing, APausedHostCompletesNoNewRequestAfterItsDisksMoved) {
   cluster.get_host(0).set_paused(true);
   cluster.record_failover("host-0 pauses");
   std::vector<SimDisk*> moved_disks;
+  // The requests in flight never complete, so each old socket gets a second client.
+  std::vector<DiskClient*> late_clients;
   for (const auto& disk : cluster.get_disks()) {
     if (disk->get_record().info.host == "host-0") {
+      late_clients.push_back(&disk->connect_reader(disk->get_client().get_socket_path()));
+      late_clients.back()->mark_deposed();
       ASSERT_TRUE(cluster.attach_disk(*disk, 1));
       disk->start_workload({});
       moved_disks.push_back(disk.get());
@@ -94,18 +98,26 @@ TEST(SlowFencing, APausedHostCompletesNoNewRequestAfterItsDisksMoved) {
   const Duration resume_time = cluster.get_simulation().get_elapsed();
   cluster.get_network().block_both_ways({"host-0", "manager-0"});
   cluster.get_host(0).set_paused(false);
+  for (DiskClient* client : late_clients) {
+    client->submit_request(check::RequestType::kRead, {0, kSectorBytes});
+    client->submit_request(check::RequestType::kWrite, {kSectorBytes, kSectorBytes});
+  }
   cluster.run_for(200ms);
   cluster.expect_promises_held(10s);
 
+  // The servers have refused every session. Without a manager, the host holds the requests.
+  const pb::ExportList list = cluster.get_host(0).get_role().list_exports();
+  EXPECT_EQ(list.exports_size(), std::ssize(moved_disks));
+  EXPECT_TRUE(std::ranges::none_of(list.exports(), &pb::ExportList::Export::is_usable));
   for (SimDisk* disk : moved_disks) {
-    int refused_count = 0;
+    int new_request_count = 0;
     for (const check::Request& request : disk->get_record().requests) {
       if (request.is_deposed && request.issued >= resume_time) {
         ASSERT_NE(request.outcome, check::Outcome::kSuccess);
+        new_request_count += request.issued != check::kNever ? 1 : 0;
       }
-      refused_count += request.is_deposed && request.outcome == check::Outcome::kError ? 1 : 0;
     }
-    EXPECT_GT(refused_count, 0);
+    EXPECT_GE(new_request_count, 2);
   }
 }
 

@@ -39,7 +39,7 @@ TEST(Machines, LossOfOneKeepsAllDataAvailableAndStatusReportsTheSharedCopies) {
   cluster.run_for(5s);
   ASSERT_TRUE(cluster.wait_until([&] { return get_status(cluster)["colocated_groups"] == 48; }));
   EXPECT_THAT(get_status(cluster)["problems"],
-              Contains("groups with both copies on one machine: 48"));
+              Contains("groups with both copies on one machine or in one failure domain: 48"));
   EXPECT_THAT(cluster.call_api("GET", "/metrics").body.get<std::string>(),
               HasSubstr("flowdisk_colocated_groups 48"));
 

@@ -4,6 +4,7 @@
 #include "sim/cluster/stored_data.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
+#include "store/format.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -82,7 +83,7 @@ TEST_F(MediaError, AServerWithADamagedLogChangesNothingUntilItIsWiped) {
     const uint64_t store_id = get_store_id(*cluster, 0);
     ServerNode& server = cluster->get_server(0);
     server.crash();
-    server.device.set_unreadable(find_first_commit(server.device));
+    set_commit_unreadable(server.device, find_first_commit(server.device));
     const uint64_t write_count = server.device.get_counters().write_count;
     server.start();
     cluster->run_for(60s);
@@ -100,6 +101,52 @@ TEST_F(MediaError, AServerWithADamagedLogChangesNothingUntilItIsWiped) {
   }
 }
 
+/// One block of server 0 takes 7 s to fail, and its partner is server 1.
+class DelayedMediaError : public testing::Test {
+ protected:
+  static constexpr ByteRange kBlock{0, kUnitBytes};
+
+  void start_cluster(uint32_t server_count) {
+    cluster.emplace(ClusterOptions{.server_count = server_count, .layout = {.group_count = 1}});
+    cold_disk = &cluster->add_disk();
+    ASSERT_TRUE(cold_disk->write_range(kBlock));
+    cluster->run_for(2s);
+    SimDevice& device = cluster->get_server(0).device;
+    device.get_options().media_error_delay = 7s;
+    device.set_unreadable(list_stored_sectors(device).front().device_offset);
+  }
+
+  std::optional<SimCluster> cluster;
+  SimDisk* cold_disk = nullptr;
+};
+
+TEST_F(DelayedMediaError, OfALastCopyStallsNoOtherDisk) {
+  start_cluster(4);
+  cluster->add_disk({.size_bytes = kMiB}).start_workload({.rate = 100});
+  cluster->get_server(1).crash();
+  cluster->record_failover("server-1 crashes");
+  cluster->run_for(60s);
+  EXPECT_LT(cluster->get_longest_stall(), 2);
+  EXPECT_TRUE(cluster->is_fully_replicated());
+}
+
+TEST_F(DelayedMediaError, MovesTheReadToTheOtherCopyInAPoolOfTwoServers) {
+  start_cluster(2);
+  const auto& counters = cluster->get_server(0).device.get_counters();
+  for (int count = 0; count < 100 && counters.failed_read_count == 0; ++count) {
+    for (int index = 0; index < 8; ++index) {
+      cold_disk->get_client().submit_request(check::RequestType::kRead, kBlock);
+    }
+    cluster->run_for(1s);
+  }
+  cluster->run_for(15s);
+  EXPECT_GT(counters.failed_read_count, 0U);
+  for (const check::Request& request : cold_disk->get_record().requests) {
+    ASSERT_EQ(request.outcome, check::Outcome::kSuccess);
+    ASSERT_LT(to_seconds(request.completed - request.issued), 5);
+  }
+}
+
 TEST(DamagedLog, IsKeptWhileItMayBeTheLastCopy) {
   SingleGroupCluster cluster;
   ServerNode& server = cluster.get_server(0);
@@ -108,13 +155,13 @@ TEST(DamagedLog, IsKeptWhileItMayBeTheLastCopy) {
   cluster.crash_and_evict(1);
   cluster.get_server(1).device.wipe();
   server.crash();
-  server.device.set_unreadable(offset);
+  set_commit_unreadable(server.device, offset);
   const uint64_t write_count = server.device.get_counters().write_count;
   server.start();
   cluster.run_for(60s);
   EXPECT_EQ(server.device.get_counters().write_count, write_count);
 
-  server.device.set_unreadable(offset, false);
+  set_commit_unreadable(server.device, offset, false);
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
   EXPECT_THAT(server.get_fatal_errors(), IsEmpty());
 }
@@ -129,11 +176,11 @@ TEST(DamagedLog, IsKeptAfterARebuildFromACorruptPartner) {
     corrupt_sector(partner_device, list_stored_sectors(partner_device).front());
     ServerNode& server = cluster.get_server(0);
     const uint64_t offset = find_first_commit(server.device);
-    server.device.set_unreadable(offset);
+    set_commit_unreadable(server.device, offset);
     server.restart();
     cluster.run_for(60s);
 
-    server.device.set_unreadable(offset, false);
+    set_commit_unreadable(server.device, offset, false);
     cluster.run_for(30s);
     EXPECT_TRUE(disk.read_range({0, kUnitBytes})) << server_count << " servers";
     EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
@@ -148,11 +195,11 @@ TEST(DamagedLog, ATransientErrorAtItsEndErasesNoCommit) {
   const uint64_t offset = list_stored_sectors(server.device).back().device_offset /
                               kStorageAlignment * kStorageAlignment -
                           kUnitBytes;
-  server.device.set_unreadable(offset);
+  set_commit_unreadable(server.device, offset);
   cluster.get_server(1).device.wipe();
   server.start();
   cluster.run_for(5s);
-  server.device.set_unreadable(offset, false);
+  set_commit_unreadable(server.device, offset, false);
   cluster.run_for(5s);
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
@@ -163,8 +210,7 @@ TEST(DamagedLog, ATransientErrorOfItsSealErasesNoCommitWithACorruptBlock) {
   ASSERT_TRUE(cluster.write_block());
   cluster.crash_owner();
   cluster.run_for(200ms);
-  const uint64_t seal_offset =
-      list_stored_sectors(server.device).back().device_offset + kSectorBytes;
+  const uint64_t seal_offset = list_log_tail(server.device).front().offset;
   cluster.corrupt_last_write(0);
   cluster.crash_all_servers();
   server.device.set_unreadable(seal_offset);
@@ -177,6 +223,42 @@ TEST(DamagedLog, ATransientErrorOfItsSealErasesNoCommitWithACorruptBlock) {
   EXPECT_TRUE(server.is_serving());
   cluster.move_disk();
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+// The procedure of docs/operations.md.
+TEST(DamagedLog, AnUnreadableLastCommitOnBothPartnersCostsOnlyThatCommit) {
+  SimCluster cluster({.layout = {.group_count = 1}});
+  SimDisk& intact_disk = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(intact_disk.write_range({0, kMiB}));
+  cluster.run_for(2s);
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(cluster.add_disk({.host = 1}).write_range({0, kUnitBytes}));
+  const std::array servers{&cluster.get_server(0), &cluster.get_server(1)};
+  for (ServerNode* server : servers) {
+    ASSERT_TRUE(
+        cluster.get_metadata().commit_now(server->get_role().create_final_transaction().value()));
+    server->crash();
+    // The operator has zeroed each page that the server has named.
+    const ByteRange commit = list_log_tail(server->device)[1];
+    DeviceImage image = server->device.get_durable_image();
+    for (const uint64_t offset :
+         {commit.offset, commit.end() - kStorageAlignment, store::kSyncMarkOffset}) {
+      ASSERT_EQ(image.erase(offset / kStorageAlignment), 1);
+    }
+    server->device.restore_image(image);
+  }
+  for (ServerNode* server : servers) {
+    server->start();
+    cluster.run_for(15s);
+  }
+  ASSERT_FALSE(servers[1]->is_serving());
+  EXPECT_FALSE(intact_disk.read_range({0, kUnitBytes}, 5s));
+  const ApiResult reply =
+      cluster.call_api("POST", "/v1/servers/server-1/abandon", {{"accept_data_loss", true}});
+  ASSERT_EQ(reply.status / 100, 2) << reply.body;
+  EXPECT_TRUE(intact_disk.read_range({0, kMiB}));
+  EXPECT_TRUE(cluster.wait_until_replicated());
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST(TransientMediaError, OnTheLastCopyLosesNothing) {

@@ -5,6 +5,7 @@
 
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/stored_data.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/status_client.h"
 #include "simulation/storm_cluster.h"
@@ -79,6 +80,26 @@ TEST_F(Merge, AnEvictedServerReturnsWhenItsPartnerFails) {
   cluster.get_server(0).crash();
   expect_service();
   EXPECT_THAT(get_group().merge().servers(), ElementsAre(1, 2));
+}
+
+TEST_F(Merge, ReplacesALastCopyWhoseReadHangs) {
+  miss_write();
+  restart_server(1);
+  SimDevice& device = cluster.get_server(0).device;
+  const uint64_t offset = list_stored_sectors(device).back().device_offset;
+  device.get_options().media_error_delay = 20s;
+  device.set_unreadable(offset);
+  expect_service();
+  device.set_unreadable(offset, false);
+}
+
+TEST_F(Merge, ReplacesALastCopyThatDropsRequests) {
+  miss_write();
+  restart_server(1);
+  cluster.get_server(0).frame_filter = [](const Identity& peer, const Frame& frame) {
+    return is_synchronization_scan(frame) ? kDropFrame : drop_io_request(peer, frame);
+  };
+  expect_unless_open_bug("FAIL-13", disk.read_range(kWholeDisk, 10s), testing::IsTrue());
 }
 
 TEST_F(Merge, AChainOfSubstitutesHoldsEveryWrite) {
@@ -203,6 +224,80 @@ TEST_F(Merge, ADisputeHoldsUpOnlyItsOwnSectorsUntilTheArbiterReturns) {
   restart_server(0);
   EXPECT_TRUE(disk.get_client().is_idle());
   expect_service();
+}
+
+TEST_F(Merge, TheArbiterTakesOverWhenTheBaseFailsWithTheDisputedWrite) {
+  hide_write(1);
+  cluster.crash_and_evict(0);
+  restart_server(1);
+  ASSERT_TRUE(has_arbiters(get_group()));
+  ASSERT_TRUE(disk.write_range(kSecondBlock));
+  EXPECT_THAT(cluster.call_api("GET", "/v1/status").body["problems"],
+              testing::Contains("servers that are down and that I/O waits for: server-0"));
+  cluster.crash_and_evict(1);
+  restart_server(0);
+  expect_service();
+}
+
+TEST_F(Merge, AServerIsTheBaseOfTwoMergesInARow) {
+  cluster.crash_and_evict(3);
+  miss_write();
+  restart_server(1);
+  cluster.crash_and_evict(0);
+  restart_server(0);
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(disk.write_range(kSecondBlock));
+  ASSERT_THAT(get_group().merge().servers(), ElementsAre(0, 2));
+  restart_server(1);
+  cluster.crash_and_evict(2);
+  expect_service();
+  EXPECT_TRUE(is_merge_base(get_group(), 0));
+}
+
+/// The merge of servers 1 and 2 disputes a write that only the substitute 2 has received.
+class MergeWithDisputeOnSubstitute : public Merge {
+ protected:
+  MergeWithDisputeOnSubstitute() {
+    miss_write();
+    // The base is a member before the next session, so it would take a copy of the write for
+    // listed.
+    restart_server(1);
+    for (const ServerId server : {0, 1}) {
+      SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
+        return message.is_write || message.peer.sync_reply().has_end();
+      });
+    }
+    cluster.start_write();
+    cluster.crash_owner();
+    cluster.crash_and_evict(2);
+    block_synchronizations(cluster);
+    cluster.move_disk();
+    EXPECT_TRUE(cluster.read_block());
+    cluster.crash_and_evict(0);
+    restart_server(2);
+    EXPECT_TRUE(has_arbiters(get_group()));
+  }
+};
+
+TEST_F(MergeWithDisputeOnSubstitute, TheWriteStaysHiddenWhenTheBaseFails) {
+  cluster.crash_and_evict(3);
+  cluster.crash_and_evict(1);
+  restart_server(0);
+  const Epoch epoch = cluster.get_map().epoch();
+  cluster.read_block();
+  EXPECT_LE(cluster.get_map().epoch(), epoch + 1);
+}
+
+TEST_F(MergeWithDisputeOnSubstitute, TheWriteStaysHiddenAfterTheBaseHasCopiedIt) {
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = nullptr;
+  }
+  cluster.get_network().reset_connections({});
+  cluster.run_for(10s);
+  cluster.crash_and_evict(3);
+  cluster.crash_and_evict(2);
+  restart_server(0);
+  cluster.read_block();
 }
 
 TEST_F(Merge, AnArbiterCannotRejoinWithAnEmptyDevice) {

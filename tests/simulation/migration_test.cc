@@ -64,7 +64,13 @@ TEST_P(Migration, AbortLeavesTheSourceRunning) {
   EXPECT_GE(measure_rate(cluster, disk, 6s), 0.95 * 500);
 }
 
-TEST_P(Migration, TwoActiveClientsTakeTurnsAndStayLinearizable) {
+TEST_P(Migration, ReaderAndWriterTakeTurnsAndStayLinearizable) {
+  const WorkloadOptions reads{.write_share = 0, .range = kGuestWorkload.range};
+  destination_workload.emplace(cluster.get_client_environment().process, *destination, reads);
+  cluster.run_for(8s);
+  disk.stop_workloads();
+  EXPECT_TRUE(cluster.wait_until([&] { return disk.get_client().is_idle(); }));
+  disk.start_workload(reads);
   start_destination();
   cluster.run_for(8s);
   EXPECT_TRUE(destination->execute_request(RequestType::kWrite, {0, kSectorBytes}, 1s));

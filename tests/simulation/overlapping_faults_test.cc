@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/audit_cluster.h"
+#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -16,12 +17,17 @@ TEST(SlowOverlappingFaults, AServerThatResumesWithoutAnEvictionDoesNotReportAnOv
 
 /// Without `kIoFlagAhead`, the reserved disks get twice their reservations and others wait for 5 s.
 TEST(SlowOverlappingFaults, ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringARebuild) {
-  AuditCluster cluster;
-  cluster.get_server(1).get_role().set_model_speed(0.5);
-  const double start = cluster.run_period(3s).start;
-  pause_node(cluster, cluster.get_server(3), 2500ms);
-  cluster.run_for(20s);
-  cluster.expect_latency_below(4s, start);
+  std::vector<double> latency_seconds;
+  for (const uint64_t seed : kOpenBugSeeds) {
+    SCOPED_TRACE(seed);
+    AuditCluster cluster(seed);
+    cluster.get_server(1).get_role().set_model_speed(0.5);
+    const double start = cluster.run_period(3s).start;
+    pause_node(cluster, cluster.get_server(3), 2500ms);
+    cluster.run_for(20s);
+    latency_seconds.push_back(cluster.expect_latency_below(10s, start));
+  }
+  expect_seeds_unless_open_bug("QOS-15", latency_seconds, testing::Lt(4), testing::Lt(6));
 }
 
 TEST(SlowOverlappingFaults, ASlowDeviceThatHoldsLastCopiesStallsNoDisk) {

@@ -50,6 +50,32 @@ TEST(PoolStatusTest, DeadHostWithoutDisksIsAProblem) {
   EXPECT_THAT(list_problems(cluster), ElementsAre("disconnected hosts: 1"));
 }
 
+TEST(PoolStatusTest, PoolIsUnavailableAlthoughNoServerRemainsToRecordTheFailures) {
+  SimCluster cluster;
+  cluster.add_disk({});
+  for (ServerNode* server : cluster.get_servers()) {
+    server->crash(CrashKind::kPowerLoss);
+  }
+  cluster.run_for(10s);
+  const Json status = get_status(cluster);
+  EXPECT_EQ(status["health"], "unavailable");
+  EXPECT_EQ(status["servers_up"], 0);
+  EXPECT_EQ(status["survives_server_loss"], false);
+}
+
+TEST(PoolStatusTest, ServersThatOnlyTheManagersCannotReachAreUp) {
+  SimCluster cluster;
+  cluster.add_disk({});
+  for (const ServerNode* server : cluster.get_servers()) {
+    for (const ManagerNode* manager : cluster.get_managers()) {
+      cluster.get_network().block_both_ways({server->get_name(), manager->get_name()});
+    }
+  }
+  cluster.run_for(10s);
+  EXPECT_EQ(get_status(cluster)["health"], "degraded");
+  EXPECT_EQ(get_status(cluster)["servers_up"], cluster.get_servers().size());
+}
+
 TEST(PoolStatusTest, RebuildCountsAsLoadAndRisk) {
   SimCluster cluster({.server_count = 5});
   ASSERT_TRUE(cluster.add_disk({.size_bytes = 256 * kMiB}).write_range({0, 256 * kMiB}));

@@ -1,6 +1,7 @@
 // Reservations hold, and the measured capacity is right, when the bottleneck moves.
 #include "sim/qos/case_run.h"
 #include "sim/qos/catalog.h"
+#include "simulation/open_bug.h"
 #include "simulation/qos_pool.h"
 
 namespace flowdisk::sim {
@@ -116,6 +117,14 @@ TEST_F(SlowPlannedCapacity, CountsBothFragmentsOfAWriteThatCrossesAStripeBoundar
   const ByteRange range{cluster.get_map().stripe_bytes() - kUnitBytes / 2, kUnitBytes};
   run_workload(disk, {.rate = 100, .write_share = 1, .range = range}, 8s);
   EXPECT_NEAR(get_capacity_iops(), kDeviceUnits / 4, 250);
+}
+
+TEST_F(SlowPlannedCapacity, FindsALinkAtFortyPercentOfTheDevice) {
+  set_link_rates(4000);
+  start_writers();
+  cluster.run_for(12s);
+  expect_unless_open_bug("QOS-6", get_capacity_iops(),
+                         testing::DoubleNear(4 * 4000, 0.15 * 4 * 4000));
 }
 
 TEST_F(SlowPlannedCapacity, KeepsANetworkLimitUntilItIsReset) {

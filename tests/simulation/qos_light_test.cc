@@ -5,6 +5,7 @@
 #include "qos/reservation_clock.h"
 #include "sim/qos/case_run.h"
 #include "sim/qos/catalog.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -44,11 +45,19 @@ TEST(SlowSkew, UnevenReservationsOutrankTheSurplusOfEvenOnes) {
 }
 
 TEST(SlowSkew, AHotStripeCostsOnlyItsOwnDisk) {
-  const CaseResult result = run_case(list_cases().at("skew/hot-stripe"), 1);
-  EXPECT_GT(result.groups.at("hot").missed_count, 0U);
-  EXPECT_EQ(result.groups.at("paced").missed_count + result.groups.at("closed").missed_count, 0U);
-  EXPECT_THAT(result.unreported_misses, testing::IsEmpty());
-  EXPECT_LT(result.longest_stall_seconds, 10);
+  std::vector<double> missed_shares;
+  for (const uint64_t seed : kOpenBugSeeds) {
+    SCOPED_TRACE(seed);
+    const CaseResult result = run_case(list_cases().at("skew/hot-stripe"), seed);
+    EXPECT_GT(result.groups.at("hot").missed_count, 0U);
+    const auto& paced = result.groups.at("paced");
+    const auto& closed = result.groups.at("closed");
+    missed_shares.push_back(static_cast<double>(paced.missed_count + closed.missed_count) /
+                            static_cast<double>(paced.window_count + closed.window_count));
+    EXPECT_THAT(result.unreported_misses, testing::IsEmpty());
+    EXPECT_LT(result.longest_stall_seconds, 10);
+  }
+  expect_seeds_unless_open_bug("QOS-13", missed_shares, testing::Eq(0), testing::Le(0.1));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 
 ClusterOptions make_cluster_options(const QosPoolOptions& options) {
   return {
-      .seed = 1 + static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
+      .seed = options.seed + static_cast<uint64_t>(GTEST_FLAG_GET(random_seed)),
       .server_count = options.server_count,
       .host_count = options.host_count,
       .coordinator_count = options.coordinator_count,
@@ -134,7 +134,6 @@ double QosPool::get_measured_capacity() {
 QosResult QosPool::measure_result(check::Period period) {
   QosResult result{.utilization = measure_utilization(period),
                    .longest_stall_seconds = get_longest_stall()};
-  double lowest_ratio = 1;
   for (SimDisk* disk : reserved_disks) {
     const check::DiskRecord& record = disk->get_record();
     const check::ReservationResult windows =
@@ -142,14 +141,14 @@ QosResult QosPool::measure_result(check::Period period) {
     result.window_count += windows.window_count;
     result.missed_count += windows.missed_count;
     result.reserved_p99 = std::max(result.reserved_p99, disk->measure_period(period).p99_latency);
-    lowest_ratio = std::min(lowest_ratio, windows.lowest_ratio);
+    result.lowest_ratio = std::min(result.lowest_ratio, windows.lowest_ratio);
   }
   fmt::print(
       "{}: {} of {} windows missed, lowest {:.4f}, utilization {:.4f}, reserved p99 {:.2f} ms, "
       "longest stall {:.2f} s\n",
       testing::UnitTest::GetInstance()->current_test_info()->name(), result.missed_count,
-      result.window_count, lowest_ratio, result.utilization, 1000 * to_seconds(result.reserved_p99),
-      result.longest_stall_seconds);
+      result.window_count, result.lowest_ratio, result.utilization,
+      1000 * to_seconds(result.reserved_p99), result.longest_stall_seconds);
   return result;
 }
 

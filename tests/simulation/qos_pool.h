@@ -23,6 +23,8 @@ struct QosPoolOptions {
   uint64_t device_bytes = 4 * kGiB;
   bool has_rebuild_reserve = true;
   NetworkOptions network;
+  /// `--gtest_random_seed` is added to it.
+  uint64_t seed = 1;
 };
 
 struct ReservedDisks {
@@ -39,6 +41,8 @@ struct ReservedDisks {
 struct QosResult {
   uint64_t window_count = 0;
   uint64_t missed_count = 0;
+  /// The lowest share of a window's reservation that was delivered.
+  double lowest_ratio = 1;
   double utilization = 0;
   /// The highest p99 of a reserved disk.
   Duration reserved_p99{};

@@ -188,12 +188,16 @@ TEST(RangeRequests, AWriteThatOvertakesAZeroIsNoHole) {
                ? 80ms
                : kDeliverFrame;
   };
-  disk.get_client().submit_request(RequestType::kZero, {0, kUnitBytes});
+  DiskClient& old_client = disk.get_client();
+  old_client.submit_request(RequestType::kZero, {0, kUnitBytes});
+  cluster.run_for(5ms);
+  // Only the write of another connection can overtake.
+  disk.connect_client("host-0", old_client.get_socket_path());
   ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
   // The session starts to track the group while the zero is still in flight.
   ASSERT_TRUE(disk.get_client().execute_request(RequestType::kZero, {kMiB, kMiB}));
-  ASSERT_FALSE(disk.get_client().is_idle());
-  measure_seconds_until_idle(cluster, disk);
+  ASSERT_FALSE(old_client.is_idle());
+  ASSERT_TRUE(cluster.wait_until([&] { return old_client.is_idle(); }));
   ASSERT_TRUE(disk.get_client().execute_request(RequestType::kZero, {0, kMiB}));
   ASSERT_TRUE(disk.read_range({0, kUnitBytes}));
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());

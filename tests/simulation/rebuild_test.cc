@@ -156,7 +156,10 @@ TEST(Rebuild, LeavesRoomForSequencedWritesInAFullPool) {
   ASSERT_FALSE(disk.write_range({0, disk.get_size()}));
   cluster.get_server(1).crash();
   ASSERT_TRUE(wait_for_eviction(cluster, 1));
-  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-1/drain").status, 200);
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-1/drain").status, 409);
+  ASSERT_EQ(
+      cluster.call_api("POST", "/v1/servers/server-1/drain", {{"allow_overcommit", true}}).status,
+      200);
   cluster.run_for(10s);
   for (const ServerId server : {0, 2}) {
     EXPECT_TRUE(cluster.get_server(server).get_role().get_store()->can_accept(ExtentKind::kData));

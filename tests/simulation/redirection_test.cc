@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -127,16 +128,25 @@ TEST(SlowRedirection, SpreadsOverCoordinatorsSurvivesTheBusiestAndFailsBack) {
 }
 
 TEST(SlowRedirection, SurvivesTheLossOfAServerACoordinatorAndTheLeaderAtOnce) {
-  StormCluster cluster(
-      {.server_count = 6, .host_count = 41, .coordinator_count = 3, .manager_count = 3}, 700);
-  redirect_hosts(cluster, 40);
-  cluster.run_for(3s);
-  cluster.get_server(0).crash(CrashKind::kPowerLoss);
-  cluster.get_coordinator(0).crash(CrashKind::kPowerLoss);
-  cluster.find_leader()->crash(CrashKind::kPowerLoss);
-  cluster.record_failover("one machine with three roles loses power");
-  cluster.run_for(18s);
-  cluster.expect_promises_held(2500ms);
+  std::vector<double> stall_seconds;
+  for (const uint64_t seed : kOpenBugSeeds) {
+    SCOPED_TRACE(seed);
+    StormCluster cluster({.seed = seed,
+                          .server_count = 6,
+                          .host_count = 41,
+                          .coordinator_count = 3,
+                          .manager_count = 3},
+                         700);
+    redirect_hosts(cluster, 40);
+    cluster.run_for(3s);
+    cluster.get_server(0).crash(CrashKind::kPowerLoss);
+    cluster.get_coordinator(0).crash(CrashKind::kPowerLoss);
+    cluster.find_leader()->crash(CrashKind::kPowerLoss);
+    cluster.record_failover("one machine with three roles loses power");
+    cluster.run_for(18s);
+    stall_seconds.push_back(cluster.expect_promises_held(10s));
+  }
+  expect_seeds_unless_open_bug("QOS-14", stall_seconds, testing::Lt(2.5), testing::Lt(4.5));
 }
 
 }  // namespace

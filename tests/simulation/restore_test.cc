@@ -73,7 +73,8 @@ TEST(MetadataRestore, RecoversLaterAttachmentsFromTheHostsWithoutDisturbingThem)
   run_restore(cluster, backup, pb::ClusterMap(cluster.get_map()));
   cluster.run_for(6s);
   EXPECT_EQ(list_disks(), expected_disks);
-  EXPECT_EQ(get_disk("recovered-" + reused_id)["host"], "host-1");
+  EXPECT_EQ(get_disk("reused")["id"], reused_id);
+  EXPECT_EQ(get_disk("reused")["host"], "host-1");
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
   EXPECT_EQ(cluster.call_api("GET", "/v1/status").body["problems"], Json::array());
 }

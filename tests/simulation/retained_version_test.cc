@@ -2,6 +2,7 @@
 // acknowledged version on a server.
 #include <gmock/gmock.h>
 
+#include "sim/cluster/last_commit.h"
 #include "sim/cluster/stored_data.h"
 #include "simulation/single_group_cluster.h"
 
@@ -31,10 +32,12 @@ class RetainedVersion : public testing::Test {
   }
 
   /// Cuts the power before the logs are sealed, and damages the last write on each of `servers`.
+  /// Only a commit of a release without the sync mark leaves a torn extent.
   void tear_last_write(std::initializer_list<ServerId> servers) {
     cluster.crash_owner();
     cluster.crash_all_servers();
     for (const ServerId server : servers) {
+      clear_sync_mark_flag(cluster.get_server(server).device);
       cluster.corrupt_last_write(server);
     }
   }
@@ -144,6 +147,7 @@ TEST_F(RetainedVersion, ExcludesAWriteThatAClientHasNotSeenWhileItsServerWasOut)
       [](const Message& message) { return message.peer.sync_reply().has_end(); }, 1s);
   cluster.disk.close_clients(cluster.get_host(1).config.socket_directory);
   cluster.corrupt_last_write(1);
+  clear_sync_mark_flag(cluster.get_server(0).device);
   cluster.corrupt_last_write(0);
   // Server 0 answers fetches, but cannot rejoin while it does not reach every server.
   cluster.get_network().block_both_ways({"server-0", "server-3"});
@@ -191,9 +195,9 @@ TEST_F(RetainedVersion, ReplacesATornWriteOnceItsPartnerIsAbandoned) {
   cluster.move_disk();
   cluster.run_for(5s);
   EXPECT_FALSE(cluster.read_block());
-  ASSERT_EQ(
-      cluster.call_api("POST", "/v1/servers/server-1/abandon", nlohmann::json::object()).status,
-      200);
+  const std::string path = "/v1/servers/server-1/abandon";
+  EXPECT_EQ(cluster.call_api("POST", path, nlohmann::json::object()).status, 409);
+  ASSERT_EQ(cluster.call_api("POST", path, {{"accept_data_loss", true}}).status, 200);
   EXPECT_TRUE(cluster.read_block());
 }
 
@@ -240,7 +244,7 @@ TEST_F(RetainedVersion, AnUnreadableLastCommitWaitsForTheLatePartner) {
   cluster.crash_owner();
   cluster.crash_all_servers();
   SimDevice& device = cluster.get_server(0).device;
-  device.set_unreadable(list_log_tail(device).front().offset);
+  set_commit_unreadable(device, list_log_tail(device).front().offset);
   start_servers({0, 2, 3});
   cluster.move_disk();
   cluster.run_for(30s);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/safety_rule.h"
+#include "sim/cluster/last_commit.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -94,8 +95,11 @@ void lose_fence_with_power(SingleGroupCluster& cluster) {
 }
 
 void read_from_isolated_replica(SingleGroupCluster& cluster) {
-  cluster.isolate_machines({"host-0", "server-1"});
   cluster.disk.start_workload({.rate = 100, .write_share = 0, .range = kBlock});
+  // An idle connection has no lease. With two paths, these reads use each connection to server 1.
+  cluster.get_network().block_both_ways({"host-0", "server-0"});
+  cluster.run_for(2s);
+  cluster.isolate_machines({"host-0", "server-1"});
   cluster.move_disk();
   cluster.write_block();
   cluster.run_for(1s);
@@ -109,6 +113,45 @@ void write_with_one_server(SingleGroupCluster& cluster) {
   cluster.write_block();
 }
 
+void read_from_isolated_last_server(SingleGroupCluster& cluster) {
+  for (const ServerId server : {3, 2, 1}) {
+    cluster.crash_and_evict(server);
+  }
+  cluster.isolate_machines({"host-0", "server-0"});
+  cluster.get_server(1).start();
+  cluster.get_server(2).start();
+  cluster.wait_until_up(0, false);
+  DiskClient& old_client = cluster.move_disk();
+  EXPECT_TRUE(cluster.write_block());
+  old_client.submit_request(kRead, kBlock);
+  cluster.run_for(1s);
+}
+
+void fence_with_last_server(SingleGroupCluster& cluster) {
+  cluster.crash_and_evict(3);
+  cluster.crash_and_evict(2);
+  cluster.leave_write_in_doubt(1);
+  cluster.crash_and_evict(1);
+  cluster.move_disk();
+  cluster.run_for(5s);
+  cluster.get_server(0).crash();
+  const auto partition = cluster.get_network().block_both_ways({"host-1"});
+  cluster.block_backfill(2);
+  for (const ServerId server : {2, 1}) {
+    cluster.get_server(server).start();
+    cluster.wait_until_up(server);
+  }
+  cluster.wait_until_up(0, false);
+  cluster.run_for(2s);
+  cluster.get_network().heal(partition);
+  cluster.read_block();
+  cluster.crash_and_evict(1);
+  cluster.get_server(2).frame_filter = nullptr;
+  cluster.get_server(0).start();
+  cluster.wait_until_up(0);
+  cluster.read_block();
+}
+
 void change_members_during_write(SingleGroupCluster& cluster) {
   cluster.block_backfill(2);
   cluster.start_partial_write(0);
@@ -116,8 +159,17 @@ void change_members_during_write(SingleGroupCluster& cluster) {
 }
 
 void read_unacknowledged_write_then_lose_it(SingleGroupCluster& cluster) {
+  // A write overtakes only the earlier reads of another connection.
+  DiskClient& reader = cluster.disk.connect_reader(cluster.disk.get_client().get_socket_path());
+  EXPECT_TRUE(reader.execute_request(kRead, kBlock));
+  SingleGroupCluster::delay_messages(
+      cluster.get_server(1),
+      [](const Message& message) { return message.sender == "host-0" && !message.is_write; }, 10ms);
+  for (int index = 0; index < 16; ++index) {
+    reader.submit_request(kRead, kBlock);
+  }
+  cluster.run_for(1ms);
   cluster.start_partial_write(1);
-  cluster.disk.start_workload({.write_share = 0, .range = kBlock});
   cluster.run_for(20ms);
   cluster.crash_owner();
   cluster.crash_and_evict(1);
@@ -129,7 +181,11 @@ void overtake_write_with_trim(SingleGroupCluster& cluster) {
   constexpr ByteRange kUnwrittenBlock{kUnitBytes, kUnitBytes};
   SingleGroupCluster::delay_messages(cluster.get_server(1), &Message::is_write, 100ms);
   cluster.start_write(kUnwrittenBlock);
-  cluster.disk.get_client().execute_request(kTrim, kUnwrittenBlock);
+  // The front end orders the requests of one connection.
+  DiskClient& old_client = cluster.disk.get_client();
+  old_client.close();
+  cluster.disk.connect_client("host-0", old_client.get_socket_path())
+      .execute_request(kTrim, kUnwrittenBlock);
 }
 
 void attach_without_member_that_holds_write(SingleGroupCluster& cluster) {
@@ -310,6 +366,7 @@ void damage_last_commit_and_start_partner_late(SingleGroupCluster& cluster) {
   ASSERT_TRUE(cluster.write_block());
   cluster.crash_owner();
   cluster.crash_all_servers();
+  clear_sync_mark_flag(cluster.get_server(0).device);
   cluster.corrupt_last_write(0);
   for (const ServerId server : {0, 2, 3}) {
     cluster.get_server(server).start();
@@ -352,6 +409,8 @@ constexpr Counterexample kCounterexamples[] = {
     {kVerifyAfterRestart, "VerifyAfterRestart", restart_with_old_image},
     {kDetectStaleStore, "DetectStaleStore", restart_empty_while_partner_is_down},
     {kKeepLastCopy, "KeepLastCopy", lose_source_during_rebuild},
+    {kLeaseFromEtcd, "LeaseFromEtcd", read_from_isolated_last_server},
+    {kActivateBeforeFence, "ActivateBeforeFence", fence_with_last_server},
     {kDisputeHiddenWrites, "DisputeHiddenWritesOnFormerMember",
      merge_former_member_with_write_in_doubt},
     {kDisputeHiddenWrites, "DisputeHiddenWritesOnSuccessor", merge_successor_with_write_in_doubt},

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/seeds/seed_run.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -19,8 +20,24 @@ class SlowSeeds : public testing::TestWithParam<uint64_t> {};
 TEST_P(SlowSeeds, Pass) { expect_seeds_pass(GetParam(), kSeedsPerTest); }
 
 INSTANTIATE_TEST_SUITE_P(, SlowSeeds, testing::Range<uint64_t>(100, 600, kSeedsPerTest));
+INSTANTIATE_TEST_SUITE_P(Migrations, SlowSeeds,
+                         testing::Range(kFirstMigrationSeed,
+                                        kFirstMigrationSeed + 3 * kSeedsPerTest, kSeedsPerTest));
 
 TEST(Seeds, Pass) { expect_seeds_pass(1, 20); }
+
+TEST(Seeds, PassWithMigrations) { expect_seeds_pass(kFirstMigrationSeed, 5); }
+
+/// Any change of a message gives these seeds another schedule, so a pass does not show a fix.
+void check_seed_with_stall(std::string_view bug_id, uint64_t seed) {
+  const auto violations = run_seed(seed).violations;
+  EXPECT_THAT(violations, testing::Each(testing::HasSubstr("stalled a disk")));
+  expect_unless_open_bug(bug_id, violations, testing::IsEmpty());
+}
+
+TEST(Seeds, PassWithAServerThatCannotConnect) { check_seed_with_stall("FAIL-15", 3001675); }
+
+TEST(Seeds, PassWithASecondMerge) { check_seed_with_stall("FAIL-16", 730338); }
 
 TEST(Seeds, ASeedReproducesItsRunAndAnotherSeedDoesNot) {
   std::vector<uint64_t> trace_hashes;

@@ -18,6 +18,7 @@ class EvictionTest : public testing::Test {
   /// By default, four servers of 2,000 units/s with 24 groups each.
   explicit EvictionTest(ClusterOptions options = {}) : cluster(std::move(options)) {
     cluster.on_map_change = [this](const pb::ClusterMap& previous) {
+      unavailable_count += summarize_groups(cluster.get_map()).unavailable_count;
       for (int server = 0; server < previous.servers_size(); ++server) {
         if (previous.servers(server).is_up() && !cluster.get_map().servers(server).is_up()) {
           evicted_servers.push_back(server);
@@ -88,6 +89,7 @@ class EvictionTest : public testing::Test {
 
   void expect_promises() {
     EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+    EXPECT_EQ(unavailable_count, 0);
     expect_intact_copies(cluster);
   }
 
@@ -95,6 +97,7 @@ class EvictionTest : public testing::Test {
   std::vector<ServerId> evicted_servers;
   /// Just before the latest eviction.
   uint32_t degraded_count = 0;
+  uint32_t unavailable_count = 0;
 };
 
 TEST_F(EvictionTest, ADeviceAtOnePercentLeavesAPoolWithoutReservations) {
@@ -185,6 +188,19 @@ TEST_P(StarvedProcess, IsEvictedUntilItRunsAgain) {
   throttle_process(7s, pause_time, run_time);
   EXPECT_FALSE(is_up());
   throttle_process(20s, pause_time, run_time);
+  expect_eviction("its CPU is too slow");
+  EXPECT_TRUE(wait_until_up(10s));
+  expect_promises();
+}
+
+TEST_F(EvictionTest, AProcessThatIsFrozenForTwoThirdsOfTheTimeIsEvicted) {
+  SimDisk& disk = cluster.add_disk({.size_bytes = 3 * kMiB, .reservation = 1000, .limit = 1200});
+  disk.start_workload({.queue_depth = 16, .write_share = 0.5});
+  cluster.run_for(2s);
+  cluster.record_failover("server-1 is throttled");
+  throttle_process(7s, 800ms, 400ms);
+  EXPECT_FALSE(is_up());
+  throttle_process(40s, 800ms, 400ms);
   expect_eviction("its CPU is too slow");
   EXPECT_TRUE(wait_until_up(10s));
   expect_promises();
@@ -288,6 +304,61 @@ TEST_F(EvictionTest, AnEvictedServerReturnsAtOnceWhenItsPartnerFails) {
   expect_intact_copies(cluster);
 }
 
+TEST_F(EvictionTest, KeepsEveryPromiseIfThePartnerFailsAsTheDeviceRecovers) {
+  start_writer(1600);
+  cluster.run_for(2s);
+  set_device_speed(0.2);
+  ASSERT_TRUE(wait_until_evicted(6s));
+  cluster.run_for(100ms);
+  cluster.get_server(0).crash();
+  set_device_speed(1);
+  cluster.run_for(15s);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  expect_intact_copies(cluster);
+}
+
+TEST_F(EvictionTest, KeepsEveryPromiseIfOneWriterExceedsADeviceAtAQuarter) {
+  cluster.add_disk().start_workload({.queue_depth = 32, .sizes = {{kSectorBytes}}});
+  start_writer(400);
+  set_device_speed(0.25);
+  cluster.run_for(10s);
+  start_writer(1200);
+  cluster.record_failover("the demand exceeds the slow server's capacity");
+  cluster.run_for(21s);
+  expect_promises();
+}
+
+/// A round trip is seldom near the shortest one.
+class JitteryNetwork : public EvictionTest {
+ protected:
+  JitteryNetwork() : EvictionTest({.network = {.latency = {20us, 3ms}}}) {}
+};
+
+TEST_F(JitteryNetwork, ARecoveredDeviceReturnsWithoutATrialDelay) {
+  start_writer(300);
+  cluster.run_for(120s);
+  set_device_speed(0.1);
+  ASSERT_TRUE(wait_until_evicted(10s));
+  cluster.run_for(3s);
+  set_device_speed(1);
+  EXPECT_TRUE(wait_until_up(8s));
+  expect_promises();
+}
+
+TEST_F(EvictionTest, ARestartGivesASlowDeviceOneTrialSlow) {
+  start_writer(1600);
+  cluster.run_for(2s);
+  set_device_speed(0.12);
+  ASSERT_TRUE(wait_until_evicted(6s));
+  cluster.get_server(kSlowServer).crash();
+  cluster.get_server(kSlowServer).start();
+  set_device_speed(0.12);
+  cluster.run_for(100s);
+  EXPECT_THAT(evicted_servers, ElementsAre(kSlowServer, kSlowServer));
+  set_device_speed(1);
+  EXPECT_TRUE(wait_until_up(15s));
+}
+
 class SixServers : public EvictionTest {
  protected:
   SixServers() : EvictionTest({.server_count = 6}) {}
@@ -318,6 +389,33 @@ TEST_F(SixServers, ASlowServerStaysUntilAnotherServersGroupsAreRebuilt) {
   EXPECT_TRUE(wait_until_evicted(600s));
   EXPECT_THAT(evicted_servers, ElementsAre(0, kSlowServer));
   EXPECT_EQ(degraded_count, 0);
+}
+
+/// The groups of the two failed servers are unavailable, so the departure ends in no eviction.
+TEST_F(SixServers, ADepartingServerIsReportedAndTakesItsGroupsBackOnceItHasRecovered) {
+  SimDisk& disk = cluster.add_disk({.size_bytes = 3 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  const auto home_servers = cluster.get_map().groups(3).home_servers();
+  ASSERT_THAT(home_servers, testing::Not(testing::Contains(kSlowServer)));
+  for (const ServerId server : home_servers) {
+    cluster.get_server(server).crash();
+  }
+  cluster.run_for(3s);
+  set_device_speed(0.1);
+  cluster.run_for(60s);
+  EXPECT_THAT(get_problem(), HasSubstr("is leaving its groups (its device is too slow"));
+  EXPECT_EQ(count_memberships(cluster.get_map(), kSlowServer), 0);
+  set_device_speed(1);
+  cluster.run_for(45s);
+  EXPECT_EQ(get_problem(), "null");
+  EXPECT_GT(count_memberships(cluster.get_map(), kSlowServer), 0);
+  EXPECT_THAT(evicted_servers, testing::Not(testing::Contains(kSlowServer)));
+  for (const ServerId server : home_servers) {
+    cluster.get_server(server).start();
+  }
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  expect_intact_copies(cluster);
 }
 
 TEST_F(EvictionTest, KeepsEveryServerIfMostAreSlow) {

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -51,9 +52,9 @@ INSTANTIATE_TEST_SUITE_P(StormAlignment, SlowSpace, testing::Values(kSectorBytes
 constexpr DeviceModelConfig kSlowDevice{.units_per_second = 200};
 constexpr uint64_t kSmallDeviceBytes = 64 * kMiB;
 
-/// Gives server 0 a blank device, and waits until the pool has settled.
-void replace_device(SimCluster& cluster, uint64_t device_bytes) {
-  ServerNode& server = cluster.get_server(0);
+/// Gives a server a blank device, and waits until the pool has settled.
+void replace_device(SimCluster& cluster, uint64_t device_bytes, size_t server_index = 0) {
+  ServerNode& server = cluster.get_server(server_index);
   server.crash();
   server.device.wipe();
   server.device.set_size(device_bytes);
@@ -114,6 +115,11 @@ ByteRange fill_disk(SimDisk& disk) {
   return range;
 }
 
+uint64_t count_errors(SimDisk& disk) {
+  return std::ranges::count(disk.get_record().requests, check::Outcome::kError,
+                            &check::Request::outcome);
+}
+
 nlohmann::json get_status(SimCluster& cluster) {
   cluster.run_for(1s);
   return cluster.call_api("GET", "/v1/status").body;
@@ -158,6 +164,19 @@ TEST_P(FullPool, IsOverwrittenAndRebuiltAfterTheLossOfAMachine) {
 
 INSTANTIATE_TEST_SUITE_P(, FullPool,
                          testing::Values(std::pair(3, 1), std::pair(4, 2), std::pair(6, 2)));
+
+TEST(Space, AGuestWhoseWritesWaitForSpaceIsReported) {
+  SimCluster cluster({.server_count = 2, .device_bytes = 32 * kMiB});
+  SimDisk& guest = cluster.add_disk({.name = "vm", .reservation = 100});
+  guest.use_vhost_user();
+  fill_disk(cluster.add_disk({.size_bytes = kGiB}));
+  guest.start_workload({.write_share = 1, .sizes = {{kMiB}}});
+  cluster.run_for(15s);
+  const nlohmann::json diagnosis = cluster.call_api("GET", "/v1/disks/vm/diagnosis").body;
+  EXPECT_EQ(diagnosis["bottleneck"], "pool_full");
+  EXPECT_EQ(diagnosis["flow"]["status"], "unmet");
+  EXPECT_GT(diagnosis["flow"]["wait_seconds"], 10);
+}
 
 TEST(Space, AFailoverDoesNotLowerTheFreeSpace) {
   SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
@@ -207,6 +226,25 @@ TEST(Space, OverwritesSucceedAfterNewDataHasUsedTheWholeReserve) {
   EXPECT_TRUE(disk.write_range(kRange));
 }
 
+TEST(SlowSmallOverwrites, DoNotUseUpTheReserveOfAFullPool) {
+  SimCluster cluster(omit_rebuild_reserve({.server_count = 2, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const ByteRange range = fill_disk(disk);
+  disk.start_workload({.queue_depth = 64,
+                       .write_share = 1,
+                       .sizes = {{kSectorBytes}},
+                       .range = range,
+                       .alignment = kSectorBytes});
+  const bool has_completed =
+      cluster.wait_until(
+          [&] { return disk.get_record().requests.size() > range.length / kSectorBytes; }, 120s) &&
+      cluster.stop_workloads(1s);
+  // The one error has ended `fill_disk`.
+  EXPECT_EQ(count_errors(disk), 1);
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+  expect_unless_open_bug("SPACE-8", has_completed, testing::IsTrue());
+}
+
 /// The parameter keeps server-0 out for a minute or more, and then ends its fault.
 class FullSubstitute : public testing::TestWithParam<void (*)(SimCluster&)> {};
 
@@ -244,6 +282,25 @@ TEST_P(FullSubstitute, EndsTheRejoinDelayOfTheHomeServer) {
   expect_intact_copies(cluster);
 }
 
+TEST(Space, ARestartedHostReadsTheRangeOfAWriteThatWaitedForAFullSubstitute) {
+  SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const ByteRange filled_range = fill_disk(disk);
+  cluster.get_server(0).crash();
+  cluster.run_for(10s);
+  ByteRange range{0, 64 * kKiB};
+  while (disk.write_range(range)) {
+    range.offset += range.length;
+    ASSERT_LE(range.end(), filled_range.end());
+  }
+  disk.get_client().close();
+  cluster.get_host(0).restart();
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.attach_disk(disk, 0));
+  EXPECT_TRUE(disk.read_range(range, 10s));
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
 TEST(Space, TrimsOfEmptyRangesTakeNoSpaceOnAFullSubstitute) {
   SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
@@ -261,6 +318,214 @@ TEST(Space, TrimsOfEmptyRangesTakeNoSpaceOnAFullSubstitute) {
   EXPECT_TRUE(cluster.stop_workloads(10s));
   EXPECT_EQ(store.get_space_usage().used_bytes, used_bytes);
 }
+
+/// Returns a disk whose data takes `share` of the pool's capacity.
+SimDisk& add_filled_disk(SimCluster& cluster, double share) {
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const uint64_t byte_count = share * get_pool_capacity_bytes(cluster);
+  EXPECT_TRUE(disk.write_range({0, byte_count / (64 * kKiB) * (64 * kKiB)}));
+  cluster.run_for(1s);
+  return disk;
+}
+
+void start_new_writes(SimDisk& disk) {
+  disk.start_workload({.rate = 10, .write_share = 1, .range = {kGiB / 2, kGiB / 2}});
+}
+
+TEST(Space, ALargerDeviceDoesNotMakeThePoolFull) {
+  SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
+  SimDisk& disk = add_filled_disk(cluster, 0.5);
+  start_new_writes(disk);
+  replace_device(cluster, 128 * kMiB);
+  EXPECT_TRUE(cluster.stop_workloads(10s));
+  EXPECT_EQ(count_errors(disk), 0);
+  EXPECT_EQ(get_status(cluster)["health"], "ok");
+}
+
+TEST(Space, ASmallerAddedServerDoesNotMakeThePoolFull) {
+  SimCluster cluster({.device_bytes = 64 * kMiB});
+  SimDisk& disk = add_filled_disk(cluster, 0.6);
+  start_new_writes(disk);
+  ServerNode& server = cluster.add_server();
+  server.crash();
+  server.device.wipe();
+  server.device.set_size(32 * kMiB);
+  server.start();
+  cluster.run_for(20s);
+  EXPECT_TRUE(cluster.stop_workloads(10s));
+  EXPECT_EQ(count_errors(disk), 0);
+  EXPECT_GT(count_memberships(cluster.get_map(), 4), 0);
+  expect_intact_copies(cluster);
+}
+
+TEST(Space, ARestartWithoutALargeServerKeepsTheDataLimit) {
+  SimCluster cluster({.device_bytes = 32 * kMiB});
+  replace_device(cluster, 64 * kMiB);
+  replace_device(cluster, 64 * kMiB, 1);
+  cluster.get_server(0).crash();
+  cluster.run_for(10s);
+  const double expected_bytes = get_status(cluster)["free_bytes"];
+  for (const size_t server : {1, 2, 3}) {
+    cluster.get_server(server).restart();
+    cluster.run_for(10s);
+  }
+  EXPECT_NEAR(get_status(cluster)["free_bytes"].get<double>(), expected_bytes, 64 * kKiB);
+}
+
+TEST(Space, AReturningServerGetsNoFurtherGroups) {
+  SimCluster cluster({.server_count = 3, .device_bytes = 32 * kMiB});
+  add_filled_disk(cluster, 0.58);
+  for (const bool is_blank : {false, true}) {
+    const auto count_homes = [&] {
+      return std::ranges::count_if(cluster.get_map().groups(),
+                                   [](const pb::Group& group) { return is_home_server(group, 0); });
+    };
+    const auto home_count = count_homes();
+    cluster.get_server(0).crash();
+    cluster.run_for(10s);
+    if (is_blank) {
+      cluster.get_server(0).device.wipe();
+    }
+    cluster.get_server(0).start();
+    EXPECT_FALSE(cluster.wait_until([&] { return count_homes() > home_count + 1; }, 15s))
+        << is_blank;
+  }
+}
+
+TEST(Space, AServerCannotStopUnlessTheOthersHaveRoomForItsGroups) {
+  SimCluster cluster({.device_bytes = 32 * kMiB});
+  add_filled_disk(cluster, 0.6);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-2").body["can_stop"], true);
+  cluster.get_server(3).crash();
+  expect_intact_copies(cluster);
+  ASSERT_EQ(get_status(cluster)["degraded_groups"], 0);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-2").body["can_stop"], false);
+}
+
+void expect_lack_of_space(const ApiResult& result) {
+  EXPECT_EQ(result.status, 409);
+  EXPECT_THAT(result.body.dump(), testing::HasSubstr("the remaining servers hold only"));
+}
+
+TEST(Space, NoDrainOrRemovalMakesThePoolNearlyFull) {
+  SimCluster cluster({.device_bytes = 32 * kMiB});
+  add_filled_disk(cluster, 0.5);
+  expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-3/drain"));
+  cluster.get_server(3).crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(3).is_up(); }));
+  expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-3/drain"));
+  expect_intact_copies(cluster);
+  expect_lack_of_space(cluster.call_api("DELETE", "/v1/servers/server-3"));
+  EXPECT_EQ(
+      cluster.call_api("POST", "/v1/servers/server-3/drain", {{"allow_overcommit", true}}).status,
+      200);
+  EXPECT_LT(cluster.call_api("DELETE", "/v1/servers/server-3").status, 300);
+}
+
+TEST(Space, NoUpdateAdditionOrAbandonmentMakesThePoolNearlyFull) {
+  SimCluster cluster({.device_bytes = 32 * kMiB});
+  add_filled_disk(cluster, 0.5);
+  const auto set_domain = [&](int server, bool allows_overcommit) {
+    const std::string target = fmt::format("/v1/servers/server-{}", server);
+    return cluster.call_api("PUT", target,
+                            {{"addresses", cluster.call_api("GET", target).body["addresses"]},
+                             {"failure_domain", "rack-a"},
+                             {"allow_overcommit", allows_overcommit}});
+  };
+  ASSERT_EQ(set_domain(0, false).status, 200);
+  expect_lack_of_space(set_domain(1, false));
+
+  cluster.get_server(3).crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(3).is_up(); }));
+  expect_intact_copies(cluster);
+  expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-3/abandon"));
+
+  for (const int server : {1, 2, 3}) {
+    ASSERT_EQ(set_domain(server, true).status, 200);
+  }
+  expect_lack_of_space(cluster.call_api(
+      "POST", "/v1/servers",
+      {{"name", "server-4"}, {"addresses", {"server-4:7400"}}, {"failure_domain", "rack-b"}}));
+}
+
+TEST(Space, ADrainNeedsRoomOnEachOfTwoMachines) {
+  SimCluster cluster(omit_rebuild_reserve({.servers_per_machine = 2, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = add_filled_disk(cluster, 0.6);
+  expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-0/drain"));
+
+  const nlohmann::json overcommit = {{"allow_overcommit", true}};
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-0/drain", overcommit).status, 200);
+  cluster.run_for(20s);
+  const ByteRange range{0, get_pool_capacity_bytes(cluster) * 59 / 100 / kMiB * kMiB};
+  EXPECT_TRUE(disk.write_range(range));
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim, {0, 16 * kMiB}));
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-0/drain").status, 200);
+  EXPECT_TRUE(cluster.wait_until([&] { return count_memberships(cluster.get_map(), 0) == 0; }));
+}
+
+TEST(Space, AFailedServerIsDrainedOnlyOnceItCanBeRemoved) {
+  SimCluster cluster({.device_bytes = 32 * kMiB, .server = {.device_model = kSlowDevice}});
+  add_filled_disk(cluster, 0.2);
+  cluster.get_server(3).crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(3).is_up(); }));
+  EXPECT_EQ(cluster.call_api("POST", "/v1/servers/server-3/drain").body["mode"], "draining");
+  expect_intact_copies(cluster);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-3").body["mode"], "drained");
+  EXPECT_LT(cluster.call_api("DELETE", "/v1/servers/server-3").status, 300);
+}
+
+constexpr uint64_t kIndexMemoryBytes = 256 * kKiB;
+
+ClusterOptions limit_index_memory() {
+  return {.server_count = 3, .layout = {.group_count = 6}, .server = {.get_store_limits = [] {
+                                                             return StoreLimits{
+                                                                 .memory_bytes = kIndexMemoryBytes};
+                                                           }}};
+}
+
+uint64_t get_index_bytes(SimCluster& cluster, size_t server) {
+  return cluster.get_server(server).get_role().get_store()->get_space_usage().index_bytes;
+}
+
+TEST(SlowIndexMemory, TheIndexKeepsMemoryForARebuild) {
+  SimCluster cluster(limit_index_memory());
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  uint64_t offset = 0;
+  while (disk.write_range({offset, kSectorBytes})) {
+    offset += 2 * kSectorBytes;
+    ASSERT_LT(get_index_bytes(cluster, 1), kIndexMemoryBytes / 2);
+  }
+  EXPECT_THAT(get_status(cluster)["problems"].dump(),
+              testing::HasSubstr("its memory is the limit"));
+  cluster.get_server(0).crash();
+  expect_intact_copies(cluster);
+  EXPECT_TRUE(disk.write_range({0, kSectorBytes}));
+  EXPECT_LT(get_index_bytes(cluster, 1), kIndexMemoryBytes);
+}
+
+/// The parameter is the share of trims among the requests that split extents.
+class SlowFullIndex : public testing::TestWithParam<double> {};
+
+TEST_P(SlowFullIndex, StopsGrowingWhileWholeExtentsAreStillOverwrittenAndTrimmed) {
+  SimCluster cluster(limit_index_memory());
+  SimDisk& other = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(other.write_range({0, kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = 32 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  disk.start_workload({.write_share = 1 - GetParam(),
+                       .trim_share = GetParam(),
+                       .sizes = {{kSectorBytes}},
+                       .alignment = kSectorBytes});
+  EXPECT_FALSE(
+      cluster.wait_until([&] { return get_index_bytes(cluster, 0) > kIndexMemoryBytes; }, 5s));
+  EXPECT_GT(get_index_bytes(cluster, 0), kIndexMemoryBytes / 2);
+  EXPECT_TRUE(other.write_range({0, kMiB}));
+  EXPECT_TRUE(other.get_client().execute_request(check::RequestType::kTrim, {0, kMiB}));
+  expect_unless_open_bug("SPACE-8", cluster.stop_workloads(1s), testing::IsTrue());
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowFullIndex, testing::Values(0.0, 1.0));
 
 }  // namespace
 }  // namespace flowdisk::sim

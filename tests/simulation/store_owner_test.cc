@@ -72,7 +72,7 @@ INSTANTIATE_TEST_SUITE_P(WithEtcd, StoreOwner, testing::Bool());
 TEST_F(StoreOwner, ADamagedStoreOfAnotherServerIsReportedAsSuch) {
   ServerNode& server = cluster.get_server(0);
   server.device.restore_image(images[1]);
-  server.device.set_unreadable(find_first_commit(server.device));
+  set_commit_unreadable(server.device, find_first_commit(server.device));
   server.start();
   cluster.run_for(5s);
   EXPECT_THAT(server.get_fatal_errors(),

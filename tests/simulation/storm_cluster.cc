@@ -54,7 +54,7 @@ StormCluster::StormCluster(ClusterOptions options, double server_units_per_secon
   run_for(2s);
 }
 
-void StormCluster::expect_promises_held(Duration max_stall) {
+double StormCluster::expect_promises_held(Duration max_stall) {
   EXPECT_THAT(finish_and_list_violations(), testing::IsEmpty());
   double stall_seconds = 0;
   for (const auto& disk : get_disks()) {
@@ -66,6 +66,7 @@ void StormCluster::expect_promises_held(Duration max_stall) {
   fmt::print("longest stall: {:.3f} s; with the draining of queues: {:.3f} s\n", stall_seconds,
              get_longest_stall());
   expect_intact_copies(*this);
+  return stall_seconds;
 }
 
 void expect_intact_copies(SimCluster& cluster) {

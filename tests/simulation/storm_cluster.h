@@ -11,8 +11,9 @@ class StormCluster : public SimCluster {
   /// Returns after two seconds of load.
   explicit StormCluster(ClusterOptions options = {}, double server_units_per_second = 1000);
 
-  /// Ends the workloads, reads every copy of every disk, and expects P1 to P5.
-  void expect_promises_held(Duration max_stall);
+  /// Ends the workloads, reads every copy of every disk, and expects P1 to P5. Returns the longest
+  /// stall, in seconds.
+  double expect_promises_held(Duration max_stall);
 };
 
 /// Waits for two complete members in each group, reads both copies of each disk, and expects P1 and

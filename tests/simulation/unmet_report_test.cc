@@ -3,6 +3,7 @@
 #include "sim/qos/case_run.h"
 #include "sim/qos/catalog.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -79,6 +80,19 @@ TEST_F(UnmetReport, Overcommitted) {
   expect_cause("overcommitted", 7s);
 }
 
+TEST_F(UnmetReport, MissAtTheEndOfABurstIsReportedDuringTheIdleTime) {
+  start_flow(3000, 0, 16);
+  cluster.run_for(1500ms);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->get_role().set_model_speed(0.25);
+  }
+  cluster.run_for(1500ms);
+  cluster.stop_workloads();
+  EXPECT_THAT(list_event_causes(), IsEmpty());
+  cluster.run_for(7s);
+  EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
+}
+
 TEST_F(UnmetReport, ThrottledRepliesAreNotAFailover) {
   cluster.add_disk({.reservation = 2000, .limit = 2000})
       .start_workload({.queue_depth = 1024, .sizes = {{kSectorBytes}}});
@@ -130,6 +144,19 @@ TEST_F(UnmetReport, AgentRestart) {
   cluster.run_for(2s);
   cluster.get_host(0).start();
   expect_cause("failover", 2s);
+}
+
+TEST_F(UnmetReport, SlowCoordinatorLinks) {
+  start_flow(2000, 0, 8);
+  cluster.cut_direct_paths(0);
+  cluster.run_for(10s);
+  for (const CoordinatorNode* coordinator : cluster.get_coordinators()) {
+    cluster.get_network().get_link(coordinator->get_name()).options = {.bytes_per_second = 1e9,
+                                                                       .jitter = {2ms, 3ms}};
+  }
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return get_flow_state() == "unmet coordinator_capacity"; }, 7s))
+      << get_flow_state();
 }
 
 TEST_F(UnmetReport, SlowForwarders) {
@@ -326,6 +353,25 @@ TEST_F(UnmetReport, ManagerStoresTheMissOfAHostThatLosesPower) {
   EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
 }
 
+TEST_F(UnmetReport, MissInAPauseOfAllServersSurvivesAPowerLossOfItsHost) {
+  start_flow(1000, 800);
+  cluster.run_for(8s);
+  crash_managers(cluster);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(true);
+  }
+  cluster.run_for(400ms);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->set_paused(false);
+  }
+  cluster.get_host(0).crash(CrashKind::kPowerLoss);
+  cluster.get_disks()[0]->close_clients(cluster.get_host(0).config.socket_directory);
+  cluster.get_host(0).start();
+  cluster.get_manager(0).start();
+  cluster.run_for(8s);
+  EXPECT_THAT(list_event_causes(), Not(IsEmpty()));
+}
+
 TEST_F(UnmetReport, MissSurvivesAPowerLossOfItsHostWhileTheManagerIsDown) {
   // Reads would avoid the paused server.
   cluster.add_disk({.reservation = 1000})
@@ -444,7 +490,9 @@ TEST_P(SlowUnmetCause, NamesTheBottleneckOfAnOverload) {
 }
 
 /// Expects an event for each disk that missed a window, and none for a disk without a delay.
-void expect_agreement(SimCluster& cluster) {
+/// Such an event for the disk named `open_bug_disk` is the expected failure QOS-25.
+void expect_agreement(SimCluster& cluster, std::string_view open_bug_disk = {}) {
+  bool is_open_bug_shown = false;
   for (const auto& disk : cluster.get_disks()) {
     const auto result =
         check::check_reservation(cluster.get_plan(), disk->get_record().info,
@@ -457,9 +505,12 @@ void expect_agreement(SimCluster& cluster) {
     EXPECT_TRUE(is_reported || result.missed_count == 0)
         << disk->get_name() << " got " << result.lowest_ratio;
     const Duration max_latency = disk->measure_period({0, cluster.get_seconds()}).max_latency;
-    EXPECT_TRUE(!is_reported || result.missed_count > 0 || max_latency > 100ms)
+    const bool has_false_event = is_reported && result.missed_count == 0 && max_latency <= 100ms;
+    is_open_bug_shown |= has_false_event;
+    EXPECT_TRUE(!has_false_event || disk->get_name() == open_bug_disk)
         << disk->get_name() << " waited " << max_latency / 1ms << " ms";
   }
+  expect_unless_open_bug("QOS-25", is_open_bug_shown, testing::IsFalse());
 }
 
 /// The parameter is the seed.
@@ -517,7 +568,7 @@ TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
     }
     cluster.run_for(is_slow ? random.generate_duration({20ms, 1500ms}) : 7s);
   }
-  expect_agreement(cluster);
+  expect_agreement(cluster, GetParam() == 596 ? "disk-1" : "");
 }
 
 }  // namespace

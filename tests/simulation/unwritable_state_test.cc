@@ -1,5 +1,6 @@
 // A host agent whose state file cannot be written keeps its disks and its promises.
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -88,6 +89,25 @@ TEST_P(UnwritableState, LargeRequestsOfALimitedDiskKeepCompleting) {
   EXPECT_GE(measure_rate(cluster, disk, 10s), 0.85 * 200);
 }
 
+TEST_P(UnwritableState, ALargeRequestCompletesAfterTheWaitOfARestart) {
+  // The waits end at different times within a step of the countdown.
+  for (uint64_t length = 2 * kMiB; length < 2368 * kKiB; length += 32 * kKiB) {
+    ASSERT_TRUE(cluster.add_disk({.limit = 100})
+                    .get_client()
+                    .execute_request(RequestType::kWrite, {0, length}));
+  }
+  fail_writes();
+  host.restart();
+  cluster.record_failover("host-0 restarts");
+  for (const auto& disk : cluster.get_disks()) {
+    disk->get_client().submit_request(RequestType::kWrite, {0, 64 * kKiB});
+  }
+  cluster.run_for(10s);
+  for (const auto& disk : cluster.get_disks()) {
+    EXPECT_TRUE(disk->get_client().is_idle());
+  }
+}
+
 TEST_P(UnwritableState, SourceOfAMigrationRestartsWithItsOldOwnership) {
   SimDisk& disk = cluster.add_disk({.name = "vm", .limit = 500});
   DiskClient destination(cluster.get_client_environment(), disk.get_history(),
@@ -106,6 +126,39 @@ TEST_P(UnwritableState, SourceOfAMigrationRestartsWithItsOldOwnership) {
     cluster.run_for(7s);
   }
   EXPECT_TRUE(destination.execute_request(RequestType::kRead, {0, kMiB}, 5s));
+  // The read may overtake a write that waits for an overlapping one.
+  EXPECT_TRUE(cluster.wait_until([&] { return destination.is_idle(); }, 1s));
+}
+
+// The second process finds a session counter on the servers that its state file lacks.
+TEST_P(UnwritableState, LimitedDiskServesAfterTwoRestartsWithoutAManager) {
+  SimDisk& disk = cluster.add_disk({.limit = 400});
+  disk.start_workload({.rate = 50, .write_share = 0.5});
+  cluster.run_for(2s);
+  fail_writes();
+  crash_managers(cluster);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    host.restart();
+    cluster.record_failover("host-0 restarts");
+    cluster.run_for(12s);
+  }
+  EXPECT_GE(measure_rate(cluster, disk, 2s), 49);
+}
+
+TEST(UnsavedLimit, HoldsAfterARestartWithoutAManager) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.name = "vm", .limit = 1000});
+  cluster.run_for(2s);
+  HostNode& host = cluster.get_host(0);
+  host.state_file.is_unwritable = true;
+  host.state_file.failed_save_effect_probability = 0;
+  ASSERT_EQ(cluster.call_api("PUT", "/v1/disks/vm/policy", {{"limit", 200}}).status, 200);
+  cluster.run_for(5s);
+  crash_managers(cluster);
+  host.restart();
+  disk.start_workload(kSectorFlood);
+  cluster.run_for(10s);
+  expect_unless_open_bug("AGENT-4", measure_rate(cluster, disk, 5s), testing::Le(200));
 }
 
 TEST(SparseDeviceFile, StatusListsTheWarningOfAServerThatServes) {

@@ -1,4 +1,6 @@
 // The promises, for a VM on vhost-user-blk. It sees one request across a restart of the agent.
+#include <filesystem>
+
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
@@ -129,6 +131,40 @@ TEST(VhostUser, FencedGuestDoesNotReachALaterAttachment) {
     ASSERT_TRUE(disk.read_range({0, kMiB}));
   }
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST(VhostUser, LimitedGuestDoesNotWaitForTheQueueOfABackup) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.limit = 100});
+  DiskClient& backup = disk.get_client();
+  DiskClient guest(cluster.get_client_environment(), disk.get_history(),
+                   std::filesystem::path(backup.get_socket_path())
+                       .replace_extension(DiskClient::kVhostUserExtension),
+                   0);
+  disk.start_workload({.queue_depth = 64, .write_share = 0, .sizes = {{256 * kKiB}}});
+  cluster.run_for(6s);
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_TRUE(guest.execute_request(check::RequestType::kWrite, {0, kUnitBytes}, 2s));
+  }
+}
+
+TEST(VhostUser, BackupWithOneReadInFlightSharesTheLimitByUnits) {
+  for (const uint64_t read_bytes : {256 * kKiB, kMiB}) {
+    SimCluster cluster;
+    SimDisk& disk = cluster.add_disk({.limit = 200});
+    DiskClient backup(cluster.get_client_environment(), disk.get_history(),
+                      disk.get_client().get_socket_path(), 0);
+    disk.use_vhost_user();
+    disk.start_workload({.queue_depth = 16, .write_share = 0, .sizes = {{4 * kKiB}}});
+    cluster.run_for(6s);
+    const double start_seconds = cluster.get_seconds();
+    constexpr uint64_t kBackupBytes = 16 * kMiB;
+    for (uint64_t offset = 0; offset < kBackupBytes; offset += read_bytes) {
+      ASSERT_TRUE(backup.execute_request(check::RequestType::kRead, {offset, read_bytes}, 5s));
+    }
+    const double seconds = cluster.get_seconds() - start_seconds;
+    EXPECT_NEAR(static_cast<double>(count_units(kBackupBytes)) / seconds, 100, 20);
+  }
 }
 
 }  // namespace

@@ -68,7 +68,8 @@ std::string describe_request(const Request* request) {
 bool must_precede(const Request& in_doubt_write, const Request& other) {
   return other.outcome == Outcome::kSuccess &&
          (other.owner > in_doubt_write.owner ||
-          (other.is_mutation() && other.connection > in_doubt_write.connection));
+          (other.owner == in_doubt_write.owner && other.is_mutation() &&
+           other.connection > in_doubt_write.connection));
 }
 
 /// Checks the accesses to one sector. An instance is reused to keep its allocations.
@@ -262,20 +263,45 @@ class RegisterChecker {
   std::vector<SortedCluster> sorted_;
 };
 
-std::vector<Access> collect_accesses(const DiskRecord& disk) {
+/// By the value of the first attempt.
+using ResentRequests = std::map<SectorValue, Request>;
+
+/// A resent request takes effect once, between its first issue and its last attempt's reply.
+ResentRequests merge_attempts(const DiskRecord& disk) {
+  ResentRequests merged;
+  for (const Request& request : disk.requests) {
+    if (request.original_value != 0 && request.issued != kNever) {
+      Request& operation = merged[request.original_value] = request;
+      operation.issued = disk.requests.at(request.original_value - 1).issued;
+    }
+  }
+  return merged;
+}
+
+std::vector<Access> collect_accesses(const DiskRecord& disk, const ResentRequests& resent) {
+  const auto find_operation = [&](uint32_t index) {
+    const auto entry = resent.find(disk.requests.at(index).get_original_value(index));
+    return entry != resent.end() ? &entry->second : &disk.requests[index];
+  };
   std::vector<Access> accesses;
   SectorValue value = 0;
   for (const Request& request : disk.requests) {
     ++value;
-    if (request.is_mutation() && request.issued != kNever && request.length > 0) {
+    if (request.is_mutation() && request.issued != kNever && request.length > 0 &&
+        request.original_value == 0) {
       accesses.push_back({request.offset / kSectorBytes,
-                          (request.offset + request.length) / kSectorBytes, &request, value});
+                          (request.offset + request.length) / kSectorBytes,
+                          find_operation(value - 1), value});
     }
   }
   for (const Observation& observation : disk.observations) {
+    const uint32_t write_index = observation.value - 1;
     accesses.push_back({observation.first_sector,
                         observation.first_sector + observation.sector_count,
-                        &disk.requests.at(observation.request_index), observation.value});
+                        find_operation(observation.request_index),
+                        write_index < disk.requests.size()
+                            ? disk.requests[write_index].get_original_value(write_index)
+                            : observation.value});
   }
   std::ranges::sort(accesses, {}, [](const Access& access) {
     return std::pair(access.first_sector, access.value);
@@ -291,7 +317,8 @@ void add_example(ConsistencyResult& result, std::string description) {
 
 /// Sweeps over the disk and checks once each range whose sectors share all their accesses.
 void check_sectors(const DiskRecord& disk, ConsistencyResult& result) {
-  const std::vector<Access> accesses = collect_accesses(disk);
+  const ResentRequests resent = merge_attempts(disk);
+  const std::vector<Access> accesses = collect_accesses(disk, resent);
   RegisterChecker checker;
   std::vector<Access> mutations;
   std::vector<Access> reads;

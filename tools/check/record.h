@@ -61,7 +61,13 @@ struct Request {
   uint8_t error_number = 0;
   /// Left to an owner that was replaced. It may fail or wait, and is not demand.
   bool is_deposed = false;
+  /// For a resend, the index + 1 of the first attempt. Otherwise 0. All attempts are one operation.
+  SectorValue original_value = 0;
 
+  /// `index` is that of this request.
+  SectorValue get_original_value(uint32_t index) const {
+    return original_value != 0 ? original_value : index + 1;
+  }
   bool is_mutation() const { return type != RequestType::kRead && type != RequestType::kFlush; }
   bool is_transfer() const { return type == RequestType::kRead || type == RequestType::kWrite; }
   /// Whether the request counts as an arrival. Its resend stands for an abandoned request.

@@ -105,6 +105,8 @@ void DiskDriver::depose_owner() {
   const Owner& owner = owners_.back();
   for (const uint32_t index : owner.connection->list_in_flight_requests()) {
     resend_request(index);
+    // The old owner may still complete the original, so the resend is another operation.
+    record_.requests.back().original_value = 0;
     record_.requests[index].is_deposed = true;
   }
   owners_.push_back(
@@ -143,10 +145,16 @@ uint32_t DiskDriver::add_request(const Request& request) {
 
 void DiskDriver::resend_request(uint32_t index) {
   const Request& request = record_.requests[index];
-  backlog_.push_front(add_request({.scheduled = request.scheduled,
-                                   .offset = request.offset,
-                                   .length = request.length,
-                                   .type = request.type}));
+  // The resends go first, in the order of their first attempts.
+  const auto position = std::ranges::find_if(backlog_, [&](uint32_t queued_index) {
+    const check::SectorValue value = record_.requests[queued_index].original_value;
+    return value == 0 || value > request.get_original_value(index);
+  });
+  backlog_.insert(position, add_request({.scheduled = request.scheduled,
+                                         .offset = request.offset,
+                                         .length = request.length,
+                                         .type = request.type,
+                                         .original_value = request.get_original_value(index)}));
 }
 
 void DiskDriver::record_replies(Connection& connection) {

@@ -43,6 +43,16 @@ TEST_F(ConsistencyTest, CatchesRetryThatAppliesTwice) {
   EXPECT_THAT(list_broken(), ElementsAre("P1", "P2"));
 }
 
+TEST_F(ConsistencyTest, CatchesResendOfAVisibleWriteThatReplacesALaterOne) {
+  add_request(disk, kWrite, 0, 5).outcome = Outcome::kAbandoned;
+  add_request(disk, kWrite, 3, 4);
+  add_request(disk, kWrite, 6, 7).original_value = 1;
+  add_read(disk, 8, 9, 3);
+  EXPECT_THAT(list_broken(), IsEmpty());
+  add_read(disk, 1, 2, 1);
+  EXPECT_THAT(list_broken(), ElementsAre("P1", "P2"));
+}
+
 TEST_F(ConsistencyTest, CatchesDataThatSurvivesATrim) {
   add_request(disk, kWrite, 0, 1);
   add_request(disk, kTrim, 2, 3);

@@ -50,17 +50,78 @@ TEST(ClusterEdits, SeveralAtOnceGiveAllStepsInOrder) {
   EXPECT_THAT(
       list_steps(
           {{"{a,b,c}", "{a,b,d}"}, {"server-{0..1}", "server-{0..2}"}, {"s{0,1}", "s{0,5,2}"}}),
-      ElementsAre(HasSubstr("empty state_directory"), EndsWith(": etcd-2"), EndsWith(": manager"),
-                  EndsWith("start, one at a time: server-2"), EndsWith(": server-0, server-1"),
-                  EndsWith("server update server-1"), EndsWith("server add server-2"),
-                  EndsWith(": coordinator")));
+      ElementsAre(HasSubstr("Stop etcd-2, install its files"), EndsWith("wait': manager"),
+                  EndsWith(": etcd-0, etcd-1"), EndsWith("start, one at a time: server-2"),
+                  EndsWith("flowdisk wait"), EndsWith("server update server-1"),
+                  EndsWith("start, one at a time: server-1"), EndsWith(": server-0"),
+                  EndsWith("server add server-2"), EndsWith(": coordinator"),
+                  EndsWith("next start: coordinator, host"), EndsWith(": clients/admin")));
+}
+
+TEST(ClusterEdits, RemoveAnEtcdMemberFirstAndRenewTheFilesOfTheOthers) {
+  EXPECT_THAT(list_steps({{"etcd-{0..2}", "etcd-{0,1,3}"}, {"{a,b,c}", "{a,b,d}"}}),
+              ElementsAre("Stop etcd-2", EndsWith("start, one at a time: etcd-3"),
+                          EndsWith("wait': manager"), EndsWith(": etcd-0, etcd-1"),
+                          EndsWith(": server-0, server-1"), EndsWith(": coordinator"),
+                          EndsWith(": clients/admin")));
+  EXPECT_EQ(list_steps({{"etcd-{0..2}", "etcd-{0,1,3}"}}).front(), "Stop etcd-2");
+}
+
+TEST(ClusterEdits, NameTheHooksAndClientsWhoseFilesChange) {
+  const auto list_steps_with_hook = [](const std::string& old_text, const std::string& new_text) {
+    const std::string text = absl::StrReplaceAll(
+        kClusterText,
+        {{"priority_dscp = 0", "libvirt_hook = true"},
+         {R"(managers = { name = "manager", address = "m" })",
+          R"(managers = [{ name = "m0", address = "m" }, { name = "m1", address = "n" }])"}});
+    return list_edit_steps(
+        parse_cluster_config(text, "cluster.toml"),
+        parse_cluster_config(absl::StrReplaceAll(text, {{old_text, new_text}}), "cluster.toml"));
+  };
+  EXPECT_THAT(
+      list_steps_with_hook(R"("n")", R"("n", api_address = "n:8443")"),
+      ElementsAre(EndsWith(": m0, m1"), EndsWith(": hooks/host, clients/admin, clients/viewer")));
+  EXPECT_THAT(list_steps_with_hook(R"("host")", R"("host", socket_directory = "/run/a")").back(),
+              EndsWith(": hooks/host"));
+  EXPECT_THAT(
+      list_steps_with_hook(R"("host")", R"("{host,added}")"),
+      ElementsAre(EndsWith(": added"), EndsWith("next start: m0, m1"), EndsWith(": hooks/added")));
+}
+
+TEST(ClusterEdits, StartEveryAwaitedNodeBeforeTheFirstWaitAndAMovedManagerAsAFollower) {
+  const auto parse_managers = [](const std::string& addresses, const std::string& hosts) {
+    return parse_edited(
+        {{R"("manager")", R"("m{0,1}")"}, {R"("m")", addresses}, {R"("host")", hosts}});
+  };
+  std::vector<std::string> steps = list_edit_steps(
+      parse_managers(R"("{m,n}")", R"("host")"), parse_managers(R"("{o,n}")", R"("{host,added}")"));
+  steps.resize(5);
+  EXPECT_THAT(steps,
+              ElementsAre("Stop m0, and run: flowdisk status", EndsWith("wait': m1"),
+                          EndsWith(": m0"), EndsWith(": added"), EndsWith(": server-0, server-1")));
 }
 
 TEST(ClusterEdits, AreRefusedIfNoPoolCanApplyThem) {
   EXPECT_THAT(get_refusal({{"= 48", "= 96"}}), HasSubstr("group_count = 96"));
   EXPECT_THAT(get_refusal({{"= 48", R"(= 48, stripe_size = "128K")"}}), HasSubstr("stripe_size"));
   EXPECT_THAT(get_refusal({{"{a,b,c}", "{a,d,e}"}}), HasSubstr("only 1 of 3 members"));
+  EXPECT_THAT(get_refusal({{"{a,b,c}", "{a,b:2379,c:2379}"}}), HasSubstr("etcd: 1 of 3 nodes"));
+  EXPECT_THAT(get_refusal({{R"("m")", R"("m2")"}}), HasSubstr("manager: 0 of 1 nodes"));
   EXPECT_THAT(get_refusal({{"s{0,1}", "s{1,0}"}}), HasSubstr("address s1:7400 of 'server-1'"));
+}
+
+TEST(ClusterFile, RefusesADeviceInTheStateDirectoryOfAnEtcdMember) {
+  const auto is_accepted = [](const char* addresses, const char* device) {
+    return check_device_locations(
+               parse_edited({{R"("{a,b,c}")", R"("{a,b,c}", state_directory = "/srv/state")"},
+                             {"s{0,1}", addresses},
+                             {"/dev/data", device}}))
+        .has_value();
+  };
+  EXPECT_FALSE(is_accepted("{A,s}", "/srv/state/device"));
+  EXPECT_FALSE(is_accepted("{s,c}", "/srv/other/../state/server/device"));
+  EXPECT_TRUE(is_accepted("{a,b}", "/srv/state2/device"));
+  EXPECT_TRUE(is_accepted("{s,t}", "/srv/state/device"));
 }
 
 TEST(ClusterFile, RefusesTwoServersOnOneDevice) {

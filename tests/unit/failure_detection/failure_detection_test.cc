@@ -56,6 +56,13 @@ class EvictionChoice : public testing::Test {
     get_peer(server).is_responsive = false;
     get_peer(server).suspicion_age = age;
   }
+  /// The first copy of every group goes to server 1.
+  void assign_second_copies(const std::vector<ServerId>& servers) {
+    for (size_t index = 0; pb::Group & group : *map.mutable_groups()) {
+      group.mutable_members(0)->set_server(1);
+      group.mutable_members(1)->set_server(servers[index++ % servers.size()]);
+    }
+  }
   std::vector<ServerId> list_evicted_servers() const {
     std::vector<ServerId> servers;
     for (const Eviction& eviction : choose_evictions(map, observation)) {
@@ -65,7 +72,8 @@ class EvictionChoice : public testing::Test {
   }
 
   pb::ClusterMap map;
-  PoolObservation observation;
+  PoolObservation observation{.hosts = {.connected_count = 4, .reached_count = 4},
+                              .contest_time = 2s};
 };
 
 TEST_F(EvictionChoice, ASilentServerNeedsAMajorityOfTheResponsiveOnes) {
@@ -131,6 +139,44 @@ TEST_F(EvictionChoice, OnlyAStuckServerIsEvictedWithALastCopy) {
   EXPECT_THAT(list_evicted_servers(), IsEmpty());
   get_peer(1).device.is_stuck = true;
   EXPECT_THAT(list_evicted_servers(), ElementsAre(1));
+}
+
+TEST_F(EvictionChoice, AContestedEvictionWaitsByTheShareOfHostsThatAnswer) {
+  for (const ServerId server : {1, 2, 3}) {
+    suspect_peer(server, 60s);
+  }
+  for (const auto& [hosts, delay] : {std::pair(HostReach{4, 3}, 2s), {{4, 2}, 5s}, {{0, 0}, 8s}}) {
+    observation.hosts = hosts;
+    observation.contest_time = delay - 1ms;
+    EXPECT_THAT(list_evicted_servers(), IsEmpty());
+    observation.contest_time = delay;
+    EXPECT_THAT(list_evicted_servers(), ElementsAre(1, 2, 3));
+  }
+  observation.hosts = {4, 0};
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+}
+
+TEST_F(EvictionChoice, AMinorityWithACopyOfEveryGroupContestsItsEviction) {
+  for (const ServerId server : {3, 4}) {
+    suspect_peer(server, 0s);
+  }
+  EXPECT_FALSE(is_contested(map, observation));
+  assign_second_copies({3, 4});
+  EXPECT_TRUE(is_contested(map, observation));
+}
+
+TEST_F(EvictionChoice, StuckDevicesWithHalfOfTheVotesAreEvictedIfOtherServersHaveEveryGroup) {
+  assign_second_copies({0, 4});
+  for (const ServerId server : {1, 2, 3}) {
+    get_peer(server).device = {"timeout", true};
+  }
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+  for (const ServerId server : {1, 2, 3}) {
+    get_peer(server).problem_age = 3s;
+  }
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(1, 2, 3));
+  observation.has_device_problem = true;
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
 }
 
 }  // namespace

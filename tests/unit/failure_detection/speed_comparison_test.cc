@@ -123,6 +123,39 @@ TEST_F(SpeedComparison, ADeviceIsJudgedByItsCapacityOnlyIfItsProbesAgree) {
   EXPECT_EQ(get_reason(), "") << "a busy event loop";
 }
 
+TEST_F(SpeedComparison, ASaturatedEventLoopIsNoSlowDevice) {
+  own.set_device_seconds(1);
+  own.set_device_capacity(6000);
+  EXPECT_TRUE(diagnose_slowness(own, peers, peak_capacity).value_or(Slowness{}).is_device);
+  own.set_timer_delay_seconds(0.2);
+  own.set_late_time_share(0.98);
+  EXPECT_EQ(get_reason(), "its CPU is too slow: 6000 units/s, expected 75000");
+  EXPECT_FALSE(diagnose_slowness(own, peers, peak_capacity).value_or(Slowness{}).is_device);
+}
+
+TEST_F(SpeedComparison, AProcessWithoutCpuTimeIsStarvedIfItIsLateForOverHalfOfTheTime) {
+  own.set_late_time_share(0.45);
+  EXPECT_FALSE(diagnose_starvation(own, peers, 0.1));
+  own.set_late_time_share(0.55);
+  EXPECT_TRUE(diagnose_starvation(own, peers, 0.1));
+}
+
+TEST_F(SpeedComparison, ADeviceBelowHalfOfItsCapacityIsTooSlowOnlyWhileItIsTheBottleneck) {
+  set_current_rates(19'000, 19'000, 9000);
+  *own.mutable_current() = make_throughput(12'000, 12'000, 9000);
+  own.set_device_seconds(0.002);
+  own.set_timer_delay_seconds(0.001);
+  own.set_device_capacity(35'000);
+  EXPECT_EQ(get_reason(), "");
+  own.set_device_wait_seconds(0.12);
+  EXPECT_EQ(get_reason(), "its device is too slow: 35000 units/s, expected 75000");
+  own.set_device_capacity(40'000);
+  EXPECT_EQ(get_reason(), "");
+  own.set_device_capacity(35'000);
+  *peers.mutable_current() = own.current();
+  EXPECT_EQ(get_reason(), "") << "a workload that is expensive on every device";
+}
+
 TEST_F(SpeedComparison, ADeviceThatWasAlwaysSlowStaysUnlessItHasAThirtiethOfTheCapacity) {
   own.set_device_seconds(0.01);
   own.set_device_capacity(peak_capacity = 7500);

@@ -158,6 +158,42 @@ class HostAgentTest : public testing::Test {
   pb::Attachment attachment;
 };
 
+TEST_F(HostAgentTest, SocketOfGenerationZeroReturnsOnlyIfItEndedWithoutAClient) {
+  send_update();
+  send_update(/*is_attached=*/false);
+  move_ownership(/*is_standby=*/false);
+  EXPECT_EQ(manager->status.export_generation(), 0);
+  connect_client();
+  send_update(/*is_attached=*/false);
+  restart_agent();
+  simulation.run_for(2s);
+  move_ownership(/*is_standby=*/false);
+  EXPECT_EQ(manager->status.export_generation(), attachment.revision());
+}
+
+TEST_F(HostAgentTest, SocketOfGenerationZeroDoesNotReturnAfterAMissedOwner) {
+  send_update();
+  connect_client();
+  move_ownership(/*is_standby=*/false);
+  EXPECT_EQ(manager->status.export_generation(), attachment.revision());
+}
+
+TEST_F(HostAgentTest, OlderManagerRepeatsNoRevocationOfAnAbortedMigration) {
+  attachment.mutable_policy()->set_limit(100);
+  attachment.set_writer_export_generation(5);
+  send_update();
+  simulation.run_for(6s);
+  RawClient& client = connect_and_write({0, 2 * kMiB});
+  EXPECT_EQ(client.receive_reply(10ms), (SimpleReply{1, 0}));
+  client.send_request(Command::kWrite, 2, {0, 512});
+  // A manager of release 88abd4d omits the field.
+  for (const uint64_t generation : {0, 5}) {
+    attachment.set_writer_export_generation(generation);
+    send_update();
+  }
+  EXPECT_EQ(client.receive_reply(10s), (SimpleReply{2, 0}));
+}
+
 TEST_F(HostAgentTest, RestartsWithoutAManagerUnderTheNextSessionCounter) {
   attachment.set_is_predecessor_released(false);
   send_update();
@@ -217,16 +253,20 @@ TEST_F(HostAgentTest, SendsNoBurstOfQueuedRepliesAfterALongPause) {
   EXPECT_NEAR(client.received.size() - earlier_bytes, 9 * kReplyBytes, 2 * kReplyBytes);
 }
 
-TEST_F(HostAgentTest, FencedDiskFailsRequestsAndStaysFencedAfterARestart) {
+TEST_F(HostAgentTest, FencedDiskHoldsRequestsAndStaysFencedAfterARestart) {
   send_update();
   pool.is_fencing = true;
-  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, EIO}));
+  EXPECT_THAT(connect_and_write().received, testing::IsEmpty());
   EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::FENCED);
   pool.is_fencing = false;
   restart_agent();
   send_update();
   EXPECT_FALSE(pool.has_session);
-  EXPECT_EQ(connect_and_write().receive_reply(), (SimpleReply{1, EIO}));
+  const RawClient& client = connect_and_write();
+  EXPECT_THAT(client.received, testing::IsEmpty());
+  send_update(/*is_attached=*/false);
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_THAT(client.received, testing::IsEmpty());
 }
 
 TEST_F(HostAgentTest, ReleasesADiskThatACompleteUpdateOmits) {

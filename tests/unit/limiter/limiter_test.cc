@@ -186,5 +186,33 @@ TEST(Limiter, HoldsAnAggregateLimitWhileSharesMove) {
   }
 }
 
+TEST(Limiter, KeepsItsChargesWhenTheLimitIsLoweredAndRestored) {
+  LimitedFlow flow({.units = 200});
+  flow.now += 6s;
+  flow.execute_request(512);
+  for (const uint64_t limit : {10, 200}) {
+    flow.limiter.set_limits({.units = limit}, flow.now += 200ms);
+  }
+  flow.saturate_for(10s);
+  EXPECT_LE(find_peak_window(flow.replies), 1000);
+}
+
+TEST(Limiter, ReleasesALargeRequestWhileItsShareVaries) {
+  // The request is above both window budgets, between them, and just within both.
+  for (const auto& [low, high] : {std::pair{23U, 24U}, {24U, 28U}, {26U, 40U}, {2U, 24U}}) {
+    for (const uint64_t units : {128, 4096}) {
+      LimitedFlow flow({.units = low});
+      const Time arrival_time = flow.now;
+      const Time deadline = arrival_time + from_seconds(2.02 * units / (low + high)) + 6s;
+      for (int step = 0;
+           flow.get_release_time(Limiter::Stage::kReply, units, arrival_time) > flow.now; ++step) {
+        flow.limiter.set_limits({.units = step % 2 == 0 ? high : low}, flow.now += 500ms);
+        ASSERT_LT(flow.now, deadline) << units << " units at " << low << " to " << high;
+      }
+      EXPECT_GE(to_seconds(flow.now - arrival_time), 1.9 * units / (low + high));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace flowdisk

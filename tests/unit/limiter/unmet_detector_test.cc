@@ -88,6 +88,24 @@ TEST_F(UnmetDetectorTest, ShallowQueueOnASlowPoolIsUnmet) {
   EXPECT_NEAR(unmet_rate.value_or(0), 1570, 30);
 }
 
+class ClosedLoopBesideAnotherTask : public UnmetDetectorTest,
+                                    public testing::WithParamInterface<double> {};
+
+INSTANTIATE_TEST_SUITE_P(RequestsPerSecond, ClosedLoopBesideAnotherTask,
+                         testing::Values(0.5, 2.3, 9.0));
+
+TEST_P(ClosedLoopBesideAnotherTask, IsUnmetOnlyBelowItsReservation) {
+  start_open_loop(GetParam());
+  start_closed_loop(12);
+  service_time = 480us;
+  EXPECT_EQ(count_missed_windows(10s), 0);
+  for (const Duration value : {560us, 1600us}) {
+    service_time = value;
+    count_missed_windows(6s);
+    EXPECT_EQ(count_missed_windows(10s), 40) << "service time " << value / 1us << " us";
+  }
+}
+
 TEST_F(UnmetDetectorTest, DeepQueueTwoPercentShortIsUnmet) {
   service_time = 510us;
   start_closed_loop(64);

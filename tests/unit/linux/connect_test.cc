@@ -110,6 +110,22 @@ TEST_F(ConnectTest, ErrorsNameTheAddressOrFile) {
   EXPECT_THAT(create_socket_network(*loop, host_config).error().message, HasSubstr("server-0.key"));
 }
 
+TEST_F(ConnectTest, BackpressureDoesNotHideTheCloseOfAUnixSocket) {
+  start_networks();
+  const std::string path = get_path("nbd.sock");
+  sockaddr_un local{.sun_family = AF_UNIX};
+  path.copy(local.sun_path, sizeof(local.sun_path) - 1);
+  listener = host_network->listen_unix(path, make_accept_callback()).value();
+  FileDescriptor client(socket(AF_UNIX, SOCK_STREAM, 0));
+  ASSERT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&local), sizeof(local)), 0);
+  run_until([&] { return !accepted.empty(); });
+  accepted[0].connection->set_reading(false);
+  ASSERT_EQ(write(client.get(), "request", 7), 7);
+  client = {};
+  run_until([&] { return accepted[0].error.has_value(); });
+  EXPECT_EQ(accepted[0].received, "");
+}
+
 TEST_F(ConnectTest, UnixListenerReplacesOnlyAStaleSocket) {
   start_networks();
   const std::string path = get_path("nbd.sock");

@@ -7,6 +7,7 @@
 
 #include "linux/file_allocation.h"
 #include "linux/file_storage.h"
+#include "linux/memory_limit.h"
 #include "linux/state_file.h"
 #include "unit/linux/loop_fixture.h"
 
@@ -78,14 +79,39 @@ TEST_P(StorageTest, AllocationFillsTheHolesAndKeepsTheData) {
   EXPECT_EQ(contents, "data");
 }
 
-TEST_P(StorageTest, AllocationThatExceedsTheFreeSpaceChangesNothing) {
+TEST(WritablePrefix, TakesTheLastFreeSpaceOnlyForTheStoredData) {
+  constexpr FileSystemSpace kSpace{.total_bytes = 1000 * kMiB, .free_bytes = 40 * kMiB};
+  EXPECT_EQ(compute_prefix_bytes(kSpace, 60 * kMiB, 0), 60 * kMiB);
+  EXPECT_EQ(compute_prefix_bytes(kSpace, 60 * kMiB, 80 * kMiB), 80 * kMiB);
+  EXPECT_NEAR(compute_prefix_bytes(kSpace, 60 * kMiB, 200 * kMiB), 98 * kMiB, 1);
+  EXPECT_NEAR(compute_prefix_bytes({1000 * kMiB, 150 * kMiB}, 60 * kMiB, 80 * kMiB), 160 * kMiB, 1);
+}
+
+TEST_P(StorageTest, AFileThatExceedsTheFreeSpaceHasAWritablePrefix) {
   const std::string path = get_path("device");
   std::ofstream(path).close();
-  std::filesystem::resize_file(path, std::filesystem::space(path).capacity);
-  EXPECT_EQ(allocate_file(path).error().code, ErrorCode::kNoSpace);
+  std::filesystem::resize_file(path, kMiB);
+  EXPECT_EQ(find_writable_prefix(path).value(), std::nullopt);
+  const uint64_t capacity_bytes = std::filesystem::space(path).capacity;
+  std::filesystem::resize_file(path, capacity_bytes);
+  EXPECT_LE(find_writable_prefix(path).value().value_or(capacity_bytes), 0.95 * capacity_bytes);
+  ASSERT_TRUE(allocate_file(path, kMiB));
   struct stat status{};
   ASSERT_EQ(stat(path.c_str(), &status), 0);
-  EXPECT_EQ(status.st_blocks, 0);
+  EXPECT_NEAR(status.st_blocks * S_BLKSIZE, kMiB, 64 * kKiB);
+}
+
+TEST_P(StorageTest, TheLowestCgroupLimitBoundsTheMemory) {
+  const std::string root = get_path("root");
+  std::filesystem::create_directories(root + "/proc/self");
+  std::filesystem::create_directories(root + "/sys/fs/cgroup/slice/unit");
+  std::ofstream(root + "/proc/self/status") << "VmRSS:\t   16384 kB\n";
+  std::ofstream(root + "/proc/self/cgroup") << "0::/slice/unit\n";
+  std::ofstream(root + "/sys/fs/cgroup/slice/unit/memory.max") << "max\n";
+  const MemoryLimit limit(1, root);
+  EXPECT_GT(limit.compute_available_bytes(), 32 * kMiB);
+  std::ofstream(root + "/sys/fs/cgroup/slice/memory.max") << 80 * kMiB << "\n";
+  EXPECT_EQ(limit.compute_available_bytes(), 32 * kMiB);
 }
 
 TEST_P(StorageTest, ReadOfTruncatedStorageFails) {

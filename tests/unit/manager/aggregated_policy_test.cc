@@ -99,6 +99,27 @@ TEST_F(AggregatedPolicy, ReusesTheShareOfASilentHostOnlyAfterItsRevocation) {
   EXPECT_GE(get_share("b").limit(), 0.95 * kLimit);
 }
 
+TEST_F(AggregatedPolicy, KeepsServingAfterAChangeThatASilentHostMisses) {
+  demands["a"] = {5000};
+  cluster.run_for(2s);
+  get_host_node("b").set_paused(true);
+  send_request("PUT", "/v1/policies/tenant", {{"bandwidth", 90 * kMiB}});
+  cluster.run_for(15s);
+  EXPECT_GE(get_share("a").bandwidth_bytes(), 30 * kMiB);
+  get_host_node("c").set_paused(true);
+  cluster.run_for(15s);
+  const uint64_t earlier_limit = get_share("a").limit();
+  send_request("PUT", "/v1/policies/tenant", {{"reservation", 0}, {"limit", kLimit / 40}});
+  run_and_expect_limit(15s);
+  EXPECT_NEAR(get_share("a").limit(), earlier_limit / 40.0, 2);
+  EXPECT_GE(get_share("a").bandwidth_bytes(), 30 * kMiB);
+  EXPECT_EQ(get_json("/v1/policies/tenant")["policy_state"], "pending");
+  get_host_node("b").set_paused(false);
+  get_host_node("c").set_paused(false);
+  cluster.run_for(5s);
+  EXPECT_EQ(sum_limits(), kLimit / 40);
+}
+
 TEST_F(AggregatedPolicy, LetsAnAttachedDiskLeaveAndJoin) {
   send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}});
   cluster.run_for(500ms);

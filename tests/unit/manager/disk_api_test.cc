@@ -160,6 +160,14 @@ TEST_F(Admission, WarnsOfAReservationThatDoesNotFitAfterTheLossOfAMachine) {
                         {{"name", "gold"}, {"type", "aggregated"}, {"reservation", 10}}),
             "");
   EXPECT_NE(get_warning("PUT", "/v1/policies/gold", {{"reservation", 20}}), "");
+  send_request("DELETE", "/v1/disks/e");
+  EXPECT_NE(get_warning("POST", "/v1/deleted-disks/e/recover", Json::object()), "");
+}
+
+TEST_F(Admission, StoresAnEventForTheDeletionOfAPolicy) {
+  send_request("POST", "/v1/policies", {{"name", "gold"}});
+  send_request("DELETE", "/v1/policies/gold");
+  EXPECT_THAT(send_request("GET", "/v1/events").dump(), HasSubstr("deleted policy gold"));
 }
 
 TEST_F(Admission, KeepsTheMixThroughAResetOfTheCapacity) {

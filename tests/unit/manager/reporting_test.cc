@@ -103,18 +103,21 @@ TEST_F(Reporting, AcknowledgesAnEventOnlyOnceItIsDurable) {
 }
 
 TEST_F(Reporting, KeepsOnlyTheLatestEvents) {
-  for (uint64_t batch = 0; batch < 11; ++batch) {
+  cluster.run_for(1s);
+  const Json earlier = get_json("/v1/events")["items"];
+  for (uint64_t batch = 0; batch < 31; ++batch) {
     send_events("a", 1 + batch * 1000, 1000);
   }
   const std::string prefix(kEventPrefix);
-  // The creation and the attachment of the disk are not displaced.
-  EXPECT_EQ(cluster.get_metadata().read_now({prefix, prefix + "~"}).size(), kMaxEventCount + 2);
-  const Json oldest = get_json("/v1/events?limit=3")["items"];
-  EXPECT_EQ(oldest[0]["type"], "disk_created");
-  EXPECT_EQ(oldest[2]["delivered_iops"], 1001);
+  EXPECT_EQ(cluster.get_metadata().read_now({prefix, prefix + "~"}).size(),
+            kMaxMissEventCount + earlier.size());
+  // The servers' joins, and the creation and the attachment of the disk, are not displaced.
+  EXPECT_EQ(get_json(fmt::format("/v1/events?limit={}", earlier.size()))["items"], earlier);
+  EXPECT_EQ(get_json("/v1/events?type=reservation_unmet&limit=1")["items"][0]["delivered_iops"],
+            1001);
   const std::string next = get_json("/v1/events?order=newest&limit=2")["next"];
   EXPECT_EQ(get_json("/v1/events?order=newest&limit=1&after=" + next)["items"][0]["delivered_iops"],
-            10'998);
+            30'998);
 }
 
 TEST_F(Reporting, ReservationScaleIsBelowOneOnlyWhileTheServersLeaveAFlowUnmet) {

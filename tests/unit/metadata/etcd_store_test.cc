@@ -71,6 +71,21 @@ TEST_F(EtcdStoreTest, CommitsOnlyIfEveryRevisionMatches) {
               testing::ElementsAre(testing::FieldsAre("empty", "", revision + 1)));
 }
 
+TEST_F(EtcdStoreTest, CommitsOnlyIfTheValueHasThePrefix) {
+  const int64_t revision = commit_transaction({.mutations = {{"key", "b\xff\xffz"}}}).value();
+  const auto has_prefix = [&](const std::string& prefix) {
+    return commit_transaction(
+               {{{.key = "key", .revision = revision, .value_prefix = prefix}}, {{"other", ""}}})
+        .has_value();
+  };
+  for (const char* prefix : {"b", "b\xff", "b\xff\xff"}) {
+    EXPECT_TRUE(has_prefix(prefix)) << prefix;
+  }
+  for (const char* prefix : {"a", "a\xff", "b\xfe", "c", "\xff", "b\xff\xffz"}) {
+    EXPECT_FALSE(has_prefix(prefix)) << prefix;
+  }
+}
+
 TEST_F(EtcdStoreTest, ReadsRangesOfSeveralPages) {
   constexpr size_t kKeyCount = 20 * kMaxTransactionOperations;
   MetadataTransaction transaction;

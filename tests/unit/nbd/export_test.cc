@@ -192,13 +192,30 @@ TEST_F(ExportTest, AnswersEarlierRequestsBeforeADisconnect) {
 TEST_F(ExportTest, BoundsTheRequestCount) {
   RawClient& client = connect_negotiated_client();
   for (uint64_t cookie = 0; cookie < kMaxConnectionRequestCount + 10; ++cookie) {
-    client.send_request(Command::kTrim, cookie, {0, 512});
+    client.send_request(Command::kTrim, cookie, {cookie * 512, 512});
   }
   simulation.run_for(1s);
   EXPECT_EQ(backend.requests.size(), kMaxConnectionRequestCount);
   backend.complete_requests();
   simulation.run_for(1s);
   EXPECT_EQ(backend.requests.size(), 10);
+}
+
+TEST_F(ExportTest, BoundsTheCountOfOverlappingRequests) {
+  constexpr uint64_t kExcessCount = 10;
+  RawClient& client = connect_negotiated_client();
+  for (uint64_t cookie = 0; cookie < kMaxConnectionRequestCount + kExcessCount; ++cookie) {
+    client.send_request(Command::kTrim, cookie, {0, 512});
+  }
+  // Overlaps no trim, so it reaches the backend as soon as the export has read it.
+  client.send_request(Command::kRead, UINT64_MAX, {kMiB, 512});
+  for (uint64_t completed_count = 0; completed_count <= kExcessCount; ++completed_count) {
+    simulation.run_for(1s);
+    ASSERT_EQ(backend.requests.size(), 1) << completed_count;
+    backend.complete_requests();
+  }
+  simulation.run_for(1s);
+  EXPECT_EQ(std::ranges::count(backend.requests, Operation::kRead, &Request::operation), 1);
 }
 
 TEST_F(ExportTest, BoundsTheMemoryOfAClientThatDoesNotRead) {
@@ -266,7 +283,7 @@ TEST_F(ExportTest, BusyConnectionDoesNotStarveALargeRequest) {
   RawClient& busy_client = connect_negotiated_client();
   RawClient& client = connect_negotiated_client();
   for (uint64_t cookie = 0; cookie < 100; ++cookie) {
-    busy_client.send_request(Command::kWrite, cookie, {0, kMiB});
+    busy_client.send_request(Command::kWrite, cookie, {kMaxRequestBytes + cookie * kMiB, kMiB});
   }
   simulation.run_for(1s);
   client.send_request(Command::kRead, 1, {0, kMaxRequestBytes});
@@ -278,6 +295,31 @@ TEST_F(ExportTest, BusyConnectionDoesNotStarveALargeRequest) {
   }));
 }
 
+TEST_F(ExportTest, OverlappingWritesAreBoundedAndDoNotStarveALargeRequest) {
+  constexpr uint64_t kWriteCount = 100;
+  constexpr uint64_t kAdmittedCount = frontend::kGuaranteedExportBytes / kMiB;
+  memory.set_usage(frontend::kMaxBorrowedProcessBytes);
+  RawClient& busy_client = connect_negotiated_client();
+  RawClient& client = connect_negotiated_client();
+  for (uint64_t cookie = 0; cookie < kWriteCount; ++cookie) {
+    busy_client.send_request(Command::kWrite, cookie, {kMaxRequestBytes, kMiB});
+  }
+  simulation.run_for(1s);
+  ASSERT_EQ(memory.get_usage(), frontend::kMaxBorrowedProcessBytes);
+
+  // The read waits at most for the writes that the export has already admitted.
+  client.send_request(Command::kRead, 1, {0, kMaxRequestBytes});
+  simulation.run_for(1s);
+  const auto count_reads = [&] {
+    return std::ranges::count(backend.requests, Operation::kRead, &Request::operation);
+  };
+  for (uint64_t count = 0; count < kAdmittedCount && count_reads() == 0; ++count) {
+    backend.complete_requests();
+    simulation.run_for(1s);
+  }
+  EXPECT_EQ(count_reads(), 1);
+}
+
 TEST_F(ExportTest, EvictsAnUnfinishedHandshakeAtTheConnectionLimit) {
   for (size_t index = 0; index < kMaxExportConnectionCount; ++index) {
     connect_client().exchange_greeting();
@@ -285,6 +327,114 @@ TEST_F(ExportTest, EvictsAnUnfinishedHandshakeAtTheConnectionLimit) {
   connect_negotiated_client();
   EXPECT_EQ(server.get_connection_count(), kMaxExportConnectionCount);
   EXPECT_TRUE(clients.front().is_closed);
+}
+
+TEST_F(ExportTest, ClosedConnectionsWithRequestsDoNotCountTowardsTheLimit) {
+  for (size_t index = 0; index <= kMaxExportConnectionCount; ++index) {
+    RawClient& client = connect_negotiated_client();
+    client.send_request(Command::kRead, 1, {0, 512});
+    simulation.run_for(10ms);
+    client.connection.reset();
+    simulation.run_for(10ms);
+  }
+  EXPECT_EQ(backend.requests.size(), kMaxExportConnectionCount + 1);
+}
+
+TEST_F(ExportTest, RunsOverlappingWritesInArrivalOrder) {
+  RawClient& client = connect_negotiated_client();
+  uint64_t cookie = 0;
+  using enum Command;
+  for (const Command command : {kRead, kWrite, kTrim, kWrite}) {
+    client.send_request(command, ++cookie, {0, 512});
+  }
+  client.send_request(kWrite, ++cookie, {512, 512});
+  for (const size_t expected_count : {2, 1, 1, 1, 0}) {
+    simulation.run_for(10ms);
+    EXPECT_EQ(backend.requests.size(), expected_count);
+    backend.complete_requests();
+  }
+}
+
+TEST_F(ExportTest, RunsNoReadTogetherWithAnOverlappingWrite) {
+  RawClient& client = connect_negotiated_client();
+  uint64_t cookie = 0;
+  using enum Command;
+  for (const Command command : {kRead, kRead, kWrite, kRead, kRead, kRead}) {
+    client.send_request(command, ++cookie, {0, 512});
+  }
+  for (const size_t expected_count : {2, 1, 3, 0}) {
+    simulation.run_for(10ms);
+    EXPECT_EQ(backend.requests.size(), expected_count);
+    backend.complete_requests();
+  }
+}
+
+/// Calls the front ends' common code without a protocol.
+struct DirectClient final : frontend::Client {
+  DirectClient(EventLoop& loop, frontend::ClientRegistry& registry) : Client(loop, registry) {}
+  using Client::submit_to_backend;
+
+  void deliver_success(const Request& /*request*/, std::span<Buffer> /*data*/) override {}
+  void deliver_error(const Request& /*request*/, const Error& /*error*/) override {}
+  void deliver_block_status(const Request& request, std::span<const ByteRange> ranges) override {
+    for (const Extent& extent : list_extents(request, ranges)) {
+      extents.emplace_back(extent.length, extent.is_allocated);
+    }
+  }
+
+  std::vector<std::pair<uint32_t, bool>> extents;
+};
+
+TEST_F(ExportTest, BlockStatusRunsBesideWritesAndReportsNoHoleInThem) {
+  DirectClient client(process, registry);
+  client.submit_to_backend({.client = &client, .operation = Operation::kZero, .range = {512, 512}});
+  client.submit_to_backend(
+      {.client = &client, .operation = Operation::kBlockStatus, .range = {0, 4096}});
+  client.submit_to_backend(
+      {.client = &client, .operation = Operation::kZero, .range = {1024, 512}});
+  ASSERT_EQ(backend.requests.size(), 3);
+  client.send_block_status(backend.requests[1], {});
+  EXPECT_THAT(client.extents, ElementsAre(Pair(512, false), Pair(1024, true), Pair(2560, false)));
+}
+
+TEST_F(ExportTest, WaitingWriteNeverStartsAfterACloseOrANewerWrite) {
+  for (const bool is_closed : {false, true}) {
+    RawClient& client = connect_negotiated_client();
+    client.send_request(Command::kWrite, 1, {0, 512});
+    client.send_request(Command::kWrite, 2, {0, 512});
+    simulation.run_for(10ms);
+    if (is_closed) {
+      client.connection.reset();
+    } else {
+      connect_negotiated_client().send_request(Command::kWrite, 1, {4096, 4096});
+    }
+    EXPECT_EQ(complete_requests_for(1s), is_closed ? 512 : 512 + 4096);
+  }
+}
+
+TEST_F(ExportTest, WriteZeroesWithNoHoleWritesNoData) {
+  connect_negotiated_client().send_request(Command::kWriteZeroes, 1, {0, kGiB}, kCommandNoHole);
+  simulation.run_for(10ms);
+  ASSERT_EQ(backend.requests.size(), 1);
+  EXPECT_EQ(backend.requests[0].operation, Operation::kZero);
+  EXPECT_EQ(backend.requests[0].range.length, kGiB);
+}
+
+TEST_F(ExportTest, OnlyTheWriterKeepsItsRequestsAfterADisconnectAndAClose) {
+  for (const Command command : {Command::kRead, Command::kWrite, Command::kWrite}) {
+    RawClient& client = connect_negotiated_client();
+    client.send_request(command, 1, {0, 512});
+    client.send_request(Command::kDisconnect, 2, {});
+    simulation.run_for(10ms);
+    client.connection.reset();
+    simulation.run_for(10ms);
+  }
+  EXPECT_THAT(backend.discards, ElementsAre(Pair(1, false), Pair(2, false)));
+}
+
+TEST_F(ExportTest, SmallUnreadRepliesCountWithTheirAllocations) {
+  connect_client_that_never_reads(512, frontend::kMaxConnectionBytes / 512);
+  EXPECT_LT(complete_requests_for(5s), 0.75 * frontend::kMaxConnectionBytes);
 }
 
 TEST(BlockStatus, MergesAdjacentRangesAndClipsToTheRequest) {

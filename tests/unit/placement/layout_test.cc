@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "placement/map_transitions.h"
 #include "placement/striping.h"
@@ -8,6 +9,12 @@
 
 namespace flowdisk {
 namespace {
+
+#if defined(__OPTIMIZE__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+constexpr bool kIsOptimized = true;
+#else
+constexpr bool kIsOptimized = false;
+#endif
 
 pb::ClusterMap create_map(int server_count, int domain_count) {
   std::vector<ServerDescription> servers(server_count);
@@ -38,6 +45,20 @@ TEST(HomeAssignment, MovesOnlyTheShareOfAnAddedServer) {
     }
   }
   EXPECT_NEAR(moved_count, 2.0 * after.groups_size() / 9, 1);
+}
+
+TEST(HomeAssignment, MovesThousandsOfHomesWithinSecondsOfCpuTime) {
+  std::vector<ServerDescription> servers;
+  for (const std::string name : {"a", "b", "c"}) {
+    servers.push_back({name, {name + ":1"}});
+  }
+  const pb::ClusterMap before = create_cluster_map(1, {.group_count = 8192}, servers).value();
+  const std::clock_t start = std::clock();
+  const pb::ClusterMap after = add_server(before, {"added", {"added:1"}}).value();
+  EXPECT_LT(std::clock() - start, (kIsOptimized ? 3 : 120) * CLOCKS_PER_SEC);
+  EXPECT_EQ(std::ranges::count_if(after.groups(),
+                                  [](const pb::Group& group) { return is_home_server(group, 3); }),
+            4096);
 }
 
 TEST(HomeAssignment, SpreadsTheGroupsOfAnEvictedServer) {

@@ -36,6 +36,8 @@ TEST(MapSize, TheLargestPoolIsAdmittedAndFitsDuringFailovers) {
     server.set_store_id(1);
     server.set_incarnation(1);
     server.set_durable_position(UINT64_MAX);
+    server.set_saved_epoch(uint64_t{1} << 34);
+    server.set_boot_id(UINT64_MAX);
     server.set_down_reason("does not answer " + std::string(63, 'x'));
   }
   for (pb::Group& group : *map.mutable_groups()) {

@@ -51,5 +51,27 @@ TEST(RebuildSpace, TwoServersReserveNothing) {
   EXPECT_FALSE(compute_space({{"a"}, {"b"}, {"c"}}).lacks_servers);
 }
 
+TEST(RebuildSpace, CapacityThatAddsNoRoomDoesNotLowerTheLimitsOfOthers) {
+  const double limit_share = compute_space({{"a"}, {"b"}, {"c"}}).get_limit_share(0);
+  for (const double second_bytes : {100, 400}) {
+    const RebuildSpace space = compute_space({{"a"}, {"b", "", second_bytes}, {"c", "", 400}});
+    EXPECT_NEAR(space.get_limit_share(0), limit_share, 1e-6);
+    EXPECT_NEAR(space.get_limit_share(2), limit_share / 4, 1e-6);
+    EXPECT_NEAR(space.data_limit_bytes, 0.95 * 200, 1e-6);
+  }
+}
+
+TEST(RebuildSpace, AThirdServerInOneOfTwoDomainsKeepsTheLimitOfEachDomain) {
+  const RebuildSpace space =
+      compute_space({{"a", "x"}, {"b", "x"}, {"c", "y"}, {"d", "y"}, {"e", "y"}});
+  EXPECT_NEAR(2 * space.get_limit_share(0), 0.95, 1e-6);
+  EXPECT_NEAR(3 * space.get_limit_share(4), 0.95, 1e-6);
+}
+
+TEST(RebuildSpace, ALoneServerOnTheSecondMachineBoundsTheData) {
+  const RebuildSpace space = compute_space({{"a"}, {"a"}, {"a"}, {"b"}});
+  EXPECT_NEAR(space.data_limit_bytes, 2 * 100 * space.get_limit_share(3), 1e-6);
+}
+
 }  // namespace
 }  // namespace flowdisk

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "placement/machines.h"
 #include "placement/map_transitions.h"
 
 namespace flowdisk {
@@ -30,14 +31,24 @@ class VoluntaryEviction : public testing::Test {
   }
   void join(ServerId server) { map = join_server(map, {server, 1, 1}).value(); }
 
-  void finish_rebuild() {
+  /// Returns true if the map has changed.
+  bool apply_departure(ServerId server, const std::string& reason = "test") {
+    const std::optional<pb::ClusterMap> next = update_departure(map, server, reason, spaces);
+    map = next.value_or(map);
+    return next.has_value();
+  }
+
+  void promote_server(ServerId server) {
     std::vector<Promotion> promotions;
+    for (GroupId group = 0; std::cmp_less(group, map.groups_size()); ++group) {
+      promotions.push_back({group, map.groups(group).epoch()});
+    }
+    map = promote_members(map, server, promotions);
+  }
+
+  void finish_rebuild() {
     for (ServerId server = 0; server < spaces.size(); ++server) {
-      promotions.clear();
-      for (GroupId group = 0; std::cmp_less(group, map.groups_size()); ++group) {
-        promotions.push_back({group, map.groups(group).epoch()});
-      }
-      map = promote_members(map, server, promotions);
+      promote_server(server);
     }
   }
 
@@ -107,6 +118,56 @@ TEST_F(VoluntaryEviction, IsRememberedUntilTheEvictionCountIsReset) {
   map.mutable_servers(0)->set_eviction_count(0);
   evict(0, false);
   EXPECT_FALSE(is_out_voluntarily(map.servers(0)));
+}
+
+TEST_F(VoluntaryEviction, ADepartureRemovesNoCopyBeforeItsReplacementIsComplete) {
+  create_pool("aabbcc");
+  evict(0, false);
+  pb::ClusterMap previous = map;
+  ASSERT_TRUE(apply_departure(2));
+  for (size_t step = 0; step < 3 * spaces.size(); ++step) {
+    for (int group = 0; group < map.groups_size(); ++group) {
+      ASSERT_GE(count_live_copies(map, map.groups(group)),
+                count_live_copies(previous, previous.groups(group)));
+    }
+    ASSERT_EQ(count_colocated_groups(map), 0);
+    previous = map;
+    promote_server(step % spaces.size());
+  }
+  EXPECT_EQ(count_memberships(map, 2), 0);
+  EXPECT_TRUE(can_evict(2));
+  EXPECT_FALSE(can_evict(4));
+  EXPECT_FALSE(apply_departure(4));
+  EXPECT_TRUE(apply_departure(2, ""));
+  EXPECT_GT(count_memberships(map, 2), 0);
+}
+
+TEST_F(VoluntaryEviction, ADepartureDuringAMoveWithinAMachineKeepsTwoMachines) {
+  create_pool("abbc");
+  pb::Group& group = *map.mutable_groups(0);
+  for (const int index : {0, 1}) {
+    group.mutable_members(index)->set_server(index);
+    group.set_home_servers(index, 2 * index);
+  }
+  ASSERT_TRUE(apply_departure(0));
+  promote_server(2);
+  EXPECT_NE(find_member(map.groups(0), 0), nullptr);
+  EXPECT_EQ(count_colocated_groups(map), 0);
+  promote_server(3);
+  EXPECT_EQ(find_member(map.groups(0), 0), nullptr);
+}
+
+TEST_F(VoluntaryEviction, ADepartureNeedsRoomAndTwoOtherMachines) {
+  create_pool("abbc");
+  ASSERT_TRUE(apply_departure(0));
+  spaces[1].needed_bytes = 100;
+  EXPECT_TRUE(apply_departure(0));
+  EXPECT_FALSE(is_departing(map.servers(0)));
+  spaces[1].needed_bytes = 93;
+  EXPECT_FALSE(apply_departure(0));
+  spaces[1].needed_bytes = 10;
+  evict(3, false);
+  EXPECT_FALSE(apply_departure(0));
 }
 
 }  // namespace

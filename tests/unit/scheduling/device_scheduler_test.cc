@@ -77,9 +77,9 @@ TEST_F(DeviceSchedulerTest, ServesOverdueJobsInTheOrderOfTheirReportsWhateverThe
   serve_jobs(500ms);
   const QueuedJob* second = push_jobs({.flow = 2, .group = 2});
   const QueuedJob* first = push_jobs({.flow = 2, .group = 3});
-  scheduler.mark_overdue(2, 3);
-  scheduler.mark_overdue(2, 2);
-  scheduler.mark_overdue(2, 3);
+  scheduler.mark_overdue(2, 3, now);
+  scheduler.mark_overdue(2, 2, now);
+  scheduler.mark_overdue(2, 3, now);
   const QueuedJob* third = push_jobs({.flow = 2, .is_overdue = true});
   const QueuedJob* due = push_jobs({.flow = 3, .deadline = now});
   EXPECT_EQ(scheduler.pop(now, true).job, due);
@@ -160,6 +160,15 @@ TEST_F(DeviceSchedulerTest, RebuildGetsHalfOfTheFloorBesideEveryOtherKindOfJob) 
   EXPECT_NEAR(units[0], 350, 32);
   EXPECT_NEAR(units[2], 700, 128);
   EXPECT_NEAR(units[3], 350, 32);
+}
+
+TEST_F(DeviceSchedulerTest, OverdueJobsGetTheCriticalRateOnlyOnceTheyNeedIt) {
+  scheduler.set_guaranteed_rates({.overdue = 350, .critical = 5000});
+  push_jobs({.flow = 1, .deadline = now}, 4);
+  push_jobs({.flow = 2, .units = 8, .is_overdue = true}, 250);
+  EXPECT_NEAR(serve_jobs(550ms)[2], 0.55 * 700, 32);
+  serve_jobs(150ms);
+  EXPECT_NEAR(serve_jobs(200ms)[2], 0.2 * 5000, 100);
 }
 
 TEST_F(DeviceSchedulerTest, LightJobsPassDueJobsAndUseUpTheFloor) {

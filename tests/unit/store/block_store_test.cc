@@ -28,13 +28,13 @@ TEST_F(BlockStoreTest, TombstoneOverTheLargestDiskUsesOneExtent) {
   EXPECT_TRUE(read(kGroup, kDisk, {kMaxDiskBytes - kUnitBytes, kUnitBytes}).value().empty());
 }
 
-TEST_F(BlockStoreTest, ConcurrentPutsShareOneDeviceWrite) {
+TEST_F(BlockStoreTest, ConcurrentPutsShareOneDeviceWriteAndOneSyncMark) {
   const uint64_t write_count = device.get_counters().write_count;
   for (uint64_t index = 0; index < 32; ++index) {
     put_data({index * kMiB, kUnitBytes}, index + 1);
   }
   wait_until_durable();
-  EXPECT_EQ(device.get_counters().write_count, write_count + 1);
+  EXPECT_EQ(device.get_counters().write_count, write_count + 2);
 }
 
 TEST_F(BlockStoreTest, IdleStoreHasNoEvents) {
@@ -157,6 +157,42 @@ TEST_P(FullStoreTest, RefusesDataPastTheReserveAndRecoversAfterErase) {
   ASSERT_NO_FATAL_FAILURE(fill_to_capacity());
   verify_blocks_after_power_loss();
 }
+
+TEST_F(BlockStoreTest, TracksTheUsageOfEachDisk) {
+  for (uint64_t index = 0; index < 1000; ++index) {
+    put_data({2 * index * kSectorBytes, kSectorBytes}, index + 1);
+  }
+  store->erase(kGroup, kDisk, {0, 1200 * kSectorBytes});
+  wait_until_durable();
+  ASSERT_TRUE(reopen());
+  EXPECT_EQ(store->get_disk_used_bytes(kDisk), 400 * (kSectorBytes + 168));
+  store->drop_group(kGroup);
+  EXPECT_EQ(store->get_disk_used_bytes(kDisk), 0);
+  EXPECT_EQ(store->get_space_usage().index_bytes, 0);
+}
+
+class SparseStoreTest : public FullStoreTest {
+ protected:
+  SparseStoreTest() : FullStoreTest(64 * kMiB) {}
+};
+
+TEST_P(SparseStoreTest, WritesOnlyToTheWritablePrefix) {
+  constexpr uint64_t kWritableBytes = 16 * kMiB;
+  store->set_limits({.writable_bytes = kWritableBytes});
+  ASSERT_NO_FATAL_FAILURE(fill_to_capacity());
+  for (uint64_t count = 0; count < 5 * tags.size(); ++count) {
+    ASSERT_TRUE(make_room(ExtentKind::kData)) << "overwrite " << count;
+    put_block(simulation.get_random().generate_below(tags.size()));
+  }
+  wait_until_durable();
+  for (const auto& [page, contents] : device.get_durable_image()) {
+    ASSERT_LT(page * kStorageAlignment, kWritableBytes);
+  }
+  verify_blocks_after_power_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(BlockBytes, SparseStoreTest,
+                         testing::Values(kUnitBytes, kMaxFragmentBytes));
 
 // These trims multiply the extents and release no page.
 TEST_P(FullStoreTest, AcceptsTrimsOfAlternateSectorsPastTheReserve) {

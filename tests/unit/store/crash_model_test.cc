@@ -93,21 +93,13 @@ struct Model {
       }
     }
   }
-  /// Ignores the loss of the data of `torn_versions`.
-  bool matches(const Model& expected, const std::set<Version>& torn_versions) const {
-    const auto is_equal = [&](ModelVersion actual, const ModelVersion& other) {
-      if (actual.kind == ExtentKind::kLost && other.kind == ExtentKind::kData &&
-          torn_versions.contains(actual.version)) {
-        actual.kind = ExtentKind::kData;
-      }
-      return actual == other;
-    };
+  bool matches(const Model& expected) const {
     return fences == expected.fences && label == expected.label &&
-           std::ranges::equal(
-               sectors, expected.sectors, [&](const auto& actual, const auto& other) {
-                 return is_equal(actual, other) &&
-                        std::ranges::equal(actual.retained, other.retained, is_equal);
-               });
+           std::ranges::equal(sectors, expected.sectors,
+                              [&](const auto& actual, const auto& other) {
+                                return static_cast<const ModelVersion&>(actual) == other &&
+                                       actual.retained == other.retained;
+                              });
   }
   bool operator==(const Model&) const = default;
 };
@@ -161,11 +153,9 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
   }
 
   /// The recovered state must be a prefix of the mutations that includes the acknowledged ones.
-  /// Only the others may have lost their data.
   void verify_recovered_prefix() {
     const Model recovered = load_model();
-    const std::set<Version> torn_versions = std::exchange(pending_versions_, {});
-    while (!recovered.matches(durable_model_, torn_versions)) {
+    while (!recovered.matches(durable_model_)) {
       ASSERT_FALSE(pending_mutations_.empty()) << "the recovered state is not a valid prefix";
       acknowledge(durable_count_ + 1);
     }
@@ -173,7 +163,6 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
     required_count_ = durable_count_;
     model_ = recovered;
     durable_model_ = recovered;
-    pending_versions_.clear();
   }
 
   /// With `may_be_corrupt`, a read may fail, but only after a corruption report.
@@ -300,7 +289,6 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
                    ? make_tagged_data(get_tag(extent.version, range.offset), range.length)
                    : Buffer());
     record_mutation([=](Model& model) { model.put(group, extent); });
-    record_pending_version(extent.version);
   }
 
   void retain_late_write(GroupId group, DiskId disk, ByteRange range) {
@@ -319,12 +307,6 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
         group, extent,
         make_tagged_data(get_tag(extent.version, extent.range.offset), extent.range.length));
     record_mutation([=](Model& model) { model.retain(group, extent); });
-    record_pending_version(extent.version);
-  }
-
-  void record_pending_version(Version version) {
-    pending_versions_.insert(version);
-    store->wait_until_durable([this, version] { pending_versions_.erase(version); });
   }
 
   void detect_dropped_history() {
@@ -422,8 +404,6 @@ class CrashModelTest : public testing::TestWithParam<int>, public SimulatedStore
   uint64_t required_count_ = 0;
   std::map<DiskId, Session> sessions_;
   uint64_t sequence_ = 0;
-  /// Of the writes that are not known to be durable.
-  std::set<Version> pending_versions_;
   std::set<Version> late_versions_;
 };
 

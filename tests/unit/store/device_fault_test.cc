@@ -93,8 +93,7 @@ TEST_F(DeviceFaultTest, CorruptPageNeverSilentlyDropsAcknowledgedData) {
       }
     }
   }
-  // The parity replaces a flipped bit of the records, but not the page that holds both.
-  EXPECT_EQ(refusal_count, kBlockCount);
+  EXPECT_EQ(refusal_count, 0U);
   EXPECT_EQ(corrupt_ranges.size(), 4 * kBlockCount);
 }
 

@@ -146,7 +146,7 @@ TEST_F(MediaErrorTest, RecoveryLosesOnlyTheBlockOfAnUnreadablePageOrRefusesTheSt
           << "offset " << offset << ", index " << index;
     }
   }
-  EXPECT_EQ(refusal_count, kBlockCount);
+  EXPECT_EQ(refusal_count, 0U);
   EXPECT_EQ(corrupt_ranges.size(), 2 * kBlockCount);
 }
 

@@ -27,6 +27,15 @@ class LifeCycle : public ExportFixture {
     return sector_count * kSectorBytes;
   }
 
+  /// As in another QEMU process, after a migration or a restore.
+  void lose_inflight_region() {
+    guest.front_end.filter_packet = [](sim::IpcPacket& packet) {
+      if (MessageType{std::to_integer<uint32_t>(packet.bytes[0])} == kSetInflightRegion) {
+        packet.files = {std::make_shared<sim::MemoryFile>(kMiB)};
+      }
+    };
+  }
+
   std::vector<uint64_t> take_dirty_pages() const {
     const std::span<std::byte> log = guest.front_end.get_log()->get_bytes();
     std::vector<uint64_t> pages;
@@ -106,7 +115,7 @@ TEST_F(LifeCycle, ClosedConnectionLeavesTheRingToTheNextOne) {
   guest.front_end.reconnect();
   simulation.run_for(10ms);
   EXPECT_EQ(old_channel->mapping_count, 0);
-  EXPECT_THAT(get_backend().discards, ElementsAre(Pair(1, false), Pair(1, true)));
+  EXPECT_THAT(get_backend().discards, ElementsAre(Pair(1, false), Pair(1, false)));
   EXPECT_EQ(get_backend().connection_count, 1);
   ASSERT_THAT(get_backend().requests, SizeIs(2));
   get_backend().complete_request();
@@ -145,8 +154,72 @@ TEST_F(LifeCycle, StopDoesNotWaitForSpace) {
     get_backend().fail_request(ErrorCode::kNoSpace);
   }
   EXPECT_TRUE(guest.front_end.are_queues_stopped());
-  EXPECT_THAT(guest.statuses,
-              UnorderedElementsAre(Pair(1, VIRTIO_BLK_S_IOERR), Pair(2, VIRTIO_BLK_S_IOERR)));
+  EXPECT_THAT(guest.statuses, IsEmpty());
+  guest.front_end.start_queues();
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0), Pair(2, 0)));
+}
+
+TEST_F(LifeCycle, StopReturnsSlowRequestsToTheRing) {
+  for (uint64_t tag = 0; tag < 4; ++tag) {
+    guest.submit_write(tag, {tag * kMiB, 512});
+  }
+  run_turns();
+  get_backend().complete_request(2);
+  guest.front_end.stop_queues();
+  simulation.run_for(kStopTimeout + 1ms);
+  ASSERT_TRUE(guest.front_end.are_queues_stopped());
+  EXPECT_THAT(get_backend().discards, ElementsAre(Pair(1, false)));
+  lose_inflight_region();
+  guest.front_end.start_queues();
+  // The repetitions wait for the originals, whose replies the guest does not get.
+  for (size_t count = 3; count > 0; --count) {
+    run_turns();
+    ASSERT_THAT(get_backend().requests, SizeIs(count));
+    get_backend().complete_request();
+  }
+  run_turns();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0)));
+  EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, kMiB, 3 * kMiB));
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0), Pair(0, 0), Pair(1, 0), Pair(3, 0)));
+}
+
+TEST_F(LifeCycle, GuestThatWasSavedDuringAnOutageRepeatsExactlyItsIncompleteRequests) {
+  for (uint64_t tag = 0; tag < 5; ++tag) {
+    guest.submit_write(tag, {tag * kMiB, 512});
+  }
+  run_turns();
+  const std::span slots(guest.driver.get_queues()[0].available->ring, 5);
+  const std::vector driver_slots(slots.begin(), slots.end());
+  get_backend().complete_request(3);
+  get_backend().complete_request(1);
+  run_turns();
+  lose_inflight_region();
+  restart_agent();
+  EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, 2 * kMiB, 4 * kMiB));
+  complete_requests();
+  // A driver may use the same heads again without a store.
+  EXPECT_TRUE(std::ranges::equal(slots, driver_slots));
+}
+
+TEST_F(LifeCycle, WritesThatWaitForSpaceHoldUpNoOtherRequest) {
+  constexpr uint64_t kWriteCount = 3;
+  agent->server.set_limits(count_units(kMiB), 0);
+  for (uint64_t tag = 0; tag < kWriteCount; ++tag) {
+    guest.submit_write(tag, {tag * kMiB, kMiB});
+    run_turns();
+    ASSERT_THAT(get_backend().requests, SizeIs(1));
+    get_backend().fail_request(ErrorCode::kNoSpace);
+  }
+  simulation.run_for(kSpaceRetryInterval);
+  guest.submit_read(kWriteCount, {kGiB, 512}, 1);
+  run_turns();
+  ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0, kGiB));
+  EXPECT_TRUE(std::ranges::equal(get_backend().requests[0].data.span(),
+                                 create_disk_data({0, kMiB}).span()));
+  complete_requests();
+  EXPECT_THAT(guest.statuses, UnorderedElementsAre(Pair(0, 0), Pair(1, 0), Pair(2, 0), Pair(3, 0)));
 }
 
 TEST_F(LifeCycle, ResizeIsAnnouncedOnlyToARunningDevice) {
@@ -223,6 +296,31 @@ TEST_F(LifeCycle, RestartDuringAMigrationMarksAllMemory) {
   EXPECT_THAT(take_dirty_pages(), SizeIs(guest.driver.get_options().memory_bytes / kLogPageBytes));
 }
 
+TEST_F(LifeCycle, RestartDuringAMigrationMarksNoAddressWithoutMemory) {
+  const uint64_t size = guest.driver.get_options().memory_bytes;
+  const size_t region_log_bytes = size / kLogPageBytes / 8;
+  const auto log = std::make_shared<sim::MemoryFile>(4 * region_log_bytes);
+  guest.front_end.start_log();
+  run_turns();
+  guest.front_end.filter_packet = [](sim::IpcPacket& packet) {
+    if (MessageType{std::to_integer<uint32_t>(packet.bytes[0])} == kSetLogBase) {
+      packet = sim::encode_message(kSetOwner, {});
+    }
+  };
+  restart_agent();
+  guest.front_end.filter_packet = [](sim::IpcPacket&) {};
+  guest.front_end.send_message(kAddMemoryRegion, {std::make_shared<sim::MemoryFile>(size)},
+                               uint64_t{0}, RegionDescription{2 * size, size});
+  guest.front_end.send_message(kSetLogBase, {log}, LogDescription{4 * region_log_bytes});
+  run_turns();
+  for (size_t index = 0; index < 4; ++index) {
+    EXPECT_EQ(
+        std::ranges::count(log->get_bytes().subspan(index * region_log_bytes, region_log_bytes),
+                           index % 2 == 0 ? std::byte{0xff} : std::byte{}),
+        region_log_bytes);
+  }
+}
+
 TEST_F(LifeCycle, TrafficClassAppliesToOpenAndLaterConnections) {
   agent->server.set_traffic_class(TrafficClass::kSurplus);
   const Guest later_guest(process, paths, {});
@@ -230,6 +328,26 @@ TEST_F(LifeCycle, TrafficClassAppliesToOpenAndLaterConnections) {
   EXPECT_THAT(
       (std::vector{guest.get_channel().traffic_class, later_guest.get_channel().traffic_class}),
       Each(TrafficClass::kSurplus));
+}
+
+TEST_F(LifeCycle, EvictedConnectionOutlivesItsRequests) {
+  Guest evicted(process, paths, {});
+  evicted.front_end.filter_packet = [](sim::IpcPacket& packet) {
+    const MessageType type{std::to_integer<uint32_t>(packet.bytes[0])};
+    if (type == kSetFeatures || type == kSetProtocolFeatures) {
+      packet = sim::encode_message(kSetOwner, {});
+    }
+  };
+  evicted.submit_read(1);
+  run_turns();
+  ASSERT_THAT(get_backend().requests, SizeIs(1));
+  for (size_t index = 1; index < kMaxExportConnectionCount; ++index) {
+    paths.connect(kSocketPath);
+  }
+  run_turns();
+  ASSERT_EQ(agent->server.get_connection_count(), kMaxExportConnectionCount + 1);
+  complete_requests();
+  EXPECT_EQ(agent->server.get_connection_count(), kMaxExportConnectionCount);
 }
 
 TEST_F(LifeCycle, SilentConnectionsDoNotLockOutAGuest) {
@@ -243,6 +361,19 @@ TEST_F(LifeCycle, SilentConnectionsDoNotLockOutAGuest) {
   EXPECT_THAT(later_guest.statuses, SizeIs(1));
   EXPECT_THAT(guest.statuses, SizeIs(1));
   EXPECT_EQ(get_backend().connection_count, kMaxExportConnectionCount);
+}
+
+TEST_F(LifeCycle, ZerosAndDiscardsWriteNoDataAndHoldUpNoRead) {
+  agent->server.set_limits(2, 0);
+  guest.driver.submit_request({VIRTIO_BLK_T_WRITE_ZEROES, 0, {0, 512}});
+  for (uint64_t tag = 1; tag < 3; ++tag) {
+    guest.driver.submit_request({VIRTIO_BLK_T_DISCARD, tag, {tag * kGiB, kGiB}});
+  }
+  guest.submit_read(3, {kMiB, 512});
+  run_turns();
+  ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0, kGiB, 2 * kGiB, kMiB));
+  EXPECT_EQ(get_backend().requests[0].operation, Operation::kZero);
+  EXPECT_EQ(get_backend().requests[1].operation, Operation::kZero);
 }
 
 }  // namespace

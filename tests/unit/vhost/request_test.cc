@@ -20,14 +20,15 @@ TEST_F(Requests, TransferTheirDataInEveryQueue) {
     const ByteRange range{kDiskBytes - length, length};
     const Buffer expected = create_disk_data(range);
     guest.submit_write(1, range, queue_index);
-    guest.submit_read(2, range, queue_index++);
+    const ByteRange read_range{range.offset - length, length};
+    guest.submit_read(2, read_range, queue_index++);
     run_turns();
     ASSERT_THAT(get_backend().requests, SizeIs(2));
     EXPECT_EQ(get_backend().requests[0].range, range);
     EXPECT_TRUE(std::ranges::equal(get_backend().requests[0].data.span(), expected.span()));
     complete_requests();
     EXPECT_THAT(std::exchange(guest.statuses, {}), ElementsAre(Pair(1, 0), Pair(2, 0)));
-    EXPECT_TRUE(std::ranges::equal(guest.read_data, expected.span()));
+    EXPECT_TRUE(std::ranges::equal(guest.read_data, create_disk_data(read_range).span()));
   }
 }
 
@@ -150,6 +151,42 @@ TEST_F(Requests, WaitInTheRingBeyondOneSecondOfTheLimit) {
   EXPECT_THAT(guest.statuses, SizeIs(20));
 }
 
+TEST_F(Requests, ThatWaitForADiscardHoldNoBudget) {
+  // The budget is that of the limit, of the bandwidth cap, and of the connection's memory.
+  for (const auto& [units, bytes, admitted_count] :
+       {std::tuple<uint64_t, uint64_t, size_t>{100, 0, 1}, {0, kMiB, 1}, {0, 0, 2}}) {
+    agent->server.set_limits(units, bytes);
+    guest.statuses.clear();
+    guest.driver.submit_request({VIRTIO_BLK_T_DISCARD, 0, {0, kGiB}, {}, 0, 0});
+    for (const uint64_t tag : {1, 2, 3}) {
+      guest.submit_read(tag, {kMiB, kMaxRequestBytes - kMiB});
+    }
+    guest.submit_read(4, {kGiB, 512});
+    run_turns();
+    ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0, kGiB));
+    get_backend().complete_request();
+    get_backend().complete_request();
+    run_turns();
+    EXPECT_THAT(get_backend().requests, SizeIs(admitted_count));
+    complete_requests();
+    EXPECT_THAT(guest.statuses, SizeIs(5));
+    EXPECT_EQ(agent->memory.get_usage(), 0);
+  }
+}
+
+TEST_F(Requests, ThatReadDoNotWaitForAWriteZeroesWithoutSpace) {
+  guest.driver.submit_request({VIRTIO_BLK_T_WRITE_ZEROES, 1, {0, kMiB}, {}, 0, 0});
+  guest.submit_read(2);
+  guest.submit_write(3, {0, 512});
+  run_turns();
+  get_backend().fail_request(ErrorCode::kNoSpace);
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0)));
+  simulation.run_for(kSpaceRetryInterval);
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0), Pair(1, 0), Pair(3, 0)));
+}
+
 TEST_F(Requests, OfAFullQueueAlternateWithThoseOfAnother) {
   for (uint64_t tag = 0; tag < 256; ++tag) {
     guest.submit_read(tag, {0, 512});
@@ -204,16 +241,51 @@ TEST_F(Requests, AreUnreadUntilTheDriverTakesTheirCompletions) {
   guest.driver.set_paused(true);
   guest.submit_read(1);
   run_turns();
-  EXPECT_FALSE(agent->server.has_unread_replies());
+  const frontend::Client& client = *get_backend().requests.at(0).client;
+  EXPECT_FALSE(client.has_unread_replies());
   complete_requests();
-  EXPECT_TRUE(agent->server.has_unread_replies());
+  EXPECT_TRUE(client.has_unread_replies());
   guest.front_end.stop_queues();
   run_turns();
-  EXPECT_TRUE(agent->server.has_unread_replies());
+  EXPECT_TRUE(client.has_unread_replies());
   guest.front_end.start_queues();
   guest.driver.set_paused(false);
   run_turns();
-  EXPECT_FALSE(agent->server.has_unread_replies());
+  EXPECT_FALSE(client.has_unread_replies());
+}
+
+TEST_F(Requests, AreNotUnreadInAQueueThatTheDriverPolls) {
+  const sim::GuestDriver::Queue& queue = guest.driver.get_queues()[0];
+  const frontend::Client* client = nullptr;
+  for (uint64_t tag = 1; tag <= 3; ++tag) {
+    guest.submit_read(tag);
+    run_turns();
+    client = get_backend().requests.at(0).client;
+    complete_requests();
+    // Linux never updates the event index of such a queue.
+    queue.available->ring[guest.driver.get_options().queue_size] = 0;
+  }
+  EXPECT_FALSE(client->has_unread_replies());
+}
+
+TEST_F(Requests, AreNotUnreadAfterAResetThatStartsOnlyTheFirstQueue) {
+  guest.submit_read(1);
+  complete_requests();
+  guest.driver.set_paused(true);
+  guest.submit_read(2, {0, kUnitBytes}, 1);
+  run_turns();
+  const frontend::Client& client = *get_backend().requests.at(0).client;
+  complete_requests();
+  guest.front_end.stop_queues();
+  run_turns();
+  EXPECT_TRUE(client.has_unread_replies());
+  const sim::GuestDriver::Queue& queue = guest.driver.get_queues()[0];
+  queue.used->idx = queue.available->idx = 0;
+  queue.available->ring[guest.driver.get_options().queue_size] = 0;
+  guest.front_end.send_message(MessageType::kSetRingBase, {}, vhost_vring_state{0, 0});
+  guest.front_end.send_message(MessageType::kSetRingKick, {queue.kick}, uint64_t{0});
+  run_turns();
+  EXPECT_FALSE(client.has_unread_replies());
 }
 
 TEST_F(Requests, WaitForSpaceAndFailOnOtherErrors) {

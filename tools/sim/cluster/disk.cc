@@ -16,6 +16,11 @@ DiskClient& SimDisk::connect_client(const std::string& host, const std::string& 
       std::make_unique<DiskClient>(environment_, history_, path, clients_.size()));
 }
 
+DiskClient& SimDisk::connect_reader(const std::string& socket_path) {
+  return *readers_.emplace_back(
+      std::make_unique<DiskClient>(environment_, history_, socket_path, clients_.size() - 1));
+}
+
 void SimDisk::use_vhost_user() {
   uses_vhost_user_ = true;
   get_client().close();

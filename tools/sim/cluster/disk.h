@@ -20,6 +20,8 @@ class SimDisk {
 
   /// Adds the client of a new attachment. Earlier clients and their workloads continue.
   DiskClient& connect_client(const std::string& host, const std::string& socket_path);
+  /// Adds a client that only reads, and that `get_client` does not return.
+  DiskClient& connect_reader(const std::string& socket_path);
   /// Replaces the client, which must be idle, with one on the vhost-user socket. Later attachments
   /// use that front end too.
   void use_vhost_user();
@@ -58,6 +60,7 @@ class SimDisk {
   uint64_t size_bytes_;
   DiskHistory history_;
   std::vector<std::unique_ptr<DiskClient>> clients_;
+  std::vector<std::unique_ptr<DiskClient>> readers_;
   std::vector<std::unique_ptr<Workload>> workloads_;
   uint32_t queue_depth_ = 0;
   bool uses_vhost_user_ = false;

@@ -133,10 +133,14 @@ void DiskClient::handle_disconnected() {
   for (auto& [index, on_reply] : std::exchange(in_flight_, {})) {
     check::Request resend = get_request(index);
     resend.issued = check::kNever;
+    resend.original_value = resend.get_original_value(index);
     history_.complete_request(index, check::Outcome::kAbandoned);
     const auto resend_index = static_cast<uint32_t>(history_.record.requests.size());
     history_.record.requests.push_back(resend);
     position = std::next(queued_.insert(position, {resend_index, std::move(on_reply)}));
+  }
+  if (are_resends_reversed_) {
+    std::reverse(queued_.begin(), position);
   }
   connect_timer_.start_after(kReconnectDelay);
 }
@@ -160,10 +164,14 @@ void DiskClient::send_queued_requests() {
     const ByteRange range{request.offset, request.length};
     const auto type_index = std::to_underlying(request.type);
     Buffer data = request.type == check::RequestType::kWrite ? create_write_data(index) : Buffer{};
+    const bool is_zero = request.type == check::RequestType::kZero;
+    const bool forbids_hole = is_zero && index % 2 == 1 && (guest_ || history_.mixes_zero_flags);
     if (guest_) {
-      guest_->submit_request({kVirtioTypes.at(type_index), index, range, data.span()});
+      guest_->submit_request({kVirtioTypes.at(type_index), index, range, data.span(),
+                              is_zero && !forbids_hole ? VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP : 0U});
     } else {
-      connection_->send_request(kCommands.at(type_index), index, range, std::move(data));
+      connection_->send_request(kCommands.at(type_index), index, range, std::move(data),
+                                forbids_hole ? nbd::kCommandNoHole : 0);
     }
   }
 }

@@ -39,6 +39,8 @@ class DiskClient final : private NbdConnection::Observer {
 
   /// Requests beyond `queue_depth` wait in the client.
   void set_queue_depth(size_t queue_depth);
+  /// NBD defines no order of resends, and QEMU's differs from that of the first attempts.
+  void set_resends_reversed(bool is_reversed) { are_resends_reversed_ = is_reversed; }
   void cancel_queued_requests();
   /// From now on writes hold zeros and reads are not recorded, which saves time and memory. The
   /// checks of P1 and P2 then mean nothing for this disk.
@@ -79,6 +81,7 @@ class DiskClient final : private NbdConnection::Observer {
   uint32_t connection_number_ = 0;
   size_t queue_depth_ = 16;
   bool uses_stamps_ = true;
+  bool are_resends_reversed_ = false;
   bool is_deposed_ = false;
   bool is_closed_ = false;
   std::deque<QueuedRequest> queued_;

@@ -56,6 +56,8 @@ class DiskHistory {
 
   check::DiskRecord record;
   uint32_t connection_count = 0;
+  /// Half of the write-zeroes over NBD then forbid a hole. Over vhost-user, half always do.
+  bool mixes_zero_flags = false;
   /// Optional. Receives the index of each acknowledged write.
   Callback<void(uint32_t)> on_write_acknowledged;
 

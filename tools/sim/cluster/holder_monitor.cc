@@ -5,8 +5,7 @@
 #include <algorithm>
 
 #include "placement/holdings.h"
-#include "server/extent_merge.h"
-#include "server/store_opener.h"
+#include "placement/store_position.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -43,6 +42,14 @@ ExtentKind get_stored_kind(const ServerNode& server, DiskId disk,
 }  // namespace
 
 void HolderMonitor::record_durable_page(ServerId server, ByteSpan page) {
+  const auto commit = store::load_value<store::CommitHeader>(page);
+  const store::Superblock superblock{
+      .salt = commit.salt, .geometry = store::choose_geometry(servers_[server]->device.get_size())};
+  if (!commit.is_seal() && superblock.geometry.is_commit_offset(commit.position.offset) &&
+      store::decode_commit_header(page, commit.position.offset, superblock) &&
+      (new_commits_.empty() || new_commits_.back().second.checksum != commit.checksum)) {
+    new_commits_.emplace_back(server, commit);
+  }
   for (size_t offset = 0; offset < page.size(); offset += kSectorBytes) {
     const std::optional<StampHeader> header = decode_stamp_header(&page[offset]);
     if (!header || (sectors_.size() == kMaxSectorCount &&
@@ -66,22 +73,48 @@ void HolderMonitor::add_copy(Sector& sector, check::SectorValue value, ServerId 
   }
 }
 
-void HolderMonitor::add_lost_markers(Sector& sector, const Striping::Location& location) const {
-  for (ServerId server = 0; server < servers_.size(); ++server) {
-    // A write that is not durable yet may have replaced the marker, which is then retained.
-    if (servers_[server]->is_serving() &&
-        std::ranges::count(list_versions(*servers_[server]->get_role().get_store(), location.group,
-                                         sector.disk->get_id(), location.range),
-                           ExtentKind::kLost, &Extent::kind) > 0) {
-      add_copy(sector, sector.value, server);
+void HolderMonitor::collect_lost_markers() {
+  using namespace store;
+  for (const auto& [server, header] : std::exchange(new_commits_, {})) {
+    const SimDevice& device = servers_[server]->device;
+    const Buffer commit = device.read_now(header.position.offset,
+                                          get_commit_bytes(header.data_bytes, header.record_bytes));
+    const auto add_markers = [&](const RecordHeader& record, ByteSpan payload) {
+      const bool has_entries =
+          record.type == RecordType::kEntries || record.type == RecordType::kRetainedEntries;
+      for (size_t offset = 0; has_entries && offset < payload.size(); offset += sizeof(Entry)) {
+        if (const auto entry = load_value<Entry>(payload, offset); entry.kind == EntryKind::kLost) {
+          add_lost_marker(server, record.group, record.disk, entry.get_range());
+        }
+      }
+    };
+    if (const std::optional<Buffer> records = extract_records(header, commit.span())) {
+      std::ignore = visit_records(records->span(), choose_geometry(device.get_size()), add_markers);
+    }
+  }
+}
+
+void HolderMonitor::add_lost_marker(ServerId server, GroupId group, DiskId disk, ByteRange range) {
+  const auto disk_key = disk_keys_.find(disk);
+  if (disk_key == disk_keys_.end()) {
+    return;
+  }
+  const Striping striping(disk, group_count_, stripe_bytes_);
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorBytes) {
+    const auto entry =
+        sectors_.find({disk_key->second, striping.get_disk_offset(group, offset) / kSectorBytes});
+    if (entry != sectors_.end() && entry->second.disk != nullptr) {
+      add_copy(entry->second, entry->second.value, server);
     }
   }
 }
 
 void HolderMonitor::record_write(SimDisk& disk, uint32_t index) {
+  collect_lost_markers();
   const std::deque<check::Request>& requests = disk.get_history().record.requests;
   const check::Request& write = requests[index];
   const uint64_t disk_key = disk.get_history().get_disk_key();
+  disk_keys_[disk.get_id()] = disk_key;
   const auto end = sectors_.lower_bound({disk_key, (write.offset + write.length) / kSectorBytes});
   for (auto entry = sectors_.lower_bound({disk_key, write.offset / kSectorBytes}); entry != end;
        ++entry) {
@@ -98,6 +131,9 @@ void HolderMonitor::record_write(SimDisk& disk, uint32_t index) {
 }
 
 void HolderMonitor::check_map(const pb::ClusterMap& map) {
+  group_count_ = map.groups_size();
+  stripe_bytes_ = map.stripe_bytes();
+  collect_lost_markers();
   for (int server = 0; server < map.servers_size(); ++server) {
     if (map.servers(server).durable_position() == kUnreachablePosition) {
       outdated_servers_.push_back(server);
@@ -117,7 +153,6 @@ void HolderMonitor::check_map(const pb::ClusterMap& map) {
     if (group.revision() != map.epoch() || violations_.contains(location.group)) {
       continue;
     }
-    add_lost_markers(sector, location);
     const std::vector<ServerId> copies = list_copies(sector, map, location);
     if (copies.size() < 2 &&
         !may_be_zeroed(sector.disk->get_history().record, offset, sector.issue_time)) {

@@ -14,6 +14,7 @@
 #include "protocol/cluster_map.pb.h"
 #include "sim/cluster/disk.h"
 #include "sim/cluster/node.h"
+#include "store/format.h"
 
 namespace flowdisk::sim {
 
@@ -53,7 +54,9 @@ class HolderMonitor {
   uint64_t count_destructions(ServerId server) const;
   void add_copy(Sector& sector, check::SectorValue value, ServerId server) const;
   /// A lost marker has no stamp, and counts as a copy: the damage is not the map's fault.
-  void add_lost_markers(Sector& sector, const Striping::Location& location) const;
+  /// It reads the commits, because the index lacks a marker whose repair is not yet durable.
+  void collect_lost_markers();
+  void add_lost_marker(ServerId server, GroupId group, DiskId disk, ByteRange range);
   /// Returns the holders that store the acknowledged write of `sector` or a later one, and the
   /// servers that did and were destroyed or abandoned.
   std::vector<ServerId> list_copies(const Sector& sector, const pb::ClusterMap& map,
@@ -62,6 +65,11 @@ class HolderMonitor {
   const std::vector<ServerNode*>& servers_;
   /// By `StampHeader::disk_key` and `StampHeader::sector`.
   absl::btree_map<std::pair<uint64_t, uint64_t>, Sector> sectors_;
+  /// Of the commits that have become durable since `collect_lost_markers`.
+  std::vector<std::pair<ServerId, store::CommitHeader>> new_commits_;
+  absl::btree_map<DiskId, uint64_t> disk_keys_;
+  GroupId group_count_ = 0;
+  uint64_t stripe_bytes_ = 0;
   absl::btree_map<GroupId, std::string> violations_;
   /// A server whose log is unreadable declares its store outdated. One element per map that says
   /// so.

@@ -10,7 +10,7 @@ std::vector<MetadataEntry> read_metadata(SimCluster& cluster) {
 }
 
 void erase_metadata(SimCluster& cluster) {
-  for (const MetadataEntry& entry : read_metadata(cluster)) {
+  for (const MetadataEntry& entry : cluster.get_metadata().read_now({"/", "0"})) {
     FLOWDISK_CHECK(
         cluster.get_metadata().commit_now({.mutations = {{entry.key, std::nullopt}}}).has_value());
   }

@@ -21,11 +21,11 @@ NbdConnection::NbdConnection(std::unique_ptr<Connection> connection, std::string
 }
 
 void NbdConnection::send_request(nbd::Command command, uint64_t cookie, ByteRange range,
-                                 Buffer data) {
+                                 Buffer data, uint16_t flags) {
   if (command == nbd::Command::kRead) {
     read_lengths_[cookie] = range.length;
   }
-  connection_->send(nbd::Encoder(nbd::kRequestMagic, uint16_t{0}, command, cookie, range.offset,
+  connection_->send(nbd::Encoder(nbd::kRequestMagic, flags, command, cookie, range.offset,
                                  static_cast<uint32_t>(range.length))
                         .get_bytes());
   connection_->send(std::move(data));

@@ -29,7 +29,8 @@ class NbdConnection final : private ConnectionHandler {
 
   bool is_negotiated() const { return phase_ == Phase::kReplyHeader || phase_ == Phase::kReadData; }
   /// Requires `is_negotiated()`.
-  void send_request(nbd::Command command, uint64_t cookie, ByteRange range, Buffer data);
+  void send_request(nbd::Command command, uint64_t cookie, ByteRange range, Buffer data,
+                    uint16_t flags);
 
  private:
   enum class Phase : uint8_t { kGreeting, kExportInfo, kReplyHeader, kReadData };

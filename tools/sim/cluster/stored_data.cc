@@ -1,7 +1,7 @@
 #include "sim/cluster/stored_data.h"
 
 #include "placement/striping.h"
-#include "store/format.h"
+#include "sim/cluster/last_commit.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -65,20 +65,17 @@ uint64_t find_first_commit(const SimDevice& device) {
   return list_stored_sectors(device).front().device_offset - kStorageAlignment;
 }
 
+void set_commit_unreadable(SimDevice& device, uint64_t offset, bool is_unreadable) {
+  const auto header =
+      store::load_value<store::CommitHeader>(device.read_now(offset, store::kPageBytes).span());
+  device.set_unreadable(offset, is_unreadable);
+  device.set_unreadable(offset + store::get_commit_bytes(header.data_bytes, header.record_bytes),
+                        is_unreadable);
+}
+
 std::vector<ByteRange> list_log_tail(const SimDevice& device) {
   using namespace store;
-  Result<Superblock> superblock = decode_superblock(device.read_now(0, kPageBytes).span());
-  if (!superblock) {
-    superblock = decode_superblock(device.read_now(kPageBytes, kPageBytes).span());
-  }
-  CommitHeader last;
-  for (const auto& [page_index, page] : device.get_durable_image()) {
-    const auto header =
-        decode_commit_header(page.span(), page_index * kPageBytes, superblock.value());
-    if (header && header->position.sequence > last.position.sequence) {
-      last = *header;
-    }
-  }
+  const CommitHeader last = find_last_header(device);
   const ByteRange commit{last.position.offset,
                          get_commit_bytes(last.data_bytes, last.record_bytes)};
   std::vector<ByteRange> ranges{
@@ -94,7 +91,8 @@ std::vector<ByteRange> list_log_tail(const SimDevice& device) {
   };
   if (const auto records =
           extract_records(last, device.read_now(commit.offset, commit.length).span())) {
-    FLOWDISK_CHECK(visit_records(records->span(), superblock->geometry, add_blocks).has_value());
+    FLOWDISK_CHECK(
+        visit_records(records->span(), read_superblock(device).geometry, add_blocks).has_value());
   }
   return ranges;
 }

@@ -23,6 +23,8 @@ std::optional<StoredSector> read_stored_sector(const SimDevice& device, uint64_t
 std::vector<StoredSector> list_stored_sectors(const SimDevice& device);
 /// Returns the device offset of the header of the commit that holds the first stored sector.
 uint64_t find_first_commit(const SimDevice& device);
+/// Makes the first page of the commit at `offset` and of its trailer unreadable, or readable again.
+void set_commit_unreadable(SimDevice& device, uint64_t offset, bool is_unreadable = true);
 /// Returns device ranges of the log's last commit or seal: its header with the first records, all
 /// of it, and then each of its blocks.
 std::vector<ByteRange> list_log_tail(const SimDevice& device);

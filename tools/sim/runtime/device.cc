@@ -32,8 +32,11 @@ class SimDevice::Handle final : public Storage {
   void read(uint64_t offset, Buffer destination, CompletionCallback on_done) override {
     check_range(offset, destination);
     device_.counters_.read_bytes += destination.size();
+    const Duration delay = device_.has_unreadable_page(offset, destination.size())
+                               ? device_.options_.media_error_delay
+                               : Duration{};
     submit({Kind::kRead, offset, std::move(destination), std::move(on_done)},
-           device_.options_.read_latency);
+           device_.options_.read_latency, delay);
   }
 
   void write(uint64_t offset, Buffer source, CompletionCallback on_done) override {
@@ -177,15 +180,20 @@ void SimDevice::set_unreadable(uint64_t offset, bool is_unreadable) {
   }
 }
 
-bool SimDevice::should_fail_read(uint64_t offset, uint64_t byte_count) {
+bool SimDevice::has_unreadable_page(uint64_t offset, uint64_t byte_count) const {
   for (uint64_t page = offset / kPageBytes;
        !unreadable_pages_.empty() && page < (offset + byte_count) / kPageBytes; ++page) {
     if (unreadable_pages_.contains(page) && !cached_pages_.contains(page)) {
       return true;
     }
   }
-  return read_failure_probability_ > 0 &&
-         simulation_.get_random().generate_bool(read_failure_probability_);
+  return false;
+}
+
+bool SimDevice::should_fail_read(uint64_t offset, uint64_t byte_count) {
+  return has_unreadable_page(offset, byte_count) ||
+         (read_failure_probability_ > 0 &&
+          simulation_.get_random().generate_bool(read_failure_probability_));
 }
 
 void SimDevice::restore_image(DeviceImage image) {

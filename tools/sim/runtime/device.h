@@ -20,6 +20,8 @@ struct DeviceOptions {
   DurationRange read_latency{20us, 60us};
   DurationRange write_latency{20us, 60us};
   DurationRange sync_latency{20us, 100us};
+  /// Added to a read of an unreadable page, as by a drive's error recovery.
+  Duration media_error_delay{};
 };
 
 /// Immutable pages of `kStorageAlignment` bytes by page index. An absent page is zero.
@@ -99,6 +101,7 @@ class SimDevice {
 
   /// Returns the delay of a write of `byte_count` bytes that starts now.
   Duration charge_throttle(uint64_t byte_count);
+  bool has_unreadable_page(uint64_t offset, uint64_t byte_count) const;
   bool should_fail_read(uint64_t offset, uint64_t byte_count);
   void copy_range(uint64_t offset, const Buffer& destination) const;
   void apply_write(uint64_t offset, const Buffer& source, bool is_durable);

@@ -97,6 +97,12 @@ Result<int64_t> SimMetadata::commit_now(const MetadataTransaction& transaction) 
       return make_error(ErrorCode::kConflict, "key '{}' has revision {}, expected {}",
                         condition.key, revision, condition.revision);
     }
+    const std::string_view value = revision != 0 ? entry->second.value : std::string_view();
+    const std::string& prefix = condition.value_prefix;
+    if ((condition.value && (revision == 0 || value != *condition.value)) ||
+        (!prefix.empty() && (!value.starts_with(prefix) || value == prefix))) {
+      return make_error(ErrorCode::kConflict, "key '{}' has another value", condition.key);
+    }
   }
   std::set<std::string_view> mutated_keys;
   bool has_changed = false;

@@ -47,6 +47,8 @@ class SimMetadata {
   std::optional<MetadataEntry> find_entry(const std::string& key) const;
   Result<int64_t> commit_now(const MetadataTransaction& transaction);
   int64_t get_revision() const { return revision_; }
+  /// Models a new etcd cluster, which repeats the revisions of the previous one.
+  void set_revision(int64_t revision) { revision_ = revision; }
   /// `observer` runs after each applied transaction.
   void set_commit_observer(Callback<void(const MetadataTransaction&)> observer) {
     commit_observer_ = std::move(observer);

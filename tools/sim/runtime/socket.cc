@@ -23,6 +23,7 @@ Error make_close_error(ErrorCode code, const std::string& address) {
 class Socket::Handle final : public Connection {
  public:
   explicit Handle(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  // NOLINTNEXTLINE(bugprone-exception-escape): a shared pointer owns every socket.
   ~Handle() override { socket_->close(true); }
 
   void set_handler(ConnectionHandler& handler) override { socket_->handler_ = &handler; }
@@ -320,6 +321,10 @@ void Socket::accept() {
   const auto binding = network_.bindings_.find(route_.address);
   SimNetworkInterface* listener =
       binding != network_.bindings_.end() ? binding->second.interface : nullptr;
+  // The connection was routed before its listener existed, and would get another machine's faults.
+  if (listener != nullptr && !route_.is_unix && listener->machine_ != route_.local_machine) {
+    listener = nullptr;
+  }
   if (listener == nullptr || (!route_.is_unix && listener->identity_ != peer_->peer_identity_)) {
     transmit_control(SegmentKind::kClose, listener == nullptr ? ErrorCode::kConnectionRefused
                                                               : ErrorCode::kPermissionDenied);

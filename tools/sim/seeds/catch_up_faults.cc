@@ -5,16 +5,6 @@
 #include "sim/seeds/fault_injector.h"
 
 namespace flowdisk::sim {
-namespace {
-
-bool has_reply_since(const Guest& guest, Duration time) {
-  return std::ranges::any_of(
-      guest.get_disk().get_record().requests, [&](const check::Request& request) {
-        return request.outcome == check::Outcome::kSuccess && request.issued > time;
-      });
-}
-
-}  // namespace
 
 // The disks are small, so a synchronization would otherwise end within milliseconds.
 bool FaultInjector::stall_synchronizations() {
@@ -101,14 +91,8 @@ void FaultInjector::fail_servers_in_turn() {
     if (count == 1) {
       return;
     }
-    const Duration crash_time = cluster_.get_simulation().get_elapsed();
     cluster_.wait_until([&] { return !map.servers(static_cast<int>(id)).is_up(); });
     cluster_.run_for(random_.generate_duration({0s, 4s}));
-    // A limited disk waits 5 s after a crash of its host. Two such stalls must not join into one.
-    cluster_.wait_until([&] {
-      return std::ranges::all_of(
-          guests_, [&](const Guest& guest) { return has_reply_since(guest, crash_time); });
-    });
     server.start();
     if (!stays_out) {
       cluster_.wait_until([&] {

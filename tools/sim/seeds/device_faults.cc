@@ -126,9 +126,75 @@ bool FaultInjector::restore_old_image() {
     return false;
   }
   undo_faults();
-  rollback_period_ = {image_time_, cluster_.get_simulation().get_elapsed()};
+  rollback_period_ = {std::max(image_time_, get_recorded_time()),
+                      cluster_.get_simulation().get_elapsed()};
   is_verifying_image_ = replace_device(*std::exchange(imaged_server_, nullptr), old_image_);
   return is_verifying_image_;
+}
+
+bool FaultInjector::roll_back_without_partner() {
+  const auto is_at_home = [this] {
+    return cluster_.is_fully_replicated() &&
+           std::ranges::all_of(cluster_.get_map().servers(), &pb::ServerEntry::is_up) &&
+           summarize_groups(cluster_.get_map()).moving_count == 0;
+  };
+  if (corrupted_server_ != nullptr || !cluster_.wait_until(is_at_home)) {
+    return false;
+  }
+  std::ranges::for_each(guests_, &Guest::start_workload);
+  cluster_.run_for(2s);
+  const pb::Group group = random_.choose_element(cluster_.get_map().groups());
+  const int member_index = random_.generate_bool(0.5) ? 0 : 1;
+  ServerNode& server = cluster_.get_server(group.members(member_index).server());
+  ServerNode& partner = cluster_.get_server(group.members(1 - member_index).server());
+  const auto submit_bursts = [this](Duration duration) {
+    std::ranges::for_each(guests_, &Guest::submit_burst);
+    cluster_.run_for(duration);
+  };
+  const auto get_session = [&](const Guest& guest) {
+    return server.get_role().get_store()->get_fence(guest.get_disk().get_id());
+  };
+
+  submit_bursts(choose_duration(100us, 1s));
+  const DeviceImage image = server.device.get_durable_image();
+  const Duration image_time = cluster_.get_simulation().get_elapsed();
+  do {
+    submit_bursts(choose_duration(1ms, 500ms));
+  } while (random_.generate_bool(0.5));
+  std::vector<Session> sessions;
+  std::ranges::transform(guests_, std::back_inserter(sessions), get_session);
+  rollback_period_ = {std::max(image_time, get_recorded_time()),
+                      cluster_.get_simulation().get_elapsed()};
+  is_verifying_image_ = replace_device(server, image);
+  cut_pool_power();
+  if (random_.generate_bool(0.3)) {
+    crash_any_host();
+  }
+  undo_faults();
+  spdlog::info("{} stays down", partner.get_name());
+  partner.crash(CrashKind::kPowerLoss);
+  // Further writes would replace the sectors that the image lacks.
+  for (const Guest& guest : guests_) {
+    guest.get_disk().stop_workloads();
+  }
+  cluster_.run_for(8s);
+  for (const Guest& guest : guests_) {
+    guest.get_disk().read_range({0, guest.get_disk().get_size()}, 1s);
+  }
+  if (random_.generate_bool(0.5)) {
+    std::ranges::for_each(guests_, &Guest::start_workload);
+  }
+
+  spdlog::info("{} starts", partner.get_name());
+  partner.start();
+  if (cluster_.wait_until([&] { return partner.is_serving() && is_at_home(); }, 200s)) {
+    for (size_t index = 0; index < guests_.size(); ++index) {
+      if (get_session(guests_[index]) == sessions[index]) {
+        excuses_.end_rollback(guests_[index].get_disk(), rollback_period_.second);
+      }
+    }
+  }
+  return true;
 }
 
 void FaultInjector::detect_unverified_image(const pb::ClusterMap& previous) {

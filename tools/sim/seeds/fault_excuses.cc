@@ -26,9 +26,17 @@ bool has_mutation_between(const check::DiskRecord& record, uint64_t offset, Dura
 
 }  // namespace
 
-void FaultExcuses::add_rollback(GroupId group, Duration image_time, Duration restore_time) {
-  rollbacks_.push_back({group, image_time, restore_time});
+void FaultExcuses::add_rollback(GroupId group, Duration start_time, Duration restore_time) {
+  rollbacks_.push_back({group, start_time, restore_time});
   cluster_.get_holder_monitor().excuse_group(group);
+}
+
+void FaultExcuses::end_rollback(const SimDisk& disk, Duration restore_time) {
+  for (Rollback& rollback : rollbacks_) {
+    if (rollback.restore_time == restore_time) {
+      rollback.end_times[disk.get_id()] = cluster_.get_simulation().get_elapsed();
+    }
+  }
 }
 
 bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t offset) const {
@@ -42,11 +50,13 @@ bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t o
     const auto is_missing = [&](const Request& request) {
       return request.is_mutation() && has_sector(request, offset) &&
              request.issued <= rollback.restore_time &&
-             (request.completed >= rollback.image_time || request.outcome != Outcome::kSuccess);
+             (request.completed >= rollback.start_time || request.outcome != Outcome::kSuccess);
     };
+    const auto end = rollback.end_times.find(disk.get_id());
     return rollback.group == group && read.completed >= rollback.restore_time &&
            std::ranges::any_of(record.requests, is_missing) &&
-           !has_mutation_between(record, offset, rollback.restore_time, read);
+           !has_mutation_between(record, offset, rollback.restore_time, read) &&
+           (end == rollback.end_times.end() || read.issued < end->second);
   });
 }
 

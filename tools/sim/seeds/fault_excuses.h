@@ -2,6 +2,7 @@
 // time.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,9 +14,12 @@ class FaultExcuses {
  public:
   explicit FaultExcuses(SimCluster& cluster) : cluster_(cluster) {}
 
-  /// A store that lacks what it received from `image_time` to `restore_time` has become the only
-  /// full copy of `group`.
-  void add_rollback(GroupId group, Duration image_time, Duration restore_time);
+  /// A store that lacks what it received up to `restore_time` has become the only full copy of
+  /// `group`. No position of it is known to have been recorded after `start_time`.
+  void add_rollback(GroupId group, Duration start_time, Duration restore_time);
+  /// The partners of the latest rollback are back. Only a new session of `disk` could have kept
+  /// them from restoring its writes, and it had none.
+  void end_rollback(const SimDisk& disk, Duration restore_time);
   bool has_rollback() const { return !rollbacks_.empty(); }
   /// Removes from the history the sectors that reads returned while a rollback left them stale.
   void remove_rolled_back_observations(SimDisk& disk) const;
@@ -29,8 +33,10 @@ class FaultExcuses {
  private:
   struct Rollback {
     GroupId group;
-    Duration image_time;
+    Duration start_time;
     Duration restore_time;
+    /// By disk.
+    std::map<DiskId, Duration> end_times;
   };
   struct ExitAllowance {
     const Node* node;

@@ -50,6 +50,9 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       {kStarvedServer, &FaultInjector::starve_server, 1},
       {kSlowLink, &FaultInjector::slow_link, 1},
       {kDroppedLargePackets, &FaultInjector::drop_large_packets, 1},
+      {kMachineFault, &FaultInjector::fail_machine, 3},
+      {kBlockedConnections, &FaultInjector::block_outgoing_connections, 1},
+      {kNetworkFault, &FaultInjector::fail_network, 1},
       {kMissingAddress, &FaultInjector::restart_without_address, 1},
       {kFailedSync, &FaultInjector::fail_sync, 1},
       {kBitRot, &FaultInjector::flip_bit, 1},
@@ -122,10 +125,12 @@ bool FaultInjector::schedule_undo(const std::string& description, Task undo,
       (is_single_ ? 1h : min_duration) +
       (random_.generate_bool(0.5) ? choose_duration(1ms, 2s) : random_.generate_duration({1s, 8s}));
   spdlog::info("{} for {:.3f} s", description, to_seconds(duration));
+  recorded_time_ = get_recorded_time();
   undo_tasks_.emplace(next_undo_id_, std::move(undo));
   process_.schedule_after(duration, [this, description, id = next_undo_id_++] {
     if (auto entry = undo_tasks_.extract(id)) {
       spdlog::info("ended: {}", description);
+      undo_time_ = cluster_.get_simulation().get_elapsed();
       entry.mapped()();
     }
   });
@@ -134,8 +139,19 @@ bool FaultInjector::schedule_undo(const std::string& description, Task undo,
 
 void FaultInjector::undo_faults() {
   for (auto& [id, undo] : std::exchange(undo_tasks_, {})) {
+    undo_time_ = cluster_.get_simulation().get_elapsed();
     undo();
   }
+}
+
+Duration FaultInjector::get_recorded_time() const {
+  // Any fault may keep a server from etcd, and a call that it has hit must first time out.
+  constexpr Duration kRetryTime = 2s;
+  // The interval of the records, with clock drift and etcd's latency.
+  constexpr Duration kMaxRecordAge = 300ms;
+  const Duration now = cluster_.get_simulation().get_elapsed();
+  return undo_tasks_.empty() && now - undo_time_ >= kRetryTime ? now - kMaxRecordAge
+                                                               : recorded_time_;
 }
 
 Duration FaultInjector::choose_duration(Duration minimum, Duration maximum) {

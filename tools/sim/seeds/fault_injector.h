@@ -29,12 +29,17 @@ class FaultInjector {
   void fail_servers_in_turn();
   /// Ends every fault, starts every node and injects no more.
   void heal_faults();
+  /// Follows `heal_faults`. The pool loses its power, one server starts from a recent image, and a
+  /// partner starts once it has been evicted. Returns false if the pool cannot bear that.
+  bool roll_back_without_partner();
   const FaultExcuses& get_excuses() const { return excuses_; }
   /// Returns what the faults' own checks have found.
   const std::vector<std::string>& get_violations() const { return violations_; }
 
  private:
   static constexpr const char* kNoSuperblockMessage = "no superblock is readable";
+  /// `SlowErrorCache` repeats a read error of the device with this.
+  static constexpr const char* kCachedErrorMessage = "has an unreadable page";
 
   struct FaultKind {
     Counter counter;
@@ -57,6 +62,8 @@ class FaultInjector {
   /// Logs the fault and runs `undo` after `min_duration` plus a random time.
   bool schedule_undo(const std::string& description, Task undo, Duration min_duration = {});
   void undo_faults();
+  /// Returns the latest time up to which the servers must have recorded their positions in etcd.
+  Duration get_recorded_time() const;
   /// Returns a duration whose logarithm is uniformly distributed.
   Duration choose_duration(Duration minimum, Duration maximum);
   CrashKind choose_crash_kind();
@@ -121,6 +128,9 @@ class FaultInjector {
   bool starve_server();
   bool slow_link();
   bool drop_large_packets();
+  bool fail_machine();
+  bool block_outgoing_connections();
+  bool fail_network();
   bool restart_without_address();
   bool fail_sync();
   bool flip_bit();
@@ -152,6 +162,10 @@ class FaultInjector {
   absl::btree_map<uint64_t, Task> undo_tasks_;
   uint64_t next_undo_id_ = 0;
   bool is_healed_ = false;
+  /// When a fault last ended.
+  Duration undo_time_{};
+  /// `get_recorded_time` when a fault last started.
+  Duration recorded_time_{};
 
   FaultExcuses excuses_{cluster_};
   std::vector<std::string> violations_;
@@ -163,7 +177,7 @@ class FaultInjector {
   ServerNode* imaged_server_ = nullptr;
   DeviceImage old_image_;
   Duration image_time_{};
-  /// Of the image that is being verified.
+  /// The writes that the image under verification may lack without being detected.
   std::pair<Duration, Duration> rollback_period_;
   /// No fault starts until the server with an old image has verified its copies.
   bool is_verifying_image_ = false;

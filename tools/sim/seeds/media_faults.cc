@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "sim/cluster/last_commit.h"
 #include "sim/seeds/fault_injector.h"
 #include "store/format.h"
 
@@ -117,6 +118,9 @@ bool FaultInjector::damage_last_commit() {
 }
 
 void FaultInjector::damage_log_tail(ServerNode& server) {
+  if (random_.generate_bool(0.5)) {
+    clear_sync_mark_flag(server.device);
+  }
   const std::vector<ByteRange> ranges = list_log_tail(server.device);
   const ByteRange range = random_.choose_element(ranges);
   const uint64_t offset = range.offset + random_.generate_below(range.length);
@@ -176,8 +180,8 @@ bool FaultInjector::fail_reads() {
   const double probability = random_.generate_bool(0.3) ? 1 : 0.1;
   server.device.set_read_failure_probability(probability);
   // A device that returns none of its reference pages has failed.
-  Task end_allowance =
-      excuses_.allow_exits(server, {SimDevice::kReadErrorMessage, kNoSuperblockMessage});
+  Task end_allowance = excuses_.allow_exits(
+      server, {SimDevice::kReadErrorMessage, kNoSuperblockMessage, kCachedErrorMessage});
   return schedule_undo(
       fmt::format("{} fails reads with probability {}", server.get_name(), probability),
       [this, &server, end_allowance = std::move(end_allowance)]() mutable {

@@ -7,7 +7,8 @@ namespace flowdisk::sim {
 /// Every node keeps running, the managers too, and none may write to the empty store.
 bool FaultInjector::lose_metadata() {
   std::vector<MetadataEntry> backup = read_metadata(cluster_);
-  if (backup.empty()) {
+  // A restore ends the migration if the standby host has lost its state file.
+  if (backup.empty() || std::ranges::any_of(guests_, &Guest::is_migrating)) {
     return false;
   }
   erase_metadata(cluster_);

@@ -22,7 +22,7 @@ constexpr Duration kProgressTimeout = from_seconds(check::kMaxStallSeconds);
 constexpr Duration kReplicationTimeout = 600s;
 constexpr uint64_t kDeviceBytes = 16 * kMiB;
 
-ClusterOptions choose_cluster(Random& random) {
+ClusterOptions choose_cluster(Random& random, bool has_two_machines) {
   const auto choose_count = [&](uint32_t minimum, uint32_t maximum) {
     return static_cast<uint32_t>(random.generate_between(minimum, maximum));
   };
@@ -49,12 +49,18 @@ ClusterOptions choose_cluster(Random& random) {
     options.server.read_lease = 0s;
   }
   options.server.has_rebuild_reserve = random.generate_bool(0.7);
+  if (has_two_machines) {
+    options.servers_per_machine = (options.server_count + 1) / 2;
+  }
   return options;
 }
 
 class SeedRun {
  public:
-  explicit SeedRun(uint64_t seed) : random_(seed), cluster_(choose_cluster(random_)) {
+  explicit SeedRun(uint64_t seed)
+      : random_(seed),
+        cluster_(choose_cluster(random_, seed % 5 == 0)),
+        has_migrations_(seed >= kFirstMigrationSeed) {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       guests_.emplace_back(cluster_, random_.generate());
     }
@@ -74,7 +80,7 @@ class SeedRun {
     if (is_catch_up) {
       check_availability_during_catch_up();
     } else {
-      administer_cluster();
+      administer_cluster(has_migrations_ && !is_single_fault && filler_ == nullptr);
     }
     if (is_single_fault) {
       check_availability();
@@ -84,6 +90,14 @@ class SeedRun {
       check_final_contents();
     }
     check_safety();
+    if (filler_ == nullptr && result_.violations.empty() && random_.generate_bool(0.2) &&
+        injector_->roll_back_without_partner()) {
+      ++result_.counters[Counter::kRollbackRuns];
+      if (check_progress()) {
+        check_final_contents();
+      }
+      check_safety();
+    }
     for (const Guest& guest : guests_) {
       check_replies(guest.get_disk().get_record());
     }
@@ -119,7 +133,7 @@ class SeedRun {
   }
 
   /// Runs the fault period, with administrative operations at random times.
-  void administer_cluster() {
+  void administer_cluster(bool has_migrations) {
     Simulation& simulation = cluster_.get_simulation();
     const Time end_time = simulation.now() + kFaultPeriod;
     const double attach_probability = random_.generate_bool(0.6) ? 0.25 : 0;
@@ -129,7 +143,11 @@ class SeedRun {
       cluster_.run_for(random_.generate_duration({0s, 2s}));
       const auto urgent = std::ranges::find_if(guests_, &Guest::should_move);
       Guest& guest = urgent != guests_.end() ? *urgent : random_.choose_element(guests_);
-      if (guest.should_move() || random_.generate_bool(attach_probability)) {
+      if (guest.is_migrating() ||
+          (has_migrations && !guest.should_move() && random_.generate_bool(0.8))) {
+        counters[Counter::kMigration] += guest.is_migrating() ? 0 : 1;
+        guest.advance_migration(1s);
+      } else if (guest.should_move() || random_.generate_bool(attach_probability)) {
         counters[Counter::kForcedAttach] += guest.is_moving() ? 0 : 1;
         guest.move_to_other_host(2s);
       } else if (counters[Counter::kAddedServer] == 0 &&
@@ -197,8 +215,8 @@ class SeedRun {
 
   bool check_progress() {
     const Duration heal_time = cluster_.get_simulation().get_elapsed();
-    for (const Guest& guest : guests_) {
-      guest.get_disk().stop_workloads();
+    for (Guest& guest : guests_) {
+      guest.stop_workloads();
     }
     Duration rejoin_time = heal_time;
     if (filler_ != nullptr) {
@@ -233,11 +251,13 @@ class SeedRun {
   void check_final_contents() {
     for (Guest& guest : guests_) {
       const bool is_attached = cluster_.wait_until([&] {
-        if (guest.is_moving()) {
+        if (guest.is_migrating()) {
+          guest.advance_migration(2s);
+        } else if (guest.is_moving()) {
           guest.move_to_other_host(2s);
-          guest.get_disk().stop_workloads();
         }
-        return !guest.is_moving();
+        guest.stop_workloads();
+        return !guest.is_moving() && !guest.is_migrating();
       });
       expect(is_attached, "an attachment did not complete after healing");
     }
@@ -266,7 +286,7 @@ class SeedRun {
   void check_safety() {
     const FaultExcuses& excuses = injector_->get_excuses();
     if (excuses.has_rollback() && !cluster_.list_safety_violations().empty()) {
-      ++result_.counters[Counter::kStaleImageRuns];
+      result_.counters[Counter::kStaleImageRuns] = 1;
       for (const Guest& guest : guests_) {
         excuses.remove_rolled_back_observations(guest.get_disk());
       }
@@ -308,6 +328,7 @@ class SeedRun {
 
   Random random_;
   SimCluster cluster_;
+  const bool has_migrations_;
   std::vector<Guest> guests_;
   SimDisk* filler_ = nullptr;
   SeedResult result_;

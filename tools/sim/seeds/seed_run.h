@@ -9,6 +9,9 @@
 
 namespace flowdisk::sim {
 
+/// From this seed on, live migrations take most of the administrative steps.
+inline constexpr uint64_t kFirstMigrationSeed = 1'000'000;
+
 struct SeedResult {
   /// Empty if the run passed.
   std::vector<std::string> violations;

@@ -1,0 +1,112 @@
+# Review of the tests that the fixes changed
+
+An independent review (model-labelled) of commit 940cf46, against 88abd4d and, for the reproduction scripts, 422c626; from reading alone, with no test run.
+
+## Weakened
+
+Eight tests of rates passed at 88abd4d and then accepted any miss of [their bound](QOS-12-to-16-bounds-that-depend-on-the-seed.md). Those of QOS-17 and QOS-19 assert it
+again. The others remain weaker than at 88abd4d. Unrelated commits move their misses between seeds, so no bound is tied to one seed: QOS-14's third went from 2.48 to 3.92 s.
+
+| Bug | Original bound | Required at one of three seeds | Required at every seed | Worst measured |
+| --- | --- | --- | --- | --- |
+| QOS-12 | no missed window | that bound | at most 72 windows | 6 |
+| QOS-13 | no neighbor misses | that bound | at most 10% of their windows | 5% |
+| QOS-14 | stall under 2.5 s | that bound | under 4.5 s | 3.9 s |
+| QOS-15 | latency under 4 s | that bound | under 6 s | 4.9 s |
+| QOS-16 | utilization of 93% | | 91% | 92.2% |
+| QOS-18 | no missed window | | at most 5% of the windows, none below 95% | 2.7%, 97.6% |
+
+The fix of [QOS-3](QOS-3-overdue-requests-beyond-the-surplus.md) later weakened `SlowQosStall.ManyBackupsInASmallSurplusThroughARebuild` ([review](#third-review)).
+Misses of up to 1% of its windows, none below 98%, are the expected failure QOS-20.
+
+## Weakened, and since restored
+
+| Check | What it had stopped catching | Now |
+| --- | --- | --- |
+| The seeds' excuse for a rollback | Old data after an acknowledged trim or write-zeroes | Any later mutation ends it. It hid [STALE-13](STALE-13-restored-write-replaces-zeros.md). |
+| `DiagnosisTest.DeepQueueInABusyPoolIsNoStall` | A wrong diagnosis of overlapping writes | The former workload is a second test. It failed: [VM-29](VM-29-wait-of-overlapping-writes.md). |
+| `ExportTest.BoundsTheRequestCount`, `BusyConnectionDoesNotStarveALargeRequest` | Overlapping requests that escape the limits, or starve another connection | Each has a second test with one range. |
+| The simulator's vhost-user client | Faults in write-zeroes without `UNMAP` | Half of them lack the flag, and half of the seeds' NBD write-zeroes have `NO_HOLE`. |
+| `RetainedVersion`, `AskAboutTornWrite`, `LastCommitTest` | With the current format: two cases with a substitute, and a crash during the recovery of a damaged commit | `TornCommit`, `DamagedLastCommit` and `LastCommitTest` each have one of them. |
+| The mix of the random seeds | Forced attachments, additions and drains in every fourth seed; a restore during a migration | Migrations have their own seeds, from 1,000,000. That restore is RESTORE-22, with its own test. |
+| `history/disk_recorder.py` | MOVE-1 | The source writes after the switch, and a success is a violation: 52 in a run at 88abd4d, and none now. |
+| `transient_media_error_beside_torn_write.py` | A loss in the resolution of a damaged write | `--flip-bit` keeps the commit, and `cases.tsv` lists it. |
+
+## Accepted
+
+| Check | Why it is as strict |
+| --- | --- |
+| `Migration.TwoActiveClients*`, `ExportIdentity.SocketsOfAMigration*` | They asserted MOVE-1. Both directions keep a reader and a writer, and `MigrationFault` tests the refusal. |
+| `HostAgentTest.FencedDisk*`, `LifeCycle.StopDoesNotWaitForSpace` | They asserted the errors of MOVE-6 and VM-8. They now require no reply, and then a close or a success. |
+| `SlowFencing.APausedHostCompletesNoNewRequest*` | It required the error of MOVE-6. It now requires unusable exports, and two new requests for each disk that do not succeed. |
+| `LastCopy.AbandoningTheSource*`, `RetainedVersion.ReplacesATornWriteOnceItsPartnerIsAbandoned` | They asserted STALE-5. They add the refusal, and keep the other assertions. |
+| `Rebuild.LeavesRoom*`, and three scripts with a drain | The drain is now refused (SPACE-9, SPACE-10). They expect that, or override it in their set-up. |
+| `restore_test.cc`, `test_status.py`, `test_prometheus.py`, `reporting_test.cc`, `file_test.cc` | They asserted RESTORE-3, MOVE-9, ADMIN-16, QOS-10 and SPACE-4. The new assertions are as exact. |
+| `test_etcd_bootstrap.py`, `test_manager_failover.py`, `test_operations.py`, `cluster_edits_test.cc`, `printed_steps.py` | `wait` succeeded with an etcd member down (ADMIN-3), and the steps changed (ADMIN-7, 8 and 14). The other nodes must still be ready. |
+| `test_upgrade.py`, `machines_test.cc`, `machine_test.cc` | The status now also counts domains and kernels (FAIL-1). They compute the former count themselves, or follow the new text. |
+| `test_devices.py`, `DamagedLog`, `MediaError`, `StoreOwner`, `RetainedVersion.AnUnreadableLastCommit*` | One lost page is now repaired (REPAIR-1), so they damage the trailer too. `LostPageTest` has the former fault. |
+| `CrashModelTest`, the store's `device_fault_test.cc` and `media_error_test.cc`, `ATornMove*` | Stricter: no excuse for pending writes, no refused store, and both formats. |
+| `BlockStoreTest.ConcurrentPuts*`, two scripts with `tear_block` | The sync mark adds exactly one write, and a real torn write leaves the earlier mark. |
+| `ReadLease`, `WaitForLeases`, `TombstoneOverPendingWrite`, `AWriteThatOvertakesAZeroIsNoHole` | Another set-up reaches the same race. The first three must still fail without their rule. |
+| `UnwritableState.SourceOfAMigration*` | It adds a wait of at most 1 s for a write that VM-3 orders. |
+| `EvictionChoice` | Its fixture starts after the new delay of contested evictions, which has its own test. |
+| Merged attempts in both checkers | Stricter: a resent write takes effect once (VM-3). |
+| `must_precede` | It no longer orders a newer owner's write in doubt before an older owner's write, which was never promised. This applies to every run, not only to those with migrations. |
+| `HolderMonitor` | A lost marker already counted as a copy. It is now read from the durable commits. |
+| The simulator's sockets, `erase_metadata`, and the new faults | A connection got another machine's faults. The others only add faults, though each seed now has another schedule. |
+| `test_libvirt.py`, `test_security.py`, `test_revocation.py`, `test_unread_replies.py`, `request_test.cc`, the vhost fuzzer, `map_size_test.cc`, `disk_api_test.cc`, the scripts' runner and helpers | They follow a changed API, move code, or add assertions. |
+
+## Second review
+
+An independent review (model-labelled) of the changes from 6ca976f to the parent of 9903099, from reading alone.
+
+| Weaker | What it no longer catches | Why it stays so |
+| --- | --- | --- |
+| `UnmetAgreement`, seed 596 | An event without a miss, for one disk | QOS-25 is open, and the case is expected to fail. |
+| `ExportTest.WritesZerosWithoutAHole*`, its fast-zero refusal, `LifeCycle.ZerosWithoutUnmap*` | `NO_HOLE` that frees its range | That fix was undone. VM-11 is open, and its script is expected to fail. |
+| `upgrade_breaks_domain_commands.py`, variants `import` and `rollback` | The two refusals of [ADMIN-33](ADMIN-33-hook-in-an-upgrade.md): they now take a documented step | The refusals are deliberate, and `test_hook_credential_needs_the_domain_of_a_used_disk` requires them. |
+| The control of `group_takes_idle_disk.py` | Access by the group beside a client of root that has only read | That exclusion caused VM-25. The case itself is unchanged, and ADMIN-26 is open. |
+
+| As strict | Why |
+| --- | --- |
+| `LastCopy.AbandoningBothMembers*` | Stricter: both abandonments need consent (ADMIN-35). The assertions on service and copies are unchanged. |
+| The printed steps in `test_operations.py` and `cluster_edits_test.cc` | `config generate` now removes the member. Both still compare the whole list, and the first requires that etcd has no such member. |
+| The controls of `replace_etcd_member_as_printed.py` and `revoked_etcd_member_keeps_replicating.py` | The cases and their verdicts are unchanged. The command now takes the step that the controls added. |
+| `EvictionChoice.AContestedEviction*` | The removed assertion required FAIL-9. `Partition.ARackThatReachesNoHost*` requires the opposite. |
+| `Partition.IoContinuesIfHostsReachTwoHalves*`, `FourHundredHostsStartAStormAtOnce` | Stricter: no longer expected to fail. |
+| The seeds, `check_history.py`, `disk_recorder.py`, `test_audit_checker.py` | Stricter: fewer excuses, no wait between two faults, and 155 seeds with migrations instead of 130. |
+| `safety_rules_test.cc` | One rule is replaced, and one set-up reads on a second connection. Both must still fail without their rule. |
+| `RunsOverlappingWritesInArrivalOrder`, `TransferTheirDataInEveryQueue`, `ClosedConnectionLeavesTheRing*` | A read no longer runs beside an overlapping write (VM-26), and a closed writer loses its reads too. The assertions are as exact. |
+| The shared harnesses, `socket_guard_test.cc`, `space_test.cc`, the other scripts | They move code, follow a changed API or add variants. The timeout of a command in two harnesses rose from 150 to 200 s. |
+
+## A wrong variant of `transient_media_error_beside_torn_write.py`
+
+By the author of the replacement (model-labelled).
+
+`--flip-bit` damaged a write on A, gave B a blank device, and expected the older data. If A had written its sync mark, these stores equal those
+after an acknowledged write whose two copies are damaged. The older data would be [REPAIR-5](REPAIR-5-damaged-last-commit.md), so `EIO` is right.
+The variant did not wait for the mark. With that wait it gave `EIO`, also with `--control`; with the earlier mark restored it passed (one run each).
+
+| Replacement | What it requires |
+| --- | --- |
+| `--old-commit` | The original faults and expectation, on a commit that release 88abd4d wrote. The servers' logs show that the resolver runs. |
+| `--flip-bit` | It waits for the mark. B has a corrupt block and shows that the write was not acknowledged, so A's retained version must survive its media error. |
+
+## Third review
+
+An independent review (model-labelled) of three commits, each against its parent, from reading alone.
+
+| Commit | Verdict | Why |
+| --- | --- | --- |
+| e2d6884, the variant above | As strict | The removed expectation contradicts `DamagedLastCommit.FailsItsReadsIfThePartnerIsWiped`, which requires `EIO` when those faults hit an acknowledged write. The stores cannot tell the two apart. The final assertion is unchanged, `--old-commit` keeps the original faults, and `cases.tsv` runs both variants with the media error on either server. A sync mark that does not advance fails the set-up. |
+| ec8d50b, the caps of the rate tests | Stricter, but still weaker than 88abd4d | It removes no assertion. QOS-17's bound is asserted again, six expected failures get a cap, and four of them must also meet the original bound at one of three seeds. A failed cap is never reported as a skip. QOS-12's cap is 12 times its worst measured value, so it catches only a large regression. |
+| d4477ae, `ManyBackupsInASmallSurplusThroughARebuild` | **Weaker** | It required every window, and now skips if up to 1% miss, down to 98%. The measured misses were 6 of 4,392, by 0.7%, so seven times as many pass, whatever their cause and also before the crash. The caps are computed before the workloads stop, and omit any later window. Safety, errors, limits, the 10 s of P3, utilization and the rebuild's end are still required. |
+
+The last change records a real regression of P5, which the README lists as QOS-20, and the promises rank P3 above P5. It is acceptable
+only as that open bug. A tighter test would require no miss before the crash, and a cap nearer to the measured count.
+
+## A race in the teardown of the end-to-end tests
+
+The teardown required that no process of a cluster remains right after `cluster down`. An agent's socket holder (VM-7) exits after the agent by design,
+and one teardown found a process with an agent's command line. Nodes must still be gone at once, and their children now have 10 s.
+That process was probably a holder: 36 further runs left none. An independent review (model-labelled) found the old check wrong, and the new one as strict as it can be.

@@ -1,0 +1,102 @@
+#include "frontend/request_order.h"
+
+#include <algorithm>
+
+#include "frontend/request.h"
+
+namespace flowdisk::frontend {
+
+bool RequestOrder::is_conflict(const Entry& left, const Entry& right) {
+  return left.range.overlaps(right.range) &&
+         (changes_data(left.operation) || changes_data(right.operation)) &&
+         left.operation != Operation::kBlockStatus && right.operation != Operation::kBlockStatus;
+}
+
+bool RequestOrder::blocks_readers(const ClientQueue& queue, const Entry& write) {
+  const bool may_wait_for_peer =
+      write.predecessor_count > 0 && queue.deferred_count > 0 && queue.client->is_open();
+  return !write.is_deferred && !may_wait_for_peer;
+}
+
+bool RequestOrder::add_request(Client& client, uint64_t key, Operation operation, ByteRange range) {
+  ClientQueue& own_queue = queues_.try_emplace(client.get_id(), &client).first->second;
+  own_queue.write_count += changes_data(operation) ? 1 : 0;
+  unit_count_ += count_device_units(operation, range.length);
+  Entry entry{key, range, operation};
+  for (auto& [client_id, queue] : queues_) {
+    const bool is_own_queue = &queue == &own_queue;
+    if (queue.write_count == 0 || (!is_own_queue && operation != Operation::kRead)) {
+      continue;  // The backend orders the writes of different connections.
+    }
+    for (Entry& earlier : queue.entries) {
+      if (is_conflict(earlier, entry) && (is_own_queue || blocks_readers(queue, earlier))) {
+        ++entry.predecessor_count;
+        if (!is_own_queue && !earlier.first_reader_key) {
+          earlier.first_reader_key = key;
+        }
+      }
+    }
+  }
+  own_queue.entries.push_back(entry);
+  return entry.predecessor_count == 0;
+}
+
+void RequestOrder::remove_request(const Client& client, uint64_t key, ReadyCallback on_ready) {
+  ClientQueue& queue = queues_.at(client.get_id());
+  const auto position = std::ranges::find(queue.entries, key, &Entry::key);
+  Entry removed = *position;
+  for (auto later = queue.entries.erase(position);
+       queue.write_count > 0 && later != queue.entries.end(); ++later) {
+    if (is_conflict(removed, *later) && --later->predecessor_count == 0) {
+      on_ready(*queue.client, later->key);
+    }
+  }
+  release_readers(queue, removed, on_ready);
+  queue.write_count -= changes_data(removed.operation) ? 1 : 0;
+  queue.deferred_count -= removed.is_deferred ? 1 : 0;
+  unit_count_ -= count_device_units(removed.operation, removed.range.length);
+}
+
+void RequestOrder::mark_deferred(const Client& client, uint64_t key, ReadyCallback on_ready) {
+  ClientQueue& queue = queues_.at(client.get_id());
+  if (!std::exchange(std::ranges::find(queue.entries, key, &Entry::key)->is_deferred, true)) {
+    ++queue.deferred_count;
+  }
+  for (Entry& entry : queue.entries) {
+    if (entry.first_reader_key && !blocks_readers(queue, entry)) {
+      release_readers(queue, entry, on_ready);
+    }
+  }
+}
+
+void RequestOrder::release_readers(const ClientQueue& queue, Entry& write, ReadyCallback on_ready) {
+  const std::optional<uint64_t> first_key = std::exchange(write.first_reader_key, std::nullopt);
+  if (!first_key) {
+    return;
+  }
+  for (auto& [client_id, other_queue] : queues_) {
+    for (Entry& entry : other_queue.entries) {
+      if (&other_queue != &queue && entry.operation == Operation::kRead &&
+          entry.key >= *first_key && is_conflict(write, entry) && --entry.predecessor_count == 0) {
+        on_ready(*other_queue.client, entry.key);
+      }
+    }
+  }
+}
+
+void RequestOrder::remove_client(const Client& client) { queues_.erase(client.get_id()); }
+
+std::vector<ByteRange> RequestOrder::add_write_ranges(std::span<const ByteRange> ranges) const {
+  std::vector<ByteRange> result(ranges.begin(), ranges.end());
+  for (const auto& [client_id, queue] : queues_) {
+    for (size_t index = 0; queue.write_count > 0 && index < queue.entries.size(); ++index) {
+      if (changes_data(queue.entries[index].operation)) {
+        result.push_back(queue.entries[index].range);
+      }
+    }
+  }
+  std::ranges::sort(result, {}, &ByteRange::offset);
+  return result;
+}
+
+}  // namespace flowdisk::frontend

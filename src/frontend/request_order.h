@@ -1,0 +1,72 @@
+// Decides which earlier requests to the same sectors a request waits for.
+//
+// After a restart of the agent a client repeats every write without a reply, in any order, and such
+// a write may have taken effect already. The client must not have observed that effect, so a write
+// runs together with no overlapping read or write of its connection. A read also waits for the
+// earlier writes of other connections, because their client may have crashed (P2), but not for one
+// that waits until its client reads a reply (P3).
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+
+namespace flowdisk::frontend {
+
+class Client;
+
+class RequestOrder {
+ public:
+  /// Runs for each request that may start now. It must not use this object.
+  using ReadyCallback = absl::FunctionRef<void(Client& client, uint64_t key)>;
+
+  /// Returns true if the request may start now. `key` is unique among the requests, and that of a
+  /// read is higher than that of any earlier read.
+  bool add_request(Client& client, uint64_t key, Operation operation, ByteRange range);
+  void remove_request(const Client& client, uint64_t key, ReadyCallback on_ready);
+  /// The request has succeeded, and its reply waits until the peer has read the earlier ones.
+  void mark_deferred(const Client& client, uint64_t key, ReadyCallback on_ready);
+  void remove_client(const Client& client);
+
+  /// Returns true if the requests add up to at most 1 MiB, so that each is owed a reply in 10 s.
+  bool is_shallow() const { return unit_count_ <= count_units(kMiB); }
+  /// Returns `ranges` and those of all writes, ascending by offset. A block status waits for no
+  /// write, so it must not report their sectors as holes.
+  std::vector<ByteRange> add_write_ranges(std::span<const ByteRange> ranges) const;
+
+ private:
+  struct Entry {
+    uint64_t key = 0;
+    ByteRange range;
+    Operation operation = Operation::kRead;
+    bool is_deferred = false;
+    uint32_t predecessor_count = 0;
+    /// Of a write: the overlapping reads of other connections wait for it, from this key on.
+    std::optional<uint64_t> first_reader_key;
+  };
+  struct ClientQueue {
+    Client* client = nullptr;
+    /// In arrival order, at most `kMaxConnectionRequestCount`. A request scans only its own queue
+    /// and those with writes.
+    std::deque<Entry> entries;
+    size_t write_count = 0;
+    size_t deferred_count = 0;
+  };
+
+  static bool is_conflict(const Entry& left, const Entry& right);
+  /// Returns true if the reads of other connections must wait for `write`, an entry of `queue`.
+  static bool blocks_readers(const ClientQueue& queue, const Entry& write);
+  void release_readers(const ClientQueue& queue, Entry& write, ReadyCallback on_ready);
+
+  /// By client ID.
+  std::map<uint64_t, ClientQueue> queues_;
+  uint64_t unit_count_ = 0;
+};
+
+}  // namespace flowdisk::frontend

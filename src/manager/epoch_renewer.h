@@ -1,0 +1,28 @@
+// Answers `pb::AttachmentStatus::needs_new_attach_epoch`. The owner keeps its export.
+#pragma once
+
+#include "manager/attachment_feed.h"
+#include "manager/catalog_writer.h"
+
+namespace flowdisk {
+
+class EpochRenewer {
+ public:
+  EpochRenewer(const Catalog& catalog, CatalogWriter& writer, const AttachmentFeed& feed)
+      : catalog_(catalog), writer_(writer), feed_(feed) {}
+
+  /// Call it after `AttachmentFeed::handle_report`.
+  void handle_report(const pb::AttachmentStatusReport& report);
+
+ private:
+  bool needs_renewal(const pb::DiskRecord* disk) const;
+  void plan_renewals(CatalogChange& change);
+
+  const Catalog& catalog_;
+  CatalogWriter& writer_;
+  const AttachmentFeed& feed_;
+  /// Unless it is empty, one operation waits in `writer_`.
+  std::set<DiskId> pending_disks_;
+};
+
+}  // namespace flowdisk

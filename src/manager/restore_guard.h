@@ -1,0 +1,22 @@
+// Refuses the changes of a restored disk that rely on what only the backup says about it.
+#pragma once
+
+#include "base/error.h"
+#include "protocol/catalog.pb.h"
+
+namespace flowdisk {
+
+struct LeaderState;
+
+/// Fails if a host that has not reported may hold an attachment of `disk` that the catalog lacks.
+Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecord& disk);
+/// Also fails if the name of `disk` may belong to an orphan.
+Result<> check_restored_attachment(const LeaderState& state, const pb::DiskRecord& disk);
+/// Raises the deletion count of `disk` to that of the servers, so that the next restore sees only
+/// later deletions. Returns true if `disk` has changed.
+bool adopt_deletion_count(const LeaderState& state, pb::DiskRecord& disk);
+/// Returns the record against which a forced step is planned, so that it also fences an owner that
+/// `check_no_unreported_owner` suspects.
+pb::DiskRecord assume_unreported_owner(const LeaderState& state, const pb::DiskRecord& stored);
+
+}  // namespace flowdisk

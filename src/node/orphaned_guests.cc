@@ -1,0 +1,194 @@
+#include "node/orphaned_guests.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <chrono>
+#include <list>
+
+#include "host/export_list_server.h"
+#include "linux/descriptor_passing.h"
+#include "linux/socket_address.h"
+#include "vhost/client.h"
+
+namespace flowdisk {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using vhost::MessageType;
+
+/// Of the search for the next agent.
+constexpr std::chrono::milliseconds kCheckInterval = 20ms;
+/// QEMU sends its first message as soon as it has connected.
+constexpr Duration kFirstMessageTimeout = 1s;
+/// Per check. Covers 32 GiB of guest addresses.
+constexpr size_t kLogScanBytes = kMiB;
+
+/// The result is closed if nothing listens on `path`.
+FileDescriptor connect_socket(const std::string& path) {
+  const Result<sockaddr_un> address = make_unix_address(path);
+  FileDescriptor result(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0));
+  return address && connect(result.get(), reinterpret_cast<const sockaddr*>(&*address),
+                            sizeof(*address)) == 0
+             ? std::move(result)
+             : FileDescriptor();
+}
+
+/// `events` is a mask of poll(2).
+bool has_events(const FileDescriptor& socket, short events) {
+  pollfd entry{socket.get(), events};
+  return poll(&entry, 1, 0) > 0;
+}
+
+std::string get_socket_path(const FileDescriptor& socket) {
+  sockaddr_un address{};
+  socklen_t size = sizeof(address);
+  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return {address.sun_path, strnlen(address.sun_path, sizeof(address.sun_path))};
+}
+
+class OrphanedGuest {
+ public:
+  explicit OrphanedGuest(OrphanedSocket orphan)
+      : socket_(std::move(orphan.socket)),
+        dirty_log_(std::move(orphan.dirty_log)),
+        state_(orphan.state),
+        has_agent_ended_(orphan.has_parent_ended) {}
+
+  int get_descriptor() const { return socket_.get(); }
+  bool is_started() const { return state_ == IpcState::kStarted || state_ == IpcState::kLogging; }
+
+  /// Returns false if the connection must close now.
+  bool serve_connection(bool has_next_agent) {
+    if (state_ == IpcState::kStopping && !answer_stop()) {
+      return false;
+    }
+    if (state_ == IpcState::kUnknown || has_events(socket_, POLLRDHUP) ||
+        (has_events(socket_, POLLIN) && !receive_message())) {
+      return false;
+    }
+    if (state_ == IpcState::kNew) {
+      return Clock::now() < start_time_ + kFirstMessageTimeout;
+    }
+    if (state_ == IpcState::kLogging && (!has_agent_ended_ || scan_dirty_log())) {
+      state_ = IpcState::kStarted;
+    }
+    if (state_ == IpcState::kStarted) {
+      return has_agent_ended_ && !has_next_agent;
+    }
+    if (!placeholder_.is_open() || has_events(placeholder_, POLLRDHUP)) {
+      placeholder_ = connect_socket(path_);
+    }
+    return true;
+  }
+
+ private:
+  /// Scans a further part of the log. Returns true once QEMU has read and cleared all of it.
+  bool scan_dirty_log() {
+    std::vector<uint8_t> bytes(kLogScanBytes);
+    const ssize_t size = pread(dirty_log_.get(), bytes.data(), bytes.size(), log_offset_);
+    bytes.resize(std::max<ssize_t>(size, 0));
+    log_offset_ +=
+        std::ranges::find_if(bytes, [](uint8_t bits) { return bits != 0; }) - bytes.begin();
+    return bytes.empty();
+  }
+
+  bool receive_message() {
+    const bool has_header = frame_size_ >= sizeof(frame_.header);
+    const std::span bytes =
+        std::as_writable_bytes(std::span(&frame_, 1))
+            .first(sizeof(frame_.header) + (has_header ? get_payload_size() : 0));
+    const ssize_t size = receive_with_descriptors(socket_.get(), bytes.subspan(frame_size_)).size;
+    frame_size_ += std::max<ssize_t>(size, 0);
+    if (size <= 0 ||
+        (frame_size_ >= sizeof(frame_.header) && get_payload_size() > sizeof(frame_.payload))) {
+      return false;
+    }
+    if (frame_size_ != sizeof(frame_.header) + get_payload_size()) {
+      return true;
+    }
+    frame_size_ = 0;
+    state_ = state_ == IpcState::kNew ? IpcState::kStopped : state_;
+    return answer_message();
+  }
+
+  size_t get_payload_size() const { return frame_.header.payload_size; }
+
+  /// Returns false for the messages that QEMU sends only to start or to run the device.
+  bool answer_message() {
+    const MessageType type{frame_.header.type};
+    if (const std::optional<uint64_t> number = vhost::find_constant_reply(type)) {
+      return send_reply(type, view_bytes(*number));
+    }
+    switch (type) {
+      case MessageType::kGetRingBase:
+        return answer_stop();
+      // The next agent gets the whole table.
+      case MessageType::kSetMemoryTable:
+      case MessageType::kAddMemoryRegion:
+      case MessageType::kRemoveMemoryRegion:
+        if (state_ != IpcState::kLogging) {
+          return false;
+        }
+        [[fallthrough]];
+      case MessageType::kSetRingEnable:
+      case MessageType::kSetOwner:
+      case MessageType::kSetProtocolFeatures:
+      case MessageType::kSetBackendChannel:
+      case MessageType::kSetRingCall:
+      case MessageType::kSetRingError:
+      case MessageType::kSetConfig:
+        return (frame_.header.flags & vhost::kFlagNeedReply) == 0 ||
+               send_reply(type, view_bytes(uint64_t{0}));
+      default:
+        return false;
+    }
+  }
+
+  /// After a reply without a payload, QEMU continues from the ring's used index.
+  bool answer_stop() {
+    state_ = IpcState::kStopped;
+    return send_reply(MessageType::kGetRingBase, {});
+  }
+
+  bool send_reply(MessageType type, ByteSpan payload) {
+    const vhost::MessageFrame reply = vhost::encode_reply(type, payload);
+    return send_with_descriptor(socket_.get(), reply.get_bytes(), -1).has_value();
+  }
+
+  const FileDescriptor socket_;
+  const FileDescriptor dirty_log_;
+  /// Each earlier byte of `dirty_log_` has been zero since the agent's last write.
+  off_t log_offset_ = 0;
+  const std::string path_ = get_socket_path(socket_);
+  const Clock::time_point start_time_ = Clock::now();
+  IpcState state_;
+  const bool has_agent_ended_;
+  vhost::MessageFrame frame_{};
+  size_t frame_size_ = 0;
+  /// A connection without messages, by which the next agent counts the VM as a client.
+  FileDescriptor placeholder_;
+};
+
+}  // namespace
+
+void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory) {
+  std::list<OrphanedGuest> guests;
+  while (inbox.get_descriptor() >= 0 || !guests.empty()) {
+    std::vector<pollfd> entries{{inbox.get_descriptor(), POLLIN}};
+    for (const OrphanedGuest& guest : guests) {
+      entries.push_back({guest.get_descriptor(), POLLIN});
+    }
+    poll(entries.data(), entries.size(), guests.empty() ? -1 : kCheckInterval.count());
+    for (OrphanedSocket& orphan : inbox.take_orphans()) {
+      guests.emplace_back(std::move(orphan));
+    }
+    const bool has_next_agent = std::ranges::any_of(guests, &OrphanedGuest::is_started) &&
+                                connect_socket(get_export_list_path(socket_directory)).is_open();
+    guests.remove_if([&](OrphanedGuest& guest) { return !guest.serve_connection(has_next_agent); });
+  }
+}
+
+}  // namespace flowdisk

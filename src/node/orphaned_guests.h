@@ -1,0 +1,18 @@
+// Keeps the vhost-user connections of an agent that has ended, until QEMU can survive their close.
+//
+// QEMU before 9.1 notices no further connection or close once its socket has closed while the
+// device was not started: during a pause, a boot, an incoming migration or the handshake. Any QEMU
+// that reconnects starts the rings even of a paused VM, whose saved image then does not load.
+// At a close QEMU also discards the dirty log unread, and a migration that completes before the
+// reconnection would lose those pages.
+#pragma once
+
+#include "linux/socket_holder.h"
+
+namespace flowdisk {
+
+/// The body of the `SocketHolder`'s process. Returns once the agent has ended and no connection is
+/// left.
+void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory);
+
+}  // namespace flowdisk

@@ -1,0 +1,53 @@
+// With `socket_group_access`, decides which process of the group may use which disk.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "config/files.h"
+
+namespace flowdisk {
+
+/// libvirt runs every QEMU as one user, so the unit of access is the process.
+class SocketGuard {
+ public:
+  /// Admits every process of root and of `trusted_user`, which can read the agent's key anyway.
+  /// Links in `socket_directory` tell the next agent process which process had which disk.
+  SocketGuard(uid_t trusted_user, Path socket_directory);
+
+  /// Fails if the disk belongs to another process than `peer`. `socket` is accepted at
+  /// `socket_path`, and stays the caller's. `pid_link` is a symbolic link to the PID file of the
+  /// disk's domain, if it exists. See `pb::ExportList::Export` for the last two parameters.
+  Result<> admit_client(const Path& socket_path, int socket, const ucred& peer,
+                        const Path& pid_link, bool has_guest,
+                        const std::string& previous_writer_process);
+  /// Also removes their links.
+  void remove_closed_clients();
+
+ private:
+  struct Client {
+    pid_t process;
+    /// From `identify_peer_process`.
+    std::string process_name;
+    bool is_trusted = false;
+    /// -1 for a client of an earlier agent process, which counts until it reconnects or exits.
+    int socket = -1;
+    /// Tells the socket from a later one with its descriptor.
+    uint64_t cookie = 0;
+
+    bool is_closed() const;
+  };
+
+  void store_holder(const std::string& export_name) const;
+
+  const uid_t trusted_user_;
+  const Path socket_directory_;
+  /// By the name that a disk's sockets have without their extension.
+  std::map<std::string, std::vector<Client>> clients_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,35 @@
+// A drive may retry for seconds before it reports a media error, which looks like a stuck device.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/lifetime.h"
+#include "runtime/event_loop.h"
+#include "runtime/storage.h"
+
+namespace flowdisk::store {
+
+/// Fails a read at once if it includes a page whose own read has recently taken long to fail. A
+/// write of the page ends that.
+class SlowErrorCache final : public Storage {
+ public:
+  SlowErrorCache(EventLoop& loop, Storage& storage) : loop_(loop), storage_(storage) {}
+
+  uint64_t get_size() const override { return storage_.get_size(); }
+  void read(uint64_t offset, Buffer destination, CompletionCallback on_done) override;
+  void write(uint64_t offset, Buffer source, CompletionCallback on_done) override;
+  void write_durably(uint64_t offset, Buffer source, CompletionCallback on_done) override;
+  void sync(CompletionCallback on_done) override { storage_.sync(std::move(on_done)); }
+
+ private:
+  bool has_recent_error(ByteRange range) const;
+  void forget_errors(ByteRange range);
+
+  EventLoop& loop_;
+  Storage& storage_;
+  /// By the page's offset.
+  absl::btree_map<uint64_t, Time> retry_times_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk::store

@@ -1,0 +1,99 @@
+"""A local flowdisk cluster in a private network namespace, with one group id per node for packet
+filters."""
+import json
+import os
+import subprocess
+import sys
+import time
+import tomllib
+
+
+class SetupError(Exception):
+    pass
+
+
+def enter_network_namespace():
+    """Executes this program again in a new mount namespace, and a new network namespace that has
+    only a loopback interface."""
+    namespace = os.readlink("/proc/self/ns/net")
+    if os.environ.get("HISTORY_PARENT_NAMESPACE", namespace) == namespace:
+        os.environ["HISTORY_PARENT_NAMESPACE"] = namespace
+        if subprocess.run(["unshare", "--net", "true"]).returncode != 0:
+            print("set-up failed: expected permission for 'unshare --net'")
+            sys.exit(2)
+        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+class LocalPool:
+    def __init__(self, directory):
+        self.directory, self.group_ids, self.devices = directory, {}, {}
+        os.environ["FLOWDISK_CONFIG"] = directory + "/client.toml"
+
+    def run_command(self, *arguments, check=False, timeout=90, **options):
+        command = ["flowdisk", *map(str, arguments)]
+        try:
+            result = subprocess.run(
+                command, capture_output=True, text=True, timeout=timeout, **options
+            )
+        except subprocess.TimeoutExpired:
+            result = subprocess.CompletedProcess(command, 124, "", f"timeout after {timeout} s")
+        if check and result.returncode != 0:
+            raise SetupError(f"{' '.join(command)}: {result.stderr.strip()}")
+        return result
+
+    def control_nodes(self, verb, *arguments, **options):
+        return self.run_command("cluster", verb, *arguments, "--dir", self.directory, **options)
+
+    def query_json(self, *arguments, timeout=5):
+        result = self.run_command(*arguments, "--json", timeout=timeout)
+        return json.loads(result.stdout) if result.returncode == 0 else None
+
+    def list_nodes(self):
+        return json.loads(self.control_nodes("ps", "--json", check=True).stdout)
+
+    def get_group_id(self, node):
+        return self.group_ids.setdefault(node, 50000 + len(self.group_ids))
+
+    def start_node(self, node):
+        return self.control_nodes("start", node, group=self.get_group_id(node))
+
+    def read_config(self):
+        with open(self.directory + "/cluster.toml", "rb") as file:
+            return tomllib.load(file)
+
+    def list_ports(self, node):
+        config, ports = self.read_config(), []
+        for entry in (
+            entry
+            for role in ("etcd", "managers", "servers", "coordinators")
+            for entry in config.get(role, [])
+        ):
+            if entry["name"] == node:
+                addresses = (
+                    entry["address"] if isinstance(entry["address"], list) else [entry["address"]]
+                )
+                ports += [int(address.split(":")[1]) for address in addresses]
+        return ports
+
+    def get_device_path(self, server):
+        return f"{self.directory}/state/{server}/device"
+
+    def wait_until_redundant(self, timeout, should_abort=lambda: False):
+        """Returns whether all servers were up and all groups had two copies for 2 s, within
+        `timeout` seconds."""
+        deadline, first_success = time.monotonic() + timeout, None
+        while time.monotonic() < deadline and not should_abort():
+            status = self.query_json("status")
+            if (
+                status
+                and status["servers_up"] == status["server_count"]
+                and not (status["degraded_groups"] or status["unavailable_groups"])
+            ):
+                first_success = first_success or time.monotonic()
+                if time.monotonic() - first_success >= 2:
+                    return True
+            else:
+                first_success = None
+            time.sleep(0.5)
+        return False

@@ -1,0 +1,276 @@
+#!/usr/bin/env -S OPENBLAS_NUM_THREADS=1 /usr/bin/python3
+"""Runs a local cluster under load and random faults, records every request, and checks the record.
+
+The seed selects the pool's shape, the requests and the faults; the timing of processes is not
+repeatable. Needs root (a private network namespace with nftables), g++, numpy, psutil, fusepy, and
+`flowdisk` on PATH with libflowdisk-vhost-client.so beside it. Exits with 1 for a violation, 0 for
+none, and 2 if the set-up failed.
+"""
+import argparse
+import multiprocessing
+import os
+import pickle
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import time
+
+import check_history
+from disk_recorder import DiskRecorder
+from fault_injector import CONTROL_FAULTS, HOST_FAULTS, SERVER_FAULTS, FaultInjector
+from history_pool import LocalPool, SetupError, enter_network_namespace
+from volatile_device import VolatileDevice
+
+ACTIONS = "reconnect,force,migrate,reattach,resize,policy,recreate,recover"
+DISKS = "hot,mixed,large,tiny,sparse,trimmer,cold,limited"
+ALL_FAULTS = ",".join(
+    fault
+    for fault in SERVER_FAULTS + HOST_FAULTS + CONTROL_FAULTS
+    if fault not in ("damage", "device_hang", "device_failure")
+)
+DEFAULTS = dict(disks=DISKS, actions=ACTIONS, pause=6, long_share=0.1, server_size="256M")
+PROFILES = {
+    "all": dict(faults=ALL_FAULTS),
+    "degraded": dict(
+        faults="chain,chain,chain,double,crash,drain,wipe,host_doubt,host_kill",
+        pause=4,
+        long_share=0.05,
+    ),
+    "damage": dict(
+        faults="damage,damage,damage,kill,pause,chain,crash,drain,replace,host_doubt,host_kill",
+        pause=4,
+    ),
+    "hosts": dict(faults=",".join(HOST_FAULTS) + ",reset,manager,coordinator", pause=2),
+    "membership": dict(faults="replace,drain,wipe,rollback,kill,host_doubt,manager", pause=3),
+    "full": dict(
+        faults="kill,pause,chain,wipe,crash,host_doubt,host_kill",
+        disks="hot,mixed,tiny,trimmer,cold,filler",
+        server_size="64M",
+        actions=ACTIONS.removesuffix(",recover"),
+    ),
+    "power": dict(
+        faults=(
+            "crash,crash,crash,kill,chain,double,device_hang,device_failure,host_doubt,host_kill"
+        ),
+        pause=4,
+        server_size="128M",
+        disks="hot,mixed,tiny,sparse,trimmer,cold",
+    ),
+    "shared": dict(
+        faults=",".join(HOST_FAULTS) + ",manager,managers,etcd,kill",
+        pause=4,
+        disks="shared,shared,shared,shared,limited",
+        actions="reconnect,force,migrate,reattach,recreate,recover",
+    ),
+    "deep": dict(faults=ALL_FAULTS, disks="deep,huge,hot,trimmer", server_size="512M"),
+    "stalls": dict(
+        faults=(
+            "kill,stop,pause,isolate,partition,lossy,slow,chain,wipe,host_cut,"
+            "host_partition,managers,coordinator"
+        ),
+        actions="reconnect",
+        disks="hot,mixed,tiny,sparse,trimmer,cold,limited",
+        long_share=0.8,
+        pause=8,
+    ),
+    "rates": dict(
+        faults="kill,pause,isolate,host_cut,managers,coordinator",
+        actions="reconnect,migrate,force,policy,reattach",
+        disks="reserved,reserved,greedy,greedy,limited,limited",
+        long_share=0.5,
+        pause=50,
+    ),
+}
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration", type=float, default=60, help="seconds of load with faults")
+    parser.add_argument("--profile", choices=PROFILES, default="all")
+    for name, value in {**DEFAULTS, "faults": ALL_FAULTS + ",damage"}.items():
+        parser.add_argument(
+            "--" + name.replace("_", "-"),
+            type=str if isinstance(value, str) else float,
+            help=f"overrides the profile; for example {value}",
+        )
+    parser.add_argument(
+        "--shape",
+        action="append",
+        default=[],
+        metavar="KEY=VALUE",
+        help=(
+            "an option of 'cluster up' or a key of the cluster file, such as servers=4 or"
+            " pool.group_count=8"
+        ),
+    )
+    parser.add_argument("--control", action="store_true", help="injects no fault")
+    parser.add_argument("--output-directory", help="keeps the record and the logs there")
+    options = parser.parse_args()
+    for name, value in {**DEFAULTS, **PROFILES[options.profile]}.items():
+        if getattr(options, name) is None:
+            setattr(options, name, value)
+    return options
+
+
+def start_pool(pool, options):
+    rng = random.Random(options.seed)
+    shape = {
+        "servers": rng.choice([3, 4, 4, 5]),
+        "hosts": 3,
+        "managers": 2,
+        "etcd": 1,
+        "server-size": options.server_size,
+        "server-iops": rng.choice([4000, 8000]),
+        "write-latency-us": rng.choice([200, 1000, 3000]),
+        "pool.group_count": rng.choice([3, 8, 24, 96, 480]),
+        "io_threads": rng.choice([0, 0, 1]),
+        "pool.stripe_size": rng.choice(["16K", "64K", "64K", "64K", "1M"]),
+    }
+    if rng.random() < 0.2:
+        shape["pool.read_lease_ms"] = 0
+    shape.update(setting.split("=") for setting in options.shape)
+    print(f"seed {options.seed}, profile {options.profile}: {shape}", flush=True)
+    pool.control_nodes(
+        "up",
+        *(
+            argument
+            for key, value in shape.items()
+            for argument in (("--set", f"{key}={value}") if "_" in key else ("--" + key, value))
+        ),
+        check=True,
+    )
+    pool.control_nodes("down", check=True)
+    for node in pool.list_nodes():  # Each node restarts with its own group id.
+        if node["role"] == "server" and "device_" in options.faults:
+            pool.devices[node["name"]] = VolatileDevice(pool.get_device_path(node["name"]))
+        pool.start_node(node["name"])
+    pool.run_command("wait", "--timeout", 60, check=True)
+    return shape
+
+
+def record_run(pool, directory, options):
+    shape = start_pool(pool, options)
+    injector = FaultInjector(
+        pool, options.seed, [] if options.control else options.faults.split(","), options.long_share
+    )
+    phase, workers, statuses = multiprocessing.RawValue("i", 0), {}, []
+    run = dict(
+        shape=shape,
+        options=vars(options),
+        start=time.monotonic(),
+        clock_offset=time.time() - time.monotonic(),
+        intervals=injector.intervals,
+        exits=injector.exits,
+        errors=injector.errors,
+        statuses=statuses,
+        recoveries=[],
+    )
+
+    def sample_status():
+        injector.detect_exits()
+        with open("/proc/stat") as file:
+            rows = [
+                line.split()
+                for line in file
+                if line.split()[0] in {f"cpu{core}" for core in os.sched_getaffinity(0)}
+            ]
+        statuses.append(
+            dict(
+                start=time.monotonic(),
+                status=pool.query_json("status", timeout=2),
+                end=time.monotonic(),
+                idle_seconds=sum(int(row[4]) + int(row[5]) for row in rows) / 100 / len(rows),
+            )
+        )
+        time.sleep(1)
+
+    def verify_disks():
+        phase.value += 1
+        deadline = time.monotonic() + 60
+        while time.monotonic() < deadline and not all(
+            os.path.exists(f"{directory}/{name}.verified{phase.value}") or not worker.is_alive()
+            for name, worker in workers.items()
+        ):
+            sample_status()
+
+    for index, style in enumerate(options.disks.split(",")):
+        recorder = DiskRecorder(
+            f"{style}{index}",
+            style,
+            options.seed,
+            injector.nodes["host"],
+            [action for action in options.actions.split(",") if action],
+            directory,
+            phase,
+        )
+        workers[recorder.name] = multiprocessing.Process(target=recorder.record, daemon=True)
+        workers[recorder.name].start()
+    time.sleep(3)
+    threads = injector.start_threads(options.pause)
+    try:
+        while time.monotonic() < run["start"] + options.duration:
+            sample_status()
+    finally:
+        injector.stop_event.set()
+        for thread in threads:
+            thread.join()
+    phase.value, run["load_end"] = 1, time.monotonic()
+    verify_disks()
+    is_redundant = pool.wait_until_redundant(150, sample_status)  # The rejoin delay reaches 128 s.
+    run["recoveries"].append(
+        dict(
+            complete=is_redundant,
+            seconds=time.monotonic() - run["load_end"],
+            status=pool.query_json("status"),
+            servers=pool.query_json("server", "list"),
+        )
+    )
+    if is_redundant and not options.control:
+        server = injector.damaged_server or random.Random(options.seed).choice(
+            injector.nodes["server"]
+        )
+        with injector.disable_nodes("kill" if pool.devices else "wipe", [server]):
+            if len(injector.nodes["server"]) > 2:
+                verify_disks()
+    phase.value = -1
+    for name, worker in workers.items():
+        worker.join(30)
+        if worker.is_alive():
+            worker.terminate()
+            worker.join(10)
+        if worker.exitcode != 0:
+            injector.errors.append(f"the recorder of {name} exited with {worker.exitcode}")
+    run["events"] = {name: pool.query_json("event", "list", "--disk", name) for name in workers}
+    run["lost_sector_count"] = sum(
+        device.lost_sector_count.value for device in pool.devices.values()
+    )
+    with open(directory + "/run.pickle", "wb") as file:
+        pickle.dump(run, file)
+
+
+def main():
+    options = parse_options()
+    enter_network_namespace()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    with tempfile.TemporaryDirectory(prefix="history-") as root:
+        pool, directory = LocalPool(root + "/pool"), options.output_directory or root + "/record"
+        os.makedirs(directory)
+        try:
+            record_run(pool, directory, options)
+        except SetupError as error:
+            print(f"set-up failed: {error}")
+            return 2
+        finally:
+            pool.control_nodes("down")
+            for device in pool.devices.values():
+                device.close()
+            if os.path.isdir(pool.directory + "/logs"):
+                shutil.copytree(pool.directory + "/logs", directory + "/logs")
+        return check_history.check_directory(directory)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

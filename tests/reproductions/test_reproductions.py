@@ -1,0 +1,24 @@
+"""Runs the scripts of cases.tsv, each on a cluster of its own. Needs root.
+
+A script exits with 0 if the promise holds, with 1 if its bug shows, and with 2 if its set-up fails.
+The cases of a bug under "Known issues" in the README are expected to fail."""
+
+import re
+
+import pytest
+from script_runner import DIRECTORY, REPOSITORY, BrokenPromiseError, check_script
+
+README_TEXT = (REPOSITORY / "README.md").read_text()
+OPEN_BUG_IDS = set(re.findall(r"^\| ([A-Z]+-\d+) \|", README_TEXT, re.MULTILINE))
+
+
+def list_cases():
+    for line in (DIRECTORY / "cases.tsv").read_text().splitlines():
+        bug_id, command_line = line.split("\t")
+        mark = pytest.mark.xfail(bug_id in OPEN_BUG_IDS, reason=bug_id, raises=BrokenPromiseError)
+        yield pytest.param(command_line, id=f"{bug_id} {command_line}", marks=mark)
+
+
+@pytest.mark.parametrize("command_line", list_cases())
+def test_promise_holds(command_line):
+    check_script(command_line)

@@ -1,0 +1,124 @@
+// A restart of an agent, with a damaged or lost state file too, costs a running VM time only.
+#include <ranges>
+
+#include "simulation/host_support.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using check::RequestType;
+using testing::IsEmpty;
+
+class AgentRestart : public testing::Test {
+ protected:
+  AgentRestart() {
+    EXPECT_TRUE(write_sector());
+    cluster.run_for(1s);
+  }
+
+  bool write_sector() {
+    return disk.get_client().execute_request(RequestType::kWrite, {0, kSectorBytes});
+  }
+
+  /// The VM is then between two attempts to reconnect.
+  void crash_agent_under_client() {
+    host.crash();
+    disk.get_client().close();
+  }
+
+  int try_detachment() { return cluster.call_api("POST", "/v1/disks/vm/detach").status; }
+
+  void expect_delayed_detachment() {
+    EXPECT_EQ(try_detachment(), 409);
+    cluster.run_for(20s);
+    EXPECT_EQ(try_detachment(), 200);
+  }
+
+  SimCluster cluster;
+  HostNode& host = cluster.get_host(0);
+  SimDisk& disk = cluster.add_disk({.name = "vm"});
+};
+
+TEST_F(AgentRestart, SecondRestartStillExpectsTheClient) {
+  crash_agent_under_client();
+  host.start();
+  cluster.run_for(1s);
+  host.restart();
+  expect_delayed_detachment();
+}
+
+TEST_F(AgentRestart, ShortConnectionDoesNotReplaceTheExpectedClient) {
+  crash_agent_under_client();
+  host.start();
+  disk.connect_client("host-0", disk.get_client().get_socket_path());
+  cluster.run_for(1s);
+  disk.get_client().close();
+  expect_delayed_detachment();
+}
+
+TEST_F(AgentRestart, AgentWithoutItsStateExpectsAClient) {
+  crash_agent_under_client();
+  host.state_file.contents.clear();
+  host.start();
+  expect_delayed_detachment();
+}
+
+TEST_F(AgentRestart, NoFlippedBitOfTheStateFileStopsTheAgent) {
+  const std::string contents = host.state_file.contents;
+  for (size_t bit = 0; bit < 8 * contents.size(); ++bit) {
+    host.crash();
+    host.state_file.contents = contents;
+    host.state_file.contents[bit / 8] ^= static_cast<char>(1 << bit % 8);
+    host.start();
+    cluster.run_for(10us);
+    ASSERT_THAT(host.get_fatal_errors(), IsEmpty()) << "bit " << bit;
+  }
+  EXPECT_TRUE(write_sector());
+}
+
+TEST_F(AgentRestart, ClientsSeeOnlyASizeThatSurvivesARestart) {
+  const ByteRange new_sector{disk.get_size(), kSectorBytes};
+  host.state_file.is_unwritable = true;
+  cluster.call_api("POST", "/v1/disks/vm/resize", {{"size_bytes", 2 * disk.get_size()}});
+  cluster.run_for(3s);
+  EXPECT_FALSE(disk.get_client().execute_request(RequestType::kWrite, new_sector));
+  host.state_file.is_unwritable = false;
+  cluster.run_for(2s);
+  EXPECT_TRUE(disk.get_client().execute_request(RequestType::kWrite, new_sector));
+  crash_managers(cluster);
+  host.restart();
+  EXPECT_TRUE(disk.get_client().execute_request(RequestType::kRead, new_sector));
+}
+
+TEST_F(AgentRestart, ForgottenCounterOfAReturningServerDoesNotFenceTheOwner) {
+  // Only server-0 learns a counter that is one hour ahead.
+  host.crash();
+  for (ServerNode* server : cluster.get_servers() | std::views::drop(1)) {
+    server->frame_filter = [](const Identity&, const Frame& frame) {
+      return frame.type == MessageType::kPeer ? kDeliverFrame : kDropFrame;
+    };
+  }
+  host.clock.wall_offset += 1h;
+  host.start();
+  cluster.run_for(3s);
+  host.crash();
+  cluster.get_server(0).crash();
+  for (ServerNode* server : cluster.get_servers() | std::views::drop(1)) {
+    server->frame_filter = nullptr;
+  }
+  cluster.run_for(5s);
+
+  host.clock.wall_offset -= 1h;
+  host.state_file.contents.clear();
+  host.start();
+  EXPECT_TRUE(write_sector());
+  cluster.run_for(1s);
+  cluster.get_server(0).start();
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_map().servers(0).is_up(); }));
+  cluster.run_for(5s);
+  EXPECT_TRUE(disk.write_range({0, disk.get_size()}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

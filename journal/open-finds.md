@@ -28,6 +28,27 @@ Both were read only in the log, and were not shown on processes.
 - 3001675 (11.1 s): one of three servers cannot open connections. It evicts the healthy two in turn, every 2 s, and never itself. This may be a regression from FAIL-2.
 - 730338 (13.2 s): three servers fail in turn while synchronizations stall, and a limited disk's agent loses its state file twice. The stall lasts through a second merge, until healing.
 
+## LIMIT-14: A nearly idle connection starves another one's large request
+- **Found by:** an independent test of the clients (model-labelled).
+- **Runs:** 3 of 3 had no reply in 40 s, with 99% of the limit unused (L3, B3). By the code, the wait is about 500 s. The control took 5.3 s, and 88abd4d 10.1 s.
+- **Cause:** a regression from LIMIT-13. `RequestPipeline::get_waiting_queue` puts each small request before the large one, whose start tag is 512 units ahead.
+  Each charge advances `pacing_time_`, from which `RateBudget::get_release_time` starts the large request's accrual again.
+- **Fix (not tried):** keep what a waiting request has accrued, less the cost of those that pass it, or let none pass a request above a window's budget once it is first.
+
+## VM-44: A vhost-user read passes an earlier write that waits for another write
+- **Found by:** an independent test of the clients (model-labelled).
+- **Runs:** 3 of 3, and the control held. It breaks the row "order" of docs/vhost-user.md, but not B2, because the second write is incomplete. 88abd4d does the same, and did not promise that order.
+- **Cause:** `Device::add_to_order` puts a read into `write_order_` only if it overlaps a discard. A write that waits there is not yet in the order of all connections.
+- **Fix (not tried):** also order a read that overlaps a waiting write, unless that waits for space, or correct the documentation.
+
+## VM-45: A rollback under systemd ends the socket holder, and hangs a paused VM
+- **Found by:** an independent test of the clients (model-labelled).
+- **Runs:** 2 of 2 had no completion in 40 s after `cont` (U2, C6), and the control held. The script sends the signals of `KillMode=control-group`; systemd itself was not run.
+  Every restart of 88abd4d has this effect (VM-7).
+- **Cause:** the earlier package's `postinst` reloads its unit, which lacks `KillMode=process`, before the restart. The steps ask for precautions only before the stop of an earlier release's agent.
+  By the code, a migrating VM is then open to VM-34's memory corruption too.
+- **Fix (not tried):** ask for those precautions, or for a drop-in with `KillMode=process`, in step 3.
+
 ## Leads
 None of these is traced.
 - `Virtqueue::complete_request` shifts available slots before it stores the used index, so a crash there, followed by a save, may leave an inconsistent ring.

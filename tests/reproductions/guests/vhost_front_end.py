@@ -38,16 +38,22 @@ class FrontEnd:
         self.send_message(SET_VRING_KICK, struct.pack("<Q", 0), [self.kick])
 
     def submit_read(self, offset, length):
+        self.add_request(offset, length, DATA_OFFSET)
+        self.submit_requests()
+
+    def add_request(self, offset, length, data_address, is_write=False):
         head, header = 3 * self.request_count, HEADER_OFFSET + 32 * self.request_count
-        struct.pack_into("<IIQ", self.memory, header, 0, 0, offset // 512)
+        struct.pack_into("<IIQ", self.memory, header, is_write, 0, offset // 512)
         for index, descriptor in enumerate(
-            [(header, 16, 1), (DATA_OFFSET, length, 3), (header + 16, 1, 2)]
+            [(header, 16, 1), (data_address, length, 1 if is_write else 3), (header + 16, 1, 2)]
         ):
             struct.pack_into(
                 "<QIHH", self.memory, 16 * (head + index), *descriptor, head + index + 1
             )
         struct.pack_into("<H", self.memory, AVAILABLE_OFFSET + 4 + 2 * self.request_count, head)
         self.request_count += 1
+
+    def submit_requests(self):
         struct.pack_into("<H", self.memory, AVAILABLE_OFFSET + 2, self.request_count)
         os.eventfd_write(self.kick, 1)
 

@@ -52,6 +52,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   bool is_light() const override { return light_allowance_.is_light(); }
   void set_blocked_requests(size_t request_count, uint64_t units) override {
     light_allowance_.set_blocked_requests(request_count, units);
+    headroom_.set_blocked_count(context_.loop.now(), request_count);
   }
 
   /// Sends every fragment that may leave now, and arranges to be called again for the next one.

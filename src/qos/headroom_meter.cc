@@ -16,7 +16,13 @@ constexpr double kTargetLatenessSeconds = 0.04;
 
 void HeadroomMeter::add_request(Time now) {
   integrate_depth(now);
-  peak_count_.record_value(now, ++request_count_);
+  peak_count_.record_value(now, ++request_count_ + blocked_count_);
+}
+
+void HeadroomMeter::set_blocked_count(Time now, size_t blocked_count) {
+  integrate_depth(now);
+  blocked_count_ = static_cast<double>(blocked_count);
+  peak_count_.record_value(now, request_count_ + blocked_count_);
 }
 
 void HeadroomMeter::remove_request(Time now, double units) {
@@ -49,8 +55,9 @@ Headroom HeadroomMeter::compute_headroom(Time now, double rate, Duration loop_de
   if (!is_exhausted) {
     return {};
   }
+  const double usable_depth = std::max(1.0, get_depth(now) - blocked_seconds_.get_rate(now));
   const double max_seconds =
-      get_depth(now) * completed_units_.get_sum(now) / completed_count_.get_sum(now) / rate;
+      usable_depth * completed_units_.get_sum(now) / completed_count_.get_sum(now) / rate;
   const double seconds = latency_unit_seconds_.get_sum(now) / fragment_units_.get_sum(now);
   return {.latency = ShortDuration(from_seconds(seconds)),
           .max_latency = ShortDuration(from_seconds(max_seconds)),
@@ -67,19 +74,23 @@ bool HeadroomMeter::is_beyond_reach(Time now, Headroom headroom, bool includes_h
 }
 
 double HeadroomMeter::get_depth(Time now) const {
-  return std::max(request_count_, peak_count_.get_value(now));
+  return std::max(request_count_ + blocked_count_, peak_count_.get_value(now));
 }
 
 bool HeadroomMeter::is_depth_exhausted(Time now, Duration loop_delay) const {
-  const double mean_count =
-      count_seconds_.get_rate(now) + completed_count_.get_rate(now) * to_seconds(loop_delay);
+  const double mean_count = count_seconds_.get_rate(now) + blocked_seconds_.get_rate(now) +
+                            completed_count_.get_rate(now) * to_seconds(loop_delay);
   return completed_count_.get_sum(now) > 0 && fragment_units_.get_sum(now) > 0 &&
          limit_wait_time_ < now - kHeadroomTime &&
          mean_count >= kFullDepthFraction * get_depth(now);
 }
 
 void HeadroomMeter::integrate_depth(Time now) {
-  count_seconds_.add_level(now, request_count_, now - std::exchange(change_time_, now));
+  const Duration elapsed = now - std::exchange(change_time_, now);
+  count_seconds_.add_level(now, request_count_, elapsed);
+  if (blocked_count_ > 0) {
+    blocked_seconds_.add_level(now, blocked_count_, elapsed);
+  }
 }
 
 }  // namespace flowdisk

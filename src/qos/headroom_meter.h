@@ -18,6 +18,8 @@ class HeadroomMeter {
   /// Call when a request enters the flow, and when it leaves.
   void add_request(Time now);
   void remove_request(Time now, double units);
+  /// Requests that wait for overlapping ones fill the client's queue, but are not in the flow.
+  void set_blocked_count(Time now, size_t blocked_count);
   /// The flow's own limit holds requests back, so more of them are ready than the flow has.
   void record_limit_wait(Time now) { limit_wait_time_ = now; }
   void record_fragment(Time now, double units, bool is_write, Duration latency,
@@ -35,11 +37,13 @@ class HeadroomMeter {
   bool is_depth_exhausted(Time now, Duration loop_delay) const;
 
   double request_count_ = 0;
+  double blocked_count_ = 0;
   Time change_time_{};
   Time limit_wait_time_ = Time::min();
   RecentMaximum<double> peak_count_{kMaxLateness};
-  /// The integral of `request_count_` over time, whose rate is the mean depth.
+  /// The integrals of the two counts over time. Their rates add up to the mean depth.
   DecayingSum count_seconds_{kHeadroomTime};
+  DecayingSum blocked_seconds_{kHeadroomTime};
   /// Of completed requests.
   DecayingSum completed_count_{kHeadroomTime};
   DecayingSum completed_units_{kHeadroomTime};

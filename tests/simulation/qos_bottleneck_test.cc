@@ -3,6 +3,7 @@
 
 #include "sim/qos/case_run.h"
 #include "sim/qos/catalog.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -47,6 +48,35 @@ TEST_P(SlowQosBottleneck, MeetsEveryWindowAndUsesTheRest) {
   EXPECT_LT(result.longest_stall_seconds, 10);
   EXPECT_GE(result.utilization, GetParam().min_utilization);
   EXPECT_THAT(result.violations, testing::IsEmpty());
+}
+
+class SlowQosOverlap : public testing::TestWithParam<BottleneckCase> {};
+INSTANTIATE_TEST_SUITE_P(Cases, SlowQosOverlap,
+                         testing::Values(BottleneckCase{"server-network/d16/r20/alive", 0.9},
+                                         BottleneckCase{"host-cpu/d16/r89/alive", 0.95}),
+                         format_test_name);
+
+/// Runs the case with reserved disks whose requests often overlap.
+CaseResult run_zipf_case(const std::string& name) {
+  QosCase qos_case = list_cases().at(name);
+  for (const char* group : {"paced", "closed"}) {
+    qos_case.groups.at(group).zipf_exponent = 0.9;
+  }
+  return run_case(qos_case, 1);
+}
+
+TEST_P(SlowQosOverlap, DisksWithOverlappingRequestsMeetEveryWindow) {
+  const CaseResult result = run_zipf_case(GetParam().name);
+  EXPECT_GT(result.window_count, 0U);
+  EXPECT_EQ(result.missed_count, 0U);
+  EXPECT_LT(result.longest_stall_seconds, 10);
+  EXPECT_GE(result.utilization, GetParam().min_utilization);
+}
+
+TEST(SlowQosOverlapLimit, DisksWithOverlappingRequestsMeetEveryWindowOnBusyServers) {
+  const CaseResult result = run_zipf_case("server-cpu/d16/r89/alive");
+  EXPECT_GT(result.lowest_ratio, 0.8);
+  expect_unless_open_bug("QOS-27", result.missed_count, testing::Eq(0U));
 }
 
 }  // namespace

@@ -54,6 +54,29 @@ TEST_F(HeadroomMeterTest, BoundsTheLatencyByTheDepthOverTheRate) {
   EXPECT_GT(get_milliseconds(headroom.target_latency), 8);
 }
 
+TEST_F(HeadroomMeterTest, BlockedRequestsFillTheQueueButAbsorbNoLatency) {
+  for (int index = 0; index < 16; ++index) {
+    meter.add_request(now);
+  }
+  // For half of the time, 12 of the 16 requests wait for overlapping ones.
+  for (int round = 0; round < 500; ++round) {
+    now += 1ms;
+    for (int blocked_count = 1; blocked_count <= 12; ++blocked_count) {
+      meter.record_fragment(now, 1, /*is_write=*/true, 1ms, 0s);
+      meter.remove_request(now, 1);
+      meter.set_blocked_count(now, blocked_count);
+    }
+    now += 1ms;
+    for (int blocked_count = 11; blocked_count >= 0; --blocked_count) {
+      meter.set_blocked_count(now, blocked_count);
+      meter.add_request(now);
+    }
+  }
+  headroom = meter.compute_headroom(now, kRate, 0s);
+  ASSERT_TRUE(headroom.max_latency.has_value());
+  EXPECT_NEAR(get_milliseconds(headroom.max_latency), 5, 0.2);
+}
+
 TEST_F(HeadroomMeterTest, LowersTheTargetWhileLateAndRaisesItAfterCatchingUp) {
   run_flow(16ms, 400ms);
   EXPECT_LT(get_milliseconds(headroom.target_latency), 1);

@@ -55,6 +55,7 @@ void Client::submit_to_backend(Request request) {
   } else {
     request.blocked_time = loop_.now();
     registry_.blocked_units_ += count_device_units(request.operation, request.range.length);
+    registry_.backend_.record_blocked_arrival(request);
     waiting_requests_.emplace(sequence, std::move(request));
     registry_.backend_.set_blocked_requests(++registry_.blocked_count_, registry_.blocked_units_);
   }
@@ -104,6 +105,7 @@ void Client::discard_requests() {
 void Client::fail_waiting_requests(bool only_writes) {
   for (auto next = waiting_requests_.begin(); next != waiting_requests_.end();) {
     if (const auto entry = next++; !only_writes || changes_data(entry->second.operation)) {
+      registry_.backend_.record_blocked_failure(entry->second);
       send_error(take_waiting_request(entry->first), describe_newer_writer());
     }
   }

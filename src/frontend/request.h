@@ -49,6 +49,9 @@ class Backend {
   virtual void record_close(const Client& /*client*/) {}
   /// Receives the requests that wait for overlapping ones, whenever they change.
   virtual void set_blocked_requests(size_t /*request_count*/, uint64_t /*units*/) {}
+  /// `request` has become one of them. Either `submit` or `record_blocked_failure` follows.
+  virtual void record_blocked_arrival(const Request& /*request*/) {}
+  virtual void record_blocked_failure(const Request& /*request*/) {}
 
   /// A successful write must be durable, because flush and FUA are answered without the backend.
   virtual void submit(Request request) = 0;

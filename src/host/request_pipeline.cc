@@ -89,12 +89,42 @@ void RequestPipeline::set_blocked_requests(size_t request_count, uint64_t units)
   update_hidden_depth();
 }
 
+void RequestPipeline::record_blocked_arrival(const frontend::Request& request) {
+  if (has_data(request.operation) && !deferred_replies_.contains(request.client->get_id())) {
+    const RequestCost cost{count_units(request.range.length), request.range.length};
+    metered_requests_[request.sequence] = {request.client->get_id(), request.operation, cost};
+    meter_arrival(cost, context_.loop.now());
+  }
+}
+
+void RequestPipeline::record_blocked_failure(const frontend::Request& request) {
+  if (const auto node = metered_requests_.extract(request.sequence)) {
+    unmeter_request(node.mapped());
+  }
+}
+
 void RequestPipeline::update_hidden_depth() {
-  meter_.set_hidden_depth(blocked_count_ + waiting_range_count_, context_.loop.now());
+  const size_t unmetered_count =
+      blocked_count_ - std::min(blocked_count_, metered_requests_.size());
+  meter_.set_hidden_depth(unmetered_count + waiting_range_count_, context_.loop.now());
+}
+
+void RequestPipeline::meter_arrival(RequestCost cost, Time now) {
+  const bool is_resent = now < resend_end_time_;
+  meter_.record_arrival(cost, is_resent, now);
+  if (is_resent) {
+    recovery_time_ = now;
+  }
+}
+
+void RequestPipeline::unmeter_request(const BlockedRequest& blocked) {
+  meter_.record_departure(blocked.operation, blocked.cost, /*is_success=*/false,
+                          context_.loop.now());
 }
 
 void RequestPipeline::submit(frontend::Request request) {
   if (write_access_ == pb::Attachment::WRITE_REVOKED && is_write(request)) {
+    record_blocked_failure(request);
     record_local_reply();
     request.client->send_error(request, describe_revocation());
   } else if (has_data(request.operation)) {
@@ -108,10 +138,10 @@ void RequestPipeline::submit(frontend::Request request) {
 void RequestPipeline::add_entry(frontend::Request request, RequestCost cost,
                                 std::unique_ptr<Step> step) {
   const Time now = context_.loop.now();
-  const bool is_resent = now < resend_end_time_;
-  meter_.record_arrival(cost, is_resent, now);
-  if (is_resent) {
-    recovery_time_ = now;
+  if (metered_requests_.erase(request.sequence) > 0) {
+    update_hidden_depth();
+  } else {
+    meter_arrival(cost, now);
   }
   const frontend::Client& client = *request.client;
   Queue& queue = can_serve(request) ? get_waiting_queue(client) : held_;
@@ -470,6 +500,14 @@ bool RequestPipeline::defer_reply(Time now) {
     return false;
   }
   meter_.record_departure(entry.request.operation, entry.cost, /*is_success=*/false, now);
+  std::erase_if(metered_requests_, [&](const auto& blocked) {
+    const bool is_same_client = blocked.second.client_id == entry.request.client->get_id();
+    if (is_same_client) {
+      unmeter_request(blocked.second);
+    }
+    return is_same_client;
+  });
+  update_hidden_depth();
   entry.request.client->record_deferral(entry.request);
   Queue& queue = deferred_replies_[entry.request.client->get_id()];
   queue.splice(queue.end(), completed_, completed_.begin());

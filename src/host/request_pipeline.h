@@ -38,6 +38,8 @@ class RequestPipeline final : public frontend::Backend {
   }
   void record_close(const frontend::Client& client) override;
   void set_blocked_requests(size_t request_count, uint64_t units) override;
+  void record_blocked_arrival(const frontend::Request& request) override;
+  void record_blocked_failure(const frontend::Request& request) override;
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
   void record_local_reply() override;
@@ -81,6 +83,11 @@ class RequestPipeline final : public frontend::Backend {
   std::optional<FlowMeter::Sample> take_sample(bool is_session_exclusive, Time space_wait_start);
 
  private:
+  struct BlockedRequest {
+    uint64_t client_id = 0;
+    Operation operation = Operation::kRead;
+    RequestCost cost;
+  };
   struct Step {
     RangeStep step;
     RangeRunner::StepCallback on_done;
@@ -142,6 +149,8 @@ class RequestPipeline final : public frontend::Backend {
   /// The failure of a step may add and dispatch other steps, so `failed` is no member.
   void fail_requests(Queue failed, const Error& error);
   void update_hidden_depth();
+  void meter_arrival(RequestCost cost, Time now);
+  void unmeter_request(const BlockedRequest& blocked);
   void update_lightness();
   void detect_recovery(bool is_session_exclusive, Time now);
   /// Returns `now` if no request waits for a server.
@@ -184,6 +193,9 @@ class RequestPipeline final : public frontend::Backend {
   pb::FlowReport::Throttle reply_throttle_ = pb::FlowReport::THROTTLE_NONE;
   /// The requests that the meter has not seen: in the front ends, and in `range_runner_`.
   size_t blocked_count_ = 0;
+  /// The blocked reads and writes, which `meter_` counts from their arrival, by sequence. It lacks
+  /// those of a client that does not read its replies.
+  std::map<uint64_t, BlockedRequest> metered_requests_;
   size_t waiting_range_count_ = 0;
   size_t connection_count_ = 0;
   bool is_reconnection_expected_ = false;

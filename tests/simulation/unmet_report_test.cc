@@ -537,6 +537,18 @@ TEST_P(LimitedUnmetAgreement, EventsMatchTheClientsRecordOfTwoStalls) {
   expect_agreement(cluster);
 }
 
+/// Slows every device to a random speed for a random time, and waits for the events.
+void slow_down_devices(SimCluster& cluster) {
+  Random& random = cluster.get_simulation().get_random();
+  const double speed = 0.1 + 0.01 * static_cast<double>(random.generate() % 70);
+  for (const bool is_slow : {true, false}) {
+    for (ServerNode* server : cluster.get_servers()) {
+      server->get_role().set_model_speed(is_slow ? speed : 1);
+    }
+    cluster.run_for(is_slow ? random.generate_duration({20ms, 1500ms}) : 7s);
+  }
+}
+
 /// The parameter is the seed.
 class UnmetAgreement : public testing::TestWithParam<int> {};
 
@@ -560,15 +572,32 @@ TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
   }
   cluster.add_disk().start_workload(kSectorFlood);
   cluster.run_for(6s);
-  Random& random = cluster.get_simulation().get_random();
-  const double speed = 0.1 + 0.01 * static_cast<double>(random.generate() % 70);
-  for (const bool is_slow : {true, false}) {
-    for (ServerNode* server : cluster.get_servers()) {
-      server->get_role().set_model_speed(is_slow ? speed : 1);
-    }
-    cluster.run_for(is_slow ? random.generate_duration({20ms, 1500ms}) : 7s);
-  }
+  slow_down_devices(cluster);
   expect_agreement(cluster, GetParam() == 596 ? "disk-1" : "");
+}
+
+/// The parameter is the seed.
+class OverlapUnmetAgreement : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OverlapUnmetAgreement, testing::Values(29, 42));
+
+TEST_P(OverlapUnmetAgreement, WaitForOverlappingRequestsCountsTowardsAMiss) {
+  SimCluster cluster(
+      {.seed = static_cast<uint64_t>(GetParam()), .network = {.unix_latency = {5us, 1ms}}});
+  for (const uint64_t block_count : {2, 8, 32, 256}) {
+    for (WorkloadOptions workload : std::initializer_list<WorkloadOptions>{
+             {.rate = 313},
+             {.rate = 250, .is_poisson = true},
+             {.rate = 160, .is_poisson = true},
+             {.rate = 160, .is_poisson = true, .queue_depth = 128}}) {
+      workload.sizes = {{kSectorBytes}};
+      workload.range = {0, block_count * kUnitBytes};
+      cluster.add_disk({.reservation = 320}).start_workload(workload);
+    }
+  }
+  cluster.run_for(6s);
+  slow_down_devices(cluster);
+  expect_agreement(cluster);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "libvirt/domain.h"
 #include "libvirt/link_directory.h"
 #include "libvirt/stop_record.h"
+#include "runtime/process_name.h"
 
 namespace flowdisk {
 namespace {
@@ -115,7 +116,8 @@ class HostAttachments {
       libvirt::fetch_export(config_.socket_directory, disk, kDetachmentTimeout,
                             [&](const Export& entry) {
                               if (socket_path.empty() || entry.vhost_user_socket() != socket_path ||
-                                  !entry.has_connection_count() || entry.connection_count() > 0) {
+                                  !entry.has_connection_count() || entry.connection_count() > 0 ||
+                                  entry.has_guest()) {
                                 return true;
                               }
                               reply = send_detachment();
@@ -135,6 +137,14 @@ class HostAttachments {
                           [](const Export& entry) { return !entry.is_unconfirmed(); });
     Export existing = libvirt::fetch_export(config_.socket_directory, disk, kGuestExitTimeout,
                                             [](const Export& entry) { return !entry.has_guest(); });
+    if (is_process_pattern(existing.previous_writer_process())) {
+      throw Failure(
+          "disk '{0}' may be in use by another VM on this host, which the agent cannot identify "
+          "since its restart; if that has ended, run 'flowdisk disk detach {0} --host {1} --force' "
+          "and "
+          "'flowdisk disk attach {0} --host {1}'",
+          disk, host_);
+    }
     if (existing.has_guest()) {
       throw Failure("disk '{}' is in use by another VM or writer on this host", disk);
     }

@@ -121,6 +121,7 @@ bool Client::acquire_write_permission() {
       previous->fail_waiting_requests(only_writes);
       registry_.backend_.discard_requests(previous->id_, only_writes);
     }
+    registry_.announce_guest();
   }
   return is_writer();
 }

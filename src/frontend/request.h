@@ -69,9 +69,13 @@ class Backend {
 /// The connections to one disk, through all its front ends.
 class ClientRegistry {
  public:
-  /// `backend` outlives the registry.
-  explicit ClientRegistry(Backend& backend) : backend_(backend) {}
+  /// `backend` outlives the registry. `on_guest` runs for each `announce_guest`.
+  explicit ClientRegistry(
+      Backend& backend, Task on_guest = [] {})
+      : backend_(backend), on_guest_(std::move(on_guest)) {}
 
+  /// A connection is about to submit its first write, or has negotiated vhost-user features.
+  void announce_guest() { on_guest_(); }
   Backend& get_backend() const { return backend_; }
   /// Returns the newest connection that has written, or null if it no longer exists.
   const Client* get_writer() const { return writer_; }
@@ -80,6 +84,7 @@ class ClientRegistry {
   friend class Client;
 
   Backend& backend_;
+  Task on_guest_;
   uint64_t last_client_id_ = 0;
   /// The newest connection that has written; 0 if none has.
   uint64_t writer_id_ = 0;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "runtime/process_name.h"
+
 namespace flowdisk::host {
 namespace {
 
@@ -63,6 +65,9 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
       ownership_timer_(context.loop, [this] { request_ownership(); }) {
   pipeline_.get_gate().set_lead_fallback(
       [this](Task on_done) { invalidate_stored_lead(std::move(on_done)); });
+  if (may_be_resumed) {
+    guest_.load_link();
+  }
 }
 
 void AttachedDisk::start() {
@@ -93,6 +98,9 @@ void AttachedDisk::start() {
 
 void AttachedDisk::restore_sockets() {
   update_expected_clients();
+  if (!guest_.get_process().empty()) {
+    guest_.store_link();
+  }
   listen_timer_.start_after(kSocketCheckInterval);
   const Result<> result = create_sockets();
   const std::string error = result ? "" : result.error().message;
@@ -219,7 +227,6 @@ void AttachedDisk::set_reservation_share(double share) {
 }
 
 std::optional<FlowMeter::Sample> AttachedDisk::take_sample() {
-  store_writer_process();
   std::optional<FlowMeter::Sample> sample =
       pipeline_.take_sample(is_exclusive_, vhost_export_.find_space_wait_start());
   if (sample && get_attachment().has_shared_reservation()) {
@@ -472,8 +479,8 @@ void AttachedDisk::handle_drained() {
 }
 
 size_t AttachedDisk::get_client_count() const {
-  const bool is_expected =
-      expected_clients_.has_clients() && (is_listening_ || listen_error_.empty());
+  const bool is_expected = (expected_clients_.has_clients() || guest_.is_expected()) &&
+                           (is_listening_ || listen_error_.empty());
   return std::max<size_t>(is_expected ? 1 : 0, pipeline_.get_connection_count());
 }
 
@@ -488,22 +495,33 @@ void AttachedDisk::update_expected_clients() {
   expected_clients_.record_connections(
       nbd_export_.list_processes(/*includes_closed=*/true),
       clients_.get_writer() != nullptr || vhost_export_.get_connection_count() > 0);
+  update_guest();
 }
 
-std::string AttachedDisk::find_previous_writer_process() const {
-  return expected_clients_.find_writer(nbd_export_.list_processes(/*includes_closed=*/false));
-}
-
-void AttachedDisk::store_writer_process() {
+void AttachedDisk::update_guest() {
   const auto* writer = dynamic_cast<const nbd::Client*>(clients_.get_writer());
-  if (writer == nullptr && stored_.writer_process().empty()) {
-    return;
+  const auto has_connection = [this](bool includes_closed) {
+    const std::string& process = guest_.get_process();
+    return !is_process_pattern(process) &&
+           nbd_export_.list_processes(includes_closed).contains(process);
+  };
+  if (const std::string process = vhost_export_.find_guest_process(); !process.empty()) {
+    guest_.set_process(process);
+  } else if (writer != nullptr && writer->is_open()) {
+    guest_.set_process(writer->get_process());
+  } else if (has_connection(/*includes_closed=*/false)) {
+    // A guest that has reconnected may only read.
+    guest_.set_process(guest_.get_process());
+  } else if (writer != nullptr && writer->is_evicted()) {
+    guest_.expect_process(writer->get_process());
+  } else if (!guest_.is_expected() || has_connection(/*includes_closed=*/true)) {
+    forget_guest();
   }
-  const std::string process =
-      writer != nullptr ? writer->get_process() : find_previous_writer_process();
-  if (process != stored_.writer_process()) {
-    stored_.set_writer_process(process);
-    context_.store.save_state_lazily();
+}
+
+void AttachedDisk::adopt_unidentified_clients() {
+  if (stored_.has_clients()) {
+    guest_.expect_process(context_.earlier_processes);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "base/lifetime.h"
 #include "host/expected_clients.h"
 #include "host/export_address.h"
+#include "host/guest_record.h"
 #include "host/host_context.h"
 #include "host/request_pipeline.h"
 #include "nbd/export.h"
@@ -57,13 +58,17 @@ class AttachedDisk {
   bool has_guest() const {
     const frontend::Client* writer = clients_.get_writer();
     return vhost_export_.count_open_connections() > 0 || (writer != nullptr && writer->is_open()) ||
-           !find_previous_writer_process().empty();
+           guest_.is_connected() || !find_previous_writer_process().empty();
   }
-  std::string find_previous_writer_process() const;
+  std::string find_previous_writer_process() const { return guest_.find_expected_process(); }
   bool is_unconfirmed() const {
     return !is_exclusive_ && !stored_.is_fenced() && !get_attachment().is_standby() &&
            listen_error_.empty();
   }
+  /// For the state of release 88abd4d or older, which names no process.
+  void adopt_unidentified_clients();
+  /// Call it before the export ends.
+  void forget_guest() { guest_.set_process(""); }
   const pb::StoredDisk& get_stored_state();
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;
@@ -93,7 +98,7 @@ class AttachedDisk {
   void handle_drained();
   void handle_connection_count_changed();
   void update_expected_clients();
-  void store_writer_process();
+  void update_guest();
   void report_clients();
   void request_ownership();
   Duration get_predecessor_lead() const;
@@ -118,8 +123,9 @@ class AttachedDisk {
   bool has_sample_ = false;
   double reservation_share_ = 0;
   ExpectedClients expected_clients_{context_, stored_, [this] { report_clients(); }};
+  GuestRecord guest_{context_, stored_, address_.socket_path, [this] { report_clients(); }};
   RequestPipeline pipeline_;
-  frontend::ClientRegistry clients_{pipeline_};
+  frontend::ClientRegistry clients_{pipeline_, [this] { update_guest(); }};
   nbd::Export nbd_export_;
   vhost::Export vhost_export_;
   std::unique_ptr<DiskSession> session_;

@@ -24,9 +24,12 @@ void DiskTable::restore_disks(const pb::HostState& state) {
   for (const bool has_clients : {true, false}) {
     for (const pb::StoredDisk& stored : state.disks()) {
       if (stored.has_clients() == has_clients) {
+        AttachedDisk& disk = add_disk(stored, /*may_be_resumed=*/true);
+        if (state.lacks_processes()) {
+          disk.adopt_unidentified_clients();
+        }
         // Only a later task can remove the disk.
-        context_.pacer.run_task(
-            [&disk = add_disk(stored, /*may_be_resumed=*/true)] { disk.start(); });
+        context_.pacer.run_task([&disk] { disk.start(); });
       }
     }
   }
@@ -114,6 +117,9 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
     } else if (!attachment.is_migrating() || !disk.get_attachment().is_migrating()) {
       retire_export_name(disk);
     }
+    if (!is_same_export) {
+      disk.forget_guest();
+    }
     disks_.erase(entry);
   }
   if (stored.export_generation() == 0 && stored.export_name().empty() &&
@@ -126,6 +132,7 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
 void DiskTable::release_disk(DiskId id) {
   if (const auto entry = disks_.find(id); entry != disks_.end()) {
     retire_export_name(*entry->second);
+    entry->second->forget_guest();
     releases_.push_front(entry->second->make_release_status());
     releases_.resize(std::min(releases_.size(), kMaxRememberedReleaseCount));
     disks_.erase(entry);

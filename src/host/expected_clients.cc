@@ -1,12 +1,12 @@
 #include "host/expected_clients.h"
 
+#include "runtime/process_name.h"
+
 namespace flowdisk::host {
 namespace {
 
 /// QEMU's NBD client waits for up to 16 s between two attempts.
 constexpr Duration kReconnectionTimeout = 20s;
-/// Shorter than a detachment's wait for a client that has just exited.
-constexpr Duration kProcessCheckInterval = 500ms;
 
 }  // namespace
 
@@ -15,8 +15,10 @@ ExpectedClients::ExpectedClients(HostContext& context, const pb::StoredDisk& sto
     : context_(context),
       on_expired_(std::move(on_expired)),
       has_clients_(stored.has_clients()),
-      processes_(stored.client_processes().begin(), stored.client_processes().end()),
-      writer_process_(stored.writer_process()) {}
+      processes_(stored.client_processes().begin(), stored.client_processes().end()) {
+  // Their exit cannot be seen, so only the timeout applies to them.
+  std::erase_if(processes_, is_process_pattern);
+}
 
 void ExpectedClients::start() {
   if (has_clients_) {
@@ -32,13 +34,6 @@ void ExpectedClients::record_connections(const std::set<std::string>& processes,
     processes_.clear();
     check_timer_.cancel();
   }
-  writer_process_ = has_guest ? "" : find_writer(processes);
-}
-
-std::string ExpectedClients::find_writer(const std::set<std::string>& connected_processes) const {
-  const bool is_client =
-      processes_.contains(writer_process_) || connected_processes.contains(writer_process_);
-  return is_client && context_.is_process_running(writer_process_) ? writer_process_ : "";
 }
 
 void ExpectedClients::check_processes() {

@@ -8,6 +8,9 @@
 
 namespace flowdisk::host {
 
+/// Shorter than a detachment's wait for a client that has just exited.
+inline constexpr Duration kProcessCheckInterval = 500ms;
+
 class ExpectedClients {
  public:
   /// `on_expired` runs when the last client is no longer expected.
@@ -19,9 +22,6 @@ class ExpectedClients {
   void record_connections(const std::set<std::string>& processes, bool has_guest);
   bool has_clients() const { return has_clients_; }
   const std::set<std::string>& get_processes() const { return processes_; }
-  /// Returns the process that had written, if it runs and is expected or in `connected_processes`.
-  /// Otherwise the result is empty.
-  std::string find_writer(const std::set<std::string>& connected_processes) const;
 
  private:
   void check_processes();
@@ -31,8 +31,6 @@ class ExpectedClients {
   bool has_clients_;
   /// An idle QEMU reconnects over NBD only for its next request, so these have no timeout.
   std::set<std::string> processes_;
-  /// Outlasts the reconnection, because a guest may then only read.
-  std::string writer_process_;
   Timer check_timer_{context_.loop, [this] { check_processes(); }};
 };
 

@@ -14,6 +14,21 @@ namespace flowdisk {
 namespace host {
 namespace {
 
+pb::ExportList::Export describe_export(AttachedDisk& disk) {
+  const pb::Attachment& attachment = disk.get_attachment();
+  pb::ExportList::Export entry;
+  entry.set_disk_name(attachment.name());
+  entry.set_vhost_user_socket(disk.get_address().vhost_user_path);
+  entry.set_is_usable(disk.is_listening() && disk.is_accepting_connections() &&
+                      !disk.get_stored_state().is_fenced());
+  entry.set_is_unconfirmed(disk.is_unconfirmed());
+  entry.set_has_guest(disk.has_guest());
+  entry.set_previous_writer_process(disk.find_previous_writer_process());
+  entry.set_connection_count(disk.get_connection_count());
+  entry.set_is_migrating(attachment.is_migrating() || attachment.is_standby());
+  return entry;
+}
+
 class Agent final : public HostAgent {
  public:
   Agent(EventLoop& loop, Network& network, StateFile& state_file, HostConfig config,
@@ -38,7 +53,9 @@ class Agent final : public HostAgent {
                  .manager = *manager_,
                  .store = store_,
                  .socket_directory = std::move(config.socket_directory),
-                 .is_process_running = std::move(config.is_process_running)},
+                 .is_process_running = std::move(config.is_process_running),
+                 .earlier_processes = std::move(config.earlier_processes),
+                 .guest_links = std::move(config.guest_links)},
         restore_timer_(loop, [this] {
           if (const Result<> result = restore_state(); !result) {
             on_fatal_error_(result.error());
@@ -53,10 +70,10 @@ class Agent final : public HostAgent {
     });
   }
 
-  std::string find_disk_name(std::string_view path) const override {
+  pb::ExportList::Export find_export(std::string_view path) const override {
     for (const auto& [id, disk] : disks_.get_disks()) {
       if (path == disk->get_address().socket_path || path == disk->get_address().vhost_user_path) {
-        return disk->get_attachment().name();
+        return describe_export(*disk);
       }
     }
     return {};
@@ -65,17 +82,7 @@ class Agent final : public HostAgent {
   pb::ExportList list_exports() const override {
     pb::ExportList list;
     for (const auto& [id, disk] : disks_.get_disks()) {
-      const pb::Attachment& attachment = disk->get_attachment();
-      pb::ExportList::Export& entry = *list.add_exports();
-      entry.set_disk_name(attachment.name());
-      entry.set_vhost_user_socket(disk->get_address().vhost_user_path);
-      entry.set_is_usable(disk->is_listening() && disk->is_accepting_connections() &&
-                          !disk->get_stored_state().is_fenced());
-      entry.set_is_unconfirmed(disk->is_unconfirmed());
-      entry.set_has_guest(disk->has_guest());
-      entry.set_previous_writer_process(disk->find_previous_writer_process());
-      entry.set_connection_count(disk->get_connection_count());
-      entry.set_is_migrating(attachment.is_migrating() || attachment.is_standby());
+      *list.add_exports() = describe_export(*disk);
     }
     return list;
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "host/guest_links.h"
 #include "placement/cluster_map.h"
 #include "protocol/host_state.pb.h"
 #include "replication/pool_client.h"
@@ -31,6 +32,9 @@ struct HostConfig {
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
   /// Takes the peer's name of a connection to a Unix socket.
   std::function<bool(const std::string&)> is_process_running = [](const auto&) { return false; };
+  /// The pattern of the processes that started before this one.
+  std::string earlier_processes;
+  GuestLinks guest_links;
 };
 
 class HostAgent {
@@ -39,8 +43,8 @@ class HostAgent {
 
   /// Returns true while the agent listens on the socket of the disk named `disk_name`.
   virtual bool is_exporting(std::string_view disk_name) const = 0;
-  /// Returns the disk that has the socket `path`, or an empty string.
-  virtual std::string find_disk_name(std::string_view path) const = 0;
+  /// Returns the export that has the socket `path`, or an empty entry.
+  virtual pb::ExportList::Export find_export(std::string_view path) const = 0;
   virtual pb::ExportList list_exports() const = 0;
   virtual bool is_manager_connected() const = 0;
   /// Runs `task` once the exports that the agent has restored or received so far have started.

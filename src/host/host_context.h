@@ -6,6 +6,7 @@
 #include "dispatch/dispatcher.h"
 #include "frontend/memory_budget.h"
 #include "host/flow_meter.h"
+#include "host/guest_links.h"
 #include "host/state_store.h"
 #include "host/work_pacer.h"
 #include "protocol/manager_link.h"
@@ -21,8 +22,10 @@ struct HostContext {
   ManagerLink& manager;
   StateStore& store;
   std::string socket_directory;
-  /// See `HostConfig`.
+  /// See `HostConfig` for these three.
   Callback<bool(const std::string&)> is_process_running;
+  std::string earlier_processes;
+  GuestLinks guest_links;
   MeterContext meters{LoopLagMeter(loop)};
   /// Sends a status to the manager once the current state is durable, or cannot be saved.
   Callback<void(pb::AttachmentStatus)> report_status;

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "linux/descriptor_passing.h"
+#include "linux/peer_process.h"
 #include "linux/ring.h"
 #include "linux/shared_mapping.h"
 #include "linux/socket_listener.h"
@@ -156,6 +157,8 @@ class LinuxIpcConnection final : public IpcConnection {
   void set_traffic_class(TrafficClass traffic_class) override {
     is_surplus_ = traffic_class == TrafficClass::kSurplus;
   }
+
+  std::string identify_peer() const override { return identify_peer_process(socket_.get()); }
 
   void set_state(IpcState state) override { registration_.set_state(state_ = state); }
 

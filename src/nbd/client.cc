@@ -117,7 +117,7 @@ bool Client::is_stalled() const {
 
 void Client::recall_replies() {
   if (connection_ && connection_->get_queued_bytes() > 0) {
-    close_with_error({ErrorCode::kUnavailable,
+    evict_connection({ErrorCode::kUnavailable,
                       "its unread replies leave too little of the disk's limit for a request of "
                       "another connection"});
   }
@@ -127,6 +127,11 @@ void Client::close_with_error(const Error& error) {
   spdlog::warn("disk {}: closing NBD connection {}: {}", context_.description.name, get_id(),
                error.message);
   close();
+}
+
+void Client::evict_connection(const Error& error) {
+  is_evicted_ = true;
+  close_with_error(error);
 }
 
 void Client::resume() {

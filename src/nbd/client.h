@@ -63,6 +63,9 @@ class Client final : public frontend::Client, private ConnectionHandler {
   void close();
   /// Logs `error` as the cause.
   void close_with_error(const Error& error);
+  /// Like `close_with_error`, for a peer that is only slow, and may reconnect.
+  void evict_connection(const Error& error);
+  bool is_evicted() const { return is_evicted_; }
 
   /// Continues with input that waited for memory, or ends a requested disconnect.
   void resume();
@@ -120,6 +123,7 @@ class Client final : public frontend::Client, private ConnectionHandler {
   uint64_t sent_bytes_ = 0;
   std::deque<uint64_t> queued_buffer_ends_;
   bool is_waiting_for_memory_ = false;
+  bool is_evicted_ = false;
   /// Of the latest admission or reply.
   Time progress_time_;
   /// The longest range that the next single-extent block status examines.

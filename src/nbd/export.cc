@@ -74,7 +74,7 @@ void Export::close_stalled_clients() {
   }
   for (const auto& client : clients_) {
     if (client->is_stalled()) {
-      client->close_with_error(
+      client->evict_connection(
           {ErrorCode::kUnavailable,
            fmt::format("it has transferred no request or reply for {} s, and another connection "
                        "needs its memory",

@@ -8,7 +8,6 @@
 
 #include <csignal>
 #include <ctime>
-#include <fstream>
 #include <future>
 #include <set>
 
@@ -34,6 +33,7 @@
 #include "node/injected_faults.h"
 #include "node/node_prober.h"
 #include "node/orphaned_guests.h"
+#include "node/process_link.h"
 #include "node/revocation_keeper.h"
 #include "node/socket_guard.h"
 #include "server/storage_server.h"
@@ -61,8 +61,7 @@ std::string generate_secret() {
 
 /// Returns the first 60 bits of the kernel's random boot id, or 0. Containers share it.
 uint64_t read_boot_id() {
-  std::string text;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+  std::string text = get_boot_id();
   std::erase(text, '-');
   return std::strtoull(text.substr(0, 15).c_str(), nullptr, 16);
 }
@@ -73,6 +72,14 @@ std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role)
     names.push_back(node->name);
   }
   return names;
+}
+
+GuestLinks create_guest_links() {
+  const auto get_link = [](Path socket_path) { return socket_path.replace_extension(".guest"); };
+  return {[=](const std::string& path) { return load_process_link(get_link(path)); },
+          [=](const std::string& path, const std::string& process) {
+            store_process_link(get_link(path), process);
+          }};
 }
 
 /// Returns null for a role without guests.
@@ -243,7 +250,9 @@ class NodeProcess {
                           .servers = cluster_.list_servers(),
                           .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
                           .revocations = revocations_->get_list(),
-                          .is_process_running = is_process_running},
+                          .is_process_running = is_process_running,
+                          .earlier_processes = identify_earlier_processes(),
+                          .guest_links = create_guest_links()},
                          [this](const Error& error) { stop_with_error(error); });
     Timer directory_timer(*loop_, [&] {
       directory_timer.start_after(1s);
@@ -348,19 +357,12 @@ class NodeProcess {
     socket_guard_timer_->start_after(1s);
   }
 
-  /// Returns an empty entry if `disk` has no export.
-  pb::ExportList::Export find_export(const std::string& disk) const {
-    const pb::ExportList list = disk.empty() ? pb::ExportList() : agent_->list_exports();
-    const auto entry = std::ranges::find(list.exports(), disk, &pb::ExportList::Export::disk_name);
-    return entry != list.exports().end() ? *entry : pb::ExportList::Export();
-  }
-
   bool admit_unix_client(const std::string& path, int socket) {
     ucred peer{.uid = static_cast<uid_t>(-1)};
     socklen_t size = sizeof(peer);
     getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
-    const std::string disk = agent_ != nullptr ? agent_->find_disk_name(path) : "";
-    const pb::ExportList::Export entry = find_export(disk);
+    const auto entry = agent_ != nullptr ? agent_->find_export(path) : pb::ExportList::Export();
+    const std::string& disk = entry.disk_name();
     const Result<> admitted = socket_guard_->admit_client(
         path, socket, peer, disk.empty() ? Path() : libvirt::get_pid_link_path(disk),
         entry.has_guest(), entry.previous_writer_process());

@@ -12,6 +12,7 @@
 
 #include "linux/file_descriptor.h"
 #include "linux/peer_process.h"
+#include "node/process_link.h"
 
 namespace flowdisk {
 namespace {
@@ -54,7 +55,7 @@ SocketGuard::SocketGuard(uid_t trusted_user, Path socket_directory)
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(socket_directory_, error)) {
     if (entry.path().extension() == kHolderExtension) {
-      const std::string name = std::filesystem::read_symlink(entry, error);
+      const std::string name = load_process_link(entry);
       clients_[entry.path().stem()].push_back({parse_process_id(name), name});
     }
   }
@@ -72,14 +73,8 @@ void SocketGuard::store_holder(const std::string& export_name) const {
   const Path link = socket_directory_ / fmt::format("{}{}", export_name, kHolderExtension);
   const std::vector<Client>& clients = clients_.at(export_name);
   const auto holder = std::ranges::find(clients, false, &Client::is_trusted);
-  // A full socket directory must not lock a VM out.
-  std::error_code error;
-  if (holder == clients.end()) {
-    std::filesystem::remove(link, error);
-  } else if (std::filesystem::read_symlink(link, error) != holder->process_name) {
-    std::filesystem::remove(link, error);
-    std::filesystem::create_symlink(holder->process_name, link, error);
-  }
+  const bool is_identified = holder != clients.end() && !is_process_pattern(holder->process_name);
+  store_process_link(link, is_identified ? holder->process_name : "");
 }
 
 void SocketGuard::remove_closed_clients() {
@@ -100,21 +95,17 @@ Result<> SocketGuard::admit_client(const Path& socket_path, int socket, const uc
   const bool is_trusted = peer.uid == 0 || peer.uid == trusted_user_;
   // Every process outside the agent's PID namespace has the id 0.
   const auto is_peer = [&](pid_t process) { return process != 0 && process == peer.pid; };
-  // A trusted reader, such as a backup, must not lock a VM out.
-  const bool counts_trusted_clients =
-      has_guest && std::ranges::none_of(clients, is_peer, &Client::process);
-  const auto is_other_holder = [&](const Client& client) {
-    return !is_peer(client.process) && (!client.is_trusted || counts_trusted_clients);
-  };
   const std::string process_name = identify_peer_process(socket);
-  // A trusted writer is not in `clients` until it reconnects.
-  const bool has_other_writer = counts_trusted_clients && !previous_writer_process.empty() &&
-                                previous_writer_process != process_name;
+  // A pattern in `previous_writer_process` may also match a reader that has reconnected first.
+  const bool is_known_client = std::ranges::any_of(clients, is_peer, &Client::process) ||
+                               matches_process(previous_writer_process, process_name);
+  // A trusted reader, such as a backup, must not lock a VM out.
+  const bool is_unused =
+      previous_writer_process.empty() &&
+      (has_guest ? clients.empty() : std::ranges::all_of(clients, &Client::is_trusted));
   const std::optional<pid_t> domain_process = find_domain_process(pid_link);
   const bool is_admitted =
-      is_trusted ||
-      (domain_process ? is_peer(*domain_process)
-                      : !has_other_writer && std::ranges::none_of(clients, is_other_holder));
+      is_trusted || (domain_process ? is_peer(*domain_process) : is_known_client || is_unused);
   if (is_admitted) {
     std::erase_if(clients, [&](const Client& client) {
       return client.socket == -1 && is_peer(client.process);

@@ -81,6 +81,8 @@ class IpcConnection {
   /// Must be called before control returns to the event loop.
   virtual void set_handler(IpcHandler& handler) = 0;
   virtual void set_traffic_class(TrafficClass traffic_class) = 0;
+  /// Returns the name of the peer's process, or an empty string.
+  virtual std::string identify_peer() const { return {}; }
   /// Makes no system call. `receive` sets `IpcState::kUnknown` when it takes bytes.
   virtual void set_state(IpcState /*state*/) {}
   /// Passes a result of `receive` to the process that inherits the connection.

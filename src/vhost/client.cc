@@ -65,6 +65,8 @@ void Client::resume() {
 
 void Client::close() {
   if (connection_) {
+    // `Export::find_guest_process` runs inside the next call.
+    is_negotiated_ = false;
     device_.close();
     message_ = {};
     backend_channel_.reset();
@@ -178,6 +180,7 @@ Result<> Client::set_features() {
                       *features & kUnsupportedFeatures);
   }
   is_negotiated_ = true;
+  context_.registry.announce_guest();
   device_.get_state().features = *features;
   device_.get_state().log.set_enabled((*features & kFeatureLogAll) != 0);
   return {};
@@ -191,6 +194,7 @@ Result<> Client::set_protocol_features() {
                       *features & ~kProtocolFeatures);
   }
   is_negotiated_ = true;
+  context_.registry.announce_guest();
   protocol_features_ = *features;
   return {};
 }

@@ -63,6 +63,15 @@ size_t Export::count_open_connections() const {
   return std::ranges::count_if(clients_, &Client::is_open);
 }
 
+std::string Export::find_guest_process() const {
+  for (const auto& client : clients_) {
+    if (client->is_open() && !client->is_negotiating()) {
+      return client->get_process();
+    }
+  }
+  return {};
+}
+
 void Export::add_connection(std::unique_ptr<IpcConnection> connection) {
   if (!context_->registry.get_backend().is_accepting_connections()) {
     return;

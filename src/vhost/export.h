@@ -39,6 +39,8 @@ class Export {
   Time find_space_wait_start() const;
   size_t get_connection_count() const { return clients_.size(); }
   size_t count_open_connections() const;
+  /// Returns the peer of an open connection that has negotiated features, or an empty string.
+  std::string find_guest_process() const;
 
  private:
   void add_connection(std::unique_ptr<IpcConnection> connection);

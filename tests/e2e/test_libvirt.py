@@ -169,8 +169,6 @@ def test_domain_is_refused_while_the_writer_of_an_earlier_agent_runs(cluster, di
     with subprocess.Popen(command) as writer, connect_nbd(uri) as reader:
         try:
             wait_until(lambda: reader.pread(512, 4 << 20) == b"\7" * 512, "the write completes")
-            # The agent stores the writer lazily.
-            time.sleep(2)
             for _ in range(2):
                 cluster.control("stop", "host-0")
                 cluster.control("start", "host-0")

@@ -107,6 +107,23 @@ TEST_F(SocketGuardTest, PreviousWriterDoesNotLockOutTheHolder) {
   EXPECT_TRUE(try_connection("a.vblk", getpid()));
 }
 
+TEST_F(SocketGuardTest, AdmitsOnlyAProcessThatMayBeTheUnidentifiedGuest) {
+  has_guest = true;
+  previous_writer_process = "any:before:0:" + get_boot_id();
+  EXPECT_FALSE(try_connection("a.sock", 1));
+  previous_writer_process = "any:user:0:" + get_boot_id();
+  EXPECT_FALSE(try_connection("a.sock", 1));
+  // The first one may be a backup.
+  previous_writer_process = identify_earlier_processes();
+  EXPECT_TRUE(try_connection("a.sock", 1));
+  EXPECT_TRUE(try_connection("a.vblk", 2));
+}
+
+TEST(PeerProcess, PatternEndsWithItsBoot) {
+  EXPECT_TRUE(is_process_running(identify_earlier_processes()));
+  EXPECT_FALSE(is_process_running("any:user:0:other-boot"));
+}
+
 TEST_F(SocketGuardTest, IgnoresAProcessThatHasExitedDuringARestart) {
   // This process has the same id and a later start time.
   std::filesystem::create_symlink(std::to_string(getpid()) + ":0", directory / "a.holder");

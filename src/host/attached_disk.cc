@@ -520,6 +520,7 @@ void AttachedDisk::update_guest() {
 }
 
 void AttachedDisk::adopt_unidentified_clients() {
+  stored_.set_exempt_processes(context_.earlier_processes);
   if (stored_.has_clients()) {
     guest_.expect_process(context_.earlier_processes);
   }

@@ -112,6 +112,7 @@ void DiskTable::apply_attachment(const pb::Attachment& attachment, bool may_be_r
       stored.set_has_clients(previous.has_clients());
       *stored.mutable_client_processes() = previous.client_processes();
       stored.set_writer_process(previous.writer_process());
+      stored.set_exempt_processes(previous.exempt_processes());
       stored.set_export_name(previous.export_name());
       stored.set_export_generation(previous.export_generation());
     } else if (!attachment.is_migrating() || !disk.get_attachment().is_migrating()) {

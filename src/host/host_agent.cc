@@ -24,6 +24,7 @@ pb::ExportList::Export describe_export(AttachedDisk& disk) {
   entry.set_is_unconfirmed(disk.is_unconfirmed());
   entry.set_has_guest(disk.has_guest());
   entry.set_previous_writer_process(disk.find_previous_writer_process());
+  entry.set_exempt_processes(disk.get_stored_state().exempt_processes());
   entry.set_connection_count(disk.get_connection_count());
   entry.set_is_migrating(attachment.is_migrating() || attachment.is_standby());
   return entry;

@@ -20,10 +20,10 @@ namespace {
 constexpr std::string_view kHolderExtension = ".holder";
 
 /// Returns 0 unless `text` starts with a number.
-pid_t parse_process_id(std::string_view text) {
-  pid_t process = 0;
-  std::from_chars(text.data(), text.data() + text.size(), process);
-  return process;
+uint32_t parse_id(std::string_view text) {
+  uint32_t id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), id);
+  return id;
 }
 
 /// Returns 0 for a descriptor that is no socket.
@@ -34,18 +34,46 @@ uint64_t get_cookie(int socket) {
   return cookie;
 }
 
-/// Returns 0 while the domain has no QEMU, and nothing without a domain or access to its file.
-std::optional<pid_t> find_domain_process(const Path& pid_link) {
-  if (std::error_code error; !std::filesystem::is_symlink(pid_link, error)) {
-    return std::nullopt;
-  }
-  const FileDescriptor file(open(pid_link.c_str(), O_RDONLY | O_CLOEXEC));
+/// Returns the number at the start of the file, or 0. Returns nothing and sets `errno` if the file
+/// cannot be opened.
+std::optional<uint32_t> read_id(const Path& path) {
+  // The VM's user may own a PID file, and replace it by a FIFO.
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   if (!file.is_open()) {
-    return errno == EACCES ? std::nullopt : std::optional(0);
+    return std::nullopt;
   }
   std::array<char, 16> text{};
   const ssize_t size = std::max<ssize_t>(0, read(file.get(), text.data(), text.size()));
-  return parse_process_id({text.data(), static_cast<size_t>(size)});
+  return parse_id({text.data(), static_cast<size_t>(size)});
+}
+
+bool is_link(const Path& path) {
+  std::error_code error;
+  return std::filesystem::is_symlink(path, error);
+}
+
+/// Who may use a disk. At most one member is set.
+struct Grant {
+  /// 0 while the VM has no process.
+  std::optional<pid_t> process;
+  std::optional<uid_t> user;
+  /// The disk has a domain whose PID file is not readable.
+  bool has_any_user = false;
+};
+
+Grant load_grant(const DiskAccess& disk) {
+  const bool has_domain = is_link(disk.pid_link);
+  if (has_domain) {
+    if (const std::optional<uint32_t> process = read_id(disk.pid_link);
+        process || errno != EACCES) {
+      return {.process = process.value_or(0)};
+    }
+  }
+  const std::optional<uint32_t> id = read_id(disk.grant_path);
+  if (is_link(disk.grant_path)) {
+    return {.process = id.value_or(0)};
+  }
+  return {.user = id, .has_any_user = !id && (has_domain || disk.grant_path.empty())};
 }
 
 }  // namespace
@@ -56,7 +84,7 @@ SocketGuard::SocketGuard(uid_t trusted_user, Path socket_directory)
   for (const auto& entry : std::filesystem::directory_iterator(socket_directory_, error)) {
     if (entry.path().extension() == kHolderExtension) {
       const std::string name = load_process_link(entry);
-      clients_[entry.path().stem()].push_back({parse_process_id(name), name});
+      clients_[entry.path().stem()].push_back({static_cast<pid_t>(parse_id(name)), name});
     }
   }
 }
@@ -86,42 +114,58 @@ void SocketGuard::remove_closed_clients() {
   }
 }
 
+std::string SocketGuard::find_refusal(const std::vector<Client>& clients, const ucred& peer,
+                                      const std::string& process_name, const DiskAccess& disk) {
+  // Every process outside the agent's PID namespace has the id 0.
+  const auto is_peer = [&](pid_t process) { return process != 0 && process == peer.pid; };
+  const Grant grant = load_grant(disk);
+  if (grant.process) {
+    return is_peer(*grant.process)
+               ? ""
+               : fmt::format("it is not the process in '{}'",
+                             (is_link(disk.pid_link) ? disk.pid_link : disk.grant_path).native());
+  }
+  if (std::ranges::any_of(clients, is_peer, &Client::process)) {
+    return "";
+  }
+  // A pattern may also match a reader that has reconnected first.
+  const bool may_be_guest = matches_process(disk.previous_writer_process, process_name);
+  const bool is_granted = grant.user ? *grant.user == peer.uid
+                                     : grant.has_any_user || may_be_guest ||
+                                           matches_process(disk.exempt_processes, process_name);
+  if (!is_granted) {
+    return fmt::format("'{}' is no readable file with that user id", disk.grant_path.native());
+  }
+  // A trusted reader, such as a backup, must not lock a VM out.
+  const bool is_unused =
+      disk.previous_writer_process.empty() &&
+      (disk.has_guest ? clients.empty() : std::ranges::all_of(clients, &Client::is_trusted));
+  return may_be_guest || is_unused ? ""
+                                   : "another process is connected to the disk or may reconnect";
+}
+
 Result<> SocketGuard::admit_client(const Path& socket_path, int socket, const ucred& peer,
-                                   const Path& pid_link, bool has_guest,
-                                   const std::string& previous_writer_process) {
+                                   const DiskAccess& disk) {
   const std::string export_name = socket_path.stem();
   std::vector<Client>& clients = clients_[export_name];
   std::erase_if(clients, std::mem_fn(&Client::is_closed));
   const bool is_trusted = peer.uid == 0 || peer.uid == trusted_user_;
-  // Every process outside the agent's PID namespace has the id 0.
-  const auto is_peer = [&](pid_t process) { return process != 0 && process == peer.pid; };
   const std::string process_name = identify_peer_process(socket);
-  // A pattern in `previous_writer_process` may also match a reader that has reconnected first.
-  const bool is_known_client = std::ranges::any_of(clients, is_peer, &Client::process) ||
-                               matches_process(previous_writer_process, process_name);
-  // A trusted reader, such as a backup, must not lock a VM out.
-  const bool is_unused =
-      previous_writer_process.empty() &&
-      (has_guest ? clients.empty() : std::ranges::all_of(clients, &Client::is_trusted));
-  const std::optional<pid_t> domain_process = find_domain_process(pid_link);
-  const bool is_admitted =
-      is_trusted || (domain_process ? is_peer(*domain_process) : is_known_client || is_unused);
-  if (is_admitted) {
+  const std::string refusal = is_trusted ? "" : find_refusal(clients, peer, process_name, disk);
+  if (refusal.empty()) {
     std::erase_if(clients, [&](const Client& client) {
-      return client.socket == -1 && is_peer(client.process);
+      return client.socket == -1 && client.process == peer.pid;
     });
     clients.push_back({peer.pid, process_name, is_trusted, socket, get_cookie(socket)});
   }
   store_holder(export_name);
-  if (is_admitted) {
+  if (refusal.empty()) {
     return {};
   }
   return make_error(ErrorCode::kPermissionDenied,
-                    "refused process {} of user {} at '{}', because {}; run it as root or as the "
-                    "agent's user",
-                    peer.pid, peer.uid, socket_path.native(),
-                    domain_process ? "it is not the QEMU of the disk's libvirt domain"
-                                   : "another process is connected to the disk or may reconnect");
+                    "refused process {} of user {} at '{}', because {}; root and the agent's user "
+                    "can always connect",
+                    peer.pid, peer.uid, socket_path.native(), refusal);
 }
 
 }  // namespace flowdisk

@@ -12,6 +12,18 @@
 
 namespace flowdisk {
 
+/// Empty for a socket that belongs to no disk.
+struct DiskAccess {
+  /// A symbolic link to the PID file of the disk's domain, if it exists.
+  Path pid_link;
+  /// The admin's file with a user id, or symbolic link to a PID file, if it exists.
+  Path grant_path;
+  /// These three are fields of `pb::ExportList::Export`.
+  bool has_guest = false;
+  std::string previous_writer_process;
+  std::string exempt_processes;
+};
+
 /// libvirt runs every QEMU as one user, so the unit of access is the process.
 class SocketGuard {
  public:
@@ -19,12 +31,10 @@ class SocketGuard {
   /// Links in `socket_directory` tell the next agent process which process had which disk.
   SocketGuard(uid_t trusted_user, Path socket_directory);
 
-  /// Fails if the disk belongs to another process than `peer`. `socket` is accepted at
-  /// `socket_path`, and stays the caller's. `pid_link` is a symbolic link to the PID file of the
-  /// disk's domain, if it exists. See `pb::ExportList::Export` for the last two parameters.
+  /// Fails unless `peer` may use the disk. `socket` is accepted at `socket_path`, and stays the
+  /// caller's.
   Result<> admit_client(const Path& socket_path, int socket, const ucred& peer,
-                        const Path& pid_link, bool has_guest,
-                        const std::string& previous_writer_process);
+                        const DiskAccess& disk);
   /// Also removes their links.
   void remove_closed_clients();
 
@@ -42,6 +52,9 @@ class SocketGuard {
     bool is_closed() const;
   };
 
+  /// Returns why an untrusted `peer` cannot join `clients`, or an empty string.
+  static std::string find_refusal(const std::vector<Client>& clients, const ucred& peer,
+                                  const std::string& process_name, const DiskAccess& disk);
   void store_holder(const std::string& export_name) const;
 
   const uid_t trusted_user_;

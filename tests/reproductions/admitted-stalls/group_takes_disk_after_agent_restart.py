@@ -14,6 +14,7 @@ from guest_harness import run_scenario
 def run_test(environment, arguments):
     cluster = environment.start_cluster("--set=socket_group_access=true", host_count=1)
     cluster.run_command("disk", "create", "payments", "--size=1G")
+    cluster.grant_disk(65534)
     uri = cluster.attach_disk("host-0", protocol="nbd")
     socket_directory = os.path.dirname(uri.partition("socket=")[2])
     for directory in [environment.directory, cluster.directory, os.path.dirname(socket_directory)]:

@@ -18,6 +18,9 @@ def run_scenario(pool, is_control):
     (pool.root / "run").mkdir(mode=0o755)
     pool.root.chmod(0o711)
     pool.start_pool()
+    grant_directory = pool.get_installed_directory("host-0") / "access"
+    grant_directory.mkdir()
+    (grant_directory / "payments").write_text("65534\n")
     owner = NbdConnection(pool.create_attached_disk("payments"), 20)
     owner.execute_request(owner.WRITE, 0, 4096, b"\x07" * 4096)
     result = subprocess.run(

@@ -51,6 +51,7 @@ def run_test(environment, arguments):
     install_unprivileged_qemu(environment)
     cluster = environment.start_cluster("--set=socket_group_access=true", host_count=1)
     cluster.run_command("disk", "create", "payments", "--size=1G")
+    cluster.grant_disk(65534)
     uri = cluster.attach_disk("host-0", protocol="nbd")
     nbd_path = uri.partition("socket=")[2]
     for directory in [environment.directory, cluster.directory, Path(nbd_path).parents[1]]:

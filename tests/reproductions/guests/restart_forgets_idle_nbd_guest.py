@@ -38,6 +38,7 @@ def run_test(environment, arguments):
         environment.start_cluster("--set=socket_group_access=true", host_count=1)
     cluster = environment.cluster
     cluster.run_command("disk", "create", "payments", "--size=64M")
+    cluster.grant_disk(65534)
     uri = cluster.attach_disk("host-0", protocol="nbd")
     guest = environment.start_guest(uri.partition("socket=")[2])
     guest.run_command(f"guest_io write {BLOCKS} 1")

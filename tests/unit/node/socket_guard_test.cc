@@ -18,8 +18,14 @@ constexpr uid_t kQemuUser = 200;
 
 class SocketGuardTest : public testing::Test {
  protected:
-  SocketGuardTest() { create_directory_tree(directory); }
-  ~SocketGuardTest() override { std::filesystem::remove_all(directory); }
+  SocketGuardTest() {
+    create_directory_tree(directory);
+    write_private_file(grant_path, std::to_string(kQemuUser));
+  }
+  ~SocketGuardTest() override {
+    std::filesystem::remove_all(directory);
+    std::filesystem::remove(grant_path);
+  }
 
   bool try_connection(const char* path, pid_t process, uid_t user = kQemuUser) {
     std::array<int, 2> ends{};
@@ -27,8 +33,8 @@ class SocketGuardTest : public testing::Test {
     agent_sockets.emplace_back(ends[0]);
     client_sockets.emplace_back(ends[1]);
     return guard
-        ->admit_client(path, ends[0], {.pid = process, .uid = user}, pid_link, has_guest,
-                       previous_writer_process)
+        ->admit_client(path, ends[0], {.pid = process, .uid = user},
+                       {pid_link, grant_path, has_guest, previous_writer_process, exempt_processes})
         .has_value();
   }
 
@@ -39,8 +45,10 @@ class SocketGuardTest : public testing::Test {
 
   const Path directory = Path(testing::TempDir()) / ("socket-guard-" + std::to_string(getpid()));
   const Path pid_link = directory / "disk.pid";
+  const Path grant_path = directory.native() + ".grant";
   bool has_guest = false;
   std::string previous_writer_process;
+  std::string exempt_processes;
   std::optional<SocketGuard> guard{std::in_place, kAgentUser, directory};
   std::deque<FileDescriptor> agent_sockets;
   std::deque<FileDescriptor> client_sockets;
@@ -117,6 +125,33 @@ TEST_F(SocketGuardTest, AdmitsOnlyAProcessThatMayBeTheUnidentifiedGuest) {
   previous_writer_process = identify_earlier_processes();
   EXPECT_TRUE(try_connection("a.sock", 1));
   EXPECT_TRUE(try_connection("a.vblk", 2));
+}
+
+TEST_F(SocketGuardTest, AdmitsOnlyTheGrantedUserToAnUnusedDisk) {
+  EXPECT_FALSE(try_connection("a.sock", 1, kQemuUser + 1));
+  EXPECT_TRUE(try_connection("a.sock", 2));
+  std::filesystem::remove(grant_path);
+  EXPECT_TRUE(try_connection("a.vblk", 2));
+  EXPECT_FALSE(try_connection("b.sock", 3));
+  EXPECT_TRUE(try_connection("b.sock", 4, 0));
+}
+
+TEST_F(SocketGuardTest, AdmitsOnlyTheProcessOfAGrantedPidFile) {
+  std::filesystem::remove(grant_path);
+  std::filesystem::create_symlink(directory / "vm.pid", grant_path);
+  EXPECT_FALSE(try_connection("a.sock", 2));
+  write_private_file(directory / "vm.pid", "2\n");
+  EXPECT_FALSE(try_connection("a.sock", 1));
+  EXPECT_TRUE(try_connection("a.sock", 2));
+}
+
+TEST_F(SocketGuardTest, ProcessThatPrecedesTheUpgradeNeedsNoGrant) {
+  exempt_processes = identify_earlier_processes();
+  EXPECT_FALSE(try_connection("a.sock", 1, kQemuUser + 1));
+  std::filesystem::remove(grant_path);
+  EXPECT_TRUE(try_connection("a.sock", 1, kQemuUser + 1));
+  exempt_processes = "any:before:0:" + get_boot_id();
+  EXPECT_FALSE(try_connection("b.sock", 2));
 }
 
 TEST(PeerProcess, PatternEndsWithItsBoot) {

@@ -114,6 +114,23 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Disk"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/allow-migration:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    post:
+      summary: Report that the disk's libvirt domain migrates away from `host`.
+      description: If `host` exports the disk, another host's hook may attach it with `migrate` during the next 3 s.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}}}
+      responses:
+        "200":
+          description: An empty object.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
   /v1/disks/{name}/check-restore:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:

@@ -12,6 +12,7 @@
 #include "libvirt/agent_client.h"
 #include "libvirt/domain.h"
 #include "libvirt/link_directory.h"
+#include "libvirt/migration_watcher.h"
 #include "libvirt/stop_record.h"
 #include "runtime/process_name.h"
 
@@ -69,6 +70,11 @@ class HostAttachments {
       return existing.vhost_user_socket();
     }
     return Document::parse(get_or_throw(reply)).at("vhost_user_socket").get<std::string>();
+  }
+
+  void allow_migration(const std::string& disk) {
+    // A manager of version 0.2.0 has no such operation, and needs none.
+    std::ignore = send_request(disk, "allow-migration", {{"host", host_}});
   }
 
   /// Returns true if the export with `socket_path` exists and is not fenced.
@@ -244,6 +250,18 @@ void attach_disks(const Arguments& arguments, const Domain& domain) {
   }
 }
 
+void watch_migrations(const Arguments& arguments, const Domain& domain) {
+  if (domain.list_disks().empty()) {
+    return;
+  }
+  libvirt::start_migration_watcher(domain, [&] {
+    HostAttachments attachments(arguments);
+    for (const std::string& disk : libvirt::list_claimed_disks(domain.get_uuid())) {
+      attachments.allow_migration(disk);
+    }
+  });
+}
+
 /// Runs for "stopped", because libvirt deletes the domain's status before "release".
 void record_save(const Arguments& arguments, const Domain& domain) {
   for (const std::string& disk : libvirt::list_claimed_disks(domain.get_uuid())) {
@@ -297,6 +315,7 @@ void run_hook(const Arguments& arguments) {
     check_restore(arguments, domain);
   } else if (operation == "prepare") {
     attach_disks(arguments, domain);
+    watch_migrations(arguments, domain);
   } else if (operation == "stopped") {
     record_save(arguments, domain);
   } else {

@@ -92,6 +92,12 @@ std::string Domain::get_name() const { return root_.child_value("name"); }
 
 std::string Domain::get_pid_file() const { return get_status_directory() / (get_name() + ".pid"); }
 
+std::string Domain::get_status_file() const {
+  return get_status_directory() / (get_name() + ".xml");
+}
+
+std::string Domain::get_run_id() const { return root_.attribute("id").value(); }
+
 std::string Domain::get_async_job() const {
   return root_.parent().child("job").attribute("async").value();
 }

@@ -17,6 +17,9 @@ class Domain {
   std::string get_uuid() const;
   /// libvirt writes it before it executes QEMU.
   std::string get_pid_file() const;
+  std::string get_status_file() const;
+  /// Returns the number that libvirt assigns at each start, or an empty string.
+  std::string get_run_id() const;
   /// Returns the names of the disks whose socket is in `kLinkDirectory`.
   std::vector<std::string> list_disks() const;
   /// Returns an empty string unless the XML is libvirt's status of a domain with such a job.

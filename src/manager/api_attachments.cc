@@ -9,6 +9,8 @@ namespace {
 
 /// Covers a host's search for a new leader.
 constexpr Duration kHostConnectionTimeout = 3s;
+/// Covers the same search by the hook of a migration's source.
+constexpr Duration kConsentTimeout = 10s;
 constexpr Duration kExportTimeout = 20s;
 constexpr std::string_view kProtocols[] = {"nbd", "vhost-user"};
 
@@ -39,6 +41,16 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
         reply_(std::move(reply)) {}
 
   void start() {
+    if (requests_.empty() || !is_consent_missing(requests_.front())) {
+      return wait_for_hosts();
+    }
+    state_.feed.wait_until([this] { return !is_consent_missing(requests_.front()); },
+                           kConsentTimeout,
+                           [self = shared_from_this()](bool) { self->wait_for_hosts(); });
+  }
+
+ private:
+  void wait_for_hosts() {
     const auto is_settled = [this](const AttachRequest& request) {
       return !is_known_host(request.host) ||
              (state_.peers.is_connected(Role::kHost, request.host) && check_restore(request));
@@ -48,7 +60,25 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                            [self = shared_from_this()](bool) { self->commit_attachments(); });
   }
 
- private:
+  /// Every former host of a domain knows its UUID, so a migration also needs the source's consent.
+  bool is_consent_missing(const AttachRequest& request) const {
+    const pb::DiskRecord* disk = state_.catalog.find_disk(request.disk_name);
+    if (client_.role != Role::kHook || !request.is_migration || disk == nullptr) {
+      return false;
+    }
+    // A request that fails for another cause does not wait.
+    pb::DiskRecord planned = *disk;
+    record_domain(planned, request);
+    return check_migration_source(planned, request.host) && authorize_hook(*disk, request) &&
+           !has_consent(*disk, request.host);
+  }
+
+  bool has_consent(const pb::DiskRecord& disk, const std::string& destination) const {
+    return std::ranges::any_of(list_export_hosts(disk), [&](const std::string& host) {
+      return host == destination || state_.consents.has_consent(disk.id(), host, state_.loop.now());
+    });
+  }
+
   bool is_known_host(const std::string& host) const {
     return state_.flows.get_hosts().contains(host) ||
            std::ranges::count(state_.config.host_names, host) > 0;
@@ -99,6 +129,13 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     // The other requests create no export.
     if (client_.role == Role::kHook && (request.is_migration || disk.host().empty())) {
       FLOWDISK_RETURN_IF_ERROR(authorize_hook(**stored, request));
+    }
+    if (client_.role == Role::kHook && request.is_migration && !has_consent(disk, request.host)) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the hook of host {} has reported no migration of disk {}; run 'flowdisk "
+                        "disk attach {} --host {} --migrate' as an admin, and repeat the command",
+                        quote_text(disk.host()), quote_text(disk.name()), disk.name(),
+                        request.host);
     }
     const bool is_owner = disk.host() == request.host;
     const std::string other_host = is_owner ? disk.standby_host() : disk.host();
@@ -351,6 +388,18 @@ Result<Json> check_saved_vm(const ApiCall& call) {
                     disk.fenced_hosts(0));
 }
 
+Result<Json> record_consent(const ApiCall& call) {
+  FieldReader fields(call.input);
+  fields.require_fields({"host"});
+  const std::string host = fields.read_name("host");
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  FLOWDISK_RETURN_IF_ERROR(authorize_host(call, host, /*is_forced=*/false));
+  const auto disk = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(disk);
+  call.state.consents.add_consent((*disk)->id(), host, call.state.loop.now());
+  return Json::object();
+}
+
 bool read_needs_vhost_user(FieldReader& fields) {
   return fields.read_choice("protocol", kProtocols) == "vhost-user";
 }
@@ -431,6 +480,8 @@ void attach_disk(const ApiCall& call, ReplyCallback reply) {
     start_attachment(describe_nothing(call));
   }
 }
+
+void allow_migration(const ApiCall& call, ReplyCallback reply) { reply(record_consent(call)); }
 
 void check_vm_restore(const ApiCall& call, ReplyCallback reply) { reply(check_saved_vm(call)); }
 

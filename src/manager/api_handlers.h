@@ -28,6 +28,7 @@ void purge_disk(const ApiCall& call, ReplyCallback reply);
 /// Restricts a hook to unforced operations on its own host.
 Result<> authorize_host(const ApiCall& call, const std::string& host, bool is_forced);
 void attach_disk(const ApiCall& call, ReplyCallback reply);
+void allow_migration(const ApiCall& call, ReplyCallback reply);
 void check_vm_restore(const ApiCall& call, ReplyCallback reply);
 void attach_disks(const ApiCall& call, ReplyCallback reply);
 

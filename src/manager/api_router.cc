@@ -57,6 +57,7 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
 Result<> authorize_request(const ApiRequest& request) {
   const bool is_hook_operation = match_path("/v1/disks/{name}/attach", request.path) ||
                                  match_path("/v1/disks/{name}/check-restore", request.path) ||
+                                 match_path("/v1/disks/{name}/allow-migration", request.path) ||
                                  match_path("/v1/disks/{name}/detach", request.path);
   if (request.role == Role::kAdmin || (request.role == Role::kViewer && request.method == "GET") ||
       (request.role == Role::kHook && is_hook_operation) ||
@@ -117,6 +118,7 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"POST", "/v1/disks/{name}/attach", nullptr, attach_disk},
     {"POST", "/v1/disks/{name}/detach", nullptr, detach_disk},
     {"POST", "/v1/disks/{name}/check-restore", nullptr, check_vm_restore},
+    {"POST", "/v1/disks/{name}/allow-migration", nullptr, allow_migration},
     {"POST", "/v1/deleted-disks/{name}/recover", nullptr, recover_disk, 201},
     {"DELETE", "/v1/deleted-disks/{name}", nullptr, purge_disk},
     {"POST", "/v1/bulk/create", nullptr, create_disks, 201},

@@ -16,6 +16,7 @@
 #include "manager/flow_table.h"
 #include "manager/grant_loop.h"
 #include "manager/latency_table.h"
+#include "manager/migration_consent.h"
 #include "manager/ownership.h"
 #include "manager/pool_monitor.h"
 #include "manager/rate_history.h"
@@ -54,6 +55,7 @@ struct LeaderState {
   GrantLoop grants;
   ShareBalancer shares;
   MigrationArbiter migrations;
+  MigrationConsents consents;
   ExportRecorder exports{catalog, writer};
   EpochRenewer renewer{catalog, writer, feed};
   RateHistory history;

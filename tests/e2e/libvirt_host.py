@@ -1,8 +1,10 @@
 """A libvirt daemon with the packaged hook, in namespaces that stand for one hypervisor."""
 
+import contextlib
 import shutil
 import subprocess
 import uuid
+from pathlib import Path
 
 from local_cluster import BUILD_DIRECTORY, REPOSITORY, run_program, wait_until
 from virtual_machine import EXAMPLES, KERNEL_ARGUMENTS, MEMORY_BYTES, MIB
@@ -83,6 +85,14 @@ class LibvirtHost:
 
     def get_state(self):
         return self.run_virsh("domstate", "payments").stdout.strip()
+
+    def count_watchers(self):
+        """Returns the number of the hook's background processes in the daemon's PID namespace."""
+        count = 0
+        for path in Path(f"/proc/{self.process.pid}/root/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                count += (path / "comm").read_text() == "flowdisk-watch\n"
+        return count
 
     def get_link_path(self):
         return self.directory / "run/flowdisk-libvirt/payments.sock"

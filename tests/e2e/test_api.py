@@ -102,6 +102,7 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/orphans/{name}/delete", orphan_ids[1], {"force": False})
     call("delete", "/v1/disks/{name}", "b", expected_status=409)
     call("post", "/v1/disks/{name}/detach", "b")
+    call("post", "/v1/disks/{name}/allow-migration", "c", {"host": "host-0"})
     call("post", "/v1/disks/{name}/check-restore", "c", {"host": "host-0"})
     call("delete", "/v1/disks/{name}", "b")
     call("post", "/v1/deleted-disks/{name}/recover", "deleted", {"name": "recovered"})

@@ -386,6 +386,20 @@ def test_hook_credential_needs_the_domain_of_a_used_disk(cluster, directory, hos
     expect_refusal(hosts[1].run_virsh("create", domain, check=False), "as an admin")
 
 
+def test_former_host_cannot_attach_the_disk_of_a_running_domain(cluster, directory, hosts):
+    former, current, _ = hosts
+    domain = write_domain(directory)
+    former.run_virsh("create", domain)
+    former.migrate(current, "--live")
+    domain_uuid = current.run_virsh("domuuid", "payments").stdout.strip()
+    body = {"host": former.name, "migrate": True, "domain_uuid": domain_uuid}
+    context = cluster.create_tls_context(f"../hooks/{former.name}")
+    assert cluster.send_request("POST", "/v1/disks/payments/attach", body, context=context)[0] == 403
+    assert list_exports(cluster) == [(current.name, 1)]
+    current.migrate(former, "--live")
+    wait_until(lambda: [host.count_watchers() for host in hosts] == [1, 0, 0], "one watcher runs")
+
+
 def test_domain_without_a_record_migrates_where_an_admin_has_attached(cluster, directory, hosts):
     cluster.attach_disk("payments")
     cluster.control("kill", "manager-0")

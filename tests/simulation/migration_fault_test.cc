@@ -338,6 +338,12 @@ TEST_F(MigrationFault, SourceThatMissesAnAbortedMigrationContinues) {
 TEST_F(MigrationFault, HookStartsNoMigrationThatTheSourceHasNotSeen) {
   cluster.add_disk({.name = "vm"});
   const auto attach_as_hook = [this](const std::string& host) {
+    cluster.find_leader()->get_role().handle_request({.method = "POST",
+                                                      .path = "/v1/disks/vm/allow-migration",
+                                                      .body = R"({"host": "host-0"})",
+                                                      .role = Role::kHook,
+                                                      .client_name = "host-0"},
+                                                     [](const ApiResponse& /*response*/) {});
     std::optional<ApiResponse> response;
     cluster.find_leader()->get_role().handle_request(
         {.method = "POST",

@@ -2,9 +2,11 @@
 """The hook key of a host that once ran a domain takes its disk from the domain's present host (X4).
 
 The host still knows the domain's UUID, and no migration has begun. --control presents another UUID.
+--stopped stops the domain first.
 """
 
 import json
+import sys
 
 from local_pool import LocalPool, run_script
 
@@ -25,9 +27,12 @@ def main(is_control):
         call_as_hook("host-1", "attach", domain_uuid=DOMAIN_UUID)
         call_as_hook("host-1", "detach")
         call_as_hook("host-0", "attach", domain_uuid=DOMAIN_UUID)
+        is_stopped = "--stopped" in sys.argv
+        if is_stopped:
+            call_as_hook("host-0", "detach")
         presented_uuid = DOMAIN_UUID.replace("0", "1") if is_control else DOMAIN_UUID
         result = call_as_hook(
-            "host-1", "attach", check=False, migrate=True, domain_uuid=presented_uuid
+            "host-1", "attach", check=False, migrate=not is_stopped, domain_uuid=presented_uuid
         )
         return result.returncode == 0, f"expected a refusal, got status {result.returncode}"
 

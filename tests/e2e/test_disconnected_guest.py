@@ -13,6 +13,7 @@ import pytest
 from libvirt_host import LibvirtHost, write_domain
 from local_cluster import FLOWDISK, REPOSITORY, connect_nbd, wait_until
 from test_libvirt import expect_refusal
+from wire_client import get_message_class
 
 PREVIOUS_PROGRAM = REPOSITORY / "build/release-88abd4d/flowdisk"
 
@@ -74,6 +75,12 @@ def can_read(uri):
     return subprocess.call(["qemu-io", "-r", "-f", "raw", "-c", "read 0 512", uri]) == 0
 
 
+def has_stored_client(cluster):
+    contents = (cluster.get_state_directory("host-0") / "host.state").read_bytes()
+    state_bytes = get_message_class("HostStateFile").FromString(contents).state
+    return get_message_class("HostState").FromString(state_bytes).disks[0].has_clients
+
+
 @pytest.mark.parametrize("is_state_lost", [False, True])
 def test_writer_that_the_state_file_lacks_keeps_its_disk(cluster, start_domain, is_state_lost):
     cluster.attach_disk("payments")
@@ -92,6 +99,7 @@ def test_writer_that_the_state_file_lacks_keeps_its_disk(cluster, start_domain, 
 @pytest.mark.parametrize("cluster", [PREVIOUS_PROGRAM], indirect=True)
 def test_client_of_the_previous_release_keeps_its_disk(cluster, start_domain):
     with start_idle_writer(cluster):
+        wait_until(lambda: has_stored_client(cluster), "the agent has saved its state")
         for _ in range(2):
             cluster.control("stop", "host-0")
             cluster.control("start", "host-0")

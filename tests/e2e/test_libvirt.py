@@ -394,7 +394,9 @@ def test_former_host_cannot_attach_the_disk_of_a_running_domain(cluster, directo
     domain_uuid = current.run_virsh("domuuid", "payments").stdout.strip()
     body = {"host": former.name, "migrate": True, "domain_uuid": domain_uuid}
     context = cluster.create_tls_context(f"../hooks/{former.name}")
-    assert cluster.send_request("POST", "/v1/disks/payments/attach", body, context=context)[0] == 403
+    assert (
+        cluster.send_request("POST", "/v1/disks/payments/attach", body, context=context)[0] == 403
+    )
     assert list_exports(cluster) == [(current.name, 1)]
     current.migrate(former, "--live")
     wait_until(lambda: [host.count_watchers() for host in hosts] == [1, 0, 0], "one watcher runs")

@@ -2,8 +2,8 @@
 """With `socket_group_access`, a process of the group writes to the disk of an idle NBD guest after
 its agent's upgrade from 88abd4d, or that guest is locked out (B2, C6). Needs root for setpriv.
 
-One disk has no grant, and the other process starts after the upgrade, as the guest's user. The other
-disk is granted to the guest's user, and the process starts before the upgrade, as another user.
+One disk has no grant, and the other process starts after the upgrade, as the guest's user. The
+second is granted to the guest's user, and the process starts before the upgrade, as another user.
 --control starts with the current agent.
 """
 

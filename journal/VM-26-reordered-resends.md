@@ -13,12 +13,4 @@ Found by a sweep of simulator seeds (model-labelled), at seed 3762 of ac57d64. W
 - **Cost:** A read of a range that its own connection is trimming waits for that whole request, and a write or trim waits for an earlier read of
   its sectors.
 - **Rejected, not built:** Holding only the read's reply. It would also wait for later writes, so its wait in a storm could double.
-
-## VM-30: the same through a second connection (open)
-
-Found by reading this fix (model-labelled). `tests/reproductions/agent/reader_sees_resent_write_twice.py` shows it, and is expected to fail.
-
-- **Cause:** Another connection can read a write whose reply has not reached the writer.
-- **Why it is open:** If the writer is paused, that read either waits without a bound, which was LIMIT-1 and LIMIT-10, or sees the write. The next
-  agent cannot skip the resend, because NBD does not distinguish it from a new write of the same data. To prevent the earlier reads of other
-  connections from seeing a write, a guest's write would have to wait for a backup's queue, which was VM-18.
+- **Limits:** [VM-30](VM-30-resend-equals-new-write.md) is the same through a second connection.

@@ -7,4 +7,4 @@ Found by an independent test of the host agent (model-labelled).
 - **Fix:** The state file names the writer's process. While it runs, it counts for the hook and the guard until it closes its next connection, or another guest replaces it.
 - **Test:** `test_domain_is_refused_while_the_writer_of_an_earlier_agent_runs`, `SocketGuardTest.*PreviousWriter*` and `guests/restart_forgets_idle_nbd_guest.py`.
 - **Cost:** A writer that never reconnects keeps the disk until it exits.
-- **Remaining (VM-42, open; found by reading, and without a test):** The writer is stored lazily, so a crash just after its first write forgets it. An agent of 88abd4d stores none, and neither does one that cannot see it in `/proc`.
+- **Guests that the state file lacks:** See [VM-42](VM-42-unrecorded-guest.md).

@@ -79,12 +79,6 @@ Both were read only in the log, and were not shown on processes.
 - **Cause:** the fixes of ADMIN-3 and ADMIN-35 are incomplete. `abandon_server`, `can_stop`, `describe_server` and `add_server_metrics` read the stored map, and only status reads `compute_observed_map`.
 - **Fix (not tried):** use the observed map in all of them.
 
-## VM-46: A domain that starts during an agent's restart gets the disk of a running vhost-user VM
-- **Found by:** an independent test of the clients (model-labelled).
-- **Runs:** in 3 of 3 the domain started, and the first guest then read its data in 16 of 16 blocks (C14, B2). A start 5 s after the restart was refused. 88abd4d has no such check (VM-2).
-- **Cause:** `AttachedDisk::has_guest` counts only open vhost-user connections, and the fix of VM-39 stores only NBD writers. The hook polls for the agent every 100 ms, and QEMU reconnects after 1 s.
-- **Fix (not tried):** store that the export had a vhost-user client, and count it until one connects or `kReconnectionTimeout` ends. The hook must then wait for that, or a domain's own restart would fail.
-
 ## VM-47: In a full pool, a read of a range that is being discarded still stops a limited guest
 - **Found by:** an independent test of the clients (model-labelled).
 - **Runs:** a read of another range took 17 and 17.8 s in 2 of 2, with another disk keeping the pool full (L6, B3). The control took 1.5 s, and 88abd4d 1.4 s.
@@ -95,7 +89,6 @@ Both were read only in the log, and were not shown on processes.
 None of these is traced.
 - `Virtqueue::complete_request` shifts available slots before it stores the used index, so a crash there, followed by a save, may leave an inconsistent ring.
 - `revoke_writes` skips blocked writes, which may matter in a return migration.
-- Domains that the hook of 88abd4d started have no `.pid` link, so VM-25 may remain for them.
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.
 - A server with one hanging read cannot rejoin when it is needed (`Membership::should_join`).
 - A trim that would free space can wait behind a read that SPACE-17 blocks. Recovery in a full pool once took 135 s on a busy machine.

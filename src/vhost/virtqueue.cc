@@ -11,6 +11,14 @@ namespace {
 /// Marks a used element whose `id` is the driver's value of an available slot. No request is as
 /// long.
 constexpr uint32_t kSavedSlotLength = 0xfd51'07ed;
+/// In the used ring's flags, above `VRING_USED_F_NO_NOTIFY`.
+constexpr uint16_t kCompletionFlag = 2;
+constexpr int kCompletionHeadShift = 2;
+
+/// Returns the used ring's flags during a completion. The low bits of `used_index` follow `head`.
+uint16_t encode_completion(uint16_t head, uint16_t used_index) {
+  return kCompletionFlag | (used_index * kMaxQueueSize + head) << kCompletionHeadShift;
+}
 
 template <typename Part>
 Result<Part*> find_ring_part(const GuestMemory& memory, uint64_t user_address, size_t size,
@@ -148,7 +156,7 @@ Result<std::optional<uint16_t>> Virtqueue::peek_request() {
     return describe_malformed_ring("available index {} is more than the queue size {} ahead of {}",
                                    available_index_, size_, next_available_index_);
   }
-  const uint16_t head = load_word(rings_.available->ring[next_available_index_ & (size_ - 1)]);
+  const uint16_t head = load_available_slot(next_available_index_);
   if (head >= size_ || is_taken_.test(head)) {
     return describe_malformed_ring("head {} is in flight, or not below the queue size {}", head,
                                    size_);
@@ -212,21 +220,30 @@ Result<> Virtqueue::read_chain(uint16_t head, DescriptorChain& chain) const {
 }
 
 void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
-  vring_used_elem& element = rings_.used->ring[used_index_ & (size_ - 1)];
-  if (load_word(element.len) == kSavedSlotLength) {
-    store_available_slot(used_index_, load_word(element.id));
-  }
-  ++used_index_;
-  store_used_word<uint32_t>(element.id, head);
-  store_used_word(element.len, written_bytes);
-  if (state_.inflight_region) {
-    state_.inflight_region->begin_completion(index_, head, used_index_);
-  }
   const auto position = std::ranges::find(incomplete_heads_, head);
   const size_t overtaken_count = position - incomplete_heads_.begin();
   incomplete_heads_.erase(position);
+  vring_used_elem& element = rings_.used->ring[used_index_ & (size_ - 1)];
+  const bool is_slot_saved = load_word(element.len) == kSavedSlotLength;
+  const bool changes_slots = overtaken_count > 0 || is_slot_saved;
+  if (changes_slots) {
+    store_used_word(rings_.used->flags, encode_completion(head, used_index_));
+  }
   store_incomplete_heads(overtaken_count);
+  if (is_slot_saved) {
+    store_available_slot(used_index_, load_word(element.id));
+  }
+  // The length goes first, so that `head` never passes for a saved slot.
+  store_used_word(element.len, written_bytes);
+  store_used_word<uint32_t>(element.id, head);
+  ++used_index_;
+  if (state_.inflight_region) {
+    state_.inflight_region->begin_completion(index_, head, used_index_);
+  }
   store_used_word(rings_.used->idx, used_index_);
+  if (changes_slots) {
+    store_used_word<uint16_t>(rings_.used->flags, 0);
+  }
   if (state_.inflight_region) {
     state_.inflight_region->end_completion(index_, head);
   }
@@ -301,8 +318,34 @@ Result<> Virtqueue::start_rings() {
   }
   FLOWDISK_RETURN_IF_ERROR(map_rings());
   notified_index_ = used_index_ = load_word(rings_.used->idx);
+  undo_interrupted_completion();
   recover_requests();
   return {};
+}
+
+void Virtqueue::undo_interrupted_completion() {
+  const uint16_t flags = load_word(rings_.used->flags);
+  if ((flags & kCompletionFlag) == 0) {
+    return;
+  }
+  const uint16_t head = (flags >> kCompletionHeadShift) % kMaxQueueSize;
+  const uint16_t request_count = load_word(rings_.available->idx) - used_index_;
+  if (flags == encode_completion(head, used_index_) && request_count > 0 &&
+      request_count <= size_) {
+    // The shift continues at the slot that has `head`, or the same value as its successor.
+    uint16_t index = used_index_ + request_count - 1;
+    for (uint16_t next_value = head; index != used_index_; --index) {
+      const uint16_t value = load_available_slot(index);
+      if (value == head || value == std::exchange(next_value, value)) {
+        break;
+      }
+    }
+    for (; index != used_index_; --index) {
+      replace_available_slot(index, load_available_slot(index - 1));
+    }
+    replace_available_slot(used_index_, head);
+  }
+  store_used_word<uint16_t>(rings_.used->flags, 0);
 }
 
 void Virtqueue::recover_requests() {
@@ -322,20 +365,27 @@ void Virtqueue::recover_requests() {
 }
 
 void Virtqueue::store_incomplete_heads(size_t count) {
-  // The driver reuses a slot, and reads a used element, only after the used index has passed it.
-  uint16_t index = next_available_index_ - incomplete_heads_.size();
-  for (const uint16_t head : incomplete_heads_ | std::views::take(count)) {
-    vring_used_elem& element = rings_.used->ring[index & (size_ - 1)];
-    if (const uint16_t value = load_word(rings_.available->ring[index & (size_ - 1)]);
-        value != head) {
-      if (load_word(element.len) != kSavedSlotLength) {
-        store_used_word<uint32_t>(element.id, value);
-        store_used_word(element.len, kSavedSlotLength);
-      }
-      store_available_slot(index, head);
-    }
-    ++index;
+  const uint16_t first_index = next_available_index_ - incomplete_heads_.size();
+  // In descending order, a shift overwrites no head that it has yet to copy.
+  while (count-- > 0) {
+    replace_available_slot(first_index + count, incomplete_heads_[count]);
   }
+}
+
+void Virtqueue::replace_available_slot(uint16_t index, uint16_t head) {
+  // The driver reuses a slot, and reads a used element, only after the used index has passed it.
+  vring_used_elem& element = rings_.used->ring[index & (size_ - 1)];
+  if (const uint16_t value = load_available_slot(index); value != head) {
+    if (load_word(element.len) != kSavedSlotLength) {
+      store_used_word<uint32_t>(element.id, value);
+      store_used_word(element.len, kSavedSlotLength);
+    }
+    store_available_slot(index, head);
+  }
+}
+
+uint16_t Virtqueue::load_available_slot(uint16_t index) const {
+  return load_word(rings_.available->ring[index & (size_ - 1)]);
 }
 
 void Virtqueue::store_available_slot(uint16_t index, uint16_t head) {

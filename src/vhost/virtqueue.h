@@ -4,6 +4,7 @@
 // slots of that ring from the used index on always hold the incomplete requests, in their order. A
 // driver may fill that ring only once, so each slot gets its value back before the used index
 // passes it. Until then the used ring's unpublished element of the same index has that value.
+// While a completion changes slots, the used ring's flags identify it for the case of a crash.
 #pragma once
 
 #include <bitset>
@@ -101,9 +102,14 @@ class Virtqueue {
   UsedPosition get_used_position() const { return {addresses_.used_user_addr, used_index_}; }
   Result<> map_rings();
   Result<> start_rings();
+  /// Makes the request of a completion that a crash has interrupted the first available one.
+  void undo_interrupted_completion();
   void recover_requests();
   /// Stores the first `count` of `incomplete_heads_` to their slots.
   void store_incomplete_heads(size_t count);
+  /// Like `store_available_slot`, but first saves the driver's value.
+  void replace_available_slot(uint16_t index, uint16_t head);
+  uint16_t load_available_slot(uint16_t index) const;
   void store_available_slot(uint16_t index, uint16_t head);
   Result<> check_stopped() const;
   bool has_event_index() const { return (state_.features & kFeatureEventIndex) != 0; }

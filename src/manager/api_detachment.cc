@@ -203,7 +203,7 @@ void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyC
       });
 }
 
-void start_detachment(const ApiCall& call, DetachRequest request, ReplyCallback reply) {
+void collect_client_reports(const ApiCall& call, DetachRequest request, ReplyCallback reply) {
   const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
   const std::vector<std::string> hosts = list_detached_hosts(disk, request);
   if (!hosts.empty() && !request.is_forced) {
@@ -223,6 +223,21 @@ void start_detachment(const ApiCall& call, DetachRequest request, ReplyCallback 
                              [&call, request, reply = std::move(reply)](bool) mutable {
                                commit_detachment(call, request, std::move(reply));
                              });
+}
+
+void start_detachment(const ApiCall& call, DetachRequest request, ReplyCallback reply) {
+  if (request.is_forced) {
+    return collect_client_reports(call, std::move(request), std::move(reply));
+  }
+  // A leader without an etcd quorum could neither commit nor withdraw `is_detaching`.
+  call.state.writer.submit(
+      [](CatalogChange& change) -> Result<> {
+        change.require_commit();
+        return {};
+      },
+      [&call, request = std::move(request), reply = std::move(reply)](const Result<>&) mutable {
+        collect_client_reports(call, std::move(request), std::move(reply));
+      });
 }
 
 }  // namespace

@@ -34,6 +34,8 @@ class CatalogChange {
   void delete_orphan(DiskId id);
   void put_policy(pb::PolicyRecord policy);
   void delete_policy(const std::string& name);
+  /// Makes the operation wait for a commit, even if it changes nothing.
+  void require_commit() { get_open_transaction(); }
   /// Follows a change, in its transaction, at most once. `action` is a predicate, such as "created
   /// disk a". `disk` is empty for a policy.
   void add_event(pb::EventRecord::Type type, const std::string& client_name,

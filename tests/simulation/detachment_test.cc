@@ -27,6 +27,10 @@ class Detachment : public testing::Test {
     return call_api_checked(cluster, "GET", "/v1/disks/vm").at("exports");
   }
 
+  bool is_export_usable() {
+    return cluster.get_host(0).get_role().list_exports().exports(0).is_usable();
+  }
+
   SimCluster cluster{{.manager_count = 2}};
   SimDisk& disk = cluster.add_disk({.name = "vm"});
 };
@@ -70,14 +74,32 @@ TEST_F(Detachment, WaitsForTheClientOfARestartedAgentForALimitedTime) {
 TEST_F(Detachment, AcceptsNoClientUntilItsCommitIsDecided) {
   const std::string socket_path = disk.get_client().get_socket_path();
   disk.get_client().close();
+  // The quorum is lost while the leader waits for the host's report.
+  cluster.get_host(0).set_paused(true);
+  cluster.call_api("POST", "/v1/disks/vm/detach", {}, 200ms);
   cluster.get_metadata().set_available(false);
-  cluster.call_api("POST", "/v1/disks/vm/detach", {}, 500ms);
-  EXPECT_FALSE(cluster.get_host(0).get_role().list_exports().exports(0).is_usable());
+  cluster.get_host(0).set_paused(false);
+  cluster.run_for(500ms);
+  EXPECT_FALSE(is_export_usable());
   disk.connect_client("host-0", socket_path);
   cluster.run_for(10s);
   EXPECT_FALSE(disk.get_client().is_connected());
   // The leader has stepped down, and its transaction never applies.
   cluster.get_metadata().set_available(true);
+  EXPECT_TRUE(write_sector());
+}
+
+TEST_F(Detachment, LeavesTheExportUsableIfEtcdHasNoQuorum) {
+  const std::string socket_path = disk.get_client().get_socket_path();
+  disk.get_client().close();
+  cluster.get_metadata().set_available(false);
+  cluster.call_api("POST", "/v1/disks/vm/detach", {}, 500ms);
+  cluster.run_for(10s);
+  EXPECT_TRUE(is_export_usable());
+  disk.connect_client("host-0", socket_path);
+  EXPECT_TRUE(write_sector());
+  cluster.get_metadata().set_available(true);
+  cluster.run_for(10s);
   EXPECT_TRUE(write_sector());
 }
 

@@ -14,3 +14,4 @@ These options fail by a reading of 88abd4d's agent, and none was built.
 | grant the request | MOVE-1 returns, which loses data. |
 | a token with which the servers allow only reads | The agent keeps a session's token, and closes its clients for a new epoch unless it stands by first. So an aborted migration would leave its VM without writes. Servers of 88abd4d would refuse the token. |
 | refuse the migration while the source has a reader | The agent reports only the number of its clients, and a backup can start later. |
+| end the source's export at such a request | The backup fails instead of waiting, and an aborted migration would leave its VM without a disk. |

@@ -353,7 +353,7 @@ void AttachedDisk::schedule_session_open() {
 void AttachedDisk::open_session() {
   const pb::Attachment& attachment = get_attachment();
   const bool is_predecessor_released =
-      attachment.is_predecessor_released() ||
+      attachment.is_predecessor_released() || is_own_predecessor() ||
       stored_.exclusive_attach_epoch() == attachment.attach_epoch();
   // Groups that were fenced early serve requests while the predecessor's lease is still valid.
   pipeline_.get_gate().set_suspended(!is_predecessor_released);
@@ -557,7 +557,15 @@ void AttachedDisk::request_ownership() {
   ownership_timer_.start_after(kOwnershipRequestInterval);
 }
 
+bool AttachedDisk::is_own_predecessor() const {
+  return get_attachment().is_previous_epoch_unused() &&
+         stored_.exclusive_attach_epoch() + 2 == get_attachment().attach_epoch();
+}
+
 Duration AttachedDisk::get_predecessor_lead() const {
+  if (is_own_predecessor()) {
+    return pipeline_.get_gate().compute_lead();
+  }
   pb::LimiterState state;
   if (!get_attachment().is_predecessor_released() ||
       !state.ParseFromString(get_attachment().predecessor_limiter_state())) {

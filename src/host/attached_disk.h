@@ -101,6 +101,8 @@ class AttachedDisk {
   void update_guest();
   void report_clients();
   void request_ownership();
+  /// Returns true if the ownership has returned before another host could open a session.
+  bool is_own_predecessor() const;
   Duration get_predecessor_lead() const;
   FlowShare get_share() const;
   pb::AttachmentStatus make_status(pb::AttachmentStatus::State state) const;

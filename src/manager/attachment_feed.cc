@@ -60,6 +60,9 @@ void AttachmentFeed::handle_disk_changed(const pb::DiskRecord* before,
   }
   std::erase_if(state->statuses,
                 [&](const auto& entry) { return !is_exported_by(*after, entry.first); });
+  if (before->attach_epoch() != after->attach_epoch() && is_token_held(*before)) {
+    state->unused_attach_epoch = before->attach_epoch();
+  }
   if (before->host() != after->host() && peers_.is_connected(Role::kHost, before->host())) {
     end_release(after->id());
     state->releasing_host = before->host();
@@ -130,11 +133,15 @@ void AttachmentFeed::end_release(DiskId disk) {
   waiter_timer_.start_soon();
 }
 
+bool AttachmentFeed::is_token_held(const pb::DiskRecord& disk) const {
+  // An owner from before a restore serves the disk already.
+  return is_release_pending(disk.id()) && !disk.host().empty() && !has_restored_owner(disk);
+}
+
 void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::DiskRecord& disk,
                                     const std::string& host) const {
   const bool is_owner = host == disk.host();
-  // An owner from before a restore serves the disk already.
-  const bool is_held = is_owner && is_release_pending(disk.id()) && !has_restored_owner(disk);
+  const bool is_held = is_owner && is_token_held(disk);
   // A host that already stands by must not release its export while it waits for the ownership.
   const bool keeps_standby = is_held && update.is_complete() && find_status(disk, host) != nullptr;
   if (disk.is_awaiting_share() || (is_held && !keeps_standby)) {
@@ -173,6 +180,8 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   }
   attachment.set_token(compute_attachment_token(secret_, disk.id(), disk.attach_epoch(), host));
   const DiskState* state = find_value(states_, disk.id());
+  attachment.set_is_previous_epoch_unused(state != nullptr &&
+                                          state->unused_attach_epoch == disk.attach_epoch() - 1);
   if ((state != nullptr ? state->released_attach_epoch : 0) == get_previous_attach_epoch(disk)) {
     attachment.set_is_predecessor_released(true);
     attachment.set_predecessor_limiter_state(state != nullptr ? state->limiter_state : "");

@@ -56,6 +56,8 @@ class AttachmentFeed {
     /// The host that is expected to release the disk, and until when.
     std::string releasing_host;
     Time release_deadline;
+    /// The latest epoch that ended while its owner still waited for a release.
+    std::optional<uint32_t> unused_attach_epoch;
     uint32_t released_attach_epoch = 0;
     std::string limiter_state;
   };
@@ -70,6 +72,8 @@ class AttachmentFeed {
   void update_unserved_disks(const pb::DiskRecord& disk);
   void end_release(DiskId disk);
   void mark_changed(const std::string& host, DiskId disk);
+  /// Returns true if the owner of `disk` waits for a release, and so has never had its token.
+  bool is_token_held(const pb::DiskRecord& disk) const;
   void add_attachment(pb::AttachmentUpdate& update, const pb::DiskRecord& disk,
                       const std::string& host) const;
   void flush_changes();

@@ -104,9 +104,31 @@ TEST_F(MigrationFault, AnAbortDuringTheWaitOfALimitAddsNoSecondWait) {
   cluster.run_for(700ms);
   destination->close();
   call_api_checked(cluster, "POST", "/v1/disks/vm/detach", {{"host", "host-1"}, {"force", true}});
-  const bool has_completed = write_sector(*source);
   EXPECT_TRUE(write_sector(*source));
-  expect_unless_open_bug("MOVE-18", has_completed, testing::IsTrue());
+}
+
+/// The parameter is the milliseconds from the destination's request to the abort.
+class AbortedTransfer : public MigrationFault, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Cases, AbortedTransfer, testing::Values(100, 700, 1500, 2500, 4000, 6000));
+
+TEST_P(AbortedTransfer, KeepsTheLimitAndTheBoundOnAStall) {
+  attach_both_hosts(/*limit=*/50);
+  ASSERT_TRUE(destination->execute_request(RequestType::kRead, {0, kMiB}));
+  cluster.get_host(1).crash();
+  submit_source_write();
+  Workload workload(cluster.get_client_environment().process, *source,
+                    {.queue_depth = 4, .write_share = 0, .range = {kMiB, kMiB}});
+  cluster.run_for(200ms);
+  cluster.get_host(1).start();
+  destination->submit_request(RequestType::kRead, kSector);
+  cluster.run_for(GetParam() * 1ms);
+  destination->close();
+  call_api_checked(cluster, "POST", "/v1/disks/vm/detach", {{"host", "host-1"}, {"force", true}});
+  cluster.run_for(9700ms - GetParam() * 1ms);
+  EXPECT_EQ(source_errno, 0);
+  EXPECT_GT(measure_rate(cluster, *disk, 10s), 0);
+  EXPECT_EQ(check::check_limits(disk->get_record()).exceeded_count, 0);
 }
 
 TEST_F(MigrationFault, AWriteOfAnEndedExportGivesItsSuccessorNoWriteAccess) {
@@ -146,6 +168,35 @@ TEST_F(MigrationFault, SourceThatMissesTheWholeMigrationRepeatsNoWrite) {
   EXPECT_EQ(wait_for_source_errno(), EIO);
   EXPECT_TRUE(read_sector(*source));
   EXPECT_TRUE(write_sector(*source));
+}
+
+/// The source has a write that waits for an overlapping one, and misses the revocation.
+class BlockedSourceWrite : public MigrationFault {
+ protected:
+  BlockedSourceWrite() {
+    attach_both_hosts();
+    cluster.isolate_machines({"host-0"});
+    source->submit_request(RequestType::kWrite, kSector);
+    submit_source_write();
+    overwrite_on_destination();
+  }
+};
+
+TEST_F(BlockedSourceWrite, FailsWhileTheDestinationIsAttached) {
+  cluster.get_network().heal_all();
+  EXPECT_EQ(wait_for_source_errno(), EPERM);
+  EXPECT_TRUE(read_sector(*destination));
+}
+
+TEST_F(BlockedSourceWrite, NeverRunsAfterAMigrationBack) {
+  cluster.call_api("POST", "/v1/disks/vm/attach", {{"host", "host-0"}, {"migrate", true}}, 1s);
+  cluster.get_network().heal_all();
+  DiskClient returned(cluster.get_client_environment(), disk->get_history(),
+                      start_migration(cluster, "vm", 0), 0);
+  EXPECT_TRUE(read_sector(returned));
+  EXPECT_TRUE(write_sector(returned));
+  EXPECT_NE(wait_for_source_errno(), 0);
+  EXPECT_TRUE(read_sector(returned));
 }
 
 TEST_F(MigrationFault, RevokedWriteThatMayHaveBeenAppliedGetsAnIoError) {

@@ -11,12 +11,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
   and `is_replaceable` (src/server/failure_detection.cc) keeps its servers. `drop_report_time_` (src/server/peer_monitor.cc) evicts a second healthy server.
 - **Fix:** a server that most hosts reach with large echoes ignores such reports, and lost probes do not count as slowness.
 
-## VM-41: A domain that stops just after etcd lost its quorum does not start again on its host
-- **Found by:** an independent test of the host agent (model-labelled).
-- **Runs:** 3 of 3: the hook fails with "no leading manager answered" (C14, C15). A stop 20 s after the loss held, and so did 88abd4d (1 run each).
-- **Cause (read, not traced):** the leader sends `is_detaching` (MOVE-8), cannot commit, and steps down. The agent must keep the flag, because the commit may still apply.
-- **Fix (not tried):** confirm the quorum before `begin_detachment`. A loss between that check and the commit would still block the start.
-
 ## FAIL-14: A read of a disputed sector blocks the write that would end the dispute
 - **Found by:** an independent test of the request order (model-labelled).
 - **Runs:** 2 of 2, with 3 of 4 servers up: no reply in 25 s to a write and a read of an undisputed block, or to a write of the disputed one (B3, A7). The control held, and so did 88abd4d.
@@ -87,8 +81,6 @@ Both were read only in the log, and were not shown on processes.
 
 ## Leads
 None of these is traced.
-- `Virtqueue::complete_request` shifts available slots before it stores the used index, so a crash there, followed by a save, may leave an inconsistent ring.
-- `revoke_writes` skips blocked writes, which may matter in a return migration.
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.
 - A server with one hanging read cannot rejoin when it is needed (`Membership::should_join`).
 - A trim that would free space can wait behind a read that SPACE-17 blocks. Recovery in a full pool once took 135 s on a busy machine.

@@ -22,16 +22,18 @@ class FrontEnd:
         message = struct.pack("<III", message_type, 1, len(payload)) + payload
         socket.send_fds(self.socket, [message], descriptors)
 
-    def start_queue(self):
+    def start_queue(self, image=b""):
+        """`image` is the memory of a saved guest, which continues at its used index."""
         descriptor, self.kick = os.memfd_create("guest"), os.eventfd(0)
         os.ftruncate(descriptor, MEMORY_BYTES)
         self.memory = mmap.mmap(descriptor, MEMORY_BYTES)
+        self.memory.write(image)
         self.send_message(
             SET_MEM_TABLE, struct.pack("<IIQQQQ", 1, 0, 0, MEMORY_BYTES, 0, 0), [descriptor]
         )
         os.close(descriptor)
         self.send_message(SET_VRING_NUM, struct.pack("<II", 0, QUEUE_SIZE))
-        self.send_message(SET_VRING_BASE, struct.pack("<II", 0, 0))
+        self.send_message(SET_VRING_BASE, struct.pack("<II", 0, self.get_completion_count()))
         self.send_message(
             SET_VRING_ADDR, struct.pack("<IIQQQQ", 0, 0, 0, USED_OFFSET, AVAILABLE_OFFSET, 0)
         )
@@ -50,11 +52,15 @@ class FrontEnd:
             struct.pack_into(
                 "<QIHH", self.memory, 16 * (head + index), *descriptor, head + index + 1
             )
-        struct.pack_into("<H", self.memory, AVAILABLE_OFFSET + 4 + 2 * self.request_count, head)
+        self.add_head(head)
+
+    def add_head(self, head):
+        slot = self.request_count % QUEUE_SIZE
+        struct.pack_into("<H", self.memory, AVAILABLE_OFFSET + 4 + 2 * slot, head)
         self.request_count += 1
 
     def submit_requests(self):
-        struct.pack_into("<H", self.memory, AVAILABLE_OFFSET + 2, self.request_count)
+        struct.pack_into("<H", self.memory, AVAILABLE_OFFSET + 2, self.request_count & 0xFFFF)
         os.eventfd_write(self.kick, 1)
 
     def get_completion_count(self):

@@ -79,6 +79,30 @@ Both were read only in the log, and were not shown on processes.
 - **Cause:** it remains from VM-38. On each `kNoSpace`, `Device::deliver_error` resumes all of `blocked_read_tags_`. They take the limit's budget, and wait for the discard in the order of all connections.
 - **Fix (not tried):** resume only the reads whose predecessors wait for space.
 
+## RESTORE-28: A restore makes a share of an aggregated limit permanent
+- **Found by:** an independent test of the operator's tools (model-labelled).
+- **Runs:** 5 of 5 (O27): 9 to 51 IOPS, against 1,500 for a disk of the backup. 88abd4d gives 9 too.
+- **Cause:** `RestoreReconciler::recover_disk` copies the attachment's rates, which are the current shares, and an attachment does not name its policy.
+- **Fix (not tried):** store the policy's name in the attachment, and use it if the backup has that policy. Otherwise add an event.
+
+## ADMIN-42: The dashboard stays on a silent leader
+- **Found by:** an independent test of the operator's tools (model-labelled).
+- **Runs:** 5 of 5 with a paused leader (O17), and in 88abd4d too. With a killed one the page moved.
+- **Cause:** `web/connection.js` takes any `error.code` for a reply of the API, but the `DOMException` of a timeout has the code 23.
+- **Fix (not tried):** test `typeof error.code === 'string'` in `listCandidates` and `handleFailure`.
+
+## ADMIN-43: A returning etcd member exits without a message
+- **Found by:** an independent test of the operator's tools (model-labelled).
+- **Runs:** 3 of 3 (O19, O24). It joined with an erased directory. In 88abd4d it joined too, because `generate` alone removed no member there.
+- **Cause:** the printed step is only "Install and start", `obtain_admission` reuses the removed identity, and etcd runs with `--log-level=error`.
+- **Fix (not tried):** log the remedy if a peer with a quorum does not list this member, and print the step with the empty directory for a name that the key registry knows.
+
+## ADMIN-44: The steps for a failed coordinator's new address wait for that coordinator
+- **Found by:** an independent test of the operator's tools (model-labelled).
+- **Runs:** 2 of 2 (O19), once in the replacement of a whole control machine, and in 88abd4d too. With a new name the steps finished.
+- **Cause:** `has_moved` ignores coordinators, so such a one counts as an ordinary restart.
+- **Fix (not tried):** start a moved coordinator together with the new ones.
+
 ## Leads
 None of these is traced.
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.

@@ -8,9 +8,4 @@
 - **Test:** `StaleStore.AdjacentTrimsOfHolesAreMergedWhileThePartnerIsDown`, `StaleStore.ATombstoneOfTheImageIsNotMergedOverAWriteThatThePartnerRestores`, `trims_of_holes_fill_pool.py`.
 - **Cost:** In each epoch of a marked group, a disk's first trim scans its extents there, and keeps one version in memory. Trims still visit holes.
 
-## SPACE-21, open
-
-A gap between two trims may hold a lost write, so each contiguous free range of a file system keeps at least one tombstone in each marked group that it touches.
-The tombstones that were in doubt at the last trim stay too. A repeated trim replaces them. By calculation, 12,000 disks with one large
-free range each leave at least 5.8 million per copy if all of 480 groups are marked. The end of the mark merges nothing, because a merge across gaps needs a
-host's watermark of that group epoch, and hosts then skip the holes. A fix was not tried.
+Trims with gaps between them remained as [SPACE-21](SPACE-21-scattered-trims.md).

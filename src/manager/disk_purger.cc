@@ -20,9 +20,11 @@ constexpr double kReliefShare = 0.01;
 /// Bounds the catalog and a new leader's load time.
 constexpr size_t kMaxDeletedDiskCount = 100'000;
 
-/// Only stored data counts, and no forecast of a rebuild.
+/// Only stored data counts: no forecast of a rebuild, and no tombstones that await a merge.
 struct Shortage {
   double used_bytes = 0;
+  /// The ratio of `used_bytes` to the server's whole usage.
+  double usage_share = 0;
   double limit_bytes = 0;
   /// The data of the server's own groups causes it, and not the copies of a substitute.
   bool is_of_home_groups = false;
@@ -33,8 +35,12 @@ std::optional<Shortage> find_shortage(const pb::ServerReport& report) {
   if (!report.has_data_limit_bytes()) {
     return std::nullopt;
   }
-  for (const Shortage shortage : {Shortage(report.home_bytes(), report.data_limit_bytes(), true),
-                                  Shortage(report.used_bytes(), report.capacity_bytes(), false)}) {
+  const auto total_bytes = static_cast<double>(report.used_bytes());
+  const double home_share = report.home_bytes() / std::max(1.0, total_bytes);
+  const double used_bytes = total_bytes - report.unmerged_tombstone_bytes();
+  for (const Shortage shortage :
+       {Shortage(home_share * used_bytes, home_share, report.data_limit_bytes(), true),
+        Shortage(used_bytes, 1, report.capacity_bytes(), false)}) {
     if (shortage.used_bytes > kNearlyFullFraction * shortage.limit_bytes) {
       return shortage;
     }
@@ -165,7 +171,7 @@ void DiskPurger::plan_space_purges(const pb::ServerReport& report, CatalogChange
   const auto& usages = report.disk_usages().used_bytes();
   const auto get_bytes = [&](DiskId disk) {
     const auto usage = usages.find(disk);
-    return usage == usages.end() ? 0 : shortage->used_bytes * usage->second / report.used_bytes();
+    return usage == usages.end() ? 0 : shortage->usage_share * usage->second;
   };
   // The data of a disk that has been purged since is about to go.
   double used_bytes = shortage->used_bytes;

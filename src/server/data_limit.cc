@@ -18,17 +18,20 @@ bool DataLimit::is_first_pool_version() const {
   return maps_.get_map().pool_version() < kSecondPoolVersion;
 }
 
-double DataLimit::compute_home_share() const {
+double DataLimit::compute_home_share(bool needs_full_copy) const {
   const pb::ClusterMap& map = maps_.get_map();
   double stored_bytes = 0;
-  double substitute_bytes = 0;
+  double omitted_bytes = 0;
   for (int group = 0; group < map.groups_size(); ++group) {
     const auto bytes = static_cast<double>(store_.get_group_bytes(group));
     stored_bytes += bytes;
-    substitute_bytes += is_home_server(map.groups(group), maps_.get_own_id()) ? 0 : bytes;
+    const pb::Member* member = maps_.find_own_member(group);
+    const bool is_counted = is_home_server(map.groups(group), maps_.get_own_id()) &&
+                            (!needs_full_copy || (member != nullptr && is_full_copy(*member)));
+    omitted_bytes += is_counted ? 0 : bytes;
   }
   return store_.get_space_usage().get_used_share() *
-         (1 - substitute_bytes / std::max(1.0, stored_bytes));
+         (1 - omitted_bytes / std::max(1.0, stored_bytes));
 }
 
 uint64_t DataLimit::compute_free_bytes() const {

@@ -24,8 +24,9 @@ class DataLimit {
     needed_bytes_ = is_first_pool_version() ? 0 : needed_bytes;
   }
   double get_share() const { return share_; }
-  /// Returns the share of the store's capacity that counts towards the limit.
-  double compute_home_share() const;
+  /// Returns the share of the store's capacity that counts towards the limit. `needs_full_copy`
+  /// omits the groups that have yet to catch up, whose data may have been trimmed since.
+  double compute_home_share(bool needs_full_copy = false) const;
   /// Returns the new data that the server still accepts.
   uint64_t compute_free_bytes() const;
   /// Called for every reply, so it is cheap.

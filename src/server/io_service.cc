@@ -285,10 +285,8 @@ class IoService::Job final : public DeviceJob {
         !merge_extent(store_, request_.group, extent, data_, should_replace, is_repair)) {
       status_ = IoStatus::kRetryLater;
     }
-    // The host had this group epoch at its watermark, so a complete member has all earlier writes.
-    if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero_on_complete_member()) {
-      service_.tombstone_merger_.merge_tombstones(store_, service_.context_.maps.get_map(),
-                                                  request_.group, extent,
+    if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero()) {
+      service_.tombstone_merger_.merge_tombstones(request_.group, extent,
                                                   {request_.session, request_.watermark});
     }
     data_ = {};
@@ -304,15 +302,12 @@ class IoService::Job final : public DeviceJob {
     });
   }
 
-  bool is_sparse_zero_on_complete_member() const {
-    const pb::Member* member = service_.context_.maps.find_own_member(request_.group);
-    return (request_.flags & kIoFlagSparseZero) != 0 && member != nullptr &&
-           member->state() == pb::Member::COMPLETE;
-  }
+  bool is_sparse_zero() const { return (request_.flags & kIoFlagSparseZero) != 0; }
 
   /// Otherwise, backfill or the repair of a rollback could still bring older data into the range.
   bool can_omit_tombstone() const {
-    return is_sparse_zero_on_complete_member() &&
+    const pb::Member* member = service_.context_.maps.find_own_member(request_.group);
+    return is_sparse_zero() && member != nullptr && member->state() == pb::Member::COMPLETE &&
            !service_.context_.maps.get_map().groups(request_.group).needs_tombstones();
   }
 

@@ -29,6 +29,7 @@ class IoService {
   /// Checks the reads that wait for a lease again.
   void resume_reads();
   EpochActivator& get_activator() { return activator_; }
+  bool has_unmerged_tombstones() const { return tombstone_merger_.has_deferred_merges(); }
 
  private:
   class Job;
@@ -43,7 +44,7 @@ class IoService {
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
   EpochActivator activator_{context_};
-  TombstoneMerger tombstone_merger_;
+  TombstoneMerger tombstone_merger_{context_};
   bool is_confirming_map_ = false;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
   std::list<std::unique_ptr<Job>> merged_reads_;

@@ -80,7 +80,7 @@ void SpaceBalancer::update_data_limit() {
   context_.data_limit.set_share(rebuild_space_.get_limit_share(context_.maps.get_own_id()));
 }
 
-void SpaceBalancer::report_space(pb::ServerReport& report) {
+void SpaceBalancer::report_space(pb::ServerReport& report, bool has_unmerged_tombstones) {
   const SpaceUsage usage = context_.store.get_space_usage();
   report.set_used_bytes(usage.used_bytes);
   report.set_capacity_bytes(usage.capacity_bytes);
@@ -88,7 +88,13 @@ void SpaceBalancer::report_space(pb::ServerReport& report) {
   report.set_index_capacity_bytes(usage.index_capacity_bytes);
   report.set_needed_bytes(monitor_.get_own_report().needed_bytes());
   report.set_free_bytes(context_.data_limit.compute_free_bytes());
-  report.set_home_bytes(context_.data_limit.compute_home_share() * usage.capacity_bytes);
+  report.set_home_bytes(context_.data_limit.compute_home_share(/*needs_full_copy=*/true) *
+                        usage.capacity_bytes);
+  // An earlier process or a copy may have left such tombstones on a backfilling member.
+  if (has_unmerged_tombstones ||
+      find_copying_servers(context_.maps.get_map())[context_.maps.get_own_id()]) {
+    report.set_unmerged_tombstone_bytes(usage.tombstone_bytes);
+  }
   // A purge is irreversible, so the manager gets the limit's upper bound instead of an estimate.
   report.set_data_limit_bytes((is_limit_estimated_ ? 1 : context_.data_limit.get_share()) *
                               usage.capacity_bytes);

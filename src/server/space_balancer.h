@@ -16,7 +16,7 @@ class SpaceBalancer {
   SpaceBalancer(const ServerContext& context, PeerMonitor& monitor, SyncPlanner& planner);
 
   /// Sets the fields of `report` that describe this server's space.
-  void report_space(pb::ServerReport& report);
+  void report_space(pb::ServerReport& report, bool has_unmerged_tombstones);
   /// The next report has the reply, so that it agrees with the totals.
   void request_disk_usages(const pb::DiskUsageRequest& request) { usage_request_ = request; }
 

@@ -106,7 +106,7 @@ size_t ExtentIndex::extend_leaf(Group& group, Leaf& leaf, uint64_t sector_limit,
   for (Entry entry : entries.first(count)) {
     entry.session_index = leaf.entries.back().session_index;
     leaf.entries.push_back(entry);
-    segments_.add_entry(entry);
+    register_entry(entry);
     leaf.data_bytes += entry.get_data_bytes();
   }
   subtract_totals(group, leaf.disk, {-uint64_t{count}, previous_bytes - leaf.data_bytes});
@@ -136,11 +136,11 @@ void ExtentIndex::splice(Group& group, Leaf& leaf, uint64_t begin, uint64_t end,
   const size_t removed_count = last - first;
   Totals removed{.entry_count = removed_count - inserted.size()};
   for (const Entry& entry : inserted) {
-    segments_.add_entry(entry);
+    register_entry(entry);
     removed.data_bytes -= entry.get_data_bytes();
   }
   for (const Entry& entry : std::span(entries).subspan(first, removed_count)) {
-    segments_.remove_entry(entry);
+    release_entry(entry);
     removed.data_bytes += entry.get_data_bytes();
   }
   leaf.data_bytes -= removed.data_bytes;
@@ -346,9 +346,19 @@ void ExtentIndex::release_detached() {
   }
 }
 
+void ExtentIndex::register_entry(const Entry& entry) {
+  segments_.add_entry(entry);
+  tombstone_count_ += entry.kind == EntryKind::kZero ? 1 : 0;
+}
+
+void ExtentIndex::release_entry(const Entry& entry) {
+  segments_.remove_entry(entry);
+  tombstone_count_ -= entry.kind == EntryKind::kZero ? 1 : 0;
+}
+
 void ExtentIndex::release_leaf(const Leaf& leaf) {
   for (const Entry& entry : leaf.entries) {
-    segments_.remove_entry(entry);
+    release_entry(entry);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <deque>
 #include <limits>
 #include <memory>
@@ -73,6 +74,8 @@ class ExtentIndex {
   void release_detached();
 
   uint64_t get_entry_count() const { return totals_.entry_count; }
+  /// May be too high while `has_detached()`.
+  uint64_t get_tombstone_count() const { return std::min(tombstone_count_, totals_.entry_count); }
   uint64_t get_data_bytes() const { return totals_.data_bytes; }
   uint64_t get_group_bytes(GroupId group) const;
   Totals get_disk_totals(DiskId disk) const;
@@ -109,6 +112,8 @@ class ExtentIndex {
   /// Removes the sectors below `end` from the leaves of `disk` that start at `first`.
   void remove_leaves(Group& group, LeafMap::iterator first, DiskId disk, uint64_t end);
   void subtract_totals(Group& group, DiskId disk, Totals removed);
+  void register_entry(const Entry& entry);
+  void release_entry(const Entry& entry);
   void release_leaf(const Leaf& leaf);
 
   SegmentTable& segments_;
@@ -116,6 +121,7 @@ class ExtentIndex {
   Totals totals_;
   absl::flat_hash_map<DiskId, Totals> disk_totals_;
   uint64_t leaf_count_ = 0;
+  uint64_t tombstone_count_ = 0;
   std::deque<std::unique_ptr<Leaf>> detached_leaves_;
   std::deque<LeafMap> detached_groups_;
 };

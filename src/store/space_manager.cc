@@ -82,11 +82,20 @@ SpaceUsage SpaceManager::get_space_usage() const {
   // The bound keeps the product within 64 bits.
   const double index_share =
       std::min(2.0, static_cast<double>(index_bytes) / index_capacity_bytes_);
-  return {.capacity_bytes = capacity_bytes,
-          .used_bytes = std::max(get_stored_bytes(), scale_bytes(capacity_bytes, index_share)),
-          .index_bytes = index_bytes,
-          .index_capacity_bytes = index_capacity_bytes_,
-          .is_capacity_reduced = unwritable_segments_ > 0};
+  const auto compute_used_bytes = [&](uint64_t omitted_entry_count) {
+    const double omitted_share = static_cast<double>(omitted_entry_count) /
+                                 std::max<uint64_t>(1, state_.get_index().get_entry_count());
+    return std::max(get_stored_bytes() - 3 * omitted_entry_count * kMaxEntryLogBytes,
+                    scale_bytes(capacity_bytes, index_share * (1 - omitted_share)));
+  };
+  const uint64_t used_bytes = compute_used_bytes(0);
+  return {
+      .capacity_bytes = capacity_bytes,
+      .used_bytes = used_bytes,
+      .tombstone_bytes = used_bytes - compute_used_bytes(state_.get_index().get_tombstone_count()),
+      .index_bytes = index_bytes,
+      .index_capacity_bytes = index_capacity_bytes_,
+      .is_capacity_reduced = unwritable_segments_ > 0};
 }
 
 uint64_t SpaceManager::get_disk_used_bytes(DiskId disk) const {

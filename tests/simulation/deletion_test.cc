@@ -1,6 +1,7 @@
 // Deleted disks keep their data until they are purged, and every change of a disk leaves an event.
 #include "manager/event_log.h"
 #include "simulation/host_support.h"
+#include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -51,6 +52,21 @@ class Deletion : public testing::Test {
 class LongRetention : public Deletion {
  protected:
   LongRetention() : Deletion(24h) {}
+
+  void block_backfill(size_t server) {
+    SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
+      return message.peer.sync_reply().has_end();
+    });
+  }
+
+  void unblock_backfills() {
+    for (ServerNode* server : cluster.get_servers()) {
+      server->frame_filter = nullptr;
+    }
+    cluster.get_network().reset_connections({});
+    EXPECT_TRUE(cluster.wait_until_replicated());
+    cluster.run_for(10s);
+  }
 };
 
 TEST_F(Deletion, RecoveryRestoresTheDataAndPolicyUnderAnotherLeader) {
@@ -116,6 +132,48 @@ TEST_F(LongRetention, RestartWithoutOneLargeServerPurgesNothing) {
     cluster.get_server(index).start();
   }
   cluster.run_for(60s);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+}
+
+TEST_F(LongRetention, TombstonesOfABackfillingServerPurgeNothing) {
+  add_deleted_disk({.name = "old"}, 4 * kMiB);
+  SimDisk& disk = cluster.add_disk({.name = "empty", .size_bytes = kGiB});
+  for (ServerNode* server : cluster.get_servers()) {
+    server->config.get_store_limits = [] { return StoreLimits{.memory_bytes = 64 * kKiB}; };
+    server->crash();
+  }
+  for (const size_t index : {0, 1, 2}) {
+    block_backfill(index);
+    cluster.get_server(index).start();
+  }
+  cluster.run_for(15s);
+  const BlockStore& store = *cluster.get_server(0).get_role().get_store();
+  const double initial_share = store.get_space_usage().get_used_share();
+  ASSERT_LT(initial_share, 0.5);
+  disk.start_workload({.write_share = 0, .trim_share = 1, .sizes = {{kSectorBytes}}});
+  // The data limit is 71% of the capacity.
+  ASSERT_TRUE(cluster.wait_until([&] { return store.get_space_usage().get_used_share() > 0.7; }));
+  disk.stop_workloads();
+  cluster.run_for(10s);
+  unblock_backfills();
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+  EXPECT_LT(store.get_space_usage().get_used_share(), 2 * initial_share);
+}
+
+TEST_F(LongRetention, DataThatWasTrimmedDuringAServersAbsencePurgesNothing) {
+  SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = kGiB});
+  for (uint64_t offset = 0; disk.write_range({offset, 256 * kKiB});) {
+    offset += 256 * kKiB;
+  }
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.get_server(0).crash();
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim, {0, 16 * kMiB}));
+  cluster.run_for(10s);
+  add_deleted_disk({.name = "old"}, 4 * kMiB);
+  block_backfill(0);
+  cluster.get_server(0).start();
+  cluster.run_for(20s);
+  unblock_backfills();
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
 }
 

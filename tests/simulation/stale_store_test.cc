@@ -296,6 +296,42 @@ TEST_F(StaleStore, AdjacentTrimsOfHolesAreMergedWhileThePartnerIsDown) {
                                            ByteRange{kMiB - kUnitBytes, kUnitBytes}));
 }
 
+class ScatteredTrims : public StaleStore {
+ protected:
+  /// Trims `trim_count` holes that adjoin no other, after a restart without server 0.
+  void trim_holes(uint64_t trim_count) {
+    SimDisk& disk = cluster.add_disk({.name = "zeroed", .host = 1, .size_bytes = kGiB});
+    cluster.run_for(2s);
+    start_without_partner(server.device.get_durable_image());
+    ASSERT_TRUE(cluster.wait_until_replicated());
+    ASSERT_TRUE(cluster.get_map().groups(0).needs_tombstones());
+    initial_usage = get_usage();
+    for (uint64_t index = 0; index < trim_count; ++index) {
+      ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim,
+                                                    {2 * index * kSectorBytes, kSectorBytes}));
+    }
+  }
+
+  SpaceUsage get_usage() { return server.get_role().get_store()->get_space_usage(); }
+
+  SpaceUsage initial_usage;
+};
+
+TEST_F(ScatteredTrims, TakeNoSpaceAfterThePartnersReturn) {
+  trim_holes(1000);
+  cluster.run_for(3s);
+  ASSERT_GT(get_usage().used_bytes, initial_usage.used_bytes + 100 * kKiB);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  EXPECT_LT(get_usage().used_bytes, initial_usage.used_bytes + kKiB);
+}
+
+TEST_F(ScatteredTrims, TakeOnePercentOfTheCapacityWhileThePartnerIsDown) {
+  server.config.get_store_limits = [] { return StoreLimits{.memory_bytes = kMiB}; };
+  trim_holes(1000);
+  EXPECT_LT(get_usage().get_used_share(), initial_usage.get_used_share() + 0.011);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 /// The parameter is the length of the pause. The host closes its connections during a long one.
 class HiddenPause : public StaleStore, public testing::WithParamInterface<Duration> {};
 

@@ -133,6 +133,8 @@ class DiskSession {
   virtual const AllocationMap& get_allocation_map() const = 0;
   /// Returns the device units of this disk's requests that `server` has not answered.
   virtual uint32_t get_outstanding_units(ServerId server) const = 0;
+  /// Returns true if fragments are in flight, and each is a write that a full server has refused.
+  virtual bool is_waiting_for_space() const { return false; }
 };
 
 enum class RouteKind : uint8_t { kNone, kDirect, kRedirected };

@@ -32,6 +32,9 @@ class ReplicatedSession final : public DiskSession {
   uint32_t get_outstanding_units(ServerId server) const override {
     return replicator_ ? replicator_->get_outstanding_units(server) : 0;
   }
+  bool is_waiting_for_space() const override {
+    return replicator_ && replicator_->is_waiting_for_space();
+  }
 
   void handle_map();
   /// Returns null before the map is known.

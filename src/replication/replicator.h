@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <list>
 #include <vector>
 
@@ -37,6 +38,13 @@ class Replicator {
   }
   uint32_t get_outstanding_units(ServerId server) const {
     return servers_[server].outstanding_units;
+  }
+  bool is_waiting_for_space() const {
+    return reads_.empty() && !writes_.empty() &&
+           std::ranges::all_of(writes_, [this](const Transfer& write) {
+             return write.refusing_server &&
+                    pool_.links[*write.refusing_server]->get_state().is_full;
+           });
   }
 
   void handle_map();

@@ -301,6 +301,36 @@ TEST(Space, ARestartedHostReadsTheRangeOfAWriteThatWaitedForAFullSubstitute) {
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
 }
 
+/// The parameter is the disk's limit.
+class WritesWithoutSpace : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(WritesWithoutSpace, BlockNoReadOrTrimOfOtherSectors) {
+  SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB, .limit = GetParam()});
+  const uint64_t end = fill_disk(disk).end();
+  cluster.get_server(0).crash();
+  cluster.run_for(10s);
+  ByteRange range{0, 256 * kKiB};
+  while (disk.write_range(range)) {
+    range.offset += range.length;
+  }
+  for (int count = 0; count < 12; ++count) {
+    range.offset += range.length;
+    disk.get_client().submit_request(check::RequestType::kWrite, range);
+  }
+  ASSERT_LE(range.end(), end);
+  cluster.run_for(10s);
+  ASSERT_FALSE(disk.get_client().is_idle());
+  EXPECT_TRUE(disk.read_range({0, kUnitBytes}, 1s));
+  EXPECT_TRUE(disk.get_client().execute_request(check::RequestType::kRead, {0, kMiB}, 10s));
+  EXPECT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim,
+                                                {range.end(), end - range.end()}, 10s));
+  EXPECT_TRUE(cluster.stop_workloads(10s));
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, WritesWithoutSpace, testing::Values(0, 200));
+
 TEST(Space, TrimsOfEmptyRangesTakeNoSpaceOnAFullSubstitute) {
   SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});

@@ -114,6 +114,29 @@ TEST_F(RestoreSafety, ForcedAttachmentKeepsALaterResize) {
   EXPECT_EQ(call_api("GET", "/v1/disks/vm").at("host"), "host-1");
 }
 
+TEST_F(RestoreSafety, ForcedAttachmentCompletesAlthoughItPrecedesBothInventories) {
+  SimDisk& disk = add_written_disk();
+  disk.get_client().close();
+  backup = read_metadata(cluster);
+  for (HostNode* host : cluster.get_hosts()) {
+    host->frame_filter = [](const Identity&, const Frame& frame) {
+      pb::ControlMessage message;
+      return frame.type == MessageType::kControl && frame.parse(message) &&
+                     message.has_inventory_request()
+                 ? kDropFrame
+                 : kDeliverFrame;
+    };
+  }
+  restore_backup();
+  cluster.call_api("POST", "/v1/disks/vm/attach", {{"host", "host-1"}, {"force", true}}, 5s);
+  ASSERT_EQ(call_api("GET", "/v1/disks/vm").at("host"), "host-1");
+  cluster.get_host(1).frame_filter = nullptr;
+  cluster.get_host(1).restart();
+  cluster.run_for(5s);
+  ASSERT_THAT(request_attachment("host-1"), HasSubstr("nbd_uri"));
+  EXPECT_TRUE(cluster.attach_disk(disk, 1) && disk.read_range(kRange));
+}
+
 TEST_F(RestoreSafety, HostAcceptsTheRestoredMapAlthoughItHoldsALaterOneThanTheServers) {
   SimDisk& disk = add_written_disk();
   backup = read_metadata(cluster);

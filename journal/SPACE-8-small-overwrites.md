@@ -7,6 +7,7 @@ Found by an independent test of the admitted stalls (model-labelled).
 - **Partial fix:** An overwrite that adds neither data nor an extent passes up to 111.5%.
 - **Test:** `SlowSmallOverwrites.*` and `SlowFullIndex.*` have the expected failures.
 - **Rejected:** A larger reserve: extents of 512 B at the capacity need 106% of the device's payload. Coalescing on the servers changes the versions that merges and repairs compare.
+  A coalesced block would also hide a write that an undetected rollback has lost, as the padding did. Charging each sector its extent at the allocation takes a quarter of the capacity (S2).
 
 ## Undone: padding
 

@@ -1,5 +1,6 @@
 // Deleted disks keep their data until they are purged, and every change of a disk leaves an event.
 #include "manager/event_log.h"
+#include "server/extent_merge.h"
 #include "simulation/host_support.h"
 #include "simulation/single_group_cluster.h"
 
@@ -30,10 +31,14 @@ class Deletion : public testing::Test {
   SimDisk& add_deleted_disk(const DiskOptions& options, uint64_t byte_count = kMiB) {
     SimDisk& disk = cluster.add_disk(options);
     EXPECT_TRUE(disk.write_range({0, byte_count}));
-    disk.get_client().close();
-    call_api("POST", "/v1/disks/" + options.name + "/detach");
-    call_api("DELETE", "/v1/disks/" + options.name);
+    delete_disk(disk);
     return disk;
+  }
+
+  void delete_disk(SimDisk& disk) {
+    disk.get_client().close();
+    call_api("POST", "/v1/disks/" + disk.get_name() + "/detach");
+    call_api("DELETE", "/v1/disks/" + disk.get_name());
   }
 
   uint64_t get_used_bytes() {
@@ -41,8 +46,9 @@ class Deletion : public testing::Test {
     return call_api("GET", "/v1/status").at("used_bytes");
   }
 
-  explicit Deletion(Duration retention = 40s)
-      : cluster({.manager_count = 2,
+  explicit Deletion(Duration retention = 40s, uint32_t servers_per_machine = 1)
+      : cluster({.servers_per_machine = servers_per_machine,
+                 .manager_count = 2,
                  .device_bytes = 32 * kMiB,
                  .manager = {.deletion_retention = retention}}) {}
 
@@ -51,12 +57,13 @@ class Deletion : public testing::Test {
 
 class LongRetention : public Deletion {
  protected:
-  LongRetention() : Deletion(24h) {}
+  explicit LongRetention(uint32_t servers_per_machine = 1) : Deletion(24h, servers_per_machine) {}
 
-  void block_backfill(size_t server) {
-    SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
-      return message.peer.sync_reply().has_end();
-    });
+  void block_backfills() {
+    for (ServerNode* server : cluster.get_servers()) {
+      SingleGroupCluster::delay_messages(
+          *server, [](const Message& message) { return message.peer.sync_reply().has_end(); });
+    }
   }
 
   void unblock_backfills() {
@@ -142,36 +149,51 @@ TEST_F(LongRetention, TombstonesOfABackfillingServerPurgeNothing) {
     server->config.get_store_limits = [] { return StoreLimits{.memory_bytes = 64 * kKiB}; };
     server->crash();
   }
+  block_backfills();
   for (const size_t index : {0, 1, 2}) {
-    block_backfill(index);
     cluster.get_server(index).start();
   }
   cluster.run_for(15s);
   const BlockStore& store = *cluster.get_server(0).get_role().get_store();
-  const double initial_share = store.get_space_usage().get_used_share();
-  ASSERT_LT(initial_share, 0.5);
-  disk.start_workload({.write_share = 0, .trim_share = 1, .sizes = {{kSectorBytes}}});
-  // The data limit is 71% of the capacity.
-  ASSERT_TRUE(cluster.wait_until([&] { return store.get_space_usage().get_used_share() > 0.7; }));
+  ASSERT_LT(store.get_space_usage().get_used_share(), 0.5);
+  disk.start_workload(
+      {.queue_depth = 1, .write_share = 0, .trim_share = 1, .sizes = {{kSectorBytes}}});
+  // Purges start at 64% of the capacity.
+  ASSERT_TRUE(cluster.wait_until([&] { return store.get_space_usage().get_used_share() > 0.67; }));
   disk.stop_workloads();
-  cluster.run_for(10s);
+  // No server knows its data limit until it has heard from this one.
+  cluster.get_server(3).start();
+  cluster.run_for(20s);
   unblock_backfills();
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
-  EXPECT_LT(store.get_space_usage().get_used_share(), 2 * initial_share);
+  // The server drops the groups of which it was a substitute.
+  cluster.run_for(30s);
+  for (int group = 0; group < cluster.get_map().groups_size(); ++group) {
+    // The group's last tombstone, and a merged one on each side.
+    EXPECT_LE(list_versions(store, group, disk.get_id(), {0, kGiB}).size(), 3U);
+  }
 }
 
-TEST_F(LongRetention, DataThatWasTrimmedDuringAServersAbsencePurgesNothing) {
+/// Server 3 is the only one of the second machine, so it cannot move a group away.
+class UnevenMachines : public LongRetention {
+ protected:
+  UnevenMachines() : LongRetention(/*servers_per_machine=*/3) {}
+};
+
+TEST_F(UnevenMachines, DataThatWasTrimmedDuringAServersAbsencePurgesNothing) {
+  SimDisk& deleted = cluster.add_disk({.name = "old"});
+  ASSERT_TRUE(deleted.write_range({0, 4 * kMiB}));
   SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = kGiB});
   for (uint64_t offset = 0; disk.write_range({offset, 256 * kKiB});) {
     offset += 256 * kKiB;
   }
   ASSERT_TRUE(cluster.wait_until_replicated());
-  cluster.get_server(0).crash();
+  block_backfills();
+  cluster.get_server(3).crash();
   ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim, {0, 16 * kMiB}));
   cluster.run_for(10s);
-  add_deleted_disk({.name = "old"}, 4 * kMiB);
-  block_backfill(0);
-  cluster.get_server(0).start();
+  delete_disk(deleted);
+  cluster.get_server(3).start();
   cluster.run_for(20s);
   unblock_backfills();
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));

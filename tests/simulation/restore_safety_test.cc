@@ -118,6 +118,7 @@ TEST_F(RestoreSafety, ForcedAttachmentCompletesAlthoughItPrecedesBothInventories
   SimDisk& disk = add_written_disk();
   disk.get_client().close();
   backup = read_metadata(cluster);
+  restore_backup();
   for (HostNode* host : cluster.get_hosts()) {
     host->frame_filter = [](const Identity&, const Frame& frame) {
       pb::ControlMessage message;
@@ -127,13 +128,16 @@ TEST_F(RestoreSafety, ForcedAttachmentCompletesAlthoughItPrecedesBothInventories
                  : kDeliverFrame;
     };
   }
-  restore_backup();
+  // The manager asks for an inventory on each connection.
+  cluster.get_network().reset_connections({});
+  cluster.run_for(5s);
   cluster.call_api("POST", "/v1/disks/vm/attach", {{"host", "host-1"}, {"force", true}}, 5s);
   ASSERT_EQ(call_api("GET", "/v1/disks/vm").at("host"), "host-1");
   cluster.get_host(1).frame_filter = nullptr;
   cluster.get_host(1).restart();
   cluster.run_for(5s);
-  ASSERT_THAT(request_attachment("host-1"), HasSubstr("nbd_uri"));
+  // A repeated attachment would end the release by itself.
+  ASSERT_THAT(call_api("GET", "/v1/disks/vm").dump(), HasSubstr("nbd+unix:"));
   EXPECT_TRUE(cluster.attach_disk(disk, 1) && disk.read_range(kRange));
 }
 

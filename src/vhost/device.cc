@@ -150,6 +150,7 @@ void Device::return_requests() {
   write_order_ = {};
   zero_tags_.clear();
   blocked_read_tags_.clear();
+  blocked_write_tags_.clear();
   due_retry_count_ = taken_units_ = taken_bytes_ = 0;
   for (auto& [index, queue] : queues_) {
     queue.return_requests();
@@ -322,10 +323,14 @@ bool Device::add_to_order(uint64_t tag) {
   Entry& entry = *entries_[tag];
   const BlockRequest& request = entry.request;
   const bool is_read = request.operation == Operation::kRead;
-  const auto is_overlapping = [&](uint64_t zero_tag) {
-    return entries_[zero_tag]->request.range.overlaps(request.range);
+  const auto is_overlapping = [&](uint64_t other_tag) {
+    return entries_[other_tag]->request.range.overlaps(request.range);
   };
-  entry.is_ordered = is_read ? std::ranges::any_of(zero_tags_, is_overlapping) : entry.is_write();
+  const bool has_space = retry_tags_.empty() && !retried_tag_;
+  entry.is_ordered =
+      is_read ? std::ranges::any_of(zero_tags_, is_overlapping) ||
+                    (has_space && std::ranges::any_of(blocked_write_tags_, is_overlapping))
+              : entry.is_write();
   if (request.operation == Operation::kZero) {
     zero_tags_.push_back(tag);
   }
@@ -333,10 +338,22 @@ bool Device::add_to_order(uint64_t tag) {
       write_order_.add_request(*this, tag, *request.operation, request.range)) {
     return true;
   }
-  if (is_read) {
-    blocked_read_tags_.push_back(tag);
-  }
+  (is_read ? blocked_read_tags_ : blocked_write_tags_).push_back(tag);
   return false;
+}
+
+void Device::release_blocked_reads() {
+  for (const uint64_t tag : std::vector(blocked_read_tags_)) {
+    // Such a read would keep its budgets until that discard ends.
+    const bool overlaps_submitted_zero = std::ranges::any_of(zero_tags_, [&](uint64_t zero_tag) {
+      const Entry& zero = *entries_[zero_tag];
+      return zero.is_submitted && zero.request.range.overlaps(entries_[tag]->request.range);
+    });
+    if (!overlaps_submitted_zero) {
+      resume_request(tag);
+      remove_from_order(tag);
+    }
+  }
 }
 
 void Device::remove_from_order(uint64_t tag) {
@@ -416,6 +433,7 @@ Result<> Device::continue_incoming_request() {
     record_local_reply();
     queue_completion(tag);
   } else {
+    entry.is_submitted = true;
     submit_request(tag);
   }
   return {};
@@ -435,7 +453,7 @@ void Device::submit_request(uint64_t tag) {
 }
 
 void Device::resume_request(uint64_t tag) {
-  std::erase(blocked_read_tags_, tag);
+  std::erase(entries_[tag]->is_write() ? blocked_write_tags_ : blocked_read_tags_, tag);
   resumed_tags_.push_back(tag);
   connection_->schedule_receive_turn();
 }
@@ -476,10 +494,7 @@ void Device::deliver_error(const frontend::Request& request, const Error& error)
     retry_tags_.push_back(request.tag);
     retry_timer_.start_no_later_than(context_.loop.now() + kSpaceRetryInterval);
     // No read waits for space. `submit_to_backend` still orders it with the submitted writes.
-    for (const uint64_t tag : std::exchange(blocked_read_tags_, {})) {
-      resume_request(tag);
-      remove_from_order(tag);
-    }
+    release_blocked_reads();
     return;
   }
   context_.log_warning(fmt::format("the guest gets an I/O error at offset {}: {}",
@@ -500,6 +515,7 @@ bool Device::record_backend_reply(uint64_t tag) {
     connection_->schedule_receive_turn();
     return false;
   }
+  entries_[tag]->is_submitted = false;
   if (retried_tag_ == tag) {
     retried_tag_.reset();
     retry_next_write();

@@ -72,6 +72,8 @@ class Device final : public frontend::Client {
     uint64_t taken_bytes = 0;
     /// True if it is in `write_order_`.
     bool is_ordered = false;
+    /// True until the backend replies.
+    bool is_submitted = false;
     Buffer write_data;
     /// See `frontend::Request`.
     std::optional<Time> blocked_time;
@@ -98,6 +100,8 @@ class Device final : public frontend::Client {
   /// Returns true if the request may start now.
   bool add_to_order(uint64_t tag);
   void remove_from_order(uint64_t tag);
+  /// Lets the reads pass the writes that are not submitted.
+  void release_blocked_reads();
   /// Returns false if the request must wait for room or memory. Fails if it is malformed.
   Result<bool> admit_request(Virtqueue& queue, uint16_t head);
   /// Makes `tag` the incoming request. Returns false if it must wait for memory.
@@ -152,11 +156,13 @@ class Device final : public frontend::Client {
   /// Requests that have waited for others or for space, and go before those in the rings.
   std::deque<uint64_t> resumed_tags_;
   /// Unlike the order of all connections, this includes the writes that wait for space. It has a
-  /// read only if that overlaps a discard or write-zeroes, which may run for minutes.
+  /// read only if that overlaps a blocked write, or a discard or write-zeroes, which may run for
+  /// minutes.
   frontend::RequestOrder write_order_;
-  /// Of `write_order_`: the discards and write-zeroes, and the reads that still wait.
+  /// Of `write_order_`: the discards and write-zeroes, and the requests that still wait.
   std::vector<uint64_t> zero_tags_;
   std::vector<uint64_t> blocked_read_tags_;
+  std::vector<uint64_t> blocked_write_tags_;
   size_t submitted_count_ = 0;
   /// Writes for which the pool had no space.
   std::deque<uint64_t> retry_tags_;

@@ -197,6 +197,39 @@ TEST_F(Requests, OfAFullQueueAlternateWithThoseOfAnother) {
   EXPECT_LT(std::ranges::find(offsets, kGiB) - offsets.begin(), 130);
 }
 
+TEST_F(Requests, ThatWaitForADiscardHoldNoBudgetInAFullPool) {
+  agent->server.set_limits(100, 0);
+  guest.submit_write(0, {2 * kGiB, 512});
+  guest.driver.submit_request({VIRTIO_BLK_T_DISCARD, 1, {0, kGiB}, {}, 0, 0});
+  guest.submit_read(2, {kMiB, kMiB});
+  run_turns();
+  get_backend().fail_request(ErrorCode::kNoSpace);
+  guest.submit_read(3, {kGiB, 512});
+  run_turns();
+  EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, kGiB));
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0), Pair(3, 0), Pair(2, 0)));
+}
+
+TEST_F(Requests, ThatReadWaitForAWriteThatWaitsForAnother) {
+  guest.submit_write(1, {0, 512});
+  guest.submit_write(2, {0, 1024});
+  guest.submit_read(3, {512, 512});
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0), Pair(2, 0), Pair(3, 0)));
+}
+
+TEST_F(Requests, ThatReadDoNotWaitForAWriteBehindOneWithoutSpace) {
+  guest.submit_write(1, {0, 512});
+  guest.submit_write(2, {0, 512});
+  guest.submit_read(3);
+  run_turns();
+  get_backend().fail_request(ErrorCode::kNoSpace);
+  guest.submit_read(4);
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(3, 0), Pair(4, 0)));
+}
+
 TEST_F(Requests, CopyAtMostHalfAMebibyteInOneTurn) {
   for (const bool is_write : {false, true}) {
     const uint64_t turn_count = guest.get_channel().turn_count;

@@ -103,6 +103,13 @@ Both were read only in the log, and were not shown on processes.
 - **Cause:** `has_moved` ignores coordinators, so such a one counts as an ordinary restart.
 - **Fix (not tried):** start a moved coordinator together with the new ones.
 
+## LIMIT-15: A disk that is deleted just after its detachment keeps its aggregated share for 10 s
+- **Found by:** an independent test of the clients (model-labelled).
+- **Runs:** 3 of 3, after 13 to 87 cycles: `disk attach` took 9.8 to 9.9 s (L8, docs/policies.md). It took at most 0.3 s in 81 cycles with 1 s before the deletion, and in 258 cycles of 88abd4d.
+- **Cause (read, not traced):** a round between the detachment's commit and the host's release stores an expiry of 10 s. If the deletion precedes the next round,
+  `ShareBalancer::handle_disk_changed` copies that expiry, which the released lead no longer shortens.
+- **Fix (not tried):** shorten the expiry when the release arrives.
+
 ## Leads
 None of these is traced.
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.

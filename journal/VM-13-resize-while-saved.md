@@ -8,5 +8,5 @@ Found by an independent test of guests (model-labelled).
 - **Rejected:** Announcing a false size and then the true one raises the interrupt, but the guest runs in between and can read the false one, at every
   migration. These conclusions come from QEMU's source; neither variant was built.
 - **Fix to try:** Store in the catalog the size that a running guest was last told. At a new QEMU's first start of a used ring, announce that size and
-  then the present one.
+  then the present one. It was not built, because an outdated record would shrink the disk of a running guest, which is worse than a late resize.
 - **Test:** `tests/reproductions/guests/resize_of_saved_guest_is_lost.py`, which is expected to fail.

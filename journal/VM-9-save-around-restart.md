@@ -13,5 +13,6 @@ Found by an independent test of guests (model-labelled).
   is paused: `vhost_user_blk_connect` of QEMU 7.2 starts the device without a look at the run state. Nor do the rings: a running guest that waits for
   its requests changes nothing in them. `save_after_agent_outage_is_unloadable.py --variant reconnection` shows it, and is expected to fail.
 - **Fix to try:** The holder passes the connection, with its negotiated state and descriptors, to the next agent, so that QEMU never reconnects.
+  That would also end VM-33. It was not built: it adds a format between releases to every restart of a running VM, where a mistake corrupts guest memory.
 - **Failed attempt:** The first version left the slots changed. That hung a driver that fills the ring once and only raises its index.
   The used ring's unpublished elements now keep the driver's values, also across a crash or a migration.

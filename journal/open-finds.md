@@ -29,12 +29,6 @@ Both were read only in the log, and were not shown on processes.
   Each charge advances `pacing_time_`, from which `RateBudget::get_release_time` starts the large request's accrual again.
 - **Fix (not tried):** keep what a waiting request has accrued, less the cost of those that pass it, or let none pass a request above a window's budget once it is first.
 
-## VM-44: A vhost-user read passes an earlier write that waits for another write
-- **Found by:** an independent test of the clients (model-labelled).
-- **Runs:** 3 of 3, and the control held. It breaks the row "order" of docs/vhost-user.md, but not B2, because the second write is incomplete. 88abd4d does the same, and did not promise that order.
-- **Cause:** `Device::add_to_order` puts a read into `write_order_` only if it overlaps a discard. A write that waits there is not yet in the order of all connections.
-- **Fix (not tried):** also order a read that overlaps a waiting write, unless that waits for space, or correct the documentation.
-
 ## VM-45: A rollback under systemd ends the socket holder, and hangs a paused VM
 - **Found by:** an independent test of the clients (model-labelled).
 - **Runs:** 2 of 2 had no completion in 40 s after `cont` (U2, C6), and the control held. The script sends the signals of `KillMode=control-group`; systemd itself was not run.
@@ -73,12 +67,6 @@ Both were read only in the log, and were not shown on processes.
 - **Cause:** the fixes of ADMIN-3 and ADMIN-35 are incomplete. `abandon_server`, `can_stop`, `describe_server` and `add_server_metrics` read the stored map, and only status reads `compute_observed_map`.
 - **Fix (not tried):** use the observed map in all of them.
 
-## VM-47: In a full pool, a read of a range that is being discarded still stops a limited guest
-- **Found by:** an independent test of the clients (model-labelled).
-- **Runs:** a read of another range took 17 and 17.8 s in 2 of 2, with another disk keeping the pool full (L6, B3). The control took 1.5 s, and 88abd4d 1.4 s.
-- **Cause:** it remains from VM-38. On each `kNoSpace`, `Device::deliver_error` resumes all of `blocked_read_tags_`. They take the limit's budget, and wait for the discard in the order of all connections.
-- **Fix (not tried):** resume only the reads whose predecessors wait for space.
-
 ## RESTORE-28: A restore makes a share of an aggregated limit permanent
 - **Found by:** an independent test of the operator's tools (model-labelled).
 - **Runs:** 5 of 5 (O27): 9 to 51 IOPS, against 1,500 for a disk of the backup. 88abd4d gives 9 too.
@@ -112,6 +100,7 @@ Both were read only in the log, and were not shown on processes.
 
 ## Leads
 None of these is traced.
+- On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.
 - A server with one hanging read cannot rejoin when it is needed (`Membership::should_join`).
 - A trim that would free space can wait behind a read that SPACE-17 blocks. Recovery in a full pool once took 135 s on a busy machine.

@@ -1,7 +1,7 @@
 // The host's scheduler: splits requests into fragments, assigns reservation deadlines, and releases
 // the other fragments within the flow's window and the host's budget. Limits are enforced above.
 //
-// No callback runs inside a call to these interfaces.
+// No callback but `on_stalled` runs inside a call to these interfaces.
 #pragma once
 
 #include <memory>
@@ -44,6 +44,8 @@ struct DiskRequest {
   uint64_t client_id = 0;
   /// May submit requests, but must not destroy the flow.
   Callback<void(DiskReply)> on_done;
+  /// Optional. See `FragmentSchedule::on_stalled`.
+  Task on_stalled;
 };
 
 struct FlowShare {

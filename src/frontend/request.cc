@@ -53,12 +53,34 @@ void Client::submit_to_backend(Request request) {
   if (registry_.order_.add_request(*this, sequence, request.operation, request.range)) {
     registry_.backend_.submit(std::move(request));
   } else {
-    request.blocked_time = loop_.now();
-    registry_.blocked_units_ += count_device_units(request.operation, request.range.length);
-    registry_.backend_.record_blocked_arrival(request);
-    waiting_requests_.emplace(sequence, std::move(request));
-    registry_.backend_.set_blocked_requests(++registry_.blocked_count_, registry_.blocked_units_);
+    add_waiting_request(std::move(request));
   }
+}
+
+void Client::add_waiting_request(Request request) {
+  request.blocked_time = loop_.now();
+  registry_.blocked_units_ += count_device_units(request.operation, request.range.length);
+  registry_.backend_.record_blocked_arrival(request);
+  const uint64_t sequence = request.sequence;
+  waiting_requests_.emplace(sequence, std::move(request));
+  registry_.backend_.set_blocked_requests(++registry_.blocked_count_, registry_.blocked_units_);
+}
+
+void Client::record_stall(const Request& read) {
+  registry_.order_.mark_stalled(*this, read.sequence, &schedule_start);
+}
+
+bool Client::is_overtaken(const Request& read) const {
+  return registry_.order_.is_overtaken(*this, read.sequence);
+}
+
+void Client::repeat_read(Request read) {
+  finish_request(read.sequence);
+  read.sequence = ++registry_.last_sequence_;
+  if (registry_.order_.add_request(*this, read.sequence, read.operation, read.range)) {
+    schedule_start(*this, read.sequence);
+  }
+  add_waiting_request(std::move(read));
 }
 
 void Client::record_deferral(const Request& request) {

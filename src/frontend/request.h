@@ -123,6 +123,13 @@ class Client {
 
   /// `request` has succeeded, and its reply waits for the peer. Other connections need not wait.
   void record_deferral(const Request& request);
+  /// See `RequestOrder::mark_stalled`.
+  void record_stall(const Request& read);
+  /// Returns true if the data of `read` may be that of a write without a reply. The backend must
+  /// then pass it to `repeat_read` instead of `send_success`.
+  bool is_overtaken(const Request& read) const;
+  /// Submits `read` again, after the overlapping writes that have arrived so far.
+  void repeat_read(Request read);
 
   /// `data` holds the consecutive pieces of a read.
   void send_success(const Request& request, std::span<Buffer> data);
@@ -157,6 +164,7 @@ class Client {
   /// The backend gets no request inside one of its own calls.
   static void schedule_start(Client& client, uint64_t sequence);
   void start_ready_requests();
+  void add_waiting_request(Request request);
   Request take_waiting_request(uint64_t sequence);
   void fail_waiting_requests(bool only_writes);
 

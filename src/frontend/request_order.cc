@@ -29,7 +29,12 @@ bool RequestOrder::add_request(Client& client, uint64_t key, Operation operation
       continue;  // The backend orders the writes of different connections.
     }
     for (Entry& earlier : queue.entries) {
-      if (is_conflict(earlier, entry) && (is_own_queue || blocks_readers(queue, earlier))) {
+      if (!is_conflict(earlier, entry)) {
+        continue;
+      }
+      if (earlier.is_stalled) {
+        earlier.is_overtaken = true;
+      } else if (is_own_queue || blocks_readers(queue, earlier)) {
         ++entry.predecessor_count;
         if (!is_own_queue && !earlier.first_reader_key) {
           earlier.first_reader_key = key;
@@ -46,7 +51,7 @@ void RequestOrder::remove_request(const Client& client, uint64_t key, ReadyCallb
   const auto position = std::ranges::find(queue.entries, key, &Entry::key);
   Entry removed = *position;
   for (auto later = queue.entries.erase(position);
-       queue.write_count > 0 && later != queue.entries.end(); ++later) {
+       queue.write_count > 0 && !removed.is_stalled && later != queue.entries.end(); ++later) {
     if (is_conflict(removed, *later) && --later->predecessor_count == 0) {
       on_ready(*queue.client, later->key);
     }
@@ -67,6 +72,26 @@ void RequestOrder::mark_deferred(const Client& client, uint64_t key, ReadyCallba
       release_readers(queue, entry, on_ready);
     }
   }
+}
+
+void RequestOrder::mark_stalled(const Client& client, uint64_t key, ReadyCallback on_ready) {
+  ClientQueue& queue = queues_.at(client.get_id());
+  const auto read = std::ranges::find(queue.entries, key, &Entry::key);
+  if (std::exchange(read->is_stalled, true)) {
+    return;
+  }
+  for (auto later = std::next(read); later != queue.entries.end(); ++later) {
+    if (is_conflict(*read, *later)) {
+      read->is_overtaken = true;
+      if (--later->predecessor_count == 0) {
+        on_ready(*queue.client, later->key);
+      }
+    }
+  }
+}
+
+bool RequestOrder::is_overtaken(const Client& client, uint64_t key) const {
+  return std::ranges::find(queues_.at(client.get_id()).entries, key, &Entry::key)->is_overtaken;
 }
 
 void RequestOrder::release_readers(const ClientQueue& queue, Entry& write, ReadyCallback on_ready) {

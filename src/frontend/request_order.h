@@ -5,6 +5,9 @@
 // runs together with no overlapping read or write of its connection. A read also waits for the
 // earlier writes of other connections, because their client may have crashed (P2), but not for one
 // that waits until its client reads a reply (P3).
+//
+// A write overtakes a read that no server can answer, because it may be what makes the sectors
+// readable. The data of that read is discarded, and the read is added again.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -32,8 +35,12 @@ class RequestOrder {
   void remove_request(const Client& client, uint64_t key, ReadyCallback on_ready);
   /// The request has succeeded, and its reply waits until the peer has read the earlier ones.
   void mark_deferred(const Client& client, uint64_t key, ReadyCallback on_ready);
+  /// No server can answer the read, which has started. It blocks no write from now on.
+  void mark_stalled(const Client& client, uint64_t key, ReadyCallback on_ready);
   void remove_client(const Client& client);
 
+  /// Returns true if the read is stalled, and a later write of its connection overlaps it.
+  bool is_overtaken(const Client& client, uint64_t key) const;
   /// Returns true if the requests add up to at most 1 MiB, so that each is owed a reply in 10 s.
   bool is_shallow() const { return unit_count_ <= count_units(kMiB); }
   /// Returns `ranges` and those of all writes, ascending by offset. A block status waits for no
@@ -46,6 +53,8 @@ class RequestOrder {
     ByteRange range;
     Operation operation = Operation::kRead;
     bool is_deferred = false;
+    bool is_stalled = false;
+    bool is_overtaken = false;
     uint32_t predecessor_count = 0;
     /// Of a write: the overlapping reads of other connections wait for it, from this key on.
     std::optional<uint64_t> first_reader_key;

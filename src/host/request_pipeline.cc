@@ -433,6 +433,13 @@ void RequestPipeline::dispatch_requests() {
         .was_limited = std::exchange(was_dispatch_limited_, false),
         .client_id = entry->request.client->get_id(),
         .on_done = [this, entry](DiskReply reply) { handle_completion(entry, std::move(reply)); }};
+    if (entry->request.operation == Operation::kRead) {
+      request.on_stalled = [entry] {
+        if (!std::exchange(entry->has_stalled, true)) {
+          entry->request.client->record_stall(entry->request);
+        }
+      };
+    }
     if (entry->request.blocked_time && !entry->step) {
       request.is_queue_shallow = entry->request.is_queue_shallow;
       request.earlier_wait = entry->arrival_time - *entry->request.blocked_time;
@@ -454,7 +461,10 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
   if (reply.result == IoResult::kFenced) {
     handle_fenced();
   }
-  if (reply.result == IoResult::kOk) {
+  if (reply.result == IoResult::kOk && entry->has_stalled &&
+      entry->request.client->is_overtaken(entry->request)) {
+    repeat_read(entry);
+  } else if (reply.result == IoResult::kOk) {
     const Time now = context_.loop.now();
     const Operation operation = entry->get_operation();
     context_.meters.idle_latency.record_latency(operation, now - entry->dispatch_time);
@@ -478,6 +488,16 @@ void RequestPipeline::handle_completion(Queue::iterator entry, DiskReply reply) 
   if (on_drained_) {
     advance_timer_.start_soon();
   }
+}
+
+void RequestPipeline::repeat_read(Queue::iterator entry) {
+  if (!entry->is_repeatable) {
+    return fail_request(dispatched_, entry, describe_failure(std::nullopt));
+  }
+  meter_.record_departure(Operation::kRead, entry->cost, /*is_success=*/false, context_.loop.now());
+  frontend::Client& client = *entry->request.client;
+  client.repeat_read(std::move(entry->request));
+  dispatched_.erase(entry);
 }
 
 void RequestPipeline::handle_probe_result(IoResult result) {

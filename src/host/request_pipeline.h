@@ -103,6 +103,8 @@ class RequestPipeline final : public frontend::Backend {
     std::unique_ptr<Step> step;
     /// False if a run in a later session could replace a newer write.
     bool is_repeatable = true;
+    /// `DiskRequest::on_stalled` has run.
+    bool has_stalled = false;
 
     Operation get_operation() const { return step ? step->step.operation : request.operation; }
   };
@@ -133,6 +135,8 @@ class RequestPipeline final : public frontend::Backend {
   bool pass_limiter(Limiter::Stage stage, const Entry& entry);
   void dispatch_requests();
   void handle_completion(Queue::iterator entry, DiskReply reply);
+  /// Discards the data of a dispatched read that a write has overtaken.
+  void repeat_read(Queue::iterator entry);
   void handle_probe_result(IoResult result);
   /// Like `pass_limiter`, and also requires the lease of a limited disk.
   bool admit_reply(const Entry& entry);

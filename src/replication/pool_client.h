@@ -51,6 +51,9 @@ struct FragmentSchedule {
   bool has_priority = false;
   /// Optional, and valid until the fragment is done. Each reply to the fragment overwrites it.
   ReplyTiming* timing = nullptr;
+  /// Optional for a read, and valid like `timing`. Runs, perhaps repeatedly or inside `submit`,
+  /// if the servers keep refusing the read or none can serve it. It must not use the session.
+  Task* on_stalled = nullptr;
 };
 
 struct Fragment {

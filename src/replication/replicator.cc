@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
+/// About 0.4 s of retries, which outlasts the refusals during a change of the map.
+constexpr int kStalledFailureCount = 10;
 /// Gives two servers about 1.5 s to repair each other before a read fails.
 constexpr int kMaxCorruptionCount = 20;
 /// Asks both copies. A failed read of the in-doubt repair is repeated later.
@@ -29,6 +31,12 @@ RangeState get_pending_state(const Fragment& write) {
 
 uint32_t count_fragment_units(const Fragment& fragment) {
   return count_device_units(fragment.operation, fragment.location.range.length);
+}
+
+void report_stall(const Fragment& fragment) {
+  if (fragment.schedule.on_stalled != nullptr) {
+    (*fragment.schedule.on_stalled)();
+  }
 }
 
 bool can_accept_writes(const pb::ClusterMap& map, const pb::Group& group) {
@@ -168,6 +176,8 @@ void Replicator::start_transfer(TransferHandle transfer) {
   if (!changes_data(transfer->fragment.operation)) {
     if (const std::optional<ServerId> server = choose_read_server(*transfer)) {
       transfer->attempts.push_back({*server});
+    } else {
+      report_stall(transfer->fragment);
     }
   } else if (can_accept_writes(*pool_.map, group)) {
     for (const pb::Member& member : group.members()) {
@@ -289,6 +299,9 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
     transfer->retry_time =
         pool_.loop.now() + std::min(kMaxRetryDelay, kMinRetryDelay * (1 << doublings));
     retry_timer_.start_no_later_than(*transfer->retry_time);
+  }
+  if (transfer->failure_count == kStalledFailureCount) {
+    report_stall(transfer->fragment);
   }
 }
 

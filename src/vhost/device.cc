@@ -442,6 +442,11 @@ Result<> Device::continue_incoming_request() {
 void Device::submit_request(uint64_t tag) {
   Entry& entry = *entries_[tag];
   const std::optional<Time> blocked_time = std::exchange(entry.blocked_time, std::nullopt);
+  const bool is_queue_shallow = blocked_time && write_order_.is_shallow();
+  if (!entry.is_write()) {
+    // `submit_to_backend` orders the later writes with it, unless it stalls.
+    remove_from_order(tag);
+  }
   ++submitted_count_;
   submit_to_backend({.client = this,
                      .operation = *entry.request.operation,
@@ -449,7 +454,7 @@ void Device::submit_request(uint64_t tag) {
                      .range = entry.request.range,
                      .data = entry.write_data,
                      .blocked_time = blocked_time,
-                     .is_queue_shallow = blocked_time && write_order_.is_shallow()});
+                     .is_queue_shallow = is_queue_shallow});
 }
 
 void Device::resume_request(uint64_t tag) {

@@ -21,7 +21,7 @@ class SingleGroupCluster : public SimCluster {
  public:
   static constexpr ByteRange kBlock{0, kUnitBytes};
 
-  SingleGroupCluster();
+  explicit SingleGroupCluster(uint64_t disk_bytes = 64 * kKiB);
   ~SingleGroupCluster();
 
   /// A request that has no reply after 5 seconds stays pending.

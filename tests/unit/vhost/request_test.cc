@@ -174,6 +174,22 @@ TEST_F(Requests, ThatWaitForADiscardHoldNoBudget) {
   }
 }
 
+TEST_F(Requests, ThatWriteOvertakeAStalledReadThatHasWaitedForADiscard) {
+  guest.driver.submit_request({VIRTIO_BLK_T_DISCARD, 1, {0, kMiB}, {}, 0, 0});
+  guest.submit_read(2, {0, 1024});
+  guest.submit_write(3, {512, 512});
+  run_turns();
+  get_backend().complete_request();
+  run_turns();
+  ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0));
+  const frontend::Request read = get_backend().requests.front();
+  read.client->record_stall(read);
+  run_turns();
+  EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, 512));
+  EXPECT_TRUE(read.client->is_overtaken(read));
+  complete_requests();
+}
+
 TEST_F(Requests, ThatReadDoNotWaitForAWriteZeroesWithoutSpace) {
   guest.driver.submit_request({VIRTIO_BLK_T_WRITE_ZEROES, 1, {0, kMiB}, {}, 0, 0});
   guest.submit_read(2);

@@ -18,6 +18,9 @@ constexpr Duration kDroppedRequestMemory = 60s;
 constexpr Duration kUnsharedSuspicionTimeout = 2s;
 /// Longer than `kUnsharedSuspicionTimeout`, so that the hosts weigh more than the servers' votes.
 constexpr Duration kHostRankDelay = 3s;
+/// If a link fails in both directions, the suspicions of its two ends start within this time.
+constexpr Duration kMaxSuspicionSkew =
+    kMaxFailureTimeout - kMinFailureTimeout + 2 * kPeerHeartbeatInterval;
 /// Devices that stall together usually share a cause, and recover together.
 constexpr Duration kSharedStallTimeout = 3s;
 constexpr std::string_view kLateRequestProblem = "a device request has been incomplete";
@@ -34,13 +37,11 @@ bool may_be_partitioned(const PeerObservation& peer) { return !is_voter(peer); }
 bool is_replaceable(const pb::ClusterMap& map, const PeerObservation& peer) {
   const Eviction eviction{peer.server};
   const pb::ClusterMap next = evict_servers(map, {&eviction, 1});
-  // Only a late device request keeps a needed server out while a merge starts.
-  const bool stays_out = peer.device.problem.starts_with(kLateRequestProblem);
+  // A late device request keeps a needed server of any release out while a merge starts.
+  const bool stays_out = peer.awaits_merges || peer.device.problem.starts_with(kLateRequestProblem);
   return std::ranges::all_of(next.groups(), [&](const pb::Group& group) {
-    const std::optional<std::vector<ServerId>> servers = plan_merge(next, group);
-    return servers
-               ? stays_out && servers->size() >= 2 && can_arbitrate(next, group, servers->front())
-               : has_live_data(next, group) && group.members_size() >= 2;
+    return has_live_data(next, group) ? group.members_size() >= 2
+                                      : stays_out && can_start_merge(next, group);
   });
 }
 
@@ -131,6 +132,11 @@ DeviceDiagnosis diagnose_device(const DeviceObservation& observation) {
   return {};
 }
 
+bool can_start_merge(const pb::ClusterMap& map, const pb::Group& group) {
+  const std::optional<std::vector<ServerId>> servers = plan_merge(map, group);
+  return servers && servers->size() >= 2 && can_arbitrate(map, group, servers->front());
+}
+
 bool is_contested(const pb::ClusterMap& map, const PoolObservation& observation) {
   std::vector<ServerId> suspects;
   for (const PeerObservation& peer : observation.peers) {
@@ -178,6 +184,15 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
         evictions.push_back({peer.server, peer.device.problem});
       }
       continue;
+    }
+    // The votes are tied, but a peer that does not suspect the observer gets its replies.
+    if (2 * voter_weight == up_weight && peer.one_way_duration) {
+      if (*peer.one_way_duration > kMaxSuspicionSkew) {
+        return {{observation.observer, "cannot reach half of the servers"}};
+      }
+      if (std::ranges::count(peer.suspects, observation.observer) == 0) {
+        continue;
+      }
     }
     const int64_t vote_weight = votes.weigh_observer_and_peers([&](const PeerObservation& voter) {
       return is_voter(voter) && std::ranges::count(voter.suspects, peer.server) > 0;

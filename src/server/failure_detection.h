@@ -58,11 +58,16 @@ struct PeerObservation {
   std::optional<Duration> suspicion_age;
   /// Its own heartbeats have arrived since then.
   bool reaches_observer = false;
+  /// For how long after that time they did not name the observer as a suspect. No value unless they
+  /// still arrive.
+  std::optional<Duration> one_way_duration;
   /// These two are its latest reports.
   std::vector<ServerId> suspects;
   DeviceDiagnosis device;
   /// For how long it has reported a problem in `device`.
   Duration problem_age{};
+  /// See `PeerHeartbeatReply::awaits_merges`.
+  bool awaits_merges = false;
 };
 
 struct PoolObservation {
@@ -79,6 +84,9 @@ struct PoolObservation {
   HostReach hosts;
   Duration contest_time{};
 };
+
+/// Returns true if the servers that are up can serve `group` through a new merge with arbiters.
+bool can_start_merge(const pb::ClusterMap& map, const pb::Group& group);
 
 /// Returns true if the suspects may be the side of a partition that should stay: they have as many
 /// votes as the others, or a copy of every group.

@@ -22,6 +22,8 @@ constexpr Duration kHostTimeout = 8s;
 constexpr uint32_t kMaxRejoinDoublings = 6;
 /// Multiplies the delay of a slow server whose probes show no recovery. Its return is a trial.
 constexpr int kTrialDelayFactor = 16;
+/// An evicted server forgets its dropped requests if a group still needs it after this long.
+constexpr Duration kMergeStartTimeout = 3s;
 /// A server that has been up for this long has its evictions forgotten.
 constexpr Duration kEvictionMemory = 120s;
 /// A metadata restore and older releases know only the positions in the map.
@@ -84,7 +86,8 @@ void Membership::review() {
                  context_.config.name);
   }
   if (!is_up && !monitor_.get_device_problem().empty()) {
-    if (has_full_substitute()) {
+    if (has_full_substitute() || (context_.loop.now() - state_change_time_ >= kMergeStartTimeout &&
+                                  is_needed_by_a_group())) {
       monitor_.forget_dropped_requests();
     }
     stable_since_ = context_.loop.now();
@@ -189,9 +192,11 @@ bool Membership::should_join() const {
   if (is_needed_by_a_group()) {
     const bool is_partitioned =
         !list_partitioned_peers().empty() && context_.loop.now() - stable_since_ >= kRejoinDelay;
-    // A slow device is better than none.
-    return has_waited || ((reaches_all || is_partitioned) &&
-                          context_.device.get_statistics().oldest_job_age < kHealthyJobAge);
+    // A slow or faulty server is better than none, but its return would undo a merge.
+    const bool is_useful = monitor_.get_device_problem().empty()
+                               ? context_.device.get_statistics().oldest_job_age < kHealthyJobAge
+                               : !monitor_.is_device_stuck() && is_indispensable();
+    return has_waited || ((reaches_all || is_partitioned) && is_useful);
   }
   if (has_full_substitute() && reaches_all && monitor_.get_device_problem().empty() &&
       context_.loop.now() - state_change_time_ >= kRejoinDelay) {
@@ -244,6 +249,14 @@ bool Membership::is_needed_by_a_group() const {
   const ServerId own_id = context_.maps.get_own_id();
   return std::ranges::any_of(
       map.groups(), [&](const pb::Group& group) { return is_needed_by_group(map, group, own_id); });
+}
+
+bool Membership::is_indispensable() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  return std::ranges::any_of(map.groups(), [&](const pb::Group& group) {
+    return is_needed_by_group(map, group, context_.maps.get_own_id()) &&
+           (has_live_data(map, group) ? group.members_size() < 2 : !can_start_merge(map, group));
+  });
 }
 
 void Membership::review_partition() {
@@ -306,17 +319,24 @@ PoolObservation Membership::observe_pool() const {
       continue;
     }
     const PeerState& peer = monitor_.get_peer(server);
+    const bool reaches_observer = peer.heartbeat_time > peer.suspicion_time &&
+                                  peer.heartbeat_incarnation == map.servers(server).incarnation();
+    std::optional<Duration> one_way_duration;
+    if (reaches_observer && peer.heartbeat_time > context_.loop.now() - kMinFailureTimeout) {
+      one_way_duration = std::max(peer.unsuspected_time, peer.suspicion_time) - peer.suspicion_time;
+    }
     observation.peers.push_back(
         {.server = server,
          .is_responsive = monitor_.is_responsive(server),
          .suspicion_age = monitor_.is_suspected(server)
                               ? std::optional(monitor_.get_suspicion_age(server))
                               : std::nullopt,
-         .reaches_observer = peer.heartbeat_time > peer.suspicion_time &&
-                             peer.heartbeat_incarnation == map.servers(server).incarnation(),
+         .reaches_observer = reaches_observer,
+         .one_way_duration = one_way_duration,
          .suspects = peer.suspects,
          .device = {peer.reply.device_problem(), peer.reply.is_stuck()},
-         .problem_age = context_.loop.now() - peer.problem_time});
+         .problem_age = context_.loop.now() - peer.problem_time,
+         .awaits_merges = peer.reply.awaits_merges()});
   }
   return observation;
 }

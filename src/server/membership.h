@@ -35,6 +35,8 @@ class Membership {
   /// Returns true if a peer still hears the process that the map names for this server.
   bool is_duplicate() const;
   bool is_needed_by_a_group() const;
+  /// Returns true if a group can serve no write without this server, not even through a merge.
+  bool is_indispensable() const;
   /// Returns true if this server has looked slow since its latest probation began.
   bool needs_probation() const { return probation_time_ <= speed_.get_slow_time(); }
   bool has_regained_speed() const;

@@ -18,6 +18,11 @@ Duration NetworkProbe::get_latency() const {
                                : round_trip_;
 }
 
+bool NetworkProbe::has_tried_all(std::span<const ServerId> peers) const {
+  return std::ranges::all_of(peers,
+                             [&](ServerId peer) { return unanswered_peers_.contains(peer); });
+}
+
 void NetworkProbe::send_probe(std::span<const ServerId> peers) {
   const Time now = context_.loop.now();
   if (get_latency() > kLateProbeLatency) {
@@ -31,6 +36,7 @@ void NetworkProbe::send_probe(std::span<const ServerId> peers) {
       now - link.send_time.value_or(now) > kReplyTimeout) {
     connect(link_index_, peers[peer_index_++ % peers.size()]);
   }
+  unanswered_peers_.insert(link.peer);
   if (link.send_time) {
     return;
   }
@@ -68,6 +74,7 @@ void NetworkProbe::handle_reply(size_t link_index) {
   }
   const Time now = context_.loop.now();
   unanswered_count_ = 0;
+  unanswered_peers_.clear();
   round_trip_ = now - *send_time;
   shortest_round_trip_ = std::min(shortest_round_trip_, round_trip_);
   if (3 * round_trip_ <= 4 * shortest_round_trip_) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "protocol/channel.h"
@@ -27,6 +28,8 @@ class NetworkProbe {
   Duration get_latency() const;
   /// Returns the calls of `send_probe` since the latest reply.
   int get_unanswered_count() const { return unanswered_count_; }
+  /// Returns true if each of `peers` has been probed since the latest reply.
+  bool has_tried_all(std::span<const ServerId> peers) const;
   /// Returns when a round trip was last at most a third above the shortest one of this process.
   Time get_fast_reply_time() const { return fast_reply_time_; }
 
@@ -48,6 +51,7 @@ class NetworkProbe {
   size_t link_index_ = context_.maps.get_own_id() % links_.size();
   size_t peer_index_ = context_.maps.get_own_id();
   int unanswered_count_ = 0;
+  std::set<ServerId> unanswered_peers_;
   /// Valid while `unanswered_count_` is positive.
   Time silence_start_;
   Duration round_trip_{};

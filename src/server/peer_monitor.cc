@@ -40,6 +40,7 @@ PeerMonitor::PeerMonitor(const ServerContext& context, Network& network, Duratio
              {.on_heartbeat_reply = std::bind_front(&PeerMonitor::handle_reply, this),
               .on_refused = std::bind_front(&PeerMonitor::handle_process_exit, this)}) {
   *own_report_.mutable_reserved_load() = create_saturated_load();
+  own_report_.set_awaits_merges(true);
   handle_map();
 }
 
@@ -118,6 +119,11 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
   peers_[sender].heartbeat_time = context_.loop.now();
   peers_[sender].one_way_round_count = 0;
+  if (std::ranges::count(heartbeat.suspects(), context_.maps.get_own_id()) == 0 &&
+      heartbeat.incarnation() == context_.maps.get_map().servers(sender).incarnation() &&
+      heartbeat.map_epoch() >= context_.maps.get_map().epoch()) {
+    peers_[sender].unsuspected_time = context_.loop.now();
+  }
   if (heartbeat.has_dropping_server() &&
       heartbeat.dropping_server() == context_.maps.get_own_id()) {
     drop_report_time_ = context_.loop.now();

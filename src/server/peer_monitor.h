@@ -21,6 +21,8 @@ struct PeerState {
   /// The arrival and the sender of the peer's latest own heartbeat.
   Time heartbeat_time = Time::min();
   uint64_t heartbeat_incarnation = 0;
+  /// The arrival of its latest heartbeat whose `suspects` did not include this server.
+  Time unsuspected_time = Time::min();
   /// The send time of the latest heartbeat after which the peer had no newer map than this server.
   Time confirmation_time = Time::min();
   /// The servers that the peer suspects.
@@ -54,6 +56,7 @@ class PeerMonitor {
   std::vector<ServerId> list_up_peers() const;
   /// Returns an empty string while requests reach this server's device, and complete.
   const std::string& get_device_problem() const { return watchdog_.get_diagnosis().problem; }
+  bool is_device_stuck() const { return watchdog_.get_diagnosis().is_stuck; }
 
   /// Reports that a request reached this server's connection and vanished.
   void record_dropped_request() { watchdog_.record_dropped_request(); }

@@ -35,7 +35,7 @@ SpeedMonitor::SpeedMonitor(const ServerContext& context, Network& network, PeerM
 
 void SpeedMonitor::run_round() {
   const Time now = context_.loop.now();
-  const pb::SpeedReport& own = *monitor_.get_own_report().mutable_speed() =
+  pb::SpeedReport& own = *monitor_.get_own_report().mutable_speed() =
       meter_.measure_speed(now - std::exchange(round_deadline_, now + kPeerHeartbeatInterval));
   round_timer_.start_at(round_deadline_);
   peak_capacity_ = std::max(peak_capacity_, own.device_capacity());
@@ -44,6 +44,10 @@ void SpeedMonitor::run_round() {
   const std::vector<ServerId> peers = list_reference_peers();
   answered_time_ = is_answered ? now : answered_time_;
   is_network_suspect_ = !is_answered && !is_cleared_by_hosts(peers);
+  if (!is_answered && !is_network_suspect_) {
+    // The probes are lost in the peers' networks.
+    own.clear_network_seconds();
+  }
   probe_successor(is_answered);
   const bool drops_large_echoes = check_large_echoes();
   monitor_.set_drops_large_messages(
@@ -64,7 +68,7 @@ void SpeedMonitor::run_round() {
   if (is_slow || meter_.get_probe_latency() > kLateProbeLatency ||
       probe_time_ <= now - kIdleProbeInterval) {
     probe_time_ = now;
-    send_probes(peers);
+    meter_.send_probes(list_probed_peers(peers));
   }
 }
 
@@ -73,7 +77,8 @@ bool SpeedMonitor::is_cleared_by_hosts(const std::vector<ServerId>& peers) const
     return std::ranges::count(machine, context_.maps.get_own_id()) == 0 &&
            std::ranges::find_first_of(machine, peers) != machine.end();
   };
-  return std::ranges::count_if(list_machines(context_.maps.get_map()), has_probed_peer) <= 1 &&
+  return (std::ranges::count_if(list_machines(context_.maps.get_map()), has_probed_peer) <= 1 ||
+          !meter_.get_network_probe().has_tried_all(list_probed_peers(peers))) &&
          survey_hosts_(EchoSize::kLarge, answered_time_).has_most_hosts();
 }
 
@@ -190,14 +195,14 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   return true;
 }
 
-void SpeedMonitor::send_probes(std::vector<ServerId> peers) {
+std::vector<ServerId> SpeedMonitor::list_probed_peers(std::vector<ServerId> peers) const {
   const auto is_local = [&](ServerId peer) {
     return share_machine(context_.maps.get_map(), context_.maps.get_own_id(), peer);
   };
   if (!std::ranges::all_of(peers, is_local)) {
     std::erase_if(peers, is_local);
   }
-  meter_.send_probes(peers);
+  return peers;
 }
 
 }  // namespace flowdisk

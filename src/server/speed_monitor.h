@@ -31,7 +31,8 @@ class SpeedMonitor {
 
  private:
   void run_round();
-  /// Probes of a single other machine cannot tell which of the two drops large packets.
+  /// Probes of a single other machine cannot tell which of the two drops large packets, and those
+  /// of only some peers may all have crossed another rack's uplink.
   bool is_cleared_by_hosts(const std::vector<ServerId>& peers) const;
   /// Behind a rack's faulty uplink, the probes of a neighbor pass. So while any server loses large
   /// packets, this asks the hosts, and returns true if most of them return no large echo.
@@ -45,7 +46,8 @@ class SpeedMonitor {
   std::vector<ServerId> list_reference_peers() const;
   /// Returns true if this server looks slow in this round.
   bool compare_speed(const std::vector<ServerId>& peers);
-  void send_probes(std::vector<ServerId> peers);
+  /// Omits the servers of this machine from `peers`, unless no other remains.
+  std::vector<ServerId> list_probed_peers(std::vector<ServerId> peers) const;
 
   const ServerContext context_;
   Network& network_;

@@ -288,9 +288,7 @@ TEST(FailureDetection, KeepsAServerThatDroppedRequestsWhileAGroupNeedsIt) {
   cluster.crash_and_evict(1);
   cluster.block_backfill(3);
   cluster.get_server(3).restart();
-  cluster.block_backfill(1);
-  cluster.get_server(1).start();
-  cluster.wait_until_up(1);
+  // Server 1 stays down, so no merge can replace server 0.
   cluster.wait_until_up(3);
   cluster.get_server(0).frame_filter = drop_io_request;
   ASSERT_FALSE(cluster.write_block());

@@ -1,6 +1,7 @@
 // A limited disk keeps completing requests, within its limit, whatever its other clients do.
 #include "check/limits.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -42,6 +43,18 @@ class LimitProgress : public testing::Test {
   SimDisk& disk = cluster.add_disk({.limit = 200});
   const std::string socket_path = disk.get_client().get_socket_path();
 };
+
+TEST_F(LimitProgress, RepeatedLossOfTheStateFileStallsNoDisk) {
+  disk.start_workload({.rate = 20});
+  for (int count = 0; count < 3; ++count) {
+    cluster.run_for(4s);
+    cluster.get_host(0).crash();
+    cluster.get_host(0).state_file.contents.clear();
+    cluster.get_host(0).start();
+  }
+  ASSERT_TRUE(cluster.stop_workloads());
+  expect_unless_open_bug("FAIL-16", cluster.get_longest_stall(), testing::Le(10));
+}
 
 TEST_F(LimitProgress, PausedReaderLeavesMostOfTheLimitAndResumesWithinIt) {
   Tool tool(cluster, disk, socket_path);

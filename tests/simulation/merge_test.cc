@@ -5,7 +5,6 @@
 
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/stored_data.h"
-#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/status_client.h"
 #include "simulation/storm_cluster.h"
@@ -31,6 +30,16 @@ void block_synchronizations(SimCluster& cluster) {
   }
 }
 
+/// A write reaches only `server`, which crashes with its host. The next owner reads past it.
+void hide_write(SingleGroupCluster& cluster, ServerId server) {
+  cluster.block_backfill(2);
+  cluster.leave_write_in_doubt(server);
+  cluster.crash_and_evict(server);
+  block_synchronizations(cluster);
+  cluster.move_disk();
+  ASSERT_TRUE(cluster.read_block());
+}
+
 /// No synchronization ends before `heal_and_list_violations`.
 class Merge : public testing::Test {
  protected:
@@ -52,15 +61,7 @@ class Merge : public testing::Test {
     ASSERT_TRUE(disk.write_range({kUnitBytes / 2, kUnitBytes}));
   }
 
-  /// A write reaches only `server`, which crashes with its host. The next owner reads past it.
-  void hide_write(ServerId server) {
-    cluster.block_backfill(2);
-    cluster.leave_write_in_doubt(server);
-    cluster.crash_and_evict(server);
-    block_synchronizations(cluster);
-    cluster.move_disk();
-    ASSERT_TRUE(cluster.read_block());
-  }
+  void hide_write(ServerId server) { sim::hide_write(cluster, server); }
 
   void expect_service() {
     EXPECT_TRUE(disk.read_range(kWholeDisk, 5s));
@@ -99,7 +100,41 @@ TEST_F(Merge, ReplacesALastCopyThatDropsRequests) {
   cluster.get_server(0).frame_filter = [](const Identity& peer, const Frame& frame) {
     return is_synchronization_scan(frame) ? kDropFrame : drop_io_request(peer, frame);
   };
-  expect_unless_open_bug("FAIL-13", disk.read_range(kWholeDisk, 10s), testing::IsTrue());
+  EXPECT_TRUE(disk.read_range(kWholeDisk, 10s));
+  expect_service();
+}
+
+TEST_F(Merge, ALastCopyThatHasDroppedRequestsReturnsIfNoMergeStarts) {
+  miss_write();
+  restart_server(1);
+  cluster.delay_messages(cluster.get_server(2),
+                         [](const Message& message) { return message.peer.has_sync_request(); });
+  cluster.get_server(0).frame_filter = [](const Identity& peer, const Frame& frame) {
+    return is_synchronization_scan(frame) ? kDropFrame : drop_io_request(peer, frame);
+  };
+  disk.get_client().submit_request(RequestType::kRead, kWholeDisk);
+  cluster.wait_until_up(0, false);
+  cluster.get_server(0).frame_filter = drop_synchronization_scan;
+  EXPECT_TRUE(disk.read_range(kWholeDisk, 5s));
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_map().servers(0).eviction_count(), 1);
+}
+
+TEST_F(Merge, ALastCopyWhoseReadHangsReturnsWhenAServerOfTheMergeFails) {
+  miss_write();
+  restart_server(1);
+  SimDevice& device = cluster.get_server(0).device;
+  const uint64_t offset = list_stored_sectors(device).back().device_offset;
+  device.get_options().media_error_delay = 20s;
+  device.set_unreadable(offset);
+  cluster.delay_messages(cluster.get_server(2),
+                         [](const Message& message) { return message.peer.has_sync_request(); });
+  disk.get_client().set_queue_depth(4);
+  disk.get_client().submit_request(RequestType::kRead, {0, 2 * kUnitBytes});
+  cluster.wait_until_up(0, false);
+  cluster.get_server(1).crash();
+  EXPECT_TRUE(disk.write_range(kThirdBlock, 10s));
+  device.set_unreadable(offset, false);
 }
 
 TEST_F(Merge, AChainOfSubstitutesHoldsEveryWrite) {
@@ -328,6 +363,32 @@ TEST_F(Merge, AnEvictionByAnOlderReleaseIsCompleted) {
   ASSERT_TRUE(cluster.get_metadata().commit_now(
       {.mutations = {{std::string(kMapKey), map.SerializeAsString()}}}));
   expect_service();
+}
+
+TEST(StalledRead, IsOvertakenByWritesAndAnsweredAfterThem) {
+  SingleGroupCluster cluster(2 * kMaxFragmentBytes);
+  block_synchronizations(cluster);
+  hide_write(cluster, 1);
+  cluster.crash_and_evict(0);
+  cluster.get_server(1).start();
+  cluster.wait_until_up(1);
+  cluster.run_for(500ms);
+  DiskClient& client = cluster.disk.get_client();
+  std::vector<RequestType> replies;
+  const auto record_reply = [&](const check::Request& request) { replies.push_back(request.type); };
+  client.submit_request(RequestType::kRead, {0, kMaxFragmentBytes}, record_reply);
+  EXPECT_TRUE(cluster.disk.write_range(kThirdBlock, 2s));
+  EXPECT_TRUE(cluster.disk.read_range(kThirdBlock, 2s));
+
+  // The first fragment of the write ends the dispute, and the second one is late.
+  cluster.get_server(2).frame_filter = [](const Identity& peer, const Frame& frame) -> Duration {
+    return frame.payload.data.size() == kSectorBytes ? 500ms
+                                                     : drop_synchronization_scan(peer, frame);
+  };
+  client.submit_request(RequestType::kWrite, {0, kMaxFragmentBytes + kSectorBytes}, record_reply);
+  cluster.run_for(3s);
+  EXPECT_THAT(replies, ElementsAre(RequestType::kWrite, RequestType::kRead));
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
 TEST(SlowMerge, ALongMergeInAStormStallsNoDisk) {

@@ -39,9 +39,7 @@ class Partition : public testing::TestWithParam<uint64_t> {
     return GetParam() % 2 == 0 ? Names{"server-0", "server-1"} : Names{"server-2", "server-3"};
   }
 
-  /// Each rack has two or three machines.
-  Names start_two_racks() {
-    const uint32_t rack_size = GetParam() <= 3 ? 2 : 3;
+  Names start_two_racks(uint32_t rack_size = GetParam() <= 3 ? 2 : 3) {
     start_cluster({.server_count = 2 * rack_size});
     Names names;
     for (uint32_t index = 0; index < 2 * rack_size; ++index) {
@@ -180,6 +178,30 @@ TEST_P(Partition, PeersEvictAServerThatReachesNeitherThemNorEtcd) {
   expect_evictions({name});
 }
 
+TEST_P(Partition, AMachineOfTwoThatCannotOpenConnectionsEvictsOnlyItself) {
+  start_cluster({.server_count = GetParam() % 2 == 0 ? 3U : 4U, .servers_per_machine = 2});
+  cluster->get_network().set_connects_hanging("server-2", true);
+  cluster->get_network().reset_connections({"server-2"});
+  Names names{"server-2"};
+  if (cluster->get_servers().size() == 4) {
+    names.emplace_back("server-3");
+    cluster->get_network().set_connects_hanging("server-3", true);
+    cluster->get_network().reset_connections({"server-3"});
+  }
+  expect_evictions(names);
+}
+
+TEST_P(Partition, AMachineOfTwoThatReceivesNothingIsEvicted) {
+  const Names names = start_two_machines();
+  for (LinkFilter link : cluster->list_outgoing_links(names)) {
+    if (link.destination != SimMetadata::kMachine) {
+      std::swap(link.source, link.destination);
+      cluster->get_network().block_one_way(link);
+    }
+  }
+  expect_evictions(names);
+}
+
 TEST_P(Partition, AMachineOfTwoWithStuckDevicesIsEvicted) {
   const Names names = start_two_machines();
   for (ServerNode* server : cluster->get_servers()) {
@@ -198,6 +220,26 @@ TEST_P(Partition, ARackWhoseUplinkDropsLargePacketsIsEvicted) {
   const Names names = start_two_racks();
   cut_storage_networks(names, kLargePacketBytes);
   expect_evictions(names);
+}
+
+TEST_P(Partition, LargeRacksWhoseUplinksDropLargePacketsInTurnAreEvicted) {
+  Names names = start_two_racks(GetParam() <= 4 ? 4 : 8);
+  for (int fault_index = 0; fault_index < 3; ++fault_index) {
+    cut_storage_networks(names, kLargePacketBytes);
+    cluster->run_for(12s);
+    ASSERT_THAT(evicted_names, UnorderedElementsAreArray(names));
+    cluster->get_network().heal_all();
+    cluster->run_for(30s);
+    ASSERT_EQ(cluster->call_api("GET", "/v1/status").body["health"], "ok");
+    names.clear();
+    for (const ServerNode* server : cluster->get_servers()) {
+      if (!evicted_names.contains(server->get_name())) {
+        names.push_back(server->get_name());
+      }
+    }
+    evicted_names.clear();
+  }
+  EXPECT_LT(cluster->get_longest_stall(), 10);
 }
 
 // To that rack, the exits look like the resets of a firewall that isolates it.

@@ -11,11 +11,3 @@ Found by an independent test of the request order (model-labelled). A regression
 - **Cost, not measured:** After the discard, its reads go before the requests in the rings. In a full pool, such a read can wait for the next
   refusal of a write, which is retried every second.
 - **Not covered:** A read that waits for the trim of another connection still keeps its budgets.
-
-## FAIL-14: a read of a disputed sector blocks the write that would end the dispute (open)
-
-Found by the same test, and also a regression from VM-26: a write waits for its connection's earlier reads of its sectors, without a bound.
-
-No fix was tried, because no small one is clearly safe. If the write simply passes, the read can return its data before its reply, which is VM-26.
-Running the read again after the write needs the backend to report which reads wait for a server, a way to drop the first result without a second
-charge to the limit, and a bound on the repetitions under a series of writes.

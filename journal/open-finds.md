@@ -3,25 +3,6 @@
 Independent tests (model-labelled) showed these on the unchanged programs. The README has the symptoms, and `tests/reproductions` the scripts.
 Causes and fixes come from reading the code. A bug that has had an attempt has a file of its own.
 
-## FAIL-12: An MTU mismatch on the uplink of a larger rack still evicts healthy servers
-- **Found by:** an independent test of the store (model-labelled).
-- **Runs:** 2 of 19 faults with two racks of four servers stalled I/O until they ended after 28 s (B3, A11), on a busy machine. Both followed a fault of the other rack.
-  The others took 2 to 9.4 s, so the script often holds. An uplink that dropped everything cost at most 1.8 s, 10 times. 88abd4d has FAIL-8, of which this remains.
-- **Cause:** a server of the healthy rack is evicted with "its network is too slow: 8 units/s". Which probes gave that value is not traced. The faulty rack then has last full copies,
-  and `is_replaceable` (src/server/failure_detection.cc) keeps its servers. `drop_report_time_` (src/server/peer_monitor.cc) evicts a second healthy server.
-- **Fix:** a server that most hosts reach with large echoes ignores such reports, and lost probes do not count as slowness.
-
-## FAIL-14: A read of a disputed sector blocks the write that would end the dispute
-- **Found by:** an independent test of the request order (model-labelled).
-- **Runs:** 2 of 2, with 3 of 4 servers up: no reply in 25 s to a write and a read of an undisputed block, or to a write of the disputed one (B3, A7). The control held, and so did 88abd4d.
-- **Cause:** a regression from VM-26. `RequestOrder::add_request` makes a write wait for its connection's earlier reads, without a bound.
-- **Fix (not tried):** let a write pass a read that waits for a server, and run that read again after the write's reply. See [VM-38](VM-38-read-of-discarded-range.md).
-
-## FAIL-15 and FAIL-16: Two simulator seeds stall at 605b9f5
-Both were read only in the log, and were not shown on processes.
-- 3001675 (11.1 s): one of three servers cannot open connections. It evicts the healthy two in turn, every 2 s, and never itself. This may be a regression from FAIL-2.
-- 730338 (13.2 s): three servers fail in turn while synchronizations stall, and a limited disk's agent loses its state file twice. The stall lasts through a second merge, until healing.
-
 ## LIMIT-14: A nearly idle connection starves another one's large request
 - **Found by:** an independent test of the clients (model-labelled).
 - **Runs:** 3 of 3 had no reply in 40 s, with 99% of the limit unused (L3, B3). By the code, the wait is about 500 s. The control took 5.3 s, and 88abd4d 10.1 s.
@@ -102,7 +83,6 @@ Both were read only in the log, and were not shown on processes.
 None of these is traced.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.
-- A server with one hanging read cannot rejoin when it is needed (`Membership::should_join`).
 - A trim that would free space can wait behind a read that SPACE-17 blocks. Recovery in a full pool once took 135 s on a busy machine.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.
 - In one audit, two disks had unreported misses while their host was wiped.

@@ -512,8 +512,8 @@ void AttachedDisk::update_guest() {
   } else if (has_connection(/*includes_closed=*/false)) {
     // A guest that has reconnected may only read.
     guest_.set_process(guest_.get_process());
-  } else if (writer != nullptr && writer->is_evicted()) {
-    guest_.expect_process(writer->get_process());
+  } else if (nbd_export_.has_evicted_process(guest_.get_process())) {
+    guest_.expect_process(guest_.get_process());
   } else if (!guest_.is_expected() || has_connection(/*includes_closed=*/true)) {
     forget_guest();
   }

@@ -66,6 +66,12 @@ std::set<std::string> Export::list_processes(bool includes_closed) const {
   return processes;
 }
 
+bool Export::has_evicted_process(const std::string& process) const {
+  return std::ranges::any_of(clients_, [&](const auto& client) {
+    return client->is_evicted() && client->get_process() == process;
+  });
+}
+
 void Export::close_stalled_clients() {
   if (std::ranges::none_of(clients_, [](const auto& client) {
         return client->is_waiting_for_memory() && !client->is_stalled();

@@ -30,6 +30,8 @@ class Export {
   size_t get_connection_count() const { return clients_.size(); }
   /// Returns the peers that are known. `includes_closed` adds those that have just closed.
   std::set<std::string> list_processes(bool includes_closed) const;
+  /// Returns true if a connection of `process` has just been evicted.
+  bool has_evicted_process(const std::string& process) const;
 
  private:
   void service_clients();

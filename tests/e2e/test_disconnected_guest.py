@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import socket
 import struct
@@ -9,9 +10,10 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+import nbd
 import pytest
 from libvirt_host import LibvirtHost, write_domain
-from local_cluster import FLOWDISK, REPOSITORY, connect_nbd, wait_until
+from local_cluster import FLOWDISK, REPOSITORY, connect_nbd, run_program, wait_until
 from test_libvirt import expect_refusal
 from wire_client import get_message_class
 
@@ -157,3 +159,16 @@ def test_vhost_user_guest_keeps_its_disk(cluster, start_domain):
     cluster.control("start", "host-0")
     wait_for_export(cluster)
     expect_refusal(start_domain(), "is in use by another VM")
+
+
+def test_paused_writer_keeps_its_disk_after_the_agent_closes_it(cluster):
+    uri = cluster.create_attached_disk("limited", limit=100)
+    writer = nbd.NBD()
+    writer.connect_uri(uri)
+    writer.pwrite(bytes(512), 0)
+    # This unread reply and the reader's exceed one window of the limit.
+    writer.aio_pread(nbd.Buffer(2 << 20), 0)
+    assert select.select([writer.aio_get_fd()], [], [], 60)[0]
+    with cluster.expect_log_message("host-0", "its unread replies"):
+        run_program("qemu-io", "-r", "-f", "raw", "-c", "read 0 2M", uri)
+    expect_refusal(cluster.run("disk", "detach", "limited", check=False), "1 connected client")

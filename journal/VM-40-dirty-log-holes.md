@@ -6,4 +6,5 @@ Found by an independent test of the host agent (model-labelled). A regression fr
 - **Cause:** The first restart marked the whole dirty log. QEMU never clears the bits of address holes, and the second restart waited for a clear log.
 - **Fix:** `DirtyLog::mark_next_part` marks only the guest's memory regions.
 - **Test:** `LifeCycle.RestartDuringAMigrationMarksNoAddressWithoutMemory` and `guests/second_restart_stalls_migrating_guest.py`.
+  The first fails with the fix reverted.
 - **Cost:** None. The wait for one pass remains (VM-33).

@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import threading
 import time
 import tomllib
 
@@ -28,6 +29,8 @@ def enter_network_namespace():
 class LocalPool:
     def __init__(self, directory):
         self.directory, self.group_ids, self.devices = directory, {}, {}
+        # `cluster ps` fails between an edit of the cluster file and `config generate`.
+        self.config_lock = threading.Lock()
         os.environ["FLOWDISK_CONFIG"] = directory + "/client.toml"
 
     def run_command(self, *arguments, check=False, timeout=90, **options):
@@ -50,7 +53,8 @@ class LocalPool:
         return json.loads(result.stdout) if result.returncode == 0 else None
 
     def list_nodes(self):
-        return json.loads(self.control_nodes("ps", "--json", check=True).stdout)
+        with self.config_lock:
+            return json.loads(self.control_nodes("ps", "--json", check=True).stdout)
 
     def get_group_id(self, node):
         return self.group_ids.setdefault(node, 50000 + len(self.group_ids))

@@ -28,6 +28,7 @@ SERVER_FAULTS = (
     "damage",
     "drain",
     "replace",
+    "restore",
     "crash",
     "device_hang",
     "device_failure",
@@ -181,19 +182,20 @@ class FaultInjector:
             f"{key} = {value}" for key, value in template.get("device_model", {}).items()
         )
         with self.record_interval("add", [name]):
-            with open(self.pool.directory + "/cluster.toml", "a") as file:
-                file.write(
-                    f'\n[[servers]]\nname = "{name}"\nsize = {template["size"]}\naddress ='
-                    f' ["{address}:{5000 + 2 * number}", "{address}:{5001 + 2 * number}"]\n'
-                    + (f"device_model = {{ {model} }}\n" if model else "")
+            with self.pool.config_lock:
+                with open(self.pool.directory + "/cluster.toml", "a") as file:
+                    file.write(
+                        f'\n[[servers]]\nname = "{name}"\nsize = {template["size"]}\naddress ='
+                        f' ["{address}:{5000 + 2 * number}", "{address}:{5001 + 2 * number}"]\n'
+                        + (f"device_model = {{ {model} }}\n" if model else "")
+                    )
+                self.pool.run_command(
+                    "config",
+                    "generate",
+                    self.pool.directory + "/cluster.toml",
+                    "--output",
+                    self.pool.directory,
                 )
-            self.pool.run_command(
-                "config",
-                "generate",
-                self.pool.directory + "/cluster.toml",
-                "--output",
-                self.pool.directory,
-            )
             self.pool.start_node(name)
             for _ in range(10):
                 result = self.pool.run_command("server", "add", name)
@@ -214,6 +216,32 @@ class FaultInjector:
                 self.pool.control_nodes("wipe", server)
             else:
                 self.pool.run_command("server", "undrain", server)
+
+    def restore_metadata(self):
+        """Restores the backup of the previous call, if there was one, and takes the next backup."""
+        path, members = self.pool.directory + "/metadata.json", self.nodes["etcd"]
+        if os.path.exists(path):
+            with self.disable_nodes("kill", self.nodes["manager"]):
+                with self.disable_nodes("wipe", members):
+                    for member in members:
+                        config_path = f"{self.pool.directory}/nodes/{member}/node.toml"
+                        self.pool.run_command(
+                            "etcd", "bootstrap", "--config", config_path, check=True
+                        )
+                with self.record_interval("restore", members):
+                    self.pool.run_command("metadata", "restore", path, check=True)
+        self.pool.run_command("metadata", "backup", path, check=True)
+
+    def abandon_servers(self, server_count):
+        """Accepts the loss of the groups that only the last `server_count` servers hold."""
+        servers = [self.nodes["server"].pop() for _ in range(server_count)]
+        self.retired.update(servers)
+        self.pool.control_nodes("pause", *servers)
+        time.sleep(6)  # Covers their eviction without a majority.
+        self.pool.control_nodes("wipe", *servers)
+        for server in servers:
+            self.pool.run_command("server", "abandon", server, "--accept-data-loss", check=True)
+        self.pool.wait_until_redundant(60)
 
     def inject_server_fault(self, fault, rng):
         servers = rng.sample(self.nodes["server"], len(self.nodes["server"]))
@@ -301,6 +329,9 @@ class FaultInjector:
                         break
         elif fault == "replace":
             self.replace_server(server if server != self.damaged_server else servers[1])
+        elif fault == "restore":
+            with self.control_lock:
+                self.restore_metadata()
         elif fault == "rollback" and not self.image:
             server = self.damaged_server or server
             with self.disable_nodes("pause", [server]):

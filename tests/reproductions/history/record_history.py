@@ -28,9 +28,9 @@ DISKS = "hot,mixed,large,tiny,sparse,trimmer,cold,limited"
 ALL_FAULTS = ",".join(
     fault
     for fault in SERVER_FAULTS + HOST_FAULTS + CONTROL_FAULTS
-    if fault not in ("damage", "device_hang", "device_failure")
+    if fault not in ("damage", "restore", "device_hang", "device_failure")
 )
-DEFAULTS = dict(disks=DISKS, actions=ACTIONS, pause=6, long_share=0.1, server_size="256M")
+DEFAULTS = dict(disks=DISKS, actions=ACTIONS, pause=6, long_share=0.1, server_size="256M", lost_servers=0)
 PROFILES = {
     "all": dict(faults=ALL_FAULTS),
     "degraded": dict(
@@ -44,6 +44,18 @@ PROFILES = {
     ),
     "hosts": dict(faults=",".join(HOST_FAULTS) + ",reset,manager,coordinator", pause=2),
     "membership": dict(faults="replace,drain,wipe,rollback,kill,host_doubt,manager", pause=3),
+    "restore": dict(
+        faults="restore,restore,restore,kill,pause,chain,crash,drain,host_doubt,host_kill",
+        actions="reconnect,force,migrate,reattach",
+        pause=5,
+    ),
+    "loss": dict(
+        faults="chain,chain,double,crash,rollback,rollback,drain,wipe,host_doubt,host_kill",
+        disks="hot,mixed,tiny,trimmer,trimmer,cold",
+        pause=4,
+        long_share=0.05,
+        lost_servers=2,
+    ),
     "full": dict(
         faults="kill,pause,chain,wipe,crash,host_doubt,host_kill",
         disks="hot,mixed,tiny,trimmer,cold,filler",
@@ -118,7 +130,7 @@ def parse_options():
 def start_pool(pool, options):
     rng = random.Random(options.seed)
     shape = {
-        "servers": rng.choice([3, 4, 4, 5]),
+        "servers": rng.choice([3, 4, 4, 5]) + int(options.lost_servers),
         "hosts": 3,
         "managers": 2,
         "etcd": 1,
@@ -156,6 +168,8 @@ def record_run(pool, directory, options):
     injector = FaultInjector(
         pool, options.seed, [] if options.control else options.faults.split(","), options.long_share
     )
+    if options.lost_servers:
+        injector.abandon_servers(int(options.lost_servers))
     phase, workers, statuses = multiprocessing.RawValue("i", 0), {}, []
     run = dict(
         shape=shape,

@@ -40,6 +40,28 @@ A run of seed 32 at 5875000 was stopped unchecked within a minute, to audit a ne
 the last run on 12 machines include an aggregated limit; its fullest window was at 99.7%. That run logs 10% packet
 loss on a server as packet loss, which exempts nothing. The earlier one logged it as a partition.
 
+## Recorded histories of 0.2.1
+
+`tests/reproductions/history/record_history.py` recorded NBD and vhost-user clients at 110ea3e for 31 minutes, on five cores that were 77 to 100% busy.
+Profiles and seeds: restore 601, loss 602, full 604 and 610, degraded 605, membership 606, power 607, all 608, damage 609, shared 611. Three runs had their own `--shape` or `--disks`.
+
+- **Requests:** 691,104 reads, 280,624 writes, 55,956 trims and write-zeroes, and 29,956 block status queries. They overlapped, and were aligned only to sectors. 5,574 changes stayed in doubt, and 51,918 writes got `ENOSPC`.
+- **Faults:** 233 kills, pauses and isolations of servers, 29 crashes of all servers, 26 wipes, 2 old images, 24 rounds of damage, 8 hanging or failing devices, 218 kills of agents,
+  165 migrations, 571 forced attachments, 9 server replacements and 10 metadata restores.
+
+| Promises | Verdict |
+| --- | --- |
+| B1, B2, D1 to D4, D8, D10 to D12, S3, C2, C5, C6, X5 | no violation; the only errors were `ENOSPC` and those of fenced clients |
+| B3, A1 to A5, A7 | longest stall outside the exemptions: 6.6 s |
+| B4, B7, L1, L7 | none in 196,448 windows; one run reached 100.5%, within the client's own delay |
+| S1, C3, C4, C7, C11, C12, O20 to O23, O25, O27 | none, checked only for contents and continued I/O |
+| A9, A10, O10 | every run returned to two copies within 134 s; health was not `ok` in any of 131 samples during an outage |
+| All others, including reservations (B5, R1 to R17), D5 to D7, and `EINVAL` for unaligned requests | not checked |
+
+One disk of seed 604 missed its final read: its migration waited for vhost-user requests in the full pool. Seed 603 ended unchecked, by a race in the recorder that is now fixed.
+In 18 directed runs, an undetected old image served random writes and trims, and its partner's return replaced none of them. One read in them preceded the repair, and returned the image's data.
+Directed fills of pools broke S2 and B3 (SPACE-24, SPACE-25).
+
 ## Findings in the product
 
 **The event of a paused host began when it resumed.** A pause of 8.5 s was reported as 4.8 s, all after the pause.

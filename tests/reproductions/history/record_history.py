@@ -30,7 +30,9 @@ ALL_FAULTS = ",".join(
     for fault in SERVER_FAULTS + HOST_FAULTS + CONTROL_FAULTS
     if fault not in ("damage", "restore", "device_hang", "device_failure")
 )
-DEFAULTS = dict(disks=DISKS, actions=ACTIONS, pause=6, long_share=0.1, server_size="256M", lost_servers=0)
+DEFAULTS = dict(
+    disks=DISKS, actions=ACTIONS, pause=6, long_share=0.1, server_size="256M", lost_servers=0
+)
 PROFILES = {
     "all": dict(faults=ALL_FAULTS),
     "degraded": dict(

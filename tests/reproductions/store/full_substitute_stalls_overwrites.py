@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""S2, S4, B3: the copies of a lost server overfill their substitutes, while other servers have room.
+"""S2, S4, B3: the copies of a lost server overfill their substitutes, while others have room.
 
 Status says that a rebuild would fit. server-0 is killed, and a client overwrites its data.
 
@@ -15,7 +15,7 @@ import time
 
 import nbd
 
-from local_pool import MIB, STRIPE_BYTES, get_option, poll_requests, start_write
+from local_pool import STRIPE_BYTES, get_option, poll_requests, start_write
 from namespace_cluster import Cluster, SetupError, connect_nbd, run_isolated, wait_until
 
 CASE = get_option("--case", "smaller")

@@ -443,6 +443,17 @@ TEST(SlowUnmetReport, ClosedLoopOnAHostThatIsShortOfCpuIsReported) {
   EXPECT_THAT(result.unreported_misses, IsEmpty());
 }
 
+TEST(SlowUnmetReport, ManyClosedLoopsOnASaturatedHostAreReported) {
+  QosCase qos_case = list_cases().at("host-cpu/d16/r89/alive");
+  qos_case.reserved_share = 0.99;
+  qos_case.groups.at("closed").count = 16;
+  qos_case.groups.at("paced").count = 0;
+  const CaseResult result = run_case(qos_case, 1);
+  EXPECT_GT(result.window_count, 0);
+  EXPECT_THAT(result.violations, IsEmpty());
+  expect_unless_open_bug("QOS-28", result.unreported_misses.size(), testing::Eq(0U));
+}
+
 TEST(SlowUnmetReport, MarginalDisksInAStormOnBusyMachinesAreBeyondTheirQueueDepth) {
   QosCase qos_case = list_cases().at("noisy-fleet/marginal");
   qos_case.groups.at("settlement").reservation = 6000;

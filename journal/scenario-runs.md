@@ -107,3 +107,32 @@ need 400 TLS handshakes in the coordinators, so coordinators must not be short o
 The demo stores its data under `$TMPDIR`, usually on a real disk. At 5d1acf0, beside three test
 clusters on the same disk, the payment disk's p99 rose to 115 ms and it missed 1 of 151 windows,
 which the pool reported. Three runs alone met every window, with a p99 of 5.0 to 5.1 ms.
+
+## The fixes of 0.2.1 against 88abd4d
+
+The builds ran in turn, with the stores on tmpfs, on 6 or 14 cores of a virtual machine whose other cores were overloaded. Values are the percentage of windows
+met. `*` marks a run in which the machine waited over 25 s for its hypervisor. "Before" is 110ea3e, and "after" has the fixes of
+[QOS-27](QOS-27-reservations-of-overlapping-requests.md).
+
+| Scenario | Cores | 88abd4d | Before | After |
+| --- | --- | --- | --- | --- |
+| `storm` with 4 servers, 15 hosts and 3 settlement disks | 14 | 100, 100, 0.7*, 100 | 99.98, 77.4 | 32.2*, 15.5*, 81.5 |
+| the same on a shared ext4 | 14 | 14.3* | 32.8 | |
+| a noisy fleet of 16 servers of 1 GiB, 40 hosts and 1,200 disks | 14 | 69.8 | | 82.0 |
+| `faults/rebuild-at-85-percent` | 14 | 100 | | 99.98 |
+| `faults/redirect`, `faults/triple-role` | 14 | 100 | | 100 |
+| `faults/server-crash` | 6 | 100, 99.8*, 100* | | 100, 100, 99.9* |
+| the other 13 of `faults/`, and `limits` | 6 | 100 | | 100 |
+| `qos/slow-server` | 6 | 79.2, 100 | 23.1 | 2.0, 51.2 |
+| `qos/shallow-queues` | 6 | 100, 37.3, 100, 99.3 | 1.6 | 22.1, 35.9, 100, 96.5 |
+| `qos/reservation-equals-limit` | 6 | 99.7, 45.1*, 83.8 | 83.4 | 66.8*, 88.6 |
+| `qos/overload-120` | 6 | 94.9, 100, 100 | 0* | 100, 100 |
+| `qos/overload-200` | 6 | 86.1* | 98.4* | |
+| `qos/read-heavy` | 6 | 86.5* | 100 | |
+| `qos/large-requests` | 6 | 99.8 | 100 | |
+| the other 11 of `qos/` | 6 | 100 | 100 | |
+
+- `faults/saturation.toml` did not run.
+- No run broke P1, P2 or P3, or evicted a server without a fault. Two starved runs of 88abd4d exceeded a limit, in 2 and 4 windows. No later build did.
+- Every build had misses without an event: [QOS-28](QOS-28-unreported-misses-on-a-saturated-host.md).
+- Both builds missed the stall goals of `stuck-device` (2.6 s) and `triple-role` (2.4 to 2.5 s), and in some runs that of `server-crash`.

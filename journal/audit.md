@@ -56,7 +56,8 @@ Profiles and seeds: restore 601, loss 602, full 604 and 610, degraded 605, membe
 | B4, B7, L1, L7 | none in 196,448 windows; one run reached 100.5%, within the client's own delay |
 | S1, C3, C4, C7, C11, C12, O20 to O23, O25, O27 | none, checked only for contents and continued I/O |
 | A9, A10, O10 | every run returned to two copies within 134 s; health was not `ok` in any of 131 samples during an outage |
-| All others, including reservations (B5, R1 to R17), D5 to D7, and `EINVAL` for unaligned requests | not checked |
+| B5, R1 | none of 2,911 windows was short, at a low reserved share (a further run of 150 s at 55f0324: rates 613) |
+| All others, including D5 to D7, and `EINVAL` for unaligned requests | not checked |
 
 One disk of seed 604 missed its final read: its migration waited for vhost-user requests in the full pool. Seed 603 ended unchecked, by a race in the recorder that is now fixed.
 In 18 directed runs, an undetected old image served random writes and trims, and its partner's return replaced none of them. One read in them preceded the repair, and returned the image's data.

@@ -4,7 +4,11 @@
 
 #include "placement/group_reconciler.h"
 #include "placement/home_assignment.h"
+#include "placement/machines.h"
 #include "placement/map_transitions.h"
+#include "placement/merge.h"
+#include "placement/partition.h"
+#include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
 namespace {
@@ -14,6 +18,9 @@ constexpr double kMaxShare = 0.8;
 constexpr double kMinShareDifference = 0.03;
 /// Far enough below `kMaxShare` that the returning groups do not leave again.
 constexpr double kAmpleShare = 0.6;
+/// Of the capacity. The data limit leaves the mean at 95% after a rebuild.
+constexpr double kMaxSubstituteShare = 0.99;
+constexpr double kMaxNewSubstituteShare = 0.98;
 
 double get_share(const ServerSpace& space, double extra_bytes = 0) {
   return (space.needed_bytes + extra_bytes) / (space.usable_share * space.capacity_bytes);
@@ -134,6 +141,64 @@ std::optional<pb::ClusterMap> move_groups_away(const pb::ClusterMap& map, const 
   return next;
 }
 
+/// Returns a server with room for `bytes` beside `holder`. It may be in the holder's failure
+/// domain, because a copy that does not fit protects nothing, but it never costs the second
+/// machine.
+std::optional<ServerId> choose_substitute(const pb::ClusterMap& map, ServerId holder,
+                                          ServerId donor, const std::vector<ServerSpace>& spaces,
+                                          double bytes) {
+  const Overlap max_overlap = std::max(Overlap::kDomain, get_overlap(map, holder, donor));
+  std::optional<ServerId> best;
+  std::pair best_rank(max_overlap, kMaxNewSubstituteShare);
+  for (ServerId server = 0; server < spaces.size(); ++server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    const ServerSpace& space = spaces[server];
+    if (!entry.is_up() || entry.mode() != pb::ServerEntry::ACTIVE || is_departing(entry) ||
+        space.capacity_bytes == 0 || are_partitioned(map, holder, server)) {
+      continue;
+    }
+    const double share =
+        (std::max<double>(space.needed_bytes, space.used_bytes) + bytes) / space.capacity_bytes;
+    if (const std::pair rank(get_overlap(map, holder, server), share);
+        share < kMaxNewSubstituteShare && rank < best_rank) {
+      best = server;
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+/// An eviction chooses the substitutes without knowing their free space.
+std::optional<pb::ClusterMap> move_substitute_copies(const pb::ClusterMap& map, const OwnSpace& own,
+                                                     std::vector<ServerSpace> spaces) {
+  std::optional<pb::ClusterMap> next;
+  ServerSpace& own_space = spaces[own.server];
+  // A server copies its groups in ascending order.
+  for (int index = map.groups_size() - 1;
+       index >= 0 && own_space.needed_bytes > kMaxSubstituteShare * own_space.capacity_bytes;
+       --index) {
+    const pb::Group& group = map.groups(index);
+    const double bytes = own.group_bytes[index];
+    const pb::Member* own_member = find_member(group, own.server);
+    if (own_member == nullptr || is_full_copy(*own_member) || is_home_server(group, own.server) ||
+        bytes == 0 || group.members_size() != 2 || !has_live_full_copy(map, group)) {
+      continue;
+    }
+    const ServerId holder = std::ranges::find_if(group.members(), is_full_copy)->server();
+    if (const auto receiver = choose_substitute(map, holder, own.server, spaces, bytes)) {
+      if (!next) {
+        next = advance_epoch(map);
+      }
+      remove_member(*next, *next->mutable_groups(index), own.server);
+      add_backfilling_members(*next, *next->mutable_groups(index), {*receiver});
+      own_space.needed_bytes -= bytes;
+      spaces[*receiver].needed_bytes += bytes;
+      spaces[*receiver].used_bytes += bytes;
+    }
+  }
+  return next;
+}
+
 }  // namespace
 
 std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, const OwnSpace& own,
@@ -148,7 +213,13 @@ std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, const Own
     next->mutable_servers(own.server)->clear_is_short_of_space();
     rebalance_homes(*next);
   } else if (!next) {
-    next = move_groups_away(map, own, std::move(spaces));
+    next = move_groups_away(map, own, spaces);
+  }
+  // An older release cannot merge a chain of substitutes.
+  if (!next && std::ranges::all_of(map.servers(), [](const pb::ServerEntry& entry) {
+        return entry.mode() == pb::ServerEntry::REMOVED || supports_merges(entry);
+      })) {
+    next = move_substitute_copies(map, own, std::move(spaces));
   }
   if (next) {
     reconcile_groups(map, *next);

@@ -165,6 +165,25 @@ TEST_P(FullPool, IsOverwrittenAndRebuiltAfterTheLossOfAMachine) {
 INSTANTIATE_TEST_SUITE_P(, FullPool,
                          testing::Values(std::pair(3, 1), std::pair(4, 2), std::pair(6, 2)));
 
+TEST(SlowSubstituteWithoutRoom, MovesItsCopiesToOtherServers) {
+  SimCluster cluster(
+      {.server_count = 6, .layout = {.group_count = 240}, .device_bytes = 32 * kMiB});
+  for (const size_t server : {0, 2, 4}) {
+    replace_device(cluster, 40 * kMiB, server);
+  }
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  fill_disk(disk);
+  cluster.run_for(20s);
+  const ByteRange range = fill_disk(disk);
+  cluster.run_for(20s);
+  ASSERT_TRUE(get_status(cluster)["has_rebuild_space"]);
+  cluster.get_server(0).crash();
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_TRUE(disk.write_range(range));
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
 TEST(Space, AGuestWhoseWritesWaitForSpaceIsReported) {
   SimCluster cluster({.server_count = 2, .device_bytes = 32 * kMiB});
   SimDisk& guest = cluster.add_disk({.name = "vm", .reservation = 100});

@@ -79,20 +79,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
   `ShareBalancer::handle_disk_changed` copies that expiry, which the released lead no longer shortens.
 - **Fix (not tried):** shorten the expiry when the release arrives.
 
-## SPACE-24: Some substitutes get every copy of a lost server
-- **Found by:** an independent test of replication and space (model-labelled).
-- **Runs:** three servers of 128 MiB and three of 104 MiB at the data limit: an overwrite had no reply in 30 s after the loss of a large one (S2, B3), 2 of 2.
-  Equal servers with data at random offsets kept 1 to 9 degraded groups, 3 of 3. The control held, and so did 88abd4d (3 runs). With a fourfold difference in size, both builds stalled in some runs.
-- **Cause:** `PlacementLoad::choose_partner` avoids every server with `is_short_of_space`, which one moved group sets. Nothing moves a substitute's copy,
-  and since SPACE-19 its home groups find no receiver near the limit.
-- **Fix (not tried):** hand the partial copies of an overfull server to the emptiest one, and rank substitutes by groups per capacity.
-
-## SPACE-25: The copies of a lost server stay in a failure domain without room
-- **Found by:** an independent test of replication and space (model-labelled).
-- **Runs:** two domains, each with servers of 256 and 64 MiB: an overwrite had no reply in 30 s after the loss of a large one (S2, S4, B3), 3 of 3, and once at 88abd4d. Equal servers held.
-- **Cause:** `evaluate_losses` lets a machine's copies go to any machine, but `choose_partner` and `can_move_home` prefer separate domains whatever their room.
-- **Fix (not tried):** let a full substitute hand copies to the partner's domain.
-
 ## Leads
 None of these is traced.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.

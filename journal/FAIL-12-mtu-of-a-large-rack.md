@@ -7,3 +7,9 @@ Found by an independent test of the store (model-labelled). It remained of [FAIL
 - **Fix:** Until it has probed every peer, a server to which most hosts return a large echo does not count lost probes, as loss or as latency.
 - **Test:** `Partition.LargeRacksWhoseUplinksDropLargePacketsInTurnAreEvicted` evicted a healthy server at 6 of 6 seeds before.
 - **Cost, not measured:** A server that exchanges large packets with the hosts but with no server is evicted after 3 s per four peers, instead of 3 s.
+
+## Still open: evictions for silence
+
+After the fix, the script held twice, with 16 faults and stalls of at most 8.0 s. In a third run, on overloaded cores, the fourth fault stalled I/O until it ended after 28 s.
+The faulty rack had evicted three healthy servers with "does not answer". That was not traced. A large message probably blocked the connections that carry the heartbeats.
+Not tried: a server that gets no large echo from the hosts evicts no silent peer.

@@ -175,6 +175,10 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
       (2 * votes.weigh_peers(has_device_problem) < up_weight ||
        (!observation.has_device_problem && can_spare_faulty_devices(map, observation)));
   const bool has_contest = is_contested(map, observation);
+  // A lost large packet blocks one connection, whichever of its ends is at fault.
+  const bool has_packet_loss = std::ranges::any_of(peers, [](const PeerObservation& peer) {
+    return peer.device.problem == kLargePacketProblem;
+  });
   std::vector<Eviction> evictions;
   for (const PeerObservation& peer : peers) {
     if (!peer.suspicion_age) {
@@ -186,7 +190,7 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
       continue;
     }
     // The votes are tied, but a peer that does not suspect the observer gets its replies.
-    if (2 * voter_weight == up_weight && peer.one_way_duration) {
+    if (2 * voter_weight == up_weight && peer.one_way_duration && !has_packet_loss) {
       if (*peer.one_way_duration > kMaxSuspicionSkew) {
         return {{observation.observer, "cannot reach half of the servers"}};
       }

@@ -40,7 +40,6 @@ PeerMonitor::PeerMonitor(const ServerContext& context, Network& network, Duratio
              {.on_heartbeat_reply = std::bind_front(&PeerMonitor::handle_reply, this),
               .on_refused = std::bind_front(&PeerMonitor::handle_process_exit, this)}) {
   *own_report_.mutable_reserved_load() = create_saturated_load();
-  own_report_.set_awaits_merges(true);
   handle_map();
 }
 
@@ -150,6 +149,7 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_is_sender_duplicate(is_responsive(sender) &&
                                 heartbeat.incarnation() != map.servers(sender).incarnation());
   reply.set_device_problem(get_device_problem());
+  reply.set_awaits_merges(!get_device_problem().empty());
   reply.set_is_stuck(watchdog_.get_diagnosis().is_stuck);
   if (heartbeat.map_epoch() < map.epoch() && !heartbeat.omits_map()) {
     *reply.mutable_map() = map;

@@ -82,6 +82,7 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 ## Leads
 None of these is traced.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.
+- At 834b6ae, whose heartbeats were 3 bytes longer, `Seeds/UnmetAgreement` had an unreported window of 99.96% (seed 1) and an event without a miss (seed 4, as in QOS-25).
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.
 - A trim that would free space can wait behind a read that SPACE-17 blocks. Recovery in a full pool once took 135 s on a busy machine.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.

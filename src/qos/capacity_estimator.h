@@ -27,6 +27,7 @@ class CapacityEstimator {
   double get_read_capacity() const {
     return capacity_ * std::lerp(1.0, write_cost_, write_fraction_);
   }
+  double get_write_cost() const { return write_cost_; }
   double get_write_capacity() const { return get_read_capacity() / write_cost_; }
 
   /// Starts a full probe: it replaces all samples with reads, and then measures writes.

@@ -44,6 +44,19 @@ TEST(SlowQosCapacity, AdmissionOnAnIdlePoolCountsSlowWrites) {
   EXPECT_NEAR(get_capacity_iops(), 24'000 / kRequestCost, 400);
 }
 
+TEST(SlowQosCapacity, SlowWritesOfBackupsLeaveTheReservationsOfReaders) {
+  QosPool pool({.server_count = 4, .server_capacity = 2500, .write_cost_factor = 4});
+  pool.add_reserved_disks({.load = 0.85,
+                           .disk_count = 4,
+                           .demand = 0,
+                           .workload = {.queue_depth = 64, .write_share = 0}});
+  for (int index = 0; index < 6; ++index) {
+    pool.add_greedy_disk(
+        {.queue_depth = 4, .write_share = 1, .sizes = {{64 * kKiB}}, .alignment = 64 * kKiB});
+  }
+  pool.expect_promises(pool.run_storm(12s), /*min_utilization=*/0.85);
+}
+
 /// The parameter is the bottleneck.
 class SlowReportedCapacity : public testing::TestWithParam<std::string> {};
 

@@ -102,7 +102,10 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   WaitReason acquire_surplus(SentFragment& sent, bool is_overdue, Time now);
   double get_grant_factor(Time now) const;
   void record_due_load(const SentFragment& sent, Time now);
+  double get_even_rate() const;
   uint8_t get_skew_level(const ServerList& servers, Time now) const;
+  /// Returns true if a further due fragment could wait for longer than its skew level yields.
+  bool has_skewed_backlog(const ServerList& servers, Time now) const;
   bool has_window_room(const SentFragment& sent, Time now) const;
   bool pass_gate(const SentFragment& sent, bool is_overdue);
   void leave_gate();

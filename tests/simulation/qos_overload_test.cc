@@ -67,6 +67,25 @@ TEST(SlowQosFloor, GrowsWithTheWaitingFlowsAndEndsWithTheOverload) {
   EXPECT_LT(pool.measure_result(period).longest_stall_seconds, 10);
 }
 
+TEST_P(SlowQosOverload, DeepQueueInOneGroupMissesAlone) {
+  pool.add_reserved_disks(
+      {.load = 0.45, .disk_count = 6, .demand = 0, .workload = {.queue_depth = 128}});
+  const uint64_t row_bytes = uint64_t{pool.get_map().stripe_bytes()} * pool.get_map().groups_size();
+  pool.add_reserved_disks(
+      {.load = 0.4,
+       .disk_count = 1,
+       .demand = 0,
+       .size_bytes = 8192 * row_bytes,
+       .workload = {
+           .queue_depth = 1024, .write_share = 1, .sizes = {{64 * kKiB}}, .alignment = row_bytes}});
+  const check::Period period = pool.run_storm(15s);
+  pool.reserved_disks.pop_back();
+  const QosResult result = pool.measure_result(period);
+  EXPECT_GT(result.window_count, 0);
+  EXPECT_EQ(result.missed_count, 0);
+  EXPECT_LT(result.longest_stall_seconds, 10);
+}
+
 // Fails where the hottest stripes share a server. Only shedding moved such groups.
 TEST_P(SlowQosOverload, DISABLED_ExtremeWriteSkew) {
   pool.add_reserved_disks(

@@ -3,16 +3,25 @@
 
 No fault. Four servers of 2,500 units/s. Three disks reserve 400 IOPS each and do random I/O with 16
 requests in flight. A fourth reserves 3,000 IOPS and keeps writes of 64 KiB to one stripe in flight.
-Its fragments yield for at most a few seconds; once its backlog is older, they alternate with the
-others' one for one, whatever their size. --control spreads the same writes over 32 MiB.
+--one-group writes many stripes of one group instead, which do not wait for each other in the agent.
+--control spreads the same writes over 32 MiB.
 """
 
+import random
 import time
 
 from rate_harness import KIB, MIB, Cluster, NbdClient, list_window_units, run_main, start_thread
 
 RESERVATION = 400
 SECONDS = 30
+# One stripe of each group, in the default layout.
+STRIPE_ROW_BYTES = 480 * 64 * KIB
+
+
+class OneGroupClient(NbdClient):
+    def submit_request(self, command, length, timeout):
+        offset = random.randrange(0, self.size - length, STRIPE_ROW_BYTES)
+        return super().submit_request(command, length, offset, timeout)
 
 
 def run_test(arguments):
@@ -21,8 +30,9 @@ def run_test(arguments):
             NbdClient(cluster.add_disk(f"even-{index}", "host-0", "--reservation", RESERVATION))
             for index in range(3)
         ]
-        hot = NbdClient(
-            cluster.add_disk("hot", "host-1", "--reservation", 3000),
+        client_class = OneGroupClient if arguments.one_group else NbdClient
+        hot = (NbdClient if arguments.control else client_class)(
+            cluster.add_disk("hot", "host-1", "--reservation", 3000, size="256G"),
             arguments.depth,
             working_set=32 * MIB if arguments.control else 64 * KIB,
         )
@@ -49,4 +59,9 @@ def run_test(arguments):
     )
 
 
-run_main(run_test, __doc__, lambda parser: parser.add_argument("--depth", type=int, default=1024))
+def add_arguments(parser):
+    parser.add_argument("--depth", type=int, default=1024)
+    parser.add_argument("--one-group", action="store_true")
+
+
+run_main(run_test, __doc__, add_arguments)

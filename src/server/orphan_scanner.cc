@@ -83,7 +83,7 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
     orphans_.erase(std::prev(orphans_.end()));
   }
   for (const auto& [disk, orphan] : orphans_) {
-    add_deletion(context_.access.get_revocations(), disk, access_report);
+    add_access(context_, disk, access_report);
   }
   manager_.send(message);
   group_ = 0;

@@ -373,6 +373,23 @@ TEST_F(RestoreSafety, RecoveredOrphanKeepsCountingItsDeletions) {
   EXPECT_THAT(request_attachment("host-0"), HasSubstr("nbd_uri"));
 }
 
+TEST_F(RestoreSafety, RecoveredOrphanKeepsItsUnreportedOwner) {
+  SimDisk& disk = add_written_disk();
+  for (const ManagerNode* manager : cluster.get_managers()) {
+    cluster.get_network().block_both_ways({"host-0", manager->get_name()});
+  }
+  restore_backup();
+  recover_orphan(disk, "vm");
+  ASSERT_THAT(request_attachment("host-1"), HasSubstr("after the restored backup"));
+  ASSERT_EQ(cluster.call_api("DELETE", "/v1/disks/vm", {{"purge", true}}).status, 409);
+  EXPECT_TRUE(disk.read_range(kRange));
+  EXPECT_EQ(call_api("POST", "/v1/disks/vm/detach", {{"force", true}})["fenced_hosts"],
+            Json::array({"host-0"}));
+  cluster.run_for(3s);
+  disk.start_workload({.write_share = 1});
+  EXPECT_EQ(measure_rate(cluster, disk, 3s), 0);
+}
+
 TEST_F(RestoreSafety, DeletionOfARecoveredOrphanNeedsForce) {
   SimDisk& disk = add_written_disk();
   disk.get_client().close();

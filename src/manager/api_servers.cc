@@ -68,10 +68,10 @@ std::string_view get_resource_name(pb::Resource resource) {
   }
 }
 
-Json describe_server(const LeaderState& state, ServerId server, const ServerCapacity& capacity,
-                     const RoomCheck& room) {
+Json describe_server(const LeaderState& state, const pb::ClusterMap& observed_map, ServerId server,
+                     const ServerCapacity& capacity, const RoomCheck& room) {
   const pb::ClusterMap& map = state.pool.get_map();
-  const pb::ServerEntry& entry = map.servers(server);
+  const pb::ServerEntry& entry = observed_map.servers(server);
   const ServerActivity& activity = state.pool.get_server(server);
   const pb::ServerReport report = activity.report.value_or(pb::ServerReport());
   const uint32_t group_count = count_memberships(map, server);
@@ -87,7 +87,7 @@ Json describe_server(const LeaderState& state, ServerId server, const ServerCapa
           {"failure_domain", entry.failure_domain()},
           {"state", entry.is_up() ? "up" : "down"},
           {"mode", entry.mode() == pb::ServerEntry::ACTIVE ? "active" : drain_mode},
-          {"can_stop", can_stop(map, server, room)},
+          {"can_stop", can_stop(map, server, room) && can_stop(observed_map, server, room)},
           {"problem", make_nullable(find_server_problem(state, server))},
           {"group_count", group_count},
           {"capacity_device_iops", round_rate(capacity.current)},
@@ -267,6 +267,11 @@ Result<pb::ClusterMap> plan_abandonment(const ApiCall& call, const pb::ClusterMa
   }
   const std::optional<ServerId> server = find_server(map, call.name);
   if (!server || !map.servers(*server).is_up() || has_running_server(call.state, map)) {
+    if (!accepts_data_loss) {
+      // The other copy's server may have failed without an eviction.
+      FLOWDISK_RETURN_IF_ERROR(
+          abandon_server(compute_observed_map(call.state), call.name, accepts_data_loss));
+    }
     return check_lowered_limit(call.state, map, abandon_server(map, call.name, accepts_data_loss),
                                allows_overcommit || accepts_data_loss);
   }
@@ -304,15 +309,17 @@ Json describe_rebuild(const std::optional<RebuildProgress>& rebuild) {
 Result<Json> list_servers(const ApiCall& call) {
   const std::vector<ServerCapacity> capacities = call.state.capacity.list_capacities();
   const RoomCheck room(call.state.pool);
-  return list_by_name(call, index_servers(call.state.pool.get_map()),
-                      [&](const auto&, ServerId server) {
-                        return describe_server(call.state, server, capacities[server], room);
-                      });
+  const pb::ClusterMap observed_map = compute_observed_map(call.state);
+  return list_by_name(
+      call, index_servers(call.state.pool.get_map()), [&](const auto&, ServerId server) {
+        return describe_server(call.state, observed_map, server, capacities[server], room);
+      });
 }
 
 Result<Json> show_server(const ApiCall& call) {
   if (const std::optional<ServerId> server = find_server(call.state.pool.get_map(), call.name)) {
-    return describe_server(call.state, *server, call.state.capacity.list_capacities()[*server],
+    return describe_server(call.state, compute_observed_map(call.state), *server,
+                           call.state.capacity.list_capacities()[*server],
                            RoomCheck(call.state.pool));
   }
   return make_error(ErrorCode::kNotFound, "server {} does not exist", quote_text(call.name));

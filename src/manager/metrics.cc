@@ -115,10 +115,10 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
 
 void add_server_metrics(MetricSet& metrics, const LeaderState& state) {
   const std::vector<ServerCapacity> capacities = state.capacity.list_capacities();
-  for (const auto& [name, server] : index_servers(state.pool.get_map())) {
+  const pb::ClusterMap map = compute_observed_map(state);
+  for (const auto& [name, server] : index_servers(map)) {
     const Labels labels = {{"server", name}};
-    metrics.add_sample("server_up", "1 if the cluster map has the server up.",
-                       state.pool.get_map().servers(server).is_up(), labels);
+    metrics.add_sample("server_up", "1 if the server is up.", map.servers(server).is_up(), labels);
     const auto& report = state.pool.get_server(server).report;
     if (!report) {
       continue;

@@ -18,28 +18,6 @@ namespace {
 /// Longer than an eviction, and than a server's search for a new leader.
 constexpr Duration kServerSilenceTimeout = 5s;
 
-/// Only running servers with an etcd quorum record a failure in the map. Returns the map in which
-/// the servers are also down that neither this manager nor a host is known to reach.
-pb::ClusterMap compute_observed_map(const LeaderState& state) {
-  pb::ClusterMap map = state.pool.get_map();
-  if (std::ranges::any_of(state.flows.get_hosts(), [&](const auto& host) {
-        return state.peers.is_connected(Role::kHost, host.first) &&
-               state.flows.is_current(host.second) && !host.second.lacks_route &&
-               !state.catalog.get_host_disks(host.first).empty();
-      })) {
-    return map;
-  }
-  for (int server = 0; server < map.servers_size(); ++server) {
-    pb::ServerEntry& entry = *map.mutable_servers(server);
-    if (!state.peers.is_connected(Role::kServer, entry.name()) &&
-        std::max(state.start_time, state.pool.get_server(server).report_time) <=
-            state.loop.now() - kServerSilenceTimeout) {
-      entry.set_is_up(false);
-    }
-  }
-  return map;
-}
-
 /// Returns true if every server that holds data or should do so is healthy.
 bool add_servers(const LeaderState& state, const pb::ClusterMap& map, PoolStatus& status) {
   bool are_healthy = true;
@@ -192,6 +170,26 @@ NameMap<CoordinatorStatus> collect_coordinators(const LeaderState& state) {
     coordinators[name] = {true, activity != nullptr ? *activity : CoordinatorActivity()};
   }
   return coordinators;
+}
+
+pb::ClusterMap compute_observed_map(const LeaderState& state) {
+  pb::ClusterMap map = state.pool.get_map();
+  if (std::ranges::any_of(state.flows.get_hosts(), [&](const auto& host) {
+        return state.peers.is_connected(Role::kHost, host.first) &&
+               state.flows.is_current(host.second) && !host.second.lacks_route &&
+               !state.catalog.get_host_disks(host.first).empty();
+      })) {
+    return map;
+  }
+  for (int server = 0; server < map.servers_size(); ++server) {
+    pb::ServerEntry& entry = *map.mutable_servers(server);
+    if (!state.peers.is_connected(Role::kServer, entry.name()) &&
+        std::max(state.start_time, state.pool.get_server(server).report_time) <=
+            state.loop.now() - kServerSilenceTimeout) {
+      entry.set_is_up(false);
+    }
+  }
+  return map;
 }
 
 std::string find_server_problem(const LeaderState& state, ServerId server) {

@@ -57,6 +57,9 @@ NameMap<ServerId> index_servers(const pb::ClusterMap& map);
 /// These two return the nodes that are configured, connected or have disks.
 NameMap<HostStatus> collect_hosts(const LeaderState& state);
 NameMap<CoordinatorStatus> collect_coordinators(const LeaderState& state);
+/// Only running servers with an etcd quorum record a failure in the map. Returns the map in which
+/// the servers are also down that neither this manager nor a host is known to reach.
+pb::ClusterMap compute_observed_map(const LeaderState& state);
 /// Returns an empty string for a healthy server.
 std::string find_server_problem(const LeaderState& state, ServerId server);
 PoolStatus collect_pool_status(const LeaderState& state);

@@ -154,5 +154,28 @@ TEST(PoolStatusTest, HistoryKeepsThePolicyOfEachSample) {
   EXPECT_THAT(list_distinct_samples("/v1/flows/vm/history", "reservation"), ElementsAre(500));
 }
 
+TEST(UnevictedServer, CountsAsDownInTheListAndForAnAbandonment) {
+  SimCluster cluster({.layout = {.group_count = 1}});
+  ASSERT_TRUE(cluster.add_disk({}).write_range({0, kUnitBytes}));
+  const auto members = cluster.get_map().groups(0).members();
+  for (ServerId server = 0; server < cluster.get_servers().size(); ++server) {
+    if (server != members[1].server()) {
+      cluster.get_server(server).crash();
+    }
+  }
+  cluster.run_for(20s);
+  cluster.get_server(members[1].server()).crash();
+  cluster.run_for(10s);
+  ASSERT_FALSE(cluster.get_map().servers(members[0].server()).is_up());
+  ASSERT_TRUE(cluster.get_map().servers(members[1].server()).is_up());
+
+  const auto get_target = [&](int index) {
+    return "/v1/servers/" + cluster.get_server(members[index].server()).get_name();
+  };
+  EXPECT_EQ(cluster.call_api("GET", get_target(1)).body.at("state"), "down");
+  EXPECT_THAT(cluster.call_api("POST", get_target(0) + "/abandon").body.dump(),
+              testing::HasSubstr("has the other copy"));
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

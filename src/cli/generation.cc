@@ -1,5 +1,6 @@
 #include "cli/generation.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "cli/api_client.h"
@@ -107,6 +108,40 @@ void adopt_minimums(const MinimumGenerations& minimums, KeyRegistry& registry) {
   for (const auto& [owner, minimum] : minimums) {
     uint32_t& own_minimum = registry.records[owner].minimum_generation;
     own_minimum = std::max(own_minimum, minimum);
+  }
+}
+
+Result<> adopt_etcd_revocations(const ClusterDirectory& output, KeyRegistry& registry) try {
+  registry.published_etcd_revocations.merge(
+      fetch_etcd_revocations(load_client_config(output.get_client_file())));
+  save_key_registry(output.get_key_registry_file(), registry);
+  return {};
+} catch (const Failure& failure) {
+  return make_error(ErrorCode::kUnavailable, "{}", failure.what());
+}
+
+/// Returns those of `owners` whose current certificate for etcd is from another copy of `registry`.
+std::vector<KeyOwner> find_unknown_etcd_keys(std::vector<KeyOwner> owners,
+                                             const KeyRegistry& registry) {
+  std::erase_if(owners, [&](const KeyOwner& owner) {
+    const KeyRecord& record = registry.records.at(owner);
+    return record.has_valid_key() || record.minimum_generation % kGenerationStep != 0 ||
+           record.etcd_certificates.empty();
+  });
+  return owners;
+}
+
+/// For revocations that were computed without the pool's minimums.
+void check_minimums_raised(const ClusterDirectory& output, const std::vector<KeyOwner>& revoked,
+                           const KeyRegistry& registry) {
+  MinimumGenerations minimums = fetch_pool_state(output).value_or(PoolState()).minimums;
+  for (const KeyOwner& owner : revoked) {
+    if (minimums[owner] >= registry.records.at(owner).minimum_generation) {
+      throw Failure(
+          "{} has a valid key that a later copy of '{}' has issued; use that copy, or repeat this "
+          "command, after which only etcd may accept that key",
+          format_owners({owner}), output.root.string());
+    }
   }
 }
 
@@ -232,6 +267,7 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   if (pool) {
     adopt_minimums(pool->minimums, registry);
   }
+  const KeyRegistry initial_registry = registry;
   record_etcd_removals(previous, revoked, removed, registry);
   for (const KeyOwner& owner : revoked) {
     registry.revoke_keys(owner, /*is_removed=*/false);
@@ -248,11 +284,16 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   }
 
   generate_cluster(text, cluster_file, output, registry);
-  // Before any failure below, because a repetition finds no change.
-  if (previous) {
-    for (const std::string& step : list_edit_steps(*previous, cluster)) {
+  // Also after any failure below, because a repetition finds no change.
+  absl::Cleanup print_edit_steps = [steps = previous ? list_edit_steps(*previous, cluster)
+                                                     : std::vector<std::string>()] {
+    for (const std::string& step : steps) {
       fmt::print("{}\n", step);
     }
+  };
+  // The steps wait for every etcd member, so they follow that of a reissued one.
+  if (registry.reissued_etcd_members.empty()) {
+    std::move(print_edit_steps).Invoke();
   }
   for (const KeyOwner& owner : find_replaced_etcd_owners(registry)) {
     // The pool sees no key of an etcd member.
@@ -263,7 +304,12 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   }
   const bool is_removal_deferred = !pool && !options.is_forced && !removed.empty();
   Result<> sent;
+  Result<> adopted;
   if (registry.has_unsent_revocations && !is_removal_deferred) {
+    if (!pool && !options.reissued_names.empty()) {
+      check_minimums_raised(output, revoked, registry);
+    }
+    adopted = adopt_etcd_revocations(output, registry);
     sent = send_pool_revocations(output, registry);
   }
   // A node reads its own revocation from etcd, so etcd must have it before it refuses the node.
@@ -278,7 +324,8 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
     if (!registry.list_revoked_etcd_certificates().empty()) {
       const std::set<std::string> reissued_members = registry.reissued_etcd_members;
       const Result<> removal = remove_etcd_members(output, registry);
-      const Result<> published = send_etcd_revocations(output, cluster, reissued_members);
+      const Result<> published =
+          adopted ? send_etcd_revocations(output, cluster, reissued_members) : adopted;
       sent = sent ? published : sent;
       sent = removal ? sent : removal;
     }
@@ -290,6 +337,13 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
     }
     registry.has_unsent_revocations = false;
     save_key_registry(output.get_key_registry_file(), registry);
+    if (const auto owners = find_unknown_etcd_keys(revoked, initial_registry); !owners.empty()) {
+      throw Failure(
+          "etcd still accepts the keys of {} that a later copy of '{}' has issued; revoke them "
+          "from "
+          "that copy too, or change to a new authority",
+          format_owners(owners), output.root.string());
+    }
     fmt::print("The pool has the revocations{}\n",
                revoked.empty() ? "" : " of " + format_owners(revoked));
   }

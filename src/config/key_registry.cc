@@ -31,21 +31,22 @@ bool KeyRecord::has_replaced_etcd_key() const {
 
 void KeyRegistry::revoke_keys(const KeyOwner& owner, bool is_removed) {
   KeyRecord& record = records.at(owner);
-  record.minimum_generation =
-      std::max(record.minimum_generation, record.get_next_generation() - (is_removed ? 1 : 0));
+  // Another copy of the registry may have issued a key at the minimum.
+  ++record.minimum_generation;
+  record.minimum_generation = record.get_next_generation() - (is_removed ? 1 : 0);
   has_unsent_revocations = true;
 }
 
 std::vector<std::string> KeyRegistry::list_revoked_etcd_certificates() const {
-  std::vector<std::string> serial_numbers;
+  std::set<std::string> serial_numbers = published_etcd_revocations;
   for (const auto& [owner, record] : records) {
     for (const auto& [serial_number, generation] : record.etcd_certificates) {
       if (generation < record.minimum_generation) {
-        serial_numbers.push_back(serial_number);
+        serial_numbers.insert(serial_number);
       }
     }
   }
-  return serial_numbers;
+  return {serial_numbers.begin(), serial_numbers.end()};
 }
 
 KeyRegistry load_key_registry(const Path& path) {
@@ -62,6 +63,8 @@ KeyRegistry load_key_registry(const Path& path) {
     // A file of release 88abd4d lacks these fields.
     document.value("reissued_etcd_members", json::array()).get_to(registry.reissued_etcd_members);
     document.value("etcd_peer_urls", json::object()).get_to(registry.etcd_peer_urls);
+    document.value("published_etcd_revocations", json::array())
+        .get_to(registry.published_etcd_revocations);
     return registry;
   } catch (const json::exception& error) {
     throw Failure("cannot parse '{}': {}", path.string(), error.what());
@@ -72,6 +75,7 @@ void save_key_registry(const Path& path, const KeyRegistry& registry) {
   json document = registry;
   document["reissued_etcd_members"] = registry.reissued_etcd_members;
   document["etcd_peer_urls"] = registry.etcd_peer_urls;
+  document["published_etcd_revocations"] = registry.published_etcd_revocations;
   document["format_version"] = kFormatVersion;
   write_private_file(path, document.dump(1) + "\n");
 }

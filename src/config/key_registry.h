@@ -33,6 +33,8 @@ struct KeyRegistry {
   std::set<std::string> reissued_etcd_members;
   /// The peer URL of each reissued or deleted etcd member by name, until it is removed from etcd.
   std::map<std::string, std::string> etcd_peer_urls;
+  /// The serial numbers of etcd's list, to which another copy of the registry may have added.
+  std::set<std::string> published_etcd_revocations;
 
   /// Revokes every key that `owner` has had.
   void revoke_keys(const KeyOwner& owner, bool is_removed);

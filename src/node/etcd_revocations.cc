@@ -105,6 +105,8 @@ class EnforcedList {
                     path.string(), describe_errno());
     }
     const std::string list = read_file(path_);
+    // This throws once the files of a new authority are installed.
+    parse_revocations(list, credentials_.etcd_authority);
     if (read_file(path) == installed_list_ &&
         write(file.get(), list.data(), list.size()) != std::ssize(list)) {
       throw Failure("cannot write '{}': {}", path.string(), describe_errno());
@@ -224,6 +226,25 @@ std::optional<Path> start_etcd_revocation_follower(const NodeConfig& config) {
   // Under Yama, a child needs this to reach its parent's sockets. It outlasts `execve`.
   prctl(PR_SET_PTRACER, child);
   return enforced.get_path();
+}
+
+std::set<std::string> fetch_etcd_revocations(const ClientConfig& admin) {
+  const CredentialPaths credentials(admin.credentials_directory);
+  ListStore store(credentials);
+  std::set<std::string> serial_numbers;
+  size_t failure_count = 0;
+  for (const std::string& url : admin.etcd_urls) {
+    try {
+      if (const std::string list = store.read_list(url); !list.empty()) {
+        serial_numbers.merge(parse_revocations(list, credentials.etcd_authority));
+      }
+    } catch (const Failure&) {
+      if (++failure_count == admin.etcd_urls.size()) {
+        throw;
+      }
+    }
+  }
+  return serial_numbers;
 }
 
 void publish_etcd_revocations(const ClientConfig& admin, const std::string& list,

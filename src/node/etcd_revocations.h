@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "config/client_config.h"
 #include "config/cluster_config.h"
@@ -13,6 +14,9 @@ namespace flowdisk {
 /// before the first thread starts. Returns the file for etcd, or nothing for a directory of release
 /// 0.1.0, which has no list. Throws `Failure`.
 std::optional<Path> start_etcd_revocation_follower(const NodeConfig& config);
+
+/// Returns the serial numbers of the published list. Throws `Failure` if no member answers.
+std::set<std::string> fetch_etcd_revocations(const ClientConfig& admin);
 
 /// Publishes `list`, and waits until each of `members` enforces it or does not answer. Throws
 /// `Failure`.

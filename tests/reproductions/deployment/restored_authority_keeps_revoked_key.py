@@ -2,7 +2,8 @@
 """`config generate` in a restored copy of its directory confirms a revocation without effect (X9).
 
 A client gets a new key after the copy, and is later deleted from the cluster file. --reissue
-replaces that key instead. --control takes the copy after the new key."""
+replaces that key instead. --admin gives it access to etcd, which the copy cannot revoke.
+--own replaces the key of the command itself. --control takes the copy after the new key."""
 
 import shutil
 import sys
@@ -11,8 +12,23 @@ import time
 from deployed_cluster import log_message, run_script
 
 
+def reissue_own_key(pool, is_control):
+    pool.start_pool()
+    backup_directory = shutil.copytree(pool.output_directory, pool.root / "backup")
+    pool.generate_files("--reissue", "admin")
+    if not is_control:
+        shutil.rmtree(pool.output_directory)
+        backup_directory.rename(pool.output_directory)
+    result = pool.generate_files("--reissue", "admin", check=False)
+    return ("has a valid key" in result.stderr) == is_control, (
+        f"expected an error exactly if the previous key stays valid, got {result.stderr!r}"
+    )
+
+
 def run_scenario(pool, is_control):
-    pool.add_node("clients", "monitor", role="viewer")
+    if "--own" in sys.argv:
+        return reissue_own_key(pool, is_control)
+    pool.add_node("clients", "monitor", role="admin" if "--admin" in sys.argv else "viewer")
     pool.start_pool()
     backup_directory = shutil.copytree(pool.output_directory, pool.root / "backup")
     pool.generate_files("--reissue", "monitor")
@@ -28,9 +44,10 @@ def run_scenario(pool, is_control):
     log_message(result.stdout + result.stderr)
     time.sleep(5)
     status = pool.run_command("status", config=credentials / "client.toml", check=False).returncode
-    return result.returncode == 0 and status == 0, (
-        f"expected a failed 'config generate' or a refused key, got status {result.returncode} from"
-        f" the former and {status} from a request with that key"
+    is_reported = result.returncode != 0 and "etcd still accepts" in result.stderr
+    return status == 0 or is_reported != ("--admin" in sys.argv and not is_control), (
+        "expected a refused key, and an error exactly if etcd accepts it, got status"
+        f" {result.returncode} from 'config generate' and {status} from a request with that key"
     )
 
 

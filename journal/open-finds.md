@@ -18,36 +18,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
   By the code, a migrating VM is then open to VM-34's memory corruption too.
 - **Fix (not tried):** ask for those precautions, or for a drop-in with `KillMode=process`, in step 3.
 
-## RESTORE-27: A recovered orphan ignores a host that has not reported
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 2 of 2 for each of the three commands (O27, O29). After a restart of the manager the purge was refused, and the VM continued. 88abd4d purges too.
-- **Cause:** `OrphanScanner::start_scan` reports owners only for known disks, and `plan_recovery` starts no scan. The guards of RESTORE-2 and RESTORE-13 therefore see no owner.
-- **Fix (not tried):** call `add_access` for the orphans too.
-
-## ADMIN-38: A new authority stops etcd and all I/O
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 4 of 4 (X9, O18): members exit at each start with `cannot verify a revocation list`. The control without a revocation held, and so did 88abd4d.
-- **Cause:** a regression from ADMIN-34. `extends_list` compares serial numbers only, so the old authority's list extends the new, empty one, and `update_installed_file` overwrites that within 0.5 s.
-- **Fix (not tried):** write only a list that the installed `etcd-ca.crt` verifies.
-
-## ADMIN-39: A restored copy of the generated directory leaves revoked keys valid
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 2 of 2 each for a removal and for `--reissue`, and 3 of 3 for etcd (X9, X10). The controls with a current copy held. 88abd4d keeps the removed key too.
-- **Cause:** `adopt_minimums` raises `minimum_generation` but not `generation`, so `revoke_keys` computes the minimum that the pool already has. `etcd.crl` is built from the copy's registry alone, and the error says to install it, which drops the other entries.
-- **Fix (not tried):** raise `generation` to the pool's minimum, and merge the published `etcd.crl` into the registry.
-
-## ADMIN-40: The step of a reissued etcd member comes after steps that wait for it
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 3 of 3 (O19). The control without `--reissue` held, and so did 88abd4d.
-- **Cause:** a regression from ADMIN-28. `generate_and_revoke` removes the member at once, but prints its step after those of the edit. If those restart one of the two other members, etcd has no quorum meanwhile.
-- **Fix (not tried):** print that step first.
-
-## ADMIN-41: Servers that failed last count as up
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 2 of 2 (O23, O11): with 0 of 3 servers up, an abandonment dropped a copy without `--accept-data-loss`. It was refused once a third server had evicted the partner. 88abd4d accepts it too.
-- **Cause:** the fixes of ADMIN-3 and ADMIN-35 are incomplete. `abandon_server`, `can_stop`, `describe_server` and `add_server_metrics` read the stored map, and only status reads `compute_observed_map`.
-- **Fix (not tried):** use the observed map in all of them.
-
 ## RESTORE-28: A restore makes a share of an aggregated limit permanent
 - **Found by:** an independent test of the operator's tools (model-labelled).
 - **Runs:** 5 of 5 (O27): 9 to 51 IOPS, against 1,500 for a disk of the backup. 88abd4d gives 9 too.

@@ -402,6 +402,8 @@ TEST_F(RestoreSafety, DeletionOfARecoveredOrphanNeedsForce) {
   backup = read_metadata(cluster);
   cluster.get_host(1).state_file.contents.clear();
   cluster.get_host(1).start();
+  // The deletion is refused until the last owner has reported.
+  cluster.run_for(3s);
   call_api("DELETE", "/v1/disks/vm");
   cluster.run_for(2s);
   restore_backup();

@@ -44,6 +44,19 @@ gave the light disks 17 to 148 ms.
 | `ManyLightDisks` asks for five times an equal share of the floor, and used up the light rate. | light p99 of 204 to 7,474 ms | 6.5 to 12 ms with 6bdb5be, which is still above twice the idle pool's plus 1 ms |
 | With `OneSector` and a device at 45%, the earlier controllers let every disk miss. | the others' worst window had 88% | the tenant misses alone |
 
+## QOS-30: the combinations that fail in 0.2.1
+
+At 110ea3e, 94 of the 100 passed again, and none lost data or stalled for 10 s. No fix was tried. The suite runs the first row as an expected failure.
+
+| Tenant; failure | Missed windows | Lowest window | Other |
+| --- | --- | --- | --- |
+| `HugeWrites`; a CPU at 1% | 560 | 45% | no eviction |
+| `WritesAndTrims`; a CPU at 1% | 560 | 42% | no eviction |
+| `ManyLightDisks`; a device at 30% | 310 | 86% | the rebuild had not ended |
+| `WritesAndTrims`; a device at 45% | 20 | 88% | two disks with a miss and no event |
+| `SynchronizedBursts`; a CPU at 1% | 4 | 96% | |
+| `WritesAndTrims`; a crash without a manager | 0 | | the tenant's own 99.8% had no event |
+
 ## On processes
 
 `flowdisk-load run` had the same groups on six servers of 2,000 units/s, at a load average of 85 to 115 on 32 cores, so its latencies are upper bounds.

@@ -1,6 +1,7 @@
 // One selfish tenant and one failure, judged from the other clients' records in the order of goals.
 #include "check/reservations.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 #include "simulation/qos_pool.h"
 
 namespace flowdisk::sim {
@@ -202,6 +203,7 @@ std::string format_name(const testing::TestParamInfo<Combination>& info) {
 
 INSTANTIATE_TEST_SUITE_P(Sample, SlowSelfishTenant,
                          testing::Values(find_combination("HugeWrites", "CrashWithoutManager"),
+                                         find_combination("HugeWrites", "SlowCpu"),
                                          find_combination("OneSector", "Crash")),
                          format_name);
 /// Takes half an hour of a core, and journal/selfish-tenants.md lists the combinations that fail.
@@ -296,8 +298,12 @@ TEST_P(SlowSelfishTenant, HarmsNoOtherDisk) {
   EXPECT_THAT(lost_servers, IsEmpty());
   EXPECT_TRUE(is_replicated);
   EXPECT_LT(pool.get_longest_stall(), 10);
-  EXPECT_EQ(missed_count, 0);
   EXPECT_EQ(unreported_count, 0);
+  if (tenant.name == "HugeWrites" && failure.name == "SlowCpu") {
+    expect_unless_open_bug("QOS-30", missed_count, testing::Eq(0U));
+    return;
+  }
+  EXPECT_EQ(missed_count, 0);
   EXPECT_GT(greedy_units + (tenant.policy.reservation == 0 ? tenant_units : 0), 0.035 * kPoolUnits);
 }
 

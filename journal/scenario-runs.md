@@ -119,11 +119,12 @@ met. `*` marks a run in which the machine waited over 25 s for its hypervisor. "
 | `storm` with 4 servers, 15 hosts and 3 settlement disks | 14 | 100, 100, 0.7*, 100 | 99.98, 77.4 | 32.2*, 15.5*, 81.5 |
 | the same on a shared ext4 | 14 | 14.3* | 32.8 | |
 | a noisy fleet of 16 servers of 1 GiB, 40 hosts and 1,200 disks | 14 | 69.8 | | 82.0 |
-| `faults/rebuild-at-85-percent` | 14 | 100 | | 99.98 |
+| `faults/rebuild-at-85-percent` | 14 | 100 | | 99.98, 100 |
 | `faults/redirect`, `faults/triple-role` | 14 | 100 | | 100 |
 | `faults/server-crash` | 6 | 100, 99.8*, 100* | | 100, 100, 99.9* |
 | the other 13 of `faults/`, and `limits` | 6 | 100 | | 100 |
 | `qos/slow-server` | 6 | 79.2, 100 | 23.1 | 2.0, 51.2 |
+| the same: [QOS-29](QOS-29-misses-after-an-eviction.md) | 14 | 100, 100 | | 84.2, 89.7 |
 | `qos/shallow-queues` | 6 | 100, 37.3, 100, 99.3 | 1.6 | 22.1, 35.9, 100, 96.5 |
 | `qos/reservation-equals-limit` | 6 | 99.7, 45.1*, 83.8 | 83.4 | 66.8*, 88.6 |
 | `qos/overload-120` | 6 | 94.9, 100, 100 | 0* | 100, 100 |

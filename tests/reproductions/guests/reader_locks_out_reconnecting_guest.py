@@ -6,27 +6,14 @@ QEMU runs as user nobody with the agent's group, and without libvirt. Needs root
 --control: the backup reconnects after the VM.
 """
 
-import os
-import shutil
 import time
 from pathlib import Path
 
 import nbd
 from guest_harness import log_message, run_scenario, wait_until
+from unprivileged_qemu import install_unprivileged_qemu
 
 READ_COMMAND = "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct"
-
-
-def install_unprivileged_qemu(environment):
-    wrapper = environment.directory / "bin/qemu-system-x86_64"
-    wrapper.parent.mkdir()
-    wrapper.write_text(
-        f"#!/bin/sh\nchmod g+rwx {environment.directory}/vm*\n"
-        f"exec setpriv --reuid=65534 --regid={os.getgid()} --clear-groups "
-        f'{shutil.which(wrapper.name)} "$@"\n'
-    )
-    wrapper.chmod(0o755)
-    os.environ["PATH"] = f"{wrapper.parent}:{os.environ['PATH']}"
 
 
 def connect_reader(uri):

@@ -52,7 +52,7 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 ## VM-48: A domain gets the disk of a running VM from an agent that has lost its state file
 - **Found by:** an independent test of the host agent (model-labelled).
 - **Runs:** with the manager paused for 3 s, the domain started and the first guest's reads no longer returned its writes (C14, B2), 3 of 3. The control, with the state file, held.
-  A case that the fix of VM-42 left. By its code, the hook of 88abd4d has no such check.
+  A case that the fix of VM-42 left. 88abd4d has it too.
 - **Cause:** `HostAttachments::attach_disk` calls `fetch_idle_export` only before its request. The agent lists no export then, and loads the guest's link only with the attachment.
 - **Fix (not tried):** repeat the check after the manager's reply.
 
@@ -68,6 +68,12 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Runs:** under a system libvirtd, `virsh create` failed with "vhost_backend_init failed: Protocol error" (U2, C14), 2 of 2. This release's hook held. An agent of 88abd4d has no guard.
 - **Cause:** the hook of 88abd4d links no PID file, so since ADMIN-26 `load_grant` takes the disk for one without a domain.
 - **Fix (not tried):** treat the hook's socket link without a PID link as a domain whose PID file is unreadable, or add this to the rollback steps.
+
+## VM-50: A refused start of a domain hangs the VM that has its disk
+- **Found by:** an independent test of the host agent (model-labelled).
+- **Runs:** under a system libvirtd, the granted guest's read had no reply in 30 s (B3, C6), 3 of 3. A start after the reconnection held. 88abd4d starts the domain instead (VM-46).
+- **Cause:** `attach_disks` calls `link_pid_file` before its check for a guest. Until "release", `find_refusal` admits only the process in that missing file, and QEMU 7.2 gives up after a failed handshake.
+- **Fix (not tried):** link the PID file after the check, and admit the recorded guest while the domain has no process.
 
 ## Leads
 None of these is traced.

@@ -75,6 +75,27 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** `attach_disks` calls `link_pid_file` before its check for a guest. Until "release", `find_refusal` admits only the process in that missing file, and QEMU 7.2 gives up after a failed handshake.
 - **Fix (not tried):** link the PID file after the check, and admit the recorded guest while the domain has no process.
 
+## FAIL-17: A machine that accepts no connections makes the healthy one evict itself
+- **Found by:** an independent test of the latest fixes (model-labelled).
+- **Runs:** I/O stalled for the whole fault of 40 s in 2 of 2 runs with two machines, and 1 of 1 with two racks (B3, A1). With a third machine, and in 88abd4d, it stalled for 2 s.
+- **Cause:** the rule for ties of [FAIL-15](FAIL-15-tied-votes.md) blames the observer. A server that cannot open connections and a peer that accepts none
+  give the same heartbeats, and `choose_evictions` applies the rule before it consults the hosts.
+- **Fix (not tried):** let the hosts decide first, or revert the rule.
+
+## FAIL-18: A large read of disputed sectors blocks its whole disk
+- **Found by:** an independent test of the latest fixes (model-labelled).
+- **Runs:** 2 of 2 (A7, B3), and in 88abd4d too. A write of 512 KiB was disputed, and one connection read 2 MiB around it. Another one's read of another sector
+  and its write of the disputed ones had no reply in 25 s each. Without the dispute, both completed.
+- **Cause (read, not traced):** the refused fragments fill the flow's window. In a queue of over 1 MiB only the oldest request becomes overdue, and that is the read.
+  `has_window_room` has an exception only for writes that wait for space. In a smaller queue, each request took 4 s.
+- **Fix (not tried):** take the fragments of a stalled read out of the window.
+
+## ADMIN-48: A restored directory does not revoke a client that was added after it
+- **Found by:** an independent test of the latest fixes (model-labelled).
+- **Runs:** 2 of 2 (X9), and in 88abd4d too. The command exited with 0, and the deleted client, which had connected before, still used the API. With a current copy, the key was refused.
+- **Cause:** `find_removed_owners` knows only the names of the copy's registry. The documented limit covers only access to etcd, and keys that have never connected.
+- **Fix (not tried):** state this case in that limit, or let the pool record the names that have connected.
+
 ## Leads
 None of these is traced.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.

@@ -8,6 +8,8 @@ fails before a second copy is complete, and B returns: reads of the sector wait.
 disk.
 --variant write sends a read of 128 KiB around the sector, as a guest's read-ahead does. The same
 connection then writes and reads an undisputed block of that range, and writes the disputed one.
+--variant window has 512 KiB of writes in flight. A connection reads 2 MiB around them, as a backup
+does. Another one then reads another sector, and writes the disputed ones.
 --control leaves the write in flight out.
 """
 
@@ -45,9 +47,24 @@ def check_requests_beside_read(handle, offset):
     )
 
 
+def check_requests_behind_read(uri, handle, offset):
+    reader = connect_nbd(uri)
+    # The disk's window shrinks to its minimum during this wait.
+    print("read of the disputed blocks:", run_request(reader, "read", offset, 2 * MIB, timeout=15))
+    results = {
+        "read of another block": run_request(handle, "read", 0),
+        "write of the disputed blocks": run_request(handle, "write", offset, MIB // 2),
+    }
+    return (
+        set(results.values()) != {"ok"},
+        f"expected each request to complete within {TIMEOUT_SECONDS} s, got {results}",
+    )
+
+
 def main(is_control):
+    variant = get_option("--variant", "sector")
     with LocalPool("pool.group_count=1", servers=4, server_size="256M") as pool:
-        uri = pool.create_attached_disk("vm", "65M")
+        uri = pool.create_attached_disk("vm", "66M")
         other_uri = pool.create_attached_disk("other", "4M")
         handle = connect_nbd(uri)
         offset = 64 * MIB
@@ -61,9 +78,14 @@ def main(is_control):
         # Stands for the duration of a rebuild with a realistic amount of data.
         pool.control("slow", *pool.servers, "--speed", 0.03)
         process_ids = pool.get_process_ids()
+        if variant == "window":
+            # Only a busy disk sends the whole write at once.
+            pool.control("slow", server_a, server_b, "--speed", 1)
+            write_range(handle, 16 * MIB)
         os.kill(process_ids[server_a], signal.SIGSTOP)
         if not is_control:
-            start_write(handle, create_block("unacknowledged"), offset)
+            block_count = 128 if variant == "window" else 1
+            start_write(handle, create_block("unacknowledged") * block_count, offset)
             poll_requests(handle, 0.4)
         pool.crash_nodes(process_ids)
         if not is_control and pool.find_holders(create_block("unacknowledged")) != [server_b]:
@@ -77,7 +99,8 @@ def main(is_control):
         pool.control("slow", *pool.servers, "--speed", 1)
         pool.control("start", server_b)
         print("read of another sector:", run_request(handle, "read", 0))
-        variant = get_option("--variant", "sector")
+        if variant == "window":
+            return check_requests_behind_read(uri, handle, offset)
         if variant == "write":
             return check_requests_beside_read(handle, offset)
         if variant == "sector":

@@ -3,7 +3,8 @@
 
 A client gets a new key after the copy, and is later deleted from the cluster file. --reissue
 replaces that key instead. --admin gives it access to etcd, which the copy cannot revoke.
---own replaces the key of the command itself. --control takes the copy after the new key."""
+--own replaces the key of the command itself. --added adds the client after the copy.
+--control takes the copy after the new key."""
 
 import shutil
 import sys
@@ -28,11 +29,19 @@ def reissue_own_key(pool, is_control):
 def run_scenario(pool, is_control):
     if "--own" in sys.argv:
         return reissue_own_key(pool, is_control)
-    pool.add_node("clients", "monitor", role="admin" if "--admin" in sys.argv else "viewer")
+    role = "admin" if "--admin" in sys.argv else "viewer"
+    if "--added" not in sys.argv:
+        pool.add_node("clients", "monitor", role=role)
     pool.start_pool()
     backup_directory = shutil.copytree(pool.output_directory, pool.root / "backup")
-    pool.generate_files("--reissue", "monitor")
+    if "--added" in sys.argv:
+        pool.add_node("clients", "monitor", role=role)
+        pool.generate_files()
+    else:
+        pool.generate_files("--reissue", "monitor")
     credentials = shutil.copytree(pool.output_directory / "clients/monitor", pool.root / "monitor")
+    if "--added" in sys.argv:
+        pool.run_command("status", config=credentials / "client.toml")
     if not is_control:
         shutil.rmtree(pool.output_directory)
         backup_directory.rename(pool.output_directory)

@@ -19,6 +19,7 @@ class LimitGate {
 
   void set_limits(const Limits& limits) { limiter_.set_limits(limits, loop_.now()); }
   bool is_limited() const { return limiter_.is_limited(); }
+  double get_fraction(RequestCost cost) const { return limiter_.get_fraction(cost); }
   /// Empties the budgets, and admits nothing for `lead`.
   void restart(Duration lead);
   /// Like `restart` with at least the present lead, for a predecessor whose lead is unknown.

@@ -171,6 +171,16 @@ RequestPipeline::Queue& RequestPipeline::get_waiting_queue(const frontend::Clien
       return queue.entries;
     }
   }
+  const Time now = context_.loop.now();
+  if (!waiting_.empty()) {
+    // Each request that passes a large one restarts its wait at the limiter. The others' turn thus
+    // ends after one window and the large one's cost, even if they have not used their units.
+    const ClientQueue& first = waiting_.front();
+    const double window_count = 1 + gate_.get_fraction(first.entries.front().cost);
+    if (now - first.tag_time > window_count * kLedgerWindow) {
+      virtual_time_ = first.start_tag;
+    }
+  }
   uint64_t start_tag = virtual_time_;
   if (const auto previous = finish_tags_.find(client.get_id()); previous != finish_tags_.end()) {
     start_tag = std::max(start_tag, previous->second);
@@ -179,7 +189,7 @@ RequestPipeline::Queue& RequestPipeline::get_waiting_queue(const frontend::Clien
     start_tag = waiting_.front().start_tag + waiting_.front().entries.front().cost.units;
   }
   const auto position = std::ranges::upper_bound(waiting_, start_tag, {}, &ClientQueue::start_tag);
-  return waiting_.insert(position, ClientQueue{.start_tag = start_tag})->entries;
+  return waiting_.insert(position, ClientQueue{.start_tag = start_tag, .tag_time = now})->entries;
 }
 
 void RequestPipeline::take_next_waiting_entry(Queue& target) {
@@ -198,6 +208,7 @@ void RequestPipeline::take_next_waiting_entry(Queue& target) {
   waiting_.splice(std::ranges::upper_bound(waiting_, start_tag, {}, &ClientQueue::start_tag),
                   waiting_, queue);
   queue->start_tag = start_tag;
+  queue->tag_time = context_.loop.now();
 }
 
 RequestPipeline::Queue RequestPipeline::take_waiting_entries(RequestPredicate predicate) {

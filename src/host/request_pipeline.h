@@ -114,6 +114,8 @@ class RequestPipeline final : public frontend::Backend {
     Queue entries;
     /// The start tag of the first entry, in units, as in start-time fair queuing.
     uint64_t start_tag = 0;
+    /// When `start_tag` was assigned.
+    Time tag_time;
   };
   using RequestPredicate = absl::FunctionRef<bool(const frontend::Request&)>;
 
@@ -179,7 +181,7 @@ class RequestPipeline final : public frontend::Backend {
   Queue held_;
   /// Ascending by `start_tag`, so that the connections share a limit.
   std::list<ClientQueue> waiting_;
-  /// The start tag of the latest dispatched entry.
+  /// The start tag of the latest dispatched entry, or of one that may no longer be passed.
   uint64_t virtual_time_ = 0;
   /// By client ID, for open connections: the finish tag of the latest queue that has emptied.
   std::map<uint64_t, uint64_t> finish_tags_;

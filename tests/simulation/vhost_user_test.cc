@@ -167,5 +167,22 @@ TEST(VhostUser, BackupWithOneReadInFlightSharesTheLimitByUnits) {
   }
 }
 
+TEST(VhostUser, GuestBelowTheLimitDoesNotStarveALargeRead) {
+  // Just below and just above one window's budget.
+  for (const uint64_t read_bytes : {499 * kUnitBytes, 512 * kUnitBytes}) {
+    SimCluster cluster;
+    SimDisk& disk = cluster.add_disk({.limit = 100});
+    DiskClient backup(cluster.get_client_environment(), disk.get_history(),
+                      disk.get_client().get_socket_path(), 0);
+    disk.use_vhost_user();
+    disk.start_workload({.rate = 2, .write_share = 0, .sizes = {{4 * kKiB}}});
+    cluster.run_for(6s);
+    for (int index = 0; index < 3; ++index) {
+      EXPECT_TRUE(backup.execute_request(check::RequestType::kRead, {0, read_bytes}, 20s))
+          << "read " << index << " of " << read_bytes << " bytes";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

@@ -173,6 +173,8 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
     shared.set_policy_token(compute_policy_token(secret_, disk.policy_name()));
     shared.set_reservation(reservation);
     shared.set_bandwidth_bytes(catalog_.get_configured_rates(disk).bandwidth_bytes());
+  } else if (catalog_.is_aggregated(disk)) {
+    attachment.set_policy_token(compute_policy_token(secret_, disk.policy_name()));
   }
   if (!is_owner || is_held) {
     attachment.set_is_standby(true);
@@ -262,6 +264,7 @@ void AttachmentFeed::handle_status(const std::string& host, const pb::Attachment
           host == disk->standby_host()) {
         mark_changed(disk->host(), disk->id());
       }
+      release_observer_(*disk);
     }
     if (host == state.releasing_host) {
       end_release(disk->id());

@@ -42,6 +42,10 @@ class AttachmentFeed {
   /// Returns the lead (see `RateBudget`) with which the last host of the detached `disk` has
   /// confirmed its release, or nothing if it has not.
   std::optional<Duration> find_released_lead(const pb::DiskRecord& disk) const;
+  /// Calls `observer` with each disk whose previous host has just confirmed its release.
+  void set_release_observer(Callback<void(const pb::DiskRecord&)> observer) {
+    release_observer_ = std::move(observer);
+  }
   /// Returns, by host, why its agent could not use its state file at its latest report.
   const NameMap<std::string>& get_state_problems() const { return state_problems_; }
 
@@ -94,6 +98,7 @@ class AttachmentFeed {
   std::set<std::pair<Time, DiskId>> release_deadlines_;
   std::multiset<std::pair<DiskId, std::string>> detaching_exports_;
   std::list<Waiter> waiters_;
+  Callback<void(const pb::DiskRecord&)> release_observer_ = [](const pb::DiskRecord&) {};
   Timer flush_timer_{loop_, [this] { flush_changes(); }};
   Timer waiter_timer_{loop_, [this] { run_waiters(); }};
 };

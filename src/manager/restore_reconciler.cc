@@ -34,6 +34,12 @@ bool has_lost_resize(const pb::Attachment& attachment, const pb::DiskRecord& dis
          (attachment.attach_epoch() >= last_epoch || is_last_epoch_unknown);
 }
 
+/// Returns an empty string unless `attachment` has a share of an aggregated policy.
+const std::string& get_policy_token(const pb::Attachment& attachment) {
+  return attachment.has_shared_reservation() ? attachment.shared_reservation().policy_token()
+                                             : attachment.policy_token();
+}
+
 /// The host enforces a share of an aggregated policy already, and must not wait for a new one.
 void adopt_share(const pb::Attachment& attachment, pb::DiskRecord& disk) {
   // Below every policy's revision, so that the share is computed again.
@@ -179,6 +185,14 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
   disk.set_attach_epoch_floor(restore_epoch_);
   *disk.mutable_rates() = attachment.policy();
   disk.mutable_rates()->DiscardUnknownFields();
+  const std::string& policy_token = get_policy_token(attachment);
+  for (const auto& [name, policy] : catalog_.get_policies()) {
+    if (!policy_token.empty() && policy.is_aggregated() &&
+        are_tokens_equal(policy_token, compute_policy_token(secret_, name))) {
+      disk.set_policy_name(name);
+      break;
+    }
+  }
   return disk;
 }
 
@@ -282,6 +296,15 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
         adopt_share(attachment, *disk);
       }
       change.put_disk_and_revoke(*disk, disk->attach_epoch());
+      if (stored == nullptr && disk->policy_name().empty() &&
+          !get_policy_token(attachment).empty()) {
+        change.add_event(
+            pb::EventRecord::DISK_CHANGED, manager_name_, *disk,
+            fmt::format("recovered disk {} with its share as its own rates, because the backup "
+                        "lacks its aggregated policy; run flowdisk disk set-policy",
+                        disk->name()),
+            host);
+      }
     } else if (disk && has_lost_resize(attachment, *disk) &&
                written_names.insert(disk->name()).second) {
       disk->set_size_bytes(std::min(attachment.size_bytes(), kMaxDiskBytes));

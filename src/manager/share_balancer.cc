@@ -140,10 +140,11 @@ struct ShareBalancer::Member {
 };
 
 ShareBalancer::ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& writer,
-                             const PeerTable& peers, const AttachmentFeed& feed,
-                             const FlowTable& flows)
+                             const PeerTable& peers, AttachmentFeed& feed, const FlowTable& flows)
     : loop_(loop), catalog_(catalog), writer_(writer), peers_(peers), feed_(feed), flows_(flows) {
   catalog.add_observer(std::bind_front(&ShareBalancer::handle_disk_changed, this));
+  // The feed forgets the lead at the disk's deletion, which may precede the next round.
+  feed.set_release_observer(std::bind_front(&ShareBalancer::apply_released_lead, this));
 }
 
 void ShareBalancer::handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after) {
@@ -159,6 +160,16 @@ void ShareBalancer::handle_disk_changed(const pb::DiskRecord* before, const pb::
   }
   if (after != nullptr && catalog_.is_aggregated(*after) && !is_round_running_) {
     timer_.start_no_later_than(loop_.now() + kStepInterval);
+  }
+}
+
+void ShareBalancer::apply_released_lead(const pb::DiskRecord& disk) {
+  const auto expiry = share_expiry_times_.find(disk.id());
+  if (expiry == share_expiry_times_.end()) {
+    return;
+  }
+  if (const std::optional<Duration> lead = feed_.find_released_lead(disk)) {
+    expiry->second = std::min(expiry->second, loop_.now() + *lead);
   }
 }
 
@@ -190,9 +201,7 @@ void ShareBalancer::start_round() {
 
 bool ShareBalancer::has_share_expired(const pb::DiskRecord& disk) {
   const auto expiry = share_expiry_times_.emplace(disk.id(), loop_.now() + kShareExpiryDelay).first;
-  if (const std::optional<Duration> lead = feed_.find_released_lead(disk)) {
-    expiry->second = std::min(expiry->second, loop_.now() + *lead);
-  }
+  apply_released_lead(disk);
   return loop_.now() >= expiry->second;
 }
 

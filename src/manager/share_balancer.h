@@ -13,7 +13,7 @@ namespace flowdisk {
 class ShareBalancer {
  public:
   ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& writer, const PeerTable& peers,
-                const AttachmentFeed& feed, const FlowTable& flows);
+                AttachmentFeed& feed, const FlowTable& flows);
 
  private:
   struct Member;
@@ -26,6 +26,8 @@ class ShareBalancer {
   };
 
   void handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after);
+  /// Shortens the stored expiry time of `disk`, if any, to the lead that its host has reported.
+  void apply_released_lead(const pb::DiskRecord& disk);
   void start_round();
   /// Returns true if another step should follow soon.
   bool balance_policy(const pb::PolicyRecord& policy, bool follows_demand, CatalogChange& change);

@@ -546,6 +546,32 @@ TEST_F(RestoreSafety, ExportOfAnAggregatedDiskContinues) {
   EXPECT_TRUE(disk.write_range(kRange));
 }
 
+TEST_F(RestoreSafety, RecoveredDiskRejoinsItsAggregatedPolicy) {
+  const std::map<std::string, uint64_t> reservations = {{"limited", 0}, {"reserved", 100}};
+  for (const auto& [name, reservation] : reservations) {
+    call_api(
+        "POST", "/v1/policies",
+        {{"name", name}, {"type", "aggregated"}, {"limit", 1000}, {"reservation", reservation}});
+  }
+  backup = read_metadata(cluster);
+  for (const auto& [name, reservation] : reservations) {
+    cluster.add_disk({.name = name, .policy = name});
+  }
+  restore_backup();
+  for (const auto& disk : cluster.get_disks()) {
+    EXPECT_EQ(call_api("GET", "/v1/disks/" + disk->get_name())["policy"], disk->get_name());
+    EXPECT_EQ(call_api("GET", "/v1/policies/" + disk->get_name())["policy_state"], "enforced");
+    EXPECT_TRUE(disk->write_range(kRange));
+  }
+}
+
+TEST_F(RestoreSafety, EventReportsAShareWhosePolicyIsNotInTheBackup) {
+  call_api("POST", "/v1/policies", {{"name", "tenant"}, {"type", "aggregated"}, {"limit", 1000}});
+  cluster.add_disk({.name = "vm", .policy = "tenant"});
+  restore_backup();
+  EXPECT_THAT(call_api("GET", "/v1/events").dump(), HasSubstr("flowdisk disk set-policy"));
+}
+
 TEST_F(RestoreSafety, ExportsContinueWhateverTheOrderOfTheReports) {
   SimDisk& moved = add_written_disk("moved");
   SimDisk& reattached = add_written_disk("reattached");

@@ -99,6 +99,18 @@ TEST_F(AggregatedPolicy, ReusesTheShareOfASilentHostOnlyAfterItsRevocation) {
   EXPECT_GE(get_share("b").limit(), 0.95 * kLimit);
 }
 
+TEST_F(AggregatedPolicy, ReusesTheShareOfADiskThatIsDeletedJustAfterItsRelease) {
+  demands["a"] = {5000};
+  cluster.run_for(2s);
+  get_host("a").set_updates_held(true);
+  demands["b"] = {5000};
+  send_request("POST", "/v1/disks/a/detach", {{"force", true}});
+  get_host("a").set_updates_held(false);
+  send_request("DELETE", "/v1/disks/a", {{"purge", true}});
+  run_and_expect_limit(2s);
+  EXPECT_GE(get_share("b").limit(), 0.95 * kLimit);
+}
+
 TEST_F(AggregatedPolicy, KeepsServingAfterAChangeThatASilentHostMisses) {
   demands["a"] = {5000};
   cluster.run_for(2s);

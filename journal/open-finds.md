@@ -3,13 +3,6 @@
 Independent tests (model-labelled) showed these on the unchanged programs. The README has the symptoms, and `tests/reproductions` the scripts.
 Causes and fixes come from reading the code. A bug that has had an attempt has a file of its own.
 
-## LIMIT-14: A nearly idle connection starves another one's large request
-- **Found by:** an independent test of the clients (model-labelled).
-- **Runs:** 3 of 3 had no reply in 40 s, with 99% of the limit unused (L3, B3). By the code, the wait is about 500 s. The control took 5.3 s, and 88abd4d 10.1 s.
-- **Cause:** a regression from LIMIT-13. `RequestPipeline::get_waiting_queue` puts each small request before the large one, whose start tag is 512 units ahead.
-  Each charge advances `pacing_time_`, from which `RateBudget::get_release_time` starts the large request's accrual again.
-- **Fix (not tried):** keep what a waiting request has accrued, less the cost of those that pass it, or let none pass a request above a window's budget once it is first.
-
 ## VM-45: A rollback under systemd ends the socket holder, and hangs a paused VM
 - **Found by:** an independent test of the clients (model-labelled).
 - **Runs:** 2 of 2 had no completion in 40 s after `cont` (U2, C6), and the control held. The script sends the signals of `KillMode=control-group`; systemd itself was not run.
@@ -17,12 +10,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** the earlier package's `postinst` reloads its unit, which lacks `KillMode=process`, before the restart. The steps ask for precautions only before the stop of an earlier release's agent.
   By the code, a migrating VM is then open to VM-34's memory corruption too.
 - **Fix (not tried):** ask for those precautions, or for a drop-in with `KillMode=process`, in step 3.
-
-## RESTORE-28: A restore makes a share of an aggregated limit permanent
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 5 of 5 (O27): 9 to 51 IOPS, against 1,500 for a disk of the backup. 88abd4d gives 9 too.
-- **Cause:** `RestoreReconciler::recover_disk` copies the attachment's rates, which are the current shares, and an attachment does not name its policy.
-- **Fix (not tried):** store the policy's name in the attachment, and use it if the backup has that policy. Otherwise add an event.
 
 ## ADMIN-42: The dashboard stays on a silent leader
 - **Found by:** an independent test of the operator's tools (model-labelled).
@@ -41,13 +28,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Runs:** 2 of 2 (O19), once in the replacement of a whole control machine, and in 88abd4d too. With a new name the steps finished.
 - **Cause:** `has_moved` ignores coordinators, so such a one counts as an ordinary restart.
 - **Fix (not tried):** start a moved coordinator together with the new ones.
-
-## LIMIT-15: A disk that is deleted just after its detachment keeps its aggregated share for 10 s
-- **Found by:** an independent test of the clients (model-labelled).
-- **Runs:** 3 of 3, after 13 to 87 cycles: `disk attach` took 9.8 to 9.9 s (L8, docs/policies.md). It took at most 0.3 s in 81 cycles with 1 s before the deletion, and in 258 cycles of 88abd4d.
-- **Cause (read, not traced):** a round between the detachment's commit and the host's release stores an expiry of 10 s. If the deletion precedes the next round,
-  `ShareBalancer::handle_disk_changed` copies that expiry, which the released lead no longer shortens.
-- **Fix (not tried):** shorten the expiry when the release arrives.
 
 ## VM-48: A domain gets the disk of a running VM from an agent that has lost its state file
 - **Found by:** an independent test of the host agent (model-labelled).

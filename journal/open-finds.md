@@ -76,8 +76,35 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** `find_removed_owners` knows only the names of the copy's registry. The documented limit covers only access to etcd, and keys that have never connected.
 - **Fix (not tried):** state this case in that limit, or let the pool record the names that have connected.
 
+## MOVE-20: A migrating disk of an aggregated policy drains at its idle share
+- **Found by:** an independent test of migrations (model-labelled).
+- **Runs:** 4 of 4 stalled for 23 s without a fault (B3, C12), and 88abd4d for 26 s. With a dedicated limit of an even share, the longest gap was 1.2 s.
+- **Cause:** `RequestPipeline::drain` keeps one request, but `FlowTable` takes demand only from the new owner, whose requests wait for the drain and not for the limit.
+  The share falls to the idle one, at which 1 MiB costs 21 s.
+- **Fix (not tried):** lower no share while `is_release_pending` holds.
+
+## LIMIT-16: A disk does not get its own unconfirmed share back
+- **Found by:** an independent test of migrations (model-labelled).
+- **Runs:** 3 of 3 (A14, L8, B3), with almost half of the limit unused, and in 88abd4d too. The control took 0.9 s.
+- **Cause:** such a host confirms no decrease, so the disk's ceiling stays. `advance_shares` takes every increase from what no ceiling covers, even one below the disk's own ceiling.
+- **Fix (not tried):** let a share rise to its own ceiling at once.
+
+## ADMIN-49: A PID link from before a rollback locks a VM out at the next upgrade
+- **Found by:** an independent test of migrations (model-labelled).
+- **Runs:** 3 of 3 had no completion in 30 s after a rename (U1, C6), and the control held. The script calls the hooks and writes the PID file; libvirt itself was not run.
+- **Cause:** the hook of 88abd4d neither removes nor replaces `DISK.pid`, and `load_grant` admits no process while that link dangles.
+- **Fix (not tried):** ignore the link unless `DISK.domain` exists and is not newer.
+
+## VM-51: The stops of a VM's disks add up
+- **Found by:** an independent test of migrations (model-labelled).
+- **Runs:** 3 of 3 had a downtime of 12 to 13 s, where the changelog says 2 s (C10). One disk took 1.2 s, and twelve with requests of 0.8 s took 3.4 s. The run with 88abd4d ended in a timeout.
+- **Cause:** QEMU stops one device at a time, and each has its own `kStopTimeout`. The others take new requests meanwhile, until their unread replies cost 1 s of the limit.
+- **Fix (not tried):** at a stop, return at once the requests that still wait for the limit.
+
 ## Leads
 None of these is traced.
+- If a guest with a limit of 20 is paused and migrated during an outage of its source's agent, it gets few IOPS until the source's QEMU exits. One of two queues waited 23 s, and the disk 6.8 s.
+- With an unwritable state file, a migration and a restart of the destination's agent together stalled a limited disk for up to 10.9 s, the agent's outage included.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.
 - At 834b6ae, whose heartbeats were 3 bytes longer, `Seeds/UnmetAgreement` had an unreported window of 99.96% (seed 1) and an event without a miss (seed 4, as in QOS-25).
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.

@@ -17,3 +17,6 @@ Found by an independent test of rates (model-labelled). Partly fixed.
 
 **What remains.** The closed loops with the largest reservations fall from 160% to about 95% within seconds, with a p99 of 1 s. The probable cause, which is not traced:
 they get their surplus at the other servers, so their due fragments gather at the hot one. They then count as skewed themselves, and yield for 1 s with their whole queue.
+
+An independent test (model-labelled) showed this on processes, with one of four servers lost, two backups and 74% reserved (`--one-group --lost-server`).
+The lowest windows of five runs on a shared machine were 72 to 93%, and were reported as `queue_depth`. They were 42% and 78% in 88abd4d, and 156% with evenly spread writes.

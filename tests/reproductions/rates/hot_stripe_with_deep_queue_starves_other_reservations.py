@@ -4,6 +4,7 @@
 No fault. Four servers of 2,500 units/s. Three disks reserve 400 IOPS each and do random I/O with 16
 requests in flight. A fourth reserves 3,000 IOPS and keeps writes of 64 KiB to one stripe in flight.
 --one-group writes many stripes of one group instead, which do not wait for each other in the agent.
+--lost-server kills a server and adds two backups. The fourth disk reserves only 2,000 IOPS.
 --control spreads the same writes over 32 MiB.
 """
 
@@ -25,17 +26,24 @@ class OneGroupClient(NbdClient):
 
 
 def run_test(arguments):
-    with Cluster(servers=4, server_iops=2500) as cluster:
+    with Cluster(servers=4, server_iops=2500, hosts=3) as cluster:
         clients = [
             NbdClient(cluster.add_disk(f"even-{index}", "host-0", "--reservation", RESERVATION))
             for index in range(3)
         ]
         client_class = OneGroupClient if arguments.one_group else NbdClient
+        hot_reservation, hot_size = (2000, "40G") if arguments.lost_server else (3000, "256G")
         hot = (NbdClient if arguments.control else client_class)(
-            cluster.add_disk("hot", "host-1", "--reservation", 3000, size="256G"),
+            cluster.add_disk("hot", "host-1", "--reservation", hot_reservation, size=hot_size),
             arguments.depth,
             working_set=32 * MIB if arguments.control else 64 * KIB,
         )
+        if arguments.lost_server:
+            cluster.control("kill", "server-1")
+            time.sleep(5)
+            for index in range(2):
+                backup = NbdClient(cluster.add_disk(f"backup-{index}", "host-2"), depth=1)
+                start_thread(backup.run_closed_loop, SECONDS + 15, MIB, 0.5)
         for client in clients:
             start_thread(client.run_closed_loop, SECONDS + 15, 8 * KIB, 0.3)
         start_thread(hot.run_closed_loop, SECONDS + 15, 64 * KIB, 1)
@@ -62,6 +70,7 @@ def run_test(arguments):
 def add_arguments(parser):
     parser.add_argument("--depth", type=int, default=1024)
     parser.add_argument("--one-group", action="store_true")
+    parser.add_argument("--lost-server", action="store_true")
 
 
 run_main(run_test, __doc__, add_arguments)

@@ -69,7 +69,12 @@ class HostAttachments {
     if (!reply && is_usable && !reply.error().message.contains("upgrade finalize")) {
       return existing.vhost_user_socket();
     }
-    return Document::parse(get_or_throw(reply)).at("vhost_user_socket").get<std::string>();
+    const Document attachment = Document::parse(get_or_throw(reply));
+    if (!is_usable) {
+      // An agent that has lost its state file learns of a guest only with the attachment.
+      fetch_export_without_guest(disk);
+    }
+    return attachment.at("vhost_user_socket").get<std::string>();
   }
 
   void allow_migration(const std::string& disk) {
@@ -141,6 +146,10 @@ class HostAttachments {
   Export fetch_idle_export(const std::string& disk) const {
     libvirt::fetch_export(config_.socket_directory, disk, kConfirmationTimeout,
                           [](const Export& entry) { return !entry.is_unconfirmed(); });
+    return fetch_export_without_guest(disk);
+  }
+
+  Export fetch_export_without_guest(const std::string& disk) const {
     Export existing = libvirt::fetch_export(config_.socket_directory, disk, kGuestExitTimeout,
                                             [](const Export& entry) { return !entry.has_guest(); });
     if (is_process_pattern(existing.previous_writer_process())) {
@@ -245,8 +254,10 @@ void attach_disks(const Arguments& arguments, const Domain& domain) {
   HostAttachments attachments(arguments);
   for (const std::string& disk : disks) {
     libvirt::claim_disk(disk, domain.get_uuid());
+    const Path socket_path = attachments.attach_disk(disk, domain.get_uuid(), is_migration);
+    // This link locks out every other process, so it follows the check for another guest.
     libvirt::link_pid_file(disk, domain.get_pid_file());
-    libvirt::link_socket(disk, attachments.attach_disk(disk, domain.get_uuid(), is_migration));
+    libvirt::link_socket(disk, socket_path);
   }
 }
 

@@ -1,11 +1,20 @@
 # FAIL-15: one machine of two that could not open connections evicted the other
 
-Found by a sweep of simulator seeds (model-labelled), at seed 3001675 of 605b9f5. It was not shown on processes.
+Found by a sweep of simulator seeds (model-labelled), at seed 3001675 of 605b9f5. It was not shown on processes. Open: its fix caused FAIL-17, and was undone.
 
 - **Symptom:** The faulty server evicted the healthy ones in turn, every 2 s. A directed test with four servers stalled for 39 to 42 s of a fault of 45 s.
 - **Cause:** A server evicted itself only if it reached less than half of the votes, and one machine of two has exactly half. 88abd4d has the same rule.
-- **Fix:** In a tie, the suspect's heartbeats decide. While they arrive and do not name the observer as a suspect, the observer does not evict their sender.
-  After 1.1 s of that, it evicts itself. A peer that receives nothing names the observer within that time, so its heartbeats do not evict a healthy server.
-  The rule does not apply while a peer reports lost large packets: without that exception, a healthy server evicted itself in a run of [FAIL-12](FAIL-12-mtu-of-a-large-rack.md).
-- **Test:** `Partition.AMachineOfTwoThatCannotOpenConnectionsEvictsOnlyItself`, and the counterexample `Partition.AMachineOfTwoThatReceivesNothingIsEvicted`.
-- **Cost, not measured:** In a tie, a peer that still sends heartbeats is evicted up to 1.1 s later.
+- **Test:** `Partition.AMachineOfTwoThatCannotOpenConnectionsEvictsOnlyItself`, an expected failure.
+- **Failed attempt:** In a tie, an observer evicted itself once the suspect's heartbeats had not accused it for 1.1 s. That test passed.
+  The rule needed an exception for lost large packets ([FAIL-12](FAIL-12-mtu-of-a-large-rack.md)), and then caused the bug below.
+- **Not tried:** the same rule, but only if the suspect also reports that most hosts reach it.
+
+## FAIL-17: the healthy machine evicted itself
+
+Found by an independent test of that attempt (model-labelled).
+
+- **Symptom:** A firewall closed the server ports of one of two machines, and all I/O stalled for the whole fault. 88abd4d stalled for 2.1 s.
+- **Cause:** A server that cannot open connections and one whose peer accepts none see the same heartbeats.
+- **Fix:** The rule is removed, because closed ports are the more ordinary fault.
+- **Test:** `closed_ports_evict_healthy_machine.py`, with machines and with racks.
+- **Cost:** FAIL-15 is open again, as at 88abd4d.

@@ -29,13 +29,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** `has_moved` ignores coordinators, so such a one counts as an ordinary restart.
 - **Fix (not tried):** start a moved coordinator together with the new ones.
 
-## VM-48: A domain gets the disk of a running VM from an agent that has lost its state file
-- **Found by:** an independent test of the host agent (model-labelled).
-- **Runs:** with the manager paused for 3 s, the domain started and the first guest's reads no longer returned its writes (C14, B2), 3 of 3. The control, with the state file, held.
-  A case that the fix of VM-42 left. 88abd4d has it too.
-- **Cause:** `HostAttachments::attach_disk` calls `fetch_idle_export` only before its request. The agent lists no export then, and loads the guest's link only with the attachment.
-- **Fix (not tried):** repeat the check after the manager's reply.
-
 ## VM-49: An upgraded agent keeps a disk for a client that had ended before
 - **Found by:** an independent test of the host agent (model-labelled).
 - **Runs:** 22 s after the upgrade, `disk show` had a client and the hook refused the domain (C14, U1), 3 of 3 for each variant. A restart with 88abd4d held.
@@ -48,19 +41,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Runs:** under a system libvirtd, `virsh create` failed with "vhost_backend_init failed: Protocol error" (U2, C14), 2 of 2. This release's hook held. An agent of 88abd4d has no guard.
 - **Cause:** the hook of 88abd4d links no PID file, so since ADMIN-26 `load_grant` takes the disk for one without a domain.
 - **Fix (not tried):** treat the hook's socket link without a PID link as a domain whose PID file is unreadable, or add this to the rollback steps.
-
-## VM-50: A refused start of a domain hangs the VM that has its disk
-- **Found by:** an independent test of the host agent (model-labelled).
-- **Runs:** under a system libvirtd, the granted guest's read had no reply in 30 s (B3, C6), 3 of 3. A start after the reconnection held. 88abd4d starts the domain instead (VM-46).
-- **Cause:** `attach_disks` calls `link_pid_file` before its check for a guest. Until "release", `find_refusal` admits only the process in that missing file, and QEMU 7.2 gives up after a failed handshake.
-- **Fix (not tried):** link the PID file after the check, and admit the recorded guest while the domain has no process.
-
-## FAIL-17: A machine that accepts no connections makes the healthy one evict itself
-- **Found by:** an independent test of the latest fixes (model-labelled).
-- **Runs:** I/O stalled for the whole fault of 40 s in 2 of 2 runs with two machines, and 1 of 1 with two racks (B3, A1). With a third machine, and in 88abd4d, it stalled for 2 s.
-- **Cause:** the rule for ties of [FAIL-15](FAIL-15-tied-votes.md) blames the observer. A server that cannot open connections and a peer that accepts none
-  give the same heartbeats, and `choose_evictions` applies the rule before it consults the hosts.
-- **Fix (not tried):** let the hosts decide first, or revert the rule.
 
 ## FAIL-18: A large read of disputed sectors blocks its whole disk
 - **Found by:** an independent test of the latest fixes (model-labelled).

@@ -18,9 +18,6 @@ constexpr Duration kDroppedRequestMemory = 60s;
 constexpr Duration kUnsharedSuspicionTimeout = 2s;
 /// Longer than `kUnsharedSuspicionTimeout`, so that the hosts weigh more than the servers' votes.
 constexpr Duration kHostRankDelay = 3s;
-/// If a link fails in both directions, the suspicions of its two ends start within this time.
-constexpr Duration kMaxSuspicionSkew =
-    kMaxFailureTimeout - kMinFailureTimeout + 2 * kPeerHeartbeatInterval;
 /// Devices that stall together usually share a cause, and recover together.
 constexpr Duration kSharedStallTimeout = 3s;
 constexpr std::string_view kLateRequestProblem = "a device request has been incomplete";
@@ -175,10 +172,6 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
       (2 * votes.weigh_peers(has_device_problem) < up_weight ||
        (!observation.has_device_problem && can_spare_faulty_devices(map, observation)));
   const bool has_contest = is_contested(map, observation);
-  // A lost large packet blocks one connection, whichever of its ends is at fault.
-  const bool has_packet_loss = std::ranges::any_of(peers, [](const PeerObservation& peer) {
-    return peer.device.problem == kLargePacketProblem;
-  });
   std::vector<Eviction> evictions;
   for (const PeerObservation& peer : peers) {
     if (!peer.suspicion_age) {
@@ -188,15 +181,6 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
         evictions.push_back({peer.server, peer.device.problem});
       }
       continue;
-    }
-    // The votes are tied, but a peer that does not suspect the observer gets its replies.
-    if (2 * voter_weight == up_weight && peer.one_way_duration && !has_packet_loss) {
-      if (*peer.one_way_duration > kMaxSuspicionSkew) {
-        return {{observation.observer, "cannot reach half of the servers"}};
-      }
-      if (std::ranges::count(peer.suspects, observation.observer) == 0) {
-        continue;
-      }
     }
     const int64_t vote_weight = votes.weigh_observer_and_peers([&](const PeerObservation& voter) {
       return is_voter(voter) && std::ranges::count(voter.suspects, peer.server) > 0;

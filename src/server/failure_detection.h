@@ -58,9 +58,6 @@ struct PeerObservation {
   std::optional<Duration> suspicion_age;
   /// Its own heartbeats have arrived since then.
   bool reaches_observer = false;
-  /// For how long after that time they did not name the observer as a suspect. No value unless they
-  /// still arrive.
-  std::optional<Duration> one_way_duration;
   /// These two are its latest reports.
   std::vector<ServerId> suspects;
   DeviceDiagnosis device;

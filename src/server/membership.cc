@@ -321,10 +321,6 @@ PoolObservation Membership::observe_pool() const {
     const PeerState& peer = monitor_.get_peer(server);
     const bool reaches_observer = peer.heartbeat_time > peer.suspicion_time &&
                                   peer.heartbeat_incarnation == map.servers(server).incarnation();
-    std::optional<Duration> one_way_duration;
-    if (reaches_observer && peer.heartbeat_time > context_.loop.now() - kMinFailureTimeout) {
-      one_way_duration = std::max(peer.unsuspected_time, peer.suspicion_time) - peer.suspicion_time;
-    }
     observation.peers.push_back(
         {.server = server,
          .is_responsive = monitor_.is_responsive(server),
@@ -332,7 +328,6 @@ PoolObservation Membership::observe_pool() const {
                               ? std::optional(monitor_.get_suspicion_age(server))
                               : std::nullopt,
          .reaches_observer = reaches_observer,
-         .one_way_duration = one_way_duration,
          .suspects = peer.suspects,
          .device = {peer.reply.device_problem(), peer.reply.is_stuck()},
          .problem_age = context_.loop.now() - peer.problem_time,

@@ -118,11 +118,6 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
   peers_[sender].heartbeat_time = context_.loop.now();
   peers_[sender].one_way_round_count = 0;
-  if (std::ranges::count(heartbeat.suspects(), context_.maps.get_own_id()) == 0 &&
-      heartbeat.incarnation() == context_.maps.get_map().servers(sender).incarnation() &&
-      heartbeat.map_epoch() >= context_.maps.get_map().epoch()) {
-    peers_[sender].unsuspected_time = context_.loop.now();
-  }
   if (heartbeat.has_dropping_server() &&
       heartbeat.dropping_server() == context_.maps.get_own_id()) {
     drop_report_time_ = context_.loop.now();

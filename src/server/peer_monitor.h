@@ -21,8 +21,6 @@ struct PeerState {
   /// The arrival and the sender of the peer's latest own heartbeat.
   Time heartbeat_time = Time::min();
   uint64_t heartbeat_incarnation = 0;
-  /// The arrival of its latest heartbeat whose `suspects` did not include this server.
-  Time unsuspected_time = Time::min();
   /// The send time of the latest heartbeat after which the peer had no newer map than this server.
   Time confirmation_time = Time::min();
   /// The servers that the peer suspects.

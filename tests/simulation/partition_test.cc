@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sim/cluster/cluster.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -188,7 +189,10 @@ TEST_P(Partition, AMachineOfTwoThatCannotOpenConnectionsEvictsOnlyItself) {
     cluster->get_network().set_connects_hanging("server-3", true);
     cluster->get_network().reset_connections({"server-3"});
   }
-  expect_evictions(names);
+  cluster->run_for(45s);
+  EXPECT_THAT(cluster->list_safety_violations(), IsEmpty());
+  expect_unless_open_bug("FAIL-15", std::pair(evicted_names, cluster->get_longest_stall()),
+                         testing::Pair(UnorderedElementsAreArray(names), testing::Lt(10)));
 }
 
 TEST_P(Partition, AMachineOfTwoThatReceivesNothingIsEvicted) {

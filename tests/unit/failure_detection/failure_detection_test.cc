@@ -156,17 +156,6 @@ TEST_F(EvictionChoice, AContestedEvictionWaitsByTheShareOfHostsThatAnswer) {
   EXPECT_THAT(list_evicted_servers(), IsEmpty());
 }
 
-TEST_F(EvictionChoice, AnObserverEvictsItselfInATieUnlessAPeerLosesLargePackets) {
-  observation.peers.pop_back();
-  for (const ServerId server : {2, 3}) {
-    suspect_peer(server, 2s);
-    get_peer(server).one_way_duration = 2s;
-  }
-  EXPECT_THAT(list_evicted_servers(), ElementsAre(0));
-  get_peer(3).device.problem = kLargePacketProblem;
-  EXPECT_THAT(list_evicted_servers(), IsEmpty());
-}
-
 TEST_F(EvictionChoice, AMinorityWithACopyOfEveryGroupContestsItsEviction) {
   for (const ServerId server : {3, 4}) {
     suspect_peer(server, 0s);

@@ -1,14 +1,25 @@
 #!/usr/bin/python3
 """The rollback of an agent to 88abd4d under that release's unit hangs a paused VM (U2, C6).
 
-That unit has no `KillMode=process`, so systemd also sends SIGTERM to `flowdisk-holder`. This script
-sends the same signals. --control ends only the agent.
+That unit has no `KillMode=process`, so systemd also sends SIGTERM to `flowdisk-holder`, unless the
+package's prerm leaves a drop-in. This script sends the same signals. --control ends only the agent.
 """
 
+import tempfile
 import time
+from pathlib import Path
 
 import psutil
 from guest_harness import SOURCE, run_program, run_scenario
+
+
+def read_rollback_drop_ins():
+    with tempfile.TemporaryDirectory() as root:
+        directory = Path(root, "run/systemd/system")
+        directory.mkdir(parents=True)
+        script = SOURCE / "packaging/debian/prerm"
+        run_program("env", f"DPKG_ROOT={root}", script, "upgrade", "0.2.0")
+        return "".join(path.read_text() for path in directory.glob("flowdisk@.service.d/*.conf"))
 
 
 def run_test(environment, arguments):
@@ -20,8 +31,9 @@ def run_test(environment, arguments):
     nodes = cluster.get_json("cluster", "ps", "--dir", cluster.directory)
     [agent] = [psutil.Process(node["pid"]) for node in nodes if node["name"] == "host-0"]
     [holder] = agent.children()
+    drop_ins = read_rollback_drop_ins()
     agent.terminate()
-    if not arguments.control:
+    if not arguments.control and "KillMode=process" not in drop_ins:
         holder.terminate()
     cluster.control_nodes("stop", "host-0")
     old_program = SOURCE / "build/release-88abd4d/flowdisk"

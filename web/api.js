@@ -6,10 +6,17 @@ const MAX_PAGE_SIZE = 5000;
 
 /** Throws an error with the fields of the API's `error` object, or without `code` if none came. */
 export async function fetchJson(path, query = {}) {
-  const response = await fetch(
-      `v1/${path}?${new URLSearchParams(query)}`,
-      {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
-  const body = await response.json();
+  let response;
+  let body;
+  try {
+    response = await fetch(
+        `v1/${path}?${new URLSearchParams(query)}`,
+        {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS)});
+    body = await response.json();
+  } catch (cause) {
+    // The DOMException of a timeout has a `code` of its own.
+    throw new Error(cause.message, {cause});
+  }
   if (!response.ok) {
     throw Object.assign(new Error(), body.error);
   }

@@ -193,6 +193,15 @@ def check_follower_leads_to_the_leader(page, large_cluster):
     assert large_cluster.get_status()["dashboard_url"] == leader_url
 
 
+def check_silent_leader_is_left(page, large_cluster):
+    page.get(large_cluster.get_leader_url())
+    leader = large_cluster.get_status()["leader"]
+    wait_for_text(page, "#summary", f"leader {leader}")
+    large_cluster.control("pause", leader)
+    wait_for_text(page, "#summary", f"leader {large_cluster.get_status()['leader']}")
+    large_cluster.control("resume", leader)
+
+
 def check_loss_of_the_leader(page, large_cluster):
     page.get(large_cluster.get_leader_url() + "/#disk=data")
     wait_for_text(page, "#flow-name", "data")
@@ -238,4 +247,5 @@ def test_dashboard_with_12000_disks(page, large_cluster):
     check_rebuild_progress(page, large_cluster)
     check_markup_stays_text(page, large_cluster)
     check_narrow_window(page, large_cluster)
+    check_silent_leader_is_left(page, large_cluster)
     check_loss_of_the_leader(page, large_cluster)

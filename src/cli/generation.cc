@@ -176,6 +176,18 @@ void record_etcd_removals(const std::optional<ClusterConfig>& previous,
   }
 }
 
+/// Omits a member whose removal is pending, because the quorum may need its data.
+std::set<std::string> list_removed_etcd_members(const KeyRegistry& registry) {
+  std::set<std::string> names;
+  for (const auto& [owner, record] : registry.records) {
+    if (owner.role == get_role_name(NodeRole::kEtcd) && !record.has_valid_key() &&
+        !registry.etcd_peer_urls.contains(owner.name)) {
+      names.insert(owner.name);
+    }
+  }
+  return names;
+}
+
 /// Removes the members that are reissued, or have no valid key.
 Result<> remove_etcd_members(const ClusterDirectory& output, KeyRegistry& registry) {
   Result<> result;
@@ -284,13 +296,15 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   }
 
   generate_cluster(text, cluster_file, output, registry);
+  const std::set<std::string> removed_etcd_names = list_removed_etcd_members(initial_registry);
   // Also after any failure below, because a repetition finds no change.
-  absl::Cleanup print_edit_steps = [steps = previous ? list_edit_steps(*previous, cluster)
-                                                     : std::vector<std::string>()] {
-    for (const std::string& step : steps) {
-      fmt::print("{}\n", step);
-    }
-  };
+  absl::Cleanup print_edit_steps =
+      [steps = previous ? list_edit_steps(*previous, cluster, removed_etcd_names)
+                        : std::vector<std::string>()] {
+        for (const std::string& step : steps) {
+          fmt::print("{}\n", step);
+        }
+      };
   // The steps wait for every etcd member, so they follow that of a reissued one.
   if (registry.reissued_etcd_members.empty()) {
     std::move(print_edit_steps).Invoke();

@@ -123,7 +123,7 @@ std::string find_special_step(const NodeEntry& before, const NodeEntry& after) {
 }
 
 bool has_moved(const NodeEntry& before, const NodeEntry& after) {
-  if (after.role == NodeRole::kManager) {
+  if (after.role == NodeRole::kManager || after.role == NodeRole::kCoordinator) {
     return before.endpoints.front().to_string() != after.endpoints.front().to_string();
   }
   return after.role == NodeRole::kServer &&
@@ -179,6 +179,8 @@ RoleEdits classify_nodes(const ClusterConfig& previous, const ClusterConfig& cur
 
 constexpr std::string_view kStartStep = "Install and start, one at a time";
 constexpr std::string_view kRestartStep = "Install the new files and restart, one at a time";
+constexpr std::string_view kRestartWithoutWaitStep =
+    "Install the new files and restart, one at a time and without 'flowdisk wait'";
 
 void add_step(std::vector<std::string>& steps, std::string_view action,
               const std::vector<std::string>& names) {
@@ -192,6 +194,7 @@ void add_command(std::vector<std::string>& steps, std::string_view arguments) {
 }
 
 void add_etcd_and_manager_steps(const ClusterConfig& previous, const ClusterConfig& current,
+                                const std::set<std::string>& removed_etcd_names,
                                 std::vector<std::string>& steps) {
   // The revocation of such a member's key removes it from etcd.
   for (const NodeEntry* member : previous.list_nodes(NodeRole::kEtcd)) {
@@ -199,7 +202,12 @@ void add_etcd_and_manager_steps(const ClusterConfig& previous, const ClusterConf
       steps.push_back("Stop " + member->name);
     }
   }
-  const RoleEdits members = classify_nodes(previous, current, NodeRole::kEtcd);
+  RoleEdits members = classify_nodes(previous, current, NodeRole::kEtcd);
+  for (const std::string& name : removed_etcd_names) {
+    if (std::erase(members.new_names, name) > 0) {
+      members.moved_names.push_back(name);
+    }
+  }
   std::ranges::transform(members.moved_names, std::back_inserter(steps), format_etcd_rejoin_step);
   add_step(steps, kStartStep, members.new_names);
   const RoleEdits managers = classify_nodes(previous, current, NodeRole::kManager);
@@ -208,13 +216,15 @@ void add_etcd_and_manager_steps(const ClusterConfig& previous, const ClusterConf
   for (const std::string& name : managers.moved_names) {
     steps.push_back(fmt::format("Stop {}, and run: flowdisk status", name));
   }
-  add_step(steps, fmt::format("{} and without 'flowdisk wait'", kRestartStep),
-           managers.restarted_names);
+  add_step(steps, kRestartWithoutWaitStep, managers.restarted_names);
   add_step(steps, kStartStep, managers.moved_names);
   // 'flowdisk wait' awaits the nodes of the leader's file, except servers that are not in the pool.
   for (const NodeRole role : {NodeRole::kManager, NodeRole::kCoordinator, NodeRole::kHost}) {
     add_step(steps, kStartStep, classify_nodes(previous, current, role).new_names);
   }
+  // A coordinator may get its new address because its machine has failed.
+  add_step(steps, kRestartWithoutWaitStep,
+           classify_nodes(previous, current, NodeRole::kCoordinator).moved_names);
   add_step(steps, kRestartStep, members.restarted_names);
 }
 
@@ -228,19 +238,26 @@ void add_data_node_steps(const ClusterConfig& previous, const ClusterConfig& cur
     }
   }
   const RoleEdits edits = classify_nodes(previous, current, role);
-  if (role == NodeRole::kServer) {
-    add_step(steps, kStartStep, edits.new_names);
+  // Servers with different values cannot replicate, so 'flowdisk wait' would block.
+  const bool can_wait = previous.is_data_plaintext == current.is_data_plaintext;
+  const std::string_view restart_step = can_wait ? kRestartStep : kRestartWithoutWaitStep;
+  if (role != NodeRole::kServer) {
+    add_step(steps, restart_step, edits.restarted_names);
+    return;
+  }
+  add_step(steps, kStartStep, edits.new_names);
+  if (!can_wait) {
+    add_command(steps, "wait");
   }
   // A server is unreachable while its address differs from the cluster map's.
   for (const std::string& name : edits.moved_names) {
-    add_command(steps, "wait");
+    if (can_wait) {
+      add_command(steps, "wait");
+    }
     steps.push_back(fmt::format("Stop {0}, and run: flowdisk server update {0}", name));
     add_step(steps, kStartStep, {name});
   }
-  add_step(steps, kRestartStep, edits.restarted_names);
-  if (role != NodeRole::kServer) {
-    return;
-  }
+  add_step(steps, restart_step, edits.restarted_names);
   for (const NodeEntry* node : current.list_nodes(role)) {
     if (const NodeEntry* before = find_counterpart(previous, *node); before == nullptr) {
       add_command(steps, "server add " + node->name);
@@ -333,9 +350,10 @@ std::string format_etcd_rejoin_step(const std::string& name) {
 }
 
 std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
-                                         const ClusterConfig& current) {
+                                         const ClusterConfig& current,
+                                         const std::set<std::string>& removed_etcd_names) {
   std::vector<std::string> steps;
-  add_etcd_and_manager_steps(previous, current, steps);
+  add_etcd_and_manager_steps(previous, current, removed_etcd_names, steps);
   for (const NodeRole role : kNodeRoles) {
     if (role != NodeRole::kEtcd && role != NodeRole::kManager) {
       add_data_node_steps(previous, current, role, steps);

@@ -2,6 +2,8 @@
 // procedures.
 #pragma once
 
+#include <set>
+
 #include "config/cluster_config.h"
 
 namespace flowdisk {
@@ -12,8 +14,10 @@ Result<> check_device_locations(const ClusterConfig& cluster);
 /// Fails if no procedure applies the edits to an existing pool.
 Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current);
 /// Returns what the operator must do once the files are generated, in order, one sentence each.
+/// `removed_etcd_names` are former members, whose data has an identity that etcd refuses.
 std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
-                                         const ClusterConfig& current);
+                                         const ClusterConfig& current,
+                                         const std::set<std::string>& removed_etcd_names = {});
 /// Returns the step with which the etcd member `name` joins under a new identity.
 std::string format_etcd_rejoin_step(const std::string& name);
 

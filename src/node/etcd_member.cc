@@ -43,8 +43,9 @@ EtcdAdmission obtain_admission(const NodeConfig& config) {
     std::filesystem::remove(get_etcd_join_marker(config));
     if (const NodeEntry* peer = EtcdPeers(config).find_peer_without_start_record()) {
       spdlog::error(
-          "{} has no record of this member's start. If etcd was bootstrapped while this member was "
-          "off, the others refuse it: stop it, erase '{}' and start it again",
+          "{} has no record of this member's start. If this member was removed, or etcd was "
+          "bootstrapped while it was off, the others refuse it: stop it, erase '{}' and start it "
+          "again",
           peer->name, get_etcd_data_directory(config).string());
     }
     return {members};

@@ -123,12 +123,15 @@ EtcdMembers EtcdPeers::join_cluster(const NodeEntry& peer, bool is_first_start) 
 }
 
 const NodeEntry* EtcdPeers::find_peer_without_start_record() {
+  const NodeEntry* answering_peer = nullptr;
   for (const NodeEntry* peer : nodes_) {
-    if (const auto entry = find_entry(fetch_members(*peer, kStartCheckTimeout), config_.self)) {
+    const EtcdMembers members = fetch_members(*peer, kStartCheckTimeout);
+    if (const auto entry = find_entry(members, config_.self)) {
       return entry->has_started() ? nullptr : peer;
     }
+    answering_peer = members.empty() ? answering_peer : peer;
   }
-  return nullptr;
+  return answering_peer;
 }
 
 }  // namespace flowdisk

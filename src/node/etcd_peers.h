@@ -29,7 +29,8 @@ class EtcdPeers {
   /// With `is_first_start`, that may be the entry from the cluster's creation. Needs a quorum,
   /// unless an earlier call has added the entry. Throws `Failure`.
   EtcdMembers join_cluster(const NodeEntry& peer, bool is_first_start);
-  /// Returns a peer in whose cluster this member has never started, or null.
+  /// Returns a peer in whose cluster this member has never started or, if no peer lists this
+  /// member, one that answers. Otherwise returns null.
   const NodeEntry* find_peer_without_start_record();
 
  private:

@@ -92,3 +92,22 @@ def test_late_member_joins_the_new_cluster_and_not_an_earlier_one(start_cluster)
         bootstrap_members(cluster, "etcd-4")
     cluster.control("kill", "etcd-0")
     assert wait_for_cluster_id(cluster, "etcd-4") == cluster_id
+
+
+def test_removed_member_that_returns_is_told_to_erase_its_data(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, hosts=0, coordinators=0)
+    cluster_file = cluster.directory / "cluster.toml"
+    text = cluster_file.read_text()
+    cluster_id = wait_for_cluster_id(cluster, "etcd-2")
+    cluster.control("stop", "etcd-2")
+    cluster_file.write_text(re.sub(r'\[\[etcd\]\]\nname = "etcd-2"\n.*\n.*\n', "", text))
+    cluster.run("config", "generate", cluster_file, output=cluster.directory)
+    cluster_file.write_text(text)
+    steps = cluster.run("config", "generate", cluster_file, output=cluster.directory).stdout
+    assert re.match("Stop etcd-2, .* with an empty directory 'etcd'", steps)
+
+    with cluster.expect_log_message("etcd-2", "If this member was removed.*erase"):
+        cluster.control("start", "etcd-2")
+    cluster.control("wipe", "etcd-2")
+    cluster.control("start", "etcd-2")
+    assert wait_for_cluster_id(cluster, "etcd-2") == cluster_id

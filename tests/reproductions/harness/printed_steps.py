@@ -46,6 +46,8 @@ def follow_steps(pool, text, pause_seconds=5, wait_seconds=15):
         elif line.startswith("Replace every copy of these directories"):
             # The pool's commands use the generated directories themselves.
             continue
+        elif line.startswith("Nodes with different plaintext_data"):
+            continue
         elif line.startswith("Install the new etcd.crl"):
             for name in pool.list_names("etcd"):
                 shutil.copy(
@@ -55,7 +57,7 @@ def follow_steps(pool, text, pause_seconds=5, wait_seconds=15):
         elif match := re.match(r"Stop (\S+), install its files, and start it with an empty", line):
             pool.stop_node(match[1])
             pool.install_files(match[1])
-            shutil.rmtree(pool.get_state_directory(match[1]) / "etcd")
+            shutil.rmtree(pool.get_state_directory(match[1]) / "etcd", ignore_errors=True)
             pool.start_node(match[1])
             time.sleep(pause_seconds)
         elif match := re.match(r"Stop (\S+), and run: flowdisk (.*)", line):

@@ -101,6 +101,23 @@ TEST(ClusterEdits, StartEveryAwaitedNodeBeforeTheFirstWaitAndAMovedManagerAsAFol
                           EndsWith(": m0"), EndsWith(": added"), EndsWith(": server-0, server-1")));
 }
 
+TEST(ClusterEdits, StartAMovedCoordinatorBeforeTheFirstWait) {
+  EXPECT_THAT(list_steps({{"{a,b,c}", "{a,b,d}"}, {R"("k")", R"("d")"}}),
+              ElementsAre(format_etcd_rejoin_step("etcd-2"), EndsWith("wait': manager"),
+                          EndsWith("wait': coordinator"), EndsWith("time: etcd-0, etcd-1"),
+                          EndsWith("time: server-0, server-1"), EndsWith("time: host"),
+                          EndsWith(": clients/admin")));
+}
+
+TEST(ClusterEdits, OmitWaitsWhileNodesDifferInPlaintextData) {
+  EXPECT_THAT(list_steps({{"priority_dscp = 0", "plaintext_data = true"}, {"s{0,1}", "s{0,5}"}}),
+              ElementsAre(EndsWith("wait': manager"), EndsWith("flowdisk wait"),
+                          EndsWith("server update server-1"), EndsWith("time: server-1"),
+                          EndsWith("wait': server-0"), EndsWith("wait': coordinator"),
+                          EndsWith("wait': host"), EndsWith("next start: coordinator, host"),
+                          EndsWith(": clients/admin"), HasSubstr("I/O waits")));
+}
+
 TEST(ClusterEdits, AreRefusedIfNoPoolCanApplyThem) {
   EXPECT_THAT(get_refusal({{"= 48", "= 96"}}), HasSubstr("group_count = 96"));
   EXPECT_THAT(get_refusal({{"= 48", R"(= 48, stripe_size = "128K")"}}), HasSubstr("stripe_size"));

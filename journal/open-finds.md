@@ -3,32 +3,6 @@
 Independent tests (model-labelled) showed these on the unchanged programs. The README has the symptoms, and `tests/reproductions` the scripts.
 Causes and fixes come from reading the code. A bug that has had an attempt has a file of its own.
 
-## VM-45: A rollback under systemd ends the socket holder, and hangs a paused VM
-- **Found by:** an independent test of the clients (model-labelled).
-- **Runs:** 2 of 2 had no completion in 40 s after `cont` (U2, C6), and the control held. The script sends the signals of `KillMode=control-group`; systemd itself was not run.
-  Every restart of 88abd4d has this effect (VM-7).
-- **Cause:** the earlier package's `postinst` reloads its unit, which lacks `KillMode=process`, before the restart. The steps ask for precautions only before the stop of an earlier release's agent.
-  By the code, a migrating VM is then open to VM-34's memory corruption too.
-- **Fix (not tried):** ask for those precautions, or for a drop-in with `KillMode=process`, in step 3.
-
-## ADMIN-42: The dashboard stays on a silent leader
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 5 of 5 with a paused leader (O17), and in 88abd4d too. With a killed one the page moved.
-- **Cause:** `web/connection.js` takes any `error.code` for a reply of the API, but the `DOMException` of a timeout has the code 23.
-- **Fix (not tried):** test `typeof error.code === 'string'` in `listCandidates` and `handleFailure`.
-
-## ADMIN-43: A returning etcd member exits without a message
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 3 of 3 (O19, O24). It joined with an erased directory. In 88abd4d it joined too, because `generate` alone removed no member there.
-- **Cause:** the printed step is only "Install and start", `obtain_admission` reuses the removed identity, and etcd runs with `--log-level=error`.
-- **Fix (not tried):** log the remedy if a peer with a quorum does not list this member, and print the step with the empty directory for a name that the key registry knows.
-
-## ADMIN-44: The steps for a failed coordinator's new address wait for that coordinator
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 2 of 2 (O19), once in the replacement of a whole control machine, and in 88abd4d too. With a new name the steps finished.
-- **Cause:** `has_moved` ignores coordinators, so such a one counts as an ordinary restart.
-- **Fix (not tried):** start a moved coordinator together with the new ones.
-
 ## VM-49: An upgraded agent keeps a disk for a client that had ended before
 - **Found by:** an independent test of the host agent (model-labelled).
 - **Runs:** 22 s after the upgrade, `disk show` had a client and the hook refused the domain (C14, U1), 3 of 3 for each variant. A restart with 88abd4d held.

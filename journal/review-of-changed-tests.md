@@ -110,3 +110,46 @@ only as that open bug. A tighter test would require no miss before the crash, an
 The teardown required that no process of a cluster remains right after `cluster down`. An agent's socket holder (VM-7) exits after the agent by design,
 and one teardown found a process with an agent's command line. Nodes must still be gone at once, and their children now have 10 s.
 That process was probably a holder: 36 further runs left none. An independent review (model-labelled) found the old check wrong, and the new one as strict as it can be.
+
+## Fourth review
+
+An independent review (model-labelled), from reading alone, except for the two restored checks. Files that only gain tests are not listed.
+
+### Against 110ea3e
+
+| Check | Verdict | Why |
+| --- | --- | --- |
+| `Detachment.AcceptsNoClientUntilItsCommitIsDecided` | As strict | The assertions are unchanged, and the first fails unless the set-up reaches the undecided commit. The former set-up required VM-41, and has a test of its own. |
+| `MigrationFault.HookStarts*` | As strict | Without `allow-migration`, the new guard would hide the refusal under test. Its message and the later success are still required. |
+| `RestoreSafety.DeletionOfARecoveredOrphanNeedsForce` | As strict | The 3 s precede a deletion in the set-up, whose refusal `RecoveredOrphanKeepsItsUnreportedOwner` requires. |
+| `FailureDetection.KeepsAServerThatDroppedRequests*` | As strict | The former set-up required FAIL-13. The assertions are unchanged, and `Merge.ALastCopyThatHasDroppedRequests*` requires service and one eviction in that set-up. |
+| `restored_authority_keeps_revoked_key.py` | Stricter | A failed command no longer excuses a key that the pool accepts. |
+| Four scripts that grant a disk, `socket_guard_test.cc` | As strict | The grant is for the intruder's user, so the refusal must still come from the rule under test. `group_takes_idle_disk.py` has none. |
+| The tests of FAIL-13, FAIL-15 and MOVE-18, `former_host_takes_disk_of_its_domain.py`, `test_libvirt.py` | Stricter | They are no longer expected to fail, and the last drops a sleep. |
+| `selfish_tenant_test.cc` | Weaker for one combination | `HugeWrites` with `SlowCpu` skips two assertions. It was disabled and failed, and now runs as the open bug QOS-30. |
+| `test_client_of_the_previous_release_keeps_its_disk` | Weaker than its first version | It waits until 88abd4d has stored the client. The changelog states that limit of the upgrade. |
+| The harnesses, the recorder, `merge_test.cc`, `partition_test.cc`, `deletion_test.cc`, the scripts of QOS-4 and VM-47 | As strict | They move code or add variants. Defaults and verdicts are unchanged. |
+
+### Against 88abd4d
+
+| File | Verdict | Why |
+| --- | --- | --- |
+| `vhost/request_test.cc` | As strict | The read has another range of the same size (VM-26), and unread replies are those of the only client. |
+| `vhost/life_cycle_test.cc` | As strict | Both changed expectations are exact: a closed writer loses its reads too, and a stop fails no request (VM-8). |
+| `placement/machines_test.cc` | As strict | It computes the former count. |
+| `qos_light_test.cc` | **Weaker** | Neighbors may miss 10% of their windows at two of three seeds. QOS-13 is open. The other assertions now cover three seeds. |
+| `unmet_report_test.cc` | **Weaker** | One disk of seed 596 may have an event without a miss. QOS-25 is open. All other disks and seeds are as strict. |
+| `last_copy_test.cc` | Stricter | It adds refusals, and keeps the checks of service and copies. |
+| `storm_cluster.h` | As strict | It only returns the stall. |
+| `qos_stall_test.cc` | **Weaker, partly restored** | 1% of the windows may miss, down to 98%. QOS-20 is open. Windows that ended while the workloads stopped had no cap, and have one now. |
+| `manager/reporting_test.cc` | As strict | The count is exact for the misses' own bound (QOS-10), and every earlier event must remain. No test fills the log with other kinds up to `kMaxEventCount`. |
+| `store/last_commit_test.cc` | As strict | The former cases run on the former format, and the current one has its own. |
+| `store/crash_model_test.cc` | Stricter | Pending writes may no longer lose their data. |
+| `store/media_error_test.cc`, `store/device_fault_test.cc` | Stricter | No store may be refused, so the data is checked at every offset. |
+| `store/block_store_test.cc` | As strict | The count is exact, with the sync mark. |
+| `linux/file_test.cc` | As strict | The refusal was SPACE-4. It bounds the prefix and the allocated blocks instead. |
+| `host/host_agent_test.cc` | **Was weaker, restored** | A final `EIO` had become no reply for 10 ms, so a later success of a fenced write passed. It now waits 60 s, before and after the restart. |
+| `test_operations.py` | As strict | `wait` cannot succeed with an etcd member down (ADMIN-3), and the next command needs the quorum. Both lists of steps are exact. It skips the new `wait` steps, which `change_server_addresses_as_printed.py` runs. |
+| `seeds/media_faults.cc` | As strict | The added exit message repeats the injected read error, in the same period. The damage now hits both formats. |
+| `seeds/fault_excuses.cc` | Stricter | An excuse starts no earlier, and can now end. |
+| `seeds/counters.h` | As strict | It only adds counters and rewords one label. |

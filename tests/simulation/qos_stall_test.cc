@@ -101,10 +101,11 @@ TEST_P(SlowQosStall, ManyBackupsInASmallSurplusThroughARebuild) {
   EXPECT_TRUE(pool.wait_until_replicated(240s));
   fmt::print("rebuild {:.1f} s, nearly idle disks' longest latency {:.2f} s; ",
              pool.get_seconds() - crash_time, get_max_latency_seconds(idle_disks));
-  const QosResult result = pool.measure_result({crash_time, pool.get_seconds()});
-  EXPECT_GT(result.window_count, 0);
+  const check::Period rebuild_period{crash_time, pool.get_seconds()};
   EXPECT_THAT(pool.finish_and_list_violations(),
               testing::Each(testing::HasSubstr("windows miss the reservation")));
+  const QosResult result = pool.measure_result(rebuild_period);
+  EXPECT_GT(result.window_count, 0);
   EXPECT_LE(result.missed_count, result.window_count / 100);
   EXPECT_GE(result.lowest_ratio, 0.98);
   expect_unless_open_bug("QOS-20", result.missed_count, testing::Eq(0U));

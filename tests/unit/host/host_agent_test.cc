@@ -256,14 +256,18 @@ TEST_F(HostAgentTest, SendsNoBurstOfQueuedRepliesAfterALongPause) {
 TEST_F(HostAgentTest, FencedDiskHoldsRequestsAndStaysFencedAfterARestart) {
   send_update();
   pool.is_fencing = true;
-  EXPECT_THAT(connect_and_write().received, testing::IsEmpty());
+  const RawClient& first_client = connect_and_write();
   EXPECT_EQ(manager->status.state(), pb::AttachmentStatus::FENCED);
+  simulation.run_for(60s);
+  EXPECT_THAT(first_client.received, testing::IsEmpty());
   pool.is_fencing = false;
   restart_agent();
   send_update();
   EXPECT_FALSE(pool.has_session);
   const RawClient& client = connect_and_write();
+  simulation.run_for(60s);
   EXPECT_THAT(client.received, testing::IsEmpty());
+  EXPECT_FALSE(client.is_closed);
   send_update(/*is_attached=*/false);
   EXPECT_TRUE(client.is_closed);
   EXPECT_THAT(client.received, testing::IsEmpty());

@@ -123,6 +123,7 @@ An independent review (model-labelled), from reading alone, except for the two r
 | `MigrationFault.HookStarts*` | As strict | Without `allow-migration`, the new guard would hide the refusal under test. Its message and the later success are still required. |
 | `RestoreSafety.DeletionOfARecoveredOrphanNeedsForce` | As strict | The 3 s precede a deletion in the set-up, whose refusal `RecoveredOrphanKeepsItsUnreportedOwner` requires. |
 | `FailureDetection.KeepsAServerThatDroppedRequests*` | As strict | The former set-up required FAIL-13. The assertions are unchanged, and `Merge.ALastCopyThatHasDroppedRequests*` requires service and one eviction in that set-up. |
+| `DispatcherTest.DueFragmentsNeedNeitherWindowNorGrant` | **Weaker**, for a reason | Its reads all went to one server, and an unbounded backlog there is QOS-4. Writes keep the exact count. `SkewedDueFragmentsWaitOnlyForABacklog` has the former workload, and requires the reservation once the window has room. No case has evenly spread reads beside a full window. |
 | `restored_authority_keeps_revoked_key.py` | Stricter | A failed command no longer excuses a key that the pool accepts. |
 | Four scripts that grant a disk, `socket_guard_test.cc` | As strict | The grant is for the intruder's user, so the refusal must still come from the rule under test. `group_takes_idle_disk.py` has none. |
 | The tests of FAIL-13, FAIL-15 and MOVE-18, `former_host_takes_disk_of_its_domain.py`, `test_libvirt.py` | Stricter | They are no longer expected to fail, and the last drops a sleep. |

@@ -126,10 +126,11 @@ An independent review (model-labelled), from reading alone, except for the two r
 | `DispatcherTest.DueFragmentsNeedNeitherWindowNorGrant` | **Weaker**, for a reason | Its reads all went to one server, and an unbounded backlog there is QOS-4. Writes keep the exact count. `SkewedDueFragmentsWaitOnlyForABacklog` has the former workload, and requires the reservation once the window has room. No case has evenly spread reads beside a full window. |
 | `restored_authority_keeps_revoked_key.py` | Stricter | A failed command no longer excuses a key that the pool accepts. |
 | Four scripts that grant a disk, `socket_guard_test.cc` | As strict | The grant is for the intruder's user, so the refusal must still come from the rule under test. `group_takes_idle_disk.py` has none. |
-| The tests of FAIL-13, FAIL-15 and MOVE-18, `former_host_takes_disk_of_its_domain.py`, `test_libvirt.py` | Stricter | They are no longer expected to fail, and the last drops a sleep. |
+| The tests of FAIL-13 and MOVE-18, `former_host_takes_disk_of_its_domain.py`, `test_libvirt.py` | Stricter | They are no longer expected to fail, and the last drops a sleep. |
+| `Seeds.PassWithAServerThatCannotConnect`, `Partition.AMachineOfTwoThatCannotOpenConnections*`, `EvictionChoice.AnObserverEvictsItself*` | As strict as at 110ea3e, weaker than with the undone fix of FAIL-15 | That fix caused FAIL-17. The first is as before, and the last is removed with its rule. The second requires safety, but has no cap on its stall. |
 | `selfish_tenant_test.cc` | Weaker for one combination | `HugeWrites` with `SlowCpu` skips two assertions. It was disabled and failed, and now runs as the open bug QOS-30. |
 | `test_client_of_the_previous_release_keeps_its_disk` | Weaker than its first version | It waits until 88abd4d has stored the client. The changelog states that limit of the upgrade. |
-| The harnesses, the recorder, `merge_test.cc`, `partition_test.cc`, `deletion_test.cc`, the scripts of QOS-4 and VM-47 | As strict | They move code or add variants. Defaults and verdicts are unchanged. |
+| The harnesses, the recorder, `merge_test.cc`, `partition_test.cc`, `deletion_test.cc`, the scripts of QOS-4 and VM-47 | As strict | They move code or add variants. Verdicts and default workloads are unchanged; QOS-4's pool gains an idle host. |
 
 ### Against 88abd4d
 

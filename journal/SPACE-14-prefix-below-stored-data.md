@@ -11,3 +11,5 @@ Found by an independent test of the admitted losses (model-labelled). A regressi
 - **Test:** `WritablePrefix.TakesTheLastFreeSpaceOnlyForTheStoredData`, `ReducedCapacity.*`, `SlowReducedCapacity.*`.
 - **Cost:** Such a server may leave less than 5% of its file system free. The warning in status has the size before the growth. New data can get `ENOSPC` for 10 minutes beside
   deleted disks. Two optional fields.
+- **Lead that did not show:** A failed server's last heartbeat keeps the limit reduced, but delays a purge that makes room only by those 10 minutes
+  (`SlowReducedCapacity.OfAFailedServerDelaysAPurgeByTenMinutesAtMost`).

@@ -5,7 +5,7 @@ Found by an independent test of the admitted stalls (model-labelled).
 - **Symptom and cause:** Overwrites of 512 B in a full pool stall all disks. Each extent costs 168 bytes, up to 33% of its data, and the reserve is 11%.
   The same holds for a server whose memory is its limit, which was listed as SPACE-18.
 - **Partial fix:** An overwrite that adds neither data nor an extent passes up to 111.5%.
-- **Test:** `SlowSmallOverwrites.*` and `SlowFullIndex.*` have the expected failures.
+- **Test:** `SlowSmallOverwrites.*` and `SlowFullIndex.*` have the expected failures. The latter checks for the stall before its trim, which frees index entries and can end it.
 - **Rejected:** A larger reserve: extents of 512 B at the capacity need 106% of the device's payload. Coalescing on the servers changes the versions that merges and repairs compare.
   A coalesced block would also hide a write that an undetected rollback has lost, as the padding did. Charging each sector its extent at the allocation takes a quarter of the capacity (S2).
 

@@ -64,6 +64,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   using RequestList = std::list<SplitRequest>;
   using ServerList = absl::InlinedVector<ServerId, 4>;
   enum class WaitReason : uint8_t { kNone, kWindow, kGate };
+  enum class StallCause : uint8_t { kNone, kNoSpace, kUnavailableGroup };
 
   /// Requests with unsent fragments, in arrival order.
   struct RequestQueue {
@@ -106,6 +107,11 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   uint8_t get_skew_level(const ServerList& servers, Time now) const;
   /// Returns true if a further due fragment could wait for longer than its skew level yields.
   bool has_skewed_backlog(const ServerList& servers, Time now) const;
+  bool is_group_available(GroupId group) const;
+  /// Returns the cause for which all fragments in flight wait, or `kNone`.
+  StallCause find_stall_cause() const;
+  /// Returns true if `cause` is not `kNone` and does not affect the next fragment of `request`.
+  bool avoids_stall(const SplitRequest& request, StallCause cause) const;
   bool has_window_room(const SentFragment& sent, Time now) const;
   bool pass_gate(const SentFragment& sent, bool is_overdue);
   void leave_gate();

@@ -238,6 +238,21 @@ TEST_F(SlowReducedCapacity, PurgesAfterTenMinutesIfThatMakesRoomForNewData) {
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), IsEmpty());
 }
 
+TEST_F(SlowReducedCapacity, OfAFailedServerDelaysAPurgeByTenMinutesAtMost) {
+  reduce_capacity(1, kMiB);
+  cluster.run_for(20s);
+  cluster.get_server(0).crash();
+  cluster.run_for(20s);
+  SimDisk& disk = cluster.add_disk({.name = "filled", .size_bytes = kGiB});
+  ByteRange range{0, 256 * kKiB};
+  while (disk.write_range(range)) {
+    range.offset += range.length;
+  }
+  cluster.run_for(11min);
+  EXPECT_THAT(list_values("/v1/deleted-disks", "name"), IsEmpty());
+  EXPECT_TRUE(disk.write_range(range));
+}
+
 TEST_F(LongRetention, ALeaderWithAWrongDatePurgesNothing) {
   add_deleted_disk({.name = "vm"});
   for (ManagerNode* manager : cluster.get_managers()) {

@@ -3,7 +3,10 @@
 
 #include <ranges>
 
+#include "placement/merge.h"
+#include "placement/striping.h"
 #include "simulation/open_bug.h"
+#include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -350,6 +353,51 @@ TEST_P(WritesWithoutSpace, BlockNoReadOrTrimOfOtherSectors) {
 
 INSTANTIATE_TEST_SUITE_P(, WritesWithoutSpace, testing::Values(0, 200));
 
+class UnavailableGroup : public testing::TestWithParam<check::RequestType> {};
+
+TEST_P(UnavailableGroup, BlocksNoRequestToOtherGroups) {
+  SimCluster cluster;
+  SimDisk& disk = cluster.add_disk({.size_bytes = 16 * kGiB});
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  const pb::ClusterMap map = cluster.get_map();
+  const Striping striping(disk.get_id(), map.groups_size(), map.stripe_bytes());
+  for (const pb::Member& member : map.groups(0).members()) {
+    cluster.get_server(member.server()).crash();
+  }
+  cluster.run_for(15s);
+  uint64_t offset = 0;
+  const auto find_next_range = [&](bool is_available) {
+    ByteRange range;
+    do {
+      offset += map.stripe_bytes();
+      range = {offset, 64 * kKiB};
+    } while (has_live_data(cluster.get_map(),
+                           cluster.get_map().groups(striping.locate_fragment(range).group)) !=
+             is_available);
+    return range;
+  };
+  disk.get_client().set_queue_depth(64);
+  for (int count = 0; count < 48; ++count) {
+    disk.get_client().submit_request(GetParam(), find_next_range(false));
+  }
+  cluster.run_for(1s);
+  for (int count = 0; count < 2; ++count) {
+    const ByteRange range = find_next_range(true);
+    EXPECT_TRUE(disk.write_range(range, 10s));
+    EXPECT_TRUE(disk.read_range(range, 10s));
+    cluster.run_for(10s);
+  }
+  ASSERT_FALSE(disk.get_client().is_idle());
+  for (const pb::Member& member : map.groups(0).members()) {
+    cluster.get_server(member.server()).start();
+  }
+  EXPECT_TRUE(cluster.stop_workloads(10s));
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnavailableGroup,
+                         testing::Values(check::RequestType::kRead, check::RequestType::kWrite));
+
 TEST(Space, TrimsOfEmptyRangesTakeNoSpaceOnAFullSubstitute) {
   SimCluster cluster(omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB}));
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
@@ -553,6 +601,47 @@ TEST(SlowIndexMemory, TheIndexKeepsMemoryForARebuild) {
   EXPECT_LT(get_index_bytes(cluster, 1), kIndexMemoryBytes);
 }
 
+/// The parameter is true if the pool restarts without server 0, which sets `needs_tombstones`.
+class TrimsDuringBackfill : public testing::TestWithParam<bool> {};
+
+TEST_P(TrimsDuringBackfill, LeaveRoomForNewDataAndTheCopy) {
+  ClusterOptions options{.server_count = 3, .layout = {.group_count = 1}};
+  options.server.get_store_limits = [] { return StoreLimits{.memory_bytes = 64 * kKiB}; };
+  SimCluster cluster(options);
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  SimDisk& empty_disk = cluster.add_disk({.size_bytes = kGiB});
+  ASSERT_TRUE(disk.write_range({0, 64 * kKiB}));
+  cluster.run_for(2s);
+  ServerNode& substitute = cluster.get_server(2);
+  SingleGroupCluster::delay_messages(
+      substitute, [](const Message& message) { return message.peer.sync_reply().has_end(); });
+  cluster.get_server(0).crash();
+  if (GetParam()) {
+    cluster.get_server(1).restart();
+    substitute.restart();
+  }
+  cluster.run_for(15s);
+  ASSERT_EQ(cluster.get_map().groups(0).needs_tombstones(), GetParam());
+  for (uint64_t offset = 0; offset < 2 * kMiB; offset += 2 * kSectorBytes) {
+    if (!empty_disk.get_client().execute_request(check::RequestType::kTrim,
+                                                 {offset, kSectorBytes})) {
+      break;
+    }
+  }
+  const bool accepts_new_data = disk.write_range({64 * kKiB, kUnitBytes});
+  EXPECT_EQ(substitute.get_role().get_store()->get_group_bytes(0), 0U);
+  substitute.frame_filter = nullptr;
+  cluster.get_network().reset_connections({});
+  EXPECT_TRUE(cluster.wait_until_replicated());
+  cluster.run_for(5s);
+  EXPECT_TRUE(disk.write_range({128 * kKiB, kUnitBytes}));
+  EXPECT_TRUE(empty_disk.get_client().is_idle());
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+  expect_unless_open_bug("SPACE-28", accepts_new_data, testing::IsTrue());
+}
+
+INSTANTIATE_TEST_SUITE_P(, TrimsDuringBackfill, testing::Bool());
+
 /// The parameter is the share of trims among the requests that split extents.
 class SlowFullIndex : public testing::TestWithParam<double> {};
 
@@ -570,8 +659,10 @@ TEST_P(SlowFullIndex, StopsGrowingWhileWholeExtentsAreStillOverwrittenAndTrimmed
       cluster.wait_until([&] { return get_index_bytes(cluster, 0) > kIndexMemoryBytes; }, 5s));
   EXPECT_GT(get_index_bytes(cluster, 0), kIndexMemoryBytes / 2);
   EXPECT_TRUE(other.write_range({0, kMiB}));
+  // The trim frees index entries, which can end the stall.
+  const bool is_idle_before_trim = cluster.stop_workloads(1s);
   EXPECT_TRUE(other.get_client().execute_request(check::RequestType::kTrim, {0, kMiB}));
-  expect_unless_open_bug("SPACE-8", cluster.stop_workloads(1s), testing::IsTrue());
+  expect_unless_open_bug("SPACE-8", is_idle_before_trim, testing::IsTrue());
 }
 
 INSTANTIATE_TEST_SUITE_P(, SlowFullIndex, testing::Values(0.0, 1.0));

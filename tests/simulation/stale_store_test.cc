@@ -4,6 +4,7 @@
 #include "placement/store_position.h"
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/stored_data.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -330,6 +331,44 @@ TEST_F(ScatteredTrims, TakeOnePercentOfTheCapacityWhileThePartnerIsDown) {
   trim_holes(1000);
   EXPECT_LT(get_usage().get_used_share(), initial_usage.get_used_share() + 0.011);
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST_F(ScatteredTrims, TakeNoSpaceAfterARestartAndThePartnersReturn) {
+  trim_holes(1000);
+  server.restart();
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  cluster.run_for(30s);
+  expect_unless_open_bug("SPACE-29", get_usage().used_bytes,
+                         testing::Lt(initial_usage.used_bytes + kKiB));
+}
+
+TEST_F(ScatteredTrims, BeyondOnePercentHideNoRolledBackWriteOfAnAvailablePartner) {
+  server.config.get_store_limits = [] { return StoreLimits{.memory_bytes = 256 * kKiB}; };
+  SimDisk& disk = cluster.add_disk({.name = "zeroed", .host = 1, .size_bytes = kMiB});
+  const auto trim_sectors = [&](uint64_t start) {
+    for (uint64_t offset = start; offset < start + 128 * kKiB; offset += 2 * kSectorBytes) {
+      ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim,
+                                                    {offset, kSectorBytes}, 10s));
+    }
+  };
+  ASSERT_TRUE(disk.write_range({0, 128 * kKiB}));
+  trim_sectors(0);
+  cluster.run_for(1s);
+  const DeviceImage image = server.device.get_durable_image();
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(disk.write_range({512 * kKiB + kSectorBytes, kSectorBytes}));
+  // Confirms the previous write.
+  ASSERT_TRUE(disk.write_range({512 * kKiB, kSectorBytes}));
+  cluster.crash_all_servers();
+  server.device.restore_image(image);
+  for (ServerNode* node : cluster.get_servers()) {
+    node->start();
+  }
+  trim_sectors(512 * kKiB);
+  ASSERT_GT(get_usage().tombstone_bytes, get_usage().capacity_bytes / 100);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  read_every_copy(cluster, disk);
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
 /// The parameter is the length of the pause. The host closes its connections during a long one.

@@ -113,7 +113,8 @@ That process was probably a holder: 36 further runs left none. An independent re
 
 ## Fourth review
 
-An independent review (model-labelled), from reading alone, except for the two restored checks. Files that only gain tests are not listed.
+An independent review (model-labelled) of commit 2b77013, from reading alone, except for the two restored checks. Files that only gain tests are not listed.
+It does not cover its author's own changes of `rollback_ends_socket_holder.py` and `printed_steps.py`.
 
 ### Against 110ea3e
 
@@ -128,6 +129,7 @@ An independent review (model-labelled), from reading alone, except for the two r
 | Four scripts that grant a disk, `socket_guard_test.cc` | As strict | The grant is for the intruder's user, so the refusal must still come from the rule under test. `group_takes_idle_disk.py` has none. |
 | The tests of FAIL-13 and MOVE-18, `former_host_takes_disk_of_its_domain.py`, `test_libvirt.py` | Stricter | They are no longer expected to fail, and the last drops a sleep. |
 | `Seeds.PassWithAServerThatCannotConnect`, `Partition.AMachineOfTwoThatCannotOpenConnections*`, `EvictionChoice.AnObserverEvictsItself*` | As strict as at 110ea3e, weaker than with the undone fix of FAIL-15 | That fix caused FAIL-17. The first is as before, and the last is removed with its rule. The second requires safety, but has no cap on its stall. |
+| `SlowFullIndex.*` | As strict | It observes the stall of SPACE-8 before the trim that can end it. |
 | `selfish_tenant_test.cc` | Weaker for one combination | `HugeWrites` with `SlowCpu` skips two assertions. It was disabled and failed, and now runs as the open bug QOS-30. |
 | `test_client_of_the_previous_release_keeps_its_disk` | Weaker than its first version | It waits until 88abd4d has stored the client. The changelog states that limit of the upgrade. |
 | The harnesses, the recorder, `merge_test.cc`, `partition_test.cc`, `deletion_test.cc`, the scripts of QOS-4 and VM-47 | As strict | They move code or add variants. Verdicts and default workloads are unchanged; QOS-4's pool gains an idle host. |

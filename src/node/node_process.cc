@@ -19,6 +19,7 @@
 #include "host/host_agent.h"
 #include "libvirt/link_directory.h"
 #include "linux/file_allocation.h"
+#include "linux/file_operations.h"
 #include "linux/file_storage.h"
 #include "linux/heap_trimmer.h"
 #include "linux/memory_limit.h"
@@ -238,8 +239,10 @@ class NodeProcess {
   void run_host() {
     create_directory_tree(self_.state_directory);
     create_socket_directory();
-    const auto state_file = get_or_throw(
-        open_state_file(*loop_, self_.state_directory / "host.state", self_.socket_directory));
+    const Path state_path = self_.state_directory / "host.state";
+    const auto state_file =
+        get_or_throw(open_state_file(*loop_, state_path, self_.socket_directory));
+    const bool is_rebooted = is_file_of_earlier_boot(state_path, self_.socket_directory);
     const auto fault_network =
         cluster_.is_test_cluster ? create_path_fault_network(*loop_, *network_) : nullptr;
     const auto agent =
@@ -251,7 +254,7 @@ class NodeProcess {
                           .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
                           .revocations = revocations_->get_list(),
                           .is_process_running = is_process_running,
-                          .earlier_processes = identify_earlier_processes(),
+                          .earlier_processes = is_rebooted ? "" : identify_earlier_processes(),
                           .guest_links = create_guest_links()},
                          [this](const Error& error) { stop_with_error(error); });
     Timer directory_timer(*loop_, [&] {
@@ -363,11 +366,13 @@ class NodeProcess {
     getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
     const auto entry = agent_ != nullptr ? agent_->find_export(path) : pb::ExportList::Export();
     const std::string& disk = entry.disk_name();
-    const DiskAccess access =
-        disk.empty() ? DiskAccess()
-                     : DiskAccess{libvirt::get_pid_link_path(disk),
-                                  config_.directory / "access" / disk, entry.has_guest(),
-                                  entry.previous_writer_process(), entry.exempt_processes()};
+    const DiskAccess access = disk.empty() ? DiskAccess()
+                                           : DiskAccess{libvirt::get_pid_link_path(disk),
+                                                        config_.directory / "access" / disk,
+                                                        entry.has_guest(),
+                                                        entry.previous_writer_process(),
+                                                        entry.exempt_processes(),
+                                                        libvirt::get_linked_socket(disk) == path};
     const Result<> admitted = socket_guard_->admit_client(path, socket, peer, access);
     if (!admitted && loop_->now() >= next_refusal_log_time_) {
       next_refusal_log_time_ = loop_->now() + 1s;

@@ -57,7 +57,7 @@ struct Grant {
   /// 0 while the VM has no process.
   std::optional<pid_t> process;
   std::optional<uid_t> user;
-  /// The disk has a domain whose PID file is not readable.
+  /// The disk has a domain whose PID file is unknown or not readable.
   bool has_any_user = false;
 };
 
@@ -73,7 +73,8 @@ Grant load_grant(const DiskAccess& disk) {
   if (is_link(disk.grant_path)) {
     return {.process = id.value_or(0)};
   }
-  return {.user = id, .has_any_user = !id && (has_domain || disk.grant_path.empty())};
+  return {.user = id,
+          .has_any_user = !id && (has_domain || disk.is_linked_by_hook || disk.grant_path.empty())};
 }
 
 }  // namespace

@@ -22,6 +22,8 @@ struct DiskAccess {
   bool has_guest = false;
   std::string previous_writer_process;
   std::string exempt_processes;
+  /// The hook has linked this socket for a domain. The hook of 0.2.0 creates no `pid_link`.
+  bool is_linked_by_hook = false;
 };
 
 /// libvirt runs every QEMU as one user, so the unit of access is the process.

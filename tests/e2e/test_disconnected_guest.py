@@ -3,6 +3,7 @@
 import contextlib
 import os
 import select
+import shutil
 import signal
 import socket
 import struct
@@ -111,6 +112,25 @@ def test_client_of_the_previous_release_keeps_its_disk(cluster, start_domain):
     cluster.run("disk", "detach", "payments", force=True)
     cluster.attach_disk("payments")
     start_domain(check=True)
+
+
+@pytest.mark.parametrize("cluster", [PREVIOUS_PROGRAM], indirect=True)
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_client_of_the_previous_release_ends_with_its_boot(cluster, start_domain, is_rebooted):
+    socket_directory = Path(cluster.attach_disk("payments", protocol="vhost-user")).parent
+    with start_idle_writer(cluster):
+        wait_until(lambda: has_stored_client(cluster), "the agent has saved its state")
+        cluster.control("kill", "host-0")
+    shutil.rmtree(socket_directory)
+    if is_rebooted:
+        os.utime(cluster.get_state_directory("host-0") / "host.state", (1, 1))
+    cluster.control("start", "host-0")
+    wait_for_export(cluster)
+    if is_rebooted:
+        start_domain(check=True)
+    else:
+        # A guest can outlive its socket directory.
+        expect_refusal(start_domain(), "the agent cannot identify")
 
 
 def test_writer_of_another_pid_namespace_keeps_its_disk(cluster, start_domain):

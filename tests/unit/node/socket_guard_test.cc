@@ -34,7 +34,8 @@ class SocketGuardTest : public testing::Test {
     client_sockets.emplace_back(ends[1]);
     return guard
         ->admit_client(path, ends[0], {.pid = process, .uid = user},
-                       {pid_link, grant_path, has_guest, previous_writer_process, exempt_processes})
+                       {pid_link, grant_path, has_guest, previous_writer_process, exempt_processes,
+                        is_linked_by_hook})
         .has_value();
   }
 
@@ -49,6 +50,7 @@ class SocketGuardTest : public testing::Test {
   bool has_guest = false;
   std::string previous_writer_process;
   std::string exempt_processes;
+  bool is_linked_by_hook = false;
   std::optional<SocketGuard> guard{std::in_place, kAgentUser, directory};
   std::deque<FileDescriptor> agent_sockets;
   std::deque<FileDescriptor> client_sockets;
@@ -179,6 +181,16 @@ TEST_F(SocketGuardTest, KeepsADomainsDiskForItsQemuWhileThatIsNotConnected) {
   EXPECT_FALSE(try_connection("a.sock", 1));
   EXPECT_TRUE(try_connection("a.sock", 3, 0));
   EXPECT_TRUE(try_connection("a.vblk", 2));
+}
+
+TEST_F(SocketGuardTest, AdmitsOneProcessToADomainsSocketWithoutAPidLink) {
+  is_linked_by_hook = true;
+  EXPECT_FALSE(try_connection("a.vblk", 1, kQemuUser + 1));
+  std::filesystem::remove(grant_path);
+  EXPECT_TRUE(try_connection("a.vblk", 2));
+  EXPECT_FALSE(try_connection("a.vblk", 3));
+  std::filesystem::create_symlink(directory / "domain.pid", pid_link);
+  EXPECT_FALSE(try_connection("b.vblk", 4));
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ Found by reading the fix of [VM-39](VM-39-idle-nbd-writer.md) (model-labelled).
 - **Domains of the hook of 88abd4d** have no `.pid` link, so after the upgrade a backup of the group that reconnected first kept their QEMU out, as in VM-25.
   The guard now admits every process that matches the pattern until one is the guest.
 - **Test:** `tests/e2e/test_disconnected_guest.py`, whose seven tests failed before; `SocketGuardTest.AdmitsOnlyAProcessThatMayBeTheUnidentifiedGuest`; `group_takes_disk_after_upgrade.py`.
-- **Cost:** If an unidentified client ends without another write, its disk needs a write by root or `disk detach --force`. That includes a backup that was connected at the upgrade, and a VM whose machine crashed under 88abd4d and booted with the new agent.
+- **Cost:** If an unidentified client ends without another write, its disk needs a write by root or `disk detach --force`. That includes a backup that was connected at the upgrade ([VM-49](VM-49-ended-client.md)).
 - **Upgrade steps:** 88abd4d stores no process, so an earlier process of the group looks like the guest unless a [grant](ADMIN-26-grants.md) excludes it.
   88abd4d also forgets an idle guest 20 s after its own restart, so the admin checks the client counts first.
 - **Rejected, not built:** Holding the first write until the state file is durable. It stalls with that file system, and does not cover a lost file.

@@ -4,17 +4,7 @@ Independent tests (model-labelled) showed these on the unchanged programs. The R
 Causes and fixes come from reading the code. A bug that has had an attempt has a file of its own.
 
 ## VM-49: An upgraded agent keeps a disk for a client that had ended before
-- **Found by:** an independent test of the host agent (model-labelled).
-- **Runs:** 22 s after the upgrade, `disk show` had a client and the hook refused the domain (C14, U1), 3 of 3 for each variant. A restart with 88abd4d held.
-  The crash is a kill of the agent and the guest, with a deleted socket directory. VM-42 lists it as a cost, but `docs/vms.md` says that a reboot frees the disk.
-- **Cause:** `adopt_unidentified_clients` turns `has_clients` into a pattern of the current boot, which never expires. 88abd4d saves that field after 500 ms, and not on SIGTERM.
-- **Fix (not tried):** adopt nothing if the state file is older than the boot or the export's socket file is missing. Let the upgrade steps wait 1 s after the last client.
-
-## ADMIN-47: In a rollback, an unprivileged QEMU cannot start until its agent has gone back
-- **Found by:** an independent test of the host agent (model-labelled).
-- **Runs:** under a system libvirtd, `virsh create` failed with "vhost_backend_init failed: Protocol error" (U2, C14), 2 of 2. This release's hook held. An agent of 88abd4d has no guard.
-- **Cause:** the hook of 88abd4d links no PID file, so since ADMIN-26 `load_grant` takes the disk for one without a domain.
-- **Fix (not tried):** treat the hook's socket link without a PID link as a domain whose PID file is unreadable, or add this to the rollback steps.
+- [Fixed for a reboot](VM-49-ended-client.md). Within one boot, the agent cannot tell an ended client from an idle guest.
 
 ## FAIL-18: A large read of disputed sectors blocks its whole disk
 - **Found by:** an independent test of the latest fixes (model-labelled).

@@ -33,12 +33,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** such a host confirms no decrease, so the disk's ceiling stays. `advance_shares` takes every increase from what no ceiling covers, even one below the disk's own ceiling.
 - **Fix (not tried):** let a share rise to its own ceiling at once.
 
-## ADMIN-49: A PID link from before a rollback locks a VM out at the next upgrade
-- **Found by:** an independent test of migrations (model-labelled).
-- **Runs:** 3 of 3 had no completion in 30 s after a rename (U1, C6), and the control held. The script calls the hooks and writes the PID file; libvirt itself was not run.
-- **Cause:** the hook of 88abd4d neither removes nor replaces `DISK.pid`, and `load_grant` admits no process while that link dangles.
-- **Fix (not tried):** ignore the link unless `DISK.domain` exists and is not newer.
-
 ## VM-51: The stops of a VM's disks add up
 - **Found by:** an independent test of migrations (model-labelled).
 - **Runs:** 3 of 3 had a downtime of 12 to 13 s, where the changelog says 2 s (C10). One disk took 1.2 s, and twelve with requests of 0.8 s took 3.4 s. The run with 88abd4d ended in a timeout.

@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <random>
+#include <tuple>
 
 #include "config/failure.h"
 #include "libvirt/domain.h"
@@ -47,6 +49,15 @@ void replace_entry(const Path& path, const Path& value) {
 Path get_link_path(std::string_view disk) { return get_entry_path(disk, ".sock"); }
 
 Path get_pid_link_path(std::string_view disk) { return get_entry_path(disk, ".pid"); }
+
+bool is_pid_link_current(const Path& pid_link) {
+  struct stat link{};
+  struct stat claim{};
+  return lstat(pid_link.c_str(), &link) == 0 &&
+         lstat(Path(pid_link).replace_extension(kClaimExtension).c_str(), &claim) == 0 &&
+         std::tie(claim.st_mtim.tv_sec, claim.st_mtim.tv_nsec) <=
+             std::tie(link.st_mtim.tv_sec, link.st_mtim.tv_nsec);
+}
 
 void claim_disk(const std::string& disk, const std::string& uuid) {
   const Path path = get_entry_path(disk, kClaimExtension);

@@ -19,6 +19,9 @@ inline constexpr std::string_view kLinkDirectory = "/run/flowdisk-libvirt";
 
 Path get_link_path(std::string_view disk);
 Path get_pid_link_path(std::string_view disk);
+/// Whether `pid_link` exists and belongs to the claim beside it. The hook of 0.2.0 removes and
+/// creates claims, and leaves that link.
+bool is_pid_link_current(const Path& pid_link);
 
 /// Fails if another domain has claimed `disk`, and has not unplugged it.
 void claim_disk(const std::string& disk, const std::string& uuid);

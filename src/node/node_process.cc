@@ -366,13 +366,15 @@ class NodeProcess {
     getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
     const auto entry = agent_ != nullptr ? agent_->find_export(path) : pb::ExportList::Export();
     const std::string& disk = entry.disk_name();
-    const DiskAccess access = disk.empty() ? DiskAccess()
-                                           : DiskAccess{libvirt::get_pid_link_path(disk),
-                                                        config_.directory / "access" / disk,
-                                                        entry.has_guest(),
-                                                        entry.previous_writer_process(),
-                                                        entry.exempt_processes(),
-                                                        libvirt::get_linked_socket(disk) == path};
+    const Path pid_link = libvirt::get_pid_link_path(disk);
+    const DiskAccess access =
+        disk.empty() ? DiskAccess()
+                     : DiskAccess{libvirt::is_pid_link_current(pid_link) ? pid_link : Path(),
+                                  config_.directory / "access" / disk,
+                                  entry.has_guest(),
+                                  entry.previous_writer_process(),
+                                  entry.exempt_processes(),
+                                  libvirt::get_linked_socket(disk) == path};
     const Result<> admitted = socket_guard_->admit_client(path, socket, peer, access);
     if (!admitted && loop_->now() >= next_refusal_log_time_) {
       next_refusal_log_time_ = loop_->now() + 1s;

@@ -1,12 +1,14 @@
 #include "node/socket_guard.h"
 
 #include <gtest/gtest.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 #include <array>
 #include <deque>
 #include <optional>
 
+#include "libvirt/link_directory.h"
 #include "linux/file_descriptor.h"
 #include "linux/peer_process.h"
 
@@ -191,6 +193,20 @@ TEST_F(SocketGuardTest, AdmitsOneProcessToADomainsSocketWithoutAPidLink) {
   EXPECT_FALSE(try_connection("a.vblk", 3));
   std::filesystem::create_symlink(directory / "domain.pid", pid_link);
   EXPECT_FALSE(try_connection("b.vblk", 4));
+}
+
+TEST_F(SocketGuardTest, PidLinkEndsWithItsClaim) {
+  const Path claim = directory / "disk.domain";
+  std::filesystem::create_symlink("uuid", claim);
+  std::filesystem::create_symlink("domain.pid", pid_link);
+  EXPECT_TRUE(libvirt::is_pid_link_current(pid_link));
+  std::filesystem::remove(claim);
+  EXPECT_FALSE(libvirt::is_pid_link_current(pid_link));
+
+  const std::array<timeval, 2> earlier_times{};
+  ASSERT_EQ(lutimes(pid_link.c_str(), earlier_times.data()), 0);
+  std::filesystem::create_symlink("uuid", claim);
+  EXPECT_FALSE(libvirt::is_pid_link_current(pid_link));
 }
 
 }  // namespace

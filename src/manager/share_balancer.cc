@@ -130,7 +130,7 @@ struct ShareBalancer::Member {
       const uint64_t current = member.current[rate];
       const uint64_t ideal = member.is_fixed() ? current : std::max(*target++, get_min_share(rate));
       const bool is_kept = ideal < current && ideal >= (1 - tolerance) * current;
-      shares.push_back({current, member.get_taken_share(rate), is_kept ? current : ideal});
+      shares.push_back({member.get_taken_share(rate), is_kept ? current : ideal});
     }
     const std::vector<uint64_t> next_shares = advance_shares(total, shares);
     for (size_t index = 0; index < members.size(); ++index) {
@@ -216,7 +216,10 @@ ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
     member.is_rescaled = is_decreasing && disk.is_share_rescaled();
   }
   const FlowActivity* flow = flows_.find_flow(disk.id());
-  if (flow != nullptr && flow->is_active() && !flow->is_idle) {
+  if (!disk.standby_host().empty() && feed_.is_release_pending(disk.id())) {
+    // The new owner waits for the previous one's drain, whose demand `flows_` does not have.
+    member.demand = {kUnlimitedShare, kUnlimitedShare, 0};
+  } else if (flow != nullptr && flow->is_active() && !flow->is_idle) {
     const bool is_limited = flow->throttle == pb::FlowReport::THROTTLE_LIMIT ||
                             flow->throttle == pb::FlowReport::THROTTLE_BANDWIDTH;
     member.has_backlog = is_limited && flow->pending_units != 0;

@@ -34,13 +34,13 @@ std::vector<uint64_t> advance_shares(uint64_t total, std::span<const LimitShare>
   double requested = 0;
   for (const LimitShare& share : shares) {
     uncovered -= std::min(uncovered, share.ceiling);
-    requested += static_cast<double>(share.target - std::min(share.target, share.current));
+    requested += static_cast<double>(share.target - std::min(share.target, share.ceiling));
   }
   const double fraction = std::min(1.0, static_cast<double>(uncovered) / std::max(1.0, requested));
   std::vector<uint64_t> next_shares;
   next_shares.reserve(shares.size());
   for (const LimitShare& share : shares) {
-    const uint64_t kept = std::min(share.target, share.current);
+    const uint64_t kept = std::min(share.target, share.ceiling);
     const uint64_t increase = std::min(
         uncovered, static_cast<uint64_t>(fraction * static_cast<double>(share.target - kept)));
     uncovered -= increase;

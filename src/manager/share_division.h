@@ -15,15 +15,14 @@ inline constexpr uint64_t kUnlimitedShare = uint64_t{1} << 52;
 std::vector<uint64_t> divide_by_demand(uint64_t total, std::span<const double> demands);
 
 struct LimitShare {
-  /// What the disk's record says.
-  uint64_t current = 0;
-  /// The most that its host may be enforcing: above `current` until a decrease is acknowledged.
+  /// The most that the disk's host may be enforcing. It falls once a decrease is acknowledged.
   uint64_t ceiling = 0;
   uint64_t target = 0;
 };
 
-/// Returns the next step towards the targets. Decreases are immediate. Increases use only the part
-/// of `total` that no ceiling covers, so the enforced limits never add up to more than `total`.
+/// Returns the next step towards the targets. A share moves freely up to its own ceiling. Above
+/// that it uses only the part of `total` that no ceiling covers, so the enforced limits never add
+/// up to more than `total`.
 std::vector<uint64_t> advance_shares(uint64_t total, std::span<const LimitShare> shares);
 
 }  // namespace flowdisk

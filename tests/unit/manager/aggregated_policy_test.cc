@@ -75,6 +75,37 @@ TEST_F(AggregatedPolicy, RaisesAShareOnlyAfterAnotherHostHasLoweredItsOwn) {
   EXPECT_GE(get_share("b").limit(), 0.95 * kLimit);
 }
 
+TEST_F(AggregatedPolicy, RestoresAShareWhoseDecreaseIsUnconfirmed) {
+  demands = {{"a", {5000}}, {"b", {5000}}};
+  run_and_expect_limit(3s);
+  get_host("a").set_updates_held(true);
+  demands.erase("a");
+  run_and_expect_limit(3s);
+  demands["a"] = {5000};
+  run_and_expect_limit(3s);
+  // Without a leader, the host's confirmations cause no further step.
+  cluster.find_leader()->crash();
+  get_host("a").set_updates_held(false);
+  run_and_expect_limit(10ms);
+  EXPECT_NEAR(get_share("a").limit(), 590, 20);
+}
+
+TEST_F(AggregatedPolicy, GivesAFairShareToTheDrainingSourceOfAMigration) {
+  demands["c"] = {5000};
+  send_request("POST", "/v1/disks/a/attach", {{"host", "b"}, {"migrate", true}});
+  run_and_expect_limit(2s);
+  get_host("a").set_updates_held(true);
+  pb::ControlMessage message;
+  message.mutable_ownership_request()->set_disk(get_host("a").find_attachment("a")->disk());
+  get_host("b").send_message(message);
+  run_and_expect_limit(2s);
+  get_host("a").set_updates_held(false);
+  run_and_expect_limit(1ms);
+  EXPECT_NEAR(get_share("a").limit(), 590, 20);
+  run_and_expect_limit(2s);
+  EXPECT_GE(get_share("c").limit(), 0.95 * kLimit);
+}
+
 TEST_F(AggregatedPolicy, EnforcesAChangeWithinASecond) {
   for (const uint64_t limit : {900, 0, 3000}) {
     EXPECT_EQ(send_request("PUT", "/v1/policies/tenant", {{"limit", limit}})["policy_state"],

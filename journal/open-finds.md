@@ -20,19 +20,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** `find_removed_owners` knows only the names of the copy's registry. The documented limit covers only access to etcd, and keys that have never connected.
 - **Fix (not tried):** state this case in that limit, or let the pool record the names that have connected.
 
-## MOVE-20: A migrating disk of an aggregated policy drains at its idle share
-- **Found by:** an independent test of migrations (model-labelled).
-- **Runs:** 4 of 4 stalled for 23 s without a fault (B3, C12), and 88abd4d for 26 s. With a dedicated limit of an even share, the longest gap was 1.2 s.
-- **Cause:** `RequestPipeline::drain` keeps one request, but `FlowTable` takes demand only from the new owner, whose requests wait for the drain and not for the limit.
-  The share falls to the idle one, at which 1 MiB costs 21 s.
-- **Fix (not tried):** lower no share while `is_release_pending` holds.
-
-## LIMIT-16: A disk does not get its own unconfirmed share back
-- **Found by:** an independent test of migrations (model-labelled).
-- **Runs:** 3 of 3 (A14, L8, B3), with almost half of the limit unused, and in 88abd4d too. The control took 0.9 s.
-- **Cause:** such a host confirms no decrease, so the disk's ceiling stays. `advance_shares` takes every increase from what no ceiling covers, even one below the disk's own ceiling.
-- **Fix (not tried):** let a share rise to its own ceiling at once.
-
 ## VM-51: The stops of a VM's disks add up
 - **Found by:** an independent test of migrations (model-labelled).
 - **Runs:** 3 of 3 had a downtime of 12 to 13 s, where the changelog says 2 s (C10). One disk took 1.2 s, and twelve with requests of 0.8 s took 3.4 s. The run with 88abd4d ended in a timeout.

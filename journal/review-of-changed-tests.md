@@ -157,3 +157,16 @@ It does not cover its author's own changes of `rollback_ends_socket_holder.py` a
 | `seeds/media_faults.cc` | As strict | The added exit message repeats the injected read error, in the same period. The damage now hits both formats. |
 | `seeds/fault_excuses.cc` | Stricter | An excuse starts no earlier, and can now end. |
 | `seeds/counters.h` | As strict | It only adds counters and rewords one label. |
+
+## Fifth review
+
+An independent review (model-labelled) of commit 702d7e2, from reading alone. It covers the edits by the fourth review's author, and the changes after 2b77013.
+
+| Check | Verdict | Why |
+| --- | --- | --- |
+| `rollback_ends_socket_holder.py`, against 8ab4003 | **Weaker**, for a reason | It no longer sends SIGTERM to the holder, so it equals its control. The fix of VM-45 prevents that signal, and without the drop-in of `prerm` the script still sends it. `test_only_a_rollback_overrides_the_next_kill_mode` requires that systemd reads the drop-in. Neither runs a downgrade under dpkg and systemd. |
+| `printed_steps.py` | As strict | The skipped line is a notice, and an unknown step still fails. The removal of etcd's data now ignores every error, not only a missing directory, but remaining data cannot help a member to rejoin. |
+| `SlowFullIndex.*` | As strict | The requests must now finish without the trim, with the same timeout; that is still the expected failure SPACE-8. The trim must still succeed, now after the workload stops but beside its stalled requests. |
+| `HostAgentTest.FencedDisk*` | Stricter than at 110ea3e | It keeps every assertion, observes both writes for 60 s, and requires an open connection until the detachment. |
+| `SlowQosStall.ManyBackups*` | Stricter than at 110ea3e | The same caps now include the windows that end while the workloads stop. It remains weaker than at 88abd4d (QOS-20). |
+| The changes after 2b77013 | As strict | They only add cases. The new field of `SocketGuardTest` is false in every earlier case. |

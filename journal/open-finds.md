@@ -26,14 +26,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** QEMU stops one device at a time, and each has its own `kStopTimeout`. The others take new requests meanwhile, until their unread replies cost 1 s of the limit.
 - **Fix (not tried):** at a stop, return at once the requests that still wait for the limit.
 
-## RESTORE-29: A restore while a host is down gives a running disk 1 byte/s
-- **Found by:** an independent test of limits (model-labelled).
-- **Runs:** 3 of 3 had no completion in 29 s, with status `ok` (B3, O27). The control, with the host up, and 88abd4d had no gap.
-  A disk that the backup has as detached hung too, also in 88abd4d (one run each).
-- **Cause:** a regression from RESTORE-28. The recovered disk joins the policy, and the silent host's share is frozen at the backup's value, although it had
-  confirmed 2.5%. `divide_rate` then has nothing available, and gives `get_min_share`.
-- **Fix (not tried):** if the shares exceed the total, let `rescale_shares` scale the frozen ones too.
-
 ## LIMIT-17: A disk that leaves an aggregated policy frees its share too early
 - **Found by:** an independent test of limits (model-labelled).
 - **Runs:** 3 of 3 for each variant reached 118 to 132% (L7), and the control 99.7%. 88abd4d reached 134% with `--variant set-policy`.

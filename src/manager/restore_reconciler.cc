@@ -185,14 +185,6 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
   disk.set_attach_epoch_floor(restore_epoch_);
   *disk.mutable_rates() = attachment.policy();
   disk.mutable_rates()->DiscardUnknownFields();
-  const std::string& policy_token = get_policy_token(attachment);
-  for (const auto& [name, policy] : catalog_.get_policies()) {
-    if (!policy_token.empty() && policy.is_aggregated() &&
-        are_tokens_equal(policy_token, compute_policy_token(secret_, name))) {
-      disk.set_policy_name(name);
-      break;
-    }
-  }
   return disk;
 }
 
@@ -300,8 +292,8 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
           !get_policy_token(attachment).empty()) {
         change.add_event(
             pb::EventRecord::DISK_CHANGED, manager_name_, *disk,
-            fmt::format("recovered disk {} with its share as its own rates, because the backup "
-                        "lacks its aggregated policy; run flowdisk disk set-policy",
+            fmt::format("recovered disk {} with its share of an aggregated policy as its own "
+                        "rates; run flowdisk disk set-policy",
                         disk->name()),
             host);
       }

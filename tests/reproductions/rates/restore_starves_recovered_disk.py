@@ -3,6 +3,7 @@
 
 The first disk had the whole aggregated cap at the backup, and is idle when its host fails. The
 second one was created after the backup, and is busy. --control leaves the first disk's host up.
+--detached creates the second disk before the backup, and attaches it afterwards.
 """
 
 import time
@@ -17,8 +18,13 @@ def run_test(arguments):
         backup_path = cluster.root / "metadata.json"
         cluster.run("policy", "create", "tenant", "--type=aggregated", "--bandwidth=4M")
         cluster.add_disk("first", "host-0", "--policy=tenant")
-        cluster.run("metadata", "backup", backup_path)
-        second = NbdClient(cluster.add_disk("second", "host-1", "--policy=tenant"))
+        commands = [
+            ["metadata", "backup", backup_path],
+            ["disk", "create", "second", "--size=1G", "--policy=tenant"],
+        ]
+        for command in reversed(commands) if arguments.detached else commands:
+            cluster.run(*command)
+        second = NbdClient(cluster.attach_disk("second", "host-1"))
         start_thread(second.run_closed_loop, 120)
         time.sleep(5)
         if not arguments.control:
@@ -37,4 +43,4 @@ def run_test(arguments):
     return seconds > 10, f"expected a completion every 10 s, got a gap of {seconds:.1f} s"
 
 
-run_main(run_test, __doc__)
+run_main(run_test, __doc__, lambda parser: parser.add_argument("--detached", action="store_true"))

@@ -9,6 +9,6 @@
 - **Test:** `ScatteredTrims.*`, `LongRetention.TombstonesOfABackfillingServerPurgeNothing`, `trims_of_holes_fill_pool.py --scattered`.
 - **Cost:** Beyond that 1%, a write that an undetected rollback has lost stays lost and unreported if it lies between two tombstones with no data between them.
   Such a rollback is outside the fault model. Deferred merges bypass the device queue, and visit at most 4,096 extents per 20 ms. One optional report field.
-- **Limits:** [SPACE-28](SPACE-28-backfill-tombstones.md) and [SPACE-29](SPACE-29-forgotten-merges.md).
+- **Later:** The sweep of [SPACE-28](SPACE-28-backfill-tombstones.md) and [SPACE-29](SPACE-29-forgotten-merges.md) replaced the noted ranges.
 - **The rollback, simulated:** The write is lost if the partner is down, which the [fault model](../docs/protocol.md#fault-model) excludes, as that of 88abd4d did.
   With the partner up, it survives (`ScatteredTrims.BeyondOnePercentHideNoRolledBackWriteOfAnAvailablePartner`).

@@ -285,9 +285,10 @@ class IoService::Job final : public DeviceJob {
         !merge_extent(store_, request_.group, extent, data_, should_replace, is_repair)) {
       status_ = IoStatus::kRetryLater;
     }
-    if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero()) {
-      service_.tombstone_merger_.merge_tombstones(request_.group, extent,
-                                                  {request_.session, request_.watermark});
+    if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero() &&
+        !service_.tombstone_merger_.merge_tombstones(request_.group, extent,
+                                                     {request_.session, request_.watermark})) {
+      service_.tombstone_sweeper_.request_sweep(request_.group);
     }
     data_ = {};
     if (status_ != IoStatus::kOk ||

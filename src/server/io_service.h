@@ -12,6 +12,7 @@
 #include "server/repair_queue.h"
 #include "server/sync_planner.h"
 #include "server/tombstone_merge.h"
+#include "server/tombstone_sweeper.h"
 
 namespace flowdisk {
 
@@ -29,7 +30,7 @@ class IoService {
   /// Checks the reads that wait for a lease again.
   void resume_reads();
   EpochActivator& get_activator() { return activator_; }
-  bool has_unmerged_tombstones() const { return tombstone_merger_.has_deferred_merges(); }
+  TombstoneSweeper& get_sweeper() { return tombstone_sweeper_; }
 
  private:
   class Job;
@@ -45,6 +46,7 @@ class IoService {
   RepairQueue& repairs_;
   EpochActivator activator_{context_};
   TombstoneMerger tombstone_merger_{context_};
+  TombstoneSweeper tombstone_sweeper_{context_, monitor_.get_links()};
   bool is_confirming_map_ = false;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
   std::list<std::unique_ptr<Job>> merged_reads_;

@@ -117,7 +117,8 @@ void ServerServices::send_report() {
   report.set_busy_fraction(load.busy_fraction);
   report.set_client_units(device.client_units);
   report.set_background_units(device.background_units);
-  space_balancer_.report_space(report, io_.has_unmerged_tombstones());
+  io_.get_sweeper().start_round();
+  space_balancer_.report_space(report, io_.get_sweeper().has_unswept_groups());
   report.set_map_epoch(context_.maps.get_map().epoch());
   report.set_backfill_copied_bytes(planner_.get_copied_bytes());
   report.set_backfill_remaining_bytes(planner_.estimate_remaining_bytes());

@@ -54,6 +54,21 @@ bool SessionHistory::is_acknowledged(DiskId disk, Version version) const {
          });
 }
 
+bool SessionHistory::has_watermark(DiskId disk) const {
+  const auto entry = disks_.find(disk);
+  return entry != disks_.end() && !entry->second.watermarks.empty();
+}
+
+absl::flat_hash_map<DiskId, Version> SessionHistory::list_latest_watermarks() const {
+  absl::flat_hash_map<DiskId, Version> watermarks;
+  for (const auto& [disk, entry] : disks_) {
+    if (!entry.watermarks.empty()) {
+      watermarks.emplace(disk, entry.watermarks.back());
+    }
+  }
+  return watermarks;
+}
+
 void SessionHistory::encode_fences(pb::SyncReply& reply) const {
   store_.visit_fences([&](DiskId disk, Session session) {
     if (is_saved_revocation(session)) {

@@ -32,6 +32,8 @@ class SessionHistory {
   /// Also advances the store's watermark.
   void advance_watermark(DiskId disk, Version watermark);
   bool is_acknowledged(DiskId disk, Version version) const;
+  bool has_watermark(DiskId disk) const;
+  absl::flat_hash_map<DiskId, Version> list_latest_watermarks() const;
   void drop_disk(DiskId disk) { disks_.erase(disk); }
 
   void encode_fences(pb::SyncReply& reply) const;

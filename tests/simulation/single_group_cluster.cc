@@ -120,6 +120,12 @@ void SingleGroupCluster::block_backfill(ServerId server) {
                  [](const Message& message) { return message.peer.sync_reply().has_end(); });
 }
 
+void SingleGroupCluster::drop_fetch_replies(Node& node) {
+  delay_messages(node, [](const Message& message) {
+    return !message.peer.sync_reply().extents().empty() && !message.peer.sync_reply().has_end();
+  });
+}
+
 std::vector<std::string> SingleGroupCluster::heal_and_list_violations() {
   get_network().heal_all();
   for (const auto& node : get_nodes()) {

@@ -53,6 +53,8 @@ class SingleGroupCluster : public SimCluster {
                              Duration delay = kDropFrame);
   /// Lets `server` copy fences, but no data.
   void block_backfill(ServerId server);
+  /// Lets `node` list the extents of its peers, but copy no data.
+  static void drop_fetch_replies(Node& node);
 
   /// Ends all server and network faults, reads through the client and from both copies, and returns
   /// the violations of P1 and P2.

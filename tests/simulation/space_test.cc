@@ -613,8 +613,7 @@ TEST_P(TrimsDuringBackfill, LeaveRoomForNewDataAndTheCopy) {
   ASSERT_TRUE(disk.write_range({0, 64 * kKiB}));
   cluster.run_for(2s);
   ServerNode& substitute = cluster.get_server(2);
-  SingleGroupCluster::delay_messages(
-      substitute, [](const Message& message) { return message.peer.sync_reply().has_end(); });
+  SingleGroupCluster::drop_fetch_replies(substitute);
   cluster.get_server(0).crash();
   if (GetParam()) {
     cluster.get_server(1).restart();
@@ -628,8 +627,8 @@ TEST_P(TrimsDuringBackfill, LeaveRoomForNewDataAndTheCopy) {
       break;
     }
   }
-  const bool accepts_new_data = disk.write_range({64 * kKiB, kUnitBytes});
-  EXPECT_EQ(substitute.get_role().get_store()->get_group_bytes(0), 0U);
+  EXPECT_TRUE(disk.write_range({64 * kKiB, kUnitBytes}));
+  EXPECT_LE(substitute.get_role().get_store()->get_group_bytes(0), kUnitBytes);
   substitute.frame_filter = nullptr;
   cluster.get_network().reset_connections({});
   EXPECT_TRUE(cluster.wait_until_replicated());
@@ -637,7 +636,6 @@ TEST_P(TrimsDuringBackfill, LeaveRoomForNewDataAndTheCopy) {
   EXPECT_TRUE(disk.write_range({128 * kKiB, kUnitBytes}));
   EXPECT_TRUE(empty_disk.get_client().is_idle());
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
-  expect_unless_open_bug("SPACE-28", accepts_new_data, testing::IsTrue());
 }
 
 INSTANTIATE_TEST_SUITE_P(, TrimsDuringBackfill, testing::Bool());

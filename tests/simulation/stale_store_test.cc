@@ -4,7 +4,6 @@
 #include "placement/store_position.h"
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/stored_data.h"
-#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -338,8 +337,30 @@ TEST_F(ScatteredTrims, TakeNoSpaceAfterARestartAndThePartnersReturn) {
   server.restart();
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
   cluster.run_for(30s);
-  expect_unless_open_bug("SPACE-29", get_usage().used_bytes,
-                         testing::Lt(initial_usage.used_bytes + kKiB));
+  EXPECT_LT(get_usage().used_bytes, initial_usage.used_bytes + kKiB);
+}
+
+TEST_F(ScatteredTrims, TakeNoSpaceOnThePartnerThatCopiesThem) {
+  trim_holes(3000);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  EXPECT_LT(cluster.get_server(0).get_role().get_store()->get_space_usage().tombstone_bytes, kKiB);
+}
+
+TEST_F(ScatteredTrims, TakeNoSpaceAfterARestartOfAllNodesAndAWrite) {
+  trim_holes(1000);
+  SimDisk& disk = *cluster.get_disks().back();
+  cluster.run_for(3s);
+  // Makes the watermark durable, so that the next session has nothing to rewrite.
+  ASSERT_TRUE(cluster.write_block());
+  disk.get_client().close();
+  cluster.crash_all_servers();
+  cluster.get_host(1).restart();
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  ASSERT_GT(get_usage().tombstone_bytes, 100 * kKiB);
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  ASSERT_TRUE(disk.write_range({2 * kMiB, kSectorBytes}));
+  cluster.run_for(10s);
+  EXPECT_LT(get_usage().tombstone_bytes, kKiB);
 }
 
 TEST_F(ScatteredTrims, BeyondOnePercentHideNoRolledBackWriteOfAnAvailablePartner) {

@@ -21,6 +21,9 @@ constexpr double kAmpleShare = 0.6;
 /// Of the capacity. The data limit leaves the mean at 95% after a rebuild.
 constexpr double kMaxSubstituteShare = 0.99;
 constexpr double kMaxNewSubstituteShare = 0.98;
+/// Of the capacity. These leave room for new data below the 90% at which deleted disks are purged.
+constexpr double kPreferredSubstituteShare = 0.85;
+constexpr double kPreferredNewSubstituteShare = kPreferredSubstituteShare - kMinShareDifference;
 
 double get_share(const ServerSpace& space, double extra_bytes = 0) {
   return (space.needed_bytes + extra_bytes) / (space.usable_share * space.capacity_bytes);
@@ -141,15 +144,12 @@ std::optional<pb::ClusterMap> move_groups_away(const pb::ClusterMap& map, const 
   return next;
 }
 
-/// Returns a server with room for `bytes` beside `holder`. It may be in the holder's failure
-/// domain, because a copy that does not fit protects nothing, but it never costs the second
-/// machine.
+/// Returns a partner for `holder` that stays under `max_share` of its capacity with `bytes` more.
 std::optional<ServerId> choose_substitute(const pb::ClusterMap& map, ServerId holder,
-                                          ServerId donor, const std::vector<ServerSpace>& spaces,
-                                          double bytes) {
-  const Overlap max_overlap = std::max(Overlap::kDomain, get_overlap(map, holder, donor));
+                                          const std::vector<ServerSpace>& spaces, double bytes,
+                                          Overlap max_overlap, double max_share) {
   std::optional<ServerId> best;
-  std::pair best_rank(max_overlap, kMaxNewSubstituteShare);
+  std::pair best_rank(max_overlap, max_share);
   for (ServerId server = 0; server < spaces.size(); ++server) {
     const pb::ServerEntry& entry = map.servers(server);
     const ServerSpace& space = spaces[server];
@@ -160,7 +160,7 @@ std::optional<ServerId> choose_substitute(const pb::ClusterMap& map, ServerId ho
     const double share =
         (std::max<double>(space.needed_bytes, space.used_bytes) + bytes) / space.capacity_bytes;
     if (const std::pair rank(get_overlap(map, holder, server), share);
-        share < kMaxNewSubstituteShare && rank < best_rank) {
+        share < max_share && rank < best_rank) {
       best = server;
       best_rank = rank;
     }
@@ -168,33 +168,66 @@ std::optional<ServerId> choose_substitute(const pb::ClusterMap& map, ServerId ho
   return best;
 }
 
+/// Indexed by server: its failure domain has both members of some group.
+std::vector<bool> find_servers_in_shared_domains(const pb::ClusterMap& map) {
+  std::vector<bool> is_shared(map.servers_size());
+  for (const pb::Group& group : map.groups()) {
+    if (group.members_size() != 2) {
+      continue;
+    }
+    const ServerId first = group.members(0).server();
+    if (!is_shared[first] &&
+        get_overlap(map, first, group.members(1).server()) >= Overlap::kDomain) {
+      for (ServerId server = 0; server < is_shared.size(); ++server) {
+        is_shared[server] =
+            is_shared[server] || get_overlap(map, first, server) >= Overlap::kDomain;
+      }
+    }
+  }
+  return is_shared;
+}
+
 /// An eviction chooses the substitutes without knowing their free space.
 std::optional<pb::ClusterMap> move_substitute_copies(const pb::ClusterMap& map, const OwnSpace& own,
                                                      std::vector<ServerSpace> spaces) {
   std::optional<pb::ClusterMap> next;
   ServerSpace& own_space = spaces[own.server];
-  // A server copies its groups in ascending order.
-  for (int index = map.groups_size() - 1;
-       index >= 0 && own_space.needed_bytes > kMaxSubstituteShare * own_space.capacity_bytes;
-       --index) {
-    const pb::Group& group = map.groups(index);
-    const double bytes = own.group_bytes[index];
-    const pb::Member* own_member = find_member(group, own.server);
-    if (own_member == nullptr || is_full_copy(*own_member) || is_home_server(group, own.server) ||
-        bytes == 0 || group.members_size() != 2 || !has_live_full_copy(map, group)) {
-      continue;
-    }
-    const ServerId holder = std::ranges::find_if(group.members(), is_full_copy)->server();
-    if (const auto receiver = choose_substitute(map, holder, own.server, spaces, bytes)) {
-      if (!next) {
-        next = advance_epoch(map);
+  // `may_share_domain` is indexed by the other copy's server. No move costs the second machine.
+  const auto move_copies = [&](double max_own_share, double max_receiver_share,
+                               const std::vector<bool>& may_share_domain) {
+    // A server copies its groups in ascending order.
+    for (int index = map.groups_size() - 1;
+         index >= 0 && own_space.needed_bytes > max_own_share * own_space.capacity_bytes; --index) {
+      const pb::Group& group = (next ? *next : map).groups(index);
+      const double bytes = own.group_bytes[index];
+      const pb::Member* own_member = find_member(group, own.server);
+      if (own_member == nullptr || is_full_copy(*own_member) || is_home_server(group, own.server) ||
+          bytes == 0 || group.members_size() != 2 || !has_live_full_copy(map, group)) {
+        continue;
       }
-      remove_member(*next, *next->mutable_groups(index), own.server);
-      add_backfilling_members(*next, *next->mutable_groups(index), {*receiver});
-      own_space.needed_bytes -= bytes;
-      spaces[*receiver].needed_bytes += bytes;
-      spaces[*receiver].used_bytes += bytes;
+      const ServerId holder = std::ranges::find_if(group.members(), is_full_copy)->server();
+      const Overlap overlap = get_overlap(map, holder, own.server);
+      const Overlap max_overlap =
+          may_share_domain[holder] ? std::max(Overlap::kDomain, overlap) : overlap;
+      if (const auto receiver =
+              choose_substitute(map, holder, spaces, bytes, max_overlap, max_receiver_share)) {
+        if (!next) {
+          next = advance_epoch(map);
+        }
+        remove_member(*next, *next->mutable_groups(index), own.server);
+        add_backfilling_members(*next, *next->mutable_groups(index), {*receiver});
+        own_space.needed_bytes -= bytes;
+        spaces[*receiver].needed_bytes += bytes;
+        spaces[*receiver].used_bytes += bytes;
+      }
     }
+  };
+  // A copy that does not fit protects nothing.
+  move_copies(kMaxSubstituteShare, kMaxNewSubstituteShare, std::vector<bool>(spaces.size(), true));
+  // Free space is no reason to make the pool depend on a further failure domain.
+  if (own_space.needed_bytes > kPreferredSubstituteShare * own_space.capacity_bytes) {
+    move_copies(kPreferredSubstituteShare, kPreferredNewSubstituteShare,
+                find_servers_in_shared_domains(next ? *next : map));
   }
   return next;
 }

@@ -187,6 +187,51 @@ TEST(SlowSubstituteWithoutRoom, MovesItsCopiesToOtherServers) {
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
 }
 
+/// Each of two failure domains has a large and a small server. The first large one fails.
+class SmallSubstitute : public testing::Test {
+ protected:
+  void fill_pool_and_rebuild(uint64_t byte_count) {
+    for (const size_t server : {0, 1, 2, 3}) {
+      const std::string target = fmt::format("/v1/servers/server-{}", server);
+      const nlohmann::json body{{"addresses", cluster.call_api("GET", target).body["addresses"]},
+                                {"failure_domain", server < 2 ? "a" : "b"}};
+      ASSERT_EQ(cluster.call_api("PUT", target, body).status, 200);
+    }
+    for (const size_t server : {0, 2}) {
+      replace_device(cluster, 128 * kMiB, server);
+    }
+    for (uint64_t offset = 0; offset < byte_count; offset += kMiB) {
+      ASSERT_TRUE(disk.write_range({offset, kMiB}));
+      cluster.run_for(500ms);
+    }
+    cluster.run_for(40s);
+    cluster.get_server(0).crash();
+    cluster.run_for(5s);
+    ASSERT_TRUE(cluster.wait_until_replicated());
+    cluster.run_for(40s);
+  }
+
+  double get_substitute_share() {
+    return cluster.get_server(1).get_role().get_store()->get_space_usage().get_used_share();
+  }
+
+  SimCluster cluster{{.layout = {.group_count = 240}, .device_bytes = 32 * kMiB}};
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+};
+
+TEST_F(SmallSubstitute, KeepsRoomForNewDataAndDeletedDisks) {
+  fill_pool_and_rebuild(23 * kMiB);
+  EXPECT_LT(get_substitute_share(), 0.9);
+  EXPECT_TRUE(disk.write_range({23 * kMiB, kMiB}));
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
+TEST_F(SmallSubstitute, KeepsTheFailureDomainsApartWhileItsCopiesFit) {
+  fill_pool_and_rebuild(18 * kMiB);
+  EXPECT_GT(get_substitute_share(), 0.9);
+  EXPECT_EQ(get_status(cluster)["colocated_groups"], 0);
+}
+
 TEST(Space, AGuestWhoseWritesWaitForSpaceIsReported) {
   SimCluster cluster({.server_count = 2, .device_bytes = 32 * kMiB});
   SimDisk& guest = cluster.add_disk({.name = "vm", .reservation = 100});

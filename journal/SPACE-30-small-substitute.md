@@ -1,0 +1,10 @@
+# SPACE-30: A small substitute stayed full beside a server with room
+
+- **Found by:** an independent test of [SPACE-25](SPACE-24-and-25-full-substitutes.md), as a lead (model-labelled).
+- **Symptom:** A pool at 61% of its data limit lost a large server. The small one of its failure domain stayed at 99% beside one at 22%, and 61 of 64 new writes got `ENOSPC`.
+  In the simulator, a deleted disk was purged 10 minutes later. That also happened without failure domains, at 96% beside 75%.
+- **Cause:** A substitute passed copies on only until it needed 99% of its capacity, but purges start at 90%.
+- **Fix:** It continues down to 85%, with receivers that stay under 82%. These moves put both copies into one failure domain only if that domain already has both of some group.
+- **Test:** `SmallSubstitute.*`, `small_substitute_refuses_new_data.py`.
+- **Cost:** More groups have a chain of substitutes until their rebuild ends, and more can share such a domain.
+- **Limit:** A substitute that needs 90 to 99% and is the only choice outside the other copies' domain keeps them. The live disks' redundancy then takes precedence over the deleted disks, as documented.

@@ -46,7 +46,6 @@ None of these is traced.
 - `test_released_pool_is_upgraded_without_a_failed_request[hosts_first]` failed twice on an overloaded machine, and then passed 58 times.
 - Seeds 6001961 and 6003455 had requests pending 10.1 and 11.0 s after healing, at 3eef949.
 - `get_even_rate` counts down and removed servers, so an evenly loaded disk may count as skewed.
-- A small substitute can stay at 99% beside a server at 22%, which might purge deleted disks.
 - The printed steps for a failed server's new address wait for that server.
 - A pending release exists only in the leader's memory, so MOVE-20 may return after a change of the leader.
 - `flowdisk-watch` can block for 180 s if the leader hangs, and `virsh destroy` once took 22 s during an agent's restart.

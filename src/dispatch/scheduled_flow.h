@@ -64,7 +64,6 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   using RequestList = std::list<SplitRequest>;
   using ServerList = absl::InlinedVector<ServerId, 4>;
   enum class WaitReason : uint8_t { kNone, kWindow, kGate };
-  enum class StallCause : uint8_t { kNone, kNoSpace, kUnavailableGroup };
 
   /// Requests with unsent fragments, in arrival order.
   struct RequestQueue {
@@ -108,10 +107,10 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   /// Returns true if a further due fragment could wait for longer than its skew level yields.
   bool has_skewed_backlog(const ServerList& servers, Time now) const;
   bool is_group_available(GroupId group) const;
-  /// Returns the cause for which all fragments in flight wait, or `kNone`.
-  StallCause find_stall_cause() const;
-  /// Returns true if `cause` is not `kNone` and does not affect the next fragment of `request`.
-  bool avoids_stall(const SplitRequest& request, StallCause cause) const;
+  /// Returns true if fragments are in flight, and all of them wait for space or for a server.
+  bool is_stalled() const;
+  /// Returns true if `request` has no fragment in flight, and its next one is not known to stall.
+  bool avoids_stall(const SplitRequest& request) const;
   bool has_window_room(const SentFragment& sent, Time now) const;
   bool pass_gate(const SentFragment& sent, bool is_overdue);
   void leave_gate();
@@ -162,6 +161,12 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   Timer send_timer_;
   Timer discard_timer_;
   Timer overdue_timer_;
+  /// See `FragmentSchedule::on_blocked`.
+  Task on_blocked_ = [this] {
+    if (wait_reason_ == WaitReason::kWindow) {
+      send_timer_.start_soon();
+    }
+  };
 };
 
 }  // namespace flowdisk

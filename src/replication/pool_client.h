@@ -54,6 +54,9 @@ struct FragmentSchedule {
   /// Optional for a read, and valid like `timing`. Runs, perhaps repeatedly or inside `submit`,
   /// if the servers keep refusing the read or none can serve it. It must not use the session.
   Task* on_stalled = nullptr;
+  /// Optional, and valid like `timing`. Runs after each refusal that leaves the fragment blocked
+  /// (see `DiskSession::is_blocked`). It must not use the session.
+  Task* on_blocked = nullptr;
 };
 
 struct Fragment {
@@ -136,8 +139,11 @@ class DiskSession {
   virtual const AllocationMap& get_allocation_map() const = 0;
   /// Returns the device units of this disk's requests that `server` has not answered.
   virtual uint32_t get_outstanding_units(ServerId server) const = 0;
-  /// Returns true if fragments are in flight, and each is a write that a full server has refused.
-  virtual bool is_waiting_for_space() const { return false; }
+  /// Returns true if fragments are in flight, and each is *blocked*: a server refuses it until
+  /// later, or its group lacks the servers for it.
+  virtual bool is_blocked() const { return false; }
+  /// Returns true if a blocked write is in `group`, or was refused by one of its members.
+  virtual bool has_blocked_write(GroupId /*group*/) const { return false; }
 };
 
 enum class RouteKind : uint8_t { kNone, kDirect, kRedirected };

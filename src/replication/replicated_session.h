@@ -32,8 +32,9 @@ class ReplicatedSession final : public DiskSession {
   uint32_t get_outstanding_units(ServerId server) const override {
     return replicator_ ? replicator_->get_outstanding_units(server) : 0;
   }
-  bool is_waiting_for_space() const override {
-    return replicator_ && replicator_->is_waiting_for_space();
+  bool is_blocked() const override { return replicator_ && replicator_->is_blocked(); }
+  bool has_blocked_write(GroupId group) const override {
+    return replicator_ && replicator_->has_blocked_write(group);
   }
 
   void handle_map();

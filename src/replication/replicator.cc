@@ -98,6 +98,37 @@ std::vector<Fragment> Replicator::abandon_fragments() {
   return fragments;
 }
 
+bool Replicator::is_transfer_blocked(const Transfer& transfer) const {
+  // A new substitute defers writes until it has copied the fences, which is no reason to reorder.
+  return transfer.attempts.empty() || transfer.failure_count >= kStalledFailureCount ||
+         (transfer.is_deferred && (!changes_data(transfer.fragment.operation) ||
+                                   pool_.links[*transfer.refusing_server]->get_state().is_full));
+}
+
+bool Replicator::is_blocked() const {
+  bool has_blocked_transfer = false;
+  for (const TransferList* transfers : {&writes_, &reads_}) {
+    for (const Transfer& transfer : *transfers) {
+      if (is_transfer_blocked(transfer)) {
+        has_blocked_transfer = true;
+      } else if ((transfer.flags & kIoFlagRepairRead) == 0) {
+        // Repair reads do not count, because they recur for as long as a dispute lasts.
+        return false;
+      }
+    }
+  }
+  return has_blocked_transfer;
+}
+
+bool Replicator::has_blocked_write(GroupId group) const {
+  return std::ranges::any_of(writes_, [&](const Transfer& write) {
+    return is_transfer_blocked(write) &&
+           (write.fragment.location.group == group ||
+            (!write.attempts.empty() && write.refusing_server &&
+             find_member(pool_.map->groups(group), *write.refusing_server) != nullptr));
+  });
+}
+
 void Replicator::handle_map() {
   servers_.resize(pool_.links.size());
   for (int index = 0; index < pool_.map->groups_size(); ++index) {
@@ -280,6 +311,7 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
   // A client's read waits while a member is unreachable, or a down server may hold an intact copy.
   const bool is_repair = (transfer->flags & kIoFlagRepairRead) != 0;
   const bool is_other_server = std::exchange(transfer->refusing_server, server) != server;
+  transfer->is_deferred = status == IoStatus::kRetryLater || status == IoStatus::kCorrupt;
   const bool is_counted =
       is_repair ? is_other_server || count_live_copies(*pool_.map, get_group(*transfer)) == 1
                 : is_other_server && !has_down_server(*pool_.map);
@@ -302,6 +334,10 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
   }
   if (transfer->failure_count == kStalledFailureCount) {
     report_stall(transfer->fragment);
+  }
+  if (Task* on_blocked = transfer->fragment.schedule.on_blocked;
+      on_blocked != nullptr && is_transfer_blocked(*transfer)) {
+    (*on_blocked)();
   }
 }
 

@@ -39,13 +39,9 @@ class Replicator {
   uint32_t get_outstanding_units(ServerId server) const {
     return servers_[server].outstanding_units;
   }
-  bool is_waiting_for_space() const {
-    return reads_.empty() && !writes_.empty() &&
-           std::ranges::all_of(writes_, [this](const Transfer& write) {
-             return write.refusing_server &&
-                    pool_.links[*write.refusing_server]->get_state().is_full;
-           });
-  }
+  /// See `DiskSession` for these two.
+  bool is_blocked() const;
+  bool has_blocked_write(GroupId group) const;
 
   void handle_map();
   /// Moves reads away from the servers that no route reaches.
@@ -76,6 +72,8 @@ class Replicator {
     std::optional<Time> retry_time;
     /// The server of the latest refusal.
     std::optional<ServerId> refusing_server;
+    /// That refusal was `kRetryLater` or `kCorrupt`, which no new map or session ends.
+    bool is_deferred = false;
     int failure_count = 0;
     int corruption_count = 0;
   };
@@ -90,6 +88,7 @@ class Replicator {
     uint64_t stalled_watermark = 0;
   };
 
+  bool is_transfer_blocked(const Transfer& transfer) const;
   /// Chooses the servers anew and sends.
   void start_transfer(TransferHandle transfer);
   void send_attempts(TransferHandle transfer);

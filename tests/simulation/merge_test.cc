@@ -391,6 +391,45 @@ TEST(StalledRead, IsOvertakenByWritesAndAnsweredAfterThem) {
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
+/// The parameter is the length of each read.
+class DisputedReads : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(DisputedReads, BlockNoOtherRequest) {
+  constexpr ByteRange kDisputedRange{0, 512 * kKiB};
+  SingleGroupCluster cluster(8 * kMiB);
+  // Opens the window, so that the whole disputed write is sent at once.
+  ASSERT_TRUE(cluster.disk.write_range({4 * kMiB, 4 * kMiB}));
+  cluster.block_backfill(2);
+  cluster.delay_messages(cluster.get_server(0),
+                         [](const Message& message) { return message.is_write; });
+  cluster.start_write(kDisputedRange);
+  cluster.crash_owner();
+  cluster.crash_and_evict(1);
+  block_synchronizations(cluster);
+  cluster.move_disk();
+  ASSERT_TRUE(cluster.read_block());
+  cluster.crash_and_evict(0);
+  cluster.get_server(1).start();
+  cluster.wait_until_up(1);
+  // The window of an idle disk shrinks to its minimum.
+  cluster.run_for(10s);
+  DiskClient& client = cluster.disk.get_client();
+  client.set_queue_depth(512);
+  for (uint64_t offset = 0; offset < 2 * kMiB; offset += GetParam()) {
+    client.submit_request(RequestType::kRead, {offset % kDisputedRange.length, GetParam()});
+  }
+  cluster.run_for(2s);
+  EXPECT_TRUE(client.execute_request(RequestType::kRead, {4 * kMiB, kUnitBytes}, 1s));
+  EXPECT_TRUE(client.execute_request(RequestType::kWrite, {4 * kMiB, 2 * kMiB}, 1s));
+  EXPECT_FALSE(client.is_idle());
+  EXPECT_TRUE(client.execute_request(RequestType::kWrite, kDisputedRange, 1s));
+  cluster.run_for(2s);
+  EXPECT_TRUE(client.is_idle());
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, DisputedReads, testing::Values(kUnitBytes, 256 * kKiB, 2 * kMiB));
+
 TEST(SlowMerge, ALongMergeInAStormStallsNoDisk) {
   SimCluster cluster({.server_count = 3,
                       .layout = {.group_count = 6},

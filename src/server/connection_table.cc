@@ -89,17 +89,16 @@ uint32_t ConnectionTable::count_hosts() const {
   return names.size();
 }
 
-HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
+HostReach ConnectionTable::survey_hosts(EchoSize requested_size, Time start_time) {
   constexpr Duration kEchoInterval = 1s;
   // A host without `supports_echo` pings an idle route after 3.5 s at the latest.
   constexpr Duration kEchoLifetime = 4s;
   const Time now = context_.loop.now();
-  const auto index = std::to_underlying(size);
   pb::ClientMessage request = create_notice(context_);
   request.mutable_notice()->set_is_unsolicited(true);
   request.mutable_notice()->set_requests_echo(true);
   absl::flat_hash_set<std::string_view> connected_names;
-  absl::flat_hash_set<std::string_view> echoing_names;
+  absl::flat_hash_set<std::string_view> unsupported_names;
   // By host name: the connection with the latest echo.
   std::map<std::string_view, const InboundConnection*> reached_hosts;
   for (const auto& [id, connection] : connections_) {
@@ -107,8 +106,16 @@ HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
       continue;
     }
     connected_names.insert(connection->host_name);
-    if (connection->supports_echo) {
-      echoing_names.insert(connection->host_name);
+    if (!connection->supports_echo.has_value()) {
+      continue;
+    }
+    const bool supports_echo = *connection->supports_echo;
+    const EchoSize supported_size = supports_echo ? EchoSize::kLarge : EchoSize::kSmall;
+    const EchoSize size =
+        requested_size == EchoSize::kLargeIfSupported ? supported_size : requested_size;
+    const auto index = std::to_underlying(size);
+    if (!supports_echo) {
+      unsupported_names.insert(connection->host_name);
     }
     if (connection->echo_times[index] >= std::max(start_time, now - kEchoLifetime)) {
       const InboundConnection*& latest = reached_hosts[connection->host_name];
@@ -116,7 +123,7 @@ HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
         latest = connection.get();
       }
     }
-    if (connection->supports_echo &&
+    if (supports_echo &&
         connection->echo_request_times[index] < std::max(start_time, now - kEchoInterval)) {
       connection->echo_request_times[index] = now;
       connection->send(MessageType::kClient, request,
@@ -126,7 +133,7 @@ HostReach ConnectionTable::survey_hosts(EchoSize size, Time start_time) {
     }
   }
   HostReach reach{connected_names.size(), reached_hosts.size()};
-  reach.unsupported_count = connected_names.size() - echoing_names.size();
+  reach.unsupported_count = unsupported_names.size();
   for (int server = 0; server < context_.maps.get_map().servers_size(); ++server) {
     const size_t host_count = std::ranges::count_if(reached_hosts, [&](const auto& host) {
       const std::vector<bool>& is_reached = host.second->is_server_reached;
@@ -143,7 +150,7 @@ Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& conn
                                        Frame& frame) {
   connection->has_received_since_sweep = true;
   connection->activity_number = ++activity_count_;
-  if (!connection->supports_echo) {
+  if (connection->supports_echo == false) {
     connection->echo_times[std::to_underlying(EchoSize::kSmall)] = context_.loop.now();
   }
   if (frame.type == MessageType::kIoRequest && !connection->host_name.empty()) {
@@ -151,7 +158,9 @@ Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& conn
     return io_.handle_request(connection, frame);
   }
   if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
-    connection->supports_echo |= message.ping().supports_echo();
+    if (message.has_ping() && !connection->supports_echo.has_value()) {
+      connection->supports_echo = message.ping().supports_echo();
+    }
     if (message.ping().is_echo()) {
       const EchoSize size = frame.payload.data.empty() ? EchoSize::kSmall : EchoSize::kLarge;
       connection->echo_times[std::to_underlying(size)] = context_.loop.now();

@@ -18,6 +18,10 @@ constexpr Duration kDroppedRequestMemory = 60s;
 constexpr Duration kUnsharedSuspicionTimeout = 2s;
 /// Longer than `kUnsharedSuspicionTimeout`, so that the hosts weigh more than the servers' votes.
 constexpr Duration kHostRankDelay = 3s;
+/// Within this time, a peer that gets replies but no heartbeats from the observer suspects it.
+constexpr Duration kOneWayDelay = 4s;
+/// Within this time, the peers evict an observer whose own network drops large packets.
+constexpr Duration kLossyObserverDelay = 5s;
 /// Devices that stall together usually share a cause, and recover together.
 constexpr Duration kSharedStallTimeout = 3s;
 constexpr std::string_view kLateRequestProblem = "a device request has been incomplete";
@@ -190,9 +194,19 @@ std::vector<Eviction> choose_evictions(const pb::ClusterMap& map,
         (has_contest && !has_won_contest(observation, is_agreed))) {
       continue;
     }
+    // In a tie, a suspect that accepts the hosts' connections and opens its own commits first.
+    if (2 * voter_weight == up_weight && !peer.is_responsive && peer.sends_heartbeats &&
+        observation.hosts.reached_servers.contains(peer.server) &&
+        observation.contest_time < kOneWayDelay) {
+      continue;
+    }
     // The peers still reach the observer, which is the one at fault.
     if (!has_quorum && peer.reaches_observer) {
       return {{observation.observer, "cannot reach most servers"}};
+    }
+    // A lost large message blocks the heartbeats on its connection, so the silence proves nothing.
+    if (observation.awaits_large_echoes && *peer.suspicion_age < kLossyObserverDelay) {
+      continue;
     }
     evictions.push_back(
         {peer.server, fmt::format("{} {}", peer.is_responsive ? "cannot reach" : "does not answer",

@@ -58,6 +58,8 @@ struct PeerObservation {
   std::optional<Duration> suspicion_age;
   /// Its own heartbeats have arrived since then.
   bool reaches_observer = false;
+  /// Its own heartbeats still arrive.
+  bool sends_heartbeats = false;
   /// These two are its latest reports.
   std::vector<ServerId> suspects;
   DeviceDiagnosis device;
@@ -76,6 +78,8 @@ struct PoolObservation {
   bool has_device_problem = false;
   /// See `SpeedMonitor::is_network_suspect`.
   bool is_network_suspect = false;
+  /// See `SpeedMonitor::awaits_large_echoes`.
+  bool awaits_large_echoes = false;
   /// Only if `is_contested`: the hosts since the latest suspicion, and for how long the other side
   /// has had the chance to evict the observer.
   HostReach hosts;

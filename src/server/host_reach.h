@@ -21,7 +21,8 @@ struct HostReach {
   bool has_lost_all_hosts() const { return reached_count == 0 && connected_count > 0; }
 };
 
-enum class EchoSize : uint8_t { kSmall, kLarge };
+/// Any frame of a host that does not support echoes counts as a small one.
+enum class EchoSize : uint8_t { kSmall, kLarge, kLargeIfSupported };
 
 /// Counts the hosts that have recently returned an echo of that size, and not before the given
 /// time. Also asks for new echoes, which a later call counts.

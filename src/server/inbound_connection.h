@@ -29,8 +29,9 @@ class InboundConnection {
   /// Higher for a connection whose latest frame, or whose start, is more recent.
   uint64_t activity_number = 0;
   uint64_t io_reply_count = 0;
-  /// See `pb::Ping::supports_echo`. Without it, any frame counts as a small echo.
-  bool supports_echo = false;
+  /// `pb::Ping::supports_echo` of the first ping, which may be lost with a large packet. If it is
+  /// false, any frame counts as a small echo.
+  std::optional<bool> supports_echo;
   /// These two are indexed by `EchoSize`.
   std::array<Time, 2> echo_times{Time::min(), Time::min()};
   std::array<Time, 2> echo_request_times{Time::min(), Time::min()};

@@ -312,6 +312,7 @@ PoolObservation Membership::observe_pool() const {
                               .oldest_job_age = context_.device.get_statistics().oldest_job_age,
                               .has_device_problem = !monitor_.get_device_problem().empty(),
                               .is_network_suspect = speed_.is_network_suspect(),
+                              .awaits_large_echoes = speed_.awaits_large_echoes(),
                               .hosts = contest_ ? contest_->hosts : HostReach{},
                               .contest_time = contest_ ? contest_->duration : Duration{}};
   for (const ServerId server : monitor_.list_up_peers()) {
@@ -319,15 +320,17 @@ PoolObservation Membership::observe_pool() const {
       continue;
     }
     const PeerState& peer = monitor_.get_peer(server);
-    const bool reaches_observer = peer.heartbeat_time > peer.suspicion_time &&
-                                  peer.heartbeat_incarnation == map.servers(server).incarnation();
+    const Time heartbeat_time = peer.heartbeat_incarnation == map.servers(server).incarnation()
+                                    ? peer.heartbeat_time
+                                    : Time::min();
     observation.peers.push_back(
         {.server = server,
          .is_responsive = monitor_.is_responsive(server),
          .suspicion_age = monitor_.is_suspected(server)
                               ? std::optional(monitor_.get_suspicion_age(server))
                               : std::nullopt,
-         .reaches_observer = reaches_observer,
+         .reaches_observer = heartbeat_time > peer.suspicion_time,
+         .sends_heartbeats = heartbeat_time > context_.loop.now() - 3 * kPeerHeartbeatInterval,
          .suspects = peer.suspects,
          .device = {peer.reply.device_problem(), peer.reply.is_stuck()},
          .problem_age = context_.loop.now() - peer.problem_time,
@@ -349,7 +352,8 @@ bool Membership::review_contest() {
     }
   }
   const Time now = context_.loop.now();
-  const HostReach hosts = survey_hosts_(EchoSize::kSmall, suspicion_time);
+  // A side that exchanges only small packets with the hosts cannot serve them.
+  const HostReach hosts = survey_hosts_(EchoSize::kLargeIfSupported, suspicion_time);
   if (hosts.has_lost_all_hosts() && now - suspicion_time > kEchoTimeout) {
     isolation_time_ = now;
   }

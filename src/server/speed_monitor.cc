@@ -19,6 +19,8 @@ constexpr Duration kSuccessorProbeInterval = 2s;
 constexpr int kMaxUnansweredProbeCount = 12;
 /// Ends before this server would report its successor.
 constexpr Duration kLargeEchoTimeout = 1500ms;
+/// A server stops reporting lost packets as soon as it probes a neighbor behind the same uplink.
+constexpr Duration kLossReportLifetime = 10s;
 
 }  // namespace
 
@@ -83,14 +85,25 @@ bool SpeedMonitor::is_cleared_by_hosts(const std::vector<ServerId>& peers) const
 }
 
 bool SpeedMonitor::check_large_echoes() {
-  bool has_loss =
-      successor_ && successor_probe_->get_unanswered_count() >= kMaxUnansweredProbeCount / 3;
-  for (int server = 0; server < context_.maps.get_map().servers_size(); ++server) {
-    has_loss |= monitor_.is_responsive(server) &&
-                monitor_.get_peer(server).reply.device_problem() == kLargePacketProblem;
-  }
   const Time now = context_.loop.now();
-  if (!has_loss) {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  int lossy_count = 0;
+  bool has_report = false;
+  for (int server = 0; server < map.servers_size(); ++server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    lossy_count += !entry.is_up() && entry.down_reason() == kLargePacketProblem ? 1 : 0;
+    has_report |= monitor_.is_responsive(server) &&
+                  monitor_.get_peer(server).reply.device_problem() == kLargePacketProblem;
+  }
+  const int previous_count = std::exchange(lossy_server_count_, lossy_count).value_or(lossy_count);
+  if (has_report || lossy_count > previous_count) {
+    loss_report_time_ = now;
+  }
+  const bool has_recent_report = loss_report_time_ > now - kLossReportLifetime;
+  const bool has_lost_probes =
+      successor_ && successor_probe_->get_unanswered_count() >= kMaxUnansweredProbeCount / 3;
+  if (!has_recent_report && !has_lost_probes) {
+    awaits_large_echoes_ = false;
     lossless_time_ = now;
     return false;
   }
@@ -100,8 +113,9 @@ bool SpeedMonitor::check_large_echoes() {
   for (const ServerId peer : list_reference_peers()) {
     host_count = std::max<size_t>(host_count, monitor_.get_peer(peer).reply.host_count());
   }
-  return now - lossless_time_ >= kLargeEchoTimeout &&
-         2 * (hosts.reached_count + hosts.unsupported_count) < host_count;
+  const bool lacks_echoes = 2 * (hosts.reached_count + hosts.unsupported_count) < host_count;
+  awaits_large_echoes_ = has_recent_report && lacks_echoes;
+  return lacks_echoes && now - lossless_time_ >= kLargeEchoTimeout;
 }
 
 bool SpeedMonitor::answers_probes(ServerId peer) const {

@@ -28,6 +28,9 @@ class SpeedMonitor {
   }
   /// Returns true if large packets are being lost, and this server's network may be the cause.
   bool is_network_suspect() const { return is_network_suspect_; }
+  /// Returns true if a server has recently had `kLargePacketProblem`, and most hosts have yet to
+  /// return a large echo to this one.
+  bool awaits_large_echoes() const { return awaits_large_echoes_; }
 
  private:
   void run_round();
@@ -68,6 +71,11 @@ class SpeedMonitor {
   bool is_network_suspect_ = false;
   /// Of the latest round in which no server seemed to lose large packets.
   Time lossless_time_ = context_.loop.now();
+  /// Of the latest round in which a server reported `kLargePacketProblem` or was evicted for it.
+  Time loss_report_time_ = Time::min();
+  /// The servers that were down for that problem in the latest round.
+  std::optional<int> lossy_server_count_;
+  bool awaits_large_echoes_ = false;
   /// In the latest round in which this server was out.
   bool was_starved_ = false;
   /// Grows while this server is too slow, and otherwise falls at the same rate.

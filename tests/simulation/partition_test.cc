@@ -4,7 +4,6 @@
 #include <set>
 
 #include "sim/cluster/cluster.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -78,6 +77,18 @@ class Partition : public testing::TestWithParam<uint64_t> {
     for (const char* first : {"server-0", "server-1"}) {
       for (size_t second = 2; second < cluster->get_servers().size(); ++second) {
         cluster->get_network().block_both_ways({first, cluster->get_server(second).get_name()});
+      }
+    }
+  }
+
+  /// Blocks the links between `names` and each other server, one server per `interval`.
+  void separate_from_peers(const Names& names, Duration interval = {}) {
+    for (const ServerNode* peer : cluster->get_servers()) {
+      if (std::ranges::count(names, peer->get_name()) == 0) {
+        for (const std::string& name : names) {
+          cluster->get_network().block_both_ways({name, peer->get_name()});
+        }
+        cluster->run_for(interval);
       }
     }
   }
@@ -189,10 +200,7 @@ TEST_P(Partition, AMachineOfTwoThatCannotOpenConnectionsEvictsOnlyItself) {
     cluster->get_network().set_connects_hanging("server-3", true);
     cluster->get_network().reset_connections({"server-3"});
   }
-  cluster->run_for(45s);
-  EXPECT_THAT(cluster->list_safety_violations(), IsEmpty());
-  expect_unless_open_bug("FAIL-15", std::pair(evicted_names, cluster->get_longest_stall()),
-                         testing::Pair(UnorderedElementsAreArray(names), testing::Lt(10)));
+  expect_evictions(names);
 }
 
 TEST_P(Partition, AMachineOfTwoThatReceivesNothingIsEvicted) {
@@ -244,6 +252,40 @@ TEST_P(Partition, LargeRacksWhoseUplinksDropLargePacketsInTurnAreEvicted) {
     evicted_names.clear();
   }
   EXPECT_LT(cluster->get_longest_stall(), 10);
+}
+
+// On a new connection, a host's first ping shares a packet with its test write.
+TEST_P(Partition, ARackThatDropsLargePacketsIsEvictedAfterItsHostsHaveReconnected) {
+  const Names names = start_two_racks(4);
+  cut_storage_networks(names, kLargePacketBytes);
+  for (ServerNode* server : cluster->get_servers()) {
+    if (std::ranges::count(names, server->get_name()) > 0) {
+      server->frame_filter = [](const Identity& peer, const Frame&) {
+        return peer.role == Role::kHost ? kDropFrame : kDeliverFrame;
+      };
+      for (const char* host : {"host-0", "host-1"}) {
+        cluster->get_network().reset_connections({host, server->get_name()});
+      }
+    }
+  }
+  expect_evictions(names);
+}
+
+// A large message blocks a connection, and a TLS handshake cannot replace it.
+TEST_P(Partition, ARackThatDropsLargePacketsLosesAContest) {
+  const Names names = start_two_racks();
+  cut_storage_networks(names, kLargePacketBytes);
+  separate_from_peers(names);
+  expect_evictions(names);
+}
+
+// The map of the first eviction is such a message.
+TEST_P(Partition, ARackThatDropsLargePacketsEvictsNoSilentServer) {
+  const Names names = start_two_racks(4);
+  cut_storage_networks(names, kLargePacketBytes);
+  ASSERT_TRUE(cluster->wait_until([&] { return !evicted_names.empty(); }));
+  separate_from_peers(names, (GetParam() - 1) * 600ms);
+  expect_evictions(names);
 }
 
 // To that rack, the exits look like the resets of a firewall that isolates it.

@@ -5,6 +5,8 @@ Each machine has two servers. A firewall drops the packets to the first machine'
 its servers still reach the others and etcd, but no host or peer reaches them.
 
 --racks has two failure domains of two machines instead. --control adds a healthy machine.
+With --outgoing, the second machine has one server, and only its packets are dropped: it cannot open
+connections, but hosts and peers reach it.
 """
 
 import sys
@@ -18,13 +20,18 @@ STALL_BOUND_SECONDS = 10
 
 def main(directory):
     machines, domains = ([0, 1, 2, 3], "aabbc") if "--racks" in sys.argv else ([0, 0, 1, 1], None)
+    if "--outgoing" in sys.argv:
+        machines = [0, 0, 1]
     cluster = Cluster(directory, machines + ([4] if "--control" in sys.argv else []), domains)
     uri = cluster.create_disk("disk", "16M", "host-0")
     fill_disk(uri)
     probe = LatencyProbe(uri)
     time.sleep(3)
     addresses = cluster.format_addresses(cluster.servers[:2])
-    cluster.set_rules([f"ip daddr {addresses} tcp dport 7500-7501 drop"])
+    rule = f"ip daddr {addresses} tcp dport 7500-7501 drop"
+    if "--outgoing" in sys.argv:
+        rule = f"ip saddr {cluster.format_addresses(['server-2'])} {rule}"
+    cluster.set_rules([rule])
     time.sleep(FAULT_SECONDS)
     print(cluster.run_cli("server", "list"))
     cluster.set_rules([])

@@ -8,8 +8,20 @@ Found by an independent test of the store (model-labelled). It remained of [FAIL
 - **Test:** `Partition.LargeRacksWhoseUplinksDropLargePacketsInTurnAreEvicted` evicted a healthy server at 6 of 6 seeds before.
 - **Cost, not measured:** A server that exchanges large packets with the hosts but with no server is evicted after 3 s per four peers, instead of 3 s.
 
-## Still open: evictions for silence
+## Hosts that had reconnected cleared the faulty rack
 
-After the fix, the script held twice, with 16 faults and stalls of at most 8.0 s. In a third run, on overloaded cores, the fourth fault stalled I/O until it ended after 28 s.
-The faulty rack had evicted three healthy servers with "does not answer". That was not traced. A large message probably blocked the connections that carry the heartbeats.
-Not tried: a server that gets no large echo from the hosts evicts no silent peer.
+- **Symptom:** On overloaded cores, 2 of 10 further faults stalled I/O, for 14 s and until the end. In the second, a healthy server was evicted, and three faulty ones reported no problem.
+- **Cause (inferred; the simulator gives the same evictions):** A host replaces a blocked connection after 3 s. Its first ping, which announces echoes, is lost
+  with the large test write. The server then took it for a host of 88abd4d, which counts in the server's favor.
+- **Fix:** A host counts as an older one only once its first ping has arrived.
+- **Test:** `Partition.ARackThatDropsLargePacketsIsEvictedAfterItsHostsHaveReconnected` stalled at 6 of 6 seeds before.
+
+## Evictions for silence
+
+- **Symptom:** In 1 of 20 faults, the faulty rack evicted three healthy servers with "does not answer".
+- **Cause (inferred, likewise):** A large message, such as a map, blocks the connection that carries the heartbeats. Small echoes let the faulty side win
+  the contest, and the eviction of one peer at a time was not contested.
+- **Fix:** Contests use large echoes. A report of lost packets counts for 10 s, in which a server without the hosts' large echoes waits 5 s before it evicts a silent peer.
+- **Failed attempt:** Only a server that had diagnosed its own network evicted nobody. At 4 of 6 seeds it had evicted a peer before that.
+- **Test:** `Partition.ARackThatDropsLargePacketsLosesAContest`, `Partition.ARackThatDropsLargePacketsEvictsNoSilentServer`.
+- **Cost, not measured:** A contest sends 10 KiB per second on each connection of a host.

@@ -1,13 +1,15 @@
 # FAIL-15: one machine of two that could not open connections evicted the other
 
-Found by a sweep of simulator seeds (model-labelled), at seed 3001675 of 605b9f5. It was not shown on processes. Open: its fix caused FAIL-17, and was undone.
+Found by a sweep of simulator seeds (model-labelled), at seed 3001675 of 605b9f5.
 
 - **Symptom:** The faulty server evicted the healthy ones in turn, every 2 s. A directed test with four servers stalled for 39 to 42 s of a fault of 45 s.
 - **Cause:** A server evicted itself only if it reached less than half of the votes, and one machine of two has exactly half. 88abd4d has the same rule.
-- **Test:** `Partition.AMachineOfTwoThatCannotOpenConnectionsEvictsOnlyItself`, an expected failure.
+- **Fix:** In a tie, an observer waits 4 s if the suspect's heartbeats still arrive and most hosts report a route to it. The suspect evicts the observer
+  after 3.5 s without a heartbeat. No server evicts itself by this rule, so an outdated report of a host costs only the wait.
+- **Test:** `Partition.AMachineOfTwoThatCannotOpenConnectionsEvictsOnlyItself`, `Seeds.PassWithAServerThatCannotConnect`, `closed_ports_evict_healthy_machine.py --outgoing`.
+- **Cost:** Up to 4 s while hosts have not noticed closed ports. The two scripts of FAIL-17 stalled for 1.8 s. Hosts of 88abd4d report no routes, so the rule needs upgraded agents.
 - **Failed attempt:** In a tie, an observer evicted itself once the suspect's heartbeats had not accused it for 1.1 s. That test passed.
   The rule needed an exception for lost large packets ([FAIL-12](FAIL-12-mtu-of-a-large-rack.md)), and then caused the bug below.
-- **Not tried:** the same rule, but only if the suspect also reports that most hosts reach it.
 
 ## FAIL-17: the healthy machine evicted itself
 
@@ -17,4 +19,3 @@ Found by an independent test of that attempt (model-labelled).
 - **Cause:** A server that cannot open connections and one whose peer accepts none see the same heartbeats.
 - **Fix:** The rule is removed, because closed ports are the more ordinary fault.
 - **Test:** `closed_ports_evict_healthy_machine.py`, with machines and with racks.
-- **Cost:** FAIL-15 is open again, as at 88abd4d.

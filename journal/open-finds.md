@@ -6,14 +6,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 ## VM-49: An upgraded agent keeps a disk for a client that had ended before
 - [Fixed for a reboot](VM-49-ended-client.md). Within one boot, the agent cannot tell an ended client from an idle guest.
 
-## FAIL-18: A large read of disputed sectors blocks its whole disk
-- **Found by:** an independent test of the latest fixes (model-labelled).
-- **Runs:** 2 of 2 (A7, B3), and in 88abd4d too. A write of 512 KiB was disputed, and one connection read 2 MiB around it. Another one's read of another sector
-  and its write of the disputed ones had no reply in 25 s each. Without the dispute, both completed.
-- **Cause (read, not traced):** the refused fragments fill the flow's window. In a queue of over 1 MiB only the oldest request becomes overdue, and that is the read.
-  `has_window_room` has an exception only for writes that wait for space. In a smaller queue, each request took 4 s.
-- **Fix (not tried):** take the fragments of a stalled read out of the window.
-
 ## ADMIN-48: A restored directory does not revoke a client that was added after it
 - **Found by:** an independent test of the latest fixes (model-labelled).
 - **Runs:** 2 of 2 (X9), and in 88abd4d too. The command exited with 0, and the deleted client, which had connected before, still used the API. With a current copy, the key was refused.

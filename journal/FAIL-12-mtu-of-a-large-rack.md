@@ -25,3 +25,5 @@ Found by an independent test of the store (model-labelled). It remained of [FAIL
 - **Failed attempt:** Only a server that had diagnosed its own network evicted nobody. At 4 of 6 seeds it had evicted a peer before that.
 - **Test:** `Partition.ARackThatDropsLargePacketsLosesAContest`, `Partition.ARackThatDropsLargePacketsEvictsNoSilentServer`.
 - **Cost, not measured:** A contest sends 10 KiB per second on each connection of a host.
+- **Regression, fixed:** If the other rack's fault began within those 10 s, earlier echoes cleared it for 4 s, and it had a healthy successor evicted (a stall of 12.4 s).
+  Lost probes of the successor now need later echoes. `Partition.ARackThatDropsLargePacketsRightAfterTheOtherIsEvicted` failed at 2 of 6 seeds before.

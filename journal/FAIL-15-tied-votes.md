@@ -3,6 +3,7 @@
 Found by a sweep of simulator seeds (model-labelled), at seed 3001675 of 605b9f5.
 
 - **Symptom:** The faulty server evicted the healthy ones in turn, every 2 s. A directed test with four servers stalled for 39 to 42 s of a fault of 45 s.
+  On processes, a firewall caused the same evictions, but stalls of only 2.2 s.
 - **Cause:** A server evicted itself only if it reached less than half of the votes, and one machine of two has exactly half. 88abd4d has the same rule.
 - **Fix:** In a tie, an observer waits 4 s if the suspect's heartbeats still arrive and most hosts report a route to it. The suspect evicts the observer
   after 3.5 s without a heartbeat. No server evicts itself by this rule, so an outdated report of a host costs only the wait.

@@ -102,20 +102,24 @@ bool SpeedMonitor::check_large_echoes() {
   const bool has_recent_report = loss_report_time_ > now - kLossReportLifetime;
   const bool has_lost_probes =
       successor_ && successor_probe_->get_unanswered_count() >= kMaxUnansweredProbeCount / 3;
-  if (!has_recent_report && !has_lost_probes) {
-    awaits_large_echoes_ = false;
-    lossless_time_ = now;
-    return false;
-  }
-  const HostReach hosts = survey_hosts_(EchoSize::kLarge, lossless_time_);
+  lossless_time_ = has_recent_report || has_lost_probes ? lossless_time_ : now;
+  successor_reply_time_ = has_lost_probes ? successor_reply_time_ : now;
+  const bool lacks_echoes = lossless_time_ < now && lacks_large_echoes(lossless_time_);
+  // The echoes that an earlier report has caused may predate this server's own fault.
+  const bool lacks_new_echoes = has_lost_probes && lacks_large_echoes(successor_reply_time_);
+  awaits_large_echoes_ = has_recent_report && lacks_echoes;
+  return (lacks_echoes && now - lossless_time_ >= kLargeEchoTimeout) ||
+         (lacks_new_echoes && now - successor_reply_time_ >= kLargeEchoTimeout);
+}
+
+bool SpeedMonitor::lacks_large_echoes(Time start_time) const {
+  const HostReach hosts = survey_hosts_(EchoSize::kLarge, start_time);
   // A TLS handshake has large packets too, so the hosts may be unable to connect.
   size_t host_count = hosts.connected_count;
   for (const ServerId peer : list_reference_peers()) {
     host_count = std::max<size_t>(host_count, monitor_.get_peer(peer).reply.host_count());
   }
-  const bool lacks_echoes = 2 * (hosts.reached_count + hosts.unsupported_count) < host_count;
-  awaits_large_echoes_ = has_recent_report && lacks_echoes;
-  return lacks_echoes && now - lossless_time_ >= kLargeEchoTimeout;
+  return 2 * (hosts.reached_count + hosts.unsupported_count) < host_count;
 }
 
 bool SpeedMonitor::answers_probes(ServerId peer) const {

@@ -40,6 +40,7 @@ class SpeedMonitor {
   /// Behind a rack's faulty uplink, the probes of a neighbor pass. So while any server loses large
   /// packets, this asks the hosts, and returns true if most of them return no large echo.
   bool check_large_echoes();
+  bool lacks_large_echoes(Time start_time) const;
   bool answers_probes(ServerId peer) const;
   /// Returns the next server in index order that answers probes, even if it is down.
   std::optional<ServerId> find_successor() const;
@@ -71,6 +72,8 @@ class SpeedMonitor {
   bool is_network_suspect_ = false;
   /// Of the latest round in which no server seemed to lose large packets.
   Time lossless_time_ = context_.loop.now();
+  /// Of the latest round in which the probes of the successor did not count as lost.
+  Time successor_reply_time_ = context_.loop.now();
   /// Of the latest round in which a server reported `kLargePacketProblem` or was evicted for it.
   Time loss_report_time_ = Time::min();
   /// The servers that were down for that problem in the latest round.

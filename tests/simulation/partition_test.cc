@@ -254,6 +254,25 @@ TEST_P(Partition, LargeRacksWhoseUplinksDropLargePacketsInTurnAreEvicted) {
   EXPECT_LT(cluster->get_longest_stall(), 10);
 }
 
+TEST_P(Partition, ARackThatDropsLargePacketsRightAfterTheOtherIsEvicted) {
+  const Names first_names = start_two_racks(4);
+  cut_storage_networks(first_names, kLargePacketBytes);
+  cluster->run_for(12s);
+  cluster->get_network().heal_all();
+  cluster->run_for(7s + GetParam() * 300ms);
+  ASSERT_EQ(summarize_groups(cluster->get_map()).degraded_count, 0);
+  Names names;
+  for (const pb::ServerEntry& server : cluster->get_map().servers()) {
+    ASSERT_TRUE(server.is_up());
+    if (std::ranges::count(first_names, server.name()) == 0) {
+      names.push_back(server.name());
+    }
+  }
+  evicted_names.clear();
+  cut_storage_networks(names, kLargePacketBytes);
+  expect_evictions(names);
+}
+
 // On a new connection, a host's first ping shares a packet with its test write.
 TEST_P(Partition, ARackThatDropsLargePacketsIsEvictedAfterItsHostsHaveReconnected) {
   const Names names = start_two_racks(4);

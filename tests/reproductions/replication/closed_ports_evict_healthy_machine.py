@@ -39,6 +39,9 @@ def main(directory):
     print(*cluster.list_log_lines("evict")[:12], sep="\n")
     stall = probe.get_longest_stall()
     print(f"expected a stall of at most {STALL_BOUND_SECONDS} s, got {stall:.1f} s")
+    if "--outgoing" in sys.argv and cluster.list_log_lines("does not answer server-2"):
+        print("expected that server-2 evicts no healthy server")
+        return 1
     return int(stall > STALL_BOUND_SECONDS or probe.error is not None)
 
 

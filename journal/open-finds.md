@@ -6,11 +6,7 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 ## VM-49: An upgraded agent keeps a disk for a client that had ended before
 - [Fixed for a reboot](VM-49-ended-client.md). Within one boot, the agent cannot tell an ended client from an idle guest.
 
-## ADMIN-48: A restored directory does not revoke a client that was added after it
 - **Found by:** an independent test of the latest fixes (model-labelled).
-- **Runs:** 2 of 2 (X9), and in 88abd4d too. The command exited with 0, and the deleted client, which had connected before, still used the API. With a current copy, the key was refused.
-- **Cause:** `find_removed_owners` knows only the names of the copy's registry. The documented limit covers only access to etcd, and keys that have never connected.
-- **Fix (not tried):** state this case in that limit, or let the pool record the names that have connected.
 
 ## VM-51: The stops of a VM's disks add up
 - **Found by:** an independent test of migrations (model-labelled).

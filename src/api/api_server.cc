@@ -228,6 +228,9 @@ class HttpsApiServer final : public ApiServer {
       return send_response(session,
                            make_error_response(403, "permission_denied", admitted.error().message));
     }
+    if (!session->client.name.empty()) {
+      revocations_->merge_known_owners({session->client_key.owner});
+    }
     Result<ApiRequest> request = parse_request_target(message.target());
     if (!request) {
       return send_response(session,

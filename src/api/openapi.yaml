@@ -511,6 +511,15 @@ paths:
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/CoordinatorPage"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/key-owners:
+    get:
+      summary: List the nodes and clients that have used a key of the current authority, by role and name.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/KeyOwnerPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/revocations:
     get:
       summary: List the nodes and clients whose earlier keys are revoked, by role and name.
@@ -976,6 +985,20 @@ components:
       required: [items, next]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Server"}}
+        next: {type: string, nullable: true}
+    KeyOwner:
+      type: object
+      additionalProperties: false
+      required: [role, name]
+      properties:
+        role: {type: string, enum: [host, server, coordinator, manager, admin, viewer, hook]}
+        name: {type: string}
+    KeyOwnerPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/KeyOwner"}}
         next: {type: string, nullable: true}
     Revocation:
       type: object

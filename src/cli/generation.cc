@@ -14,8 +14,10 @@ namespace flowdisk {
 namespace {
 
 constexpr const char* kRevocationsPath = "/v1/revocations";
+constexpr const char* kKeyOwnersPath = "/v1/key-owners";
 
 struct PoolState {
+  /// Has 0 for each other owner whose key the pool has seen.
   MinimumGenerations minimums;
   /// Why the revocation of a node's key would interrupt service.
   std::map<KeyOwner, std::string> uses;
@@ -30,6 +32,13 @@ Result<PoolState> fetch_pool_state(const ClusterDirectory& output) try {
   PoolState state;
   for (const Document& item : client.list_items(kRevocationsPath)) {
     state.minimums[{item.at("role"), item.at("name")}] = item.at("minimum_generation");
+  }
+  // A manager of release 88abd4d refuses this path.
+  if (const Result<std::string> reply = client.try_request("GET", kKeyOwnersPath);
+      reply || reply.error().code != ErrorCode::kInvalidArgument) {
+    for (const Document& item : client.list_items(kKeyOwnersPath)) {
+      state.minimums.try_emplace({item.at("role"), item.at("name")}, 0);
+    }
   }
   for (const Document& host : client.list_items("/v1/hosts")) {
     if (host.at("disk_count") > 0) {
@@ -81,12 +90,17 @@ std::vector<KeyOwner> find_reissued_owners(const ClusterConfig& cluster,
   return owners;
 }
 
+bool is_key_generation(uint32_t minimum) { return minimum % kGenerationStep == 0; }
+
 std::vector<KeyOwner> find_removed_owners(const ClusterConfig& cluster,
                                           const KeyRegistry& registry) {
   const std::set<KeyOwner> current_owners = list_key_owners(cluster);
   std::vector<KeyOwner> owners;
   for (const auto& [owner, record] : registry.records) {
-    if (record.has_valid_key() && !current_owners.contains(owner)) {
+    // Another copy of the registry may have issued a key at the minimum.
+    const bool may_have_valid_key =
+        record.has_valid_key() || is_key_generation(record.minimum_generation);
+    if (may_have_valid_key && !current_owners.contains(owner)) {
       owners.push_back(owner);
     }
   }
@@ -103,11 +117,23 @@ void check_unused(const std::vector<KeyOwner>& removed, const PoolState& pool) {
   }
 }
 
-/// Another copy of the authority's directory, or the use of a new key, may have raised them.
+bool has_etcd_access(const KeyOwner& owner) {
+  return std::ranges::any_of(
+      std::array{Role::kAdmin, Role::kManager, Role::kServer, Role::kCoordinator},
+      [&](Role role) { return owner.role == get_role_name(role); });
+}
+
+/// Another copy of the authority's directory may have added owners. That copy, or the use of a new
+/// key, may have raised `minimums`.
 void adopt_minimums(const MinimumGenerations& minimums, KeyRegistry& registry) {
   for (const auto& [owner, minimum] : minimums) {
-    uint32_t& own_minimum = registry.records[owner].minimum_generation;
-    own_minimum = std::max(own_minimum, minimum);
+    const bool is_recorded = registry.records.contains(owner);
+    KeyRecord& record = registry.records[owner];
+    if (has_etcd_access(owner) && is_key_generation(minimum) &&
+        (!is_recorded || minimum > std::max(record.generation, record.minimum_generation))) {
+      registry.unknown_etcd_keys[owner] = minimum;
+    }
+    record.minimum_generation = std::max(record.minimum_generation, minimum);
   }
 }
 
@@ -120,14 +146,17 @@ Result<> adopt_etcd_revocations(const ClusterDirectory& output, KeyRegistry& reg
   return make_error(ErrorCode::kUnavailable, "{}", failure.what());
 }
 
-/// Returns those of `owners` whose current certificate for etcd is from another copy of `registry`.
-std::vector<KeyOwner> find_unknown_etcd_keys(std::vector<KeyOwner> owners,
-                                             const KeyRegistry& registry) {
-  std::erase_if(owners, [&](const KeyOwner& owner) {
-    const KeyRecord& record = registry.records.at(owner);
-    return record.has_valid_key() || record.minimum_generation % kGenerationStep != 0 ||
-           record.etcd_certificates.empty();
-  });
+/// Removes the revoked keys from `registry.unknown_etcd_keys`, and returns their owners.
+std::vector<KeyOwner> extract_revoked_unknown_keys(KeyRegistry& registry) {
+  std::vector<KeyOwner> owners;
+  for (const auto& [owner, generation] : registry.unknown_etcd_keys) {
+    if (generation < registry.records[owner].minimum_generation) {
+      owners.push_back(owner);
+    }
+  }
+  for (const KeyOwner& owner : owners) {
+    registry.unknown_etcd_keys.erase(owner);
+  }
   return owners;
 }
 
@@ -267,17 +296,15 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   }
   KeyRegistry registry = collect_issued_keys(output);
   const size_t revoked_etcd_count = registry.list_revoked_etcd_certificates().size();
-  std::vector<KeyOwner> revoked = find_reissued_owners(cluster, registry, options.reissued_names);
-  const std::vector<KeyOwner> removed = find_removed_owners(cluster, registry);
-  const Result<PoolState> pool =
-      revoked.empty() && removed.empty() && find_replaced_etcd_owners(registry).empty()
-          ? PoolState()
-          : fetch_pool_state(output);
-  if (pool && !options.is_forced) {
-    check_unused(removed, *pool);
-  }
+  // Only the pool can show that `output` is an older copy, which lacks a deleted name.
+  const Result<PoolState> pool = registry.records.empty() ? PoolState() : fetch_pool_state(output);
   if (pool) {
     adopt_minimums(pool->minimums, registry);
+  }
+  std::vector<KeyOwner> revoked = find_reissued_owners(cluster, registry, options.reissued_names);
+  const std::vector<KeyOwner> removed = find_removed_owners(cluster, registry);
+  if (pool && !options.is_forced) {
+    check_unused(removed, *pool);
   }
   const KeyRegistry initial_registry = registry;
   record_etcd_removals(previous, revoked, removed, registry);
@@ -350,8 +377,9 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
           sent.error().message);
     }
     registry.has_unsent_revocations = false;
+    const std::vector<KeyOwner> owners = extract_revoked_unknown_keys(registry);
     save_key_registry(output.get_key_registry_file(), registry);
-    if (const auto owners = find_unknown_etcd_keys(revoked, initial_registry); !owners.empty()) {
+    if (!owners.empty()) {
       throw Failure(
           "etcd still accepts the keys of {} that a later copy of '{}' has issued; revoke them "
           "from "
@@ -360,6 +388,12 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
     }
     fmt::print("The pool has the revocations{}\n",
                revoked.empty() ? "" : " of " + format_owners(revoked));
+  }
+  if (!pool) {
+    fmt::print(
+        "The pool was not checked for keys that a later copy of '{}' has issued; if this is a "
+        "restored copy, run 'config generate' again when a manager answers: {}\n",
+        output.root.string(), pool.error().message);
   }
   return cluster;
 }

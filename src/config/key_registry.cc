@@ -65,6 +65,7 @@ KeyRegistry load_key_registry(const Path& path) {
     document.value("etcd_peer_urls", json::object()).get_to(registry.etcd_peer_urls);
     document.value("published_etcd_revocations", json::array())
         .get_to(registry.published_etcd_revocations);
+    document.value("unknown_etcd_keys", json::array()).get_to(registry.unknown_etcd_keys);
     return registry;
   } catch (const json::exception& error) {
     throw Failure("cannot parse '{}': {}", path.string(), error.what());
@@ -76,6 +77,7 @@ void save_key_registry(const Path& path, const KeyRegistry& registry) {
   document["reissued_etcd_members"] = registry.reissued_etcd_members;
   document["etcd_peer_urls"] = registry.etcd_peer_urls;
   document["published_etcd_revocations"] = registry.published_etcd_revocations;
+  document["unknown_etcd_keys"] = registry.unknown_etcd_keys;
   document["format_version"] = kFormatVersion;
   write_private_file(path, document.dump(1) + "\n");
 }

@@ -35,6 +35,9 @@ struct KeyRegistry {
   std::map<std::string, std::string> etcd_peer_urls;
   /// The serial numbers of etcd's list, to which another copy of the registry may have added.
   std::set<std::string> published_etcd_revocations;
+  /// The generation of each key for etcd whose serial number only another copy of the registry has,
+  /// until a revocation has reported that.
+  std::map<KeyOwner, uint32_t> unknown_etcd_keys;
 
   /// Revokes every key that `owner` has had.
   void revoke_keys(const KeyOwner& owner, bool is_removed);

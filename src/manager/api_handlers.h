@@ -70,6 +70,7 @@ Result<Json> list_nodes(const ApiCall& call);
 void finalize_upgrade(const ApiCall& call, ReplyCallback reply);
 
 // api_revocations.cc
+Result<Json> list_known_owners(const ApiCall& call);
 Result<Json> list_revocations(const ApiCall& call);
 void revoke_keys(const ApiCall& call, ReplyCallback reply);
 

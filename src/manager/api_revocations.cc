@@ -52,6 +52,14 @@ Result<Json> describe_enforcement(const ApiCall& call) {
 
 }  // namespace
 
+Result<Json> list_known_owners(const ApiCall& call) {
+  NameMap<Json> items;
+  for (const KeyOwner& owner : call.state.config.revocations->get_known_owners()) {
+    items[owner.role + "/" + owner.name] = {{"role", owner.role}, {"name", owner.name}};
+  }
+  return list_by_name(call, items, [](const auto&, const Json& item) { return item; });
+}
+
 Result<Json> list_revocations(const ApiCall& call) {
   NameMap<Json> items;
   for (const auto& [owner, minimum] : call.state.config.revocations->get_minimums()) {

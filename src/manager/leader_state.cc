@@ -35,6 +35,8 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
 }
 
 void LeaderState::handle_connected(const Identity& peer) {
+  config.revocations->merge_known_owners(
+      {KeyOwner{std::string(get_role_name(peer.role)), peer.name}});
   revocation_feed.handle_connected(peer);
   if (peer.role == Role::kHost) {
     // The connection may replace one whose end this manager has not seen.

@@ -36,6 +36,7 @@ RevocationKeeper::RevocationKeeper(LinuxLoop& loop, const NodeConfig& config,
   load_file();
   get_or_throw(list_->check_key(own_key_));
   if (metadata_) {
+    list_->merge_known_owners({own_key_.owner});
     store_.emplace(*metadata_, *list_);
   }
   tick_timer_.start_soon();

@@ -10,21 +10,33 @@ constexpr uint32_t kFormatVersion = 1;
 
 using Entries = Result<std::vector<MetadataEntry>>;
 
-}  // namespace
+struct StoredList {
+  MinimumGenerations minimums;
+  std::set<KeyOwner> known_owners;
 
-std::string encode_revocations(const MinimumGenerations& minimums) {
+  bool operator==(const StoredList&) const = default;
+};
+
+void encode_owner(const KeyOwner& owner, pb::RevokedKeys::Entry& entry) {
+  entry.set_role(owner.role);
+  entry.set_name(owner.name);
+}
+
+std::string encode_list(const StoredList& list) {
   pb::RevokedKeys keys;
   keys.set_format_version(kFormatVersion);
-  for (const auto& [owner, minimum] : minimums) {
+  for (const auto& [owner, minimum] : list.minimums) {
     pb::RevokedKeys::Entry& entry = *keys.add_entries();
-    entry.set_role(owner.role);
-    entry.set_name(owner.name);
+    encode_owner(owner, entry);
     entry.set_minimum_generation(minimum);
+  }
+  for (const KeyOwner& owner : list.known_owners) {
+    encode_owner(owner, *keys.add_known_owners());
   }
   return keys.SerializeAsString();
 }
 
-Result<MinimumGenerations> decode_revocations(std::string_view serialized) {
+Result<StoredList> decode_list(std::string_view serialized) {
   pb::RevokedKeys keys;
   if (!keys.ParseFromArray(serialized.data(), static_cast<int>(serialized.size())) ||
       keys.format_version() != kFormatVersion) {
@@ -32,11 +44,30 @@ Result<MinimumGenerations> decode_revocations(std::string_view serialized) {
                       "the list of revoked keys is malformed or has format_version {}, expected {}",
                       keys.format_version(), kFormatVersion);
   }
-  MinimumGenerations minimums;
+  StoredList list;
   for (const pb::RevokedKeys::Entry& entry : keys.entries()) {
-    minimums[{entry.role(), entry.name()}] = entry.minimum_generation();
+    list.minimums[{entry.role(), entry.name()}] = entry.minimum_generation();
   }
-  return minimums;
+  for (const pb::RevokedKeys::Entry& entry : keys.known_owners()) {
+    list.known_owners.insert({entry.role(), entry.name()});
+  }
+  return list;
+}
+
+StoredList copy_list(const RevocationList& list) {
+  return {list.get_minimums(), list.get_known_owners()};
+}
+
+}  // namespace
+
+std::string encode_revocations(const MinimumGenerations& minimums) {
+  return encode_list({.minimums = minimums});
+}
+
+Result<MinimumGenerations> decode_revocations(std::string_view serialized) {
+  Result<StoredList> list = decode_list(serialized);
+  FLOWDISK_RETURN_IF_ERROR(list);
+  return std::move(list->minimums);
 }
 
 RevocationStore::RevocationStore(MetadataStore& metadata, RevocationList& list)
@@ -51,13 +82,14 @@ void RevocationStore::synchronize_list(CompletionCallback on_done) {
         if (!entries) {
           return on_done(std::unexpected(entries.error()));
         }
-        const Result<MinimumGenerations> stored =
-            entries->empty() ? MinimumGenerations() : decode_revocations(entries->front().value);
+        const Result<StoredList> stored =
+            entries->empty() ? StoredList() : decode_list(entries->front().value);
         if (!stored) {
           return on_done(std::unexpected(stored.error()));
         }
-        list_.merge_minimums(*stored);
-        if (list_.get_minimums() == *stored) {
+        list_.merge_minimums(stored->minimums);
+        list_.merge_known_owners(stored->known_owners);
+        if (copy_list(list_) == *stored) {
           return on_done({});
         }
         write_list(entries->empty() ? 0 : entries->front().revision, std::move(on_done));
@@ -74,7 +106,7 @@ void RevocationStore::write_list(int64_t revision, CompletionCallback on_done) {
         }
         metadata_.commit(
             {.conditions = {{key_, revision}, {std::string(kMapKey), maps->front().revision}},
-             .mutations = {{key_, encode_revocations(list_.get_minimums())}}},
+             .mutations = {{key_, encode_list(copy_list(list_))}}},
             lifetime_.guard(
                 [this, on_done = std::move(on_done)](const Result<int64_t>& result) mutable {
                   if (!result && result.error().code == ErrorCode::kConflict) {

@@ -61,6 +61,16 @@ RevocationList::Watch RevocationList::watch_key(KeyIdentity key, Task on_revoked
           }};
 }
 
+std::set<KeyOwner> RevocationList::get_known_owners() const {
+  const std::lock_guard lock(mutex_);
+  return known_owners_;
+}
+
+void RevocationList::merge_known_owners(std::set<KeyOwner> owners) {
+  const std::lock_guard lock(mutex_);
+  known_owners_.merge(owners);
+}
+
 bool RevocationList::is_revoked(const KeyIdentity& key) const {
   const auto entry = minimums_.find(key.owner);
   return entry != minimums_.end() && key.generation < entry->second;

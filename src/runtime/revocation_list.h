@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "base/error.h"
@@ -59,6 +60,11 @@ class RevocationList : public std::enable_shared_from_this<RevocationList> {
   /// network until its last transfer has ended.
   Watch watch_key(KeyIdentity key, Task on_revoked);
 
+  /// The owners whose keys the pool has seen. An older copy of the authority's registry lacks some
+  /// of them, and could not revoke their keys. They do not change the version.
+  std::set<KeyOwner> get_known_owners() const;
+  void merge_known_owners(std::set<KeyOwner> owners);
+
  private:
   struct Watcher {
     KeyIdentity key;
@@ -73,6 +79,7 @@ class RevocationList : public std::enable_shared_from_this<RevocationList> {
   mutable std::mutex mutex_;
   /// Has no value of 0.
   MinimumGenerations minimums_;
+  std::set<KeyOwner> known_owners_;
   uint64_t version_ = 0;
   std::list<Watcher> watchers_;
 };

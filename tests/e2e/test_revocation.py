@@ -171,6 +171,41 @@ def test_administrators_lose_the_api_and_etcd(start_cluster):
     cluster.run("status", config=cluster.directory / "clients/alice/client.toml")
 
 
+def test_older_directory_revokes_clients_that_were_added_later(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, managers=1, coordinators=0, etcd=1)
+    output = copy_generated_files(cluster, tmp_path / "authority")
+    viewer = '\n[[clients]]\nname = "monitor"\nrole = "viewer"\n'
+    edit_cluster_file(cluster, "\n[[hosts]]", ADDED_CLIENT + viewer + "\n[[hosts]]")
+    generate(cluster)
+    configs = [cluster.directory / f"clients/{name}/client.toml" for name in ("alice", "monitor")]
+    for config in configs:
+        cluster.run("status", config=config)
+    # The reply follows a write of the list to etcd.
+    (tmp_path / "body.json").write_text('{"revocations": []}')
+    cluster.run("api", "POST", "/v1/revocations", data=tmp_path / "body.json")
+    cluster.control("stop", "manager-0")
+    command = ["config", "generate", output / "cluster.toml"]
+    assert "The pool was not checked" in cluster.run(*command, output=output).stdout
+    cluster.control("start", "manager-0")
+    cluster.wait_until_ready()
+
+    result = cluster.run(*command, output=output, check=False)
+    for config in configs:
+        assert "is revoked" in cluster.run("status", config=config, check=False).stderr
+    assert "etcd still accepts the keys of admin 'alice' that" in result.stderr
+    assert list_revocations(cluster) == {"alice": 1, "monitor": 1}
+    cluster.run(*command, output=output)
+
+
+def copy_generated_files(cluster, output):
+    output.mkdir()
+    for name in ("authority", "nodes", "clients"):
+        shutil.copytree(cluster.directory / name, output / name)
+    for name in ("cluster.toml", "client.toml", ".generated.toml"):
+        shutil.copy(cluster.directory / name, output)
+    return output
+
+
 def test_etcd_members_with_their_own_files_refuse_revoked_keys(start_cluster, tmp_path):
     cluster = start_cluster(servers=2, managers=1, coordinators=0, etcd=3)
     edit_cluster_file(cluster, "\n[[hosts]]", ADDED_CLIENT + "\n[[hosts]]")
@@ -191,12 +226,7 @@ def test_etcd_members_with_their_own_files_refuse_revoked_keys(start_cluster, tm
     for connection in connections:
         read_key(connection)
     # The command does not write the members' own files.
-    output = tmp_path / "authority"
-    output.mkdir()
-    for name in ("authority", "nodes", "clients"):
-        shutil.copytree(cluster.directory / name, output / name)
-    for name in ("cluster.toml", "client.toml", ".generated.toml"):
-        shutil.copy(cluster.directory / name, output)
+    output = copy_generated_files(cluster, tmp_path / "authority")
     with VerifiedWorkload(cluster.create_attached_disk("data")):
         cluster.run("config", "generate", output / "cluster.toml", output=output, reissue="alice")
         assert not any(can_call(lambda: read_key(connection)) for connection in connections)

@@ -150,6 +150,7 @@ class DiskPlanner {
 
   void reset_share(pb::DiskRecord& disk, bool is_aggregated) const {
     disk.clear_share_ceiling();
+    disk.clear_is_share_estimated();
     disk.set_policy_revision(is_aggregated ? 0 : change_.get_revision());
     disk.set_is_awaiting_share(is_aggregated && (disk.host().empty() || disk.is_awaiting_share()));
   }

@@ -37,6 +37,7 @@ Result<> plan_rates(const ApiCall& call, pb::PolicyRecord policy, FieldReader& f
         state, policy.is_aggregated() ? increase : increase * static_cast<int64_t>(disk_count)));
   }
   *policy.mutable_rates() = *rates;
+  policy.clear_unreported_share();
   FLOWDISK_RETURN_IF_ERROR(check_share_sizes(policy, disk_count));
   change.put_policy(policy);
   change.add_event(pb::EventRecord::POLICY_CHANGED, call.client.name, {},

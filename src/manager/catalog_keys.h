@@ -32,6 +32,10 @@ inline std::string make_key(std::string_view prefix, uint64_t sequence) {
   return fmt::format("{}{:020}", prefix, sequence);
 }
 
+/// The `policy_revision` of a share that a host has reported after a restore. It is below every
+/// policy's revision, so that the share is computed again.
+inline constexpr uint64_t kReportedShareRevision = 1;
+
 constexpr uint64_t make_revision(uint32_t leader_epoch, uint32_t counter) {
   return (uint64_t{leader_epoch} << 32) | counter;
 }

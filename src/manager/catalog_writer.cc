@@ -86,6 +86,10 @@ void CatalogChange::delete_orphan(DiskId id) {
 
 void CatalogChange::put_policy(pb::PolicyRecord policy) {
   policy.set_revision(revision_);
+  put_policy_state(policy);
+}
+
+void CatalogChange::put_policy_state(const pb::PolicyRecord& policy) {
   get_open_transaction().push_back(make_put(policy));
 }
 

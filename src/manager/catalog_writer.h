@@ -33,6 +33,8 @@ class CatalogChange {
   /// Makes the servers drop the data of a disk that has no record.
   void delete_orphan(DiskId id);
   void put_policy(pb::PolicyRecord policy);
+  /// Keeps the revision, for a change that outdates no share.
+  void put_policy_state(const pb::PolicyRecord& policy);
   void delete_policy(const std::string& name);
   /// Makes the operation wait for a commit, even if it changes nothing.
   void require_commit() { get_open_transaction(); }

@@ -1,5 +1,6 @@
 #include "manager/leader_state.h"
 
+#include "manager/restore_guard.h"
 #include "manager/rollback_report.h"
 
 namespace flowdisk {
@@ -26,7 +27,8 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       reconciler(catalog, writer, peers, feed, orphans, config.name, stored.secret,
                  leadership.get_leader().restore_epoch()),
       grants(loop, flows, pool, peers, epoch),
-      shares(loop, catalog, writer, peers, feed, flows),
+      shares(loop, catalog, writer, peers, feed, flows, config.name,
+             [this] { return list_unreported_hosts(*this); }),
       migrations(loop, catalog, writer, peers, feed),
       history(loop, catalog, flows, pool, capacity),
       revocation_store(metadata, *config.revocations) {

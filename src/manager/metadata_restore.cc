@@ -117,6 +117,8 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
     disk.set_revision(make_revision(*epoch, 0));
     disk.set_attach_epoch_floor(*epoch);
     disk.clear_restored_attach_epoch();
+    disk.set_is_share_estimated(!disk.policy_name().empty() && !disk.host().empty() &&
+                                disk.policy_revision() != 0);
     disk.set_restored_standby_host(disk.standby_host());
     values[make_key(kDiskPrefix, disk.name())] = disk.SerializeAsString();
   }

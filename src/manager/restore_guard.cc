@@ -22,6 +22,16 @@ Result<> check_host_reported(const LeaderState& state, const pb::DiskRecord& dis
 
 }  // namespace
 
+std::vector<std::string> list_unreported_hosts(const LeaderState& state) {
+  std::vector<std::string> names;
+  for (const auto& [name, host] : collect_hosts(state)) {
+    if (!state.reconciler.has_inventory(name)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
 Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecord& disk) {
   if (!has_restored_owner(disk) || state.feed.is_serving(disk, 0)) {
     return {};

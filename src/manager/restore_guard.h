@@ -8,6 +8,8 @@ namespace flowdisk {
 
 struct LeaderState;
 
+/// Returns the hosts whose attachments a restored catalog may lack.
+std::vector<std::string> list_unreported_hosts(const LeaderState& state);
 /// Fails if a host that has not reported may hold an attachment of `disk` that the catalog lacks.
 Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecord& disk);
 /// Also fails if the name of `disk` may belong to an orphan.

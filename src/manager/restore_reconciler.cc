@@ -40,13 +40,18 @@ const std::string& get_policy_token(const pb::Attachment& attachment) {
                                              : attachment.policy_token();
 }
 
+bool has_policy_share(const pb::Attachment& attachment, const std::string& secret,
+                      const std::string& policy_name) {
+  const std::string& token = get_policy_token(attachment);
+  return !token.empty() && are_tokens_equal(token, compute_policy_token(secret, policy_name));
+}
+
 /// The host enforces a share of an aggregated policy already, and must not wait for a new one.
 void adopt_share(const pb::Attachment& attachment, pb::DiskRecord& disk) {
-  // Below every policy's revision, so that the share is computed again.
-  constexpr uint64_t kOutdatedPolicyRevision = 1;
   *disk.mutable_rates() = attachment.policy();
   disk.mutable_rates()->DiscardUnknownFields();
-  disk.set_policy_revision(kOutdatedPolicyRevision);
+  disk.set_policy_revision(kReportedShareRevision);
+  disk.clear_is_share_estimated();
   disk.clear_share_ceiling();
   disk.clear_is_awaiting_share();
 }
@@ -185,6 +190,12 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
   disk.set_attach_epoch_floor(restore_epoch_);
   *disk.mutable_rates() = attachment.policy();
   disk.mutable_rates()->DiscardUnknownFields();
+  for (const auto& [name, policy] : catalog_.get_policies()) {
+    if (policy.is_aggregated() && has_policy_share(attachment, secret_, name)) {
+      disk.set_policy_name(name);
+      break;
+    }
+  }
   return disk;
 }
 
@@ -292,8 +303,8 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
           !get_policy_token(attachment).empty()) {
         change.add_event(
             pb::EventRecord::DISK_CHANGED, manager_name_, *disk,
-            fmt::format("recovered disk {} with its share of an aggregated policy as its own "
-                        "rates; run flowdisk disk set-policy",
+            fmt::format("recovered disk {} with its share as its own rates, because the backup "
+                        "lacks its aggregated policy; run flowdisk disk set-policy",
                         disk->name()),
             host);
       }
@@ -305,6 +316,12 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
                        fmt::format("resized disk {} to {} bytes, as it was before the restore",
                                    disk->name(), disk->size_bytes()),
                        host);
+    } else if (disk && disk->is_share_estimated() && disk->host() == host &&
+               disk->attach_epoch() == attachment.attach_epoch() && catalog_.is_aggregated(*disk) &&
+               has_policy_share(attachment, secret_, disk->policy_name()) &&
+               written_names.insert(disk->name()).second) {
+      adopt_share(attachment, *disk);
+      change.put_disk(*disk);
     }
   }
   // The servers miss a revocation that etcd held for less than their poll interval.

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <ranges>
 
+#include "manager/catalog_keys.h"
+#include "manager/node_status.h"
 #include "manager/share_division.h"
 #include "qos/rate_budget.h"
 
@@ -15,6 +18,8 @@ constexpr Duration kDemandInterval = 500ms;
 constexpr Duration kStepInterval = 50ms;
 /// By then the servers have read the revocation, and the host's read lease has ended.
 constexpr Duration kShareExpiryDelay = 10s;
+/// By then every host that reaches a new leader has reported.
+constexpr Duration kReportTimeout = 10s;
 /// Lets an unthrottled disk vary its rate without waiting for a new share.
 constexpr double kLimitHeadroom = 1.25;
 /// The share of a disk with a backlog grows by this factor in each report, so an idle share needs
@@ -51,17 +56,36 @@ const pb::FlowPolicy& get_recorded_ceiling(const pb::DiskRecord& disk) {
                                                                : disk.rates();
 }
 
+void subtract_rates(Rates& rates, const pb::FlowPolicy& share) {
+  const Rates parts = decode_rates(share);
+  for (const Rate rate : {kLimit, kBandwidth, kReservation}) {
+    if (rates[rate] != kUnlimitedShare) {
+      rates[rate] = std::max(rates[rate] - std::min(rates[rate], parts[rate]), get_min_share(rate));
+    }
+  }
+}
+
+/// Returns true if `remainder` has more of a limit or cap than the rounding of the shares leaves.
+bool exceeds_rounding(const Rates& remainder, size_t share_count) {
+  return std::ranges::any_of(std::array{kLimit, kBandwidth}, [&](Rate rate) {
+    return remainder[rate] != kUnlimitedShare && remainder[rate] > share_count;
+  });
+}
+
 }  // namespace
 
 struct ShareBalancer::Member {
-  /// Null for a `DepartedShare`.
+  /// Null for a departed or unreported share.
   const pb::DiskRecord* disk = nullptr;
+  DepartedShare* departed_share = nullptr;
   /// The share is missing, or was computed for an earlier version of the policy.
   bool is_outdated = false;
   /// No host would acknowledge a change, so the share stays as it is.
   bool is_frozen = false;
   /// See `pb::DiskRecord::is_share_rescaled`. The share stays as it is until the host confirms it.
   bool is_rescaled = false;
+  /// See `pb::DiskRecord::is_share_estimated`.
+  bool is_estimated = false;
   /// Requests wait for the share.
   bool has_backlog = false;
   Rates current{};
@@ -71,6 +95,34 @@ struct ShareBalancer::Member {
 
   bool is_fixed() const { return is_frozen || is_rescaled; }
   uint64_t get_taken_share(Rate rate) const { return is_rescaled ? current[rate] : ceiling[rate]; }
+
+  /// The shares added up to `totals` before a restore, so what the reported ones leave is the most
+  /// that the other hosts enforce. Divides that among the estimated shares, or else returns it.
+  static std::optional<Rates> estimate_shares(std::span<Member> members, const Rates& totals) {
+    Rates remainder = totals;
+    std::array<double, kRateCount> sums{};
+    for (const Member& member : members) {
+      if (member.is_estimated) {
+        std::ranges::transform(sums, member.current, sums.begin(), std::plus<double>());
+      } else if (member.disk->policy_revision() != 0) {
+        subtract_rates(remainder, get_recorded_ceiling(*member.disk));
+      }
+    }
+    for (Member& member : members | std::views::filter(&Member::is_estimated)) {
+      for (const Rate rate : {kLimit, kBandwidth, kReservation}) {
+        if (totals[rate] != kUnlimitedShare && sums[rate] > 0) {
+          member.current[rate] =
+              std::max(static_cast<uint64_t>(member.current[rate] / sums[rate] * remainder[rate]),
+                       get_min_share(rate));
+        }
+      }
+      member.ceiling = member.current;
+      member.is_rescaled = false;
+    }
+    return sums[kLimit] == 0 && exceeds_rounding(remainder, members.size())
+               ? std::optional(remainder)
+               : std::nullopt;
+  }
 
   /// Gives each outdated share the same part of `totals` that it had before, or less. A host that
   /// misses the change then keeps the sum within the earlier total.
@@ -106,7 +158,9 @@ struct ShareBalancer::Member {
     std::vector<double> demands;
     double demand_sum = 0;
     size_t backlog_count = 0;
+    double taken_sum = 0;
     for (const Member& member : members) {
+      taken_sum += static_cast<double>(member.get_taken_share(rate));
       if (member.is_fixed()) {
         available -= std::min(available, member.get_taken_share(rate));
       } else {
@@ -124,11 +178,16 @@ struct ShareBalancer::Member {
       }
     }
     const std::vector<uint64_t> targets = divide_by_demand(available, demands);
+    // After a restore, a host can report a share that a silent host has got meanwhile.
+    const auto kept_share = static_cast<uint64_t>(taken_sum > total ? min_demand : 0);
     std::vector<LimitShare> shares;
     auto target = targets.begin();
     for (const Member& member : members) {
       const uint64_t current = member.current[rate];
-      const uint64_t ideal = member.is_fixed() ? current : std::max(*target++, get_min_share(rate));
+      const uint64_t ideal =
+          member.is_fixed()
+              ? current
+              : std::max({*target++, get_min_share(rate), std::min(current, kept_share)});
       const bool is_kept = ideal < current && ideal >= (1 - tolerance) * current;
       shares.push_back({member.get_taken_share(rate), is_kept ? current : ideal});
     }
@@ -140,22 +199,59 @@ struct ShareBalancer::Member {
 };
 
 ShareBalancer::ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& writer,
-                             const PeerTable& peers, AttachmentFeed& feed, const FlowTable& flows)
-    : loop_(loop), catalog_(catalog), writer_(writer), peers_(peers), feed_(feed), flows_(flows) {
+                             const PeerTable& peers, AttachmentFeed& feed, const FlowTable& flows,
+                             std::string manager_name,
+                             Callback<std::vector<std::string>()> list_unreported_hosts)
+    : loop_(loop),
+      catalog_(catalog),
+      writer_(writer),
+      peers_(peers),
+      feed_(feed),
+      flows_(flows),
+      manager_name_(std::move(manager_name)),
+      list_unreported_hosts_(std::move(list_unreported_hosts)) {
+  for (const auto& [name, policy] : catalog.get_policies()) {
+    if (policy.has_shares()) {
+      inherit_departed_shares(policy);
+    }
+  }
   catalog.add_observer(std::bind_front(&ShareBalancer::handle_disk_changed, this));
   // The feed forgets the lead at the disk's deletion, which may precede the next round.
   feed.set_release_observer(std::bind_front(&ShareBalancer::apply_released_lead, this));
 }
 
+void ShareBalancer::inherit_departed_shares(const pb::PolicyRecord& policy) {
+  Rates remainder = decode_rates(policy.rates());
+  size_t share_count = 0;
+  for (const DiskId id : catalog_.get_policy_disks(policy.name())) {
+    if (const pb::DiskRecord& disk = *catalog_.find_disk(id); disk.policy_revision() != 0) {
+      subtract_rates(remainder, get_recorded_ceiling(disk));
+      ++share_count;
+    }
+  }
+  if (policy.has_unreported_share()) {
+    subtract_rates(remainder, policy.unreported_share());
+    ++share_count;
+  }
+  if (exceeds_rounding(remainder, share_count)) {
+    departed_shares_.push_back({policy.name(), policy.revision(), encode_rates(remainder, 0),
+                                loop_.now() + kShareExpiryDelay});
+  }
+}
+
 void ShareBalancer::handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after) {
   if (before != nullptr) {
     const auto expiry = share_expiry_times_.extract(before->id());
-    if (catalog_.is_aggregated(*before) && before->host().empty() &&
-        before->policy_revision() != 0 &&
-        (after == nullptr || after->policy_name() != before->policy_name())) {
-      departed_shares_.push_back({before->policy_name(), before->policy_revision(),
-                                  get_recorded_ceiling(*before),
-                                  expiry ? expiry.mapped() : loop_.now() + kLedgerWindow});
+    const bool has_left = after == nullptr || after->policy_name() != before->policy_name();
+    if (has_left && catalog_.is_aggregated(*before) && before->policy_revision() != 0) {
+      departed_shares_.push_back(
+          {before->policy_name(), before->policy_revision(), get_recorded_ceiling(*before),
+           expiry ? expiry.mapped() : loop_.now() + kLedgerWindow,
+           before->host().empty() ? std::nullopt : std::optional(before->id())});
+    } else if (!has_left && before->policy_revision() == 0 && after->policy_revision() != 0) {
+      std::erase_if(departed_shares_, [&](const DepartedShare& share) {
+        return share.disk == after->id() && share.policy_name == after->policy_name();
+      });
     }
   }
   if (after != nullptr && catalog_.is_aggregated(*after) && !is_round_running_) {
@@ -208,7 +304,9 @@ bool ShareBalancer::has_share_expired(const pb::DiskRecord& disk) {
 ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
                                                      const pb::PolicyRecord& policy) const {
   Member member{.disk = &disk, .is_outdated = disk.policy_revision() < policy.revision()};
-  member.is_frozen = !member.is_outdated && !peers_.is_connected(Role::kHost, disk.host());
+  member.is_estimated = disk.is_share_estimated() && !feed_.is_serving(disk, disk.revision());
+  member.is_frozen = !member.is_outdated &&
+                     (member.is_estimated || !peers_.is_connected(Role::kHost, disk.host()));
   if (disk.policy_revision() != 0) {
     member.current = decode_rates(disk.rates());
     const bool is_decreasing = disk.has_share_ceiling() && !feed_.is_serving(disk, disk.revision());
@@ -235,6 +333,62 @@ ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
   return member;
 }
 
+void ShareBalancer::add_departed_members(const pb::PolicyRecord& policy,
+                                         std::vector<Member>& members) {
+  for (DepartedShare& share : departed_shares_) {
+    if (share.policy_name != policy.name()) {
+      continue;
+    }
+    Rates rates = decode_rates(share.ceiling);
+    rates[kReservation] = 0;
+    const auto returned = std::ranges::find_if(members, [&](const Member& member) {
+      return member.disk != nullptr && member.disk->id() == share.disk;
+    });
+    if (returned != members.end()) {
+      returned->current = returned->ceiling = rates;
+    } else {
+      members.push_back({.departed_share = &share,
+                         .is_outdated = share.policy_revision < policy.revision(),
+                         .is_frozen = true,
+                         .current = rates,
+                         .ceiling = rates});
+    }
+  }
+}
+
+void ShareBalancer::add_unreported_member(pb::PolicyRecord& policy, std::vector<Member>& members,
+                                          CatalogChange& change) {
+  if (std::ranges::any_of(members, [](const Member& member) {
+        return member.disk->policy_revision() == kReportedShareRevision;
+      })) {
+    policy.clear_unreported_share();
+    if (auto remainder = Member::estimate_shares(members, decode_rates(policy.rates()))) {
+      (*remainder)[kReservation] = 0;
+      *policy.mutable_unreported_share() = encode_rates(*remainder, 0);
+    }
+  }
+  if (!policy.has_unreported_share()) {
+    return;
+  }
+  const std::vector<std::string> hosts = list_unreported_hosts_();
+  if (hosts.empty()) {
+    policy.clear_unreported_share();
+    return;
+  }
+  const Rates rates = decode_rates(policy.unreported_share());
+  members.push_back({.is_frozen = true, .current = rates, .ceiling = rates});
+  if (loop_.now() >= start_time_ + kReportTimeout &&
+      announced_policies_.insert(policy.name()).second) {
+    change.require_commit();
+    change.add_event(
+        pb::EventRecord::POLICY_CHANGED, manager_name_, {},
+        fmt::format(
+            "withholds a share of policy {0} that a disk may have on hosts that have not reported "
+            "since the restore: {1}; start them, or free it with flowdisk policy set {0}",
+            policy.name(), abbreviate_names(hosts)));
+  }
+}
+
 bool ShareBalancer::balance_policy(const pb::PolicyRecord& policy, bool follows_demand,
                                    CatalogChange& change) {
   bool is_unsettled = false;
@@ -248,16 +402,18 @@ bool ShareBalancer::balance_policy(const pb::PolicyRecord& policy, bool follows_
       pb::DiskRecord record = disk;
       record.set_is_awaiting_share(true);
       record.clear_policy_revision();
+      record.clear_is_share_estimated();
       record.clear_share_ceiling();
       change.put_disk(std::move(record));
     }
   }
 
-  for (const DepartedShare& share : departed_shares_) {
-    if (share.policy_name == policy.name() && share.policy_revision >= policy.revision()) {
-      const Rates rates = decode_rates(share.ceiling);
-      members.push_back({.is_frozen = true, .current = rates, .ceiling = rates});
-    }
+  pb::PolicyRecord next_policy = policy;
+  add_unreported_member(next_policy, members, change);
+  add_departed_members(policy, members);
+  next_policy.set_has_shares(!members.empty());
+  if (next_policy.SerializeAsString() != policy.SerializeAsString()) {
+    change.put_policy_state(next_policy);
   }
 
   const bool has_outdated = std::ranges::any_of(members, &Member::is_outdated);
@@ -269,6 +425,10 @@ bool ShareBalancer::balance_policy(const pb::PolicyRecord& policy, bool follows_
   }
 
   for (Member& member : members) {
+    if (member.departed_share != nullptr) {
+      member.departed_share->policy_revision = policy.revision();
+      member.departed_share->ceiling = encode_rates(member.current, 0);
+    }
     if (member.disk == nullptr) {
       continue;
     }
@@ -276,7 +436,9 @@ bool ShareBalancer::balance_policy(const pb::PolicyRecord& policy, bool follows_
     const bool is_decreasing = member.ceiling != member.current;
     is_unsettled |= is_decreasing && !member.is_frozen;
     const bool has_room = member.next[kLimit] > 0 && member.next[kBandwidth] > 0;
-    const bool is_changed = member.is_outdated || member.next != member.current ||
+    const bool is_changed = member.is_outdated ||
+                            member.next != decode_rates(member.disk->rates()) ||
+                            member.is_estimated != member.disk->is_share_estimated() ||
                             member.disk->has_share_ceiling() != is_decreasing;
     if (!has_room || !is_changed) {
       continue;
@@ -286,6 +448,7 @@ bool ShareBalancer::balance_policy(const pb::PolicyRecord& policy, bool follows_
     std::ranges::transform(member.ceiling, member.next, member.ceiling.begin(), std::ranges::max);
     record.clear_share_ceiling();
     record.set_is_share_rescaled(member.is_rescaled);
+    record.set_is_share_estimated(member.is_estimated);
     if (member.ceiling != member.next) {
       *record.mutable_share_ceiling() = encode_rates(member.ceiling, 0);
     }

@@ -13,24 +13,33 @@ namespace flowdisk {
 class ShareBalancer {
  public:
   ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& writer, const PeerTable& peers,
-                AttachmentFeed& feed, const FlowTable& flows);
+                AttachmentFeed& feed, const FlowTable& flows, std::string manager_name,
+                Callback<std::vector<std::string>()> list_unreported_hosts);
 
  private:
   struct Member;
-  /// Of a detached disk that has left its policy before the share expired.
+  /// Of a disk that has left its policy before the share expired.
   struct DepartedShare {
     std::string policy_name;
     uint64_t policy_revision = 0;
     pb::FlowPolicy ceiling;
     Time expiry_time;
+    /// Of a disk that stayed attached, and so can return to its share.
+    std::optional<DiskId> disk;
   };
 
+  /// Replaces the departed shares of the previous leader by all that the disks leave of `policy`.
+  void inherit_departed_shares(const pb::PolicyRecord& policy);
   void handle_disk_changed(const pb::DiskRecord* before, const pb::DiskRecord* after);
   /// Shortens the stored expiry time of `disk`, if any, to the lead that its host has reported.
   void apply_released_lead(const pb::DiskRecord& disk);
   void start_round();
   /// Returns true if another step should follow soon.
   bool balance_policy(const pb::PolicyRecord& policy, bool follows_demand, CatalogChange& change);
+  void add_departed_members(const pb::PolicyRecord& policy, std::vector<Member>& members);
+  /// Updates `policy.unreported_share()`, and adds a member for it.
+  void add_unreported_member(pb::PolicyRecord& policy, std::vector<Member>& members,
+                             CatalogChange& change);
   Member describe_member(const pb::DiskRecord& disk, const pb::PolicyRecord& policy) const;
   /// Returns true once the last host of the detached `disk` can no longer use its share, and has
   /// waited for what it used ahead of the rate.
@@ -42,6 +51,11 @@ class ShareBalancer {
   const PeerTable& peers_;
   const AttachmentFeed& feed_;
   const FlowTable& flows_;
+  const std::string manager_name_;
+  Callback<std::vector<std::string>()> list_unreported_hosts_;
+  const Time start_time_ = loop_.now();
+  /// Those whose `unreported_share` has an event of this leader.
+  std::set<std::string> announced_policies_;
   bool is_round_running_ = false;
   Time next_demand_time_;
   std::map<DiskId, Time> share_expiry_times_;

@@ -1,6 +1,7 @@
 // Aggregated policies, measured at the NBD clients.
 #include <gmock/gmock.h>
 
+#include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
@@ -230,6 +231,124 @@ TEST_P(DetachedMember, KeepsItsShareForItsLead) {
   cluster.get_disks()[1]->start_workload(kSectorFlood);
   const double highest = measure_window_range(cluster, {start, cluster.run_period(13s).end}).max;
   EXPECT_THAT(highest, testing::AllOf(testing::Le(200), testing::Ge(195)));
+}
+
+/// The parameter names what follows the departure of a disk from the policy.
+class DepartedMember : public testing::TestWithParam<std::string> {};
+
+INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, DepartedMember,
+                         testing::Values("nothing", "policy_change", "leader_change"));
+
+TEST_P(DepartedMember, KeepsItsShareForAWindow) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, "limit", 200);
+  SimDisk& departed = *cluster.get_disks()[0];
+  const double start = cluster.run_period(7s).start;
+  ASSERT_TRUE(departed.get_client().execute_request(check::RequestType::kRead, {0, 3840 * kKiB}));
+  call_api_checked(cluster, "PUT", "/v1/disks/" + departed.get_name() + "/policy", {{"limit", 0}});
+  if (GetParam() == "policy_change") {
+    call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"weight", 2}});
+  } else if (GetParam() == "leader_change") {
+    cluster.find_leader()->restart();
+  }
+  cluster.get_disks()[1]->start_workload(kSectorFlood);
+  const double highest = measure_window_range(cluster, {start, cluster.run_period(22s).end}).max;
+  EXPECT_THAT(highest, testing::AllOf(testing::Le(200), testing::Ge(195)));
+}
+
+class RestoredShares : public testing::Test {
+ protected:
+  RestoredShares() {
+    call_api_checked(cluster, "POST", "/v1/policies",
+                     {{"name", "tenant"}, {"type", "aggregated"}, {"bandwidth", 200 * kUnitBytes}});
+  }
+
+  SimDisk& add_member(size_t host) { return cluster.add_disk({.host = host, .policy = "tenant"}); }
+  static void start_reads(SimDisk& disk) {
+    disk.start_workload({.write_share = 0, .sizes = {{kUnitBytes}}});
+  }
+  void restore_backup(const std::vector<MetadataEntry>& backup) {
+    crash_managers(cluster);
+    erase_metadata(cluster);
+    ASSERT_TRUE(restore_metadata(cluster, backup, cluster.get_map()));
+    cluster.get_manager(0).start();
+  }
+  /// The host keeps serving its disks.
+  void disconnect_from_managers(size_t host) {
+    cluster.get_network().block_both_ways({fmt::format("host-{}", host), "manager-0"});
+  }
+
+  SimCluster cluster;
+};
+
+TEST_F(RestoredShares, DiskKeepsWhatASilentHostGaveUpAfterTheBackup) {
+  SimDisk& silent = add_member(0);
+  SimDisk& reported = add_member(1);
+  reported.get_client().close();
+  call_api_checked(cluster, "POST", "/v1/disks/" + reported.get_name() + "/detach", Json::object());
+  cluster.run_for(6s);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  ASSERT_TRUE(cluster.attach_disk(reported, 1));
+  start_reads(reported);
+  cluster.run_for(5s);
+  disconnect_from_managers(0);
+  restore_backup(backup);
+  start_reads(silent);
+  EXPECT_LE(measure_window_range(cluster, cluster.run_period(20s)).max, 200);
+  EXPECT_GE(measure_rate(cluster, reported, 5s), 190);
+}
+
+TEST_F(RestoredShares, SilentHostKeepsWhatItGainedAfterTheBackup) {
+  SimDisk& silent = add_member(0);
+  SimDisk& reported = add_member(1);
+  cluster.run_for(1s);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  start_reads(silent);
+  cluster.run_for(5s);
+  disconnect_from_managers(0);
+  restore_backup(backup);
+  start_reads(reported);
+  EXPECT_LE(measure_window_range(cluster, cluster.run_period(20s)).max, 200);
+  cluster.get_network().heal_all();
+  EXPECT_LE(measure_window_range(cluster, cluster.run_period(15s)).max, 200);
+  EXPECT_GE(measure_rate(cluster, reported, 5s), 95);
+}
+
+TEST_F(RestoredShares, SilentHostKeepsTheShareOfADiskThatTheBackupLacks) {
+  SimDisk& reported = add_member(0);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  start_reads(add_member(1));
+  cluster.run_for(5s);
+  disconnect_from_managers(1);
+  restore_backup(backup);
+  start_reads(reported);
+  const double start = cluster.run_period(15s).start;
+  EXPECT_THAT(call_api_checked(cluster, "GET", "/v1/events").dump(),
+              testing::HasSubstr("not reported since the restore: host-1;"));
+  cluster.get_manager(0).restart();
+  cluster.run_for(20s);
+  cluster.get_network().heal_all();
+  EXPECT_LE(measure_window_range(cluster, {start, cluster.run_period(15s).end}).max, 200);
+  EXPECT_GE(measure_rate(cluster, reported, 5s), 95);
+}
+
+TEST_F(RestoredShares, LateDiskKeepsAnIdleShareIfASilentHostHasTheTotal) {
+  SimDisk& first = add_member(0);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  SimDisk& late = add_member(1);
+  start_reads(late);
+  disconnect_from_managers(1);
+  restore_backup(backup);
+  start_reads(first);
+  cluster.run_for(10s);
+  call_api_checked(cluster, "PUT", "/v1/policies/tenant", Json::object());
+  cluster.run_for(2s);
+  ASSERT_GE(measure_rate(cluster, first, 5s), 195);
+  cluster.get_host(0).crash();
+  cluster.get_network().heal_all();
+  cluster.run_for(20s);
+  EXPECT_EQ(call_api_checked(cluster, "GET", "/v1/disks/" + late.get_name())["policy"], "tenant");
+  EXPECT_GE(measure_rate(cluster, late, 5s), 4);
 }
 
 TEST(AggregatedPolicy, ShortBurstsOfOtherDisksLeaveABusyOneTheReservation) {

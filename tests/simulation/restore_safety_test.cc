@@ -564,7 +564,7 @@ TEST_F(RestoreSafety, RecoveredDiskRejoinsItsAggregatedPolicy) {
     EXPECT_EQ(call_api("GET", "/v1/policies/" + disk->get_name())["policy_state"], "enforced");
     EXPECT_TRUE(disk->write_range(kRange));
   }
-  expect_unless_open_bug("RESTORE-28", policies, testing::ElementsAre("limited", "reserved"));
+  EXPECT_THAT(policies, testing::ElementsAre("limited", "reserved"));
 }
 
 TEST_F(RestoreSafety, EventReportsAShareWhosePolicyIsNotInTheBackup) {

@@ -1,5 +1,6 @@
 #include "manager/share_division.h"
 #include "qos/allocator.h"
+#include "qos/rate_budget.h"
 #include "unit/manager/control_plane.h"
 
 namespace flowdisk::sim {
@@ -167,10 +168,27 @@ TEST_F(AggregatedPolicy, LetsAnAttachedDiskLeaveAndJoin) {
   send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}});
   cluster.run_for(500ms);
   EXPECT_EQ(get_share("a").limit(), 0U);
+  EXPECT_EQ(get_share("b").limit() + get_share("c").limit(), kLimit * 2 / 3);
+  cluster.run_for(kLedgerWindow + 100ms);
   EXPECT_EQ(get_share("b").limit() + get_share("c").limit(), kLimit);
   send_request("PUT", "/v1/disks/a/policy", {{"policy", "tenant"}});
   cluster.run_for(500ms);
   EXPECT_EQ(sum_limits(), kLimit);
+}
+
+TEST_F(AggregatedPolicy, GivesADiskThatReturnsItsDepartedShare) {
+  send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}});
+  cluster.run_for(500ms);
+  send_request("PUT", "/v1/disks/a/policy", {{"policy", "tenant"}});
+  cluster.run_for(500ms);
+  EXPECT_EQ(sum_limits(), kLimit);
+}
+
+TEST_F(AggregatedPolicy, ScalesADepartedShareToALowerLimit) {
+  send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}});
+  send_request("PUT", "/v1/policies/tenant", {{"reservation", 0}, {"limit", 120}});
+  cluster.run_for(2s);
+  EXPECT_NEAR(get_share("b").limit() + get_share("c").limit(), 80, 1);
 }
 
 TEST_F(AggregatedPolicy, WritesNothingWhileTheDemandIsSteady) {

@@ -301,6 +301,16 @@ bool ShareBalancer::has_share_expired(const pb::DiskRecord& disk) {
   return loop_.now() >= expiry->second;
 }
 
+bool ShareBalancer::is_previous_owner_draining(const pb::DiskRecord& disk) const {
+  const std::string& host = disk.standby_host();
+  if (host != disk.previous_host() || !peers_.is_connected(Role::kHost, host)) {
+    return false;
+  }
+  // A host sends no status during a drain. Unlike a pending release, a new leader sees that too.
+  const pb::AttachmentStatus* status = feed_.find_status(disk, host);
+  return status == nullptr || status->attach_epoch() < disk.attach_epoch();
+}
+
 ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
                                                      const pb::PolicyRecord& policy) const {
   Member member{.disk = &disk, .is_outdated = disk.policy_revision() < policy.revision()};
@@ -314,8 +324,8 @@ ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
     member.is_rescaled = is_decreasing && disk.is_share_rescaled();
   }
   const FlowActivity* flow = flows_.find_flow(disk.id());
-  if (!disk.standby_host().empty() && feed_.is_release_pending(disk.id())) {
-    // The new owner waits for the previous one's drain, whose demand `flows_` does not have.
+  if (is_previous_owner_draining(disk)) {
+    // `flows_` has only the demand of the new owner.
     member.demand = {kUnlimitedShare, kUnlimitedShare, 0};
   } else if (flow != nullptr && flow->is_active() && !flow->is_idle) {
     const bool is_limited = flow->throttle == pb::FlowReport::THROTTLE_LIMIT ||

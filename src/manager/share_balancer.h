@@ -40,6 +40,7 @@ class ShareBalancer {
   /// Updates `policy.unreported_share()`, and adds a member for it.
   void add_unreported_member(pb::PolicyRecord& policy, std::vector<Member>& members,
                              CatalogChange& change);
+  bool is_previous_owner_draining(const pb::DiskRecord& disk) const;
   Member describe_member(const pb::DiskRecord& disk, const pb::PolicyRecord& policy) const;
   /// Returns true once the last host of the detached `disk` can no longer use its share, and has
   /// waited for what it used ahead of the rate.

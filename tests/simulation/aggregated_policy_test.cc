@@ -256,6 +256,26 @@ TEST_P(DepartedMember, KeepsItsShareForAWindow) {
   EXPECT_THAT(highest, testing::AllOf(testing::Le(200), testing::Ge(195)));
 }
 
+TEST(AggregatedPolicy, SourceOfAMigrationKeepsDrainingUnderANewLeader) {
+  SimCluster cluster;
+  create_aggregated_policy(cluster, "limit", 200);
+  SimDisk& disk = *cluster.get_disks()[0];
+  cluster.get_disks()[1]->start_workload(kSectorFlood);
+  DiskClient destination(cluster.get_client_environment(), disk.get_history(),
+                         start_migration(cluster, disk.get_name(), 1), 0);
+  const double start = cluster.run_period(7s).start;
+  bool is_complete = false;
+  disk.get_client().submit_request(check::RequestType::kRead, {0, 2 * kMiB},
+                                   [&](const check::Request&) { is_complete = true; });
+  cluster.run_for(500ms);
+  destination.submit_request(check::RequestType::kRead, {0, kSectorBytes});
+  cluster.run_for(200ms);
+  ASSERT_FALSE(is_complete);
+  cluster.find_leader()->restart();
+  EXPECT_TRUE(cluster.wait_until([&] { return is_complete; }, 10s));
+  EXPECT_LE(measure_window_range(cluster, {start, cluster.run_period(5s).end}).max, 200);
+}
+
 class RestoredShares : public testing::Test {
  protected:
   RestoredShares() {

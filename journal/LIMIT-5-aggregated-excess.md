@@ -7,8 +7,7 @@ Found by independent tests of rates (model-labelled).
 - **Symptom and cause:** 134%. A released share was free at once, although the disk was ahead of its rate.
 - **Fix:** The share stays taken for the lead in the release status, also if the disk is then deleted or leaves the policy.
 - **Test:** `DetachedMember.KeepsItsShareForItsLead`.
-- **Cost:** The other disks get that share up to 5 s later. A new leader does not know the shares of deleted disks, and an attached disk
-  that leaves the policy frees its share at once.
+- **Cost:** The other disks get that share up to 5 s later. [LIMIT-17](LIMIT-17-departed-share.md) has the cases that this missed.
 
 ## Requests above a share's window: open
 

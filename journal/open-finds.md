@@ -14,13 +14,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** QEMU stops one device at a time, and each has its own `kStopTimeout`. The others take new requests meanwhile, until their unread replies cost 1 s of the limit.
 - **Fix (not tried):** at a stop, return at once the requests that still wait for the limit.
 
-## LIMIT-17: A disk that leaves an aggregated policy frees its share too early
-- **Found by:** an independent test of limits (model-labelled).
-- **Runs:** 3 of 3 for each variant reached 118 to 132% (L7), and the control 99.7%. 88abd4d reached 134% with `--variant set-policy`.
-- **Cause:** `ShareBalancer::handle_disk_changed` keeps a departed share only for a detached disk, and only in memory. `balance_policy` ignores it after any
-  change of the policy, even of its weight.
-- **Fix (not tried):** keep the share of an attached disk too, rescale departed shares, and raise no share in a leader's first window.
-
 ## Leads
 None of these is traced.
 - If a guest with a limit of 20 is paused and migrated during an outage of its source's agent, it gets few IOPS until the source's QEMU exits. One of two queues waited 23 s, and the disk 6.8 s.
@@ -35,7 +28,6 @@ None of these is traced.
 - Seeds 6001961 and 6003455 had requests pending 10.1 and 11.0 s after healing, at 3eef949.
 - `get_even_rate` counts down and removed servers, so an evenly loaded disk may count as skewed.
 - The printed steps for a failed server's new address wait for that server.
-- A pending release exists only in the leader's memory, so MOVE-20 may return after a change of the leader.
 - `flowdisk-watch` can block for 180 s if the leader hangs, and `virsh destroy` once took 22 s during an agent's restart.
 - Status says `unavailable` during healthy I/O if no node reaches the manager. No alert covers a down etcd member or unreadable data.
 - On overloaded cores, `test_dashboard.py` once lacked a miss on the second page of events.

@@ -3,6 +3,7 @@
 
 #include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -369,6 +370,17 @@ TEST_F(RestoredShares, LateDiskKeepsAnIdleShareIfASilentHostHasTheTotal) {
   cluster.run_for(20s);
   EXPECT_EQ(call_api_checked(cluster, "GET", "/v1/disks/" + late.get_name())["policy"], "tenant");
   EXPECT_GE(measure_rate(cluster, late, 5s), 4);
+}
+
+TEST_F(RestoredShares, SilentHostKeepsTheShareOfAPolicyWithoutAKnownDisk) {
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  start_reads(add_member(1));
+  disconnect_from_managers(1);
+  restore_backup(backup);
+  cluster.run_for(10s);
+  start_reads(add_member(0));
+  expect_unless_open_bug("RESTORE-31", measure_window_range(cluster, cluster.run_period(8s)).max,
+                         testing::Le(200));
 }
 
 TEST(AggregatedPolicy, ShortBurstsOfOtherDisksLeaveABusyOneTheReservation) {

@@ -30,12 +30,8 @@ def run_test(arguments):
         if not arguments.control:
             cluster.control("kill", "host-0")
         cluster.control("kill", "manager-0")
-        cluster.control("wipe", "etcd-0")
-        cluster.run("etcd", "bootstrap", "--config", cluster.directory / "nodes/etcd-0/node.toml")
-        cluster.control("start", "etcd-0")
-        cluster.run("metadata", "restore", backup_path)
         print("completions before the restore:", len(second.completions))
-        cluster.control("start", "manager-0")
+        cluster.restore_metadata(backup_path)
         start_time = time.monotonic()
         time.sleep(MEASUREMENT_SECONDS)
         seconds = find_longest_gap(second, start_time, time.monotonic())

@@ -6,8 +6,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 ## VM-49: An upgraded agent keeps a disk for a client that had ended before
 - [Fixed for a reboot](VM-49-ended-client.md). Within one boot, the agent cannot tell an ended client from an idle guest.
 
-- **Found by:** an independent test of the latest fixes (model-labelled).
-
 ## VM-51: The stops of a VM's disks add up
 - **Found by:** an independent test of migrations (model-labelled).
 - **Runs:** 3 of 3 had a downtime of 12 to 13 s, where the changelog says 2 s (C10). One disk took 1.2 s, and twelve with requests of 0.8 s took 3.4 s. The run with 88abd4d ended in a timeout.

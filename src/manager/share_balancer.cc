@@ -394,8 +394,9 @@ void ShareBalancer::add_unreported_member(pb::PolicyRecord& policy, std::vector<
         pb::EventRecord::POLICY_CHANGED, manager_name_, {},
         fmt::format(
             "withholds a share of policy {0} that a disk may have on hosts that have not reported "
-            "since the restore: {1}; start them, or free it with flowdisk policy set {0}",
-            policy.name(), abbreviate_names(hosts)));
+            "since the restore: {1}; start them, or free it with flowdisk policy set {0} --limit "
+            "{2}",
+            policy.name(), abbreviate_names(hosts), policy.rates().limit()));
   }
 }
 

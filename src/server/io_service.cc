@@ -60,6 +60,20 @@ uint64_t find_scan_end(const BlockStore& store, const IoRequest& request, size_t
   return end;
 }
 
+absl::flat_hash_map<DiskId, Version> collect_newest_doubts(const BlockStore& store) {
+  constexpr uint32_t kMaxValue = std::numeric_limits<uint32_t>::max();
+  absl::flat_hash_map<DiskId, Version> versions;
+  store.visit_fences([&](DiskId disk, Session) {
+    for (const auto& [group, range] :
+         store.list_in_doubt(disk, {kMaxValue, kMaxValue, kMaxValue})) {
+      for (const Extent& extent : list_versions(store, group, disk, range)) {
+        versions[disk] = std::max(versions[disk], extent.version);
+      }
+    }
+  });
+  return versions;
+}
+
 }  // namespace
 
 class IoService::Job final : public DeviceJob {
@@ -299,8 +313,24 @@ class IoService::Job final : public DeviceJob {
     }
     store_.wait_until_durable([this] {
       service_.monitor_.record_durable_write();
-      complete();
+      verify_write();
     });
+  }
+
+  /// A recovery cannot tell whether an unreadable block is torn. A failed read marks the block as
+  /// lost, so that the host's next retry replaces it.
+  void verify_write() {
+    const Version version{request_.session, request_.sequence};
+    const auto recovered = service_.recovered_versions_.find(request_.disk);
+    if (request_.operation != Operation::kWrite ||
+        recovered == service_.recovered_versions_.end() || version > recovered->second) {
+      return complete();
+    }
+    store_.read_version(request_.group, request_.disk, get_range(), version,
+                        [this](const Result<Buffer>& data) {
+                          status_ = data ? IoStatus::kOk : IoStatus::kRetryLater;
+                          complete();
+                        });
   }
 
   bool is_sparse_zero() const { return (request_.flags & kIoFlagSparseZero) != 0; }
@@ -330,7 +360,7 @@ class IoService::Job final : public DeviceJob {
 
 IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
                      RepairQueue& repairs)
-    : context_(context), monitor_(monitor), planner_(planner), repairs_(repairs) {}
+    : context_(context), monitor_(monitor), planner_(planner), repairs_(repairs), recovered_versions_(collect_newest_doubts(context.store)) {}
 
 IoService::~IoService() = default;
 

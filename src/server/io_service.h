@@ -1,6 +1,8 @@
 // Executes the hosts' reads, writes, zeroes and block status requests.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
 #include <memory>
 #include <vector>
@@ -44,6 +46,8 @@ class IoService {
   PeerMonitor& monitor_;
   const SyncPlanner& planner_;
   RepairQueue& repairs_;
+  /// Each disk's newest write in doubt that an earlier process has stored.
+  const absl::flat_hash_map<DiskId, Version> recovered_versions_;
   EpochActivator activator_{context_};
   TombstoneMerger tombstone_merger_{context_};
   TombstoneSweeper tombstone_sweeper_{context_, monitor_.get_links()};

@@ -86,6 +86,39 @@ TEST_F(TornCommit, CostsNoSectorOnASubstituteAndItsSource) {
   expect_io_without_stall();
 }
 
+/// The parameter is the number of starts of the server before the host's retry.
+class UnreadableTornCommit : public TornCommit, public testing::WithParamInterface<int> {};
+
+TEST_P(UnreadableTornCommit, IsStoredAgainBeforeTheRetryIsAcknowledged) {
+  ServerNode& server = cluster.get_server(0);
+  cluster.start_partial_write(0);
+  cluster.get_host(0).set_paused(true);
+  cluster.crash_all_servers();
+  cluster.get_server(1).frame_filter = nullptr;
+  const StoredSector sector = list_stored_sectors(server.device).back();
+  corrupt_sector(server.device, sector);
+  clear_sync_mark_flag(server.device);
+  rewind_sync_mark(server.device);
+  server.device.set_unreadable(sector.device_offset);
+  for (int count = 0; count < GetParam(); ++count) {
+    server.restart(CrashKind::kPowerLoss);
+    ASSERT_TRUE(cluster.wait_until([&] { return server.is_serving(); }));
+    cluster.run_for(100ms);
+  }
+  server.device.set_unreadable(sector.device_offset, false);
+  for (const ServerId other : {1, 2, 3}) {
+    cluster.get_server(other).start();
+  }
+  // The comparison of the copies would read the block.
+  cluster.block_backfill(1);
+  cluster.get_host(0).set_paused(false);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.disk.get_client().is_idle(); }));
+  cluster.crash_and_evict(1);
+  EXPECT_TRUE(cluster.read_block());
+}
+
+INSTANTIATE_TEST_SUITE_P(, UnreadableTornCommit, testing::Values(1, 2));
+
 /// Whether an earlier release has written the commits, and the fate of the former member.
 class TornMergeCommit : public TornCommit,
                         public testing::WithParamInterface<std::tuple<bool, std::string>> {};

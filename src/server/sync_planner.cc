@@ -21,6 +21,8 @@ constexpr Duration kApprovalRetryDelay = 100ms;
 constexpr Duration kProposalDelay = 500ms;
 /// For a group that has no complete member.
 constexpr Duration kUrgentProposalDelay = 20ms;
+/// Outlasts the rejoin delay of a server after its first eviction.
+constexpr Duration kEvictedCopyTimeout = 2500ms;
 
 std::map<GroupId, std::vector<StoredRange>> list_superseded_doubts(const BlockStore& store) {
   std::map<GroupId, std::vector<StoredRange>> doubts;
@@ -99,6 +101,9 @@ void SyncPlanner::handle_map() {
       update_entry(group, *member);
     } else if (entries_.erase(group) > 0) {
       context_.access.get_history().drop_join(group);
+    }
+    if (count_live_copies(map, map.groups(static_cast<int>(group))) >= 2) {
+      merge_deadlines_.erase(group);
     }
     if (!has_live_full_copy(map, map.groups(static_cast<int>(group)))) {
       proposal_timer_.start_no_later_than(context_.loop.now() + kUrgentProposalDelay);
@@ -247,7 +252,9 @@ void SyncPlanner::start_steps() {
     } else if (!check_next_step(entry)) {
       continue;
     } else if (entry.plan.task == SyncTask::kPrepareMerge) {
-      start_finder(group, entry);
+      if (!wait_for_evicted_copy(group)) {
+        start_finder(group, entry);
+      }
     } else if (entry.progress.source_index == entry.plan.sources.size()) {
       start_last_step(group, entry);
     } else if (needs_approval && !entry.is_approved && estimate_missing_bytes(group) > 0) {
@@ -281,6 +288,24 @@ bool SyncPlanner::check_next_step(const Entry& entry) {
     work_timer_.start_no_later_than(progress.retry_time);
     return false;
   }
+  return true;
+}
+
+bool SyncPlanner::wait_for_evicted_copy(GroupId group) {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const auto may_rejoin = [&](ServerId server) {
+    return monitor_.is_responsive(server) &&
+           monitor_.get_peer(server).reply.device_problem().empty();
+  };
+  if (!std::ranges::all_of(list_awaited_servers(map, map.groups(static_cast<int>(group))),
+                           may_rejoin)) {
+    return false;
+  }
+  const Time now = context_.loop.now();
+  if (now >= merge_deadlines_.try_emplace(group, now + kEvictedCopyTimeout).first->second) {
+    return false;
+  }
+  work_timer_.start_no_later_than(now + kUrgentRetryDelay);
   return true;
 }
 

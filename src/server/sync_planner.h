@@ -76,6 +76,9 @@ class SyncPlanner {
   bool will_exceed_data_limit() const;
   /// Returns true if `entry` has a step to start now.
   bool check_next_step(const Entry& entry);
+  /// Returns true while the merge is delayed. Its servers may have restarted without their last
+  /// writes, so the return of an evicted copy that still answers is safer.
+  bool wait_for_evicted_copy(GroupId group);
   void start_finder(GroupId group, Entry& entry);
   void start_sync(Entry& entry);
   /// Gives the disputed sectors of a merge the arbiters' state. A later synchronization would
@@ -89,6 +92,9 @@ class SyncPlanner {
   PeerMonitor& monitor_;
   RollbackRepair rollback_repair_{context_, monitor_.get_links()};
   std::map<GroupId, Entry> entries_;
+  /// The end of each group's wait. It stays until the group has two complete copies, so that a
+  /// server that rejoins and fails again delays the merge only once.
+  std::map<GroupId, Time> merge_deadlines_;
   absl::btree_set<ServerId> sources_with_fence_request_;
   bool is_proposing_ = false;
   uint64_t copied_bytes_ = 0;

@@ -116,6 +116,41 @@ TEST_F(StaleStore, ARefusedImageCommitsNothing) {
   EXPECT_EQ(server.get_role().get_store()->get_durable_position(), position);
 }
 
+/// Server 0 has the last full copy, and is evicted while it answers its peers.
+class RollbackBeforeMerge : public StaleStore {
+ protected:
+  void SetUp() override { cluster.block_backfill(2); }
+
+  void evict_last_copy() {
+    cluster.get_network().set_connects_hanging("server-0", true);
+    cluster.get_network().reset_connections({"server-0"});
+    cluster.wait_until_up(0, false);
+  }
+};
+
+TEST_F(RollbackBeforeMerge, WaitsForTheEvictedCopy) {
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_and_evict(1);
+  cluster.get_network().block_both_ways({"server-0", SimMetadata::kMachine});
+  evict_last_copy();
+  server.device.restore_image(first_image);
+  server.start();
+    cluster.wait_until_up(1);
+    cluster.get_server(2).frame_filter = nullptr;
+    cluster.disk.get_client().submit_request(check::RequestType::kRead, SingleGroupCluster::kBlock);
+    cluster.run_for(1s);
+    cluster.get_network().set_connects_hanging("server-0", false);
+    EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST_F(RollbackBeforeMerge, WaitsOnlyOnceForACopyThatFailsAgain) {
+  cluster.crash_and_evict(1);
+  evict_last_copy();
+  server.start();
+  EXPECT_TRUE(cluster.disk.read_range(SingleGroupCluster::kBlock, 6s));
+  EXPECT_TRUE(cluster.write_block());
+}
+
 /// The parameter tells whether the host crashes too, so that the writes are of an earlier session.
 class UndetectedRollback : public StaleStore, public testing::WithParamInterface<bool> {};
 

@@ -22,6 +22,20 @@ bool is_newer(const pb::Attachment& attachment, const std::string& host,
            (attachment.size_bytes() > disk.size_bytes() || disk.is_awaiting_share())));
 }
 
+/// Returns true if `disk` has begun or ended a migration since `attachment`, whose record is
+/// `migration`. An operator can do both before the owner has reported.
+bool has_outdated_migration(const pb::Attachment& attachment,
+                            const std::optional<pb::DiskRecord>& migration,
+                            const pb::DiskRecord& disk) {
+  // The record keeps the generation of a standby export that has ended.
+  const uint64_t generation = disk.standby_export_generation();
+  return attachment.attach_epoch() == disk.attach_epoch() &&
+         disk.generation_attach_epoch() == disk.attach_epoch() &&
+         (generation > attachment.revision() ||
+          (migration && disk.standby_host().empty() &&
+           generation == migration->standby_export_generation()));
+}
+
 /// Returns true if `attachment` may be the last one before the restore, and has a larger size. It
 /// may have ended by force since.
 bool has_lost_resize(const pb::Attachment& attachment, const pb::DiskRecord& disk) {
@@ -54,6 +68,21 @@ void adopt_share(const pb::Attachment& attachment, pb::DiskRecord& disk) {
   disk.clear_is_share_estimated();
   disk.clear_share_ceiling();
   disk.clear_is_awaiting_share();
+}
+
+void adopt_ownership(const pb::Attachment& attachment,
+                     const std::optional<pb::DiskRecord>& migration, const std::string& host,
+                     pb::DiskRecord& disk) {
+  if (migration) {
+    copy_ownership(*migration, disk);
+    remove_fenced_host(disk, disk.host());
+    remove_fenced_host(disk, disk.standby_host());
+  } else {
+    disk.set_host(host);
+    disk.clear_standby_host();
+    disk.set_attach_epoch(attachment.attach_epoch());
+  }
+  disk.set_restored_standby_host(disk.standby_host() == host ? "" : disk.standby_host());
 }
 
 void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogChange& change) {
@@ -272,19 +301,14 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
     }
     const pb::DiskRecord* stored = catalog_.find_disk(id);
     std::optional<pb::DiskRecord> disk = stored != nullptr ? *stored : recover_disk(attachment);
+    const bool is_outdated = disk && has_outdated_migration(attachment, migration, *disk);
     if (disk &&
-        (is_newer(attachment, host, *disk) || has_newer_migration(attachment, host, *disk)) &&
+        (is_newer(attachment, host, *disk) ||
+         (!is_outdated && has_newer_migration(attachment, host, *disk))) &&
         written_names.insert(disk->name()).second) {
-      if (migration) {
-        copy_ownership(*migration, *disk);
-        remove_fenced_host(*disk, disk->host());
-        remove_fenced_host(*disk, disk->standby_host());
-      } else {
-        disk->set_host(host);
-        disk->clear_standby_host();
-        disk->set_attach_epoch(attachment.attach_epoch());
+      if (!is_outdated) {
+        adopt_ownership(attachment, migration, host, *disk);
       }
-      disk->set_restored_standby_host(disk->standby_host() == host ? "" : disk->standby_host());
       if (stored != nullptr) {
         // The move may have been forced.
         record_fenced_hosts(*stored, *disk);

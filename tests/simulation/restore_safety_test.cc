@@ -311,6 +311,55 @@ TEST_F(RestoreSafety, FencedStandbyHostWithoutAStateFileGetsNoExport) {
   EXPECT_TRUE(disk.write_range(kRange));
 }
 
+/// The owner reports only after an operator's command. The parameter tells whether a resize or
+/// a new policy has changed its attachment since the backup.
+class LateInventory : public RestoreSafety,
+                      public testing::WithParamInterface<bool> {
+ protected:
+  void restore_without_hosts(std::initializer_list<size_t> hosts) {
+    cluster.run_for(2s);
+    backup = read_metadata(cluster);
+    if (GetParam()) {
+      call_api("POST", "/v1/disks/vm/resize", {{"size_bytes", 64 * kMiB}});
+    } else {
+      call_api("PUT", "/v1/disks/vm/policy", {{"weight", 200}});
+    }
+    cluster.run_for(2s);
+    for (const size_t host : hosts) {
+      cluster.get_host(host).crash();
+    }
+    restore_backup();
+  }
+
+  void start_owner() {
+    cluster.get_host(0).start();
+    cluster.run_for(5s);
+  }
+
+  SimDisk& disk = add_written_disk();
+};
+
+TEST_P(LateInventory, KeepsALaterMigration) {
+  restore_without_hosts({0});
+  DiskClient destination(cluster.get_client_environment(), disk.get_history(),
+                         start_migration(cluster, "vm", 1), 0);
+  start_owner();
+  EXPECT_TRUE(destination.execute_request(check::RequestType::kWrite, kRange));
+}
+
+TEST_P(LateInventory, DoesNotReviveAFencedDestination) {
+  DiskClient destination(cluster.get_client_environment(), disk.get_history(),
+                         start_migration(cluster, "vm", 1), 0);
+  restore_without_hosts({0, 1});
+  call_api("POST", "/v1/disks/vm/detach", {{"host", "host-1"}, {"force", true}});
+  start_owner();
+  cluster.get_host(1).start();
+  EXPECT_FALSE(destination.execute_request(check::RequestType::kWrite, kRange));
+  EXPECT_TRUE(disk.write_range(kRange));
+}
+
+INSTANTIATE_TEST_SUITE_P(, LateInventory, testing::Bool());
+
 TEST_F(RestoreSafety, FirstMigrationOfALimitedDiskDoesNotWait) {
   SimDisk& disk = cluster.add_disk({.name = "vm", .limit = 500});
   ASSERT_TRUE(disk.write_range(kRange));

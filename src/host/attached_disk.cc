@@ -170,6 +170,10 @@ void AttachedDisk::apply_attachment(const pb::Attachment& attachment) {
   } else if (!previous.is_standby() && !is_draining_ && attachment.is_predecessor_released() &&
              !previous.is_predecessor_released()) {
     pipeline_.get_gate().correct_lead(get_predecessor_lead());
+    if (session_) {
+      // Only an exclusive session can release the disk to the next owner.
+      session_->handle_predecessor_release();
+    }
   }
   if (!previous.is_standby() && (attachment.is_standby() || is_new_epoch)) {
     pending_open_.reset();
@@ -420,7 +424,13 @@ void AttachedDisk::raise_session_counter() {
 void AttachedDisk::handle_lost_state() {
   if (!is_draining_) {
     stored_.set_session_counter(session_->get_session().counter);
-    pipeline_.get_gate().restart(pipeline_.get_gate().compute_worst_lead());
+    LimitGate& gate = pipeline_.get_gate();
+    Duration lead = gate.compute_worst_lead();
+    if (exclusive_session_ == session_->get_session()) {
+      // A server that returns can reveal a predecessor long after this session has fenced it.
+      lead = std::max(gate.compute_lead(), lead - (context_.loop.now() - exclusive_time_));
+    }
+    gate.restart(lead);
     context_.store.save_state();
   }
 }
@@ -428,6 +438,8 @@ void AttachedDisk::handle_lost_state() {
 void AttachedDisk::handle_exclusive() {
   resume_replies();
   is_exclusive_ = true;
+  exclusive_session_ = session_->get_session();
+  exclusive_time_ = context_.loop.now();
   stored_.set_exclusive_attach_epoch(session_->get_session().attach_epoch);
   stored_.clear_covered_session_counter();
   if (are_all_servers_up(context_.pool)) {

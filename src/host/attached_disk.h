@@ -118,6 +118,9 @@ class AttachedDisk {
   bool is_draining_ = false;
   /// True while an open session is exclusive.
   bool is_exclusive_ = false;
+  /// The latest session that has become exclusive, and the time of that.
+  Session exclusive_session_;
+  Time exclusive_time_;
   bool is_raising_counter_ = false;
   /// The callback of an `invalidate_stored_lead` that is incomplete.
   Task on_lead_invalidated_;

@@ -129,6 +129,8 @@ class DiskSession {
   /// Other fragments wait meanwhile. Runs `on_raised` once every group is fenced. Requires that
   /// `on_exclusive` and any earlier `on_raised` have run.
   virtual void raise_counter(Task on_raised) = 0;
+  /// Sets `SessionOptions::is_predecessor_released`, and ends the wait for that owner's leases.
+  virtual void handle_predecessor_release() {}
   /// Returns true once the group is fenced and serves the sectors that are not in doubt.
   virtual bool is_group_ready(GroupId group) const = 0;
   virtual bool is_fenced() const = 0;

@@ -91,6 +91,14 @@ void ReplicatedSession::raise_counter(Task on_raised) {
   reopen_timer_.start_soon();
 }
 
+void ReplicatedSession::handle_predecessor_release() {
+  options_.is_predecessor_released = true;
+  for (FencedGroup& fenced : fenced_groups_) {
+    fenced.lease_expiry = {};
+    lease_timer_.start_soon();
+  }
+}
+
 void ReplicatedSession::reopen_when_idle() {
   if (is_fenced_) {
     return;

@@ -22,6 +22,7 @@ class ReplicatedSession final : public DiskSession {
   void submit(Fragment fragment) override;
   void report_overdue(GroupId group) override;
   void raise_counter(Task on_raised) override;
+  void handle_predecessor_release() override;
   bool is_group_ready(GroupId group) const override {
     return group < ready_groups_.size() && ready_groups_[group];
   }

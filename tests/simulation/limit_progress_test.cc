@@ -2,6 +2,7 @@
 #include "check/limits.h"
 #include "simulation/host_support.h"
 #include "simulation/open_bug.h"
+#include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -54,6 +55,42 @@ TEST_F(LimitProgress, RepeatedLossOfTheStateFileStallsNoDisk) {
   }
   ASSERT_TRUE(cluster.stop_workloads());
   expect_unless_open_bug("FAIL-16", cluster.get_longest_stall(), testing::Le(10));
+}
+
+TEST_F(LimitProgress, ForgottenSessionOnAReturningServerCausesNoWait) {
+  HostNode& host = cluster.get_host(0);
+  ServerNode& witness = cluster.get_server(0);
+  disk.start_workload({.rate = 20});
+  cluster.run_for(6s);
+  host.crash();
+  const std::string outdated_state = host.state_file.contents;
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = [server, &witness](const Identity&, const Frame& frame) {
+      return server != &witness && frame.type == MessageType::kClient ? kDropFrame : kDeliverFrame;
+    };
+  }
+  const auto get_fence = [&] { return witness.get_role().get_store()->get_fence(disk.get_id()); };
+  const Session recorded_session = get_fence();
+  host.start();
+  cluster.run_for(1s);
+  ASSERT_GT(get_fence(), recorded_session);
+  host.crash();
+  host.state_file.contents = outdated_state;
+  witness.crash();
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = nullptr;
+  }
+  cluster.run_for(2s);
+  host.start();
+  cluster.run_for(10s);
+  // The host's open request arrives before the fences of the peers.
+  SingleGroupCluster::delay_messages(
+      witness, [](const Message& message) { return message.peer.has_sync_reply(); }, 500ms);
+  witness.start();
+  for (int second = 0; second < 8; ++second) {
+    EXPECT_GT(measure_rate(cluster, disk, 1s), 0) << second;
+  }
+  EXPECT_TRUE(cluster.get_map().servers(0).is_up());
 }
 
 TEST_F(LimitProgress, PausedReaderLeavesMostOfTheLimitAndResumesWithinIt) {

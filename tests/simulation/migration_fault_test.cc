@@ -349,6 +349,15 @@ TEST_F(MigrationFault, LateReleasePassesOnTheLeadOfTheLimit) {
   EXPECT_EQ(check::check_limits(disk->get_record()).exceeded_count, 0);
 }
 
+TEST_F(MigrationFault, OwnershipReturnsWithoutAWaitAfterALateRelease) {
+  attach_both_hosts(/*limit=*/400);
+  destination->submit_request(RequestType::kRead, kSector);
+  pause_node(cluster, cluster.get_host(0), 3300ms);
+  cluster.run_for(10ms);
+  EXPECT_TRUE(source->execute_request(RequestType::kRead, kSector, 1s));
+  EXPECT_TRUE(cluster.wait_until([&] { return destination->is_idle(); }, 1s));
+}
+
 TEST_F(MigrationFault, DelayedSessionOpensBeforeTheOwnershipMovesAgain) {
   attach_both_hosts();
   cluster.get_host(1).state_file.save_latency = {1s, 1001ms};

@@ -360,7 +360,11 @@ class IoService::Job final : public DeviceJob {
 
 IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
                      RepairQueue& repairs)
-    : context_(context), monitor_(monitor), planner_(planner), repairs_(repairs), recovered_versions_(collect_newest_doubts(context.store)) {}
+    : context_(context),
+      monitor_(monitor),
+      planner_(planner),
+      repairs_(repairs),
+      recovered_versions_(collect_newest_doubts(context.store)) {}
 
 IoService::~IoService() = default;
 

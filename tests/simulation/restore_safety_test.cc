@@ -313,8 +313,7 @@ TEST_F(RestoreSafety, FencedStandbyHostWithoutAStateFileGetsNoExport) {
 
 /// The owner reports only after an operator's command. The parameter tells whether a resize or
 /// a new policy has changed its attachment since the backup.
-class LateInventory : public RestoreSafety,
-                      public testing::WithParamInterface<bool> {
+class LateInventory : public RestoreSafety, public testing::WithParamInterface<bool> {
  protected:
   void restore_without_hosts(std::initializer_list<size_t> hosts) {
     cluster.run_for(2s);

@@ -135,12 +135,12 @@ TEST_F(RollbackBeforeMerge, WaitsForTheEvictedCopy) {
   evict_last_copy();
   server.device.restore_image(first_image);
   server.start();
-    cluster.wait_until_up(1);
-    cluster.get_server(2).frame_filter = nullptr;
-    cluster.disk.get_client().submit_request(check::RequestType::kRead, SingleGroupCluster::kBlock);
-    cluster.run_for(1s);
-    cluster.get_network().set_connects_hanging("server-0", false);
-    EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  cluster.wait_until_up(1);
+  cluster.get_server(2).frame_filter = nullptr;
+  cluster.disk.get_client().submit_request(check::RequestType::kRead, SingleGroupCluster::kBlock);
+  cluster.run_for(1s);
+  cluster.get_network().set_connects_hanging("server-0", false);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
 TEST_F(RollbackBeforeMerge, WaitsOnlyOnceForACopyThatFailsAgain) {

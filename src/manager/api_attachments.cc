@@ -1,5 +1,6 @@
 // Attaching disks.
 #include "manager/api_handlers.h"
+#include "manager/epoch_renewer.h"
 #include "manager/export_generation.h"
 #include "manager/metadata_restore.h"
 #include "manager/restore_guard.h"
@@ -157,7 +158,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       }
       disk.clear_standby_host();
       record_fenced_hosts(before, disk);
-      change.put_disk_and_revoke(disk, disk.attach_epoch());
+      change.put_disk_and_revoke(disk, get_oldest_owner_epoch(disk));
       change.add_event(pb::EventRecord::DISK_FORCE_ATTACHED, client_.name, disk,
                        fmt::format("forced disk {} from host {} to host {}", disk.name(),
                                    other_host, request.host),

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "manager/api_handlers.h"
+#include "manager/epoch_renewer.h"
 #include "manager/export_generation.h"
 #include "manager/restore_guard.h"
 
@@ -157,7 +158,8 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
       record_detached_export(disk, detached_host, get_export_generation(before, detached_host));
     }
   }
-  change.put_disk_and_revoke(disk, disk.attach_epoch() + (disk.host().empty() ? 1 : 0));
+  change.put_disk_and_revoke(
+      disk, disk.host().empty() ? disk.attach_epoch() + 1 : get_oldest_owner_epoch(disk));
   change.add_event(pb::EventRecord::DISK_DETACHED, call.client.name, disk,
                    fmt::format("detached disk {} from host {}{}", disk.name(),
                                fmt::join(list_detached_hosts(&before, request), " and host "),

@@ -42,6 +42,7 @@ void EpochRenewer::plan_renewals(CatalogChange& change) {
     }
     pb::DiskRecord disk = *stored;
     disk.set_attach_epoch(stored->attach_epoch() + 1);
+    disk.set_renewed_attach_epoch(disk.attach_epoch());
     disk.set_previous_host(disk.host());
     for (const std::string& host : list_export_hosts(disk)) {
       set_export_generation(disk, host, get_export_generation(*stored, host));

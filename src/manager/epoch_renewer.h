@@ -6,6 +6,12 @@
 
 namespace flowdisk {
 
+/// Returns the lowest attach epoch that the owner of `disk` may be using. Its revocation would fail
+/// the writes of an owner that has not yet received its renewal.
+inline uint32_t get_oldest_owner_epoch(const pb::DiskRecord& disk) {
+  return disk.attach_epoch() - (disk.renewed_attach_epoch() == disk.attach_epoch() ? 1 : 0);
+}
+
 class EpochRenewer {
  public:
   EpochRenewer(const Catalog& catalog, CatalogWriter& writer, const AttachmentFeed& feed)

@@ -358,6 +358,18 @@ TEST_F(MigrationFault, OwnershipReturnsWithoutAWaitAfterALateRelease) {
   EXPECT_TRUE(cluster.wait_until([&] { return destination->is_idle(); }, 1s));
 }
 
+TEST_F(MigrationFault, HostsWithUnwritableStateStallNoLimitedDisk) {
+  attach_both_hosts(/*limit=*/400);
+  for (HostNode* host : cluster.get_hosts()) {
+    host->state_file.is_unwritable = true;
+  }
+  destination->submit_request(RequestType::kRead, kSector);
+  cluster.run_for(100ms);
+  const bool is_completed = read_sector(*source);
+  EXPECT_TRUE(cluster.wait_until([&] { return source->is_idle(); }, 5s));
+  expect_unless_open_bug("MOVE-23", is_completed, testing::IsTrue());
+}
+
 TEST_F(MigrationFault, DelayedSessionOpensBeforeTheOwnershipMovesAgain) {
   attach_both_hosts();
   cluster.get_host(1).state_file.save_latency = {1s, 1001ms};

@@ -97,9 +97,18 @@ pb::ClusterMap& start_change(const pb::ClusterMap& map, std::optional<pb::Cluste
   return *next;
 }
 
+bool has_partial_home_copy(const pb::ClusterMap& map, ServerId server) {
+  return std::ranges::any_of(map.groups(), [&](const pb::Group& group) {
+    const pb::Member* member = find_member(group, server);
+    return member != nullptr && !is_full_copy(*member) && is_home_server(group, server);
+  });
+}
+
 /// An overwrite takes new space on a partial copy, so it would wait for a full server. The holder
 /// may be draining: its drain then continues with the next `rebalance_homes`.
-std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, ServerId server) {
+std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, const OwnSpace& own,
+                                                    std::vector<ServerSpace> spaces) {
+  const ServerId server = own.server;
   std::optional<pb::ClusterMap> next;
   for (int index = 0; index < map.groups_size(); ++index) {
     const pb::Group& group = map.groups(index);
@@ -111,8 +120,19 @@ std::optional<pb::ClusterMap> return_partial_copies(const pb::ClusterMap& map, S
     if (own_member == nullptr || is_full_copy(*own_member)) {
       continue;
     }
-    if (is_home_server(group, server) && holder != group.members().end()) {
+    if (!is_home_server(group, server) || holder == group.members().end()) {
+      continue;
+    }
+    const double bytes = own.group_bytes[index];
+    ServerSpace& holder_space = spaces[holder->server()];
+    const double max_share =
+        std::max(1.0, spaces[server].needed_bytes / spaces[server].capacity_bytes);
+    // The holder may need the space of this copy to finish its own groups.
+    if (holder_space.needed_bytes + bytes <= max_share * holder_space.capacity_bytes ||
+        !has_partial_home_copy(map, holder->server())) {
       move_home(start_change(map, next, server), index, server, holder->server());
+      holder_space.needed_bytes += bytes;
+      spaces[server].needed_bytes -= bytes;
     }
   }
   return next;
@@ -237,7 +257,7 @@ std::optional<pb::ClusterMap> move_substitute_copies(const pb::ClusterMap& map, 
 std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, const OwnSpace& own,
                                             std::vector<ServerSpace> spaces) {
   std::optional<pb::ClusterMap> next =
-      own.is_full ? return_partial_copies(map, own.server) : std::nullopt;
+      own.is_full ? return_partial_copies(map, own, spaces) : std::nullopt;
   ServerSpace even_space = spaces[own.server];
   even_space.needed_bytes = compute_mean_needed_bytes(spaces);
   if (!own.is_full && map.servers(own.server).is_short_of_space() &&

@@ -12,3 +12,5 @@
 
 A request that overlaps a waiting write still waits, and so does a whole trim that covers one. A host cannot abandon a write that has a sequence, and the complete member has
 already stored it, so a read would need that member's retained version, which may be dropped. Waiting writes can also use up their disk's request memory or their client's queue.
+
+A trim that overlaps a waiting read of its connection waits too, as the simulator shows over both sockets. Letting it pass would change the documented order of overlapping requests.

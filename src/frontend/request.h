@@ -60,6 +60,8 @@ class Backend {
   virtual void discard_requests(uint64_t client_id, bool only_writes) = 0;
   /// A front end has answered a request by itself, such as a flush or an invalid one.
   virtual void record_local_reply() {}
+  /// Returns true if requests are in flight, and all of them wait for space or for a server.
+  virtual bool is_stalled() const { return false; }
   /// A front end closes each new connection while this returns false.
   virtual bool is_accepting_connections() { return true; }
   /// A connection has been opened or closed. The count covers all front ends.
@@ -115,6 +117,8 @@ class Client {
   virtual bool has_unread_replies() const { return count_unread_replies() > 0; }
   /// Returns true if replies may wait until the peer has read the earlier ones.
   virtual bool can_defer_replies() const { return true; }
+  /// Returns true if no reply reaches the peer, so that none needs to wait for the limit.
+  virtual bool discards_replies() const { return false; }
   /// A front end that cannot defer replies takes no request from a queue with unread ones while
   /// this is set.
   virtual void set_backpressure(bool /*is_enabled*/) {}

@@ -327,6 +327,7 @@ void RequestPipeline::set_limits(const Limits& limits) {
 void RequestPipeline::start(Flow& flow, DiskSession& session) {
   is_serving_ = true;
   flow_ = &flow;
+  session_ = &session;
   lease_.set_session(session);
   range_runner_.set_allocation_map(&session.get_allocation_map());
   last_flow_wait_time_ = {};
@@ -570,6 +571,10 @@ void RequestPipeline::send_replies(Time now) {
     }
   }
   while (!completed_.empty()) {
+    if (completed_.front().request.client->discards_replies()) {
+      fail_request(completed_, completed_.begin(), describe_failure(std::nullopt));
+      continue;
+    }
     if (defer_reply(now)) {
       continue;
     }

@@ -43,6 +43,7 @@ class RequestPipeline final : public frontend::Backend {
   void submit(frontend::Request request) override;
   void discard_requests(uint64_t client_id, bool only_writes) override;
   void record_local_reply() override;
+  bool is_stalled() const override { return flow_ != nullptr && session_->is_blocked(); }
   bool is_accepting_connections() override { return is_accepting_connections_(); }
   void set_connection_count(size_t connection_count) override;
 
@@ -173,6 +174,8 @@ class RequestPipeline final : public frontend::Backend {
   bool is_serving_ = false;
   pb::Attachment::WriteAccess write_access_ = pb::Attachment::WRITE_ALLOWED;
   Flow* flow_ = nullptr;
+  /// Valid while `flow_` is set.
+  const DiskSession* session_ = nullptr;
   /// These two describe the latest session.
   bool is_fenced_ = false;
   bool has_dispatched_ = false;

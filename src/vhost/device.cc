@@ -171,6 +171,7 @@ Result<> Device::take_requests() {
       return {};
     }
     has_returned_requests_ = false;
+    stalled_count_ = 0;
     memory_.set_usage(0);
     context_.service_timer.start_soon();
   }
@@ -274,9 +275,38 @@ bool Device::has_limit_budget() const {
          (context_.limit_bytes == 0 || taken_bytes_ < context_.limit_bytes);
 }
 
+void Device::wait_for_release() {
+  context_.has_waiting_request = true;
+  if (!has_limit_budget()) {
+    stall_timer_.start_no_later_than(context_.loop.now() + kStallCheckInterval);
+  }
+}
+
+void Device::release_stalled_budgets() {
+  if (has_limit_budget()) {
+    return;
+  }
+  if (!context_.registry.get_backend().is_stalled()) {
+    return stall_timer_.start_after(kStallCheckInterval);
+  }
+  for (const std::unique_ptr<Entry>& entry : entries_) {
+    if (entry->is_submitted && entry->taken_bytes > 0) {
+      release_limit_budget(*entry);
+      entry->has_stalled = true;
+      ++stalled_count_;
+    }
+  }
+  context_.service_timer.start_soon();
+}
+
+void Device::release_limit_budget(Entry& entry) {
+  taken_units_ -= std::exchange(entry.taken_units, 0);
+  taken_bytes_ -= std::exchange(entry.taken_bytes, 0);
+}
+
 Result<bool> Device::admit_request(Virtqueue& queue, uint16_t head) {
   if (!has_room_for_request()) {
-    context_.has_waiting_request = true;
+    wait_for_release();
     return false;
   }
   if (free_tags_.empty()) {
@@ -370,7 +400,7 @@ bool Device::begin_resumed_request(uint64_t tag) {
     return begin_incoming_request(tag);
   }
   if (!has_limit_budget() || !begin_incoming_request(tag)) {
-    context_.has_waiting_request = true;
+    wait_for_release();
     return false;
   }
   take_limit_budget(entry);
@@ -400,8 +430,8 @@ void Device::release_budgets(Entry& entry) {
   const uint64_t chain_bytes = count_chain_bytes(entry.chain);
   memory_.set_usage(memory_.get_usage() - std::exchange(entry.memory_bytes, chain_bytes) +
                     chain_bytes);
-  taken_units_ -= std::exchange(entry.taken_units, 0);
-  taken_bytes_ -= std::exchange(entry.taken_bytes, 0);
+  release_limit_budget(entry);
+  stalled_count_ -= std::exchange(entry.has_stalled, false) ? 1 : 0;
   entry.write_data = {};
   if (context_.has_waiting_request) {
     context_.service_timer.start_soon();
@@ -610,6 +640,7 @@ size_t Device::count_unread_replies() const {
 void Device::close() {
   connection_ = nullptr;
   retry_timer_.cancel();
+  stall_timer_.cancel();
   stop_timer_.cancel();
   completed_tags_.clear();
   entries_.clear();

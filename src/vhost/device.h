@@ -15,6 +15,8 @@ namespace flowdisk::vhost {
 
 /// How often a write is repeated while the pool has no space for it.
 inline constexpr Duration kSpaceRetryInterval = 1s;
+/// The period of the limit's budget, so that a stalled disk takes its requests at its usual rate.
+inline constexpr Duration kStallCheckInterval = 1s;
 /// QEMU does nothing else while it stops a device. After this time the incomplete requests return
 /// to their rings.
 inline constexpr Duration kStopTimeout = 2s;
@@ -51,8 +53,12 @@ class Device final : public frontend::Client {
   Time find_space_wait_start() const;
 
   size_t count_unread_replies() const override;
-  /// A stopping queue waits for its replies.
-  bool can_defer_replies() const override { return false; }
+  /// A stopping queue waits for its replies. But those beyond the limit's budget could accumulate
+  /// in the rings of a paused guest, and exceed a window.
+  bool can_defer_replies() const override { return stalled_count_ > 0; }
+  bool discards_replies() const override {
+    return stalled_count_ > 0 && (has_returned_requests_ || connection_ == nullptr);
+  }
   void set_backpressure(bool is_enabled) override;
   void deliver_success(const frontend::Request& request, std::span<Buffer> data) override;
   void deliver_block_status(const frontend::Request& request,
@@ -74,6 +80,8 @@ class Device final : public frontend::Client {
     bool is_ordered = false;
     /// True until the backend replies.
     bool is_submitted = false;
+    /// True if a stall has released its `taken_units` and `taken_bytes`.
+    bool has_stalled = false;
     Buffer write_data;
     /// See `frontend::Request`.
     std::optional<Time> blocked_time;
@@ -96,6 +104,11 @@ class Device final : public frontend::Client {
   Result<bool> take_available_request();
   bool has_room_for_request() const;
   bool has_limit_budget() const;
+  /// A request needs a budget or an entry that others hold.
+  void wait_for_release();
+  /// Keeps requests that wait for space or for a server from blocking the rings of a limited disk.
+  void release_stalled_budgets();
+  void release_limit_budget(Entry& entry);
   void take_limit_budget(Entry& entry);
   /// Returns true if the request may start now.
   bool add_to_order(uint64_t tag);
@@ -150,6 +163,8 @@ class Device final : public frontend::Client {
   /// Of all entries.
   uint64_t taken_units_ = 0;
   uint64_t taken_bytes_ = 0;
+  /// Includes the returned requests, until the backend has none left.
+  size_t stalled_count_ = 0;
   /// The request whose data is being copied from the guest.
   std::optional<uint64_t> incoming_tag_;
   GuestBuffer incoming_data_;
@@ -170,6 +185,7 @@ class Device final : public frontend::Client {
   size_t due_retry_count_ = 0;
   std::optional<uint64_t> retried_tag_;
   Timer retry_timer_;
+  Timer stall_timer_{context_.loop, [this] { release_stalled_budgets(); }};
   std::deque<uint64_t> completed_tags_;
   /// The work that remains in the current turn, in bytes of a copy.
   int64_t turn_budget_ = 0;

@@ -398,6 +398,79 @@ TEST_P(WritesWithoutSpace, BlockNoReadOrTrimOfOtherSectors) {
 
 INSTANTIATE_TEST_SUITE_P(, WritesWithoutSpace, testing::Values(0, 200));
 
+/// The parameter is the type of the requests that wait behind the first write.
+class LimitedGuestWithoutSpace : public testing::TestWithParam<check::RequestType> {
+ protected:
+  /// Leaves 16 s of the limit waiting for a full substitute.
+  void SetUp() override {
+    end = fill_disk(disk).end();
+    disk.use_vhost_user();
+    disk.get_client().set_queue_depth(64);
+    cluster.get_server(0).crash();
+    cluster.run_for(10s);
+    while (disk.write_range(range)) {
+      range.offset += range.length;
+    }
+    for (int count = 0; count < 50; ++count) {
+      range.offset += GetParam() == check::RequestType::kWrite ? range.length : 0;
+      disk.get_client().submit_request(GetParam(), range);
+    }
+    ASSERT_LT(range.end(), end);
+    cluster.run_for(20s);
+    ASSERT_FALSE(disk.get_client().is_idle());
+  }
+
+  /// The only violations are the `ENOSPC` and the stall of `SetUp`.
+  void expect_completion_within_limit() {
+    EXPECT_TRUE(cluster.stop_workloads(30s));
+    EXPECT_THAT(cluster.finish_and_list_violations(),
+                testing::ElementsAre(testing::HasSubstr(": 1 requests failed"),
+                                     testing::HasSubstr("stalled from")));
+  }
+
+  SimCluster cluster{omit_rebuild_reserve({.server_count = 3, .device_bytes = 32 * kMiB})};
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB, .limit = 100});
+  uint64_t end = 0;
+  ByteRange range{0, 256 * kKiB};
+};
+
+TEST_P(LimitedGuestWithoutSpace, ReadsAndTrimsOtherSectors) {
+  EXPECT_TRUE(disk.read_range({0, kUnitBytes}, 2s));
+  // This makes room for the other requests, and then shares the limit with them.
+  disk.get_client().submit_request(check::RequestType::kTrim, {range.end(), end - range.end()});
+  expect_completion_within_limit();
+}
+
+TEST_P(LimitedGuestWithoutSpace, KeepsTheLimitIfItIsPausedWhenTheWaitEnds) {
+  disk.get_client().get_guest().set_paused(true);
+  cluster.get_server(0).start();
+  cluster.run_for(60s);
+  disk.get_client().get_guest().set_paused(false);
+  expect_completion_within_limit();
+}
+
+TEST_P(LimitedGuestWithoutSpace, ContinuesAfterASuspensionThatReturnsItsRequests) {
+  const auto wait_for_reply = [&](Duration timeout) {
+    const auto count_replies = [&] {
+      return std::ranges::count(disk.get_record().requests, check::Outcome::kSuccess,
+                                &check::Request::outcome);
+    };
+    const auto reply_count = count_replies();
+    return cluster.wait_until([&] { return count_replies() > reply_count; }, timeout);
+  };
+  cluster.get_server(0).start();
+  ASSERT_TRUE(wait_for_reply(20s));
+  auto& front_end = disk.get_client().get_front_end();
+  front_end.stop_queues();
+  ASSERT_TRUE(cluster.wait_until([&] { return front_end.are_queues_stopped(); }, 3s));
+  front_end.start_queues();
+  EXPECT_TRUE(wait_for_reply(2s));
+  expect_completion_within_limit();
+}
+
+INSTANTIATE_TEST_SUITE_P(, LimitedGuestWithoutSpace,
+                         testing::Values(check::RequestType::kRead, check::RequestType::kWrite));
+
 class UnavailableGroup : public testing::TestWithParam<check::RequestType> {};
 
 TEST_P(UnavailableGroup, BlocksNoRequestToOtherGroups) {

@@ -19,7 +19,7 @@ None of these is traced.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.
 - At 834b6ae, whose heartbeats were 3 bytes longer, `Seeds/UnmetAgreement` had an unreported window of 99.96% (seed 1) and an event without a miss (seed 4, as in QOS-25).
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.
-- A trim that would free space can wait behind a read that SPACE-17 blocks. Recovery in a full pool once took 135 s on a busy machine.
+- Recovery in a full pool once took 135 s on a busy machine.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.
 - In one audit, two disks had unreported misses while their host was wiped.
 - `test_released_pool_is_upgraded_without_a_failed_request[hosts_first]` failed twice on an overloaded machine, and then passed 58 times.

@@ -26,6 +26,10 @@ def fill_disk(cluster):
     raise RuntimeError("the pool is not full")
 
 
+def get_wait_seconds(cluster):
+    return cluster.get_json("disk", "diagnose", "payments")["flow"].get("wait_seconds", 0)
+
+
 def run_test(environment, arguments):
     cluster = environment.start_cluster("--set=pool.rebuild_reserve=false", host_count=1)
     cluster.run_command("disk", "create", "payments", "--size=1G")
@@ -39,11 +43,7 @@ def run_test(environment, arguments):
         f"guest_io write /dev/vda 0 {BLOCK_BYTES} {half_bytes // BLOCK_BYTES} {BLOCK_BYTES} 64 1"
         " >/write &"
     )
-    wait_until(
-        lambda: cluster.get_json("disk", "diagnose", "payments")["flow"].get("wait_seconds", 0) > 10,
-        "overwrites wait",
-        150,
-    )
+    wait_until(lambda: get_wait_seconds(cluster) > 10, "overwrites wait", 150)
     start_time = time.monotonic()
     try:
         guest.run_command(

@@ -12,6 +12,26 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** QEMU stops one device at a time, and each has its own `kStopTimeout`. The others take new requests meanwhile, until their unread replies cost 1 s of the limit.
 - **Fix (not tried):** at a stop, return at once the requests that still wait for the limit.
 
+## SPACE-33: A checkpoint stalls all disks
+- **Found by:** an independent test of the store (model-labelled).
+- **Runs:** In 2 of 3, a light disk's read waited 17 s (B3). Stores at 60% gave 0.2 s. Stores of 512 MiB and 1 GiB gave 2.6 and 7.7 s.
+- **Cause:** `get_spare_segments` subtracts the room for a whole checkpoint while the running one is taking that room. Compaction keeps only 2% spare,
+  and without a spare segment the scheduler starts no unreserved read either.
+- **Fix (not tried):** subtract only the rest of the running checkpoint, and let light and overdue reads pass.
+
+## SPACE-34: A server with less memory makes the pool full
+- **Found by:** the same test.
+- **Runs:** 2 of 2 gave `ENOSPC` for 60 s, with the other servers under 20% (S5). Equal servers took all data. 88abd4d does not count the memory.
+- **Cause:** Each server scales `needed_bytes` by its own index share, and `balance_space` compares the mean of these with its own capacity.
+  From reading, `CAN STOP`, the drain's check and the data limit also count such a server with its whole device.
+- **Fix (not tried):** compute the even share from the server's own bytes per group.
+
+## SPACE-35: A returning server refuses new data
+- **Found by:** the same test.
+- **Runs:** 2 of 2 gave `ENOSPC` for 2 to 4 s with 39% of the space free (S2), and 88abd4d did too. A trim before the failure gave none.
+- **Cause:** `DataLimit::compute_free_bytes` counts outdated copies. [SPACE-22](SPACE-22-purge-for-outdated-copy.md) changed only the purger's input.
+- **Fix (not tried):** count a backfilling group with at most its source's size.
+
 ## Leads
 None of these is traced.
 - If a guest with a limit of 20 is paused and migrated during an outage of its source's agent, it gets few IOPS until the source's QEMU exits. One of two queues waited 23 s, and the disk 6.8 s.

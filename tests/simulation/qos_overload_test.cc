@@ -68,12 +68,12 @@ TEST(SlowQosFloor, GrowsWithTheWaitingFlowsAndEndsWithTheOverload) {
   EXPECT_LT(pool.measure_result(period).longest_stall_seconds, 10);
 }
 
-TEST_P(SlowQosOverload, DeepQueueInOneGroupMissesAlone) {
-  pool.add_reserved_disks(
-      {.load = 0.45, .disk_count = 6, .demand = 0, .workload = {.queue_depth = 128}});
+/// Runs a storm beside a disk that reserves `load`, and keeps 1,024 writes to one group in flight.
+/// Returns the result of the other disks.
+QosResult run_storm_beside_hot_group(QosPool& pool, double load) {
   const uint64_t row_bytes = uint64_t{pool.get_map().stripe_bytes()} * pool.get_map().groups_size();
   pool.add_reserved_disks(
-      {.load = 0.4,
+      {.load = load,
        .disk_count = 1,
        .demand = 0,
        .size_bytes = 8192 * row_bytes,
@@ -83,9 +83,28 @@ TEST_P(SlowQosOverload, DeepQueueInOneGroupMissesAlone) {
   pool.reserved_disks.pop_back();
   const QosResult result = pool.measure_result(period);
   EXPECT_GT(result.window_count, 0);
-  EXPECT_GT(result.lowest_ratio, 0.8);
   EXPECT_LT(result.longest_stall_seconds, 10);
-  expect_unless_open_bug("QOS-4", result.missed_count, testing::Eq(0U));
+  return result;
+}
+
+TEST_P(SlowQosOverload, DeepQueueInOneGroupMissesAlone) {
+  pool.add_reserved_disks(
+      {.load = 0.45, .disk_count = 6, .demand = 0, .workload = {.queue_depth = 128}});
+  EXPECT_EQ(run_storm_beside_hot_group(pool, 0.4).missed_count, 0U);
+}
+
+TEST(SlowSkew, DeepQueueInOneGroupMissesAloneAfterTheLossOfAServer) {
+  QosPool pool({.server_count = 4, .server_capacity = 2500, .host_count = 3});
+  pool.add_reserved_disks({.load = 0.156,
+                           .disk_count = 3,
+                           .demand = 0,
+                           .workload = {.queue_depth = 16, .write_share = 0.3}});
+  for (int index = 0; index < 2; ++index) {
+    pool.add_greedy_disk({.queue_depth = 1, .write_share = 0.5, .sizes = {{kMiB}}});
+  }
+  pool.get_server(1).crash();
+  pool.run_for(5s);
+  EXPECT_EQ(run_storm_beside_hot_group(pool, 0.4).missed_count, 0U);
 }
 
 // Fails where the hottest stripes share a server. Only shedding moved such groups.

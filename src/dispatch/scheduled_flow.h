@@ -33,6 +33,7 @@ struct DispatchContext {
   LoopDelayMeter loop_delay{loop};
   /// The `ServerLoad::deadline_lag_ms` of recent replies.
   RecentMaximum<Duration> deadline_lag{kBurstTime};
+  ServerShares server_shares;
   /// Keyed by order of creation.
   absl::btree_map<uint64_t, ScheduledFlow*> flows;
   uint64_t next_flow_id = 0;
@@ -102,7 +103,7 @@ class ScheduledFlow final : public Flow, public QueuedJob {
   WaitReason acquire_surplus(SentFragment& sent, bool is_overdue, Time now);
   double get_grant_factor(Time now) const;
   void record_due_load(const SentFragment& sent, Time now);
-  double get_even_rate() const;
+  double get_even_rate(ServerId server) const;
   uint8_t get_skew_level(const ServerList& servers, Time now) const;
   /// Returns true if a further due fragment could wait for longer than its skew level yields.
   bool has_skewed_backlog(const ServerList& servers, Time now) const;

@@ -5,19 +5,44 @@
 
 #include <cmath>
 
+#include "placement/cluster_map.h"
 #include "qos/fair_queue.h"
 #include "qos/reservation_clock.h"
 
 namespace flowdisk {
 
-class SkewMeter {
+/// The part of a disk's load that each server carries if that load is even over the groups.
+class ServerShares {
  public:
-  /// `server` carries `units` of the reservation. Each copy of a write counts as an equal part.
-  void record_load(Time now, ServerId server, double units) {
-    units_.try_emplace(server, kBurstTime).first->second.add(now, units);
+  double get_share(const pb::ClusterMap& map, ServerId server) {
+    if (std::exchange(map_epoch_, map.epoch()) != map.epoch()) {
+      shares_.clear();
+      for (const pb::Group& group : map.groups()) {
+        for (const pb::Member& member : group.members()) {
+          shares_[member.server()] += 1.0 / group.members_size() / map.groups_size();
+        }
+      }
+    }
+    return shares_[server];
   }
 
-  /// See `RequestHints::skew_level`. `even_rate` is the reservation divided by the server count.
+ private:
+  std::optional<Epoch> map_epoch_;
+  absl::flat_hash_map<ServerId, double> shares_;
+};
+
+class SkewMeter {
+ public:
+  /// `group` carries `units` of the reservation. Each member counts an equal part, of a read too:
+  /// the host's choice of a copy is no skew of the disk.
+  void record_load(Time now, const pb::Group& group, double units) {
+    for (const pb::Member& member : group.members()) {
+      DecayingSum& sum = units_.try_emplace(member.server(), kBurstTime).first->second;
+      sum.add(now, units / group.members_size());
+    }
+  }
+
+  /// See `RequestHints::skew_level`. `even_rate` is the server's share of the reservation.
   uint8_t get_level(Time now, ServerId server, double even_rate) const {
     const auto entry = units_.find(server);
     double units = entry != units_.end() ? entry->second.get_sum(now) : 0;

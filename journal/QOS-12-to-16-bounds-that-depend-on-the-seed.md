@@ -17,6 +17,11 @@ Each test now runs three seeds, with its bound unchanged. A miss of that one bou
 CTest shows as skipped. [The review](review-of-changed-tests.md) lists what limits that miss. Every other assertion,
 the 10 s of P3 included, must hold at all three seeds.
 
+## QOS-12 and QOS-13 no longer recur
+
+After the fixes of [QOS-4](QOS-4-deep-queue-in-one-group.md) and [QOS-29](QOS-29-misses-after-an-eviction.md), QOS-12's case met every window at 24 new seeds, and QOS-13's at 40.
+QOS-13 had not shown at 80 seeds just before them either, so neither has a traced cause. Both tests assert their original bound at all three seeds.
+
 ## QOS-17 and QOS-18
 
 Two more tests passed at 88abd4d and failed after the fixes of restores and routes: `SlowServerCase` with a CPU at 20% (336 missed

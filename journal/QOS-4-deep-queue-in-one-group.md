@@ -1,6 +1,8 @@
 # QOS-4: a deep queue in one group takes the other reservations
 
-Found by an independent test of rates (model-labelled). Partly fixed.
+Found by an independent test of rates (model-labelled). It had two causes.
+
+## An unbounded backlog
 
 - **Symptom:** Beside 1,024 writes to one stripe, other disks got half of their reservations. The agent now runs overlapping writes in turn, which hides that case,
   but writes to many stripes of one group did the same.
@@ -15,8 +17,15 @@ Found by an independent test of rates (model-labelled). Partly fixed.
 | after, 6 of 12 further seeds | none | |
 | after, the other 6 | up to 11% | 86% |
 
-**What remains.** The closed loops with the largest reservations fall from 160% to about 95% within seconds, with a p99 of 1 s. The probable cause, which is not traced:
-they get their surplus at the other servers, so their due fragments gather at the hot one. They then count as skewed themselves, and yield for 1 s with their whole queue.
+## Neighbors that counted as skewed
 
-An independent test (model-labelled) showed this on processes, with one of four servers lost, two backups and 74% reserved (`--one-group --lost-server`).
-The lowest windows of five runs on a shared machine were 72 to 93%, and were reported as `queue_depth`. They were 42% and 78% in 88abd4d, and 156% with evenly spread writes.
+- **Symptom:** The misses in the table's last row. An independent test (model-labelled) got 72 to 93% on processes, with one of four servers lost, two backups and
+  74% reserved (`--one-group --lost-server`). 88abd4d gave 42% and 78%.
+- **Cause:** A trace of the device queues showed that a third of the neighbors' writes at the hot servers had a skew level, and waited 320 ms instead of 5 ms. Their reads
+  had been steered to the idle server, which made them skewed there, and a write takes the highest level of its servers. The even share also counted servers without groups.
+- **Fix:** A fragment counts equally for all members of its group, a read too. A server's even share is its part of the map's groups.
+- **Test:** `SlowSkew.DeepQueueInOneGroupMissesAloneAfterTheLossOfAServer` missed over half of the windows at 16 of 16 seeds without the fix. It and the test above
+  missed none at 20 new seeds. `DispatcherTest.SteeredReadsCauseNoSkew` and `ServersWithoutGroupsCauseNoSkew` fail without it. Both variants of the script held three times, at 137% or more.
+- **Changed tests:** `DueFragmentsNeedNeitherWindowNorGrant` has its form of 88abd4d again. `SkewedDueFragmentsWaitOnlyForABacklog` needs four servers for a skew, and keeps its bounds.
+- **Cost:** A host scans the groups once for each map. Reads that all use one copy of a group count half as much there as before.
+- **Failed attempts:** The corrected share alone still missed 30 to 65% of the windows. Giving a level only to the fragments beyond the even share missed over 70% in the first test.

@@ -44,7 +44,6 @@ None of these is traced.
 - In one audit, two disks had unreported misses while their host was wiped.
 - `test_released_pool_is_upgraded_without_a_failed_request[hosts_first]` failed twice on an overloaded machine, and then passed 58 times.
 - Seeds 6001961 and 6003455 had requests pending 10.1 and 11.0 s after healing, at 3eef949.
-- `get_even_rate` counts down and removed servers, so an evenly loaded disk may count as skewed.
 - The printed steps for a failed server's new address wait for that server.
 - `flowdisk-watch` can block for 180 s if the leader hangs, and `virsh destroy` once took 22 s during an agent's restart.
 - Status says `unavailable` during healthy I/O if no node reaches the manager. No alert covers a down etcd member or unreadable data.

@@ -4,13 +4,11 @@ An independent review (model-labelled) of commit 940cf46, against 88abd4d and, f
 
 ## Weakened
 
-Eight tests of rates passed at 88abd4d and then accepted any miss of [their bound](QOS-12-to-16-bounds-that-depend-on-the-seed.md). Those of QOS-17 and QOS-19 assert it
+Eight tests of rates passed at 88abd4d and then accepted any miss of [their bound](QOS-12-to-16-bounds-that-depend-on-the-seed.md). Those of QOS-12, QOS-13, QOS-17 and QOS-19 assert it
 again. The others remain weaker than at 88abd4d. Unrelated commits move their misses between seeds, so no bound is tied to one seed: QOS-14's third went from 2.48 to 3.92 s.
 
 | Bug | Original bound | Required at one of three seeds | Required at every seed | Worst measured |
 | --- | --- | --- | --- | --- |
-| QOS-12 | no missed window | that bound | at most 72 windows | 6 |
-| QOS-13 | no neighbor misses | that bound | at most 10% of their windows | 5% |
 | QOS-14 | stall under 2.5 s | that bound | under 4.5 s | 3.9 s |
 | QOS-15 | latency under 4 s | that bound | under 6 s | 4.9 s |
 | QOS-16 | utilization of 93% | | 91% | 92.2% |

@@ -57,7 +57,7 @@ TEST(SlowSkew, AHotStripeCostsOnlyItsOwnDisk) {
     EXPECT_THAT(result.unreported_misses, testing::IsEmpty());
     EXPECT_LT(result.longest_stall_seconds, 10);
   }
-  expect_seeds_unless_open_bug("QOS-13", missed_shares, testing::Eq(0), testing::Le(0.1));
+  EXPECT_THAT(missed_shares, testing::Each(0));
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ TEST(SlowServerDevice, MeetsEveryWindowAfterTenSeconds) {
   std::vector<uint64_t> missed_counts(kOpenBugSeeds.size());
   std::ranges::transform(kOpenBugSeeds, missed_counts.begin(),
                          [](uint64_t seed) { return count_missed_windows("device", 20, seed); });
-  expect_seeds_unless_open_bug("QOS-12", missed_counts, testing::Eq(0U), testing::Le(72U));
+  EXPECT_THAT(missed_counts, testing::Each(0U));
 }
 
 TEST(SlowServerWithoutReservations, StallsNoWriter) {

@@ -14,7 +14,7 @@ import resource
 import subprocess
 import time
 
-from local_pool import MIB, LocalPool, run_script
+from local_pool import MIB, LocalPool, SetupError, run_script
 
 LIMITED_SERVER = "server-3"
 HEADROOM_BYTES = 40 * MIB
@@ -25,10 +25,8 @@ MAX_REFUSAL_SECONDS = 60
 
 def write_sectors(uri, offset_mib):
     """Makes each sector of one step an extent. Returns false if a write fails."""
-    command = ["fio", "--ioengine=nbd", f"--uri={uri}", f"--offset={offset_mib}M"]
-    command += [f"--size={STEP_MIB}M", "--name=fill", "--rw=write", "--bs=1M"]
-    command += ["--name=split", "--stonewall", "--rw=write:512", "--bs=512", "--iodepth=128"]
-    command += [f"--io_size={STEP_MIB // 2}M"]
+    command = ["fio", "--name=writer", "--ioengine=nbd", f"--uri={uri}", f"--offset={offset_mib}M"]
+    command += [f"--size={STEP_MIB}M", "--rw=write", "--bs=512", "--iodepth=64"]
     return subprocess.run(command, capture_output=True).returncode == 0
 
 
@@ -49,6 +47,8 @@ def main(is_control):
             else:
                 time.sleep(2)
         print(pool.run("status").stdout, pool.run("server", "list").stdout)
+        if LIMITED_SERVER not in pool.get_process_ids():
+            raise SetupError(f"{LIMITED_SERVER} exited: {pool.read_log(LIMITED_SERVER)[-200:]}")
         move_count = pool.read_log(LIMITED_SERVER).count("moving groups to balance space")
         return offset_mib < DISK_MIB, (
             f"expected room for {DISK_MIB} MiB, got {offset_mib} MiB, and {move_count} attempts of"

@@ -27,3 +27,5 @@ Found by an independent test of the store (model-labelled). It remained of [FAIL
 - **Cost, not measured:** A contest sends 10 KiB per second on each connection of a host.
 - **Regression, fixed:** If the other rack's fault began within those 10 s, earlier echoes cleared it for 4 s, and it had a healthy successor evicted (a stall of 12.4 s).
   Lost probes of the successor now need later echoes. `Partition.ARackThatDropsLargePacketsRightAfterTheOtherIsEvicted` failed at 2 of 6 seeds before.
+
+With all of these fixes, the script held 3 of 3 times on overloaded cores: 24 faults, with stalls of at most 6.8 s.

@@ -39,6 +39,9 @@ None of these is traced.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.
 - At 834b6ae, whose heartbeats were 3 bytes longer, `Seeds/UnmetAgreement` had an unreported window of 99.96% (seed 1) and an event without a miss (seed 4, as in QOS-25).
 - A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.
+  Beside 30 busy loops on their core, four servers kept evicting each other, mostly for silence, with stalls of 12 and 15 s; beside 50, of 52 and 84 s.
+  The failure timeout ends at 1.7 s, below the read lease. Each eviction doubles the rejoin delay, and one server was still out 90 s after the load.
+- At f937350, seed 9102217 ended with overwrites that a server of a full pool refused for 600 s, and a trim of the whole disk that did not complete. It resembles SPACE-17.
 - Recovery in a full pool once took 135 s on a busy machine.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.
 - In one audit, two disks had unreported misses while their host was wiped.
@@ -46,5 +49,5 @@ None of these is traced.
 - Seeds 6001961 and 6003455 had requests pending 10.1 and 11.0 s after healing, at 3eef949.
 - The printed steps for a failed server's new address wait for that server.
 - `flowdisk-watch` can block for 180 s if the leader hangs, and `virsh destroy` once took 22 s during an agent's restart.
-- Status says `unavailable` during healthy I/O if no node reaches the manager. No alert covers a down etcd member or unreadable data.
+- Status says `unavailable` during healthy I/O if no node reaches the manager, which cannot tell that from a power loss of the pool. No alert covers a down etcd member or unreadable data.
 - On overloaded cores, `test_dashboard.py` once lacked a miss on the second page of events.

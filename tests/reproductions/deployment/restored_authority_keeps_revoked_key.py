@@ -4,6 +4,7 @@
 A client gets a new key after the copy, and is later deleted from the cluster file. --reissue
 replaces that key instead. --admin gives it access to etcd, which the copy cannot revoke.
 --own replaces the key of the command itself. --added adds the client after the copy.
+--backup-only makes it use its key only for `metadata backup`.
 --control takes the copy after the new key."""
 
 import shutil
@@ -40,7 +41,11 @@ def run_scenario(pool, is_control):
     else:
         pool.generate_files("--reissue", "monitor")
     credentials = shutil.copytree(pool.output_directory / "clients/monitor", pool.root / "monitor")
-    if "--added" in sys.argv:
+    if "--backup-only" in sys.argv:
+        backup_path = pool.root / "metadata.json"
+        pool.run_command("metadata", "backup", backup_path, config=credentials / "client.toml")
+        time.sleep(5)
+    elif "--added" in sys.argv:
         pool.run_command("status", config=credentials / "client.toml")
     if not is_control:
         shutil.rmtree(pool.output_directory)

@@ -2,6 +2,7 @@
 """A metadata restore exceeds an aggregated limit while a host reaches no manager (L7).
 
 That host's disk has gained the whole limit since the backup. --created creates it after the backup.
+--reattached detaches the other disk after the backup, and attaches it 15 s after the restore.
 --control leaves the host connected.
 """
 
@@ -23,6 +24,10 @@ def run_test(arguments):
         second_path = cluster.add_disk("second", "host-1", "--policy=tenant")
         if not arguments.created:
             cluster.run("metadata", "backup", backup_path)
+        if arguments.reattached:
+            first.close()
+            time.sleep(1)
+            cluster.run("disk", "detach", "first")
         NbdClient(second_path).run_closed_loop(5)
         cluster.control("kill", "manager-0")
         if not arguments.control:
@@ -35,6 +40,9 @@ def run_test(arguments):
         cluster.control("stop", "host-1")
         cluster.control("start", "host-1")
         cluster.restore_metadata(backup_path)
+        if arguments.reattached:
+            time.sleep(15)
+            first = NbdClient(cluster.attach_disk("first", "host-0"))
         clients = [first, NbdClient(second_path)]
         start_time = time.monotonic()
         start_thread(clients[1].run_closed_loop, 20)
@@ -44,4 +52,9 @@ def run_test(arguments):
     return units > 1.02 * 5 * LIMIT, f"expected at most {5 * LIMIT} units in 5 s, got {units}"
 
 
-run_main(run_test, __doc__, lambda parser: parser.add_argument("--created", action="store_true"))
+def add_arguments(parser):
+    parser.add_argument("--created", action="store_true")
+    parser.add_argument("--reattached", action="store_true")
+
+
+run_main(run_test, __doc__, add_arguments)

@@ -59,6 +59,25 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** No host reports a share, so `estimate_shares` never runs. The detached disk's estimate expires in `balance_policy`, and the silent disk keeps the backup's half.
 - **Fix (not tried):** add an expired estimate to the remaining ones.
 
+## ADMIN-53: The printed steps cannot finish for a server with a new address and a new device
+- **Found by:** an independent test of the operator's tools (model-labelled).
+- **Runs:** 2 of 2 (O19): `flowdisk wait` had not returned after 120 s. The steps finished with only a new `size`, and in 88abd4d.
+- **Cause:** `add_data_node_steps` prints the step of `find_special_step` first. It starts the server at its new address, where it cannot join before
+  `server update`, which follows `flowdisk wait`.
+- **Fix (not tried):** for a moved server, replace the device between its stop and its start.
+
+## ADMIN-54: The printed steps cannot finish if an edit comes with `--reissue` of a host or server
+- **Found by:** an independent test of the operator's tools (model-labelled).
+- **Runs:** 3 of 3 for a host (O19), 1 of 1 for a server, and for a host in 88abd4d too. The steps finished without `--reissue`.
+- **Cause:** the key is revoked at once, but `generate_and_revoke` prints a step only for a reissued etcd member, as in [ADMIN-40](ADMIN-40-step-of-a-reissued-member.md).
+- **Fix (not tried):** print the restart of every reissued node first, without `flowdisk wait`.
+
+## ADMIN-55: An etcd member reports readiness before it listens, so a scripted restore fails
+- **Found by:** an independent test of the operator's tools (model-labelled).
+- **Runs:** 3 of 4 on overloaded cores (O2, O27), and in 88abd4d too. The restore failed with a refused connection or HTTP status 503. It succeeded after a wait for the quorum.
+- **Cause:** `execute_etcd_member` sends `READY=1` first, so that a member without a quorum blocks no other unit. `metadata restore` does not wait for etcd.
+- **Fix (not tried):** let `metadata restore` retry for 15 s, and state the exception in docs/deployment.md.
+
 ## Leads
 None of these is traced.
 - If a guest with a limit of 20 is paused and migrated during an outage of its source's agent, it gets few IOPS until the source's QEMU exits. One of two queues waited 23 s, and the disk 6.8 s.

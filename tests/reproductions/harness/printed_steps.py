@@ -60,6 +60,13 @@ def follow_steps(pool, text, pause_seconds=5, wait_seconds=15):
             shutil.rmtree(pool.get_state_directory(match[1]) / "etcd", ignore_errors=True)
             pool.start_node(match[1])
             time.sleep(pause_seconds)
+        elif match := re.match(r"Replace the device of (\S+): after 'flowdisk wait'", line):
+            run_step_command("wait", "--timeout", wait_seconds)
+            pool.stop_node(match[1])
+            pool.install_files(match[1])
+            (pool.get_state_directory(match[1]) / "device").unlink()
+            pool.start_node(match[1])
+            time.sleep(pause_seconds)
         elif match := re.match(r"Stop (\S+), and run: flowdisk (.*)", line):
             pool.stop_node(match[1])
             run_step_command(*match[2].split())

@@ -1,0 +1,22 @@
+#!/usr/bin/python3
+"""The printed steps cannot finish if an edit comes with `--reissue` of a host (O19).
+
+The host is refused at once, but its restart follows `flowdisk wait`, which awaits that host.
+--control leaves out --reissue."""
+
+import time
+
+from deployed_cluster import run_script
+from printed_steps import follow_steps
+
+
+def run_scenario(pool, is_control):
+    pool.start_pool()
+    pool.add_node("coordinators", "coordinator-0")
+    steps = pool.generate_files(*[] if is_control else ["--reissue", "host-0"]).stdout
+    time.sleep(3)
+    failures = follow_steps(pool, steps, wait_seconds=30)
+    return bool(failures), f"expected every step to succeed, got the failures {failures}"
+
+
+run_script(run_scenario, server_size="64M")

@@ -87,8 +87,19 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
 
   Result<> check_restore(const AttachRequest& request) const {
     const pb::DiskRecord* disk = state_.catalog.find_disk(request.disk_name);
-    return disk == nullptr || request.is_forced ? Result<>()
-                                                : check_restored_attachment(state_, *disk);
+    if (disk == nullptr) {
+      return {};
+    }
+    if (!request.is_forced) {
+      return check_restored_attachment(state_, *disk);
+    }
+    // Only its report shows whether `request.host` has an export to keep.
+    if (has_restored_owner(*disk) && !state_.reconciler.has_inventory(request.host)) {
+      return make_error(ErrorCode::kConflict,
+                        "host {} has not yet reported its attachments; repeat the command",
+                        quote_text(request.host));
+    }
+    return {};
   }
 
   void commit_attachments() {
@@ -124,6 +135,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     pb::DiskRecord disk = before;
     bool has_changed = adopt_deletion_count(state_, disk);
     has_changed |= client_.role == Role::kHook && record_domain(disk, request);
+    has_changed |=
+        request.is_forced && record_detachment_since_restore(disk, "", change.get_revision());
     if (client_.role == Role::kHook && request.is_migration) {
       FLOWDISK_RETURN_IF_ERROR(check_migration_source(disk, request.host));
     }

@@ -15,8 +15,6 @@ constexpr Duration kClientReportTimeout = 3s;
 constexpr Duration kClientCloseTimeout = 1s;
 /// `AttachmentFeed` ends a release sooner than this.
 constexpr Duration kDetachTimeout = 5s;
-/// Bounds the size of a disk's record.
-constexpr int kMaxDetachedExportCount = 32;
 
 struct DetachRequest {
   /// Empty selects every host of the disk.
@@ -91,21 +89,6 @@ bool has_all_reports(const ApiCall& call, const DetachRequest& request) {
   });
 }
 
-/// A hook that gets no reply to its detachment, or is refused, learns from this record that its VM
-/// was not fenced.
-void record_detached_export(pb::DiskRecord& disk, const std::string& host, uint64_t generation) {
-  auto& exports = *disk.mutable_detached_exports();
-  if (const auto entry = std::ranges::find(exports, host, &pb::DiskRecord::DetachedExport::host);
-      entry != exports.end()) {
-    exports.erase(entry);
-  } else if (exports.size() >= kMaxDetachedExportCount) {
-    exports.erase(exports.begin());
-  }
-  pb::DiskRecord::DetachedExport& added = *exports.Add();
-  added.set_host(host);
-  added.set_generation(generation);
-}
-
 Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, CatalogChange& change) {
   const std::string& host = request.host;
   const auto stored = resolve_disk(call.state.catalog, call.name);
@@ -124,6 +107,9 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   if (request.has_saved_vm && !ends_export) {
     return {};
   }
+  // Force also ends the exports that the backup lacks.
+  const bool has_changed =
+      request.is_forced && record_detachment_since_restore(disk, host, change.get_revision());
   if (!request.is_for_return_migration && !request.has_saved_vm && remove_fenced_host(disk, host) &&
       !ends_export) {
     change.put_disk(disk);
@@ -136,6 +122,8 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   if (disk.host().empty()) {
     if (disk.attach_epoch() != (*stored)->attach_epoch()) {
       change.put_disk_and_revoke(disk, disk.attach_epoch() + 1);
+    } else if (has_changed) {
+      change.put_disk(disk);
     }
     return {};
   }
@@ -153,13 +141,18 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   disk.clear_standby_host();
   if (request.is_forced) {
     record_fenced_hosts(before, disk);
-  } else if (disk.has_libvirt_domain()) {
+  } else {
     for (const std::string& detached_host : list_detached_hosts(&before, request)) {
-      record_detached_export(disk, detached_host, get_export_generation(before, detached_host));
+      record_detachment_since_restore(disk, detached_host, change.get_revision());
+      // A hook that gets no reply to its detachment, or is refused, learns from this record that
+      // its VM was not fenced.
+      if (disk.has_libvirt_domain()) {
+        record_detached_export(*disk.mutable_detached_exports(), detached_host,
+                               get_export_generation(before, detached_host));
+      }
     }
   }
-  change.put_disk_and_revoke(
-      disk, disk.host().empty() ? disk.attach_epoch() + 1 : get_oldest_owner_epoch(disk));
+  change.put_disk_and_revoke(disk, get_oldest_owner_epoch(disk));
   change.add_event(pb::EventRecord::DISK_DETACHED, call.client.name, disk,
                    fmt::format("detached disk {} from host {}{}", disk.name(),
                                fmt::join(list_detached_hosts(&before, request), " and host "),

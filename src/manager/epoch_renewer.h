@@ -7,8 +7,11 @@
 namespace flowdisk {
 
 /// Returns the lowest attach epoch that the owner of `disk` may be using. Its revocation would fail
-/// the writes of an owner that has not yet received its renewal.
+/// the writes of an owner that has not yet received its renewal. Without an owner, it is the next.
 inline uint32_t get_oldest_owner_epoch(const pb::DiskRecord& disk) {
+  if (disk.host().empty()) {
+    return disk.attach_epoch() + 1;
+  }
   return disk.attach_epoch() - (disk.renewed_attach_epoch() == disk.attach_epoch() ? 1 : 0);
 }
 

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMinOwnershipDuration = 200ms;
 /// Covers a host's search for a new leader. Until then, an owner that is not connected may be well.
 constexpr Duration kOwnerConnectionTimeout = 3s;
+/// Bounds the size of a disk's record.
+constexpr int kMaxDetachedExportCount = 32;
 
 bool needs_write_access(const pb::DiskRecord& disk, const std::string& host,
                         const pb::OwnershipRequest& request) {
@@ -56,6 +58,28 @@ bool remove_fenced_host(pb::DiskRecord& disk, const std::string& host) {
   return true;
 }
 
+void record_detached_export(DetachedExports& exports, const std::string& host,
+                            uint64_t generation) {
+  if (const auto entry = std::ranges::find(exports, host, &pb::DiskRecord::DetachedExport::host);
+      entry != exports.end()) {
+    exports.erase(entry);
+  } else if (exports.size() >= kMaxDetachedExportCount) {
+    exports.erase(exports.begin());
+  }
+  pb::DiskRecord::DetachedExport& added = *exports.Add();
+  added.set_host(host);
+  added.set_generation(generation);
+}
+
+bool record_detachment_since_restore(pb::DiskRecord& disk, const std::string& host,
+                                     uint64_t revision) {
+  if (!has_restored_owner(disk)) {
+    return false;
+  }
+  record_detached_export(*disk.mutable_detachments_since_restore(), host, revision);
+  return true;
+}
+
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
   const uint64_t generation =
       host == disk.standby_host() ? get_export_generation(disk, host) : revision;
@@ -64,6 +88,7 @@ void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
   }
   disk.set_host(std::move(host));
   disk.clear_standby_host();
+  disk.clear_detachments_since_restore();
   // The epoch 0 would pass for a release.
   if (has_restored_owner(disk) && disk.attach_epoch() != 0) {
     disk.set_restored_attach_epoch(disk.attach_epoch());

@@ -14,6 +14,15 @@ void record_fenced_hosts(const pb::DiskRecord& before, pb::DiskRecord& disk);
 /// Returns true if `host` was among the `fenced_hosts`.
 bool remove_fenced_host(pb::DiskRecord& disk, const std::string& host);
 
+using DetachedExports = google::protobuf::RepeatedPtrField<pb::DiskRecord::DetachedExport>;
+
+/// Replaces the entry of `host`, or the oldest one if `exports` is full.
+void record_detached_export(DetachedExports& exports, const std::string& host, uint64_t generation);
+/// Keeps the hosts' reports from recovering an export of `host` that is older than `revision`. An
+/// empty `host` selects all but the owner. Returns true if `disk` has changed.
+bool record_detachment_since_restore(pb::DiskRecord& disk, const std::string& host,
+                                     uint64_t revision);
+
 /// Makes `host` the owner under a new attach epoch, and ends any migration. The standby host keeps
 /// its export. Any other host gets a new one, whose generation is `revision`.
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision);

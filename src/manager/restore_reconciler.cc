@@ -4,6 +4,7 @@
 
 #include "manager/api_input.h"
 #include "manager/catalog_keys.h"
+#include "manager/epoch_renewer.h"
 #include "manager/export_generation.h"
 #include "manager/metadata_restore.h"
 #include "manager/migration_record.h"
@@ -75,14 +76,49 @@ void adopt_ownership(const pb::Attachment& attachment,
                      pb::DiskRecord& disk) {
   if (migration) {
     copy_ownership(*migration, disk);
-    remove_fenced_host(disk, disk.host());
-    remove_fenced_host(disk, disk.standby_host());
   } else {
     disk.set_host(host);
     disk.clear_standby_host();
     disk.set_attach_epoch(attachment.attach_epoch());
   }
   disk.set_restored_standby_host(disk.standby_host() == host ? "" : disk.standby_host());
+}
+
+/// `disk` has the ownership that a host has reported, as of `reported_revision`. Applies the later
+/// detachments, forced attachment and start of a migration that `stored` records.
+void repeat_later_commands(const pb::DiskRecord& stored, uint64_t reported_revision,
+                           uint64_t revision, pb::DiskRecord& disk) {
+  const auto has_detachment = [&](const std::string& host) {
+    return std::ranges::any_of(stored.detachments_since_restore(), [&](const auto& entry) {
+      return entry.host() == host && entry.generation() > reported_revision;
+    });
+  };
+  const bool is_forced = has_detachment("");
+  std::vector<std::string> hosts = list_export_hosts(disk);
+  std::erase_if(hosts, [&](const std::string& host) {
+    return has_detachment(host) || (is_forced && host != stored.host());
+  });
+  if (hosts.empty() && is_forced && !stored.host().empty()) {
+    hosts.push_back(stored.host());
+  }
+  if (hosts.empty()) {
+    disk.clear_host();
+  } else if (hosts.front() != disk.host()) {
+    assign_owner(disk, hosts.front(), revision);
+  }
+  if (hosts.size() < 2) {
+    disk.clear_standby_host();
+    disk.clear_restored_standby_host();
+  }
+
+  // The source of a migration that another owner has replaced may run a fenced VM.
+  const std::string& destination = stored.standby_host();
+  const uint64_t generation = get_export_generation(stored, destination);
+  if (!destination.empty() && generation > reported_revision && disk.host() == stored.host()) {
+    disk.set_standby_host(destination);
+    disk.clear_restored_standby_host();
+    set_export_generation(disk, destination, generation);
+  }
 }
 
 void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogChange& change) {
@@ -309,12 +345,21 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
       if (!is_outdated) {
         adopt_ownership(attachment, migration, host, *disk);
       }
-      if (stored != nullptr) {
+      set_export_generation(*disk, host, attachment.export_generation());
+      if (stored != nullptr && !is_outdated) {
+        repeat_later_commands(*stored, attachment.revision(), change.get_revision(), *disk);
         // The move may have been forced.
         record_fenced_hosts(*stored, *disk);
       }
+      if (migration && !is_outdated) {
+        for (const std::string& export_host : list_export_hosts(*disk)) {
+          // A later export does not continue the VM of the reported one.
+          if (get_export_generation(*disk, export_host) <= attachment.revision()) {
+            remove_fenced_host(*disk, export_host);
+          }
+        }
+      }
       disk->set_size_bytes(std::clamp(attachment.size_bytes(), disk->size_bytes(), kMaxDiskBytes));
-      set_export_generation(*disk, host, attachment.export_generation());
       if (disk->name() == attachment.name()) {
         disk->set_restored_name_revision(attachment.revision());
       }
@@ -322,7 +367,7 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
       if (catalog_.is_aggregated(*disk)) {
         adopt_share(attachment, *disk);
       }
-      change.put_disk_and_revoke(*disk, disk->attach_epoch());
+      change.put_disk_and_revoke(*disk, get_oldest_owner_epoch(*disk));
       if (stored == nullptr && disk->policy_name().empty() &&
           !get_policy_token(attachment).empty()) {
         change.add_event(

@@ -1,6 +1,7 @@
 // A restart of an agent, with a damaged or lost state file too, costs a running VM time only.
 #include <ranges>
 
+#include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
@@ -120,39 +121,61 @@ TEST_F(AgentRestart, ForgottenCounterOfAReturningServerDoesNotFenceTheOwner) {
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
+class PendingRenewal : public AgentRestart {
+ protected:
+  /// Runs `action` while the owner of a migrating disk has not received its renewed attach epoch.
+  void expect_no_failed_write(Task action) {
+    start_migration(cluster, "vm", 1);
+    cluster.get_server(0).crash();
+    host.crash();
+    cluster.run_for(5s);
+    host.state_file.contents.clear();
+    bool has_missed_renewal = false;
+    host.frame_filter = [&](const Identity& peer, const Frame& frame) {
+      pb::ControlMessage message;
+      if (peer.role != Role::kManager || !frame.parse(message)) {
+        return kDeliverFrame;
+      }
+      has_missed_renewal |= std::ranges::count(message.attachment_update().attachments(), 2U,
+                                               &pb::Attachment::attach_epoch) > 0;
+      return has_missed_renewal ? kDropFrame : kDeliverFrame;
+    };
+    host.start();
+    ASSERT_TRUE(cluster.wait_until([&] { return has_missed_renewal; }));
+    EXPECT_TRUE(write_sector());
+    action();
+    cluster.run_for(3s);
+    disk.get_client().submit_request(RequestType::kWrite, {0, kSectorBytes});
+    cluster.run_for(1s);
+    host.frame_filter = nullptr;
+    cluster.get_network().reset_connections({"host-0", "manager-0"});
+    cluster.run_for(5s);
+    EXPECT_EQ(disk.get_record().requests.back().outcome, check::Outcome::kSuccess);
+    EXPECT_TRUE(write_sector());
+    EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+  }
+};
+
+TEST_F(PendingRenewal, FailsNoWriteAtARestore) {
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  expect_no_failed_write([&] {
+    cluster.run_for(1s);
+    crash_managers(cluster);
+    erase_metadata(cluster);
+    ASSERT_TRUE(restore_metadata(cluster, backup, cluster.get_map()));
+    cluster.get_manager(0).start();
+    cluster.run_for(10s);
+  });
+}
+
 /// The parameter tells whether a forced attachment or a detachment ends the migration.
-class MissedRenewal : public AgentRestart, public testing::WithParamInterface<bool> {};
+class MissedRenewal : public PendingRenewal, public testing::WithParamInterface<bool> {};
 
 TEST_P(MissedRenewal, FailsNoWriteAtTheEndOfAMigration) {
-  start_migration(cluster, "vm", 1);
-  cluster.get_server(0).crash();
-  host.crash();
-  cluster.run_for(5s);
-  host.state_file.contents.clear();
-  bool has_missed_renewal = false;
-  host.frame_filter = [&](const Identity& peer, const Frame& frame) {
-    pb::ControlMessage message;
-    if (peer.role != Role::kManager || !frame.parse(message)) {
-      return kDeliverFrame;
-    }
-    has_missed_renewal |= std::ranges::count(message.attachment_update().attachments(), 2U,
-                                             &pb::Attachment::attach_epoch) > 0;
-    return has_missed_renewal ? kDropFrame : kDeliverFrame;
-  };
-  host.start();
-  ASSERT_TRUE(cluster.wait_until([&] { return has_missed_renewal; }));
-  EXPECT_TRUE(write_sector());
-  cluster.call_api("POST", GetParam() ? "/v1/disks/vm/attach" : "/v1/disks/vm/detach",
-                   {{"host", GetParam() ? "host-0" : "host-1"}, {"force", true}}, 2s);
-  cluster.run_for(3s);
-  disk.get_client().submit_request(RequestType::kWrite, {0, kSectorBytes});
-  cluster.run_for(1s);
-  host.frame_filter = nullptr;
-  cluster.get_network().reset_connections({"host-0", "manager-0"});
-  cluster.run_for(5s);
-  EXPECT_EQ(disk.get_record().requests.back().outcome, check::Outcome::kSuccess);
-  EXPECT_TRUE(write_sector());
-  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+  expect_no_failed_write([&] {
+    cluster.call_api("POST", GetParam() ? "/v1/disks/vm/attach" : "/v1/disks/vm/detach",
+                     {{"host", GetParam() ? "host-0" : "host-1"}, {"force", true}}, 2s);
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(, MissedRenewal, testing::Bool());

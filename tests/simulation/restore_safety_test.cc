@@ -359,6 +359,86 @@ TEST_P(LateInventory, DoesNotReviveAFencedDestination) {
 
 INSTANTIATE_TEST_SUITE_P(, LateInventory, testing::Bool());
 
+/// The parameter is the index of the host that reports first.
+class LateMigrationReport : public RestoreSafety, public testing::WithParamInterface<size_t> {
+ protected:
+  void add_destination() {
+    destination.emplace(cluster.get_client_environment(), disk.get_history(),
+                        start_migration(cluster, "vm", 1), 0);
+    cluster.run_for(2s);
+  }
+
+  void read_on_destination() {
+    ASSERT_TRUE(destination->execute_request(check::RequestType::kRead, kRange));
+  }
+
+  void detach_before_reports(const std::string& host) {
+    cluster.run_for(2s);
+    cluster.get_host(0).crash();
+    cluster.get_host(1).crash();
+    restore_backup();
+    call_api("POST", "/v1/disks/vm/detach", {{"host", host}, {"force", true}});
+    for (const size_t index : {GetParam(), 1 - GetParam()}) {
+      cluster.get_host(index).start();
+      cluster.run_for(3s);
+    }
+  }
+
+  void expect_only_source_writes() {
+    EXPECT_FALSE(destination->execute_request(check::RequestType::kWrite, kRange));
+    EXPECT_TRUE(disk.write_range(kRange));
+  }
+
+  SimDisk& disk = add_written_disk();
+  std::optional<DiskClient> destination;
+};
+
+INSTANTIATE_TEST_SUITE_P(, LateMigrationReport, testing::Values(0, 1));
+
+TEST_P(LateMigrationReport, LaterEpochDoesNotReviveTheDestination) {
+  add_destination();
+  backup = read_metadata(cluster);
+  read_on_destination();
+  ASSERT_TRUE(disk.read_range(kRange));
+  detach_before_reports("host-1");
+  expect_only_source_writes();
+  EXPECT_EQ(call_api("GET", "/v1/disks/vm")["fenced_hosts"], Json::array({"host-1"}));
+}
+
+TEST_P(LateMigrationReport, SecondMigrationDoesNotReviveTheDestination) {
+  start_migration(cluster, "vm", 1);
+  backup = read_metadata(cluster);
+  call_api("POST", "/v1/disks/vm/detach", {{"host", "host-1"}});
+  add_destination();
+  detach_before_reports("host-1");
+  expect_only_source_writes();
+}
+
+TEST_P(LateMigrationReport, MigrationThatTheBackupLacksDoesNotReviveTheSource) {
+  backup = read_metadata(cluster);
+  add_destination();
+  read_on_destination();
+  detach_before_reports("host-0");
+  EXPECT_FALSE(cluster.get_host(0).get_role().is_exporting("vm"));
+  EXPECT_TRUE(destination->execute_request(check::RequestType::kWrite, kRange));
+}
+
+TEST_P(LateMigrationReport, OwnerWithoutASessionDoesNotReviveTheDestination) {
+  add_destination();
+  backup = read_metadata(cluster);
+  for (const ServerNode* server : cluster.get_servers()) {
+    cluster.get_network().block_both_ways({"host-1", server->get_name()});
+  }
+  for (const auto* coordinator : cluster.get_coordinators()) {
+    cluster.get_network().block_both_ways({"host-1", coordinator->get_name()});
+  }
+  ASSERT_FALSE(destination->execute_request(check::RequestType::kRead, kRange));
+  ASSERT_EQ(call_api("GET", "/v1/disks/vm")["host"], "host-1");
+  detach_before_reports("host-1");
+  EXPECT_FALSE(cluster.get_host(1).get_role().is_exporting("vm"));
+  EXPECT_TRUE(disk.write_range(kRange));
+}
+
 TEST_F(RestoreSafety, FirstMigrationOfALimitedDiskDoesNotWait) {
   SimDisk& disk = cluster.add_disk({.name = "vm", .limit = 500});
   ASSERT_TRUE(disk.write_range(kRange));

@@ -513,12 +513,27 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/key-owners:
     get:
-      summary: List the nodes and clients that have used a key of the current authority, by role and name.
+      summary: List the nodes and clients that are known to have a key of the current authority, by role and name.
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/After"
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/KeyOwnerPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Record nodes and clients that have got a key.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [owners]
+              properties:
+                owners: {type: array, maxItems: 15000, items: {$ref: "#/components/schemas/KeyOwner"}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
   /v1/revocations:
     get:

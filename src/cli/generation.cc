@@ -17,8 +17,10 @@ constexpr const char* kRevocationsPath = "/v1/revocations";
 constexpr const char* kKeyOwnersPath = "/v1/key-owners";
 
 struct PoolState {
-  /// Has 0 for each other owner whose key the pool has seen.
+  /// Has 0 for each other owner that the pool knows.
   MinimumGenerations minimums;
+  /// Has the managers' addresses before an edit. No value if the pool records no owners.
+  std::optional<ClientConfig> client_config;
   /// Why the revocation of a node's key would interrupt service.
   std::map<KeyOwner, std::string> uses;
 };
@@ -36,6 +38,7 @@ Result<PoolState> fetch_pool_state(const ClusterDirectory& output) try {
   // A manager of release 88abd4d refuses this path.
   if (const Result<std::string> reply = client.try_request("GET", kKeyOwnersPath);
       reply || reply.error().code != ErrorCode::kInvalidArgument) {
+    state.client_config = load_client_config(output.get_client_file());
     for (const Document& item : client.list_items(kKeyOwnersPath)) {
       state.minimums.try_emplace({item.at("role"), item.at("name")}, 0);
     }
@@ -115,6 +118,36 @@ void check_unused(const std::vector<KeyOwner>& removed, const PoolState& pool) {
                     format_owners({owner}), use->second);
     }
   }
+}
+
+/// A name that only the pool knows was either deleted, or added after this cluster file.
+void check_removals_known(std::vector<KeyOwner> removed, const std::vector<KeyOwner>& known_removed,
+                          const ClusterDirectory& output) {
+  std::erase_if(removed, [&](const KeyOwner& owner) {
+    return std::ranges::binary_search(known_removed, owner);
+  });
+  if (!removed.empty()) {
+    throw Failure(
+        "the keys of {}, which another copy of '{}' has issued, are not revoked, because the "
+        "cluster file may be outdated; add these names to it, or revoke their keys with --force",
+        format_owners(removed), output.root.string());
+  }
+}
+
+/// Lets an older copy of the authority's directory revoke a key that never reaches a manager.
+Result<> send_key_owners(const ClusterConfig& cluster, const PoolState& pool) {
+  Document entries = Document::array();
+  for (const KeyOwner& owner : list_key_owners(cluster)) {
+    if (!pool.minimums.contains(owner) && owner.role != get_role_name(NodeRole::kEtcd)) {
+      entries.push_back({{"role", owner.role}, {"name", owner.name}});
+    }
+  }
+  if (pool.client_config && !entries.empty()) {
+    const std::string body = Document{{"owners", entries}}.dump();
+    FLOWDISK_RETURN_IF_ERROR(
+        ApiClient(*pool.client_config).try_request("POST", kKeyOwnersPath, body));
+  }
+  return {};
 }
 
 bool has_etcd_access(const KeyOwner& owner) {
@@ -298,6 +331,7 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   const size_t revoked_etcd_count = registry.list_revoked_etcd_certificates().size();
   // Only the pool can show that `output` is an older copy, which lacks a deleted name.
   const Result<PoolState> pool = registry.records.empty() ? PoolState() : fetch_pool_state(output);
+  const KeyRegistry local_registry = registry;
   if (pool) {
     adopt_minimums(pool->minimums, registry);
   }
@@ -305,6 +339,7 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   const std::vector<KeyOwner> removed = find_removed_owners(cluster, registry);
   if (pool && !options.is_forced) {
     check_unused(removed, *pool);
+    check_removals_known(removed, find_removed_owners(cluster, local_registry), output);
   }
   const KeyRegistry initial_registry = registry;
   record_etcd_removals(previous, revoked, removed, registry);
@@ -322,7 +357,12 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
     registry.has_unsent_revocations = true;
   }
 
+  // A record without a key file would get a later generation, which revokes the installed key.
+  std::erase_if(registry.records, [&](const auto& entry) {
+    return entry.second.minimum_generation == 0 && !local_registry.records.contains(entry.first);
+  });
   generate_cluster(text, cluster_file, output, registry);
+  const Result<> recorded = pool ? send_key_owners(cluster, *pool) : Result<>();
   const std::set<std::string> removed_etcd_names = list_removed_etcd_members(initial_registry);
   // Also after any failure below, because a repetition finds no change.
   absl::Cleanup print_edit_steps =
@@ -389,10 +429,16 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
     fmt::print("The pool has the revocations{}\n",
                revoked.empty() ? "" : " of " + format_owners(revoked));
   }
+  if (!recorded) {
+    throw Failure(
+        "the files are written, but the pool has not recorded the new names; run 'config generate' "
+        "again, without --reissue: {}",
+        recorded.error().message);
+  }
   if (!pool) {
     fmt::print(
-        "The pool was not checked for keys that a later copy of '{}' has issued; if this is a "
-        "restored copy, run 'config generate' again when a manager answers: {}\n",
+        "The pool was not checked for keys that a later copy of '{}' has issued, and has recorded "
+        "no new name; run 'config generate' again when a manager answers: {}\n",
         output.root.string(), pool.error().message);
   }
   return cluster;

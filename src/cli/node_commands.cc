@@ -85,8 +85,8 @@ Command create_config_command() {
   const Parameter reissue{"--reissue", "A node or client that gets a new key; revokes its old ones",
                           Parameter::Kind::kList};
   const Parameter force{"--force",
-                        "Revoke the key of a removed node that is in use, or accept an edit that "
-                        "no running pool can apply",
+                        "Revoke a removed key that is in use or from another copy of the output, "
+                        "or accept an edit that no running pool can apply",
                         Parameter::Kind::kFlag};
   return {
       .name = "config",

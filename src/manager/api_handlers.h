@@ -71,6 +71,7 @@ void finalize_upgrade(const ApiCall& call, ReplyCallback reply);
 
 // api_revocations.cc
 Result<Json> list_known_owners(const ApiCall& call);
+void add_known_owners(const ApiCall& call, ReplyCallback reply);
 Result<Json> list_revocations(const ApiCall& call);
 void revoke_keys(const ApiCall& call, ReplyCallback reply);
 

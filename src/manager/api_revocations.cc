@@ -36,6 +36,27 @@ Result<MinimumGenerations> read_minimums(const ApiCall& call) {
   return minimums;
 }
 
+Result<std::set<KeyOwner>> read_known_owners(const ApiCall& call) {
+  FieldReader body(call.input);
+  body.require_fields({"owners"});
+  const std::span<const Json> entries = body.read_array("owners", kMaxOwnerCount);
+  FLOWDISK_RETURN_IF_ERROR(body.finish());
+  std::set<KeyOwner> owners = call.state.config.revocations->get_known_owners();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    FieldReader fields(entries[index]);
+    fields.require_fields({"role", "name"});
+    owners.insert(KeyOwner{fields.read_choice("role", kRoles), fields.read_name("name")});
+    if (const Result<> valid = fields.finish(); !valid) {
+      return locate_error(valid.error(), "owners", index);
+    }
+  }
+  if (owners.size() > kMaxOwnerCount) {
+    return make_error(ErrorCode::kConflict, "owners would list {} names; the limit is {}",
+                      owners.size(), kMaxOwnerCount);
+  }
+  return owners;
+}
+
 /// The first release enforces no revocation, and reports no other version than the second.
 Result<Json> describe_enforcement(const ApiCall& call) {
   Json names = Json::array();
@@ -58,6 +79,16 @@ Result<Json> list_known_owners(const ApiCall& call) {
     items[owner.role + "/" + owner.name] = {{"role", owner.role}, {"name", owner.name}};
   }
   return list_by_name(call, items, [](const auto&, const Json& item) { return item; });
+}
+
+void add_known_owners(const ApiCall& call, ReplyCallback reply) {
+  Result<std::set<KeyOwner>> owners = read_known_owners(call);
+  if (!owners) {
+    return reply(std::unexpected(owners.error()));
+  }
+  call.state.config.revocations->merge_known_owners(std::move(*owners));
+  call.state.revocation_store.synchronize_list(
+      describe_after_success(call, describe_nothing, std::move(reply)));
 }
 
 Result<Json> list_revocations(const ApiCall& call) {

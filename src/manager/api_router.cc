@@ -110,6 +110,7 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"GET", "/v1/hosts", list_hosts},
     {"GET", "/v1/coordinators", list_coordinators},
     {"GET", "/v1/key-owners", list_known_owners},
+    {"POST", "/v1/key-owners", nullptr, add_known_owners},
     {"GET", "/v1/revocations", list_revocations},
     {"POST", "/v1/revocations", nullptr, revoke_keys},
     {"POST", "/v1/disks", nullptr, create_disk, 201},

@@ -85,6 +85,7 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/disks/{name}/resize", "a", {"size_bytes": 2 << 20})
     revocation = {"role": "host", "name": "retired", "minimum_generation": 1}
     call("post", "/v1/revocations", body={"revocations": [revocation]})
+    call("post", "/v1/key-owners", body={"owners": [{"role": "viewer", "name": "monitor"}]})
     with connect_nbd(export["nbd_uri"]) as handle:
         assert handle.get_size() == 2 << 20
     call("post", "/v1/disks", body={"name": "deleted", "size_bytes": 1 << 20})

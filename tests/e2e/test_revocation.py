@@ -178,23 +178,41 @@ def test_older_directory_revokes_clients_that_were_added_later(start_cluster, tm
     edit_cluster_file(cluster, "\n[[hosts]]", ADDED_CLIENT + viewer + "\n[[hosts]]")
     generate(cluster)
     configs = [cluster.directory / f"clients/{name}/client.toml" for name in ("alice", "monitor")]
-    for config in configs:
-        cluster.run("status", config=config)
-    # The reply follows a write of the list to etcd.
-    (tmp_path / "body.json").write_text('{"revocations": []}')
-    cluster.run("api", "POST", "/v1/revocations", data=tmp_path / "body.json")
     cluster.control("stop", "manager-0")
     command = ["config", "generate", output / "cluster.toml"]
     assert "The pool was not checked" in cluster.run(*command, output=output).stdout
     cluster.control("start", "manager-0")
     cluster.wait_until_ready()
 
-    result = cluster.run(*command, output=output, check=False)
+    refusal = cluster.run(*command, output=output, check=False)
+    assert "admin 'alice', viewer 'monitor', which another copy" in refusal.stderr
+    assert list_revocations(cluster) == {}
+    result = cluster.run(*command, output=output, force=True, check=False)
     for config in configs:
         assert "is revoked" in cluster.run("status", config=config, check=False).stderr
     assert "etcd still accepts the keys of admin 'alice' that" in result.stderr
     assert list_revocations(cluster) == {"alice": 1, "monitor": 1}
     cluster.run(*command, output=output)
+
+
+def test_older_directory_keeps_keys_that_were_added_later(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, managers=1, coordinators=0, etcd=1)
+    output = copy_generated_files(cluster, tmp_path / "authority")
+    edit_cluster_file(cluster, "\n[[hosts]]", ADDED_CLIENT + "\n[[hosts]]")
+    # The pool learns of this name only from the use of its key.
+    cluster.control("stop", "manager-0")
+    generate(cluster)
+    cluster.control("start", "manager-0")
+    cluster.wait_until_ready()
+    installed_config = cluster.directory / "clients/alice/client.toml"
+    cluster.run("status", config=installed_config)
+
+    refusal = cluster.run("config", "generate", output / "cluster.toml", output=output, check=False)
+    assert "admin 'alice', which another copy" in refusal.stderr
+    cluster.run("config", "generate", cluster.directory / "cluster.toml", output=output)
+    cluster.run("status", config=output / "clients/alice/client.toml")
+    cluster.run("status", config=installed_config)
+    assert list_revocations(cluster) == {}
 
 
 def copy_generated_files(cluster, output):

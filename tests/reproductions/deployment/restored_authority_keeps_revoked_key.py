@@ -55,6 +55,8 @@ def run_scenario(pool, is_control):
     else:
         del pool.sections["clients"]["monitor"]
         result = pool.generate_files(check=False)
+        if "--added" in sys.argv and "'monitor', which another copy" in result.stderr:
+            result = pool.generate_files("--force", check=False)
     log_message(result.stdout + result.stderr)
     time.sleep(5)
     status = pool.run_command("status", config=credentials / "client.toml", check=False).returncode

@@ -243,7 +243,10 @@ void ShareBalancer::handle_disk_changed(const pb::DiskRecord* before, const pb::
   if (before != nullptr) {
     const auto expiry = share_expiry_times_.extract(before->id());
     const bool has_left = after == nullptr || after->policy_name() != before->policy_name();
-    if (has_left && catalog_.is_aggregated(*before) && before->policy_revision() != 0) {
+    if (after == nullptr && before->is_share_estimated() &&
+        has_attached_estimate(before->policy_name())) {
+      policies_to_estimate_.insert(before->policy_name());
+    } else if (has_left && catalog_.is_aggregated(*before) && before->policy_revision() != 0) {
       departed_shares_.push_back(
           {before->policy_name(), before->policy_revision(), get_recorded_ceiling(*before),
            expiry ? expiry.mapped() : loop_.now() + kLedgerWindow,
@@ -301,6 +304,17 @@ bool ShareBalancer::has_share_expired(const pb::DiskRecord& disk) {
   return loop_.now() >= expiry->second;
 }
 
+bool ShareBalancer::is_share_estimated(const pb::DiskRecord& disk) const {
+  return disk.is_share_estimated() && !feed_.is_serving(disk, disk.revision());
+}
+
+bool ShareBalancer::has_attached_estimate(const std::string& policy_name) const {
+  return std::ranges::any_of(catalog_.get_policy_disks(policy_name), [this](DiskId id) {
+    const pb::DiskRecord* disk = catalog_.find_disk(id);
+    return disk != nullptr && !disk->host().empty() && is_share_estimated(*disk);
+  });
+}
+
 bool ShareBalancer::is_previous_owner_draining(const pb::DiskRecord& disk) const {
   const std::string& host = disk.standby_host();
   if (host != disk.previous_host() || !peers_.is_connected(Role::kHost, host)) {
@@ -314,7 +328,7 @@ bool ShareBalancer::is_previous_owner_draining(const pb::DiskRecord& disk) const
 ShareBalancer::Member ShareBalancer::describe_member(const pb::DiskRecord& disk,
                                                      const pb::PolicyRecord& policy) const {
   Member member{.disk = &disk, .is_outdated = disk.policy_revision() < policy.revision()};
-  member.is_estimated = disk.is_share_estimated() && !feed_.is_serving(disk, disk.revision());
+  member.is_estimated = is_share_estimated(disk);
   member.is_frozen = !member.is_outdated &&
                      (member.is_estimated || !peers_.is_connected(Role::kHost, disk.host()));
   if (disk.policy_revision() != 0) {
@@ -368,7 +382,9 @@ void ShareBalancer::add_departed_members(const pb::PolicyRecord& policy,
 
 void ShareBalancer::add_unreported_member(pb::PolicyRecord& policy, std::vector<Member>& members,
                                           CatalogChange& change) {
-  if (std::ranges::any_of(members, [](const Member& member) {
+  const bool has_freed_estimate = policies_to_estimate_.erase(policy.name()) > 0 &&
+                                  std::ranges::any_of(members, &Member::is_estimated);
+  if (has_freed_estimate || std::ranges::any_of(members, [](const Member& member) {
         return member.disk->policy_revision() == kReportedShareRevision;
       })) {
     policy.clear_unreported_share();
@@ -407,9 +423,15 @@ bool ShareBalancer::balance_policy(const pb::PolicyRecord& policy, bool follows_
   for (const DiskId id : catalog_.get_policy_disks(policy.name())) {
     const pb::DiskRecord& disk = *catalog_.find_disk(id);
     const bool has_share = disk.policy_revision() != 0;
-    if (!disk.host().empty() || (has_share && !has_share_expired(disk))) {
+    // A silent host may have gained this share since the backup.
+    const bool frees_estimate =
+        disk.host().empty() && disk.is_share_estimated() && has_attached_estimate(policy.name());
+    if (!disk.host().empty() || (has_share && !frees_estimate && !has_share_expired(disk))) {
       members.push_back(describe_member(disk, policy));
     } else if (!disk.is_awaiting_share()) {
+      if (frees_estimate) {
+        policies_to_estimate_.insert(policy.name());
+      }
       pb::DiskRecord record = disk;
       record.set_is_awaiting_share(true);
       record.clear_policy_revision();

@@ -37,6 +37,8 @@ class ShareBalancer {
   /// Returns true if another step should follow soon.
   bool balance_policy(const pb::PolicyRecord& policy, bool follows_demand, CatalogChange& change);
   void add_departed_members(const pb::PolicyRecord& policy, std::vector<Member>& members);
+  bool is_share_estimated(const pb::DiskRecord& disk) const;
+  bool has_attached_estimate(const std::string& policy_name) const;
   /// Updates `policy.unreported_share()`, and adds a member for it.
   void add_unreported_member(pb::PolicyRecord& policy, std::vector<Member>& members,
                              CatalogChange& change);
@@ -55,6 +57,8 @@ class ShareBalancer {
   const std::string manager_name_;
   Callback<std::vector<std::string>()> list_unreported_hosts_;
   const Time start_time_ = loop_.now();
+  /// Each has lost a disk with an estimated share, which its other estimates must take over.
+  std::set<std::string> policies_to_estimate_;
   /// Those whose `unreported_share` has an event of this leader.
   std::set<std::string> announced_policies_;
   bool is_round_running_ = false;

@@ -335,6 +335,36 @@ TEST_F(RestoredShares, SilentHostKeepsWhatItGainedAfterTheBackup) {
   EXPECT_GE(measure_rate(cluster, reported, 5s), 95);
 }
 
+/// The parameter tells whether the detached disk is purged too.
+class FreedEstimate : public RestoredShares, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(RestoredShares, FreedEstimate, testing::Bool());
+
+TEST_P(FreedEstimate, StaysWithTheSilentHost) {
+  SimDisk& silent = add_member(0);
+  SimDisk& detached = add_member(1);
+  cluster.run_for(1s);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  detached.get_client().close();
+  const std::string path = "/v1/disks/" + detached.get_name();
+  call_api_checked(cluster, "POST", path + "/detach", Json::object());
+  if (GetParam()) {
+    call_api_checked(cluster, "DELETE", path, {{"purge", true}});
+  }
+  start_reads(silent);
+  cluster.run_for(7s);
+  disconnect_from_managers(0);
+  restore_backup(backup);
+  ASSERT_GE(measure_rate(cluster, silent, 20s), 195);
+  SimDisk& added = cluster.add_disk({.host = std::nullopt, .policy = "tenant"});
+  ASSERT_FALSE(cluster.attach_disk(added, 1));
+  cluster.get_network().heal_all();
+  ASSERT_TRUE(cluster.attach_disk(added, 1));
+  start_reads(added);
+  EXPECT_LE(measure_window_range(cluster, cluster.run_period(10s)).max, 200);
+  EXPECT_GE(measure_rate(cluster, added, 5s), 95);
+}
+
 TEST_F(RestoredShares, SilentHostKeepsTheShareOfADiskThatTheBackupLacks) {
   SimDisk& reported = add_member(0);
   const std::vector<MetadataEntry> backup = read_metadata(cluster);

@@ -42,6 +42,9 @@ def run_test(arguments):
         cluster.restore_metadata(backup_path)
         if arguments.reattached:
             time.sleep(15)
+            result = cluster.run("disk", "attach", "first", "--host", "host-0", check=False)
+            if not arguments.control and "silent hosts hold the whole limit" in result.stderr:
+                return False, result.stderr
             first = NbdClient(cluster.attach_disk("first", "host-0"))
         clients = [first, NbdClient(second_path)]
         start_time = time.monotonic()

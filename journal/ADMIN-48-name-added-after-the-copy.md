@@ -9,7 +9,7 @@ Found by an independent test of the latest fixes (model-labelled). Also in 88abd
   it lacks, so the error about etcd also comes at a later revocation or a retry.
 - **Rejected:** A minimum of 0 for each name. Nodes of 88abd4d drop such entries, and would rewrite the list every second.
 - **Test:** `test_older_directory_revokes_clients_that_were_added_later` and `restored_authority_keeps_revoked_key.py --added`.
-- **Cost:** Without a manager, each run waits 2 s, or 15 s if connections time out. An outdated cluster file now revokes the unused names that it lacks.
+- **Cost:** Without a manager, each run waits 2 s, or 15 s if connections time out.
   There are two optional fields and one API path more.
-- **Limit:** A name is unknown until it has used its key under this release. It is unknown again after a metadata restore from before that, if all
+- **Limit:** See [ADMIN-50](ADMIN-50-unrecorded-names.md). A name is unknown again after a metadata restore from before that, if all
   managers, servers and coordinators have restarted too. Its next use records it, and the next `generate` revokes it.

@@ -12,4 +12,3 @@ Found by a developer's test for [RESTORE-29](RESTORE-29-outdated-shares.md) (mod
 
 No report shows a remainder, so a disk that is attached after the restore gets the whole limit. `RestoredShares.SilentHostKeepsTheShareOfAPolicyWithoutAKnownDisk`
 is an expected failure. Withholding the whole limit was not tried: any host that is down would then keep the VMs of every unused policy from starting.
-By the code, an estimate is also freed with its disk's detachment, although another silent disk may have the share.

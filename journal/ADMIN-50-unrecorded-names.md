@@ -1,0 +1,10 @@
+# ADMIN-50: a restored directory did not revoke an admin that only takes backups
+
+- **Found by:** an independent test of the fixes for restores (model-labelled). Also in 88abd4d.
+- **Symptom:** `config generate` exited with 0, and the API accepted the deleted admin's key (X9, X10).
+- **Cause:** Only a manager recorded names, at a key's use, and `metadata backup` talks only to etcd.
+- **Fix:** `config generate` records its names with `POST /v1/key-owners`, and fails if a manager that has answered does not confirm that.
+  A name that only the pool knows needs `--force`: the command cannot tell its deletion from an outdated cluster file, which revoked hook keys that were in use.
+- **Test:** `test_older_directory_revokes_clients_that_were_added_later` and `restored_authority_keeps_revoked_key.py --added --admin --backup-only`. Both use `--force` after that refusal.
+- **Cost:** One more request in a run that adds a name.
+- **Limit:** A name that was added while no manager of this release answered is unknown until it connects to one, or until the next `generate`.

@@ -93,8 +93,9 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     if (!request.is_forced) {
       return check_restored_attachment(state_, *disk);
     }
-    // Only its report shows whether `request.host` has an export to keep.
-    if (has_restored_owner(*disk) && !state_.reconciler.has_inventory(request.host)) {
+    // An owner keeps its attach epoch, which only its report shows.
+    if (has_restored_owner(*disk) && !state_.reconciler.has_inventory(request.host) &&
+        assume_unreported_owner(state_, *disk).host() == request.host) {
       return make_error(ErrorCode::kConflict,
                         "host {} has not yet reported its attachments; repeat the command",
                         quote_text(request.host));

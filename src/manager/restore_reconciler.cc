@@ -94,7 +94,8 @@ void repeat_later_commands(const pb::DiskRecord& stored, uint64_t reported_revis
     });
   };
   const bool is_forced = has_detachment("");
-  std::vector<std::string> hosts = list_export_hosts(disk);
+  const pb::DiskRecord reported = disk;
+  std::vector<std::string> hosts = list_export_hosts(reported);
   std::erase_if(hosts, [&](const std::string& host) {
     return has_detachment(host) || (is_forced && host != stored.host());
   });
@@ -119,6 +120,7 @@ void repeat_later_commands(const pb::DiskRecord& stored, uint64_t reported_revis
     disk.clear_restored_standby_host();
     set_export_generation(disk, destination, generation);
   }
+  record_fenced_hosts(reported, disk);
 }
 
 void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogChange& change) {

@@ -327,7 +327,8 @@ def test_etcd_file_changes_only_after_the_pool_has_the_revocation(start_cluster)
 
     with replace_first_manager(cluster, create_response):
         generate(cluster, reissue="coordinator-0")
-    assert observed_lists == [previous_list]
+    # One request has the names that the mock lacks, and the other the revocation.
+    assert observed_lists == [previous_list] * 2
     assert path.read_bytes() != previous_list
 
 

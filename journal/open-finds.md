@@ -32,33 +32,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** `DataLimit::compute_free_bytes` counts outdated copies. [SPACE-22](SPACE-22-purge-for-outdated-copy.md) changed only the purger's input.
 - **Fix (not tried):** count a backfilling group with at most its source's size.
 
-## RESTORE-33: A late report still revives a destination that was detached by force
-- **Found by:** an independent test of the fixes for restores (model-labelled).
-- **Trigger:** Each host of a migration reads once after the backup, which adds two attach epochs. Both are paused during the restore and the forced detachment.
-- **Runs:** In 3 of 3, the source read the detached destination's write (B2, X4). In an earlier run its own write got `EPERM`. A backup after the reads held, and so did 88abd4d (3 of 3).
-- **Cause:** `has_outdated_migration` requires equal attach epochs, so `adopt_ownership` takes the standby host back and removes its fence. `plan_detachment` discards the result of `assume_unreported_owner` for that host.
-- **Fix (not tried):** mark a host that an operator has fenced since the restore, and adopt no standby export of it at any earlier epoch.
-
-## ADMIN-50: A restored directory does not revoke an admin that only takes backups
-- **Found by:** an independent test of the fixes for restores (model-labelled).
-- **Runs:** In 4 of 4, `config generate` exited with 0 and the API accepted the key (X9, X10), as at 88abd4d. The key was refused if it had run `status`, or with a current copy.
-- **Cause:** `metadata backup` talks only to etcd, and only the API server records a client's name. `docs/security.md` promises each name that has used a key.
-- **Fix (not tried):** let `config generate` record the names that it issues, which also covers unused keys.
-
-## ADMIN-51: A restored directory replaces a valid key without notice
-- **Found by:** an independent test of the fixes for restores (model-labelled).
-- **Runs:** In 3 of 3, one request with `pool/clients/monitor` revoked the installed key, with the current cluster file and without `--reissue`. A current copy and 88abd4d kept it valid.
-  `docs/security.md` lists no such cause of a revocation.
-- **Cause:** Since ADMIN-48, `adopt_minimums` creates the name's record. `select_generation` takes a record without a key file for a request to replace the key, and issues generation 2.
-  From reading, nodes and hooks get such a key too.
-- **Fix (not tried):** print the names whose keys are replaced, with the step that installs them.
-
-## RESTORE-34: A restore frees a share that a silent host has gained from a detached disk
-- **Found by:** an independent test of the fixes for restores (model-labelled), from the lead in RESTORE-30's entry.
-- **Runs:** 3 of 3 had 1,495 of 1,000 units in a window (L7), and 88abd4d had 1,494. With the host connected, it had 997.
-- **Cause:** No host reports a share, so `estimate_shares` never runs. The detached disk's estimate expires in `balance_policy`, and the silent disk keeps the backup's half.
-- **Fix (not tried):** add an expired estimate to the remaining ones.
-
 ## ADMIN-53: The printed steps cannot finish for a server with a new address and a new device
 - **Found by:** an independent test of the operator's tools (model-labelled).
 - **Runs:** 2 of 2 (O19): `flowdisk wait` had not returned after 120 s. The steps finished with only a new `size`, and in 88abd4d.

@@ -211,6 +211,22 @@ TEST_F(DeviceSchedulerTest, DueJobsWithSkewYieldToLateOnesForABoundedTimeAndCaus
   EXPECT_EQ(scheduler.get_deadline_lag(), 0s);
 }
 
+TEST_F(DeviceSchedulerTest, ServesLightAndOverdueReadsWhileWritesWaitForLogSpace) {
+  scheduler.set_guaranteed_rates({.light = 500, .rebuild = 500, .overdue = 1000});
+  scheduler.set_maintenance_share(DeviceScheduler::MaintenanceShare::kAll);
+  push_jobs({.job_class = JobClass::kMaintenance});
+  push_jobs({.flow = 1, .is_write = true, .is_light = true});
+  push_jobs({.flow = 1, .is_write = true, .is_overdue = true});
+  push_jobs({.job_class = JobClass::kRebuild, .flow = 1, .is_write = true});
+  push_jobs({.flow = 2, .is_light = true});
+  push_jobs({.flow = 3, .is_overdue = true});
+  serve_jobs(1s);
+  auto units = serve_jobs(1s);
+  EXPECT_EQ(units[1], 0);
+  EXPECT_NEAR(units[2], 500, 2);
+  EXPECT_NEAR(units[3], 1000, 2);
+}
+
 TEST_F(DeviceSchedulerTest, NewFlowsDelayAnOldFlowByTheirCreditAtMost) {
   push_jobs({.flow = 1}, 2);
   serve_jobs(5s);

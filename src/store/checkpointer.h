@@ -19,6 +19,8 @@ class Checkpointer {
   bool can_step() const { return phase_ != Phase::kPublishing; }
   /// Starts a checkpoint or continues the active one. Requires `can_step()`.
   void run_step(Callback<void(MaintenanceCost)> on_done);
+  /// Returns the sequence of the active checkpoint's first commit.
+  uint64_t get_start_sequence() const { return cursor_.start.sequence; }
   uint64_t get_completed_count() const { return completed_count_; }
 
  private:

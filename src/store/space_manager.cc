@@ -76,6 +76,11 @@ uint64_t SpaceManager::get_stored_bytes() const {
   return state_.get_index().get_data_bytes() + 3 * state_.get_max_checkpoint_bytes();
 }
 
+uint64_t SpaceManager::get_stored_bytes_with_history() const {
+  return get_stored_bytes() + state_.get_retained().get_data_bytes() +
+         3 * get_retained_checkpoint_bytes();
+}
+
 SpaceUsage SpaceManager::get_space_usage() const {
   const uint64_t capacity_bytes = scale_bytes(payload_bytes_, kCapacityShare);
   const uint64_t index_bytes = state_.get_index().estimate_memory_bytes();
@@ -142,8 +147,7 @@ bool SpaceManager::has_excess_history() const {
   const RetainedVersions& retained = state_.get_retained();
   return retained.get_entry_count() > kMaxRetainedEntryCount ||
          (retained.get_entry_count() > 0 &&
-          get_stored_bytes() + retained.get_data_bytes() + 3 * get_retained_checkpoint_bytes() >
-              scale_bytes(payload_bytes_, kMaxShareWithHistory));
+          get_stored_bytes_with_history() > scale_bytes(payload_bytes_, kMaxShareWithHistory));
 }
 
 bool SpaceManager::has_excess_garbage() const {
@@ -207,9 +211,31 @@ bool SpaceManager::start_round() {
           compactor_.start_round_around_damage(/*may_use_segment=*/get_spare_segments() == 0));
 }
 
+uint64_t SpaceManager::compute_pinned_garbage_bytes() const {
+  const std::deque<LogSegment>& log_segments = log_.get_log_segments();
+  uint64_t garbage_bytes = 0;
+  for (size_t index = log_segments.size() - 1;
+       index > 0 && log_segments[index].first_sequence > checkpointer_.get_start_sequence();
+       --index) {
+    const uint64_t live_bytes =
+        state_.get_segments().get_live_bytes(log_segments[index - 1].segment);
+    garbage_bytes += segment_payload_bytes_ - std::min(live_bytes, segment_payload_bytes_);
+  }
+  return garbage_bytes;
+}
+
+bool SpaceManager::should_defer_checkpoint() const {
+  // Writes wait until compaction has replaced what a checkpoint took from the reserve. So the
+  // checkpoint stops at its first reserved segment, and continues once writes have a segment. The
+  // last condition ensures that these writes leave compaction a victim after the checkpoint.
+  return checkpointer_.is_active() && get_spare_segments() < (is_checkpoint_deferred_ ? 1 : 0) &&
+         get_stored_bytes_with_history() + compute_pinned_garbage_bytes() <=
+             scale_bytes(payload_bytes_, kMaxShareWithHistory);
+}
+
 bool SpaceManager::can_step_checkpoint() const {
   if (checkpointer_.is_active()) {
-    return checkpointer_.can_step();
+    return checkpointer_.can_step() && !(is_checkpoint_deferred_ && compactor_.is_active());
   }
   // Without victims, the garbage is in the segments that only a checkpoint releases.
   const bool is_log_in_the_way = is_space_low() && !compactor_.is_active() && !should_start_round();
@@ -237,6 +263,7 @@ void SpaceManager::run_maintenance_step(Callback<void(MaintenanceCost)> on_done)
     if (should_start_round() && !start_round()) {
       exhausted_generation_ = get_victim_generation();
     }
+    is_checkpoint_deferred_ = should_defer_checkpoint();
     was_last_step_checkpoint_ =
         can_step_checkpoint() && !(was_last_step_checkpoint_ && compactor_.can_step());
     if (was_last_step_checkpoint_) {

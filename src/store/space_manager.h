@@ -30,6 +30,7 @@ class SpaceManager {
  private:
   /// Returns the live data and its metadata, without regard to the index's memory.
   uint64_t get_stored_bytes() const;
+  uint64_t get_stored_bytes_with_history() const;
   /// Returns the free segments that clients may use; negative once the reserve is in use.
   int64_t get_spare_segments() const;
   bool is_space_low() const { return get_spare_segments() <= 2 * urgent_segments_; }
@@ -44,6 +45,10 @@ class SpaceManager {
   /// Returns the time that replaying the log since the checkpoint takes, in bytes of sequential
   /// reads.
   uint64_t get_replay_cost() const;
+  /// Returns the payload bytes without live data in the full log segments that stay pinned after
+  /// the active checkpoint.
+  uint64_t compute_pinned_garbage_bytes() const;
+  bool should_defer_checkpoint() const;
   bool can_step_checkpoint() const;
   bool should_start_round() const;
   bool start_round();
@@ -69,6 +74,8 @@ class SpaceManager {
   std::optional<uint64_t> exhausted_generation_;
   uint64_t requested_checkpoint_count_ = 0;
   bool was_last_step_checkpoint_ = false;
+  /// The active checkpoint steps only while compaction has no victim.
+  bool is_checkpoint_deferred_ = false;
 };
 
 }  // namespace flowdisk::store

@@ -6,11 +6,12 @@ and health is `ok`. A checkpoint then takes more segments than compaction keeps 
 servers run only maintenance until it ends. The script measures the reads of a second, light disk.
 The devices are fast during the set-up only. The stall grows with the ratio of size to speed.
 
---control fills the stores to 60%.
+--control fills the stores to 60%. With --writes, the light disk writes before each read.
 """
 
 import re
 import subprocess
+import sys
 import time
 
 from local_pool import BLOCK_BYTES, MIB, LocalPool, connect_nbd, run_script, wait_until
@@ -62,12 +63,14 @@ def main(is_control):
         deadline = time.monotonic() + MEASUREMENT_SECONDS
         while time.monotonic() < deadline and longest_wait <= MAX_STALL_SECONDS:
             start = time.monotonic()
+            if "--writes" in sys.argv[1:]:
+                handle.pwrite(b"x" * BLOCK_BYTES, 0)
             handle.pread(BLOCK_BYTES, 0)
             longest_wait = max(longest_wait, time.monotonic() - start)
             time.sleep(0.2)
         print(pool.run("status").stdout, pool.run("event", "list").stdout)
         return longest_wait > MAX_STALL_SECONDS, (
-            f"expected each read of the light disk within {MAX_STALL_SECONDS} s,"
+            f"expected each request of the light disk within {MAX_STALL_SECONDS} s,"
             f" got {longest_wait:.1f} s"
         )
 

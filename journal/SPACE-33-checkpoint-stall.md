@@ -1,0 +1,21 @@
+# SPACE-33: a checkpoint stalled all disks (partly fixed)
+
+- **Found by:** an independent test of the store (model-labelled).
+- **Symptom:** Beside 512 B overwrites of stores 87% full (2.5 GiB, 1,000 units/s), a light disk's read waited 17 s in 2 of 3 runs (B3).
+- **Cause:** Writes need the free room for a whole checkpoint, also while one runs. A checkpoint larger than the 2% of spare segments therefore
+  stopped them until compaction had replaced all that it took. The scheduler started no unreserved read meanwhile.
+- **Fix:** Light and overdue reads keep their guaranteed rates while writes wait. A checkpoint that has taken a reserved segment is deferred
+  until compaction has made one spare (`should_defer_checkpoint`).
+- **No overflow:** The admission of writes is unchanged, so a whole checkpoint fits after each one. Compaction frees more than it writes.
+- **No deadlock from a deferral:** It ends when compaction has no victim. It applies only while the stored bytes, plus the garbage that stays pinned
+  after the checkpoint, are at most 90% of the payload. The segments outside the log then average below 90%, so one is a victim (92%).
+  The margin covers the segment that the deferral gives to writes. The condition follows from the log and the index, so it also holds after a crash.
+- **Rejected:** A credit for the written part of the checkpoint. It ends with the checkpoint, and writes would then wait for the same compaction.
+- **Tests:** `ServesLightAndOverdueReadsWhileWritesWaitForLogSpace`, `SlowCheckpointStallTest`, `SlowCheckpointCrashTest`, `store/checkpoint_stalls_all_disks.py`.
+- **Cost:** A deferred checkpoint lasts longer, which lengthens a replay. Overdue reads can take up to half of the device from compaction.
+- **Measured:** In a simulated store of 250 MiB at 87%, a write's longest wait fell from 3,450 to 527 units of maintenance. A checkpoint has 1,565.
+- **Still open:** Without a victim, or beyond the 90%, the checkpoint uses the reserve as before. Writes waited 1,754 units at 100% with two writes
+  per commit (886 with 16), and 1,715 at 105%: `DISABLED_AtCapacity/SlowCheckpointStallTest`. It was not shown on processes.
+  Pacing the writes by the checkpoint's progress was not tried.
+- **Lead (from reading):** Without any deferral, writes may use all spare segments during a slow checkpoint. That garbage stays pinned, and
+  `has_releasable_log` does not count it, so a full store could be left without a victim. The crash test did not show it.

@@ -20,6 +20,18 @@ Commits 88abd4d and 987a33a ran in turn, three times each, on an otherwise idle 
 No run isolated a single fix. The probable causes are the order of overlapping writes ([VM-3](VM-3-resent-write.md)) for Zipf, and the sync mark
 ([REPAIR-5](REPAIR-5-damaged-last-commit.md)) for ext4.
 
+The same comparison with c0b6c81 was noisier: its runs waited 2 to 15 s for the hypervisor, and those of 88abd4d under 2 s.
+
+| Job | Stores | 88abd4d | c0b6c81 | Change |
+| --- | --- | --- | --- | --- |
+| `read` | tmpfs | 140,382 (136,117-143,204) | 106,074 (96,842-129,579) | -24%; -8% in the run with the least wait |
+| `write` | tmpfs | 84,069 (80,550-84,611) | 73,555 (69,410-76,855) | -13% |
+| `read-1m` | tmpfs | 2,345 (2,327-2,465) | 2,374 (2,336-2,504) | the ranges overlap |
+| `write-1m` | tmpfs | 1,239 (1,230-1,245) | 1,258 (1,245-1,264) | the ranges touch |
+| `write-zipf` | tmpfs | 84,328 (82,300-87,328) | 46,385 (44,124-49,641) | -45% |
+| `write` | ext4 | 32,942 (23,460-78,078) | 65,104 (58,990-69,087) | the ranges overlap |
+| `write-depth1` | ext4 | 1,237 (722-1,325) | 807 (692-858) | the ranges overlap |
+
 ## Availability
 
 Each bug's file has its own cost. These are the main waits that 88abd4d did not have:

@@ -32,6 +32,9 @@ The same comparison with c0b6c81 was noisier: its runs waited 2 to 15 s for the 
 | `write` | ext4 | 32,942 (23,460-78,078) | 65,104 (58,990-69,087) | the ranges overlap |
 | `write-depth1` | ext4 | 1,237 (722-1,325) | 807 (692-858) | the ranges overlap |
 
+Five further pairs on tmpfs waited at most 0.13 s. c0b6c81 then read 139,699 (132,716-145,388) against 138,597 (126,682-151,812), and wrote
+81,596 (80,269-85,768) against 84,872 (84,322-90,412).
+
 ## Availability
 
 Each bug's file has its own cost. These are the main waits that 88abd4d did not have:

@@ -232,6 +232,17 @@ TEST_F(SmallSubstitute, KeepsTheFailureDomainsApartWhileItsCopiesFit) {
   EXPECT_EQ(get_status(cluster)["colocated_groups"], 0);
 }
 
+TEST_F(SmallSubstitute, TakesAsMuchDataAfterTheRebuildAsBeforeIt) {
+  fill_pool_and_rebuild(18 * kMiB);
+  int failure_count = 0;
+  for (uint64_t offset = 18 * kMiB; offset < 24 * kMiB; offset += kMiB) {
+    failure_count += disk.write_range({offset, kMiB}) ? 0 : 1;
+    cluster.run_for(10s);
+  }
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+  expect_unless_open_bug("SPACE-30", failure_count, testing::Eq(0));
+}
+
 TEST(Space, AGuestWhoseWritesWaitForSpaceIsReported) {
   SimCluster cluster({.server_count = 2, .device_bytes = 32 * kMiB});
   SimDisk& guest = cluster.add_disk({.name = "vm", .reservation = 100});
@@ -720,40 +731,83 @@ TEST(SlowIndexMemory, TheIndexKeepsMemoryForARebuild) {
 }
 
 /// The parameter is true if the pool restarts without server 0, which sets `needs_tombstones`.
-class TrimsDuringBackfill : public testing::TestWithParam<bool> {};
+class TrimsDuringBackfill : public testing::TestWithParam<bool> {
+ protected:
+  static ClusterOptions create_options() {
+    ClusterOptions options{.server_count = 3, .layout = {.group_count = 1}};
+    options.server.get_store_limits = [] { return StoreLimits{.memory_bytes = 64 * kKiB}; };
+    return options;
+  }
 
-TEST_P(TrimsDuringBackfill, LeaveRoomForNewDataAndTheCopy) {
-  ClusterOptions options{.server_count = 3, .layout = {.group_count = 1}};
-  options.server.get_store_limits = [] { return StoreLimits{.memory_bytes = 64 * kKiB}; };
-  SimCluster cluster(options);
+  void SetUp() override {
+    ASSERT_TRUE(disk.write_range({0, 64 * kKiB}));
+    cluster.run_for(2s);
+  }
+
+  void start_backfill() {
+    cluster.get_server(0).crash();
+    if (GetParam()) {
+      cluster.get_server(1).restart();
+      substitute.restart();
+    }
+    cluster.run_for(15s);
+    ASSERT_EQ(cluster.get_map().groups(0).needs_tombstones(), GetParam());
+  }
+
+  /// Returns whether the write of new data has succeeded.
+  bool trim_holes_and_write() {
+    for (uint64_t offset = 0; offset < 2 * kMiB; offset += 2 * kSectorBytes) {
+      if (!empty_disk.get_client().execute_request(check::RequestType::kTrim,
+                                                   {offset, kSectorBytes})) {
+        break;
+      }
+    }
+    const bool is_written = disk.write_range({64 * kKiB, kUnitBytes});
+    EXPECT_EQ(substitute.get_role().get_store()->get_group_bytes(0), is_written ? kUnitBytes : 0);
+    return is_written;
+  }
+
+  void expect_recovery() {
+    substitute.frame_filter = nullptr;
+    cluster.get_network().reset_connections({});
+    EXPECT_TRUE(cluster.wait_until_replicated());
+    cluster.run_for(5s);
+    EXPECT_TRUE(disk.write_range({128 * kKiB, kUnitBytes}));
+    EXPECT_TRUE(empty_disk.get_client().is_idle());
+    EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+  }
+
+  SimCluster cluster{create_options()};
   SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
   SimDisk& empty_disk = cluster.add_disk({.size_bytes = kGiB});
-  ASSERT_TRUE(disk.write_range({0, 64 * kKiB}));
-  cluster.run_for(2s);
   ServerNode& substitute = cluster.get_server(2);
+};
+
+TEST_P(TrimsDuringBackfill, LeaveRoomForNewDataAndTheCopy) {
   SingleGroupCluster::drop_fetch_replies(substitute);
-  cluster.get_server(0).crash();
-  if (GetParam()) {
-    cluster.get_server(1).restart();
-    substitute.restart();
-  }
-  cluster.run_for(15s);
-  ASSERT_EQ(cluster.get_map().groups(0).needs_tombstones(), GetParam());
-  for (uint64_t offset = 0; offset < 2 * kMiB; offset += 2 * kSectorBytes) {
-    if (!empty_disk.get_client().execute_request(check::RequestType::kTrim,
-                                                 {offset, kSectorBytes})) {
-      break;
-    }
-  }
-  EXPECT_TRUE(disk.write_range({64 * kKiB, kUnitBytes}));
-  EXPECT_LE(substitute.get_role().get_store()->get_group_bytes(0), kUnitBytes);
-  substitute.frame_filter = nullptr;
-  cluster.get_network().reset_connections({});
-  EXPECT_TRUE(cluster.wait_until_replicated());
-  cluster.run_for(5s);
-  EXPECT_TRUE(disk.write_range({128 * kKiB, kUnitBytes}));
+  start_backfill();
+  EXPECT_TRUE(trim_holes_and_write());
   EXPECT_TRUE(empty_disk.get_client().is_idle());
-  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+  expect_recovery();
+}
+
+TEST_P(TrimsDuringBackfill, LeaveRoomWithoutExtentLists) {
+  SingleGroupCluster::delay_messages(
+      substitute, [](const Message& message) { return message.peer.sync_reply().has_end(); });
+  start_backfill();
+  const bool is_written = trim_holes_and_write();
+  expect_recovery();
+  expect_unless_open_bug("SPACE-28", is_written, testing::IsTrue());
+}
+
+TEST_P(TrimsDuringBackfill, LeaveRoomWithoutAnEtcdQuorum) {
+  SingleGroupCluster::drop_fetch_replies(substitute);
+  start_backfill();
+  cluster.get_metadata().set_available(false);
+  const bool is_written = trim_holes_and_write();
+  cluster.get_metadata().set_available(true);
+  expect_recovery();
+  expect_unless_open_bug("SPACE-28", is_written, testing::IsTrue());
 }
 
 INSTANTIATE_TEST_SUITE_P(, TrimsDuringBackfill, testing::Bool());

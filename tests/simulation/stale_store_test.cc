@@ -4,6 +4,7 @@
 #include "placement/store_position.h"
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/stored_data.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -39,6 +40,18 @@ TEST_F(StaleStore, ARecentImageIsDetectedAfterAPowerLossOfThePool) {
   cluster.run_for(300ms);
   start_without_partner(first_image);
   expect_refusal_and_recovery();
+}
+
+TEST_F(StaleStore, AnImageAtTheRecordedPositionServesNoStaleRead) {
+  cluster.run_for(1s);
+  const DeviceImage image = server.device.get_durable_image();
+  // Until the partner returns, the map does not name the only copy.
+  cluster.get_holder_monitor().excuse_group(0);
+  ASSERT_TRUE(cluster.write_block());
+  start_without_partner(image);
+  ASSERT_THAT(cluster.list_safety_violations(), IsEmpty());
+  cluster.read_block();
+  expect_unless_open_bug("STALE-19", cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST_F(StaleStore, AStopRecordsTheLastWrite) {
@@ -347,6 +360,16 @@ class ScatteredTrims : public StaleStore {
     }
   }
 
+  void restart_all_nodes() {
+    cluster.run_for(3s);
+    // Makes the watermark durable, so that the next session has nothing to rewrite.
+    ASSERT_TRUE(cluster.write_block());
+    cluster.get_disks().back()->get_client().close();
+    cluster.crash_all_servers();
+    cluster.get_host(1).restart();
+    EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  }
+
   SpaceUsage get_usage() { return server.get_role().get_store()->get_space_usage(); }
 
   SpaceUsage initial_usage;
@@ -381,16 +404,17 @@ TEST_F(ScatteredTrims, TakeNoSpaceOnThePartnerThatCopiesThem) {
   EXPECT_LT(cluster.get_server(0).get_role().get_store()->get_space_usage().tombstone_bytes, kKiB);
 }
 
+TEST_F(ScatteredTrims, TakeNoSpaceAfterARestartOfAllNodes) {
+  trim_holes(1000);
+  restart_all_nodes();
+  cluster.run_for(30s);
+  expect_unless_open_bug("SPACE-29", get_usage().tombstone_bytes, testing::Lt(kKiB));
+}
+
 TEST_F(ScatteredTrims, TakeNoSpaceAfterARestartOfAllNodesAndAWrite) {
   trim_holes(1000);
+  restart_all_nodes();
   SimDisk& disk = *cluster.get_disks().back();
-  cluster.run_for(3s);
-  // Makes the watermark durable, so that the next session has nothing to rewrite.
-  ASSERT_TRUE(cluster.write_block());
-  disk.get_client().close();
-  cluster.crash_all_servers();
-  cluster.get_host(1).restart();
-  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
   ASSERT_GT(get_usage().tombstone_bytes, 100 * kKiB);
   ASSERT_TRUE(cluster.attach_disk(disk, 1));
   ASSERT_TRUE(disk.write_range({2 * kMiB, kSectorBytes}));

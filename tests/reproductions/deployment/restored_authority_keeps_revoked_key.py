@@ -5,6 +5,7 @@ A client gets a new key after the copy, and is later deleted from the cluster fi
 replaces that key instead. --admin gives it access to etcd, which the copy cannot revoke.
 --own replaces the key of the command itself. --added adds the client after the copy.
 --backup-only makes it use its key only for `metadata backup`.
+--unrecorded adds it while the managers are down, and does not use its key before the deletion.
 --control takes the copy after the new key."""
 
 import shutil
@@ -37,7 +38,13 @@ def run_scenario(pool, is_control):
     backup_directory = shutil.copytree(pool.output_directory, pool.root / "backup")
     if "--added" in sys.argv:
         pool.add_node("clients", "monitor", role=role)
+        managers = pool.list_names("managers") if "--unrecorded" in sys.argv else []
+        for name in managers:
+            pool.stop_node(name)
         pool.generate_files()
+        for name in managers:
+            pool.start_node(name)
+        pool.wait_until_ready()
     else:
         pool.generate_files("--reissue", "monitor")
     credentials = shutil.copytree(pool.output_directory / "clients/monitor", pool.root / "monitor")
@@ -45,7 +52,7 @@ def run_scenario(pool, is_control):
         backup_path = pool.root / "metadata.json"
         pool.run_command("metadata", "backup", backup_path, config=credentials / "client.toml")
         time.sleep(5)
-    elif "--added" in sys.argv:
+    elif "--added" in sys.argv and "--unrecorded" not in sys.argv:
         pool.run_command("status", config=credentials / "client.toml")
     if not is_control:
         shutil.rmtree(pool.output_directory)

@@ -8,3 +8,8 @@
 - **Test:** `test_older_directory_revokes_clients_that_were_added_later` and `restored_authority_keeps_revoked_key.py --added --admin --backup-only`. Both use `--force` after that refusal.
 - **Cost:** One more request in a run that adds a name.
 - **Limit:** A name that was added while no manager of this release answered is unknown until it connects to one, or until the next `generate`.
+
+## ADMIN-52 (open): a name that the pool has not recorded
+
+An independent review (model-labelled) showed that this limit breaks X9. In 3 of 3 runs of `restored_authority_keeps_revoked_key.py --added --unrecorded`,
+the command exited with 0 and the deleted client's key stayed valid. A current copy revoked it. No fix was tried.

@@ -12,3 +12,8 @@
 - **Cost:** Beyond that 1%, each other member sends at most 1,024 extents per 10 ms, outside its device queue. The limit of [SPACE-21](SPACE-21-scattered-trims.md) on undetected rollbacks
   now applies to backfilling members too. No new message or field.
 - **Limits:** A tombstone between two extents of data takes its 168 bytes on every member. A write that waits holds back the watermark, and so its disk's later merges.
+
+## Still open
+
+An independent review (model-labelled) found that the sweep needs both the lists and an etcd quorum. Without either, the trims still keep new data out (S3, A4).
+`TrimsDuringBackfill.LeaveRoomWithoutExtentLists` has the original fault, and `LeaveRoomWithoutAnEtcdQuorum` the other. Both are expected failures.

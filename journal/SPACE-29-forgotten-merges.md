@@ -10,3 +10,4 @@
 - **Test:** `ScatteredTrims.TakeNoSpace*`. `TombstoneSweep.KeepsAWriteThatIsStillPending` fails without the watermark, and `KeepsAWriteThatAnEvictedServerHasMissed` without the read.
 - **Cost:** A store with tombstones visits a changed group's extents once, at most 1,024 per 10 ms. Deferred merges need an etcd quorum.
 - **Limit:** Watermarks are not stored. If the servers and a disk's session have all ended before the merge, it waits for that disk's next write or trim. The same 1% bounds such tombstones.
+  That still breaks S1, so the bug stays open: `ScatteredTrims.TakeNoSpaceAfterARestartOfAllNodes` is an expected failure.

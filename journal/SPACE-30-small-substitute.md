@@ -8,3 +8,9 @@
 - **Test:** `SmallSubstitute.*`, `small_substitute_refuses_new_data.py`.
 - **Cost:** More groups have a chain of substitutes until their rebuild ends, and more can share such a domain.
 - **Limit:** A substitute that needs 90 to 99% and is the only choice outside the other copies' domain keeps them. The live disks' redundancy then takes precedence over the deleted disks, as documented.
+
+## Still open
+
+An independent review (model-labelled) wrote new data in that state. A pool with 18 MiB at the loss took 1 MiB more, and then refused five writes in 50 s with 17 MiB free (S2).
+With 23 MiB at the loss, it takes the 24th. Only unfinished copies are passed on, so the substitute stays full.
+`SmallSubstitute.TakesAsMuchDataAfterTheRebuildAsBeforeIt` is an expected failure. No fix was tried.

@@ -57,15 +57,14 @@ None of these is traced.
 - With an unwritable state file, a migration and a restart of the destination's agent together stalled a limited disk for up to 10.9 s, the agent's outage included.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.
 - At 834b6ae, whose heartbeats were 3 bytes longer, `Seeds/UnmetAgreement` had an unreported window of 99.96% (seed 1) and an event without a miss (seed 4, as in QOS-25).
-- A start of all servers on overloaded cores evicted healthy ones, with stalls of 20 to 58 s. 88abd4d evicts too.
-  Beside 30 busy loops on their core, four servers kept evicting each other, mostly for silence, with stalls of 12 and 15 s; beside 50, of 52 and 84 s.
-  The failure timeout ends at 1.7 s, below the read lease. Each eviction doubles the rejoin delay, and one server was still out 90 s after the load.
 - At f937350, seed 9102217 ended with overwrites that a server of a full pool refused for 600 s, and a trim of the whole disk that did not complete. It resembles SPACE-17.
 - Recovery in a full pool once took 135 s on a busy machine.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.
 - In one audit, two disks had unreported misses while their host was wiped.
 - `test_released_pool_is_upgraded_without_a_failed_request[hosts_first]` failed twice on an overloaded machine, and then passed 58 times.
 - Seeds 6001961 and 6003455 had requests pending 10.1 and 11.0 s after healing, at 3eef949.
+- Seed 9400982 fails the same check with 10.1 s, at 1dc2cca and dfba1ef, but keeps P3. Its servers are up 1.1 s after healing, and a migrating disk
+  with a limit of 33 has its first success at 7.0 s. Its queue then drains without a gap above 0.25 s.
 - The printed steps for a failed server's new address wait for that server.
 - `flowdisk-watch` can block for 180 s if the leader hangs, and `virsh destroy` once took 22 s during an agent's restart.
 - Status says `unavailable` during healthy I/O if no node reaches the manager, which cannot tell that from a power loss of the pool. No alert covers a down etcd member or unreadable data.

@@ -97,7 +97,7 @@ An independent review (model-labelled) of three commits, each against its parent
 | Commit | Verdict | Why |
 | --- | --- | --- |
 | e2d6884, the variant above | As strict | The removed expectation contradicts `DamagedLastCommit.FailsItsReadsIfThePartnerIsWiped`, which requires `EIO` when those faults hit an acknowledged write. The stores cannot tell the two apart. The final assertion is unchanged, `--old-commit` keeps the original faults, and `cases.tsv` runs both variants with the media error on either server. A sync mark that does not advance fails the set-up. |
-| ec8d50b, the caps of the rate tests | Stricter, but still weaker than 88abd4d | It removes no assertion. QOS-17's bound is asserted again, six expected failures get a cap, and four of them must also meet the original bound at one of three seeds. A failed cap is never reported as a skip. QOS-12's cap is 12 times its worst measured value, so it catches only a large regression. |
+| ec8d50b, the caps of the rate tests | Stricter, but still weaker than 88abd4d | It removes no assertion. QOS-17's bound is asserted again, six expected failures get a cap, and four of them must also meet the original bound at one of three seeds. A failed cap is never reported as a skip. QOS-12 and QOS-13 have since got their original bounds back. |
 | d4477ae, `ManyBackupsInASmallSurplusThroughARebuild` | **Weaker** | It required every window, and now skips if up to 1% miss, down to 98%. The measured misses were 6 of 4,392, by 0.7%, so seven times as many pass, whatever their cause and also before the crash. The caps are computed before the workloads stop, and omit any later window. Safety, errors, limits, the 10 s of P3, utilization and the rebuild's end are still required. |
 
 The last change records a real regression of P5, which the README lists as QOS-20, and the promises rank P3 above P5. It is acceptable
@@ -122,11 +122,11 @@ It does not cover its author's own changes of `rollback_ends_socket_holder.py` a
 | `MigrationFault.HookStarts*` | As strict | Without `allow-migration`, the new guard would hide the refusal under test. Its message and the later success are still required. |
 | `RestoreSafety.DeletionOfARecoveredOrphanNeedsForce` | As strict | The 3 s precede a deletion in the set-up, whose refusal `RecoveredOrphanKeepsItsUnreportedOwner` requires. |
 | `FailureDetection.KeepsAServerThatDroppedRequests*` | As strict | The former set-up required FAIL-13. The assertions are unchanged, and `Merge.ALastCopyThatHasDroppedRequests*` requires service and one eviction in that set-up. |
-| `DispatcherTest.DueFragmentsNeedNeitherWindowNorGrant` | **Weaker**, for a reason | Its reads all went to one server, and an unbounded backlog there is QOS-4. Writes keep the exact count. `SkewedDueFragmentsWaitOnlyForABacklog` has the former workload, and requires the reservation once the window has room. No case has evenly spread reads beside a full window. |
+| `DispatcherTest.DueFragmentsNeedNeitherWindowNorGrant` | **Was weaker, restored** | Writes had replaced its reads, which all went to one server and counted as skewed (QOS-4). It has its form of 88abd4d again. |
 | `restored_authority_keeps_revoked_key.py` | Stricter | A failed command no longer excuses a key that the pool accepts. |
 | Four scripts that grant a disk, `socket_guard_test.cc` | As strict | The grant is for the intruder's user, so the refusal must still come from the rule under test. `group_takes_idle_disk.py` has none. |
 | The tests of FAIL-13 and MOVE-18, `former_host_takes_disk_of_its_domain.py`, `test_libvirt.py` | Stricter | They are no longer expected to fail, and the last drops a sleep. |
-| `Seeds.PassWithAServerThatCannotConnect`, `Partition.AMachineOfTwoThatCannotOpenConnections*`, `EvictionChoice.AnObserverEvictsItself*` | As strict as at 110ea3e, weaker than with the undone fix of FAIL-15 | That fix caused FAIL-17. The first is as before, and the last is removed with its rule. The second requires safety, but has no cap on its stall. |
+| `Seeds.PassWithAServerThatCannotConnect`, `Partition.AMachineOfTwoThatCannotOpenConnections*`, `EvictionChoice.AnObserverEvictsItself*` | **Were weaker, restored** | The first fix of FAIL-15 caused FAIL-17, and the last test was removed with its rule. Since the second fix, the other two assert their bounds. |
 | `SlowFullIndex.*` | As strict | It observes the stall of SPACE-8 before the trim that can end it. |
 | `selfish_tenant_test.cc` | Weaker for one combination | `HugeWrites` with `SlowCpu` skips two assertions. It was disabled and failed, and now runs as the open bug QOS-30. |
 | `test_client_of_the_previous_release_keeps_its_disk` | Weaker than its first version | It waits until 88abd4d has stored the client. The changelog states that limit of the upgrade. |
@@ -139,7 +139,7 @@ It does not cover its author's own changes of `rollback_ends_socket_holder.py` a
 | `vhost/request_test.cc` | As strict | The read has another range of the same size (VM-26), and unread replies are those of the only client. |
 | `vhost/life_cycle_test.cc` | As strict | Both changed expectations are exact: a closed writer loses its reads too, and a stop fails no request (VM-8). |
 | `placement/machines_test.cc` | As strict | It computes the former count. |
-| `qos_light_test.cc` | **Weaker** | Neighbors may miss 10% of their windows at two of three seeds. QOS-13 is open. The other assertions now cover three seeds. |
+| `qos_light_test.cc` | **Was weaker, restored** | Neighbors could miss 10% of their windows at two of three seeds (QOS-13). Every assertion now covers three seeds. |
 | `unmet_report_test.cc` | **Weaker** | One disk of seed 596 may have an event without a miss. QOS-25 is open. All other disks and seeds are as strict. |
 | `last_copy_test.cc` | Stricter | It adds refusals, and keeps the checks of service and copies. |
 | `storm_cluster.h` | As strict | It only returns the stall. |
@@ -168,3 +168,28 @@ An independent review (model-labelled) of commit 702d7e2, from reading alone. It
 | `HostAgentTest.FencedDisk*` | Stricter than at 110ea3e | It keeps every assertion, observes both writes for 60 s, and requires an open connection until the detachment. |
 | `SlowQosStall.ManyBackups*` | Stricter than at 110ea3e | The same caps now include the windows that end while the workloads stop. It remains weaker than at 88abd4d (QOS-20). |
 | The changes after 2b77013 | As strict | They only add cases. The new field of `SocketGuardTest` is false in every earlier case. |
+
+## Sixth review
+
+An independent review (model-labelled) of the changes after f937350. It ran only the checks that it restored or added. No checker, audit or simulator code changed.
+
+| Check | Verdict | Why |
+| --- | --- | --- |
+| `TrimsDuringBackfill` | **Was weaker, restored** | The fix of SPACE-28 replaced its fault, and the original one still fails. That is a test again, and the bug is open. The substitute's byte count is exact again, and the new fault must leave no trim waiting. |
+| `AggregatedPolicy.LetsAnAttachedDiskLeaveAndJoin` | As strict | Its 500 ms required LIMIT-17. It now requires the exact sum both before and after the window. The disk's own change keeps its 500 ms, and `GivesADiskThatReturnsItsDepartedShare` has the former timing of the return. |
+| `DispatcherTest.SkewedDueFragmentsWaitOnlyForABacklog` | As strict | With two servers, every group is on both, so nothing is skewed. The workload and both bounds are unchanged. |
+| `DispatcherTest.DueFragmentsNeedNeitherWindowNorGrant` | As at 88abd4d | No test had the exact count for writes any more. `ServersWithoutGroupsCauseNoSkew` now has it. |
+| `RestoreSafety.RecoveredDiskRejoinsItsAggregatedPolicy`, and the tests of FAIL-15, QOS-4, QOS-12, QOS-13 and SPACE-29 | Stricter | Expected failures became assertions, with the same workloads and seeds. No miss implies QOS-4's former floor of 80%. QOS-12 and QOS-13 have no traced cause. |
+| `restored_authority_keeps_revoked_key.py --added`, `test_older_directory_revokes_*` | **Weaker**, for a reason | They accept a refusal that names the client, and repeat the command with `--force`, because an outdated cluster file would revoke keys in use. A success with a valid key still fails them. |
+| `restore_exceeds_aggregated_limit.py --reattached` | As strict for L7 | It passes without a measurement if the attachment is refused with one message, which is the recorded cost of RESTORE-34. The control must still attach. |
+| `test_etcd_file_changes_only_after_*` | As strict | Both requests must see the earlier list. |
+| `MissedRenewal`, `test_api.py`, the other scripts, the harnesses and `cases.tsv` | As strict | They move code, add variants or drop expected failures. |
+
+| Remainder of a fix | Verdict |
+| --- | --- |
+| SPACE-28, SPACE-29, SPACE-30 | Each still breaks its promise, and is open again. |
+| ADMIN-48 and ADMIN-50; STALE-18 | Open as ADMIN-52 and STALE-19. |
+| REPAIR-19 | No promise is broken: two other servers acknowledged the write, and one damaged copy is within D2. |
+| SPACE-31 | After a stall, the agent holds more than C10's second of requests. A stop is still bounded at 2 s. |
+| FAIL-18 | A16 covers only the oldest request of a queue of over 1 MiB. |
+| LIMIT-17, RESTORE-30 | A withheld share can delay a waking disk beyond L8's second. That is the recorded cost of L7. |

@@ -51,6 +51,18 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause:** `execute_etcd_member` sends `READY=1` first, so that a member without a quorum blocks no other unit. `metadata restore` does not wait for etcd.
 - **Fix (not tried):** let `metadata restore` retry for 15 s, and state the exception in docs/deployment.md.
 
+## FAIL-22: Failed hosts delay the eviction of a rack that drops large packets
+- **Found by:** an independent test of failure detection (model-labelled).
+- **Runs:** With two of three hosts powered off, 5 of 5 stalled for 16 to 35 s (B3). The control stalled for at most 4.8 s, and 88abd4d for 7 to 9 s (4 runs).
+- **Cause (from reading):** `SpeedMonitor::lacks_large_echoes` counts the failed hosts, so every server suspects its own network.
+- **Fix (not tried):** compare the number of hosts that return an echo with the highest such number of a peer.
+
+## FAIL-23: A rack that reaches half of the hosts evicts one that reaches all
+- **Found by:** the same test.
+- **Runs:** 5 of 7 stalled one host for about the whole MTU fault (B3), and 88abd4d did too (1 run). A full partition stalled for at most 1.3 s.
+- **Cause (from reading):** Exactly half of the hosts satisfy `lacks_large_echoes`, so both racks blame their successors, and the first report wins.
+- **Fix (not tried):** as for FAIL-22.
+
 ## Leads
 None of these is traced.
 - If a guest with a limit of 20 is paused and migrated during an outage of its source's agent, it gets few IOPS until the source's QEMU exits. One of two queues waited 23 s, and the disk 6.8 s.

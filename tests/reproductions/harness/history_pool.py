@@ -1,9 +1,11 @@
 """A local flowdisk cluster in a private network namespace, with one group id per node for packet
 filters."""
+import glob
 import json
 import os
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import tomllib
@@ -31,6 +33,7 @@ class LocalPool:
         self.directory, self.group_ids, self.devices = directory, {}, {}
         # `cluster ps` fails between an edit of the cluster file and `config generate`.
         self.config_lock = threading.Lock()
+        self.has_clock_offsets = False
         os.environ["FLOWDISK_CONFIG"] = directory + "/client.toml"
 
     def run_command(self, *arguments, check=False, timeout=90, **options):
@@ -60,7 +63,26 @@ class LocalPool:
         return self.group_ids.setdefault(node, 50000 + len(self.group_ids))
 
     def start_node(self, node):
-        return self.control_nodes("start", node, group=self.get_group_id(node))
+        environment = dict(os.environ)
+        if self.has_clock_offsets:
+            path = f"{self.directory}/{node}.clock"
+            if not os.path.exists(path):
+                self.set_clock_offset(node, 0)
+            environment.update(
+                LD_PRELOAD=glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+                FAKETIME_TIMESTAMP_FILE=path,
+                FAKETIME_CACHE_DURATION="1",
+                FAKETIME_DONT_FAKE_MONOTONIC="1",
+                FAKETIME_FORCE_MONOTONIC_FIX="0",
+                NO_FAKE_STAT="1",
+            )
+        return self.control_nodes("start", node, group=self.get_group_id(node), env=environment)
+
+    def set_clock_offset(self, node, seconds):
+        """Steps the calendar clock of `node`, if it was started with `has_clock_offsets`."""
+        with tempfile.NamedTemporaryFile("w", dir=self.directory, delete=False) as file:
+            file.write(f"{seconds:+d}\n")
+        os.replace(file.name, f"{self.directory}/{node}.clock")
 
     def read_config(self):
         with open(self.directory + "/cluster.toml", "rb") as file:

@@ -35,6 +35,12 @@ OUTAGE_KINDS = (
     "device_failure",
 )
 INFINITY = float("inf")
+OVERTAKE_SECONDS = 0.4
+MAX_METADATA_BYTES = 512 << 10  # Each store keeps the cluster map and the revocations.
+# The commands whose every success is a change.
+EVENT_TYPES = dict(
+    create="disk_created", delete="disk_deleted", recover="disk_recovered", resize="disk_changed"
+)
 
 
 def build_sector_checker():
@@ -152,6 +158,115 @@ class Checker:
                     for identifier in sorted(set(map(int, identifiers)) - {0})
                 ),
             )
+
+    def check_arrival_order(self, disk):
+        """A read returns the latest earlier write of its NBD connection, even if that was still in
+        flight. It may return a later one only if it has waited for `OVERTAKE_SECONDS`."""
+        nbd_clients = {
+            event["client"]
+            for event in disk["events"]
+            if event["kind"] == "client" and event["protocol"] == "nbd"
+        } - {event["client"] for event in disk["events"] if event["kind"] == "superseded"}
+        connections, writes = collections.defaultdict(list), {}
+        for request in sorted(disk["requests"]):
+            if request.client in nbd_clients:
+                connections[request.connection].append(request)
+            if request.kind == "write":
+                writes[request.id] = request
+        for requests in connections.values():
+            changes = collections.deque(maxlen=64)
+            for request in requests:
+                if request.kind in WRITE_KINDS:
+                    changes.appendleft(request)
+                for sector, _, value in request.runs[:8] if request.kind == "read" else []:
+                    latest = next(
+                        (write for write in changes if 0 <= sector - write.sector < write.count),
+                        None,
+                    )
+                    is_foreign = value in writes and writes[value].connection != request.connection
+                    if not latest or latest.error or is_foreign:
+                        continue
+                    self.counts["ordered_reads"] += 1
+                    if value == latest.id * (latest.kind == "write"):
+                        continue
+                    is_late = request.end - request.start >= OVERTAKE_SECONDS
+                    if is_late and (value == 0 or value > request.id):
+                        self.counts["overtaken_reads"] += 1
+                    else:
+                        self.report(
+                            "arrival_order",
+                            "B2/C4",
+                            f"{disk['name']} sector {sector}: {self.format_request(latest)}, then"
+                            f" {self.format_request(request, sector)}",
+                        )
+
+    def check_commands(self, disk):
+        expected_counts = collections.Counter()
+        for event in disk["events"]:
+            message = f"{disk['name']} at {self.format_time(event.get('time', 0))}: {event}"
+            if event["kind"] == "invalid_request":
+                self.counts["invalid_requests"] += 1
+                if event["error"] != event["expected"]:
+                    self.report("wrong_error", "C5", message)
+            elif event["kind"] == "refusal":
+                self.counts["invalid_commands"] += 1
+                if event["is_accepted"] or any(
+                    event["state"][key] != value for key, value in event["expected"].items()
+                ):
+                    self.report("invalid_command_applied", "C16/O4/O25/R9", message)
+            elif event["kind"] == "command" and event["status"] != 0:
+                self.counts["failed_commands"] += 1
+                if event["status"] != 1 or len(event["error"].splitlines()) != 1:
+                    self.report("error_format", "O4", message)
+            elif event["kind"] == "command":
+                expected_counts[EVENT_TYPES.get(event["arguments"][0])] += 1
+        stored_events = self.run["events"][disk["name"]]
+        if stored_events is None or any(
+            fault["kind"] == "restore" for fault in self.run["intervals"]
+        ):
+            return
+        stored_counts = collections.Counter(
+            event["type"] for event in stored_events if event.get("client") == "admin"
+        )
+        for event_type in EVENT_TYPES.values():
+            self.counts["changes_with_event"] += expected_counts[event_type]
+            if stored_counts[event_type] < expected_counts[event_type]:
+                self.report(
+                    "event_missing",
+                    "O15",
+                    f"{disk['name']}: expected {expected_counts[event_type]} events of type"
+                    f" {event_type}, got {stored_counts[event_type]}",
+                )
+
+    def check_statuses(self):
+        for sample in self.run["statuses"]:
+            status = collections.defaultdict(int, sample["status"] or {})
+            self.counts["status_samples"] += bool(status)
+            lacks_copies = status["degraded_groups"] or status["unavailable_groups"]
+            has_problem = (
+                lacks_copies
+                or status["servers_up"] < status["server_count"]
+                or any(status[key] for key in ("problems", "stalled_flows", "orphan_count"))
+            )
+            if (
+                (status["health"] == "ok" and has_problem)
+                or (status["unavailable_groups"] and status["health"] != "unavailable")
+                or (status["survives_server_loss"] and (lacks_copies or status["servers_up"] < 3))
+                or (status["ready"] and lacks_copies)
+            ):
+                self.report(
+                    "contradictory_status",
+                    "O7/O10/O11",
+                    f"at {self.format_time(sample['start'])}: {sample['status']}",
+                )
+
+    def check_final_state(self):
+        for path, mode in self.run.get("modes", {}).items():
+            self.counts["file_modes"] += 1
+            if mode & 0o077:
+                self.report("file_mode", "X6/O26", f"{path} has mode {mode:o}")
+        if (used_bytes := self.run.get("used_bytes_after_purge", 0)) > MAX_METADATA_BYTES:
+            self.report("space_not_freed", "S6", f"{used_bytes} bytes are used without any disk")
 
     def check_fencing(self, disk):
         """No request succeeds that began after a later attachment, or a newer writing connection,
@@ -494,6 +609,8 @@ class Checker:
                     self.report("miss_unreported", "B5/R15", message)
 
     def check_pool(self):
+        self.check_statuses()
+        self.check_final_state()
         self.counts["unsynchronized_sectors_lost"] = self.run.get("lost_sector_count", 0)
         for exit_event in self.run["exits"]:
             self.report(
@@ -560,6 +677,8 @@ class Checker:
     def check_disk(self, disk):
         for check in (
             self.check_sectors,
+            self.check_arrival_order,
+            self.check_commands,
             self.check_fencing,
             self.check_errors,
             self.check_overwrites,
@@ -590,7 +709,7 @@ def check_directory(directory):
                         start=0,
                         time=0,
                         limit=disk["style"]["policy_limit"],
-                        bandwidth=0,
+                        bandwidth=disk["style"].get("policy_bandwidth", 0),
                     )
                 ],
             )

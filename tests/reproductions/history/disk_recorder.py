@@ -1,5 +1,6 @@
 """Drives one disk with requests and administrative actions, and records every request and reply."""
 import collections
+import contextlib
 import errno
 import itertools
 import json
@@ -86,6 +87,15 @@ STYLES = {
         policy_limit=800,
         weights=[50, 40, 3, 3, 2, 1, 0, 0],
     ),
+    "shared_cap": dict(
+        span=2 * MIB,
+        sizes=[2, 16, 16, 64],
+        depth=16,
+        rate=1500,
+        policy_limit=800,
+        policy_bandwidth=3 << 20,
+        weights=[50, 40, 3, 3, 2, 1, 0.1, 0.1],
+    ),
     "deep": dict(
         span=4 * MIB,
         sizes=[1, 8, 32, 200],
@@ -154,6 +164,7 @@ class DiskRecorder:
         self.random, self.tag = random.Random(f"{seed}/{name}"), zlib.crc32(name.encode())
         self.identifiers = itertools.count(1)
         self.requests, self.events, self.clients = [], [], []
+        self.readers = []
         self.attachment = self.generation = 0
         self.doubtful_ranges, self.recent_ranges = collections.deque(maxlen=48), collections.deque(
             maxlen=64
@@ -208,11 +219,11 @@ class DiskRecorder:
         if attempts == 60:
             raise RuntimeError(f"disk {self.name}: {arguments} failed {attempts} times: {error}")
 
-    def add_client(self, export):
+    def add_client(self, export, protocol=None):
         client = Client(
             next(self.identifiers),
             export,
-            self.random.choice(["nbd", "nbd", "vhost"]),
+            protocol or self.random.choice(["nbd", "nbd", "vhost"]),
             self.attachment,
         )
         self.clients.append(client)
@@ -240,9 +251,8 @@ class DiskRecorder:
 
     def create_disk(self):
         if "policy_limit" in self.style:
-            self.log_event(
-                "policy", start=time.monotonic(), limit=self.style["policy_limit"], bandwidth=0
-            )
+            limit, bandwidth = self.style["policy_limit"], self.style.get("policy_bandwidth", 0)
+            self.log_event("policy", start=time.monotonic(), limit=limit, bandwidth=bandwidth)
             if not self.attachment:  # All but the first disk find that the policy exists.
                 subprocess.run(
                     [
@@ -255,7 +265,9 @@ class DiskRecorder:
                         "--reservation",
                         "300",
                         "--limit",
-                        str(self.style["policy_limit"]),
+                        str(limit),
+                        "--bandwidth",
+                        str(bandwidth),
                     ],
                     capture_output=True,
                 )
@@ -293,6 +305,78 @@ class DiskRecorder:
     def list_other_hosts(self):
         return [host for host in self.hosts if host != self.primary.export["host"]]
 
+    def remove_readers(self):
+        while self.readers:
+            self.remove_client(self.readers.pop())
+
+    def fence_clients(self):
+        """Returns the clients of the current attachment, which the caller ends by force."""
+        clients, self.readers = [self.primary, *self.readers], []
+        for client in clients:
+            self.log_event("fenced", client=client.id)
+        return clients
+
+    def run_backup(self):
+        """Adds a read-only connection, which stays until the next detachment."""
+        if len(self.readers) < 3:
+            self.readers.append(self.add_client(self.primary.export, "nbd"))
+            self.readers[-1].is_read_only = True
+        yield
+
+    def run_invalid(self):
+        """Sends invalid requests and then a malformed header on a further connection."""
+        try:
+            transport = NbdTransport(self.primary.export["nbd_uri"].split("socket=")[1])
+        except OSError:
+            return
+
+        def poll_until(predicate):
+            yield from self.wait_until(lambda: transport.process_events() or predicate(), 30)
+
+        cases = []
+        with contextlib.suppress(OSError), contextlib.closing(transport):
+            yield from poll_until(lambda: transport.is_ready)
+            size = transport.size_sectors
+            cases += [("unknown", 0, 1, errno.EINVAL), ("read", 0, 32 * MIB + 1, errno.EINVAL)]
+            for kind in "read", "write", "trim", "zero", "status":
+                cases += [(kind, *bounds, errno.EINVAL) for bounds in ((0.5, 1), (0, 1.5), (0, 0))]
+                error = errno.ENOSPC if kind in ("write", "zero") else errno.EINVAL
+                # The export may have grown since the handshake, but not beyond `self.size`.
+                cases += [(kind, max(size, self.size) - 1, 2, error), (kind, 2**55 - 1, 2, error)]
+            for tag, (kind, sector, count, _) in enumerate(cases):
+                data = b"x" * int(count * 512) if kind == "write" else None
+                transport.submit_request(tag, kind, sector, count, data)
+            yield from poll_until(lambda: not transport.requests)
+            transport.output += bytes(28)
+            yield from poll_until(lambda: False)
+            self.log_event("protocol_violation", message="a malformed stream stayed open for 30 s")
+        for tag, error, _ in transport.completions:
+            self.log_event(
+                "invalid_request", request=cases[tag][:3], expected=cases[tag][3], error=error
+            )
+
+    def run_refusal(self):
+        """Runs a command that is invalid for a disk in use, and records the disk's state."""
+        if self.primary.disconnect_time:
+            return
+        arguments = self.random.choice(
+            [
+                ("detach",),
+                ("delete",),
+                ("attach", "--host", self.random.choice(self.list_other_hosts())),
+                ("resize", "--size", 512),
+                ("set-policy", "--reservation", "1M", "--limit", 0, "--bandwidth", 0),
+            ]
+        )
+        output = yield from self.run_command(*arguments, attempts=1)
+        self.log_event(
+            "refusal",
+            arguments=arguments,
+            is_accepted=output is not None,
+            state=json.loads((yield from self.run_command("show", "--json"))),
+            expected=dict(host=self.primary.export["host"], size_bytes=self.size * 512),
+        )
+
     def run_reconnect(self):
         previous = self.primary
         yield from self.wait_until(lambda: previous.pending, 1)
@@ -305,11 +389,11 @@ class DiskRecorder:
         yield from self.wait_until(lambda: previous not in self.clients, 3)
 
     def run_force(self):
-        previous = self.primary
-        self.log_event("fenced", client=previous.id)
+        fenced_clients = self.fence_clients()
         yield from self.attach_disk(self.list_other_hosts(), "--force")
-        previous.expiry = time.monotonic() + 15
-        self.remember_doubtful_ranges(previous)
+        for client in fenced_clients:
+            client.expiry = time.monotonic() + 15
+            self.remember_doubtful_ranges(client)
 
     def write_on_former_source(self, source, destination):
         """Submits writes that must fail, because `destination` has written."""
@@ -351,6 +435,7 @@ class DiskRecorder:
             yield from self.wait_seconds(self.random.choice([0, 0.5]))
             self.remove_client(other)
             host = other.export["host"]
+        self.remove_readers()
         accepted = ["not attached", "not to host"]
         if (
             yield from self.run_command(
@@ -368,8 +453,7 @@ class DiskRecorder:
     def run_recreate(self):
         """Replaces the disk with an empty one of the same name, while its client keeps sending
         requests."""
-        previous = self.primary
-        self.log_event("fenced", client=previous.id)
+        fenced_clients = self.fence_clients()
         yield from self.run_command("detach", "--force", accepted_errors=["not attached"])
         yield from self.run_command(
             "delete", "--purge", accepted_errors=["exist", "no disk", "not found"]
@@ -379,13 +463,15 @@ class DiskRecorder:
         self.log_event(
             "erasure", id=next(self.identifiers), count=self.size, attachment=self.attachment
         )
-        previous.expiry = now + 15
+        for client in fenced_clients:
+            client.expiry = now + 15
         yield from self.attach_disk(self.hosts)
 
     def run_reattach(self, should_delete=False):
         if self.random.random() < 0.5:
             yield from self.drain_client(self.primary)
         self.remove_client(self.primary)
+        self.remove_readers()
         if (
             yield from self.run_command("detach", attempts=3, accepted_errors=["not attached"])
         ) is None:
@@ -456,6 +542,7 @@ class DiskRecorder:
                 self.idle_until = time.monotonic() + self.random.uniform(0, 3)
                 self.read_only_until = time.monotonic() + self.random.uniform(0, 12)
         self.is_generating = False
+        self.remove_readers()
         yield from self.wait_until(lambda: not self.primary.pending, 12)
         if (
             self.primary.pending and self.primary.protocol == "vhost"

@@ -32,6 +32,7 @@ SERVER_FAULTS = (
     "crash",
     "device_hang",
     "device_failure",
+    "superblock",
 )
 HOST_FAULTS = (
     "host_kill",
@@ -43,7 +44,7 @@ HOST_FAULTS = (
     "host_partition",
     "host_doubt",
 )
-CONTROL_FAULTS = ("manager", "managers", "coordinator", "etcd", "reset")
+CONTROL_FAULTS = ("manager", "managers", "coordinator", "etcd", "reset", "clock")
 
 
 class FaultInjector:
@@ -318,6 +319,12 @@ class FaultInjector:
         elif fault == "damage":
             if self.damaged_server in servers:
                 self.damage_device(rng)
+        elif fault == "superblock":
+            if self.pool.wait_until_redundant(20, self.stop_event.is_set):
+                path = self.pool.get_device_path(server)
+                with self.record_interval(fault, [server]), self.disable_nodes("kill", [server]):
+                    with open(path, "r+b") as file:
+                        os.pwrite(file.fileno(), rng.randbytes(512), rng.choice([0, 4096]))
         elif fault == "drain":
             with self.record_interval(fault, [server]):
                 self.pool.run_command("server", "drain", server)
@@ -404,6 +411,12 @@ class FaultInjector:
 
     def inject_control_fault(self, fault, rng):
         with self.control_lock:
+            if fault == "clock":  # A negative offset could precede the certificates' validity.
+                for node in sum(self.nodes.values(), []):
+                    seconds = rng.choice([0, 0, 5, 60, 3600, 40 * 86400])
+                    with self.record_interval("clock", [node], seconds=seconds):
+                        self.pool.set_clock_offset(node, seconds)
+                return
             if fault == "reset":
                 pairs = list(
                     itertools.product(

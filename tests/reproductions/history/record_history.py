@@ -7,8 +7,10 @@ repeatable. Needs root (a private network namespace with nftables), g++, numpy, 
 none, and 2 if the set-up failed.
 """
 import argparse
+import contextlib
 import multiprocessing
 import os
+import pathlib
 import pickle
 import random
 import shutil
@@ -23,12 +25,12 @@ from fault_injector import CONTROL_FAULTS, HOST_FAULTS, SERVER_FAULTS, FaultInje
 from history_pool import LocalPool, SetupError, enter_network_namespace
 from volatile_device import VolatileDevice
 
-ACTIONS = "reconnect,force,migrate,reattach,resize,policy,recreate,recover"
+ACTIONS = "backup,invalid,refusal,reconnect,force,migrate,reattach,resize,policy,recreate,recover"
 DISKS = "hot,mixed,large,tiny,sparse,trimmer,cold,limited"
 ALL_FAULTS = ",".join(
     fault
     for fault in SERVER_FAULTS + HOST_FAULTS + CONTROL_FAULTS
-    if fault not in ("damage", "restore", "device_hang", "device_failure")
+    if fault not in ("damage", "restore", "device_hang", "device_failure", "superblock", "clock")
 )
 DEFAULTS = dict(
     disks=DISKS, actions=ACTIONS, pause=6, long_share=0.1, server_size="256M", lost_servers=0
@@ -43,6 +45,9 @@ PROFILES = {
     "damage": dict(
         faults="damage,damage,damage,kill,pause,chain,crash,drain,replace,host_doubt,host_kill",
         pause=4,
+    ),
+    "clocks": dict(
+        faults="clock,clock,clock,manager,kill,pause,crash,host_kill,host_wipe,host_doubt", pause=3
     ),
     "hosts": dict(faults=",".join(HOST_FAULTS) + ",reset,manager,coordinator", pause=2),
     "membership": dict(faults="replace,drain,wipe,rollback,kill,host_doubt,manager", pause=3),
@@ -157,12 +162,42 @@ def start_pool(pool, options):
         check=True,
     )
     pool.control_nodes("down", check=True)
+    pool.has_clock_offsets = "clock" in options.faults
     for node in pool.list_nodes():  # Each node restarts with its own group id.
         if node["role"] == "server" and "device_" in options.faults:
             pool.devices[node["name"]] = VolatileDevice(pool.get_device_path(node["name"]))
         pool.start_node(node["name"])
     pool.run_command("wait", "--timeout", 60, check=True)
     return shape
+
+
+def list_file_modes(pool):
+    """Returns the modes of the regular files of `pool`, and of its disks' sockets."""
+    paths = [path for path in pathlib.Path(pool.directory).rglob("*") if path.is_file()]
+    for disk in pool.query_json("disk", "list") or []:
+        if disk["vhost_user_socket"]:
+            directory = pathlib.Path(disk["vhost_user_socket"]).parent
+            paths += [path for path in directory.iterdir() if path.is_socket()]
+    modes = {}
+    for path in paths:
+        with contextlib.suppress(FileNotFoundError):
+            modes[str(path)] = path.stat().st_mode
+    return modes
+
+
+def purge_disks(pool, names):
+    """Returns the pool's used bytes, once only metadata remains or 60 s after the purge."""
+    for name in names:
+        pool.run_command("disk", "detach", name, "--force")
+        for host in (pool.query_json("disk", "show", name) or {}).get("fenced_hosts", []):
+            pool.run_command("disk", "detach", name, "--host", host)
+        pool.run_command("disk", "delete", name, "--purge")
+    deadline = time.monotonic() + 60
+    while True:
+        used_bytes = (pool.query_json("status") or {}).get("used_bytes", float("inf"))
+        if used_bytes <= check_history.MAX_METADATA_BYTES or time.monotonic() > deadline:
+            return used_bytes
+        time.sleep(1)
 
 
 def record_run(pool, directory, options):
@@ -248,6 +283,10 @@ def record_run(pool, directory, options):
         server = injector.damaged_server or random.Random(options.seed).choice(
             injector.nodes["server"]
         )
+        if injector.damaged_server and "pool.scrub_period_hours" in shape:
+            # The scrubber must have repaired the damaged copies, so a partner can be wiped.
+            time.sleep(2 * 3600 * float(shape["pool.scrub_period_hours"]))
+            server = injector.nodes["server"][1]
         with injector.disable_nodes("kill" if pool.devices else "wipe", [server]):
             if len(injector.nodes["server"]) > 2:
                 verify_disks()
@@ -260,6 +299,8 @@ def record_run(pool, directory, options):
         if worker.exitcode != 0:
             injector.errors.append(f"the recorder of {name} exited with {worker.exitcode}")
     run["events"] = {name: pool.query_json("event", "list", "--disk", name) for name in workers}
+    run["modes"] = list_file_modes(pool)
+    run["used_bytes_after_purge"] = purge_disks(pool, workers)
     run["lost_sector_count"] = sum(
         device.lost_sector_count.value for device in pool.devices.values()
     )

@@ -50,7 +50,7 @@ class ProtocolViolation(Exception):
 
 
 class NbdTransport:
-    COMMANDS = {"read": 0, "write": 1, "flush": 3, "trim": 4, "zero": 6, "status": 7}
+    COMMANDS = {"read": 0, "write": 1, "flush": 3, "trim": 4, "zero": 6, "status": 7, "unknown": 99}
     max_range_sectors = (1 << 23) - 1
 
     def __init__(self, path):
@@ -116,6 +116,7 @@ class NbdTransport:
             self.completions.append((tag, error, result))
 
     def submit_request(self, tag, kind, sector, count, data, flags=0):
+        """A fractional `sector` or `count` gives an unaligned request."""
         self.requests[tag] = kind, sector, count
         self.output += struct.pack(
             ">IHHQQI",
@@ -123,8 +124,8 @@ class NbdTransport:
             flags,
             self.COMMANDS[kind],
             tag,
-            sector * SECTOR_BYTES,
-            count * SECTOR_BYTES,
+            int(sector * SECTOR_BYTES),
+            int(count * SECTOR_BYTES),
         )
         if data:
             self.output += data

@@ -36,11 +36,25 @@ OUTAGE_KINDS = (
 )
 INFINITY = float("inf")
 OVERTAKE_SECONDS = 0.4
-MAX_METADATA_BYTES = 512 << 10  # Each store keeps the cluster map and the revocations.
+# See StoreState::get_max_checkpoint_bytes, SpaceManager::get_stored_bytes and MapKeeper::save_map.
+METADATA_COPY_COUNT, LABEL_SUFFIX_BYTES, REVOCATION_BYTES = 3, 10, 32
 # The commands whose every success is a change.
 EVENT_TYPES = dict(
     create="disk_created", delete="disk_deleted", recover="disk_recovered", resize="disk_changed"
 )
+
+
+def list_unfreed_bytes(space):
+    """Returns by server how far `used_bytes` differs from that of a store without any disk, which
+    holds the cluster map and one revocation for each purged disk."""
+    expected_bytes = METADATA_COPY_COUNT * (
+        space["map_bytes"] + LABEL_SUFFIX_BYTES + REVOCATION_BYTES * space["revoked_disk_count"]
+    )
+    return {
+        server: used_bytes - expected_bytes
+        for server, used_bytes in space["used_bytes"].items()
+        if used_bytes != expected_bytes
+    }
 
 
 def build_sector_checker():
@@ -265,8 +279,10 @@ class Checker:
             self.counts["file_modes"] += 1
             if mode & 0o077:
                 self.report("file_mode", "X6/O26", f"{path} has mode {mode:o}")
-        if (used_bytes := self.run.get("used_bytes_after_purge", 0)) > MAX_METADATA_BYTES:
-            self.report("space_not_freed", "S6", f"{used_bytes} bytes are used without any disk")
+        if space := self.run.get("space_after_purge"):
+            self.counts["purged_stores"] += len(space["used_bytes"])
+            if unfreed_bytes := list_unfreed_bytes(space):
+                self.report("space_not_freed", "S6", f"excess bytes {unfreed_bytes} in {space}")
 
     def check_fencing(self, disk):
         """No request succeeds that began after a later attachment, or a newer writing connection,

@@ -7,7 +7,9 @@ repeatable. Needs root (a private network namespace with nftables), g++, numpy, 
 none, and 2 if the set-up failed.
 """
 import argparse
+import base64
 import contextlib
+import json
 import multiprocessing
 import os
 import pathlib
@@ -185,8 +187,28 @@ def list_file_modes(pool):
     return modes
 
 
+def measure_space(pool):
+    """Returns the used bytes of each server that is up, and the size of the metadata in etcd."""
+    with tempfile.TemporaryDirectory() as directory:
+        path = pathlib.Path(directory, "backup")
+        pool.run_command("metadata", "backup", path, check=True)
+        entries = json.loads(path.read_text())["entries"]
+    values = {key: base64.b64decode(value) for key, value in entries}
+    servers = json.loads(pool.run_command("server", "list", "--json", check=True).stdout)
+    return dict(
+        map_bytes=len(values["/flowdisk/map"]),
+        # A serialized revocation starts with the tag and the 8 bytes of its disk's ID.
+        revoked_disk_count=len(
+            {value[:9] for key, value in values.items() if key.startswith("/flowdisk/revocations/")}
+        ),
+        used_bytes={
+            server["name"]: server["used_bytes"] for server in servers if server["state"] == "up"
+        },
+    )
+
+
 def purge_disks(pool, names):
-    """Returns the pool's used bytes, once only metadata remains or 60 s after the purge."""
+    """Returns `measure_space`, once only metadata remains or 60 s after the purge."""
     for name in names:
         pool.run_command("disk", "detach", name, "--force")
         for host in (pool.query_json("disk", "show", name) or {}).get("fenced_hosts", []):
@@ -194,9 +216,9 @@ def purge_disks(pool, names):
         pool.run_command("disk", "delete", name, "--purge")
     deadline = time.monotonic() + 60
     while True:
-        used_bytes = (pool.query_json("status") or {}).get("used_bytes", float("inf"))
-        if used_bytes <= check_history.MAX_METADATA_BYTES or time.monotonic() > deadline:
-            return used_bytes
+        space = measure_space(pool)
+        if not check_history.list_unfreed_bytes(space) or time.monotonic() > deadline:
+            return space
         time.sleep(1)
 
 
@@ -300,7 +322,7 @@ def record_run(pool, directory, options):
             injector.errors.append(f"the recorder of {name} exited with {worker.exitcode}")
     run["events"] = {name: pool.query_json("event", "list", "--disk", name) for name in workers}
     run["modes"] = list_file_modes(pool)
-    run["used_bytes_after_purge"] = purge_disks(pool, workers)
+    run["space_after_purge"] = purge_disks(pool, workers)
     run["lost_sector_count"] = sum(
         device.lost_sector_count.value for device in pool.devices.values()
     )

@@ -174,6 +174,50 @@ def list_cases():
         intervals=[dict(kind="kill", nodes=["server-0"], start=1, end=15)],
         statuses=[dict(start=10, end=11, status=dict(health="ok"))],
     )
+    yield "read passes a write of its connection", "arrival_order", [
+        first,
+        slow,
+        request(3, "read", 4, 5, 1),
+    ], {}
+    for seconds, expected in (0.1, "arrival_order"), (1, None):
+        yield f"write overtakes a read of {seconds} s", expected, [
+            first,
+            request(2, "read", 3, 3 + seconds, 3),
+            request(3, "write", 3.01, 3.05),
+        ], {}
+    for error, expected in (errno.EINVAL, None), (0, "wrong_error"):
+        yield f"invalid request with error {error}", expected, [first], dict(
+            events=[dict(kind="invalid_request", expected=errno.EINVAL, error=error)]
+        )
+    refusal = dict(kind="refusal", is_accepted=False, state=dict(host="a"), expected=dict(host="a"))
+    failure = dict(kind="command", arguments=["resize"], status=1, error="cause\n", start=1, time=2)
+    success = dict(failure, status=0, error="")
+    for name, expected, event in (
+        ("refused command", None, refusal),
+        ("invalid command accepted", "invalid_command_applied", dict(refusal, is_accepted=True)),
+        ("refused command applied", "invalid_command_applied", dict(refusal, state=dict(host="b"))),
+        ("failed command", None, failure),
+        ("command ends by a signal", "error_format", dict(failure, status=-6)),
+        ("error of two lines", "error_format", dict(failure, error="first\nsecond\n")),
+        ("change without an event", "event_missing", success),
+    ):
+        yield name, expected, [first], dict(events=[event])
+    status = dict(health="degraded", server_count=3, servers_up=3, degraded_groups=1)
+    for expected, fields in (
+        (None, {}),
+        ("contradictory_status", dict(health="ok")),
+        ("contradictory_status", dict(unavailable_groups=1)),
+        ("contradictory_status", dict(survives_server_loss=True)),
+        ("contradictory_status", dict(ready=True)),
+    ):
+        yield f"degraded status with {fields}", expected, [first], dict(
+            statuses=[dict(start=10, end=11, status={**status, **fields})]
+        )
+    for mode, expected in (0o600, None), (0o640, "file_mode"):
+        yield f"file mode {mode:o}", expected, [first], dict(modes=dict(key=mode))
+    for used_bytes, expected in (522, None), (523, "space_not_freed"):
+        space = dict(map_bytes=100, revoked_disk_count=2, used_bytes={"server-0": used_bytes})
+        yield f"{used_bytes} bytes after a purge", expected, [first], dict(space_after_purge=space)
 
 
 def is_linearizable(requests):

@@ -454,7 +454,8 @@ void AttachedDisk::handle_exclusive() {
 void AttachedDisk::resume_replies() {
   LimitGate& gate = pipeline_.get_gate();
   if (gate.is_suspended() && gate.is_limited()) {
-    gate.assume_lead(OwnershipLease::compute_remaining_lead(gate.compute_worst_lead()));
+    gate.assume_lead(OwnershipLease::compute_remaining_lead(gate.compute_worst_lead()) -
+                     session_->get_fence_delay());
   }
   gate.set_suspended(false);
 }

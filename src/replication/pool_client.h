@@ -133,6 +133,9 @@ class DiskSession {
   virtual void handle_predecessor_release() {}
   /// Returns true once the group is fenced and serves the sectors that are not in doubt.
   virtual bool is_group_ready(GroupId group) const = 0;
+  /// Returns for how long before the fence of the last group no earlier session could write or get
+  /// a read lease confirmed. Returns 0 until every group is fenced.
+  virtual Duration get_fence_delay() const { return {}; }
   virtual bool is_fenced() const = 0;
   /// Returns true if no submitted fragment is incomplete.
   virtual bool is_idle() const = 0;

@@ -26,6 +26,9 @@ class ReplicatedSession final : public DiskSession {
   bool is_group_ready(GroupId group) const override {
     return group < ready_groups_.size() && ready_groups_[group];
   }
+  Duration get_fence_delay() const override {
+    return opener_ && !is_fenced_ ? opener_->get_fence_delay() : Duration::zero();
+  }
   bool is_fenced() const override { return is_fenced_; }
   bool is_idle() const override;
   Session get_session() const override { return session_; }

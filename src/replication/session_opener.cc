@@ -5,6 +5,7 @@
 
 #include "base/byte_ranges.h"
 #include "base/safety_rule.h"
+#include "placement/cluster_map.h"
 #include "protocol/session_codec.h"
 
 namespace flowdisk {
@@ -60,6 +61,9 @@ bool SessionOpener::check_group(GroupId index) {
       send_open(member.server());
     } else if (reply_epoch <= pool_.map->epoch()) {
       ++fenced_count;
+      if (is_full_copy(member)) {
+        witnesses_.try_emplace(index, member.server(), member.join_epoch(), pool_.loop.now());
+      }
     }
   }
   if (fenced_count < (is_enforced(SafetyRule::kFenceAllMembers) ? group.members_size() : 1)) {
@@ -71,8 +75,33 @@ bool SessionOpener::check_group(GroupId index) {
       ranges.push_back(entry.mapped());
     }
   }
+  cutoff_time_ = std::max(cutoff_time_, compute_cutoff_time(index));
+  fence_time_ = pool_.loop.now();
+  witnesses_.erase(index);
   callbacks_.on_group_fenced(index, merge_ranges(std::move(ranges)));
   return true;
+}
+
+Time SessionOpener::compute_cutoff_time(GroupId index) const {
+  const Time now = pool_.loop.now();
+  const auto entry = witnesses_.find(index);
+  if (entry == witnesses_.end()) {
+    return now;
+  }
+  const Witness& witness = entry->second;
+  const pb::Member* member = find_member(pool_.map->groups(index), witness.server);
+  const std::vector<ServerId>& unanswered_servers = servers_[witness.server].unanswered_servers;
+  if (member == nullptr || member->join_epoch() != witness.join_epoch ||
+      unanswered_servers.empty()) {
+    return now;
+  }
+  for (ServerId server = 0; server < servers_.size(); ++server) {
+    if (servers_[server].incarnation != pool_.map->servers(server).incarnation() &&
+        !std::ranges::binary_search(unanswered_servers, server)) {
+      return now;
+    }
+  }
+  return std::max(witness.fence_time, process_fence_time_);
 }
 
 void SessionOpener::send_open(ServerId server) {
@@ -98,7 +127,11 @@ void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
   if (reply.status() == pb::OpenReply::FENCED) {
     callbacks_.on_refused(decode_session(reply.fence()));
   } else if (reply.status() == pb::OpenReply::OK) {
-    progress.incarnation = incarnation;
+    if (std::exchange(progress.incarnation, incarnation) != incarnation) {
+      process_fence_time_ = pool_.loop.now();
+    }
+    progress.unanswered_servers.assign(reply.unanswered_servers().begin(),
+                                       reply.unanswered_servers().end());
     progress.reply_epoch = reply.map_epoch();
     progress.in_doubt_ranges.clear();
     for (const pb::InDoubtRange& range : reply.in_doubt_ranges()) {

@@ -26,6 +26,10 @@ class SessionOpener {
   void handle_map() { review_timer_.start_soon(); }
   /// Opens the session again on a server that does not know it.
   void reopen(ServerId server);
+  /// See `DiskSession::get_fence_delay`.
+  Duration get_fence_delay() const {
+    return unfenced_groups_.empty() ? fence_time_ - cutoff_time_ : Duration::zero();
+  }
 
  private:
   struct ServerProgress {
@@ -35,11 +39,23 @@ class SessionOpener {
     /// The map epoch of the latest successful reply.
     Epoch reply_epoch = 0;
     std::multimap<GroupId, ByteRange> in_doubt_ranges;
+    /// Of the latest successful reply.
+    std::vector<ServerId> unanswered_servers;
     Time earliest_send_time;
+  };
+
+  /// A full copy that has fenced before the other members of its group.
+  struct Witness {
+    ServerId server;
+    Epoch join_epoch;
+    Time fence_time;
   };
 
   void review();
   bool check_group(GroupId index);
+  /// Returns since when `index`, which has just been fenced, has accepted no write and confirmed no
+  /// read lease for an earlier session (journal/FAIL-19-limit-wait-after-start-timeout.md).
+  Time compute_cutoff_time(GroupId index) const;
   void send_open(ServerId server);
   void handle_reply(ServerId server, uint64_t incarnation, const pb::OpenReply& reply);
 
@@ -48,6 +64,12 @@ class SessionOpener {
   Callbacks callbacks_;
   std::vector<ServerProgress> servers_;
   std::vector<GroupId> unfenced_groups_;
+  std::map<GroupId, Witness> witnesses_;
+  /// The latest time at which a server process fenced for the first time.
+  Time process_fence_time_;
+  /// The maxima over the fenced groups.
+  Time fence_time_;
+  Time cutoff_time_;
   Timer review_timer_{pool_.loop, [this] { review(); }};
 };
 

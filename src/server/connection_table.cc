@@ -222,7 +222,7 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     return {};
   }
   apply_connection_class(*connection->channel, message.ping().connection_class());
-  return answer_client_message(context_, io_.get_activator(), connection, message);
+  return answer_client_message(context_, monitor_, io_.get_activator(), connection, message);
 }
 
 void ConnectionTable::answer_audit(InboundConnection& connection, pb::ClientMessage message) {

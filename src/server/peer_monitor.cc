@@ -63,6 +63,16 @@ std::vector<ServerId> PeerMonitor::list_up_peers() const {
   return peers;
 }
 
+std::vector<ServerId> PeerMonitor::list_unanswered_peers() const {
+  std::vector<ServerId> peers;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (server != context_.maps.get_own_id() && !answered_peers_.contains(server)) {
+      peers.push_back(server);
+    }
+  }
+  return peers;
+}
+
 void PeerMonitor::set_drops_large_messages(bool value) {
   watchdog_.set_drops_large_messages(value ||
                                      drop_report_time_ > context_.loop.now() - kMinFailureTimeout);
@@ -115,6 +125,7 @@ StorePosition PeerMonitor::get_witnessed_position() const {
 
 pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
                                                      const pb::PeerHeartbeat& heartbeat) {
+  answered_peers_.insert(sender);
   peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
   peers_[sender].heartbeat_time = context_.loop.now();
   peers_[sender].one_way_round_count = 0;

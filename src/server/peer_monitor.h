@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,8 @@ class PeerMonitor {
   bool is_responsive(ServerId server) const;
   /// Lists the other servers that are up in the map.
   std::vector<ServerId> list_up_peers() const;
+  /// Lists the other servers of which this process has answered no heartbeat, ascending.
+  std::vector<ServerId> list_unanswered_peers() const;
   /// Returns an empty string while requests reach this server's device, and complete.
   const std::string& get_device_problem() const { return watchdog_.get_diagnosis().problem; }
   bool is_device_stuck() const { return watchdog_.get_diagnosis().is_stuck; }
@@ -103,6 +106,8 @@ class PeerMonitor {
   Callbacks callbacks_;
   PeerLinks links_;
   std::deque<Peer> peers_;
+  /// Unlike `peers_`, it covers all processes of each server.
+  std::set<ServerId> answered_peers_;
   pb::PeerHeartbeatReply own_report_;
   std::optional<ServerId> dropping_peer_;
   /// When a peer's heartbeat last named this server in `dropping_server`.

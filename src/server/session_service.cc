@@ -32,8 +32,8 @@ void send_open_replies(InboundConnection& connection, pb::ClientMessage message,
   connection.send(MessageType::kClient, message);
 }
 
-void answer_open(const ServerContext& context, EpochActivator& activator,
-                 const std::shared_ptr<InboundConnection>& connection,
+void answer_open(const ServerContext& context, const PeerMonitor& monitor,
+                 EpochActivator& activator, const std::shared_ptr<InboundConnection>& connection,
                  const pb::OpenRequest& request) {
   pb::ClientMessage message;
   pb::OpenReply& reply = *message.mutable_open_reply();
@@ -67,6 +67,9 @@ void answer_open(const ServerContext& context, EpochActivator& activator,
     return;
   }
   encode_session(previous_fence, reply.mutable_fence());
+  for (const ServerId server : monitor.list_unanswered_peers()) {
+    reply.add_unanswered_servers(server);
+  }
   Task send = [&positions = context.positions, permit = RequestPermit(connection, 0),
                message = std::move(message),
                ranges =
@@ -111,7 +114,8 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
 
 }  // namespace
 
-Result<> answer_client_message(const ServerContext& context, EpochActivator& activator,
+Result<> answer_client_message(const ServerContext& context, const PeerMonitor& monitor,
+                               EpochActivator& activator,
                                const std::shared_ptr<InboundConnection>& connection,
                                const pb::ClientMessage& message) {
   const Role role = connection->channel->get_peer().role;
@@ -125,7 +129,7 @@ Result<> answer_client_message(const ServerContext& context, EpochActivator& act
     }
     connection->send(MessageType::kClient, reply);
   } else if (is_host && message.has_open_request()) {
-    answer_open(context, activator, connection, message.open_request());
+    answer_open(context, monitor, activator, connection, message.open_request());
   } else if (is_host && message.has_ping()) {
     answer_ping(context, *connection, message.ping());
   } else {

@@ -6,12 +6,14 @@
 #include "protocol/client.pb.h"
 #include "server/epoch_activator.h"
 #include "server/inbound_connection.h"
+#include "server/peer_monitor.h"
 #include "server/server_context.h"
 
 namespace flowdisk {
 
 /// Fails if the peer may not send `message`.
-Result<> answer_client_message(const ServerContext& context, EpochActivator& activator,
+Result<> answer_client_message(const ServerContext& context, const PeerMonitor& monitor,
+                               EpochActivator& activator,
                                const std::shared_ptr<InboundConnection>& connection,
                                const pb::ClientMessage& message);
 

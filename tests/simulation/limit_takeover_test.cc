@@ -2,6 +2,8 @@
 #include "check/limits.h"
 #include "placement/striping.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
+#include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -67,6 +69,77 @@ TEST_P(LateFence, SuccessorWaitsForTheLeaseAfterItsLastGroup) {
     cluster.get_network().block_both_ways({"host-0", node});
   }
   cluster.run_for(15s);
+  expect_limit_held(disk);
+}
+
+/// Kills host 0 and every server, starts all servers but the first, and attaches `disk` to host 1.
+void restart_without_first_machines(SimCluster& cluster, SimDisk& disk) {
+  cluster.get_host(0).crash();
+  for (ServerNode* server : cluster.get_servers()) {
+    server->crash();
+  }
+  for (ServerNode* server : cluster.get_servers()) {
+    if (server != &cluster.get_server(0)) {
+      server->start();
+    }
+  }
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+}
+
+TEST(LimitAfterPoolRestart, WaitOverlapsTheStartTimeoutOfAMissingServer) {
+  SimCluster cluster({.server_count = 4});
+  SimDisk& disk = cluster.add_disk({.limit = 500});
+  cluster.run_for(12s);
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kRead, {0, kUnitBytes}));
+  restart_without_first_machines(cluster, disk);
+  EXPECT_TRUE(disk.get_client().execute_request(check::RequestType::kRead, {0, kUnitBytes}, 10s));
+}
+
+TEST(LimitAfterPoolRestart, LateServerStallsNoDisk) {
+  SimCluster cluster({.server_count = 4});
+  SimDisk& disk = cluster.add_disk({.limit = 500});
+  cluster.run_for(12s);
+  restart_without_first_machines(cluster, disk);
+  disk.get_client().submit_request(check::RequestType::kRead, {0, kUnitBytes});
+  cluster.run_for(4500ms);
+  cluster.get_server(0).start();
+  const bool is_completed = cluster.wait_until([&] { return disk.get_client().is_idle(); }, 5500ms);
+  EXPECT_TRUE(is_completed);
+}
+
+/// The parameter is true if the unfenced server's partner restarts before the forced attach.
+class UnfencedServer : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Limit, UnfencedServer, testing::Bool());
+
+TEST_P(UnfencedServer, DelaysTheSuccessorWhileItsHeartbeatsAreAnswered) {
+  SimCluster cluster({.server_count = 4, .layout = {.group_count = 1}});
+  SimDisk& disk = cluster.add_disk({.bandwidth = 13 * kKiB});
+  DiskClient& old_client = disk.get_client();
+  if (GetParam()) {
+    // Server 1 then lists server 3 as unanswered.
+    cluster.get_server(3).crash();
+    cluster.run_for(3s);
+    cluster.get_server(1).restart();
+  }
+  cluster.run_for(20s);
+  cluster.get_network().block_both_ways({"host-0", "manager-0"});
+  for (ServerNode* server : cluster.get_servers()) {
+    const bool is_unfenced = server == &cluster.get_server(0);
+    SingleGroupCluster::delay_messages(*server, [=](const Message& message) {
+      return is_unfenced ? message.client.has_open_request() : message.sender == "host-0";
+    });
+  }
+  // The server must not read the revocation either.
+  cluster.get_network().block_both_ways({"server-0", SimMetadata::kMachine});
+  ASSERT_TRUE(cluster.attach_disk(disk, 1));
+  disk.start_workload({.write_share = 0, .sizes = {{kSectorBytes}}});
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_TRUE(old_client.execute_request(check::RequestType::kRead, {0, kMaxFragmentBytes}, 10s));
+  }
+  cluster.get_server(0).crash();
+  cluster.run_for(8s);
+  EXPECT_GT(measure_rate(cluster, disk, 6s), 0);
   expect_limit_held(disk);
 }
 

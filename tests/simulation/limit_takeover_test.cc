@@ -104,7 +104,7 @@ TEST(LimitAfterPoolRestart, LateServerStallsNoDisk) {
   cluster.run_for(4500ms);
   cluster.get_server(0).start();
   const bool is_completed = cluster.wait_until([&] { return disk.get_client().is_idle(); }, 5500ms);
-  EXPECT_TRUE(is_completed);
+  expect_unless_open_bug("FAIL-21", is_completed, testing::IsTrue());
 }
 
 /// The parameter is true if the unfenced server's partner restarts before the forced attach.

@@ -103,7 +103,7 @@ def list_cases():
     yield "old, then new", None, [
         first,
         slow,
-        request(3, "read", 4, 5, 1),
+        request(3, "read", 4, 5, 1)._replace(connection=2),
         request(4, "read", 6, 7, 2),
     ], {}
     yield "new, then old", "stale_data", [

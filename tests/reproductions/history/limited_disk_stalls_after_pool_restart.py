@@ -4,6 +4,7 @@
 All servers and the disk's host are killed. All servers but one start again, and the disk is attached
 to another host by force. Its session waits for the eviction of the missing server, and only then
 begins the wait for its predecessor's share of the limit. --control gives the disk no limit.
+--server late starts the missing server after 4.5 s, before its eviction.
 """
 import time
 
@@ -26,7 +27,11 @@ def reproduce(pool, options):
     result = pool.run_command("disk", "attach", "vm", "--host", "host-1", "--force", check=True)
     handle = connect_nbd(result.stdout.strip())
     start = time.monotonic()
-    reply = wait_for_reply(handle, handle.aio_pread(nbd.Buffer(4096), 0), 30)
+    cookie = handle.aio_pread(nbd.Buffer(4096), 0)
+    if options.server == "late":
+        time.sleep(4.5)
+        pool.control_nodes("start", servers[3], check=True)
+    reply = wait_for_reply(handle, cookie, 30)
     seconds = time.monotonic() - start
     return (
         reply != "ok" or seconds > 10,
@@ -34,4 +39,4 @@ def reproduce(pool, options):
     )
 
 
-run_reproduction(__doc__, reproduce)
+run_reproduction(__doc__, reproduce, server=["missing", "late"])

@@ -19,3 +19,10 @@ So is an earlier time *t*, if the group has a *witness*:
 The cutoff is the latest of the groups' times. Without a witness, as with servers of 88abd4d, a group's time is that of its fence.
 
 **Rejected:** counting from the first member's fence, as the finder proposed. A heartbeat confirms the map and not the fence, so a running server that only the new host cannot reach still answers the old host's probes.
+Built that way, the highest window was 154% (`Limit/UnfencedServer`).
+
+## Results
+
+- **Tests:** `LimitAfterPoolRestart.WaitOverlapsTheStartTimeoutOfAMissingServer` fails without the fix. The script's read took 7.9, 8.5 and 8.2 s, and 8.4 s without a limit. Seeds 19190001 to 19192000 passed.
+- **Cost:** One optional field, which is empty once a server has answered all others.
+- **Not covered:** a server that starts just before its eviction (FAIL-21). In FAIL-16 and MOVE-23 all servers run, so there is no earlier cutoff.

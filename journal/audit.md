@@ -72,7 +72,7 @@ Most of the latter had their own `--disks`, `--actions` or `--shape`. Seeds 701 
 - **Clients:** up to three read-only connections beside the writer, invalid NBD requests, a malformed header, commands that must be refused, and an aggregated cap.
 - **Faults:** steps of each node's calendar clock, and a corrupt superblock. With `pool.scrub_period_hours`, the last read follows the wipe of a damaged server's partner.
 - **Checks:** the arrival order of a connection's overlapping requests, exit statuses, events, contradictions within a status, file modes, and the space after a purge.
-  `verify_checker.py` plants no violation for these yet.
+  `verify_checker.py` plants a violation for each.
 
 | Promises | Verdict |
 | --- | --- |
@@ -84,8 +84,9 @@ Most of the latter had their own `--disks`, `--actions` or `--shape`. Seeds 701 
 | B3 | broke at seed 706, with 11.5 s (FAIL-19). A directed script repeats that beside a control. The longest stall of the other runs was 8.9 s. |
 | All others, including B5, D5 and every other timing promise | not checked |
 
-The check of S6 first expected 0 bytes, then 128 KiB, and failed three runs. The remainder was at most 150 KiB and grows with the group count, like the stored cluster map.
-The check now allows 512 KiB.
+The check of S6 first expected 0 bytes, then 128 KiB, and failed three runs. The remainder was at most 150 KiB, and the verdict above allowed 512 KiB.
+A review (model-labelled) traced it: each store counts three times its saved cluster map and 32 bytes for each revoked disk. The check now requires exactly that of each running server.
+It held to the byte in short runs with 3 and 480 groups (all 713, restore 714, clocks 715). The twelve runs were not repeated.
 
 ## Findings in the product
 

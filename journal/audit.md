@@ -86,7 +86,7 @@ Most of the latter had their own `--disks`, `--actions` or `--shape`. Seeds 701 
 
 The check of S6 first expected 0 bytes, then 128 KiB, and failed three runs. The remainder was at most 150 KiB, and the verdict above allowed 512 KiB.
 A review (model-labelled) traced it: each store counts three times its saved cluster map and 32 bytes for each revoked disk. The check now requires exactly that of each running server.
-It held to the byte in short runs with 3 and 480 groups (all 713, restore 714, clocks 715). The twelve runs were not repeated.
+It held to the byte in short runs with 3 and 480 groups (all 713, restore 714, clocks 715), and in membership 716. The twelve runs were not repeated.
 
 ## Findings in the product
 

@@ -63,6 +63,12 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Cause (from reading):** Exactly half of the hosts satisfy `lacks_large_echoes`, so both racks blame their successors, and the first report wins.
 - **Fix (not tried):** as for FAIL-22.
 
+## FAIL-21: A late server delays a limited disk's wait
+- **Found by:** a test of the fix for [FAIL-19](FAIL-19-limit-wait-after-start-timeout.md) (model-labelled).
+- **Runs:** In 2 of 2, a read took 11.1 s (B3) with a server that started 4.5 s late. `LimitAfterPoolRestart.LateServerStallsNoDisk` fails with and without that fix.
+- **Cause:** The late server's heartbeats are answered before it fences, so the wait of 6 s counts from its fence.
+- **Fix (not tried):** let that server report that its process has opened no earlier session of the disk, and its partners that they answered no earlier process of it.
+
 ## Leads
 None of these is traced.
 - If a guest with a limit of 20 is paused and migrated during an outage of its source's agent, it gets few IOPS until the source's QEMU exits. One of two queues waited 23 s, and the disk 6.8 s.

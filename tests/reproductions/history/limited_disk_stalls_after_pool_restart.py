@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A limited disk waits for over 10 s after a power loss from which one machine does not return.
 
-All servers and the disk's host are killed. All servers but one start again, and the disk is attached
+All servers and the disk's host are killed. Three of four servers start, and the disk is attached
 to another host by force. Its session waits for the eviction of the missing server, and only then
 begins the wait for its predecessor's share of the limit. --control gives the disk no limit.
 --server late starts the missing server after 4.5 s, before its eviction.

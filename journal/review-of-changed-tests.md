@@ -171,7 +171,7 @@ An independent review (model-labelled) of commit 702d7e2, from reading alone. It
 
 ## Sixth review
 
-An independent review (model-labelled) of the changes after f937350. It ran only the checks that it restored or added. No checker, audit or simulator code changed.
+An independent review (model-labelled) of the changes from f937350 to 2511def. It ran only the checks that it restored or added. Nothing in `tools` or `audit` changed.
 
 | Check | Verdict | Why |
 | --- | --- | --- |
@@ -183,6 +183,8 @@ An independent review (model-labelled) of the changes after f937350. It ran only
 | `restored_authority_keeps_revoked_key.py --added`, `test_older_directory_revokes_*` | **Weaker**, for a reason | They accept a refusal that names the client, and repeat the command with `--force`, because an outdated cluster file would revoke keys in use. A success with a valid key still fails them. |
 | `restore_exceeds_aggregated_limit.py --reattached` | As strict for L7 | It passes without a measurement if the attachment is refused with one message, which is the recorded cost of RESTORE-34. The control must still attach. |
 | `test_etcd_file_changes_only_after_*` | As strict | Both requests must see the earlier list. |
+| `history/check_history.py`, and "old, then new" in `verify_checker.py` | Stricter | The checker only gains checks. That valid history now reads on a second connection, and its former read is a planted violation of the arrival order. |
+| `history/record_history.py` | As strict, with another mix | Three new default actions leave the former eight 8 of 11 choices, and change each seed's sequence. No listed case uses the defaults. `--actions` restores the former mix. |
 | `MissedRenewal`, `test_api.py`, the other scripts, the harnesses and `cases.tsv` | As strict | They move code, add variants or drop expected failures. |
 
 | Remainder of a fix | Verdict |

@@ -76,13 +76,13 @@ void DiskPurger::review_disks() {
   }
   retention_starts_ = std::move(starts);
   review_time_ = state_.loop.now();
-  const std::optional<ServerId> full_server = update_shortages();
+  const std::vector<ServerId> full_servers = update_shortages();
   if (retention_starts_.empty()) {
     review_timer_.start_after(kReviewInterval);
     return;
   }
-  if (full_server && review_time_ >= next_request_time_) {
-    request_disk_usages(*full_server);
+  if (!full_servers.empty() && review_time_ >= next_request_time_) {
+    request_disk_usages(full_servers);
   }
   state_.writer.submit(
       [this](CatalogChange& change) -> Result<> {
@@ -92,10 +92,10 @@ void DiskPurger::review_disks() {
       [this](const Result<>&) { review_timer_.start_after(kReviewInterval); });
 }
 
-std::optional<ServerId> DiskPurger::update_shortages() {
+std::vector<ServerId> DiskPurger::update_shortages() {
   const pb::ClusterMap& map = state_.pool.get_map();
   const bool is_moving = summarize_groups(map).moving_count > 0;
-  std::optional<ServerId> full_server;
+  std::vector<ServerId> full_servers;
   for (ServerId server = 0; std::cmp_less(server, map.servers_size()); ++server) {
     const pb::ServerEntry& entry = map.servers(server);
     const auto& report = state_.pool.get_server(server).report;
@@ -109,16 +109,19 @@ std::optional<ServerId> DiskPurger::update_shortages() {
                (shortage->is_of_home_groups && !is_moving && !report->is_limit_reduced()
                     ? kShortageDelay
                     : kTemporaryShortageDelay)) {
-      full_server = server;
+      full_servers.push_back(server);
     }
   }
   if (shortage_starts_.empty()) {
     purged_disks_.clear();
   }
-  return full_server;
+  return full_servers;
 }
 
-void DiskPurger::request_disk_usages(ServerId server) {
+void DiskPurger::request_disk_usages(const std::vector<ServerId>& full_servers) {
+  const auto next = std::ranges::upper_bound(full_servers, last_requested_server_);
+  const ServerId server = next == full_servers.end() ? full_servers.front() : *next;
+  last_requested_server_ = server;
   next_request_time_ = review_time_ + kRequestInterval;
   pb::ControlMessage message;
   pb::DiskUsageRequest& request = *message.mutable_disk_usage_request();

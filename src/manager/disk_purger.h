@@ -26,9 +26,10 @@ class DiskPurger {
 
   void review_disks();
   Time get_retention_start(const pb::DiskRecord& disk) const;
-  /// Returns a server that has lacked space for long enough, if there is one.
-  std::optional<ServerId> update_shortages();
-  void request_disk_usages(ServerId server);
+  /// Returns the servers that have lacked space for long enough, in ascending order.
+  std::vector<ServerId> update_shortages();
+  /// Asks one of `full_servers`, in rotation, because some may hold no data of a deleted disk.
+  void request_disk_usages(const std::vector<ServerId>& full_servers);
   /// Returns the deleted disks, oldest first.
   std::vector<const pb::DiskRecord*> list_disks() const;
   void plan_expired_purges(CatalogChange& change) const;
@@ -42,6 +43,7 @@ class DiskPurger {
   /// Since when each nearly full server has been so.
   std::map<ServerId, Time> shortage_starts_;
   Time next_request_time_ = Time::min();
+  ServerId last_requested_server_ = 0;
   /// Purged for space during the present shortages. Servers may still hold their data.
   std::vector<DiskId> purged_disks_;
   Timer review_timer_;

@@ -36,7 +36,7 @@ double DataLimit::compute_home_share(bool needs_full_copy) const {
 
 uint64_t DataLimit::compute_free_bytes() const {
   const SpaceUsage usage = store_.get_space_usage();
-  const double home_share = compute_home_share();
+  const double home_share = compute_home_share(/*needs_full_copy=*/true);
   const double taken_share = std::max(usage.get_used_share(), needed_bytes_ / usage.capacity_bytes);
   return static_cast<uint64_t>(std::max(0.0, std::min(share_ - home_share, 1 - taken_share)) *
                                static_cast<double>(usage.capacity_bytes));

@@ -8,7 +8,7 @@ namespace flowdisk {
 
 /// The limit applies to the groups of which this server is a home server. The copies that it holds
 /// as a substitute use the room above the limit, so a failover does not lower the pool's free
-/// space.
+/// space. A copy counts once it has caught up, as it does not count while its server is down.
 class DataLimit {
  public:
   /// Without `is_enabled`, the limit is the store's capacity.

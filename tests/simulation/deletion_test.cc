@@ -1,5 +1,6 @@
 // Deleted disks keep their data until they are purged, and every change of a disk leaves an event.
 #include "manager/event_log.h"
+#include "placement/striping.h"
 #include "server/extent_merge.h"
 #include "simulation/host_support.h"
 #include "simulation/single_group_cluster.h"
@@ -197,6 +198,49 @@ TEST_F(UnevenMachines, DataThatWasTrimmedDuringAServersAbsencePurgesNothing) {
   cluster.run_for(20s);
   unblock_backfills();
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
+}
+
+TEST_F(UnevenMachines, DataThatWasTrimmedDuringAServersAbsenceLeavesRoomForNewData) {
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  for (uint64_t offset = 0; disk.write_range({offset, 256 * kKiB});) {
+    offset += 256 * kKiB;
+  }
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  block_backfills();
+  cluster.get_server(3).crash();
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim, {0, 16 * kMiB}));
+  cluster.get_server(3).start();
+  for (uint64_t index = 0; index < 200; ++index) {
+    ASSERT_TRUE(disk.write_range({512 * kMiB + index * 64 * kKiB, 4 * kKiB})) << index;
+    cluster.run_for(100ms);
+  }
+  EXPECT_GT(count_memberships(cluster.get_map(), 3), 0U);
+}
+
+TEST(DiskPurger, AsksEveryFullServerAboutDeletedDisks) {
+  for (const GroupId deleted_group : {0, 2}) {
+    SimCluster cluster({.layout = {.group_count = 4}, .device_bytes = 32 * kMiB});
+    const uint64_t stripe_bytes = cluster.get_map().stripe_bytes();
+    // Only the two servers of `deleted_group` hold this disk's data.
+    SimDisk& deleted = cluster.add_disk({.name = "old", .size_bytes = kGiB});
+    for (uint64_t offset = 0; offset < 4 * kMiB; offset += stripe_bytes) {
+      if (Striping(deleted.get_id(), 4, stripe_bytes)
+              .locate_fragment({offset, stripe_bytes})
+              .group == deleted_group) {
+        ASSERT_TRUE(deleted.write_range({offset, stripe_bytes}));
+      }
+    }
+    SimDisk& disk = cluster.add_disk({.name = "new", .size_bytes = kGiB});
+    for (uint64_t offset = 0; disk.write_range({offset, stripe_bytes});) {
+      offset += stripe_bytes;
+    }
+    deleted.get_client().close();
+    call_api_checked(cluster, "POST", "/v1/disks/old/detach");
+    call_api_checked(cluster, "DELETE", "/v1/disks/old");
+    cluster.run_for(60s);
+    EXPECT_THAT(call_api_checked(cluster, "GET", "/v1/deleted-disks").at("items"), IsEmpty())
+        << "deleted_group = " << deleted_group;
+  }
 }
 
 class ReducedCapacity : public LongRetention {

@@ -19,19 +19,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
   and without a spare segment the scheduler starts no unreserved read either.
 - **Fix (not tried):** subtract only the rest of the running checkpoint, and let light and overdue reads pass.
 
-## SPACE-34: A server with less memory makes the pool full
-- **Found by:** the same test.
-- **Runs:** 2 of 2 gave `ENOSPC` for 60 s, with the other servers under 20% (S5). Equal servers took all data. 88abd4d does not count the memory.
-- **Cause:** Each server scales `needed_bytes` by its own index share, and `balance_space` compares the mean of these with its own capacity.
-  From reading, `CAN STOP`, the drain's check and the data limit also count such a server with its whole device.
-- **Fix (not tried):** compute the even share from the server's own bytes per group.
-
-## SPACE-35: A returning server refuses new data
-- **Found by:** the same test.
-- **Runs:** 2 of 2 gave `ENOSPC` for 2 to 4 s with 39% of the space free (S2), and 88abd4d did too. A trim before the failure gave none.
-- **Cause:** `DataLimit::compute_free_bytes` counts outdated copies. [SPACE-22](SPACE-22-purge-for-outdated-copy.md) changed only the purger's input.
-- **Fix (not tried):** count a backfilling group with at most its source's size.
-
 ## ADMIN-53: The printed steps cannot finish for a server with a new address and a new device
 - **Found by:** an independent test of the operator's tools (model-labelled).
 - **Runs:** 2 of 2 (O19): `flowdisk wait` had not returned after 120 s. The steps finished with only a new `size`, and in 88abd4d.

@@ -60,7 +60,7 @@ AttachedDisk::AttachedDisk(HostContext& context, pb::StoredDisk stored, bool may
       nbd_export_(context.loop, clients_, {stored_.export_name(), get_attachment().size_bytes()},
                   context.client_memory),
       vhost_export_(context.loop, clients_, stored_.export_name(), get_attachment().size_bytes(),
-                    context.client_memory),
+                    context.client_memory, context.stop_deadlines),
       status_timer_(context.loop, [this] { report_status(); }),
       ownership_timer_(context.loop, [this] { request_ownership(); }) {
   pipeline_.get_gate().set_lead_fallback(

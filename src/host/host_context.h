@@ -10,6 +10,7 @@
 #include "host/state_store.h"
 #include "host/work_pacer.h"
 #include "protocol/manager_link.h"
+#include "vhost/stop_deadlines.h"
 
 namespace flowdisk::host {
 
@@ -37,6 +38,7 @@ struct HostContext {
   uint32_t start_counter = choose_first_counter(loop);
   Time start_time = loop.now();
   frontend::MemoryBudget client_memory{frontend::kMaxBorrowedProcessBytes};
+  vhost::StopDeadlines stop_deadlines;
   WorkPacer pacer{loop};
 };
 

@@ -13,7 +13,7 @@ class Client final : private IpcHandler {
  public:
   Client(std::unique_ptr<IpcConnection> connection, ExportContext& context);
 
-  const std::string& get_process() const { return process_; }
+  const std::string& get_process() const { return device_.get_process(); }
   bool is_open() const { return connection_ != nullptr; }
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return !is_open() && device_.is_idle(); }
@@ -56,7 +56,6 @@ class Client final : private IpcHandler {
   ExportContext& context_;
   /// Null after the close.
   std::unique_ptr<IpcConnection> connection_;
-  const std::string process_ = connection_->identify_peer();
   Device device_;
   Message message_;
   bool is_message_deferred_ = false;

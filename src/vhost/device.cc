@@ -76,6 +76,7 @@ Result<> Device::set_kick(Virtqueue& queue, std::unique_ptr<Event> kick) {
   if (was_started) {
     return {};
   }
+  context_.stop_deadlines.record_start(process_);
   if (!queue.was_stopped()) {
     record_inherited_replies(queue);
   } else if (queue.was_reset()) {
@@ -125,8 +126,9 @@ std::optional<uint16_t> Device::stop_queue(Virtqueue& queue) {
   if (stopping_queue_ == nullptr) {
     stopping_queue_ = &queue;
     queue.begin_stop();
-    stop_timer_.start_no_later_than(context_.loop.now() +
-                                    (retry_tags_.empty() ? kStopTimeout : 0s));
+    const Time now = context_.loop.now();
+    const Time deadline = context_.stop_deadlines.begin_stop(process_, now);
+    stop_timer_.start_no_later_than(retry_tags_.empty() ? deadline : now);
   }
   const std::optional<uint16_t> available_index = queue.finish_stop();
   if (available_index) {

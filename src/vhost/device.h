@@ -17,15 +17,13 @@ namespace flowdisk::vhost {
 inline constexpr Duration kSpaceRetryInterval = 1s;
 /// The period of the limit's budget, so that a stalled disk takes its requests at its usual rate.
 inline constexpr Duration kStallCheckInterval = 1s;
-/// QEMU does nothing else while it stops a device. After this time the incomplete requests return
-/// to their rings.
-inline constexpr Duration kStopTimeout = 2s;
 
 class Device final : public frontend::Client {
  public:
   /// `connection` must stay valid until `close`.
   Device(IpcConnection& connection, ExportContext& context);
 
+  const std::string& get_process() const { return process_; }
   DeviceState& get_state() { return state_; }
   /// Creates the queue at its first use.
   Result<Virtqueue*> get_queue(uint32_t index);
@@ -141,6 +139,7 @@ class Device final : public frontend::Client {
 
   /// Null after the close.
   IpcConnection* connection_;
+  const std::string process_ = connection_->identify_peer();
   ExportContext& context_;
   DeviceState state_;
   std::map<uint32_t, Virtqueue> queues_;

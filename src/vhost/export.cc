@@ -7,7 +7,8 @@
 namespace flowdisk::vhost {
 
 Export::Export(EventLoop& loop, frontend::ClientRegistry& registry, std::string disk_name,
-               uint64_t size_bytes, frontend::MemoryBudget& process_memory)
+               uint64_t size_bytes, frontend::MemoryBudget& process_memory,
+               StopDeadlines& stop_deadlines)
     : service_timer_(loop, [this] { service_clients(); }),
       context_(new ExportContext{
           .loop = loop,
@@ -15,7 +16,8 @@ Export::Export(EventLoop& loop, frontend::ClientRegistry& registry, std::string 
           .disk_name = std::move(disk_name),
           .disk_bytes = size_bytes,
           .memory = {frontend::kMaxExportBytes, frontend::kGuaranteedExportBytes, process_memory},
-          .service_timer = service_timer_}) {}
+          .service_timer = service_timer_,
+          .stop_deadlines = stop_deadlines}) {}
 
 Export::~Export() = default;
 

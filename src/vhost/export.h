@@ -9,6 +9,7 @@
 #include "frontend/request.h"
 #include "runtime/event_loop.h"
 #include "runtime/ipc.h"
+#include "vhost/stop_deadlines.h"
 
 namespace flowdisk::vhost {
 
@@ -21,9 +22,10 @@ struct ExportContext;
 /// The destructor closes every connection and invalidates the requests that the backend holds.
 class Export {
  public:
-  /// The references outlive the export. `process_memory` is shared by all exports.
+  /// The references outlive the export. All exports share `process_memory` and `stop_deadlines`.
   Export(EventLoop& loop, frontend::ClientRegistry& registry, std::string disk_name,
-         uint64_t size_bytes, frontend::MemoryBudget& process_memory);
+         uint64_t size_bytes, frontend::MemoryBudget& process_memory,
+         StopDeadlines& stop_deadlines);
   ~Export();
 
   Result<> listen(Ipc& ipc, const std::string& socket_path);

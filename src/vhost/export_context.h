@@ -6,6 +6,7 @@
 #include "frontend/request.h"
 #include "runtime/event_loop.h"
 #include "vhost/guest_memory.h"
+#include "vhost/stop_deadlines.h"
 
 namespace flowdisk::vhost {
 
@@ -24,6 +25,7 @@ struct ExportContext {
   frontend::MemoryBudget memory;
   /// Calls `Client::resume` on each client and destroys the finished ones.
   Timer& service_timer;
+  StopDeadlines& stop_deadlines;
   /// A connection may be waiting for the release of a request.
   bool has_waiting_request = false;
   MappingBudget mappings;

@@ -181,7 +181,8 @@ class VhostFuzzer final : frontend::Backend {
   sim::SimIpc ipc_{paths_, process_};
   frontend::ClientRegistry registry_{*this};
   frontend::MemoryBudget memory_{frontend::kMaxBorrowedProcessBytes};
-  Export export_{process_, registry_, "disk", kDiskBytes, memory_};
+  StopDeadlines stop_deadlines_;
+  Export export_{process_, registry_, "disk", kDiskBytes, memory_, stop_deadlines_};
   std::vector<Request> requests_;
   std::optional<sim::GuestDriver> driver_;
   std::optional<sim::VhostFrontEnd> front_end_;

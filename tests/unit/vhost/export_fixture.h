@@ -64,7 +64,7 @@ struct RecordingBackend final : frontend::Backend {
 /// What an agent process has for one disk.
 struct Agent {
   Agent(EventLoop& loop, sim::IpcNamespace& paths)
-      : ipc(paths, loop), server(loop, registry, "disk", kDiskBytes, memory) {
+      : ipc(paths, loop), server(loop, registry, "disk", kDiskBytes, memory, stop_deadlines) {
     FLOWDISK_CHECK(server.listen(ipc, kSocketPath));
   }
 
@@ -72,6 +72,7 @@ struct Agent {
   RecordingBackend backend;
   frontend::ClientRegistry registry{backend};
   frontend::MemoryBudget memory{frontend::kMaxBorrowedProcessBytes};
+  StopDeadlines stop_deadlines;
   Export server;
 };
 

@@ -185,6 +185,42 @@ TEST_F(LifeCycle, StopReturnsSlowRequestsToTheRing) {
   EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0), Pair(0, 0), Pair(1, 0), Pair(3, 0)));
 }
 
+TEST_F(LifeCycle, DevicesOfOneProcessShareTheStopTimeout) {
+  Guest sibling{process, paths, {}};
+  Guest unrelated{process, paths, {}};
+  for (Guest* device : {&guest, &sibling, &unrelated}) {
+    const char* name = device == &unrelated ? "qemu-2" : "qemu-1";
+    device->front_end.filter_packet = [=](sim::IpcPacket&) {
+      device->get_channel().process = name;
+    };
+    device->front_end.reconnect();
+    simulation.run_for(10ms);
+    device->submit_read(1);
+    run_turns();
+  }
+  ASSERT_THAT(get_backend().requests, SizeIs(3));
+  const auto stops_within = [&](Guest& device, Duration timeout) {
+    device.front_end.stop_queues();
+    simulation.run_for(timeout);
+    return device.front_end.are_queues_stopped();
+  };
+  ASSERT_TRUE(stops_within(guest, kStopTimeout + 1ms));
+  ASSERT_TRUE(stops_within(sibling, 1ms));
+  EXPECT_FALSE(stops_within(unrelated, 1ms));
+
+  // The repetition waits for the original.
+  sibling.front_end.start_queues();
+  run_turns();
+  EXPECT_THAT(get_backend().requests, SizeIs(3));
+  complete_requests();
+  EXPECT_THAT(sibling.statuses, ElementsAre(Pair(1, 0)));
+
+  // After a start, the next stop has the whole timeout.
+  sibling.submit_read(2);
+  run_turns();
+  EXPECT_FALSE(stops_within(sibling, kStopTimeout - 1ms));
+}
+
 TEST_F(LifeCycle, GuestThatWasSavedDuringAnOutageRepeatsExactlyItsIncompleteRequests) {
   for (uint64_t tag = 0; tag < 5; ++tag) {
     guest.submit_write(tag, {tag * kMiB, 512});

@@ -111,6 +111,7 @@ class SimIpcConnection final : public IpcConnection {
   void schedule_receive_turn() override { receive_timer_.start_soon(); }
   void schedule_send_turn() override { send_timer_.start_soon(); }
   bool has_memory_fault() const override { return channel_->has_memory_fault; }
+  std::string identify_peer() const override { return channel_->process; }
 
   Result<size_t> receive(std::span<std::byte> bytes, DescriptorList& descriptors) override {
     if (channel_->sent.empty()) {

@@ -55,6 +55,8 @@ struct IpcChannel {
   TrafficClass traffic_class = TrafficClass::kDefault;
   /// What the other side's `has_memory_fault` returns.
   bool has_memory_fault = false;
+  /// What the other side's `identify_peer` returns.
+  std::string process;
   /// What the other side has mapped, and the turns that it has run.
   size_t mapping_count = 0;
   uint64_t turn_count = 0;

@@ -60,7 +60,9 @@ class FrontEnd:
         self.request_count += 1
 
     def submit_requests(self):
-        struct.pack_into("<H", self.memory, AVAILABLE_OFFSET + 2, self.request_count & 0xFFFF)
+        # One 16-bit store: struct.pack_into zeroes the index first, and then writes single bytes.
+        with memoryview(self.memory).cast("H") as words:
+            words[AVAILABLE_OFFSET // 2 + 1] = self.request_count & 0xFFFF
         os.eventfd_write(self.kick, 1)
 
     def get_completion_count(self):

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kReadTimeout = 10s;
 constexpr Duration kChangeTimeout = 180s;
+/// Leaves time for another manager while a destination waits for `allow-migration`.
+constexpr Duration kHeartbeatTimeout = 3s;
 /// Applies while every manager refuses the connection, so that no election is in progress.
 constexpr Duration kRefusalTimeout = 2s;
 constexpr Duration kRetryInterval = 100ms;
@@ -66,29 +68,30 @@ ApiClient::ApiClient(const Arguments& arguments)
     : ApiClient(load_client_config(get_client_config_path(arguments))) {}
 
 HttpsResponse ApiClient::send_once(const std::string& method, const std::string& url,
-                                   const std::string& body) {
+                                   const std::string& body, bool is_heartbeat) {
+  const Duration change_timeout = is_heartbeat ? kHeartbeatTimeout : kChangeTimeout;
   return client_.send_and_wait({.url = url,
                                 .body = body,
-                                .timeout = method == "GET" ? kReadTimeout : kChangeTimeout,
+                                .timeout = method == "GET" ? kReadTimeout : change_timeout,
                                 .method = method,
                                 .connect_timeout = kConnectTimeout});
 }
 
 Result<std::string> ApiClient::try_request(const std::string& method, const std::string& target,
-                                           const std::string& body) {
+                                           const std::string& body, bool is_heartbeat) {
   Time start = std::chrono::steady_clock::now();
   size_t loaded_record_count = 0;
   Duration timeout = std::min(kRefusalTimeout, leader_timeout_);
   for (size_t attempt = 1;; ++attempt) {
     const std::string& url = urls_[url_index_];
-    HttpsResponse response = send_once(method, url + target, body);
+    HttpsResponse response = send_once(method, url + target, body, is_heartbeat);
     if (response.status / 100 == 2) {
       return std::move(response.body);
     }
     const Document error = parse_error(response);
     const std::string message = error.at("message");
     const bool has_no_response = response.status == 0;
-    if (has_no_response && response.was_sent && method != "GET") {
+    if (has_no_response && response.was_sent && method != "GET" && !is_heartbeat) {
       return make_error(ErrorCode::kIo, "{} {}{} may or may not have been applied: {}", method, url,
                         target, message);
     }

@@ -27,10 +27,11 @@ class ApiClient {
 
   void set_leader_timeout(Duration timeout) { leader_timeout_ = timeout; }
 
-  /// Returns the response's body. Repeats a change only if no manager can have applied it. Fails
-  /// with `ErrorCode::kUnavailable` if no leader answers within the timeout.
+  /// Returns the response's body. Repeats a change only if no manager can have applied it, or if
+  /// `is_heartbeat`: it is idempotent, and a manager answers it at once. Fails with
+  /// `ErrorCode::kUnavailable` if no leader answers within the timeout.
   Result<std::string> try_request(const std::string& method, const std::string& target,
-                                  const std::string& body = "");
+                                  const std::string& body = "", bool is_heartbeat = false);
   Document send_request(const std::string& method, const std::string& path,
                         const Document& body = Document::object());
   Document get_resource(const std::string& path, const Query& query = {});
@@ -41,7 +42,7 @@ class ApiClient {
 
  private:
   HttpsResponse send_once(const std::string& method, const std::string& url,
-                          const std::string& body);
+                          const std::string& body, bool is_heartbeat = false);
 
   HttpsClient client_;
   std::vector<std::string> urls_;

@@ -79,7 +79,7 @@ class HostAttachments {
 
   void allow_migration(const std::string& disk) {
     // A manager of version 0.2.0 has no such operation, and needs none.
-    std::ignore = send_request(disk, "allow-migration", {{"host", host_}});
+    std::ignore = send_request(disk, "allow-migration", {{"host", host_}}, /*is_heartbeat=*/true);
   }
 
   /// Returns true if the export with `socket_path` exists and is not fenced.
@@ -167,9 +167,9 @@ class HostAttachments {
   }
 
   Result<std::string> send_request(const std::string& disk, std::string_view operation,
-                                   const Document& body) {
-    Result<std::string> reply =
-        client_.try_request("POST", fmt::format("/v1/disks/{}/{}", disk, operation), body.dump());
+                                   const Document& body, bool is_heartbeat = false) {
+    Result<std::string> reply = client_.try_request(
+        "POST", fmt::format("/v1/disks/{}/{}", disk, operation), body.dump(), is_heartbeat);
     is_manager_unavailable_ = !reply && reply.error().code == ErrorCode::kUnavailable;
     if (is_manager_unavailable_) {
       // The domain's other disks do not wait for an election again.

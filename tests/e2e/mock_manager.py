@@ -29,7 +29,7 @@ def replace_first_manager(cluster, create_response):
     credentials = cluster.get_credentials_directory("manager-0")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(credentials / "identity.crt", credentials / "identity.key")
-    with http.server.HTTPServer((url.hostname, url.port), Handler) as server:
+    with http.server.ThreadingHTTPServer((url.hostname, url.port), Handler) as server:
         server.socket = context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever).start()
         try:

@@ -5,6 +5,7 @@ import contextlib
 import socket
 import subprocess
 import tempfile
+import threading
 import time
 import uuid
 from pathlib import Path
@@ -12,6 +13,7 @@ from pathlib import Path
 import pytest
 from libvirt_host import LibvirtHost, write_domain
 from local_cluster import FLOWDISK, REPOSITORY, connect_nbd, run_program, wait_until
+from mock_manager import replace_first_manager
 from test_vms import check_file_system, restart_agent
 from virtual_machine import IMAGE_SIZE, GuestConsole, build_guest_image
 
@@ -400,6 +402,23 @@ def test_former_host_cannot_attach_the_disk_of_a_running_domain(cluster, directo
     assert list_exports(cluster) == [(current.name, 1)]
     current.migrate(former, "--live")
     wait_until(lambda: [host.count_watchers() for host in hosts] == [1, 0, 0], "one watcher runs")
+
+
+def test_watcher_repeats_a_request_that_the_leader_never_answers(cluster, directory, hosts):
+    hosts[0].run_virsh("create", write_domain(directory))
+    methods, test_end = [], threading.Event()
+
+    def withhold_response(method):
+        methods.append(method)
+        test_end.wait()
+        return 200, {}
+
+    with replace_first_manager(cluster, withhold_response), contextlib.ExitStack() as stack:
+        stack.callback(test_end.set)
+        status = hosts[0].directory / "run/libvirt/qemu/run/payments.xml"
+        job = "<job type='none' async='migration out'/>"
+        status.write_text(status.read_text().replace("</domstatus>", f"{job}</domstatus>"))
+        wait_until(lambda: len(methods) > 1, "the watcher repeats its request")
 
 
 def test_domain_without_a_record_migrates_where_an_admin_has_attached(cluster, directory, hosts):

@@ -6,12 +6,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 ## VM-49: An upgraded agent keeps a disk for a client that had ended before
 - [Fixed for a reboot](VM-49-ended-client.md). Within one boot, the agent cannot tell an ended client from an idle guest.
 
-## VM-51: The stops of a VM's disks add up
-- **Found by:** an independent test of migrations (model-labelled).
-- **Runs:** 3 of 3 had a downtime of 12 to 13 s, where the changelog says 2 s (C10). One disk took 1.2 s, and twelve with requests of 0.8 s took 3.4 s. The run with 88abd4d ended in a timeout.
-- **Cause:** QEMU stops one device at a time, and each has its own `kStopTimeout`. The others take new requests meanwhile, until their unread replies cost 1 s of the limit.
-- **Fix (not tried):** at a stop, return at once the requests that still wait for the limit.
-
 ## SPACE-33: A checkpoint stalls all disks
 - **Found by:** an independent test of the store (model-labelled).
 - **Runs:** In 2 of 3, a light disk's read waited 17 s (B3). Stores at 60% gave 0.2 s. Stores of 512 MiB and 1 GiB gave 2.6 and 7.7 s.
@@ -71,6 +65,6 @@ None of these is traced.
 - Seed 9400982 fails the same check with 10.1 s, at 1dc2cca and dfba1ef, but keeps P3. Its servers are up 1.1 s after healing, and a migrating disk
   with a limit of 33 has its first success at 7.0 s. Its queue then drains without a gap above 0.25 s.
 - The printed steps for a failed server's new address wait for that server.
-- `flowdisk-watch` can block for 180 s if the leader hangs, and `virsh destroy` once took 22 s during an agent's restart.
+- `virsh destroy` once took 22 s during an agent's restart.
 - Status says `unavailable` during healthy I/O if no node reaches the manager, which cannot tell that from a power loss of the pool. No alert covers a down etcd member or unreadable data.
 - On overloaded cores, `test_dashboard.py` once lacked a miss on the second page of events.

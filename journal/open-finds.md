@@ -36,7 +36,9 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 - **Found by:** an independent test of failure detection (model-labelled).
 - **Runs:** With two of three hosts powered off, 5 of 5 stalled for 16 to 35 s (B3). The control stalled for at most 4.8 s, and 88abd4d for 7 to 9 s (4 runs).
 - **Cause (from reading):** `SpeedMonitor::lacks_large_echoes` counts the failed hosts, so every server suspects its own network.
-- **Fix (not tried):** compare the number of hosts that return an echo with the highest such number of a peer.
+- **Fix (tried, not adopted):** compare the number of hosts that return an echo with the highest such number of a peer.
+  The script then stalled for at most 5.1 s (3 runs), but FAIL-23 remained (1 run), and FAIL-12's script held in only 2 of 4 runs on overloaded cores,
+  against 2 of 2 without the change. One stalled for 29 s, and in one a server was still down 90 s after the fault. Neither is traced.
 
 ## FAIL-23: A rack that reaches half of the hosts evicts one that reaches all
 - **Found by:** the same test.
@@ -52,6 +54,7 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 
 ## Leads
 None of these is traced.
+- With an agent of 88abd4d in an upgraded pool, a rack's MTU fault or partition evicted the healthy rack (seen once each).
 - If a guest with a limit of 20 is paused and migrated during an outage of its source's agent, it gets few IOPS until the source's QEMU exits. One of two queues waited 23 s, and the disk 6.8 s.
 - With an unwritable state file, a migration and a restart of the destination's agent together stalled a limited disk for up to 10.9 s, the agent's outage included.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.

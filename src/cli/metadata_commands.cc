@@ -1,4 +1,5 @@
 // Backup and restore of the metadata. They talk to etcd directly, with an admin's credentials.
+#include "base/polling.h"
 #include "cli/api_client.h"
 #include "cli/backup_file.h"
 #include "cli/commands.h"
@@ -17,6 +18,8 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kRequestTimeout = 10s;
+/// The unit of a new etcd member is started before the members have formed their cluster.
+constexpr Duration kEtcdStartTimeout = 30s;
 /// Below etcd's default --max-request-bytes.
 constexpr size_t kMaxTransactionBytes = 512 * kKiB;
 
@@ -38,18 +41,22 @@ class AdminSession {
         {.tls = credentials.get_cluster_files(), .is_data_encrypted = !config_.is_data_plaintext}));
   }
 
-  /// Returns the entries of one revision.
-  std::vector<MetadataEntry> read_entries() {
+  /// Returns the entries of one revision. Tries every member, and repeats that for `retry_timeout`.
+  std::vector<MetadataEntry> read_entries(Duration retry_timeout = 0s) {
     Result<std::vector<MetadataEntry>> entries;
-    // Each attempt uses the next member.
-    for (size_t attempt = 0; attempt < config_.etcd_urls.size(); ++attempt) {
-      metadata_->read({std::string(kMetadataPrefix), std::string(kMetadataPrefixEnd)},
-                      store_and_stop(entries));
-      loop_->run();
-      if (entries) {
-        break;
+    const auto try_members = [&] {
+      // Each attempt uses the next member.
+      for (size_t attempt = 0; attempt < config_.etcd_urls.size(); ++attempt) {
+        metadata_->read({std::string(kMetadataPrefix), std::string(kMetadataPrefixEnd)},
+                        store_and_stop(entries));
+        loop_->run();
+        if (entries) {
+          return true;
+        }
       }
-    }
+      return false;
+    };
+    poll_until(try_members, retry_timeout, 200ms);
     return get_or_throw(std::move(entries));
   }
 
@@ -218,7 +225,7 @@ void back_up_metadata(const Arguments& arguments) {
 void restore_metadata(const Arguments& arguments) {
   std::vector<MetadataEntry> backup = load_backup_file(arguments.get_string("FILE"));
   AdminSession session(arguments);
-  if (const size_t key_count = session.read_entries().size(); key_count > 0) {
+  if (const size_t key_count = session.read_entries(kEtcdStartTimeout).size(); key_count > 0) {
     throw Failure("etcd holds {} keys; a restore requires an empty etcd", key_count);
   }
   require_single_etcd_cluster(load_client_config(get_client_config_path(arguments)));

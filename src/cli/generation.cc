@@ -23,6 +23,7 @@ struct PoolState {
   std::optional<ClientConfig> client_config;
   /// Why the revocation of a node's key would interrupt service.
   std::map<KeyOwner, std::string> uses;
+  std::set<std::string> down_names;
 };
 
 ApiClient connect_pool(const ClusterDirectory& output) {
@@ -44,14 +45,23 @@ Result<PoolState> fetch_pool_state(const ClusterDirectory& output) try {
     }
   }
   for (const Document& host : client.list_items("/v1/hosts")) {
+    if (host.at("connected") == false) {
+      state.down_names.insert(host.at("name").get<std::string>());
+    }
     if (host.at("disk_count") > 0) {
       state.uses[{"host", host.at("name")}] = "has attached disks; detach them";
     }
   }
   for (const Document& server : client.list_items("/v1/servers")) {
+    if (server.at("state") == "down") {
+      state.down_names.insert(server.at("name").get<std::string>());
+    }
     state.uses[{"server", server.at("name")}] = "is in the pool; drain and remove it";
   }
   for (const Document& coordinator : client.list_items("/v1/coordinators")) {
+    if (coordinator.at("connected") == false) {
+      state.down_names.insert(coordinator.at("name").get<std::string>());
+    }
     if (coordinator.at("connection_count") > 0) {
       state.uses[{"coordinator", coordinator.at("name")}] = "forwards I/O; stop it";
     }
@@ -250,6 +260,23 @@ std::set<std::string> list_removed_etcd_members(const KeyRegistry& registry) {
   return names;
 }
 
+/// `registry` is the one before this generation.
+NodeStates collect_node_states(const Result<PoolState>& pool, const KeyRegistry& registry,
+                               const std::vector<std::string>& reissued_names) {
+  NodeStates states;
+  states.reissued_names.insert(reissued_names.begin(), reissued_names.end());
+  if (pool) {
+    states.down_names = pool->down_names;
+    for (const auto& [owner, record] : registry.records) {
+      if (owner.role == get_role_name(NodeRole::kServer) && !record.has_valid_key() &&
+          !pool->uses.contains(owner)) {
+        states.removed_server_names.insert(owner.name);
+      }
+    }
+  }
+  return states;
+}
+
 /// Removes the members that are reissued, or have no valid key.
 Result<> remove_etcd_members(const ClusterDirectory& output, KeyRegistry& registry) {
   Result<> result;
@@ -364,9 +391,10 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   generate_cluster(text, cluster_file, output, registry);
   const Result<> recorded = pool ? send_key_owners(cluster, *pool) : Result<>();
   const std::set<std::string> removed_etcd_names = list_removed_etcd_members(initial_registry);
+  const NodeStates states = collect_node_states(pool, initial_registry, options.reissued_names);
   // Also after any failure below, because a repetition finds no change.
   absl::Cleanup print_edit_steps =
-      [steps = previous ? list_edit_steps(*previous, cluster, removed_etcd_names)
+      [steps = previous ? list_edit_steps(*previous, cluster, removed_etcd_names, states)
                         : std::vector<std::string>()] {
         for (const std::string& step : steps) {
           fmt::print("{}\n", step);

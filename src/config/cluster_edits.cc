@@ -106,20 +106,10 @@ Result<> check_server_addresses(const ClusterConfig& previous, const ClusterConf
   return {};
 }
 
-/// Returns the step that a restart of the node does not cover, or an empty string.
-std::string find_special_step(const NodeEntry& before, const NodeEntry& after) {
-  if (after.role == NodeRole::kServer &&
-      (before.device != after.device || before.device_size != after.device_size)) {
-    return fmt::format(
-        "Replace the device of {}: after 'flowdisk wait', stop it, and start it with its new files "
-        "and a blank device or without its file",
-        after.name);
-  }
-  if (after.role == NodeRole::kHost && before.socket_directory != after.socket_directory) {
-    return fmt::format("Stop or migrate the VMs of {} before its restart, which moves its sockets",
-                       after.name);
-  }
-  return "";
+bool has_new_device(const ClusterConfig& previous, const NodeEntry& server) {
+  const NodeEntry* before = find_counterpart(previous, server);
+  return before != nullptr &&
+         (before->device != server.device || before->device_size != server.device_size);
 }
 
 bool has_moved(const NodeEntry& before, const NodeEntry& after) {
@@ -158,8 +148,8 @@ struct RoleEdits {
   std::vector<std::string> restarted_names;
 };
 
-RoleEdits classify_nodes(const ClusterConfig& previous, const ClusterConfig& current,
-                         NodeRole role) {
+RoleEdits classify_nodes(const ClusterConfig& previous, const ClusterConfig& current, NodeRole role,
+                         const std::set<std::string>& reissued_names = {}) {
   const bool is_role_affected =
       format_shared_settings(previous, role) != format_shared_settings(current, role);
   RoleEdits edits;
@@ -170,11 +160,28 @@ RoleEdits classify_nodes(const ClusterConfig& previous, const ClusterConfig& cur
     } else if (role == NodeRole::kEtcd ? needs_new_identity(*before, *node)
                                        : has_moved(*before, *node)) {
       edits.moved_names.push_back(node->name);
-    } else if (is_role_affected || format_own_settings(*before) != format_own_settings(*node)) {
+    } else if (is_role_affected || reissued_names.contains(node->name) ||
+               format_own_settings(*before) != format_own_settings(*node) ||
+               (role == NodeRole::kServer && has_new_device(previous, *node))) {
       edits.restarted_names.push_back(node->name);
     }
   }
   return edits;
+}
+
+/// Removes the names that satisfy `predicate` from `names`, and returns them.
+std::vector<std::string> extract_names(std::vector<std::string>& names, const auto& predicate) {
+  std::vector<std::string> extracted;
+  std::ranges::copy_if(names, std::back_inserter(extracted), predicate);
+  std::erase_if(names, predicate);
+  return extracted;
+}
+
+/// Removes the nodes that are down from `edits`, and returns them.
+RoleEdits extract_down_nodes(RoleEdits& edits, const NodeStates& states) {
+  const auto is_down = [&](const std::string& name) { return states.is_down(name); };
+  return {extract_names(edits.new_names, is_down), extract_names(edits.moved_names, is_down),
+          extract_names(edits.restarted_names, is_down)};
 }
 
 constexpr std::string_view kStartStep = "Install and start, one at a time";
@@ -195,7 +202,7 @@ void add_command(std::vector<std::string>& steps, std::string_view arguments) {
 
 void add_etcd_and_manager_steps(const ClusterConfig& previous, const ClusterConfig& current,
                                 const std::set<std::string>& removed_etcd_names,
-                                std::vector<std::string>& steps) {
+                                const NodeStates& states, std::vector<std::string>& steps) {
   // The revocation of such a member's key removes it from etcd.
   for (const NodeEntry* member : previous.list_nodes(NodeRole::kEtcd)) {
     if (find_counterpart(current, *member) == nullptr) {
@@ -210,7 +217,9 @@ void add_etcd_and_manager_steps(const ClusterConfig& previous, const ClusterConf
   }
   std::ranges::transform(members.moved_names, std::back_inserter(steps), format_etcd_rejoin_step);
   add_step(steps, kStartStep, members.new_names);
-  const RoleEdits managers = classify_nodes(previous, current, NodeRole::kManager);
+  RoleEdits managers = classify_nodes(previous, current, NodeRole::kManager, states.reissued_names);
+  const auto is_down = [&](const std::string& name) { return states.is_down(name); };
+  add_step(steps, kRestartWithoutWaitStep, extract_names(managers.restarted_names, is_down));
   // A manager at a new address must not lead before the other nodes know it. The command waits for
   // another leader.
   for (const std::string& name : managers.moved_names) {
@@ -225,50 +234,137 @@ void add_etcd_and_manager_steps(const ClusterConfig& previous, const ClusterConf
   // A coordinator may get its new address because its machine has failed.
   add_step(steps, kRestartWithoutWaitStep,
            classify_nodes(previous, current, NodeRole::kCoordinator).moved_names);
-  add_step(steps, kRestartStep, members.restarted_names);
 }
 
-void add_data_node_steps(const ClusterConfig& previous, const ClusterConfig& current, NodeRole role,
-                         std::vector<std::string>& steps) {
-  for (const NodeEntry* node : current.list_nodes(role)) {
-    const NodeEntry* before = find_counterpart(previous, *node);
-    if (std::string step = before != nullptr ? find_special_step(*before, *node) : "";
-        !step.empty()) {
-      steps.push_back(std::move(step));
+void add_address_step(std::vector<std::string>& steps, const std::string& server) {
+  steps.push_back(fmt::format("Stop {0}, and run: flowdisk server update {0}", server));
+}
+
+constexpr std::string_view kBlankDeviceClause =
+    "with its new files and a blank device or without its file";
+
+/// Starts the servers of `edits`, which are in the pool but down, without 'flowdisk wait'.
+void add_down_server_steps(const ClusterConfig& previous, const ClusterConfig& current,
+                           RoleEdits edits, std::vector<std::string>& steps) {
+  // --force has deleted such a server from the cluster file, and its address may differ now.
+  std::ranges::copy(edits.new_names, std::back_inserter(edits.moved_names));
+  const auto is_replaced = [&](const std::string& name) {
+    return has_new_device(previous, *current.find_node(name));
+  };
+  std::vector<std::string> replaced_names = extract_names(edits.restarted_names, is_replaced);
+  add_step(steps, kRestartWithoutWaitStep, edits.restarted_names);
+  for (const std::string& name : edits.moved_names) {
+    add_address_step(steps, name);
+    if (is_replaced(name)) {
+      replaced_names.push_back(name);
+    } else {
+      add_step(steps, kStartStep, {name});
     }
   }
-  const RoleEdits edits = classify_nodes(previous, current, role);
-  // Servers with different values cannot replicate, so 'flowdisk wait' would block.
-  const bool can_wait = previous.is_data_plaintext == current.is_data_plaintext;
-  const std::string_view restart_step = can_wait ? kRestartStep : kRestartWithoutWaitStep;
-  if (role != NodeRole::kServer) {
-    add_step(steps, restart_step, edits.restarted_names);
-    return;
+  // These come last, because the rebuild may need the servers that keep their data.
+  for (const std::string& name : replaced_names) {
+    steps.push_back(fmt::format(
+        "Replace the device of {}: stop it, wait until 'flowdisk status' shows no unavailable "
+        "group and, if the other servers can rebuild, no degraded one, and start it {}",
+        name, kBlankDeviceClause));
+  }
+}
+
+/// `edits` has the servers that run or are not in the pool.
+void add_server_steps(const ClusterConfig& previous, const ClusterConfig& current, RoleEdits edits,
+                      bool can_wait, std::vector<std::string>& steps) {
+  const auto is_replaced = [&](const std::string& name) {
+    return has_new_device(previous, *current.find_node(name));
+  };
+  for (const std::string& name : extract_names(edits.restarted_names, is_replaced)) {
+    steps.push_back(
+        fmt::format("Replace the device of {}: after 'flowdisk wait', stop it, and start it {}",
+                    name, kBlankDeviceClause));
   }
   add_step(steps, kStartStep, edits.new_names);
-  if (!can_wait) {
-    add_command(steps, "wait");
-  }
   // A server is unreachable while its address differs from the cluster map's.
   for (const std::string& name : edits.moved_names) {
-    if (can_wait) {
+    if (can_wait || is_replaced(name)) {
       add_command(steps, "wait");
     }
-    steps.push_back(fmt::format("Stop {0}, and run: flowdisk server update {0}", name));
-    add_step(steps, kStartStep, {name});
+    add_address_step(steps, name);
+    if (is_replaced(name)) {
+      steps.push_back(fmt::format("Start {} {}", name, kBlankDeviceClause));
+    } else {
+      add_step(steps, kStartStep, {name});
+    }
   }
-  add_step(steps, restart_step, edits.restarted_names);
-  for (const NodeEntry* node : current.list_nodes(role)) {
-    if (const NodeEntry* before = find_counterpart(previous, *node); before == nullptr) {
+  add_step(steps, can_wait ? kRestartStep : kRestartWithoutWaitStep, edits.restarted_names);
+  for (const NodeEntry* node : current.list_nodes(NodeRole::kServer)) {
+    const NodeEntry* before = find_counterpart(previous, *node);
+    if (std::ranges::count(edits.new_names, node->name) > 0) {
       add_command(steps, "server add " + node->name);
-    } else if (before->failure_domain != node->failure_domain && !has_moved(*before, *node)) {
+    } else if (before != nullptr && before->failure_domain != node->failure_domain &&
+               !has_moved(*before, *node)) {
       add_command(steps, "server update " + node->name);
     }
   }
 }
 
+/// Restarts the coordinators or hosts in `names`.
+void add_restart_steps(const ClusterConfig& previous, const ClusterConfig& current,
+                       const std::vector<std::string>& names, bool can_wait,
+                       std::vector<std::string>& steps) {
+  for (const std::string& name : names) {
+    const NodeEntry& node = *current.find_node(name);
+    if (node.role == NodeRole::kHost &&
+        previous.find_node(name)->socket_directory != node.socket_directory) {
+      steps.push_back(fmt::format(
+          "Stop or migrate the VMs of {} before its restart, which moves its sockets", name));
+    }
+  }
+  add_step(steps, can_wait ? kRestartStep : kRestartWithoutWaitStep, names);
+}
+
+/// Starts the nodes that are down, which 'flowdisk wait' awaits, and then restarts the others.
+void add_rolling_steps(const ClusterConfig& previous, const ClusterConfig& current,
+                       const NodeStates& states, std::vector<std::string>& steps) {
+  RoleEdits servers = classify_nodes(previous, current, NodeRole::kServer, states.reissued_names);
+  const size_t previous_step_count = steps.size();
+  add_down_server_steps(previous, current, extract_down_nodes(servers, states), steps);
+  const bool has_started_server = steps.size() > previous_step_count;
+  std::vector<RoleEdits> other_roles;
+  for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kHost}) {
+    other_roles.push_back(classify_nodes(previous, current, role, states.reissued_names));
+    add_restart_steps(previous, current,
+                      extract_down_nodes(other_roles.back(), states).restarted_names,
+                      /*can_wait=*/false, steps);
+  }
+  // Servers with different values cannot replicate, so 'flowdisk wait' blocks from the first
+  // server's start with its new files until the last one's.
+  const bool can_wait = previous.is_data_plaintext == current.is_data_plaintext;
+  const bool is_wait_blocked = !can_wait && has_started_server;
+  const RoleEdits members = classify_nodes(previous, current, NodeRole::kEtcd);
+  if (!is_wait_blocked) {
+    add_step(steps, kRestartStep, members.restarted_names);
+    if (!can_wait) {
+      add_command(steps, "wait");
+    }
+  }
+  for (const std::string& name : servers.new_names) {
+    if (states.removed_server_names.contains(name)) {
+      steps.push_back(fmt::format(
+          "Stop {}, and erase its device or delete its file: the pool has removed that store",
+          name));
+    }
+  }
+  add_server_steps(previous, current, servers, can_wait, steps);
+  for (const RoleEdits& edits : other_roles) {
+    add_restart_steps(previous, current, edits.restarted_names, can_wait, steps);
+  }
+  if (is_wait_blocked) {
+    add_step(steps, kRestartStep, members.restarted_names);
+  }
+}
+
 /// Each client.toml lists the managers. An admin's also lists etcd, and a hook's its sockets.
 void add_client_steps(const ClusterConfig& previous, const ClusterConfig& current,
+                      const std::set<std::string>& reissued_names,
                       std::vector<std::string>& steps) {
   const bool has_new_managers = format_api_urls(previous) != format_api_urls(current);
   const bool has_new_admin_settings = previous.list_etcd_urls() != current.list_etcd_urls() ||
@@ -277,13 +373,14 @@ void add_client_steps(const ClusterConfig& previous, const ClusterConfig& curren
   for (const NodeEntry* host : current.list_nodes(NodeRole::kHost)) {
     const NodeEntry* before = find_counterpart(previous, *host);
     if (host->has_libvirt_hook &&
-        (has_new_managers || before == nullptr || !before->has_libvirt_hook ||
-         before->socket_directory != host->socket_directory)) {
+        (has_new_managers || reissued_names.contains(host->name) || before == nullptr ||
+         !before->has_libvirt_hook || before->socket_directory != host->socket_directory)) {
       directories.push_back("hooks/" + host->name);
     }
   }
   for (const ClientEntry& client : current.clients) {
-    if (has_new_managers || (client.is_admin && has_new_admin_settings)) {
+    if (has_new_managers || reissued_names.contains(client.name) ||
+        (client.is_admin && has_new_admin_settings)) {
       directories.push_back("clients/" + client.name);
     }
   }
@@ -338,6 +435,15 @@ Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current
         "which is no quorum; change fewer at a time, or restore the metadata into the new ones",
         kept_count, members.size());
   }
+  for (const NodeEntry* server : current.list_nodes(NodeRole::kServer)) {
+    if (previous.is_data_plaintext != current.is_data_plaintext &&
+        has_new_device(previous, *server)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "server '{}' cannot rebuild a new device while the servers differ in "
+                        "plaintext_data; make these edits one at a time",
+                        server->name);
+    }
+  }
   FLOWDISK_RETURN_IF_ERROR(check_kept_addresses(previous, current));
   return check_server_addresses(previous, current);
 }
@@ -351,14 +457,11 @@ std::string format_etcd_rejoin_step(const std::string& name) {
 
 std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
                                          const ClusterConfig& current,
-                                         const std::set<std::string>& removed_etcd_names) {
+                                         const std::set<std::string>& removed_etcd_names,
+                                         const NodeStates& states) {
   std::vector<std::string> steps;
-  add_etcd_and_manager_steps(previous, current, removed_etcd_names, steps);
-  for (const NodeRole role : kNodeRoles) {
-    if (role != NodeRole::kEtcd && role != NodeRole::kManager) {
-      add_data_node_steps(previous, current, role, steps);
-    }
-  }
+  add_etcd_and_manager_steps(previous, current, removed_etcd_names, states, steps);
+  add_rolling_steps(previous, current, states, steps);
   // A restarted agent finds the cluster map only at the servers of its file.
   if (!std::ranges::equal(previous.list_servers(), current.list_servers(),
                           [](const auto& before, const auto& after) {
@@ -377,7 +480,7 @@ std::vector<std::string> list_edit_steps(const ClusterConfig& previous,
                            &NodeEntry::name);
     add_step(steps, "Install the new files, which apply at the next start", names);
   }
-  add_client_steps(previous, current, steps);
+  add_client_steps(previous, current, states.reissued_names, steps);
   if (previous.is_data_plaintext != current.is_data_plaintext) {
     steps.emplace_back(
         "Nodes with different plaintext_data cannot connect, so I/O waits until all have "

@@ -4,7 +4,7 @@ import re
 import shutil
 import time
 
-from deployed_cluster import SetupError, log_message
+from deployed_cluster import SetupError, log_message, wait_until
 
 
 def follow_steps(pool, text, pause_seconds=5, wait_seconds=15):
@@ -21,6 +21,20 @@ def follow_steps(pool, text, pause_seconds=5, wait_seconds=15):
         )
         if result.returncode != 0:
             failures.append(f"{' '.join(map(str, arguments))}: {result.stderr.strip()[:200]}")
+
+    def is_rebuilt():
+        status = pool.run_json("status")
+        return status["degraded_groups"] == status["unavailable_groups"] == 0
+
+    def erase_device(name):
+        pool.stop_node(name)
+        (pool.get_state_directory(name) / "device").unlink()
+
+    def replace_device(name):
+        erase_device(name)
+        pool.install_files(name)
+        pool.start_node(name)
+        time.sleep(pause_seconds)
 
     for line in text.splitlines():
         if re.search(r"node directories are in|client configuration is|has the revocations", line):
@@ -62,11 +76,16 @@ def follow_steps(pool, text, pause_seconds=5, wait_seconds=15):
             time.sleep(pause_seconds)
         elif match := re.match(r"Replace the device of (\S+): after 'flowdisk wait'", line):
             run_step_command("wait", "--timeout", wait_seconds)
+            replace_device(match[1])
+        elif match := re.match(r"Replace the device of (\S+): stop it, wait until", line):
             pool.stop_node(match[1])
-            pool.install_files(match[1])
-            (pool.get_state_directory(match[1]) / "device").unlink()
-            pool.start_node(match[1])
-            time.sleep(pause_seconds)
+            if not wait_until(is_rebuilt, wait_seconds):
+                failures.append(f"the groups of {match[1]} were not rebuilt")
+            replace_device(match[1])
+        elif match := re.match(r"Start (\S+) with its new files and a blank device", line):
+            replace_device(match[1])
+        elif match := re.match(r"Stop (\S+), and erase its device", line):
+            erase_device(match[1])
         elif match := re.match(r"Stop (\S+), and run: flowdisk (.*)", line):
             pool.stop_node(match[1])
             run_step_command(*match[2].split())

@@ -11,6 +11,7 @@ namespace {
 using testing::ElementsAre;
 using testing::EndsWith;
 using testing::HasSubstr;
+using testing::StartsWith;
 using Edits = std::vector<std::pair<std::string, std::string>>;
 
 constexpr const char* kClusterText = R"(
@@ -27,9 +28,9 @@ ClusterConfig parse_edited(const Edits& edits) {
   return parse_cluster_config(absl::StrReplaceAll(kClusterText, edits), "cluster.toml");
 }
 
-std::vector<std::string> list_steps(const Edits& edits) {
+std::vector<std::string> list_steps(const Edits& edits, const NodeStates& states = {}) {
   EXPECT_TRUE(check_edits(parse_edited({}), parse_edited(edits)));
-  return list_edit_steps(parse_edited({}), parse_edited(edits));
+  return list_edit_steps(parse_edited({}), parse_edited(edits), {}, states);
 }
 
 std::string get_refusal(const Edits& edits) {
@@ -118,7 +119,72 @@ TEST(ClusterEdits, OmitWaitsWhileNodesDifferInPlaintextData) {
                           EndsWith(": clients/admin"), HasSubstr("I/O waits")));
 }
 
+TEST(ClusterEdits, ReplaceTheDeviceOfAMovedServerAfterItsUpdate) {
+  EXPECT_THAT(list_steps({{"s{0,1}", "s{0,5}"}, {"/dev/data", "/dev/new"}}),
+              ElementsAre(HasSubstr("device of server-0: after 'flowdisk wait'"),
+                          EndsWith("flowdisk wait"), EndsWith("server update server-1"),
+                          StartsWith("Start server-1 with its new files and a blank device"),
+                          EndsWith("next start: coordinator, host")));
+}
+
+TEST(ClusterEdits, RestartReissuedNodesBeforeTheFirstWait) {
+  EXPECT_THAT(list_steps({{"{a,b,c}", "{a,b,d}"}},
+                         {.reissued_names = {"server-1", "coordinator", "host", "viewer"}}),
+              ElementsAre(format_etcd_rejoin_step("etcd-2"), EndsWith("wait': manager"),
+                          EndsWith("wait': server-1"), EndsWith("wait': coordinator"),
+                          EndsWith("wait': host"), EndsWith("time: etcd-0, etcd-1"),
+                          EndsWith("time: server-0"), EndsWith(": clients/admin, clients/viewer")));
+}
+
+TEST(ClusterEdits, RestartAReissuedManagerBeforeAMovedOneStops) {
+  const auto parse_managers = [](const std::string& addresses) {
+    return parse_edited({{R"("manager")", R"("m{0,1}")"}, {R"("m")", addresses}});
+  };
+  std::vector<std::string> steps = list_edit_steps(
+      parse_managers(R"("{m,n}")"), parse_managers(R"("{o,n}")"), {}, {.reissued_names = {"m1"}});
+  steps.resize(3);
+  EXPECT_THAT(steps, ElementsAre(EndsWith("wait': m1"), "Stop m0, and run: flowdisk status",
+                                 EndsWith("time: m0")));
+}
+
+TEST(ClusterEdits, MoveADownServerBeforeTheFirstWait) {
+  EXPECT_THAT(list_steps({{"s{0,1}", "s{4,5}"}}, {.down_names = {"server-1"}}),
+              ElementsAre(EndsWith("server update server-1"), EndsWith("time: server-1"),
+                          EndsWith("flowdisk wait"), EndsWith("server update server-0"),
+                          EndsWith("time: server-0"), EndsWith("next start: coordinator, host")));
+}
+
+TEST(ClusterEdits, ReplaceTheDeviceOfADownServerAfterTheOthersHaveStarted) {
+  EXPECT_THAT(list_steps({{"/dev/data", "/dev/{new,data}"}},
+                         {.reissued_names = {"server-1"}, .down_names = {"server-0"}}),
+              ElementsAre(EndsWith("wait': server-1"),
+                          HasSubstr("server-0: stop it, wait until 'flowdisk status' shows no")));
+}
+
+TEST(ClusterEdits, DeferWaitsOnceADownServerHasChangedPlaintextData) {
+  EXPECT_THAT(list_steps({{"priority_dscp = 0", "plaintext_data = true"}, {"{a,b,c}", "{a,b,d}"}},
+                         {.reissued_names = {"server-1"}}),
+              ElementsAre(format_etcd_rejoin_step("etcd-2"), EndsWith("wait': manager"),
+                          EndsWith("wait': server-1"), EndsWith("wait': server-0"),
+                          EndsWith("wait': coordinator"), EndsWith("wait': host"),
+                          EndsWith("time: etcd-0, etcd-1"), EndsWith(": clients/admin"),
+                          HasSubstr("I/O waits")));
+}
+
+TEST(ClusterEdits, EraseAReturningServerOnlyIfThePoolHasRemovedIt) {
+  const Edits edits{{"server-{0..1}", "server-{0..2}"}, {"s{0,1}", "s{0,1,2}"}};
+  EXPECT_THAT(list_steps(edits, {.removed_server_names = {"server-2"}}),
+              ElementsAre(StartsWith("Stop server-2, and erase"), EndsWith("time: server-2"),
+                          EndsWith("server add server-2"), HasSubstr("next start")));
+  EXPECT_THAT(list_steps(edits, {.down_names = {"server-2"}}),
+              ElementsAre(EndsWith("server update server-2"), EndsWith("time: server-2"),
+                          HasSubstr("next start")));
+}
+
 TEST(ClusterEdits, AreRefusedIfNoPoolCanApplyThem) {
+  EXPECT_THAT(
+      get_refusal({{"priority_dscp = 0", "plaintext_data = true"}, {"/dev/data", "/dev/new"}}),
+      HasSubstr("'server-0' cannot rebuild a new device"));
   EXPECT_THAT(get_refusal({{"= 48", "= 96"}}), HasSubstr("group_count = 96"));
   EXPECT_THAT(get_refusal({{"= 48", R"(= 48, stripe_size = "128K")"}}), HasSubstr("stripe_size"));
   EXPECT_THAT(get_refusal({{"{a,b,c}", "{a,d,e}"}}), HasSubstr("only 1 of 3 members"));

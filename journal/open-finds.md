@@ -13,24 +13,8 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
   and without a spare segment the scheduler starts no unreserved read either.
 - **Fix (not tried):** subtract only the rest of the running checkpoint, and let light and overdue reads pass.
 
-## ADMIN-53: The printed steps cannot finish for a server with a new address and a new device
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 2 of 2 (O19): `flowdisk wait` had not returned after 120 s. The steps finished with only a new `size`, and in 88abd4d.
-- **Cause:** `add_data_node_steps` prints the step of `find_special_step` first. It starts the server at its new address, where it cannot join before
-  `server update`, which follows `flowdisk wait`.
-- **Fix (not tried):** for a moved server, replace the device between its stop and its start.
-
-## ADMIN-54: The printed steps cannot finish if an edit comes with `--reissue` of a host or server
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 3 of 3 for a host (O19), 1 of 1 for a server, and for a host in 88abd4d too. The steps finished without `--reissue`.
-- **Cause:** the key is revoked at once, but `generate_and_revoke` prints a step only for a reissued etcd member, as in [ADMIN-40](ADMIN-40-step-of-a-reissued-member.md).
-- **Fix (not tried):** print the restart of every reissued node first, without `flowdisk wait`.
-
-## ADMIN-55: An etcd member reports readiness before it listens, so a scripted restore fails
-- **Found by:** an independent test of the operator's tools (model-labelled).
-- **Runs:** 3 of 4 on overloaded cores (O2, O27), and in 88abd4d too. The restore failed with a refused connection or HTTP status 503. It succeeded after a wait for the quorum.
-- **Cause:** `execute_etcd_member` sends `READY=1` first, so that a member without a quorum blocks no other unit. `metadata restore` does not wait for etcd.
-- **Fix (not tried):** let `metadata restore` retry for 15 s, and state the exception in docs/deployment.md.
+## ADMIN-55: An etcd member reports readiness before it listens
+The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md) has what remains of O2.
 
 ## FAIL-22: Failed hosts delay the eviction of a rack that drops large packets
 - **Found by:** an independent test of failure detection (model-labelled).
@@ -85,7 +69,6 @@ None of these is traced.
 - Seeds 6001961 and 6003455 had requests pending 10.1 and 11.0 s after healing, at 3eef949.
 - Seed 9400982 fails the same check with 10.1 s, at 1dc2cca and dfba1ef, but keeps P3. Its servers are up 1.1 s after healing, and a migrating disk
   with a limit of 33 has its first success at 7.0 s. Its queue then drains without a gap above 0.25 s.
-- The printed steps for a failed server's new address wait for that server.
 - `virsh destroy` once took 22 s during an agent's restart.
 - Status says `unavailable` during healthy I/O if no node reaches the manager, which cannot tell that from a power loss of the pool. No alert covers a down etcd member or unreadable data.
 - On overloaded cores, `test_dashboard.py` once lacked a miss on the second page of events.

@@ -6,13 +6,6 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 ## VM-49: An upgraded agent keeps a disk for a client that had ended before
 - [Fixed for a reboot](VM-49-ended-client.md). Within one boot, the agent cannot tell an ended client from an idle guest.
 
-## SPACE-33: A checkpoint stalls all disks
-- **Found by:** an independent test of the store (model-labelled).
-- **Runs:** In 2 of 3, a light disk's read waited 17 s (B3). Stores at 60% gave 0.2 s. Stores of 512 MiB and 1 GiB gave 2.6 and 7.7 s.
-- **Cause:** `get_spare_segments` subtracts the room for a whole checkpoint while the running one is taking that room. Compaction keeps only 2% spare,
-  and without a spare segment the scheduler starts no unreserved read either.
-- **Fix (not tried):** subtract only the rest of the running checkpoint, and let light and overdue reads pass.
-
 ## ADMIN-55: An etcd member reports readiness before it listens
 The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md) has what remains of O2.
 
@@ -61,11 +54,11 @@ None of these is traced.
 - With an unwritable state file, a migration and a restart of the destination's agent together stalled a limited disk for up to 10.9 s, the agent's outage included.
 - On overloaded cores, one test guest with two TCG CPUs had a soft lockup before its init loaded `virtio_blk`.
 - At 834b6ae, whose heartbeats were 3 bytes longer, `Seeds/UnmetAgreement` had an unreported window of 99.96% (seed 1) and an event without a miss (seed 4, as in QOS-25).
-- At f937350, seed 9102217 ended with overwrites that a server of a full pool refused for 600 s, and a trim of the whole disk that did not complete. It resembles SPACE-17.
 - Recovery in a full pool once took 135 s on a busy machine.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.
 - In one audit, two disks had unreported misses while their host was wiped.
 - `test_released_pool_is_upgraded_without_a_failed_request[hosts_first]` failed twice on an overloaded machine, and then passed 58 times.
+- Seed 11014904 had requests pending 10.1 s after healing, at 2511def. The other 19,999 of that run passed.
 - Seeds 6001961 and 6003455 had requests pending 10.1 and 11.0 s after healing, at 3eef949.
 - Seed 9400982 fails the same check with 10.1 s, at 1dc2cca and dfba1ef, but keeps P3. Its servers are up 1.1 s after healing, and a migrating disk
   with a limit of 33 has its first success at 7.0 s. Its queue then drains without a gap above 0.25 s.

@@ -55,8 +55,6 @@ class PeerMonitor {
   std::vector<ServerId> list_up_peers() const;
   /// Lists the other servers of which this process has answered no heartbeat, ascending.
   std::vector<ServerId> list_unanswered_peers() const;
-  /// Returns `compute_capacity_factors` for this server's store and the peers' latest replies.
-  std::vector<double> list_capacity_factors() const;
   /// Returns an empty string while requests reach this server's device, and complete.
   const std::string& get_device_problem() const { return watchdog_.get_diagnosis().problem; }
   bool is_device_stuck() const { return watchdog_.get_diagnosis().is_stuck; }

@@ -14,7 +14,7 @@
 - **Tests:** `ServesLightAndOverdueReadsWhileWritesWaitForLogSpace`, `SlowCheckpointStallTest`, `SlowCheckpointCrashTest`, `store/checkpoint_stalls_all_disks.py`.
 - **Cost:** A deferred checkpoint lasts longer, which lengthens a replay. Overdue reads can take up to half of the device from compaction.
 - **Measured:** In a simulated store of 250 MiB at 87%, a write's longest wait fell from 3,450 to 527 units of maintenance. A checkpoint has 1,565.
-- **The script** still waited 15.9 s with only the change for reads. It has no result with both changes.
+- **The script** held once with only the change for reads, but waited 15.9 s with `--writes`. With both changes, `--writes` waited 7.2 s in one run.
 - **Still open:** Without a victim, or beyond the 90%, the checkpoint uses the reserve as before. Writes waited 1,754 units at 100% with two writes
   per commit (886 with 16), and 1,715 at 105%: `DISABLED_AtCapacity/SlowCheckpointStallTest`. It was not shown on processes.
   Pacing the writes by the checkpoint's progress was not tried.

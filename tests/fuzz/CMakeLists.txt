@@ -19,3 +19,5 @@ add_fuzzer(vhost 1500 flowdisk_vhost flowdisk_sim_vhost)
 add_fuzzer(wire 100 flowdisk_sim_cluster)
 add_test(NAME fuzz.wire.map_with_fewer_servers
          COMMAND wire_fuzzer ${CMAKE_CURRENT_SOURCE_DIR}/regressions/map-with-fewer-servers.bin)
+add_test(NAME fuzz.nbd.close_behind_unread_data
+         COMMAND nbd_fuzzer ${CMAKE_CURRENT_SOURCE_DIR}/regressions/close-behind-unread-data.bin)

@@ -167,6 +167,8 @@ void Socket::flush() {
   transmit_window();
   if (queued_bytes_ == 0) {
     handler_->handle_drained();
+  } else if (route_.is_unix && peer_->state_ == State::kClosed) {
+    schedule_receive();
   }
 }
 
@@ -308,6 +310,10 @@ void Socket::receive() {
   while (state_ != State::kClosed && !inbound_.empty() && inbound_.front().arrival_time <= now &&
          receive_offset_ - start_offset < get_batch_bytes() && !is_inbound_blocked()) {
     if (!is_reading_ && inbound_.front().kind == SegmentKind::kData) {
+      // A send to a closed Unix socket fails, also while reading is disabled.
+      if (route_.is_unix && queued_bytes_ > 0 && inbound_.back().kind == SegmentKind::kClose) {
+        reset();
+      }
       return;
     }
     deliver_segment(get_batch_bytes() - (receive_offset_ - start_offset));

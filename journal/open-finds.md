@@ -47,6 +47,18 @@ The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md
 - **Cause:** The record has no standby host, so the whole disk is detached. The late report has the same attach epoch, and `has_newer_migration` ignores a disk without a host.
 - **Fix (not tried):** accept that report if `detachments_since_restore` names only the source.
 
+## RESTORE-38: a source that was detached before a restore writes again
+- **Found by:** an independent test of the fixes for restores (model-labelled). A regression since 88abd4d.
+- **Runs:** `late_report_revives_detached_host.py --detach before` failed in 3 of 3 (B2, X4, O27), and its control held.
+- **Cause:** A standby host's detachment keeps the attach epoch, so no revocation excludes its report. The reconciler adopts that migration, and the arbiter grants the disk to the source because the owner is silent.
+- **Fix (not tried):** grant no ownership on a standby host's report until the owner has confirmed the migration.
+
+## RESTORE-39: a late report undoes a detachment without force
+- **Found by:** an independent test of the fixes for restores (model-labelled). A regression since 88abd4d.
+- **Runs:** `late_report_revives_detached_host.py --detach after` failed in 3 of 3 (B2, X4), and its control held.
+- **Cause:** A revocation has left the record without a host, and the servers know the other host as the owner. `plan_detachment` then succeeds without a change, and records the detachment only if it is forced.
+- **Fix (not tried):** refuse it while `check_no_unreported_owner` fails, whichever host it names.
+
 ## Leads
 None of these is traced.
 - With an agent of 88abd4d in an upgraded pool, a rack's MTU fault or partition evicted the healthy rack (seen once each).

@@ -59,6 +59,12 @@ The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md
 - **Cause:** A revocation has left the record without a host, and the servers know the other host as the owner. `plan_detachment` then succeeds without a change, and records the detachment only if it is forced.
 - **Fix (not tried):** refuse it while `check_no_unreported_owner` fails, whichever host it names.
 
+## MOVE-24: a write succeeds just after a forced detachment
+- **Found by:** an independent test of the fixes for restores (model-labelled). Also in 88abd4d.
+- **Runs:** `write_after_forced_detachment.py` failed in 3 of 3 (X4), and its control held.
+- **Cause:** Not traced. The command seems to return before the servers have polled the revocation.
+- **Fix (not tried):** reply once the reachable servers have stored it.
+
 ## Leads
 None of these is traced.
 - With an agent of 88abd4d in an upgraded pool, a rack's MTU fault or partition evicted the healthy rack (seen once each).

@@ -10,7 +10,7 @@ again. The others remain weaker than at 88abd4d. Unrelated commits move their mi
 | Bug | Original bound | Required at one of three seeds | Required at every seed | Worst measured |
 | --- | --- | --- | --- | --- |
 | QOS-14 | stall under 2.5 s | that bound | under 4.5 s | 3.9 s |
-| QOS-15 | latency under 4 s | that bound | under 6 s | 4.9 s |
+| QOS-15 | latency under 4 s | [no longer](QOS-12-to-16-bounds-that-depend-on-the-seed.md#qos-15-traced-and-not-fixed) | under 6 s | 5.2 s |
 | QOS-16 | utilization of 93% | | 91% | 92.2% |
 | QOS-18 | no missed window | | at most 5% of the windows, none below 95% | 2.7%, 97.6% |
 

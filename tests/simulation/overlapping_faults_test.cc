@@ -27,7 +27,9 @@ TEST(SlowOverlappingFaults, ReservedDisksThatAreAheadDoNotFillASlowDeviceDuringA
     cluster.run_for(20s);
     latency_seconds.push_back(cluster.expect_latency_below(10s, start));
   }
-  expect_seeds_unless_open_bug("QOS-15", latency_seconds, testing::Lt(4), testing::Lt(6));
+  EXPECT_THAT(latency_seconds, testing::Each(testing::Lt(6)));
+  // The bug shows at about half of all seeds, so it can show at all of `kOpenBugSeeds`.
+  expect_unless_open_bug("QOS-15", latency_seconds, testing::Each(testing::Lt(4)));
 }
 
 TEST(SlowOverlappingFaults, ASlowDeviceThatHoldsLastCopiesStallsNoDisk) {

@@ -16,7 +16,6 @@
 - **Measured:** In a simulated store of 250 MiB at 87%, a write's longest wait fell from 3,450 to 527 units of maintenance. A checkpoint has 1,565.
 - **The script** held once with only the change for reads, but waited 15.9 s with `--writes`. With both changes, `--writes` waited 7.2 s in one run.
 - **Still open:** Without a victim, or beyond the 90%, the checkpoint uses the reserve as before. Writes waited 1,754 units at 100% with two writes
-  per commit (886 with 16), and 1,715 at 105%: `DISABLED_AtCapacity/SlowCheckpointStallTest`. It was not shown on processes.
+  per commit (886 with 16), and 1,638 at 105%. `AtCapacity/SlowCheckpointStallTest` is an expected failure. It was not shown on processes.
   Pacing the writes by the checkpoint's progress was not tried.
-- **Lead (from reading):** Without any deferral, writes may use all spare segments during a slow checkpoint. That garbage stays pinned, and
-  `has_releasable_log` does not count it, so a full store could be left without a victim. The crash test did not show it.
+- **Later:** Writes during a slow checkpoint could leave a store without a victim: [SPACE-37](SPACE-37-pinned-garbage.md).

@@ -112,30 +112,38 @@ uint64_t SpaceManager::get_disk_used_bytes(DiskId disk) const {
   return totals.data_bytes + 3 * totals.entry_count * kMaxEntryLogBytes;
 }
 
+int64_t SpaceManager::get_checkpoint_segments() const {
+  const uint64_t byte_count = scale_bytes(
+      state_.get_max_checkpoint_bytes() + get_retained_checkpoint_bytes(), 1 / kMaxVictimShare);
+  return static_cast<int64_t>(byte_count / segment_payload_bytes_ + 1);
+}
+
 int64_t SpaceManager::get_spare_segments() const {
-  const uint64_t checkpoint_segments =
-      scale_bytes(state_.get_max_checkpoint_bytes() + get_retained_checkpoint_bytes(),
-                  1 / kMaxVictimShare) /
-          segment_payload_bytes_ +
-      1;
-  return static_cast<int64_t>(state_.get_segments().get_free_count() - checkpoint_segments) -
+  return static_cast<int64_t>(state_.get_segments().get_free_count()) - get_checkpoint_segments() -
          kReservedSegments - unwritable_segments_;
 }
 
+bool SpaceManager::has_log_room() const {
+  // Without a victim, only the next checkpoint frees segments, so it must fit after the active one.
+  const int64_t spare_segments = get_spare_segments();
+  return spare_segments > 0 &&
+         (!checkpointer_.is_active() || spare_segments >= get_checkpoint_segments() ||
+          has_victim_after_checkpoint());
+}
+
 bool SpaceManager::can_accept(ExtentKind kind) const {
-  return get_spare_segments() > 0 &&
+  return has_log_room() &&
          (kind != ExtentKind::kData ||
           get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxNewDataShare));
 }
 
 bool SpaceManager::can_accept_overwrite() const {
-  return get_spare_segments() > 0 &&
+  return has_log_room() &&
          get_space_usage().used_bytes <= scale_bytes(payload_bytes_, kMaxUsedShare);
 }
 
 bool SpaceManager::can_accept_replacement() const {
-  return get_spare_segments() > 0 &&
-         get_stored_bytes() <= scale_bytes(payload_bytes_, kMaxReplacementShare);
+  return has_log_room() && get_stored_bytes() <= scale_bytes(payload_bytes_, kMaxReplacementShare);
 }
 
 bool SpaceManager::can_accept_repair() const {
@@ -189,9 +197,16 @@ bool SpaceManager::is_log_exhausted() const {
          log_.get_size_since_checkpoint().total_bytes < segment_payload_bytes_;
 }
 
+bool SpaceManager::is_blocked_by_pinned_garbage() const {
+  // The next checkpoint must fit, and release more than it pins.
+  return get_spare_segments() <= 0 && get_spare_segments() > -kReservedSegments &&
+         get_pinned_garbage_bytes() > get_checkpoint_segments() * segment_payload_bytes_;
+}
+
 bool SpaceManager::has_releasable_log() const {
   // While writes wait, even a little log is worth a checkpoint if it has entered another segment.
   return log_.get_size_since_checkpoint().total_bytes >= segment_payload_bytes_ ||
+         is_blocked_by_pinned_garbage() ||
          (get_spare_segments() <= 0 && log_.get_log_segments().size() > 1 &&
           log_.get_log_segments().back().first_sequence >
               log_.get_superblock().checkpoint_end_sequence + 1);
@@ -224,13 +239,26 @@ uint64_t SpaceManager::compute_pinned_garbage_bytes() const {
   return garbage_bytes;
 }
 
+uint64_t SpaceManager::get_pinned_garbage_bytes() const {
+  const uint64_t generation = checkpointer_.get_start_sequence() +
+                              log_.get_log_segments().back().first_sequence +
+                              state_.get_segments().get_released_bytes() / segment_bytes_;
+  if (std::exchange(pinned_garbage_generation_, generation) != generation) {
+    pinned_garbage_bytes_ = compute_pinned_garbage_bytes();
+  }
+  return pinned_garbage_bytes_;
+}
+
+bool SpaceManager::has_victim_after_checkpoint() const {
+  return get_stored_bytes_with_history() + get_pinned_garbage_bytes() <=
+         scale_bytes(payload_bytes_, kMaxShareWithHistory);
+}
+
 bool SpaceManager::should_defer_checkpoint() const {
   // Writes wait until compaction has replaced what a checkpoint took from the reserve. So the
-  // checkpoint stops at its first reserved segment, and continues once writes have a segment. The
-  // last condition ensures that these writes leave compaction a victim after the checkpoint.
+  // checkpoint stops at its first reserved segment, and continues once writes have a segment.
   return checkpointer_.is_active() && get_spare_segments() < (is_checkpoint_deferred_ ? 1 : 0) &&
-         get_stored_bytes_with_history() + compute_pinned_garbage_bytes() <=
-             scale_bytes(payload_bytes_, kMaxShareWithHistory);
+         has_victim_after_checkpoint();
 }
 
 bool SpaceManager::can_step_checkpoint() const {
@@ -251,7 +279,7 @@ MaintenanceNeed SpaceManager::get_maintenance_need() const {
   if (!has_work || log_.has_failed()) {
     return MaintenanceNeed::kNone;
   }
-  const bool is_urgent = get_spare_segments() <= urgent_segments_ ||
+  const bool is_urgent = get_spare_segments() <= urgent_segments_ || !has_log_room() ||
                          get_replay_cost() >= get_checkpoint_interval() * 3 / 2;
   return is_urgent ? MaintenanceNeed::kUrgent : MaintenanceNeed::kBackground;
 }

@@ -33,9 +33,14 @@ class SpaceManager {
   uint64_t get_stored_bytes_with_history() const;
   /// Returns the free segments that clients may use; negative once the reserve is in use.
   int64_t get_spare_segments() const;
+  /// Returns an upper bound of the segments that one checkpoint takes.
+  int64_t get_checkpoint_segments() const;
+  bool has_log_room() const;
   bool is_space_low() const { return get_spare_segments() <= 2 * urgent_segments_; }
   /// Returns true if writes wait, and the log since the checkpoint is shorter than a segment.
   bool is_log_exhausted() const;
+  /// Returns true if writes wait for garbage that was written during the last checkpoint.
+  bool is_blocked_by_pinned_garbage() const;
   bool has_releasable_log() const;
   bool has_excess_garbage() const;
   uint64_t get_retained_checkpoint_bytes() const {
@@ -46,8 +51,12 @@ class SpaceManager {
   /// reads.
   uint64_t get_replay_cost() const;
   /// Returns the payload bytes without live data in the full log segments that stay pinned after
-  /// the active checkpoint.
+  /// the active or last checkpoint.
   uint64_t compute_pinned_garbage_bytes() const;
+  /// Returns the cached `compute_pinned_garbage_bytes`, which is at most one segment too low.
+  uint64_t get_pinned_garbage_bytes() const;
+  /// Returns true if compaction is sure to restore a spare segment after the active checkpoint.
+  bool has_victim_after_checkpoint() const;
   bool should_defer_checkpoint() const;
   bool can_step_checkpoint() const;
   bool should_start_round() const;
@@ -72,6 +81,8 @@ class SpaceManager {
   uint64_t index_capacity_bytes_ = 0;
   /// The generation in which the last search found no victim.
   std::optional<uint64_t> exhausted_generation_;
+  mutable uint64_t pinned_garbage_generation_ = 0;
+  mutable uint64_t pinned_garbage_bytes_ = 0;
   uint64_t requested_checkpoint_count_ = 0;
   bool was_last_step_checkpoint_ = false;
   /// The active checkpoint steps only while compaction has no victim.

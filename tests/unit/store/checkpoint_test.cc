@@ -1,5 +1,6 @@
 // Mutations beside a checkpoint that is larger than the spare segments.
 
+#include "simulation/open_bug.h"
 #include "store/format.h"
 #include "unit/store/store_fixture.h"
 
@@ -32,6 +33,14 @@ class CheckpointFixture : public StoreFixture {
     }
   }
 
+  /// Returns the units of one maintenance step.
+  uint64_t run_step() {
+    std::optional<MaintenanceCost> cost;
+    store->run_maintenance_step([&](MaintenanceCost result) { cost = result; });
+    wait_until([&] { return cost.has_value(); });
+    return cost->read_units + cost->write_units;
+  }
+
   /// By sector; 0 for one without data.
   std::vector<uint64_t> tags;
   uint64_t next_tag = 0;
@@ -47,14 +56,6 @@ class SlowCheckpointStallTest : public CheckpointFixture,
                                 public testing::WithParamInterface<OverwriteLoad> {
  protected:
   SlowCheckpointStallTest() : CheckpointFixture(250 * kMiB) {}
-
-  /// Returns the units of one maintenance step.
-  uint64_t run_step() {
-    std::optional<MaintenanceCost> cost;
-    store->run_maintenance_step([&](MaintenanceCost result) { cost = result; });
-    wait_until([&] { return cost.has_value(); });
-    return cost->read_units + cost->write_units;
-  }
 };
 
 TEST_P(SlowCheckpointStallTest, NoOverwriteWaitsForHalfOfACheckpoint) {
@@ -75,14 +76,51 @@ TEST_P(SlowCheckpointStallTest, NoOverwriteWaitsForHalfOfACheckpoint) {
       run_step();
     }
   }
-  EXPECT_LT(max_wait_units, count_units(tags.size() * store::kMaxEntryLogBytes) / 2);
+  const uint64_t checkpoint_units = count_units(tags.size() * store::kMaxEntryLogBytes);
+  if (GetParam().used_percent < 100) {
+    EXPECT_LT(max_wait_units, checkpoint_units / 2);
+  } else {
+    sim::expect_unless_open_bug("SPACE-33", max_wait_units, testing::Lt(checkpoint_units / 2));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(BelowCapacity, SlowCheckpointStallTest,
                          testing::Values(OverwriteLoad{87, 16, 256}));
-// Expected to fail: SPACE-33.
-INSTANTIATE_TEST_SUITE_P(DISABLED_AtCapacity, SlowCheckpointStallTest,
+INSTANTIATE_TEST_SUITE_P(AtCapacity, SlowCheckpointStallTest,
                          testing::Values(OverwriteLoad{105, 16, 64}, OverwriteLoad{100, 2, 16}));
+
+/// The parameters are the device's size in MiB, and the used share of its capacity in percent.
+class SlowCheckpointGarbageTest
+    : public CheckpointFixture,
+      public testing::WithParamInterface<std::tuple<uint64_t, uint64_t>> {
+ protected:
+  SlowCheckpointGarbageTest() : CheckpointFixture(std::get<0>(GetParam()) * kMiB) {}
+};
+
+TEST_P(SlowCheckpointGarbageTest, OverwritesDuringACheckpointNeitherOverflowNorDeadlock) {
+  // The fill leaves no victim, and no earlier checkpoint to release.
+  while (100 * store->get_space_usage().get_used_share() < std::get<1>(GetParam())) {
+    put_sector(tags.size());
+    if (tags.size() % 1024 == 0) {
+      wait_until_durable();
+    }
+  }
+  for (uint64_t count = 0; store->can_accept_overwrite(); ++count) {
+    if (count % 4096 == 0) {
+      run_step();
+    }
+    put_sector(0);
+    wait_until_durable();
+  }
+  EXPECT_TRUE(make_room(ExtentKind::kZero));
+  ASSERT_TRUE(failures.empty()) << failures[0].message;
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(make_room(ExtentKind::kZero));
+  EXPECT_TRUE(has_data({0, kSectorBytes}, tags[0]));
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowCheckpointGarbageTest,
+                         testing::Combine(testing::Values(16, 32, 250), testing::Values(50, 100)));
 
 /// The parameter is the share of the mutations that go to the first 500 sectors.
 class SlowCheckpointCrashTest : public CheckpointFixture,

@@ -277,6 +277,24 @@ TEST(Space, WithoutTheReserveStatusWarnsAndOverwritesSucceed) {
   expect_overwrites_succeed(cluster, disk, fill_disk(disk));
 }
 
+TEST(Space, WithoutTheReserveOutdatedCopiesLeaveRoomForNewData) {
+  SimCluster cluster(omit_rebuild_reserve({.servers_per_machine = 3, .device_bytes = 32 * kMiB}));
+  SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
+  const ByteRange range = fill_disk(disk);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.get_server(3).crash();
+  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kTrim, {0, range.length / 2}));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.get_server(3).start();
+  int failure_count = 0;
+  for (uint64_t index = 0; index < 1000; ++index) {
+    failure_count += disk.write_range({512 * kMiB + index * 64 * kKiB, 4 * kKiB}) ? 0 : 1;
+    cluster.run_for(10ms);
+  }
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+  expect_unless_open_bug("SPACE-35", failure_count, testing::Eq(0));
+}
+
 TEST(Space, TwoServersReportThatTheyCannotRebuild) {
   SimCluster cluster({.server_count = 2});
   EXPECT_FALSE(get_status(cluster)["has_rebuild_space"]);

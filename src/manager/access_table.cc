@@ -19,6 +19,12 @@ void AccessTable::handle_report(const std::string& server, const pb::AccessRepor
     access.deletion_count = std::max(access.deletion_count, deletion.deletion_count());
     access.is_purged |= deletion.is_deleted();
   }
+  for (const pb::Revocation& revocation : report.revocations()) {
+    DiskAccess& access = disks_[revocation.disk()];
+    access.minimum_attach_epoch =
+        std::max(access.minimum_attach_epoch, revocation.minimum_attach_epoch());
+    access.migration_epoch = std::max(access.migration_epoch, revocation.migration_epoch());
+  }
 }
 
 AccessTable::DiskAccess AccessTable::get_access(DiskId disk) const {

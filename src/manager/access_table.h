@@ -13,6 +13,9 @@ class AccessTable {
     uint32_t owner_attach_epoch = 0;
     /// Empty if no server knows it.
     std::string owner_name;
+    /// A revocation or a later session has ended each lower attach epoch.
+    uint32_t minimum_attach_epoch = 0;
+    uint32_t migration_epoch = 0;
     uint32_t deletion_count = 0;
     bool is_purged = false;
   };

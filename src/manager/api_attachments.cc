@@ -90,6 +90,11 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     if (disk == nullptr) {
       return {};
     }
+    // These requests can make the standby host the owner.
+    if (request.is_forced ? request.host == disk->standby_host()
+                          : request.is_migration && request.host == disk->host()) {
+      FLOWDISK_RETURN_IF_ERROR(check_restored_migration(state_, *disk));
+    }
     if (!request.is_forced) {
       return check_restored_attachment(state_, *disk);
     }
@@ -160,9 +165,11 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     // The stopped VM of such an export may still repeat its writes, so a new VM gets a new export.
     const bool is_revoked = (is_owner || disk.standby_host() == request.host) &&
                             get_write_access(disk, request.host) == pb::Attachment::WRITE_REVOKED;
+    // Force also ends a migration that the backup lacks.
+    const bool ends_migration = request.is_forced && has_restored_owner(before);
     if (disk.host().empty()) {
       assign_owner(disk, request.host, change.get_revision());
-      put_attachment(disk, request, change);
+      put_attachment(disk, request, ends_migration, change);
     } else if (request.is_forced && !other_host.empty()) {
       if (is_revoked) {
         disk.clear_standby_host();
@@ -172,6 +179,9 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       }
       disk.clear_standby_host();
       record_fenced_hosts(before, disk);
+      if (!before.standby_host().empty() || has_restored_owner(before)) {
+        raise_migration_epoch(disk);
+      }
       change.put_disk_and_revoke(disk, get_oldest_owner_epoch(disk));
       change.add_event(pb::EventRecord::DISK_FORCE_ATTACHED, client_.name, disk,
                        fmt::format("forced disk {} from host {} to host {}", disk.name(),
@@ -180,9 +190,9 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     } else if (is_owner && !is_revoked) {
       if (is_fenced) {
         assign_owner(disk, request.host, change.get_revision());
-        put_attachment(disk, request, change);
+        put_attachment(disk, request, ends_migration, change);
       } else if (has_changed) {
-        change.put_disk(disk);
+        put_disk(disk, ends_migration, change);
       }
     } else if (!request.is_migration) {
       return make_error(ErrorCode::kConflict,
@@ -195,7 +205,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       }
       disk.set_standby_host(request.host);
       set_export_generation(disk, request.host, change.get_revision());
-      put_attachment(disk, request, change);
+      put_attachment(disk, request, /*changes_migration=*/true, change);
     } else if (disk.standby_host() != request.host) {
       return make_error(ErrorCode::kConflict, "disk {} is migrating between hosts {} and {}",
                         quote_text(disk.name()), quote_text(disk.host()),
@@ -206,9 +216,17 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     return {};
   }
 
+  static void put_disk(pb::DiskRecord disk, bool changes_migration, CatalogChange& change) {
+    if (!changes_migration) {
+      return change.put_disk(std::move(disk));
+    }
+    raise_migration_epoch(disk);
+    change.put_disk_and_revoke(disk, get_oldest_owner_epoch(disk));
+  }
+
   void put_attachment(const pb::DiskRecord& disk, const AttachRequest& request,
-                      CatalogChange& change) const {
-    change.put_disk(disk);
+                      bool changes_migration, CatalogChange& change) const {
+    put_disk(disk, changes_migration, change);
     change.add_event(pb::EventRecord::DISK_ATTACHED, client_.name, disk,
                      fmt::format("attached disk {} to host {}{}", disk.name(), request.host,
                                  disk.standby_host().empty() ? "" : " for a migration"),

@@ -4,6 +4,7 @@
 #include "manager/api_handlers.h"
 #include "manager/epoch_renewer.h"
 #include "manager/export_generation.h"
+#include "manager/metadata_restore.h"
 #include "manager/restore_guard.h"
 
 namespace flowdisk {
@@ -89,6 +90,57 @@ bool has_all_reports(const ApiCall& call, const DetachRequest& request) {
   });
 }
 
+/// `disk` has no export of `request.host`. Ends one that the restored record may lack, which can
+/// only be a standby export. Returns true if `disk` has changed.
+Result<bool> end_unreported_export(const LeaderState& state, const DetachRequest& request,
+                                   uint64_t revision, pb::DiskRecord& disk) {
+  if (!has_restored_owner(disk) ||
+      has_detachment_after(disk, request.host, make_revision(disk.attach_epoch_floor(), 0))) {
+    return false;
+  }
+  if (const Result<> reported = check_no_unreported_owner(state, disk); !reported) {
+    if (!request.is_forced) {
+      return std::unexpected(reported.error());
+    }
+    if (assume_unreported_owner(state, disk).host().empty()) {
+      return make_error(ErrorCode::kConflict,
+                        "no server knows which host has disk {} since the restored backup; start "
+                        "every host, or detach the disk with force (--force) and without a host",
+                        quote_text(disk.name()));
+    }
+  }
+  if (disk.standby_host().empty()) {
+    raise_migration_epoch(disk);
+  }
+  return record_detachment_since_restore(disk, request.host, revision);
+}
+
+/// Plans a request for a host that has no export in `disk`.
+Result<> plan_detachment_without_export(const ApiCall& call, const DetachRequest& request,
+                                        pb::DiskRecord disk, CatalogChange& change) {
+  const std::string& host = request.host;
+  const bool was_fenced = remove_fenced_host(disk, host);
+  if (!was_fenced && !disk.host().empty()) {
+    return make_error(ErrorCode::kConflict, "disk {} is attached to host {}, not to host {}",
+                      quote_text(disk.name()), quote_text(disk.host()), quote_text(host));
+  }
+  const Result<bool> has_changed =
+      end_unreported_export(call.state, request, change.get_revision(), disk);
+  FLOWDISK_RETURN_IF_ERROR(has_changed);
+  if (*has_changed) {
+    change.put_disk_and_revoke(disk, get_oldest_owner_epoch(disk));
+  } else if (was_fenced) {
+    change.put_disk(disk);
+  }
+  if (was_fenced) {
+    change.add_event(
+        pb::EventRecord::DISK_DETACHED, call.client.name, disk,
+        fmt::format("confirmed that host {} runs no fenced VM of disk {}", host, disk.name()),
+        host);
+  }
+  return {};
+}
+
 Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, CatalogChange& change) {
   const std::string& host = request.host;
   const auto stored = resolve_disk(call.state.catalog, call.name);
@@ -107,38 +159,36 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   if (request.has_saved_vm && !ends_export) {
     return {};
   }
+  if (!ends_export && !host.empty()) {
+    return plan_detachment_without_export(call, request, std::move(disk), change);
+  }
   // Force also ends the exports that the backup lacks.
-  const bool has_changed =
+  const bool is_recorded =
       request.is_forced && record_detachment_since_restore(disk, host, change.get_revision());
-  if (!request.is_for_return_migration && !request.has_saved_vm && remove_fenced_host(disk, host) &&
-      !ends_export) {
-    change.put_disk(disk);
-    change.add_event(
-        pb::EventRecord::DISK_DETACHED, call.client.name, disk,
-        fmt::format("confirmed that host {} runs no fenced VM of disk {}", host, disk.name()),
-        host);
-    return {};
-  }
-  if (disk.host().empty()) {
-    if (disk.attach_epoch() != (*stored)->attach_epoch()) {
-      change.put_disk_and_revoke(disk, disk.attach_epoch() + 1);
-    } else if (has_changed) {
-      change.put_disk(disk);
-    }
-    return {};
-  }
   if (!ends_export) {
-    return make_error(ErrorCode::kConflict, "disk {} is attached to host {}, not to host {}",
-                      quote_text(disk.name()), quote_text(disk.host()), quote_text(host));
+    if (is_recorded) {
+      raise_migration_epoch(disk);
+      change.put_disk_and_revoke(disk, get_oldest_owner_epoch(disk));
+    }
+    return request.is_forced ? Result<>() : check_no_unreported_owner(call.state, disk);
+  }
+  if (host.empty() && !request.is_forced) {
+    FLOWDISK_RETURN_IF_ERROR(check_no_unreported_migration(call.state, disk));
   }
   FLOWDISK_RETURN_IF_ERROR(check_no_clients(call, request));
   if (host.empty() || disk.standby_host().empty()) {
     disk.set_previous_host(disk.host());
     disk.clear_host();
   } else if (host == disk.host()) {
+    FLOWDISK_RETURN_IF_ERROR(check_restored_migration(call.state, disk));
     assign_owner(disk, disk.standby_host(), change.get_revision());
   }
   disk.clear_standby_host();
+  if (!before.standby_host().empty() || (host.empty() && has_restored_owner(before))) {
+    raise_migration_epoch(disk);
+  } else {
+    adopt_ended_migration(call.state, disk);
+  }
   if (request.is_forced) {
     record_fenced_hosts(before, disk);
   } else {
@@ -211,6 +261,11 @@ void collect_client_reports(const ApiCall& call, DetachRequest request, ReplyCal
   request.report_request_id = call.state.clients.request_reports(hosts);
   const Time close_deadline = call.state.loop.now() + kClientCloseTimeout;
   const auto is_decided = [&call, request, close_deadline] {
+    if (const pb::DiskRecord* stored = call.state.catalog.find_disk(call.name);
+        stored != nullptr && request.host == stored->host() &&
+        !check_restored_migration(call.state, *stored)) {
+      return false;
+    }
     return check_no_clients(call, request).has_value() ||
            (call.state.loop.now() >= close_deadline && has_all_reports(call, request));
   };

@@ -25,6 +25,7 @@ uint64_t CatalogChange::add_revocation(std::vector<Mutation>& mutations, const p
   revocation.set_minimum_attach_epoch(minimum_attach_epoch);
   revocation.set_is_deleted(is_deleted);
   revocation.set_deletion_count(disk.deletion_count());
+  revocation.set_migration_epoch(disk.migration_epoch());
   const uint64_t sequence = leadership_.allocate_revision();
   mutations.push_back({make_key(kRevocationPrefix, sequence), revocation.SerializeAsString()});
   if (disk.revocation_sequence() != 0) {

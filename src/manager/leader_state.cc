@@ -24,12 +24,14 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       capacity(loop, leadership, pool, catalog, flows, stored.capacity),
       feed(loop, catalog, peers, upgrade, stored.secret),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
-      reconciler(catalog, writer, peers, feed, orphans, config.name, stored.secret,
+      reconciler(catalog, writer, peers, feed, orphans, access, pool, config.name, stored.secret,
                  leadership.get_leader().restore_epoch()),
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows, config.name,
              [this] { return list_unreported_hosts(*this); }),
-      migrations(loop, catalog, writer, peers, feed),
+      migrations(
+          loop, catalog, writer, peers, feed,
+          [this](const pb::DiskRecord& disk) { return can_transfer_ownership(*this, disk); }),
       history(loop, catalog, flows, pool, capacity),
       revocation_store(metadata, *config.revocations) {
   events.add_event(pb::EventRecord::LEADER_ELECTED, config.name,
@@ -97,6 +99,7 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
     purger.handle_report(message.server_report());
   } else if (peer.role == Role::kServer && message.has_access_report()) {
     access.handle_report(peer.name, message.access_report());
+    reconciler.handle_access_report(message.access_report());
   } else if (peer.role == Role::kServer && message.has_orphan_report()) {
     orphans.handle_report(peer.name, message.orphan_report());
     reconciler.handle_orphan_report(message.orphan_report());

@@ -8,6 +8,7 @@ void copy_ownership(const pb::DiskRecord& source, pb::DiskRecord& destination) {
   destination.set_host(source.host());
   destination.set_standby_host(source.standby_host());
   destination.set_attach_epoch(source.attach_epoch());
+  destination.set_migration_epoch(source.migration_epoch());
   destination.set_renewed_attach_epoch(source.renewed_attach_epoch());
   destination.set_export_generation(source.export_generation());
   destination.set_standby_export_generation(source.standby_export_generation());

@@ -16,7 +16,7 @@ void sign_migration_record(std::string_view secret, const pb::DiskRecord& disk,
 std::optional<pb::DiskRecord> verify_migration_record(std::string_view secret,
                                                       const pb::Attachment& attachment,
                                                       const std::string& host);
-/// Copies the hosts, the attach epoch and the export generations.
+/// Copies the hosts, the epochs and the export generations.
 void copy_ownership(const pb::DiskRecord& source, pb::DiskRecord& destination);
 
 }  // namespace flowdisk

@@ -80,6 +80,18 @@ bool record_detachment_since_restore(pb::DiskRecord& disk, const std::string& ho
   return true;
 }
 
+bool has_detachment_after(const pb::DiskRecord& disk, const std::string& host, uint64_t revision) {
+  return std::ranges::any_of(disk.detachments_since_restore(), [&](const auto& entry) {
+    return entry.host() == host && entry.generation() > revision;
+  });
+}
+
+void raise_migration_epoch(pb::DiskRecord& disk) {
+  const uint32_t epoch = std::max(disk.migration_epoch(), disk.attach_epoch_floor()) + 1;
+  disk.set_migration_epoch(is_migration_open(epoch) == disk.standby_host().empty() ? epoch + 1
+                                                                                   : epoch);
+}
+
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
   const uint64_t generation =
       host == disk.standby_host() ? get_export_generation(disk, host) : revision;
@@ -98,8 +110,14 @@ void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
 }
 
 MigrationArbiter::MigrationArbiter(EventLoop& loop, Catalog& catalog, CatalogWriter& writer,
-                                   const PeerTable& peers, const AttachmentFeed& feed)
-    : loop_(loop), catalog_(catalog), writer_(writer), peers_(peers), feed_(feed) {
+                                   const PeerTable& peers, const AttachmentFeed& feed,
+                                   DiskPredicate is_transferable)
+    : loop_(loop),
+      catalog_(catalog),
+      writer_(writer),
+      peers_(peers),
+      feed_(feed),
+      is_transferable_(std::move(is_transferable)) {
   catalog.add_observer([this](const pb::DiskRecord* before, const pb::DiskRecord* after) {
     if (before != nullptr && (after == nullptr || after->standby_host().empty())) {
       next_transfer_times_.erase(before->id());
@@ -131,7 +149,7 @@ bool MigrationArbiter::can_grant(const pb::DiskRecord* disk, const std::string& 
       !request.has_has_write() && get_write_access(*disk, host) == pb::Attachment::WRITE_REVOKED;
   const Time* transfer_time = find_value(next_transfer_times_, disk->id());
   if (disk->standby_host() != host || ignores_revocation || feed_.is_release_pending(disk->id()) ||
-      (transfer_time != nullptr && loop_.now() < *transfer_time)) {
+      (transfer_time != nullptr && loop_.now() < *transfer_time) || !is_transferable_(*disk)) {
     return false;
   }
   const pb::AttachmentStatus* status = feed_.find_status(*disk, disk->host());

@@ -20,6 +20,28 @@ Result<> check_host_reported(const LeaderState& state, const pb::DiskRecord& dis
                     quote_text(host), quote_text(disk.name()), kForceRemedy);
 }
 
+Result<> check_every_host_reported(const LeaderState& state, const pb::DiskRecord& disk) {
+  for (const auto& [name, host] : collect_hosts(state)) {
+    FLOWDISK_RETURN_IF_ERROR(check_host_reported(state, disk, name));
+  }
+  return {};
+}
+
+/// Returns true if a migration that `disk` lacks may have left an export without a session: that of
+/// its standby host, which may have become the owner at its end.
+bool has_unreported_migration(const AccessTable::DiskAccess& access, const pb::DiskRecord& disk) {
+  const bool is_open = is_migration_open(access.migration_epoch);
+  if (access.migration_epoch == disk.migration_epoch()) {
+    return is_open && disk.host().empty();
+  }
+  return access.migration_epoch > disk.migration_epoch() && (is_open || disk.host().empty());
+}
+
+bool has_restored_migration(const pb::DiskRecord& disk) {
+  return has_restored_owner(disk) && !disk.standby_host().empty() &&
+         disk.migration_epoch() < disk.attach_epoch_floor();
+}
+
 }  // namespace
 
 std::vector<std::string> list_unreported_hosts(const LeaderState& state) {
@@ -32,7 +54,15 @@ std::vector<std::string> list_unreported_hosts(const LeaderState& state) {
   return names;
 }
 
+Result<> check_no_unreported_migration(const LeaderState& state, const pb::DiskRecord& disk) {
+  return has_restored_owner(disk) &&
+                 has_unreported_migration(state.access.get_access(disk.id()), disk)
+             ? check_every_host_reported(state, disk)
+             : Result<>();
+}
+
 Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecord& disk) {
+  FLOWDISK_RETURN_IF_ERROR(check_no_unreported_migration(state, disk));
   if (!has_restored_owner(disk) || state.feed.is_serving(disk, 0)) {
     return {};
   }
@@ -46,12 +76,46 @@ Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecor
     }
     FLOWDISK_RETURN_IF_ERROR(check_host_reported(state, disk, access.owner_name));
   }
-  if (!state.access.has_every_report(state.pool.get_map())) {
-    for (const auto& [name, host] : collect_hosts(state)) {
-      FLOWDISK_RETURN_IF_ERROR(check_host_reported(state, disk, name));
+  return state.access.has_every_report(state.pool.get_map())
+             ? Result<>()
+             : check_every_host_reported(state, disk);
+}
+
+Result<> check_restored_migration(const LeaderState& state, const pb::DiskRecord& disk) {
+  if (!has_restored_owner(disk) || disk.standby_host().empty()) {
+    return {};
+  }
+  const AccessTable::DiskAccess access = state.access.get_access(disk.id());
+  if (access.minimum_attach_epoch > disk.attach_epoch() ||
+      access.migration_epoch > disk.migration_epoch()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the hosts of disk {} have changed after the restored backup; repeat the command",
+        quote_text(disk.name()));
+  }
+  const bool has_every_report = state.access.has_every_report(state.pool.get_map());
+  if (!has_restored_migration(disk) ||
+      (has_every_report && is_migration_open(disk.migration_epoch()))) {
+    return {};
+  }
+  // With a server or manager of release 88abd4d, only the hosts know whether the migration lasts.
+  for (const std::string& host : list_export_hosts(disk)) {
+    if (!state.reconciler.has_inventory(host)) {
+      return make_error(ErrorCode::kConflict,
+                        "host {} has not confirmed the restored migration of disk {}; start the "
+                        "host, or detach the disk with force (--force) and without a host",
+                        quote_text(host), quote_text(disk.name()));
     }
   }
-  return {};
+  return has_every_report ? Result<>() : state.orphans.check_scans_complete();
+}
+
+bool can_transfer_ownership(const LeaderState& state, const pb::DiskRecord& disk) {
+  // Only a destination that owns the disk knows whether it has begun to write.
+  const bool may_have_written =
+      has_restored_migration(disk) && !state.reconciler.has_inventory(disk.host()) &&
+      get_write_access(disk, disk.host()) == pb::Attachment::WRITE_ON_REQUEST;
+  return !may_have_written && check_restored_migration(state, disk);
 }
 
 Result<> check_restored_attachment(const LeaderState& state, const pb::DiskRecord& disk) {
@@ -82,6 +146,16 @@ bool adopt_deletion_count(const LeaderState& state, pb::DiskRecord& disk) {
   const uint32_t count = disk.deletion_count();
   disk.set_deletion_count(std::max(count, state.access.get_access(disk.id()).deletion_count));
   return disk.deletion_count() != count;
+}
+
+void adopt_ended_migration(const LeaderState& state, pb::DiskRecord& disk) {
+  const AccessTable::DiskAccess access = state.access.get_access(disk.id());
+  if (access.minimum_attach_epoch > disk.attach_epoch()) {
+    // The record was outdated, so its owner may have been a standby host.
+    raise_migration_epoch(disk);
+  } else if (!is_migration_open(access.migration_epoch)) {
+    disk.set_migration_epoch(std::max(access.migration_epoch, disk.migration_epoch()));
+  }
 }
 
 pb::DiskRecord assume_unreported_owner(const LeaderState& state, const pb::DiskRecord& stored) {

@@ -84,43 +84,13 @@ void adopt_ownership(const pb::Attachment& attachment,
   disk.set_restored_standby_host(disk.standby_host() == host ? "" : disk.standby_host());
 }
 
-/// `disk` has the ownership that a host has reported, as of `reported_revision`. Applies the later
-/// detachments, forced attachment and start of a migration that `stored` records.
-void repeat_later_commands(const pb::DiskRecord& stored, uint64_t reported_revision,
-                           uint64_t revision, pb::DiskRecord& disk) {
-  const auto has_detachment = [&](const std::string& host) {
-    return std::ranges::any_of(stored.detachments_since_restore(), [&](const auto& entry) {
-      return entry.host() == host && entry.generation() > reported_revision;
-    });
-  };
-  const bool is_forced = has_detachment("");
-  const pb::DiskRecord reported = disk;
-  std::vector<std::string> hosts = list_export_hosts(reported);
-  std::erase_if(hosts, [&](const std::string& host) {
-    return has_detachment(host) || (is_forced && host != stored.host());
-  });
-  if (hosts.empty() && is_forced && !stored.host().empty()) {
-    hosts.push_back(stored.host());
+/// Unlike `raise_migration_epoch`, it leaves a later migration that no host has reported yet.
+void end_recorded_migration(pb::DiskRecord& disk) {
+  disk.clear_standby_host();
+  disk.clear_restored_standby_host();
+  if (is_migration_open(disk.migration_epoch())) {
+    disk.set_migration_epoch(disk.migration_epoch() + 1);
   }
-  if (hosts.empty()) {
-    disk.clear_host();
-  } else if (hosts.front() != disk.host()) {
-    assign_owner(disk, hosts.front(), revision);
-  }
-  if (hosts.size() < 2) {
-    disk.clear_standby_host();
-    disk.clear_restored_standby_host();
-  }
-
-  // The source of a migration that another owner has replaced may run a fenced VM.
-  const std::string& destination = stored.standby_host();
-  const uint64_t generation = get_export_generation(stored, destination);
-  if (!destination.empty() && generation > reported_revision && disk.host() == stored.host()) {
-    disk.set_standby_host(destination);
-    disk.clear_restored_standby_host();
-    set_export_generation(disk, destination, generation);
-  }
-  record_fenced_hosts(reported, disk);
 }
 
 void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogChange& change) {
@@ -150,6 +120,7 @@ void repeat_revocation(const pb::DiskRecord& disk, const pb::Revocation& revocat
 
 RestoreReconciler::RestoreReconciler(const Catalog& catalog, CatalogWriter& writer,
                                      PeerTable& peers, AttachmentFeed& feed, OrphanTable& orphans,
+                                     const AccessTable& access, const PoolMonitor& pool,
                                      std::string manager_name, std::string secret,
                                      uint32_t restore_epoch)
     : catalog_(catalog),
@@ -157,6 +128,8 @@ RestoreReconciler::RestoreReconciler(const Catalog& catalog, CatalogWriter& writ
       peers_(peers),
       feed_(feed),
       orphans_(orphans),
+      access_(access),
+      pool_(pool),
       manager_name_(std::move(manager_name)),
       secret_(std::move(secret)),
       restore_epoch_(restore_epoch) {}
@@ -207,6 +180,35 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
       });
 }
 
+void RestoreReconciler::handle_access_report(const pb::AccessReport& report) {
+  std::set<DiskId> ids;
+  for (const pb::Revocation& revocation : report.revocations()) {
+    if (revocation.migration_epoch() != 0) {
+      ids.insert(revocation.disk());
+    }
+  }
+  if (ids.empty()) {
+    return;
+  }
+  writer_.submit(
+      [this, ids = std::move(ids)](CatalogChange& change) -> Result<> {
+        for (const DiskId id : ids) {
+          const pb::DiskRecord* stored = catalog_.find_disk(id);
+          if (stored != nullptr && has_restored_owner(*stored) && !stored->standby_host().empty() &&
+              has_migration_ended(*stored, *stored)) {
+            pb::DiskRecord disk = *stored;
+            disk.clear_standby_host();
+            disk.clear_restored_standby_host();
+            // The migration may have ended by force.
+            record_fenced_hosts(*stored, disk);
+            change.put_disk(std::move(disk));
+          }
+        }
+        return {};
+      },
+      [](const Result<>&) {});
+}
+
 void RestoreReconciler::handle_orphan_report(const pb::OrphanReport& report) {
   if (report.revocations().empty()) {
     return;
@@ -232,16 +234,91 @@ bool RestoreReconciler::has_inventory(const std::string& host) const {
          !queued_hosts_.contains(host);
 }
 
+bool RestoreReconciler::has_migration_ended(const pb::DiskRecord& migration,
+                                            const pb::DiskRecord& stored) const {
+  return migration.migration_epoch() <
+         std::max(stored.migration_epoch(), access_.get_access(stored.id()).migration_epoch);
+}
+
+bool RestoreReconciler::is_migration_confirmed(const pb::DiskRecord& migration,
+                                               const pb::DiskRecord& stored) const {
+  return is_migration_open(migration.migration_epoch()) &&
+         access_.has_every_report(pool_.get_map()) && !has_migration_ended(migration, stored);
+}
+
 bool RestoreReconciler::has_newer_migration(const pb::Attachment& attachment,
+                                            const std::optional<pb::DiskRecord>& migration,
                                             const std::string& host,
                                             const pb::DiskRecord& disk) const {
-  // A migration begins and ends within one attach epoch. The owner's report decides.
-  return has_restored_name(disk) && !disk.host().empty() &&
-         attachment.attach_epoch() == disk.attach_epoch() &&
+  const bool is_lasting = migration && is_migration_open(migration->migration_epoch()) &&
+                          !has_migration_ended(*migration, disk);
+  if (disk.host().empty()) {
+    // The owner was detached while the record lacked its standby host.
+    return is_lasting && has_restored_owner(disk) &&
+           has_detachment_after(disk, migration->host(), attachment.revision());
+  }
+  // A migration begins and ends within one attach epoch.
+  return has_restored_name(disk) && attachment.attach_epoch() == disk.attach_epoch() &&
          attachment.revision() > disk.restored_name_revision() &&
          attachment.revision() < make_revision(restore_epoch_, 0) &&
          (attachment.is_migrating() || !disk.standby_host().empty()) &&
-         (host == disk.host() || !has_inventory(disk.host()));
+         (host == disk.host() || is_lasting);
+}
+
+bool RestoreReconciler::can_promote_standby_host(const pb::DiskRecord& reported,
+                                                 const pb::DiskRecord& stored) const {
+  // The detachment of a standby host also revokes the attach epochs that it has owned.
+  const AccessTable::DiskAccess access = access_.get_access(stored.id());
+  const auto is_unrevoked_owner = [&](const std::string& host, uint32_t attach_epoch) {
+    return host == reported.standby_host() && attach_epoch >= access.minimum_attach_epoch &&
+           attach_epoch < reported.attach_epoch() && access_.has_every_report(pool_.get_map());
+  };
+  return is_migration_confirmed(reported, stored) ||
+         is_unrevoked_owner(stored.host(), stored.attach_epoch()) ||
+         is_unrevoked_owner(access.owner_name, access.owner_attach_epoch);
+}
+
+void RestoreReconciler::repeat_later_commands(const pb::DiskRecord& stored,
+                                              uint64_t reported_revision, uint64_t revision,
+                                              pb::DiskRecord& disk) const {
+  const bool is_forced = has_detachment_after(stored, "", reported_revision);
+  const auto is_detached = [&](const std::string& host) {
+    return has_detachment_after(stored, host, reported_revision) ||
+           (is_forced && host != stored.host());
+  };
+  const pb::DiskRecord reported = disk;
+  std::vector<std::string> hosts = list_export_hosts(reported);
+  std::erase_if(hosts, is_detached);
+  if (is_detached(reported.host()) ? !can_promote_standby_host(reported, stored)
+                                   : has_migration_ended(reported, stored)) {
+    std::erase(hosts, reported.standby_host());
+  }
+  if (hosts.empty() && is_forced && !stored.host().empty()) {
+    hosts.push_back(stored.host());
+  }
+  if (hosts.empty()) {
+    disk.clear_host();
+  } else if (hosts.front() != disk.host()) {
+    assign_owner(disk, hosts.front(), revision);
+  }
+  if (hosts.size() < 2) {
+    disk.clear_standby_host();
+    disk.clear_restored_standby_host();
+  }
+
+  // The source of a migration that another owner has replaced may run a fenced VM.
+  const std::string& destination = stored.standby_host();
+  const uint64_t generation = get_export_generation(stored, destination);
+  if (!destination.empty() && generation > reported_revision && disk.host() == stored.host()) {
+    disk.set_standby_host(destination);
+    disk.clear_restored_standby_host();
+    set_export_generation(disk, destination, generation);
+  }
+  disk.set_migration_epoch(std::max(disk.migration_epoch(), stored.migration_epoch()));
+  if (disk.standby_host().empty()) {
+    end_recorded_migration(disk);
+  }
+  record_fenced_hosts(reported, disk);
 }
 
 std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
@@ -342,16 +419,17 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
     const bool is_outdated = disk && has_outdated_migration(attachment, migration, *disk);
     if (disk &&
         (is_newer(attachment, host, *disk) ||
-         (!is_outdated && has_newer_migration(attachment, host, *disk))) &&
+         (!is_outdated && has_newer_migration(attachment, migration, host, *disk))) &&
         written_names.insert(disk->name()).second) {
+      const pb::DiskRecord before = *disk;
       if (!is_outdated) {
         adopt_ownership(attachment, migration, host, *disk);
       }
       set_export_generation(*disk, host, attachment.export_generation());
-      if (stored != nullptr && !is_outdated) {
-        repeat_later_commands(*stored, attachment.revision(), change.get_revision(), *disk);
+      if (!is_outdated) {
+        repeat_later_commands(before, attachment.revision(), change.get_revision(), *disk);
         // The move may have been forced.
-        record_fenced_hosts(*stored, *disk);
+        record_fenced_hosts(before, *disk);
       }
       if (migration && !is_outdated) {
         for (const std::string& export_host : list_export_hosts(*disk)) {

@@ -36,6 +36,12 @@ void add_access(const ServerContext& context, DiskId disk, pb::AccessReport& rep
     owner.set_host(context.access.get_owner_name(disk));
   }
   add_deletion(revocations, disk, report);
+  if (const uint32_t epoch = revocations.get_migration_epoch(disk); epoch != 0) {
+    pb::Revocation& revocation = *report.add_revocations();
+    revocation.set_disk(disk);
+    revocation.set_minimum_attach_epoch(context.access.get_minimum_attach_epoch(disk));
+    revocation.set_migration_epoch(epoch);
+  }
 }
 
 }  // namespace
@@ -85,6 +91,7 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
   for (const auto& [disk, orphan] : orphans_) {
     add_access(context_, disk, access_report);
   }
+  access_report.mutable_revocations()->MergeFrom(report_.revocations());
   manager_.send(message);
   group_ = 0;
   cursor_ = {};

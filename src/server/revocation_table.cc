@@ -12,6 +12,8 @@ constexpr uint32_t kMaxDeletionCount = 65'535;
 /// its nonce is random.
 constexpr uint32_t kRevokedCounter = std::numeric_limits<uint32_t>::max() - kMaxDeletionCount;
 constexpr uint32_t kRevocationNonce = std::numeric_limits<uint32_t>::max();
+/// An entry has no room for the migration epoch, which is the epoch of the entry `disk ^` this.
+constexpr DiskId kMigrationEntryMask = DiskId{1} << 62;
 
 }  // namespace
 
@@ -31,10 +33,16 @@ RevocationTable::RevocationTable(BlockStore& store, SessionHistory& history)
 void RevocationTable::add_revocation(const pb::Revocation& revocation) {
   const DiskId disk = revocation.disk();
   const uint32_t epoch = revocation.is_deleted() ? kPurgedEpoch : revocation.minimum_attach_epoch();
-  const uint32_t count = std::min(revocation.deletion_count(), kMaxDeletionCount);
+  raise_entry(disk, epoch, std::min(revocation.deletion_count(), kMaxDeletionCount));
+  if (revocation.migration_epoch() > get_migration_epoch(disk)) {
+    raise_entry(disk ^ kMigrationEntryMask, revocation.migration_epoch(), 0);
+  }
+}
+
+void RevocationTable::raise_entry(DiskId disk, uint32_t epoch, uint32_t deletion_count) {
   // After a restore, either value may be outdated by itself.
   const Session entry{std::max(epoch, get_minimum_attach_epoch(disk)),
-                      kRevokedCounter + std::max(count, get_deletion_count(disk)),
+                      kRevokedCounter + std::max(deletion_count, get_deletion_count(disk)),
                       kRevocationNonce};
   entries_[disk] = entry;
   unsaved_disks_.insert(disk);
@@ -63,6 +71,10 @@ bool RevocationTable::is_purged(DiskId disk) const {
 
 uint32_t RevocationTable::get_deletion_count(DiskId disk) const {
   return std::max(get_entry(disk).counter, kRevokedCounter) - kRevokedCounter;
+}
+
+uint32_t RevocationTable::get_migration_epoch(DiskId disk) const {
+  return get_entry(disk ^ kMigrationEntryMask).attach_epoch;
 }
 
 Session RevocationTable::get_entry(DiskId disk) const {

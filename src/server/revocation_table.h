@@ -28,9 +28,12 @@ class RevocationTable {
   bool is_purged(DiskId disk) const;
   /// See `pb::DiskRecord::deletion_count`.
   uint32_t get_deletion_count(DiskId disk) const;
+  /// See `pb::DiskRecord::migration_epoch`.
+  uint32_t get_migration_epoch(DiskId disk) const;
 
  private:
   Session get_entry(DiskId disk) const;
+  void raise_entry(DiskId disk, uint32_t epoch, uint32_t deletion_count);
 
   BlockStore& store_;
   SessionHistory& history_;

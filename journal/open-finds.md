@@ -29,36 +29,6 @@ The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md
 - **Cause:** The late server's heartbeats are answered before it fences, so the wait of 6 s counts from its fence.
 - **Fix (not tried):** let that server report that its process has opened no earlier session of the disk, and its partners that they answered no earlier process of it.
 
-## RESTORE-35: a detached destination gets its export back after a restore
-- **Found by:** an independent test of the fixes for restores (model-labelled). Also in 88abd4d.
-- **Runs:** `restore_with_silent_standby.py --case revived` failed in 5 of 5 (C2, X4), and its control held.
-- **Cause:** `plan_detachment` makes the backup's standby host the owner with its old export generation. `has_restored_owner` is then false, so its report without that export is ignored.
-- **Fix (not tried):** keep `restored_standby_host` across that change, and end the export if the host's report lacks it or lists its release.
-
-## RESTORE-36: an attachment without force fences a silent source after a restore
-- **Found by:** an independent test of the fixes for restores (model-labelled). Also in 88abd4d.
-- **Runs:** `restore_with_silent_standby.py --case source` failed in 3 of 3 (O27), and its control held.
-- **Cause:** The revocation ends the backup's attachment. No server has a session of the source's new attach epoch, so `check_no_unreported_owner` sees no owner.
-- **Fix (not tried):** also require the report of each host that `end_attachment` has fenced.
-
-## RESTORE-37: a forced detachment of the source after a restore ends the destination's export
-- **Found by:** an independent test of the fixes for restores (model-labelled). Also in 88abd4d.
-- **Runs:** `restore_with_silent_standby.py --case destination` failed in 3 of 3 (O27, C2), and its control held.
-- **Cause:** The record has no standby host, so the whole disk is detached. The late report has the same attach epoch, and `has_newer_migration` ignores a disk without a host.
-- **Fix (not tried):** accept that report if `detachments_since_restore` names only the source.
-
-## RESTORE-38: a source that was detached before a restore writes again
-- **Found by:** an independent test of the fixes for restores (model-labelled). A regression since 88abd4d.
-- **Runs:** `late_report_revives_detached_host.py --detach before` failed in 3 of 3 (B2, X4, O27), and its control held.
-- **Cause:** A standby host's detachment keeps the attach epoch, so no revocation excludes its report. The reconciler adopts that migration, and the arbiter grants the disk to the source because the owner is silent.
-- **Fix (not tried):** grant no ownership on a standby host's report until the owner has confirmed the migration.
-
-## RESTORE-39: a late report undoes a detachment without force
-- **Found by:** an independent test of the fixes for restores (model-labelled). A regression since 88abd4d.
-- **Runs:** `late_report_revives_detached_host.py --detach after` failed in 3 of 3 (B2, X4), and its control held.
-- **Cause:** A revocation has left the record without a host, and the servers know the other host as the owner. `plan_detachment` then succeeds without a change, and records the detachment only if it is forced.
-- **Fix (not tried):** refuse it while `check_no_unreported_owner` fails, whichever host it names.
-
 ## MOVE-24: a write succeeds just after a forced detachment
 - **Found by:** an independent test of the fixes for restores (model-labelled). Also in 88abd4d.
 - **Runs:** `write_after_forced_detachment.py` failed in 3 of 3 (X4), and its control held.

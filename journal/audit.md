@@ -88,6 +88,16 @@ The check of S6 first expected 0 bytes, then 128 KiB, and failed three runs. The
 A review (model-labelled) traced it: each store counts three times its saved cluster map and 32 bytes for each revoked disk. The check now requires exactly that of each running server.
 It held to the byte in short runs with 3 and 480 groups (all 713, restore 714, clocks 715), and in membership 716. The twelve runs were not repeated.
 
+### Clients under faults
+
+An independent test of clients (model-labelled) found VM-53 at bb4a5cb. These held, in one run each:
+
+- Five limited NBD disks began 741 migrations in 300 s, while servers, managers and agents were killed or paused, and agents wiped.
+  There was no wrong read, error, stall over 10 s or exceeded limit.
+- A guest verified its data on four vhost-user disks through 25 pauses, migrations and cancellations, most with one fault.
+- Four libvirt migrations succeeded with one of two managers paused.
+- Beside QOS-4's deep queue in one group, the other disks got at least 139% of their reservations from 10 s after a killed, paused or slow server, or a cut path.
+
 ## Findings in the product
 
 **The event of a paused host began when it resumed.** A pause of 8.5 s was reported as 4.8 s, all after the pause.

@@ -35,6 +35,12 @@ The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md
 - **Cause:** Not traced. The command seems to return before the servers have polled the revocation.
 - **Fix (not tried):** reply once the reachable servers have stored it.
 
+## VM-53: After a pause, one waiting request stops a vhost-user disk
+- **Found by:** an independent test of clients (model-labelled).
+- **Runs:** With a waiting write or read, 6 of 6 completed no other read in 15 s (B3). The controls completed all. At 88abd4d, the pause itself hung (1 run).
+- **Cause (from reading):** `Device::take_requests` waits until the backend has ended every returned request, and a dispatched one cannot be discarded.
+- **Fix (not tried):** take requests at once, and let the disk's request order keep a repetition behind its original.
+
 ## Leads
 None of these is traced.
 - With an agent of 88abd4d in an upgraded pool, a rack's MTU fault or partition evicted the healthy rack (seen once each).

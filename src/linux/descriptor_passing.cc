@@ -17,18 +17,20 @@ struct alignas(cmsghdr) ControlBuffer {
 
 }  // namespace
 
-Result<> send_with_descriptor(int socket, ByteSpan bytes, int descriptor, bool may_block) {
+Result<> send_with_descriptors(int socket, ByteSpan bytes, std::span<const int> descriptors,
+                               bool may_block) {
+  FLOWDISK_CHECK(descriptors.size() <= kMaxReceivedDescriptorCount);
   iovec vector{const_cast<std::byte*>(bytes.data()), bytes.size()};
   msghdr message{.msg_iov = &vector, .msg_iovlen = 1};
   ControlBuffer control;
-  if (descriptor >= 0) {
+  if (!descriptors.empty()) {
     message.msg_control = &control;
-    message.msg_controllen = CMSG_SPACE(sizeof(descriptor));
+    message.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
     cmsghdr* header = CMSG_FIRSTHDR(&message);
-    header->cmsg_len = CMSG_LEN(sizeof(descriptor));
+    header->cmsg_len = CMSG_LEN(descriptors.size_bytes());
     header->cmsg_level = SOL_SOCKET;
     header->cmsg_type = SCM_RIGHTS;
-    std::memcpy(CMSG_DATA(header), &descriptor, sizeof(descriptor));
+    std::memcpy(CMSG_DATA(header), descriptors.data(), descriptors.size_bytes());
   }
   const ssize_t size =
       TEMP_FAILURE_RETRY(sendmsg(socket, &message, MSG_NOSIGNAL | (may_block ? 0 : MSG_DONTWAIT)));
@@ -36,6 +38,11 @@ Result<> send_with_descriptor(int socket, ByteSpan bytes, int descriptor, bool m
     return make_system_error(size < 0 ? errno : EAGAIN, "cannot send to", "Unix socket");
   }
   return {};
+}
+
+Result<> send_with_descriptor(int socket, ByteSpan bytes, int descriptor) {
+  return send_with_descriptors(socket, bytes, std::span(&descriptor, descriptor >= 0 ? 1 : 0),
+                               /*may_block=*/false);
 }
 
 ReceivedMessage receive_with_descriptors(int socket, std::span<std::byte> bytes) {

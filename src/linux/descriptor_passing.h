@@ -17,8 +17,11 @@ struct ReceivedMessage {
   bool has_lost_descriptors = false;
 };
 
-/// Passes `descriptor` too, unless it is negative. Fails unless it sends all bytes.
-Result<> send_with_descriptor(int socket, ByteSpan bytes, int descriptor, bool may_block = false);
+/// Passes at most `kMaxReceivedDescriptorCount` descriptors too. Fails unless it sends all bytes.
+Result<> send_with_descriptors(int socket, ByteSpan bytes, std::span<const int> descriptors,
+                               bool may_block);
+/// Passes `descriptor` unless it is negative, and does not block.
+Result<> send_with_descriptor(int socket, ByteSpan bytes, int descriptor);
 /// Does not block.
 ReceivedMessage receive_with_descriptors(int socket, std::span<std::byte> bytes);
 

@@ -9,6 +9,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <cstring>
 
 #include "linux/descriptor_passing.h"
 
@@ -19,13 +20,12 @@ namespace {
 constexpr timeval kSendTimeout{.tv_sec = 2};
 constexpr int kChildChannelNumber = STDERR_FILENO + 1;
 
-/// Adds the socket that comes with it. Without one, it removes `socket`.
+/// Adds the socket that comes with it. Without one, it removes `socket`. If bytes follow, they and
+/// the descriptors are instead a recorded message of `socket`.
 struct [[gnu::packed]] Notice {
   int socket = 0;
   /// Of a socket that is removed.
   IpcState state = IpcState::kNew;
-  /// The descriptor is instead the dirty log of `socket`.
-  bool is_dirty_log = false;
 };
 
 void add_orphan(std::vector<OrphanedSocket>& orphans, OrphanedSocket orphan) {
@@ -59,15 +59,17 @@ FileDescriptor detach_from_parent(int channel) {
 
 }  // namespace
 
-std::vector<OrphanedSocket> SocketInbox::take_orphans() {
+std::vector<OrphanedSocket> SocketInbox::take_orphans(
+    absl::FunctionRef<void(SocketMessageList&, SocketMessage)> add_message) {
   std::vector<OrphanedSocket> orphans;
   while (channel_.is_open()) {
-    Notice notice;
-    ReceivedMessage received =
-        receive_with_descriptors(channel_.get(), std::as_writable_bytes(std::span(&notice, 1)));
+    std::array<std::byte, sizeof(Notice) + kMaxRecordedMessageBytes> bytes{};
+    ReceivedMessage received = receive_with_descriptors(channel_.get(), bytes);
     if (received.size < 0) {
       break;
     }
+    Notice notice;
+    std::memcpy(&notice, bytes.data(), sizeof(notice));
     if (received.size == 0) {
       channel_ = {};
       for (auto& [number, orphan] : std::exchange(sockets_, {})) {
@@ -75,10 +77,11 @@ std::vector<OrphanedSocket> SocketInbox::take_orphans() {
         orphan.has_parent_ended = true;
         add_orphan(orphans, std::move(orphan));
       }
-    } else if (notice.is_dirty_log) {
-      if (const auto entry = sockets_.find(int{notice.socket});
-          entry != sockets_.end() && !received.descriptors.empty()) {
-        entry->second.dirty_log = std::move(received.descriptors.front());
+    } else if (std::cmp_greater(received.size, sizeof(notice))) {
+      if (const auto entry = sockets_.find(int{notice.socket}); entry != sockets_.end()) {
+        add_message(entry->second.messages,
+                    {{bytes.begin() + sizeof(notice), bytes.begin() + received.size},
+                     std::move(received.descriptors)});
       }
     } else if (!received.descriptors.empty()) {
       sockets_[int{notice.socket}] = {std::move(received.descriptors.front())};
@@ -90,19 +93,19 @@ std::vector<OrphanedSocket> SocketInbox::take_orphans() {
   return orphans;
 }
 
-SocketHolder::Registration::Registration(SocketHolder* holder, int socket)
+SocketHolder::Registration::Registration(SocketHolder* holder, int socket, IpcState state)
     : holder_(holder != nullptr && std::cmp_less(socket, holder->states_.size()) ? holder
                                                                                  : nullptr),
       socket_(socket) {
   if (holder_ != nullptr) {
-    set_state(IpcState::kNew);
-    holder_->send_notice(socket_, socket_);
+    set_state(state);
+    holder_->send_notice(socket_, std::span(&socket_, 1));
   }
 }
 
 SocketHolder::Registration::~Registration() {
   if (holder_ != nullptr && !holder_->is_exiting_) {
-    holder_->send_notice(socket_, /*descriptor=*/-1);
+    holder_->send_notice(socket_, /*descriptors=*/{});
   }
 }
 
@@ -112,9 +115,9 @@ void SocketHolder::Registration::set_state(IpcState state) {
   }
 }
 
-void SocketHolder::Registration::set_dirty_log(int descriptor) {
+void SocketHolder::Registration::record_message(ByteSpan bytes, std::span<const int> descriptors) {
   if (holder_ != nullptr) {
-    holder_->send_notice(socket_, descriptor);
+    holder_->send_notice(socket_, descriptors, bytes);
   }
 }
 
@@ -147,13 +150,15 @@ Result<std::unique_ptr<SocketHolder>> SocketHolder::start_process(
   return std::unique_ptr<SocketHolder>(new SocketHolder(child, std::move(channel), states));
 }
 
-void SocketHolder::send_notice(int socket, int descriptor) {
+void SocketHolder::send_notice(int socket, std::span<const int> descriptors, ByteSpan message) {
   if (!channel_.is_open()) {
     return;
   }
-  const Notice notice{socket, states_[socket], descriptor >= 0 && descriptor != socket};
+  const Notice notice{socket, states_[socket]};
+  std::vector bytes(view_bytes(notice).begin(), view_bytes(notice).end());
+  bytes.insert(bytes.end(), message.begin(), message.end());
   if (const Result<> result =
-          send_with_descriptor(channel_.get(), view_bytes(notice), descriptor, /*may_block=*/true);
+          send_with_descriptors(channel_.get(), bytes, descriptors, /*may_block=*/true);
       !result) {
     spdlog::error("flowdisk-holder has failed, so a restart may hang paused or booting VMs: {}",
                   result.error().message);

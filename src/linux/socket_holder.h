@@ -8,11 +8,19 @@
 #include <span>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/types.h"
 #include "linux/file_descriptor.h"
 #include "runtime/ipc.h"
 
 namespace flowdisk {
+
+struct SocketMessage {
+  std::vector<std::byte> bytes;
+  std::vector<FileDescriptor> descriptors;
+};
+
+using SocketMessageList = std::vector<SocketMessage>;
 
 /// A connection that the parent no longer serves.
 struct OrphanedSocket {
@@ -20,8 +28,8 @@ struct OrphanedSocket {
   IpcState state = IpcState::kNew;
   /// False if the parent has closed it and continues to run.
   bool has_parent_ended = false;
-  /// The latest one, if any. It is current only in `IpcState::kLogging`.
-  FileDescriptor dirty_log;
+  /// What the child has kept of the recorded messages.
+  SocketMessageList messages;
 };
 
 /// The child's side of a `SocketHolder`.
@@ -33,7 +41,9 @@ class SocketInbox {
   /// Readable when `take_orphans` has work. Negative once the parent has ended.
   int get_descriptor() const { return channel_.get(); }
   /// Does not block. Includes the backlog of each listener that the parent no longer serves.
-  std::vector<OrphanedSocket> take_orphans();
+  /// `add_message` applies each recorded message to `OrphanedSocket::messages`.
+  std::vector<OrphanedSocket> take_orphans(
+      absl::FunctionRef<void(SocketMessageList&, SocketMessage)> add_message);
 
  private:
   FileDescriptor channel_;
@@ -48,14 +58,15 @@ class SocketHolder {
   class Registration {
    public:
     /// Does nothing if `holder` is null. `holder` and `socket` outlive this object.
-    Registration(SocketHolder* holder, int socket);
+    Registration(SocketHolder* holder, int socket, IpcState state = IpcState::kNew);
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
     ~Registration();
 
     /// Makes no system call.
     void set_state(IpcState state);
-    void set_dirty_log(int descriptor);
+    /// See `IpcConnection::record_message`.
+    void record_message(ByteSpan bytes, std::span<const int> descriptors);
 
    private:
     SocketHolder* const holder_;
@@ -73,8 +84,8 @@ class SocketHolder {
   SocketHolder(pid_t child, FileDescriptor channel, std::span<IpcState> states)
       : child_(child), channel_(std::move(channel)), states_(states) {}
 
-  /// `descriptor` is `socket` to add that, its dirty log, or -1 to remove it.
-  void send_notice(int socket, int descriptor);
+  /// Without a `message`, `descriptors` has `socket` to add that, or is empty to remove it.
+  void send_notice(int socket, std::span<const int> descriptors, ByteSpan message = {});
 
   const pid_t child_;
   /// Closed if the child has failed.

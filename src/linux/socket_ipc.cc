@@ -83,9 +83,13 @@ class LinuxEvent final : public Event {
 };
 
 struct IpcContext {
+  bool admit_client(const std::string& path, int socket) const {
+    return !config.admit_unix_client || config.admit_unix_client(path, socket);
+  }
+
   LinuxLoop& loop;
   TransferExecutor& executor;
-  SocketHolder* holder;
+  const NetworkConfig& config;
   SharedMapper mapper{loop};
 };
 
@@ -95,6 +99,7 @@ class LinuxDescriptor final : public Descriptor {
       : context_(context), descriptor_(std::move(descriptor)), has_fault_(std::move(has_fault)) {}
 
   int get_number() const { return descriptor_.get(); }
+  FileDescriptor take_file() { return std::move(descriptor_); }
 
   Result<std::unique_ptr<SharedMemory>> map_memory(uint64_t offset, uint64_t size) override {
     return context_.mapper.map_memory(descriptor_.get(), offset, size, has_fault_);
@@ -141,10 +146,18 @@ struct Turn final : Transfer {
   bool is_scheduled = false;
 };
 
+std::optional<uid_t> find_peer_user(int socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0
+             ? std::optional(credentials.uid)
+             : std::nullopt;
+}
+
 class LinuxIpcConnection final : public IpcConnection {
  public:
-  LinuxIpcConnection(IpcContext& context, FileDescriptor socket)
-      : context_(context), socket_(std::move(socket)) {
+  LinuxIpcConnection(IpcContext& context, std::string path, FileDescriptor socket, IpcState state)
+      : context_(context), path_(std::move(path)), socket_(std::move(socket)), state_(state) {
     watch_.start_repeating(socket_.get(), POLLIN | POLLRDHUP);
   }
 
@@ -162,8 +175,26 @@ class LinuxIpcConnection final : public IpcConnection {
 
   void set_state(IpcState state) override { registration_.set_state(state_ = state); }
 
-  void set_dirty_log(const Descriptor& descriptor) override {
-    registration_.set_dirty_log(static_cast<const LinuxDescriptor&>(descriptor).get_number());
+  void record_message(ByteSpan bytes, const DescriptorList& descriptors) override {
+    std::vector<int> numbers;
+    for (const std::unique_ptr<Descriptor>& descriptor : descriptors) {
+      numbers.push_back(static_cast<const LinuxDescriptor&>(*descriptor).get_number());
+    }
+    registration_.record_message(bytes, numbers);
+  }
+
+  Result<std::unique_ptr<IpcConnection>> accept_connection(Descriptor& descriptor) override {
+    if (find_peer_user(socket_.get()) != geteuid()) {
+      return make_error(ErrorCode::kPermissionDenied, "the peer does not have user id {}",
+                        geteuid());
+    }
+    FileDescriptor socket = static_cast<LinuxDescriptor&>(descriptor).take_file();
+    if (!find_peer_user(socket.get()) || !context_.admit_client(path_, socket.get())) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the file descriptor is no socket of a client that may use '{}'", path_);
+    }
+    return std::make_unique<LinuxIpcConnection>(context_, path_, std::move(socket),
+                                                IpcState::kUnknown);
   }
 
   void schedule_receive_turn() override {
@@ -235,9 +266,11 @@ class LinuxIpcConnection final : public IpcConnection {
   }
 
   IpcContext& context_;
+  /// Of the listener.
+  const std::string path_;
   const FileDescriptor socket_;
-  SocketHolder::Registration registration_{context_.holder, socket_.get()};
-  IpcState state_ = IpcState::kNew;
+  IpcState state_;
+  SocketHolder::Registration registration_{context_.config.socket_holder, socket_.get(), state_};
   const FaultFlag has_fault_ = std::make_shared<std::atomic<bool>>();
   const std::shared_ptr<Turn> receive_turn_ =
       std::make_shared<Turn>(&IpcHandler::handle_receive_turn);
@@ -257,7 +290,7 @@ void reserve_descriptor_table() {
 class SocketIpc final : public Ipc {
  public:
   SocketIpc(LinuxLoop& loop, TransferExecutor& executor, const NetworkConfig& config)
-      : context_{loop, executor, config.socket_holder}, config_(config) {}
+      : context_{loop, executor, config} {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& path,
                                            AcceptCallback on_accept) override {
@@ -265,18 +298,18 @@ class SocketIpc final : public Ipc {
       reserve_descriptor_table();
     }
     return create_unix_listener(
-        context_.loop, path, config_.unix_socket_mode,
+        context_.loop, path, context_.config.unix_socket_mode,
         [this, path, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
-          if (!config_.admit_unix_client || config_.admit_unix_client(path, socket.get())) {
-            on_accept(std::make_unique<LinuxIpcConnection>(context_, std::move(socket)));
+          if (context_.admit_client(path, socket.get())) {
+            on_accept(std::make_unique<LinuxIpcConnection>(context_, path, std::move(socket),
+                                                           IpcState::kNew));
           }
         },
-        context_.holder);
+        context_.config.socket_holder);
   }
 
  private:
   IpcContext context_;
-  const NetworkConfig& config_;
   bool has_listened_ = false;
 };
 

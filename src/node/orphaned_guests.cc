@@ -11,6 +11,8 @@
 #include "host/export_list_server.h"
 #include "linux/descriptor_passing.h"
 #include "linux/socket_address.h"
+#include "node/connection_transfer.h"
+#include "node/device_setup.h"
 #include "vhost/client.h"
 
 namespace flowdisk {
@@ -23,6 +25,8 @@ using vhost::MessageType;
 constexpr std::chrono::milliseconds kCheckInterval = 20ms;
 /// QEMU sends its first message as soon as it has connected.
 constexpr Duration kFirstMessageTimeout = 1s;
+/// An agent with many disks lists its exports before all of them listen.
+constexpr Duration kExportTimeout = 1s;
 /// Per check. Covers 32 GiB of guest addresses.
 constexpr size_t kLogScanBytes = kMiB;
 
@@ -53,15 +57,25 @@ class OrphanedGuest {
  public:
   explicit OrphanedGuest(OrphanedSocket orphan)
       : socket_(std::move(orphan.socket)),
-        dirty_log_(std::move(orphan.dirty_log)),
+        setup_(std::move(orphan.messages)),
         state_(orphan.state),
         has_agent_ended_(orphan.has_parent_ended) {}
 
-  int get_descriptor() const { return socket_.get(); }
+  /// Negative during a transfer, whose receiver reads the next message.
+  int get_descriptor() const { return transfer_ ? -1 : socket_.get(); }
   bool is_started() const { return state_ == IpcState::kStarted || state_ == IpcState::kLogging; }
 
-  /// Returns false if the connection must close now.
+  /// Returns false if this process must close its copy of the connection now.
   bool serve_connection(bool has_next_agent) {
+    if (transfer_) {
+      const ConnectionTransfer::Status status = transfer_->advance_transfer();
+      if (status != ConnectionTransfer::Status::kRefused) {
+        return status == ConnectionTransfer::Status::kPending && !has_events(socket_, POLLRDHUP);
+      }
+      transfer_.reset();
+      log_offset_ = 0;
+      placeholder_ = connect_socket(path_);
+    }
     if (state_ == IpcState::kStopping && !answer_stop()) {
       return false;
     }
@@ -75,20 +89,28 @@ class OrphanedGuest {
     if (state_ == IpcState::kLogging && (!has_agent_ended_ || scan_dirty_log())) {
       state_ = IpcState::kStarted;
     }
-    if (state_ == IpcState::kStarted) {
-      return has_agent_ended_ && !has_next_agent;
+    if (state_ == IpcState::kStarted && !has_agent_ended_) {
+      return false;
     }
     if (!placeholder_.is_open() || has_events(placeholder_, POLLRDHUP)) {
       placeholder_ = connect_socket(path_);
+      if (placeholder_.is_open() && has_agent_ended_ && frame_size_ == 0) {
+        transfer_.emplace(std::exchange(placeholder_, {}), socket_.get(), setup_);
+        return true;
+      }
     }
-    return true;
+    if (!has_next_agent) {
+      export_deadline_ = Clock::now() + kExportTimeout;
+    }
+    return state_ != IpcState::kStarted || !has_next_agent ||
+           (!placeholder_.is_open() && Clock::now() < export_deadline_);
   }
 
  private:
   /// Scans a further part of the log. Returns true once QEMU has read and cleared all of it.
   bool scan_dirty_log() {
     std::vector<uint8_t> bytes(kLogScanBytes);
-    const ssize_t size = pread(dirty_log_.get(), bytes.data(), bytes.size(), log_offset_);
+    const ssize_t size = pread(find_dirty_log(setup_), bytes.data(), bytes.size(), log_offset_);
     bytes.resize(std::max<ssize_t>(size, 0));
     log_offset_ +=
         std::ranges::find_if(bytes, [](uint8_t bits) { return bits != 0; }) - bytes.begin();
@@ -100,7 +122,11 @@ class OrphanedGuest {
     const std::span bytes =
         std::as_writable_bytes(std::span(&frame_, 1))
             .first(sizeof(frame_.header) + (has_header ? get_payload_size() : 0));
-    const ssize_t size = receive_with_descriptors(socket_.get(), bytes.subspan(frame_size_)).size;
+    ReceivedMessage received = receive_with_descriptors(socket_.get(), bytes.subspan(frame_size_));
+    if (!received.descriptors.empty()) {
+      descriptors_ = std::move(received.descriptors);
+    }
+    const ssize_t size = received.size;
     frame_size_ += std::max<ssize_t>(size, 0);
     if (size <= 0 ||
         (frame_size_ >= sizeof(frame_.header) && get_payload_size() > sizeof(frame_.payload))) {
@@ -110,6 +136,8 @@ class OrphanedGuest {
       return true;
     }
     frame_size_ = 0;
+    update_device_setup(setup_, {{frame_.get_bytes().begin(), frame_.get_bytes().end()},
+                                 std::exchange(descriptors_, {})});
     state_ = state_ == IpcState::kNew ? IpcState::kStopped : state_;
     return answer_message();
   }
@@ -159,16 +187,20 @@ class OrphanedGuest {
   }
 
   const FileDescriptor socket_;
-  const FileDescriptor dirty_log_;
-  /// Each earlier byte of `dirty_log_` has been zero since the agent's last write.
+  SocketMessageList setup_;
+  std::optional<ConnectionTransfer> transfer_;
+  /// Each earlier byte of the dirty log has been zero since the agent's last write.
   off_t log_offset_ = 0;
   const std::string path_ = get_socket_path(socket_);
   const Clock::time_point start_time_ = Clock::now();
+  Clock::time_point export_deadline_ = start_time_ + kExportTimeout;
   IpcState state_;
   const bool has_agent_ended_;
   vhost::MessageFrame frame_{};
   size_t frame_size_ = 0;
-  /// A connection without messages, by which the next agent counts the VM as a client.
+  std::vector<FileDescriptor> descriptors_;
+  /// A connection without messages, by which an agent that has refused the transfer counts the VM
+  /// as a client.
   FileDescriptor placeholder_;
 };
 
@@ -182,7 +214,7 @@ void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory
       entries.push_back({guest.get_descriptor(), POLLIN});
     }
     poll(entries.data(), entries.size(), guests.empty() ? -1 : kCheckInterval.count());
-    for (OrphanedSocket& orphan : inbox.take_orphans()) {
+    for (OrphanedSocket& orphan : inbox.take_orphans(update_device_setup)) {
       guests.emplace_back(std::move(orphan));
     }
     const bool has_next_agent = std::ranges::any_of(guests, &OrphanedGuest::is_started) &&

@@ -44,6 +44,7 @@ using DescriptorList = std::vector<std::unique_ptr<Descriptor>>;
 
 /// The most descriptors that one `IpcConnection::receive` accepts.
 inline constexpr size_t kMaxReceivedDescriptorCount = 8;
+inline constexpr size_t kMaxRecordedMessageBytes = 1024;
 
 /// The handler does its work on shared memory in turns, which the loop ranks like the receives and
 /// sends of a `Connection` of the same traffic class. Each turn should take as long as one of
@@ -85,8 +86,14 @@ class IpcConnection {
   virtual std::string identify_peer() const { return {}; }
   /// Makes no system call. `receive` sets `IpcState::kUnknown` when it takes bytes.
   virtual void set_state(IpcState /*state*/) {}
-  /// Passes a result of `receive` to the process that inherits the connection.
-  virtual void set_dirty_log(const Descriptor& /*descriptor*/) {}
+  /// Copies results of `receive` to the process that inherits the connection. `bytes` has from 1
+  /// to `kMaxRecordedMessageBytes` bytes.
+  virtual void record_message(ByteSpan /*bytes*/, const DescriptorList& /*descriptors*/) {}
+  /// Accepts `socket`, a connection that the peer has inherited, as the listener would. Fails
+  /// unless the peer has this process's user. The result is in `IpcState::kUnknown`.
+  virtual Result<std::unique_ptr<IpcConnection>> accept_connection(Descriptor& /*socket*/) {
+    return make_error(ErrorCode::kInvalidArgument, "no process inherits connections");
+  }
   virtual void schedule_receive_turn() = 0;
   virtual void schedule_send_turn() = 0;
 

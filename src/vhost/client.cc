@@ -32,9 +32,17 @@ std::optional<uint64_t> find_constant_reply(MessageType type) {
   }
 }
 
-Client::Client(std::unique_ptr<IpcConnection> connection, ExportContext& context)
-    : context_(context), connection_(std::move(connection)), device_(*connection_, context) {
+Client::Client(std::unique_ptr<IpcConnection> connection,
+               std::unique_ptr<IpcConnection> transfer_channel, ExportContext& context)
+    : context_(context),
+      connection_(std::move(connection)),
+      transfer_channel_(std::move(transfer_channel)),
+      device_(*connection_, context) {
   connection_->set_handler(*this);
+  if (transfer_channel_) {
+    transfer_channel_->set_handler(*this);
+    connection_->schedule_receive_turn();
+  }
 }
 
 void Client::set_traffic_class(TrafficClass traffic_class) {
@@ -46,8 +54,8 @@ void Client::set_traffic_class(TrafficClass traffic_class) {
 void Client::announce_size() {
   // QEMU ignores the message while the device is stopped, and does not read the configuration
   // space when it reconnects.
-  if (backend_channel_ && reported_disk_bytes_ != context_.disk_bytes && !is_size_announced_ &&
-      device_.has_running_queue()) {
+  if (backend_channel_ && !transfer_channel_ && reported_disk_bytes_ != context_.disk_bytes &&
+      !is_size_announced_ && device_.has_running_queue()) {
     is_size_announced_ = true;
     if (const Result<> result =
             backend_channel_->send(view_bytes(MessageHeader{kConfigChangeMessage, kVersion}));
@@ -72,12 +80,13 @@ void Client::close() {
     backend_channel_.reset();
     connection_->set_state(IpcState::kUnknown);
     connection_.reset();
+    transfer_channel_.reset();
   }
 }
 
 void Client::handle_receive_turn() {
   const Result<> result = receive_messages();
-  close_on_error(result ? device_.take_requests() : result);
+  close_on_error(result && is_open() && !transfer_channel_ ? device_.take_requests() : result);
 }
 
 void Client::handle_send_turn() { close_on_error(device_.complete_requests()); }
@@ -91,19 +100,25 @@ void Client::close_on_error(const Result<>& result) {
 }
 
 Result<> Client::receive_messages() {
-  const Result<bool> is_complete = message_.receive_from(*connection_);
+  const Result<bool> is_complete =
+      message_.receive_from(transfer_channel_ ? *transfer_channel_ : *connection_);
   FLOWDISK_RETURN_IF_ERROR(is_complete);
   if (!*is_complete) {
     return {};
   }
   connection_->set_state(IpcState::kUnknown);
+  if (!is_message_deferred_) {
+    message_.record_in(*connection_);
+  }
   if (const Result<> result = execute_message(); !result) {
     return make_error(result.error().code, "message type {}: {}", message_.get_header().type,
                       result.error().message);
   }
+  if (!is_open()) {
+    return {};
+  }
   if (is_message_deferred_) {
-    connection_->set_state(message_.get_type() == MessageType::kGetRingBase ? IpcState::kStopping
-                                                                            : IpcState::kUnknown);
+    connection_->set_state(get_ipc_state());
     return {};
   }
   if (!message_.has_reply() && (message_.get_header().flags & kFlagNeedReply) != 0 &&
@@ -111,14 +126,26 @@ Result<> Client::receive_messages() {
     FLOWDISK_RETURN_IF_ERROR(send_number(0));
   }
   message_ = {};
-  const IpcState started_state = (device_.get_state().features & kFeatureLogAll) != 0
-                                     ? IpcState::kLogging
-                                     : IpcState::kStarted;
-  connection_->set_state(device_.has_started_queue() ? started_state : IpcState::kStopped);
+  connection_->set_state(get_ipc_state());
   announce_size();
   // A message may cost several system calls, so each has a turn of its own.
   connection_->schedule_receive_turn();
   return {};
+}
+
+IpcState Client::get_ipc_state() {
+  if (transfer_channel_) {
+    return IpcState::kUnknown;
+  }
+  if (is_message_deferred_) {
+    return message_.get_type() == MessageType::kGetRingBase ? IpcState::kStopping
+                                                            : IpcState::kUnknown;
+  }
+  if (!device_.has_started_queue()) {
+    return IpcState::kStopped;
+  }
+  return (device_.get_state().features & kFeatureLogAll) != 0 ? IpcState::kLogging
+                                                              : IpcState::kStarted;
 }
 
 Result<> Client::execute_message() {
@@ -157,6 +184,10 @@ Result<> Client::execute_message() {
       return create_inflight_region();
     case kSetInflightRegion:
       return set_inflight_region();
+    case kBeginTransfer:
+      return begin_transfer();
+    case kEndTransfer:
+      return end_transfer();
     // The only writable field of the configuration space is the cache mode, which has no effect.
     case kSetConfig:
     case kSetOwner:
@@ -166,6 +197,31 @@ Result<> Client::execute_message() {
       return {};
   }
   return make_error(ErrorCode::kInvalidArgument, "the type is not supported");
+}
+
+Result<> Client::begin_transfer() {
+  if (is_negotiated_ || transfer_channel_) {
+    return make_error(ErrorCode::kConflict, "the connection is in use");
+  }
+  const auto socket = message_.take_descriptor();
+  FLOWDISK_RETURN_IF_ERROR(socket);
+  auto connection = connection_->accept_connection(**socket);
+  FLOWDISK_RETURN_IF_ERROR(connection);
+  context_.add_client(std::move(*connection), std::move(connection_));
+  device_.close();
+  return {};
+}
+
+Result<> Client::end_transfer() {
+  if (!transfer_channel_) {
+    return make_error(ErrorCode::kConflict, "no transfer has begun");
+  }
+  // If the holder has ended, this process has the only copy of the connection, and must keep it.
+  std::ignore = message_.send_reply(*transfer_channel_, {});
+  transfer_channel_.reset();
+  connection_->set_state(get_ipc_state());
+  context_.registry.announce_guest();
+  return {};
 }
 
 Result<> Client::send_number(uint64_t number) {
@@ -243,7 +299,6 @@ Result<> Client::set_log_base() {
     auto bitmap =
         context_.mappings.map_memory(**descriptor, description->file_offset, description->size);
     FLOWDISK_RETURN_IF_ERROR(bitmap);
-    connection_->set_dirty_log(**descriptor);
     // The migration began before this connection. QEMU discards the log of a lost connection
     // unread, so any page may have changed since it was sent.
     is_message_deferred_ = log.is_missing();
@@ -254,7 +309,7 @@ Result<> Client::set_log_base() {
     return {};
   }
   is_message_deferred_ = false;
-  return send_number(0);
+  return transfer_channel_ ? Result<>() : send_number(0);
 }
 
 Result<> Client::set_ring_state() {
@@ -311,6 +366,9 @@ Result<> Client::set_ring_event() {
   }
   if ((device_.get_state().features & kFeatureProtocol) == 0) {
     queue.set_enabled(true);
+  }
+  if (transfer_channel_) {
+    FLOWDISK_RETURN_IF_ERROR(queue.set_base(std::nullopt));
   }
   return device_.set_kick(queue, std::move(*event));
 }

@@ -11,14 +11,17 @@ std::optional<uint64_t> find_constant_reply(MessageType type);
 
 class Client final : private IpcHandler {
  public:
-  Client(std::unique_ptr<IpcConnection> connection, ExportContext& context);
+  /// `transfer_channel` is null for a new `connection`. Otherwise the socket holder of an earlier
+  /// agent repeats the front end's settings on it.
+  Client(std::unique_ptr<IpcConnection> connection, std::unique_ptr<IpcConnection> transfer_channel,
+         ExportContext& context);
 
   const std::string& get_process() const { return device_.get_process(); }
   bool is_open() const { return connection_ != nullptr; }
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return !is_open() && device_.is_idle(); }
-  /// Returns true if the front end has not negotiated features.
-  bool is_negotiating() const { return is_open() && !is_negotiated_; }
+  /// Returns true if the front end has not negotiated features, or its transfer is incomplete.
+  bool is_negotiating() const { return is_open() && (!is_negotiated_ || transfer_channel_); }
   Time find_space_wait_start() const { return device_.find_space_wait_start(); }
   void set_traffic_class(TrafficClass traffic_class);
 
@@ -37,6 +40,9 @@ class Client final : private IpcHandler {
   Result<> receive_messages();
   /// Sets `is_message_deferred_` if it must run again for the same message.
   Result<> execute_message();
+  Result<> begin_transfer();
+  Result<> end_transfer();
+  IpcState get_ipc_state();
   Result<> send_number(uint64_t number);
   Result<> set_features();
   Result<> set_protocol_features();
@@ -56,6 +62,9 @@ class Client final : private IpcHandler {
   ExportContext& context_;
   /// Null after the close.
   std::unique_ptr<IpcConnection> connection_;
+  /// While it is set, the holder may still take `connection_` back, so no message is read from that
+  /// and no request is taken.
+  std::unique_ptr<IpcConnection> transfer_channel_;
   Device device_;
   Message message_;
   bool is_message_deferred_ = false;

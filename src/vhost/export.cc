@@ -17,7 +17,8 @@ Export::Export(EventLoop& loop, frontend::ClientRegistry& registry, std::string 
           .disk_bytes = size_bytes,
           .memory = {frontend::kMaxExportBytes, frontend::kGuaranteedExportBytes, process_memory},
           .service_timer = service_timer_,
-          .stop_deadlines = stop_deadlines}) {}
+          .stop_deadlines = stop_deadlines,
+          .add_client = std::bind_front(&Export::add_client, this)}) {}
 
 Export::~Export() = default;
 
@@ -89,8 +90,14 @@ void Export::add_connection(std::unique_ptr<IpcConnection> connection) {
     }
     (*evicted)->close();
   }
+  add_client(std::move(connection), /*transfer_channel=*/nullptr);
+}
+
+void Export::add_client(std::unique_ptr<IpcConnection> connection,
+                        std::unique_ptr<IpcConnection> transfer_channel) {
   connection->set_traffic_class(traffic_class_);
-  clients_.push_back(std::make_unique<Client>(std::move(connection), *context_));
+  clients_.push_back(
+      std::make_unique<Client>(std::move(connection), std::move(transfer_channel), *context_));
 }
 
 void Export::service_clients() {

@@ -46,6 +46,8 @@ class Export {
 
  private:
   void add_connection(std::unique_ptr<IpcConnection> connection);
+  void add_client(std::unique_ptr<IpcConnection> connection,
+                  std::unique_ptr<IpcConnection> transfer_channel);
   void service_clients();
 
   Timer service_timer_;

@@ -26,6 +26,8 @@ struct ExportContext {
   /// Calls `Client::resume` on each client and destroys the finished ones.
   Timer& service_timer;
   StopDeadlines& stop_deadlines;
+  /// Creates a `Client` with these two arguments.
+  Callback<void(std::unique_ptr<IpcConnection>, std::unique_ptr<IpcConnection>)> add_client;
   /// A connection may be waiting for the release of a request.
   bool has_waiting_request = false;
   MappingBudget mappings;

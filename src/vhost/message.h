@@ -21,6 +21,8 @@ struct MessageFrame {
   std::array<std::byte, kMaxPayloadBytes> payload;
 };
 
+static_assert(sizeof(MessageFrame) <= kMaxRecordedMessageBytes);
+
 MessageFrame encode_reply(MessageType type, ByteSpan payload);
 
 /// One message from the front end, which may arrive in parts.
@@ -28,6 +30,10 @@ class Message {
  public:
   /// Returns true once the message is complete. Reads no byte of the next one.
   Result<bool> receive_from(IpcConnection& connection);
+  /// Requires a complete message that still has its descriptors.
+  void record_in(IpcConnection& connection) const {
+    connection.record_message(frame_.get_bytes(), descriptors_);
+  }
 
   const MessageHeader& get_header() const { return frame_.header; }
   MessageType get_type() const { return MessageType{frame_.header.type}; }

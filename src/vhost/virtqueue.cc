@@ -69,9 +69,10 @@ Result<> Virtqueue::set_size(uint32_t size) {
   return {};
 }
 
-Result<> Virtqueue::set_base(uint16_t available_index) {
+Result<> Virtqueue::set_base(std::optional<uint16_t> available_index) {
   FLOWDISK_RETURN_IF_ERROR(check_stopped());
-  next_available_index_ = available_index;
+  starts_at_used_index_ = !available_index;
+  next_available_index_ = available_index.value_or(0);
   return {};
 }
 
@@ -318,6 +319,9 @@ Result<> Virtqueue::start_rings() {
   }
   FLOWDISK_RETURN_IF_ERROR(map_rings());
   notified_index_ = used_index_ = load_word(rings_.used->idx);
+  if (std::exchange(starts_at_used_index_, false)) {
+    next_available_index_ = used_index_;
+  }
   undo_interrupted_completion();
   recover_requests();
   return {};

@@ -42,7 +42,8 @@ class Virtqueue {
 
   /// These two fail on a started queue.
   Result<> set_size(uint32_t size);
-  Result<> set_base(uint16_t available_index);
+  /// Without a value, the next start continues from the ring's used index.
+  Result<> set_base(std::optional<uint16_t> available_index);
   Result<> set_addresses(const vhost_vring_addr& addresses);
   /// Starts the queue, if it is stopped.
   Result<> set_kick(std::unique_ptr<Event> kick);
@@ -124,6 +125,7 @@ class Virtqueue {
   vhost_vring_addr addresses_{};
   std::unique_ptr<Event> kick_;
   std::unique_ptr<Event> call_;
+  bool starts_at_used_index_ = false;
   bool is_enabled_ = false;
   bool is_stopping_ = false;
   bool has_failed_ = false;

@@ -10,10 +10,12 @@ import time
 
 import pytest
 from local_cluster import connect_nbd, wait_until
+from test_disconnected_guest import PREVIOUS_PROGRAM
 from test_space import CHUNK_BYTES, SMALL_CLUSTER_OPTIONS, fill_pool, try_write_chunk
 
 SET_FEATURES, SET_MEM_TABLE, SET_LOG_BASE = 2, 5, 6
 SET_VRING_NUM, SET_VRING_ADDR, SET_VRING_KICK, GET_QUEUE_NUM = 8, 9, 12, 17
+GET_VRING_BASE = 11
 FEATURE_LOG_ALL = 1 << 26
 QUEUE_SIZE = 8
 # Guest addresses. Each part has its own pages.
@@ -107,6 +109,8 @@ def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_clust
         front_end.send_message(GET_QUEUE_NUM, b"")
         assert len(front_end.socket.recv(20)) == 20
         cluster.control("kill", "host-0")
+        # This release refuses the transfer of the connection.
+        cluster.program = PREVIOUS_PROGRAM
         cluster.control("start", "host-0")
         cluster.wait_until_ready()
         if is_migrating:
@@ -114,6 +118,40 @@ def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_clust
             assert not select.select([front_end.socket], [], [], 3)[0]
             os.pwrite(log.fileno(), b"\0", log_bytes - 1)
         assert front_end.socket.recv(1) == b""
+
+
+@pytest.mark.parametrize("is_migrating", [True, False])
+def test_next_agent_serves_the_open_connection(start_cluster, is_migrating):
+    cluster = start_cluster(**SMALL_CLUSTER_OPTIONS)
+    uri = cluster.create_attached_disk("vm")
+    with (
+        connect_front_end(cluster, "vm") as front_end,
+        open(os.memfd_create("log"), "wb") as log,
+    ):
+        if is_migrating:
+            os.pwrite(log.fileno(), b"\1".ljust(4096, b"\0"), 0)
+            front_end.send_message(SET_LOG_BASE, struct.pack("<QQ", 4096, 0), log.fileno())
+            assert len(front_end.socket.recv(20)) == 20
+            front_end.send_message(SET_FEATURES, struct.pack("<Q", FEATURE_LOG_ALL))
+            front_end.send_message(GET_QUEUE_NUM, b"")
+            assert len(front_end.socket.recv(20)) == 20
+        cluster.control("kill", "host-0")
+        front_end.prepare_write()
+        front_end.start_request()
+        cluster.control("start", "host-0")
+        wait_until(front_end.is_complete, "the write completes")
+        assert not is_migrating or os.pread(log.fileno(), 1, 0) == b"\xff"
+
+        # A third agent continues after the completed request.
+        front_end.memory[DATA:] = bytes(CHUNK_BYTES)
+        cluster.control("stop", "host-0")
+        cluster.control("start", "host-0")
+        cluster.wait_until_ready()
+        time.sleep(2)
+        front_end.send_message(GET_VRING_BASE, bytes(8))
+        assert front_end.socket.recv(20)[12:] == struct.pack("<II", 0, 1)
+        with connect_nbd(uri) as reader:
+            assert reader.pread(CHUNK_BYTES, 0) == PAYLOAD
 
 
 def test_write_waits_while_the_pool_is_full(start_cluster):

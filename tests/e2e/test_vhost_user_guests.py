@@ -154,7 +154,11 @@ def test_guest_survives_an_agent_crash_in_the_handshake(cluster, start_guest):
     with start_guest("vm") as guest:
         guest.start_load()
         guest.wait_for_progress()
-        restart_agent(cluster)
+        cluster.control("kill", "host-0")
+        # A start of the device without an agent closes the connection.
+        guest.execute_qmp("stop")
+        guest.execute_qmp("cont")
+        cluster.control("start", "host-0")
         # QEMU reconnects a second later.
         time.sleep(0.2)
         cluster.control("pause", "host-0")

@@ -1,0 +1,18 @@
+// The vhost-user messages that recreate the state of a connection in another agent process.
+#pragma once
+
+#include "linux/socket_holder.h"
+#include "vhost/wire.h"
+
+namespace flowdisk {
+
+/// The result asks for no reply.
+SocketMessage encode_request(vhost::MessageType type, ByteSpan payload = {},
+                             FileDescriptor descriptor = {});
+/// Applies a complete `message` of the front end to `setup`, which keeps the latest message of each
+/// setting, in an order that a new connection accepts.
+void update_device_setup(SocketMessageList& setup, SocketMessage message);
+/// Returns the descriptor of the latest dirty log, or -1.
+int find_dirty_log(const SocketMessageList& setup);
+
+}  // namespace flowdisk

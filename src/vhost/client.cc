@@ -321,6 +321,10 @@ Result<> Client::set_ring_state() {
     case MessageType::kSetRingSize:
       return (*queue)->set_size(state->num);
     case MessageType::kSetRingBase:
+      if (state->num != 0 && !(*queue)->was_stopped()) {
+        // A restored or migrated guest has its size from another QEMU process.
+        reported_disk_bytes_.reset();
+      }
       return (*queue)->set_base(static_cast<uint16_t>(state->num));
     case MessageType::kSetRingEnable:
       (*queue)->set_enabled(state->num != 0);

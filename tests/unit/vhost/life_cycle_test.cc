@@ -278,6 +278,25 @@ TEST_F(LifeCycle, ResizeIsAnnouncedOnlyToARunningDevice) {
   EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0)));
 }
 
+TEST_F(LifeCycle, SizeIsAnnouncedToAGuestThatAnotherFrontEndHasRun) {
+  guest.submit_read(1);
+  complete_requests();
+  // The new front end reads the size before it starts the device.
+  guest.front_end.filter_packet = [](sim::IpcPacket& packet) {
+    if (const MessageType type{std::to_integer<uint32_t>(packet.bytes[0])};
+        type == kSetRingBase || type == kSetRingKick) {
+      packet.bytes[0] = static_cast<std::byte>(kSetOwner);
+    }
+  };
+  restart_agent();
+  guest.front_end.filter_packet = [](sim::IpcPacket&) {};
+  EXPECT_EQ(read_disk_bytes(), kDiskBytes);
+  const size_t count = count_size_announcements();
+  guest.front_end.start_queues();
+  run_turns();
+  EXPECT_EQ(count_size_announcements(), count + 1);
+}
+
 TEST_F(LifeCycle, RequestsSurviveTheRemovalAndAdditionOfTheirRegion) {
   const uint64_t size = guest.driver.get_options().memory_bytes;
   const uint64_t user_address = sim::VhostFrontEnd::kUserAddress;

@@ -19,6 +19,7 @@ namespace flowdisk {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+using TransferStatus = ConnectionTransfer::Status;
 using vhost::MessageType;
 
 /// Of the search for the next agent.
@@ -27,6 +28,8 @@ constexpr std::chrono::milliseconds kCheckInterval = 20ms;
 constexpr Duration kFirstMessageTimeout = 1s;
 /// An agent with many disks lists its exports before all of them listen.
 constexpr Duration kExportTimeout = 1s;
+/// Of transfers to one agent. The end of an agent during a transfer looks like a refusal.
+constexpr int kMaxRefusalCount = 5;
 /// Per check. Covers 32 GiB of guest addresses.
 constexpr size_t kLogScanBytes = kMiB;
 
@@ -67,14 +70,12 @@ class OrphanedGuest {
 
   /// Returns false if this process must close its copy of the connection now.
   bool serve_connection(bool has_next_agent) {
-    if (transfer_) {
-      const ConnectionTransfer::Status status = transfer_->advance_transfer();
-      if (status != ConnectionTransfer::Status::kRefused) {
-        return status == ConnectionTransfer::Status::kPending && !has_events(socket_, POLLRDHUP);
-      }
-      transfer_.reset();
-      log_offset_ = 0;
-      placeholder_ = connect_socket(path_);
+    if (placeholder_.is_open() && has_events(placeholder_, POLLRDHUP)) {
+      placeholder_ = {};
+      refusal_count_ = 0;
+    }
+    if (const TransferStatus status = transfer_connection(); status != TransferStatus::kRefused) {
+      return status == TransferStatus::kPending && !has_events(socket_, POLLRDHUP);
     }
     if (state_ == IpcState::kStopping && !answer_stop()) {
       return false;
@@ -89,24 +90,44 @@ class OrphanedGuest {
     if (state_ == IpcState::kLogging && (!has_agent_ended_ || scan_dirty_log())) {
       state_ = IpcState::kStarted;
     }
-    if (state_ == IpcState::kStarted && !has_agent_ended_) {
-      return false;
-    }
-    if (!placeholder_.is_open() || has_events(placeholder_, POLLRDHUP)) {
-      placeholder_ = connect_socket(path_);
-      if (placeholder_.is_open() && has_agent_ended_ && frame_size_ == 0) {
-        transfer_.emplace(std::exchange(placeholder_, {}), socket_.get(), setup_);
-        return true;
-      }
-    }
     if (!has_next_agent) {
       export_deadline_ = Clock::now() + kExportTimeout;
     }
-    return state_ != IpcState::kStarted || !has_next_agent ||
-           (!placeholder_.is_open() && Clock::now() < export_deadline_);
+    if (state_ == IpcState::kStarted) {
+      return has_agent_ended_ &&
+             (!has_next_agent || (may_transfer() && Clock::now() < export_deadline_));
+    }
+    if (!may_transfer() && !placeholder_.is_open()) {
+      placeholder_ = connect_socket(path_);
+    }
+    return true;
   }
 
  private:
+  bool may_transfer() const { return has_agent_ended_ && refusal_count_ < kMaxRefusalCount; }
+
+  /// Also returns `kRefused` if no transfer can begin now.
+  TransferStatus transfer_connection() {
+    if (!transfer_) {
+      const bool is_between_messages =
+          frame_size_ == 0 && (is_started() || state_ == IpcState::kStopped);
+      FileDescriptor channel =
+          may_transfer() && is_between_messages ? connect_socket(path_) : FileDescriptor();
+      if (!channel.is_open()) {
+        return TransferStatus::kRefused;
+      }
+      transfer_.emplace(std::move(channel), socket_.get(), setup_);
+    }
+    const TransferStatus status = transfer_->advance_transfer();
+    if (status == TransferStatus::kRefused) {
+      transfer_.reset();
+      ++refusal_count_;
+      // The agent may have marked pages.
+      log_offset_ = 0;
+    }
+    return status;
+  }
+
   /// Scans a further part of the log. Returns true once QEMU has read and cleared all of it.
   bool scan_dirty_log() {
     std::vector<uint8_t> bytes(kLogScanBytes);
@@ -189,6 +210,7 @@ class OrphanedGuest {
   const FileDescriptor socket_;
   SocketMessageList setup_;
   std::optional<ConnectionTransfer> transfer_;
+  int refusal_count_ = 0;
   /// Each earlier byte of the dirty log has been zero since the agent's last write.
   off_t log_offset_ = 0;
   const std::string path_ = get_socket_path(socket_);

@@ -7,7 +7,5 @@
 - **Fix:** The holder of [VM-7](VM-7-restart-while-stopped.md) also gets the log, and closes the connection only once QEMU has cleared it.
   It still answers a stop, and closes at the message that cancels the migration.
 - **Test:** `test_connection_outlives_the_agent_while_its_dirty_log_is_unread`, `switch_before_reconnection_loses_pages.py`.
-- **Cost (VM-33, open):** The guest's I/O waits for the end of QEMU's pass over its memory, which may take over 10 s. Another device may share
-  the log, and the wait may then last for the migration. It also did after a second restart, until the fix of [VM-40](VM-40-dirty-log-holes.md).
-  Avoiding it needs an agent that takes over an open connection with its memory and rings, which was not tried.
+- **Cost:** The guest's I/O waited for the end of QEMU's pass over its memory, until the fix of [VM-33](VM-33-connection-transfer.md).
 - **Limits:** The connection still closes at once if the holder is killed too, if the agent ends within a message, or if it runs release 88abd4d.

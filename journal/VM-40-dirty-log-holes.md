@@ -7,4 +7,4 @@ Found by an independent test of the host agent (model-labelled). A regression fr
 - **Fix:** `DirtyLog::mark_next_part` marks only the guest's memory regions.
 - **Test:** `LifeCycle.RestartDuringAMigrationMarksNoAddressWithoutMemory` and `guests/second_restart_stalls_migrating_guest.py`.
   The first fails with the fix reverted.
-- **Cost:** None. The wait for one pass remains (VM-33).
+- **Cost:** None. The wait for one pass was [VM-33](VM-33-connection-transfer.md).

@@ -11,3 +11,5 @@ Found by an independent test of the host agent (model-labelled). Fixed for a reb
 - **Cost:** None measured. A socket directory that survives a reboot keeps the old behavior.
 - **Open:** Within one boot, 88abd4d leaves the same state for an ended client and an idle guest, so the agent keeps the disk. The upgrade steps say to end no client in the last second.
   Both variants of `upgrade_keeps_disk_for_ended_client.py` stay in one boot, and are expected to fail. With a state file dated before the boot, `crash` held 3 of 3 times.
+- **Rejected, not built:** A search for a disconnected Unix socket with `sock_diag`. It misses a QEMU in another network namespace, and one that is stopped between two attempts, so VM-42 would return.
+- **A `virsh destroy` of 22 s during a restart** agrees with C16, which refuses a detachment for 20 s after the restart of an agent that had a client. The hook waits for that, by a reading of the code.

@@ -11,8 +11,9 @@ Found by an independent test of guests (model-labelled).
 - **Cost:** A completion stores one 16-bit slot for each request that it overtakes. The virtio specification gives that ring to the driver alone.
 - **Limits:** A pause between the close and QEMU's reconnection, one second later, still starts the rings. No message tells the agent that such a VM
   is paused: `vhost_user_blk_connect` of QEMU 7.2 starts the device without a look at the run state. Nor do the rings: a running guest that waits for
-  its requests changes nothing in them. `save_after_agent_outage_is_unloadable.py --variant reconnection` shows it, and is expected to fail.
-- **Fix to try:** The holder passes the connection, with its negotiated state and descriptors, to the next agent, so that QEMU never reconnects.
-  That would also end VM-33. It was not built: it adds a format between releases to every restart of a running VM, where a mistake corrupts guest memory.
+  its requests changes nothing in them.
+- **Second fix:** With the transfer of [VM-33](VM-33-connection-transfer.md), a restart closes no connection, and `save_after_agent_outage_is_unloadable.py --variant reconnection` holds.
+- **Open:** The holder still closes if QEMU starts the device, changes its memory or begins a migration while no agent listens. `--variant resumption` shows that, and is expected to fail.
+  A holder that answers those messages was not built. An agent of 88abd4d has no holder.
 - **Failed attempt:** The first version left the slots changed. That hung a driver that fills the ring once and only raises its index.
   The used ring's unpublished elements now keep the driver's values, also across a crash or a migration.

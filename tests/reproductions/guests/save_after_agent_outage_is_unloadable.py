@@ -6,6 +6,7 @@ QEMU restarts the rings of the paused VM when it reconnects, and the agent compl
 The save does not stop them again, so it stores a stale index. 'virsh managedsave' succeeds and ends
 the VM.
 --variant outage pauses before the next agent starts, and reconnection before QEMU reconnects to it.
+--variant resumption first resumes the VM during the outage, which closes its connection.
 --control restarts the agent before the pause.
 """
 
@@ -24,7 +25,10 @@ def run_test(environment, arguments):
     host.start_load(depth=8, read_percent=50)
     cluster.control_nodes("stop", "host-0")
     time.sleep(0.5)
-    if not arguments.control and arguments.variant == "outage":
+    if arguments.variant == "resumption":
+        host.run_virsh("suspend", "payments")
+        host.run_virsh("resume", "payments")
+    if not arguments.control and arguments.variant != "reconnection":
         host.run_virsh("suspend", "payments")
     cluster.control_nodes("start", "host-0")
     if not arguments.control and arguments.variant == "reconnection":
@@ -40,4 +44,4 @@ def run_test(environment, arguments):
     return "errors=0" not in output, f"expected a restored VM without I/O errors, got {output}"
 
 
-run_scenario(run_test, ["outage", "reconnection"])
+run_scenario(run_test, ["outage", "reconnection", "resumption"])

@@ -7,7 +7,8 @@ Found by an independent test of mixed releases (model-labelled). A regression fr
 - **Mitigation:** The changelog has an upgrade step. Once the reader has ended, `disk detach` succeeds without force (one run).
 - **Test:** `agent/mixed_releases_break_migration.py`, an expected failure.
 
-These options fail by a reading of 88abd4d's agent, and none was built.
+The first option was built, and run once. The reader then succeeded, but a write on that source replaced the destination's acknowledged one.
+Without it, that write waited and the data stayed. The others fail by a reading of 88abd4d's agent, and were not built.
 
 | Option | Why it fails |
 | --- | --- |

@@ -98,6 +98,15 @@ An independent test of clients (model-labelled) found VM-53 at bb4a5cb. These he
 - Four libvirt migrations succeeded with one of two managers paused.
 - Beside QOS-4's deep queue in one group, the other disks got at least 139% of their reservations from 10 s after a killed, paused or slow server, or a cut path.
 
+### A third record
+
+Twelve runs at bb4a5cb (seeds 801 to 812) had 38 minutes of load under faults, on four shared cores. They used the profiles `all`, `damage`, `degraded` (twice), `full`, `hosts`, `loss`,
+`membership`, `power`, `rates`, `shared` and `stalls`. No check of contents, errors, limits or reservations failed, and the longest stall outside the exemptions was 7.2 s.
+Two runs failed the status check: health was `ok` while a drained server was down, which the code intends. The run of `full` ended with a recorder's timeout, and three of its disks had no final read.
+
+Nine runs of another client and checker gave one machine after another a crash, pause or network fault, mostly before the previous one had caught up. No read was wrong.
+They found [FAIL-24, FAIL-25 and FAIL-27](open-finds.md). Directed runs of the fixes for REPAIR-19, FAIL-13, FAIL-18 and LIMIT-18 held, one or two each.
+
 ## Findings in the product
 
 **The event of a paused host began when it resumed.** A pause of 8.5 s was reported as 4.8 s, all after the pause.

@@ -13,4 +13,8 @@
 
 An independent review (model-labelled) wrote new data in that state. A pool with 18 MiB at the loss took 1 MiB more, and then refused five writes in 50 s with 17 MiB free (S2).
 With 23 MiB at the loss, it takes the 24th. Only unfinished copies are passed on, so the substitute stays full.
-`SmallSubstitute.TakesAsMuchDataAfterTheRebuildAsBeforeIt` is an expected failure. No fix was tried.
+`SmallSubstitute.TakesAsMuchDataAfterTheRebuildAsBeforeIt` is an expected failure. On processes, `small_substitute_refuses_new_data.py --late` got `ENOSPC` for 51 of 96 writes.
+
+**Tried, and not kept:** A new field of the map marked a complete substitute as leaving, and the same rules then moved complete copies. The script held three times,
+but the test still had three failed writes of six, from 21 MiB on, with the substitute at 85%. Probably its home groups had reached its data limit: they cannot move
+while the other server of its failure domain is down. For those 2 MiB, about 60 of 240 groups had given up their second failure domain.

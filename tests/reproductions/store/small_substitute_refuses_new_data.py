@@ -5,7 +5,7 @@ Each of two failure domains has a server of 256 MiB and one of 64 MiB, and the p
 data limit. The first large server is killed. A server that stays over 90% for 10 minutes also
 purges the deleted disks.
 
---control has equal servers.
+--control has equal servers. With --late, the rebuild fits, and new data then fills the substitute.
 """
 
 import json
@@ -24,7 +24,7 @@ class UnevenCluster(Cluster):
         return super().describe_server(machine, failure_domain)
 
 
-def write_stripes(handle, start, end):
+def write_stripes(handle, start, end, interval_seconds=0.01):
     """Returns the number of writes that got ENOSPC."""
     refusal_count = 0
     for offset in range(start, end, STRIPE_BYTES):
@@ -34,7 +34,7 @@ def write_stripes(handle, start, end):
             if error.errno != "ENOSPC":
                 raise
             refusal_count += 1
-        time.sleep(0.01)
+        time.sleep(interval_seconds)
     return refusal_count
 
 
@@ -56,11 +56,19 @@ def get_max_used_share(cluster):
 def main(directory):
     cluster = UnevenCluster(directory, range(4), "aabb")
     handle = connect_nbd(cluster.create_disk("disk", "1G", "host-0"))
-    if not wait_until(lambda: write_stripes(handle, 0, 48 * MIB) == 0, 60):
-        raise SetupError("the pool refuses 48 MiB")
+    is_late = "--late" in sys.argv
+    initial_mib = 38 if is_late else 48
+    if not wait_until(lambda: write_stripes(handle, 0, initial_mib * MIB) == 0, 60):
+        raise SetupError(f"the pool refuses {initial_mib} MiB")
     wait_for_groups(cluster, 4)
     cluster.kill_node("server-0")
     wait_for_groups(cluster, 3)
+    if is_late:
+        # The last 1% of the small server takes 3 s to fill. On a real one it takes minutes.
+        refusal_count = write_stripes(handle, initial_mib * MIB, 44 * MIB, interval_seconds=0.5)
+        print(cluster.run_cli("server", "list"))
+        print(f"expected no ENOSPC, got {refusal_count} refused writes")
+        return int(refusal_count > 0)
     # A server drops a group 30 s after its move.
     time.sleep(5)
     has_room = wait_until(lambda: get_max_used_share(cluster) < 0.9, 45)

@@ -19,6 +19,11 @@ constexpr Duration kSuccessorProbeInterval = 2s;
 constexpr int kMaxUnansweredProbeCount = 12;
 /// Ends before this server would report its successor.
 constexpr Duration kLargeEchoTimeout = 1500ms;
+/// An idle host checks its routes every 2 s, so its forwarded routes to two servers of one rack
+/// can open that far apart.
+constexpr Duration kRedirectSkew = 2500ms;
+/// By then, the peers have started their surveys and reported the hosts that were redirected.
+constexpr Duration kEchoCountTimeout = kLargeEchoTimeout + kRedirectSkew;
 /// A server stops reporting lost packets as soon as it probes a neighbor behind the same uplink.
 constexpr Duration kLossReportLifetime = 10s;
 
@@ -52,6 +57,7 @@ void SpeedMonitor::run_round() {
   }
   probe_successor(is_answered);
   const bool drops_large_echoes = check_large_echoes();
+  report_echo_count();
   monitor_.set_drops_large_messages(
       drops_large_echoes || (is_network_suspect_ && unanswered_count >= kMaxUnansweredProbeCount));
   if (drops_large_echoes) {
@@ -74,14 +80,21 @@ void SpeedMonitor::run_round() {
   }
 }
 
-bool SpeedMonitor::is_cleared_by_hosts(const std::vector<ServerId>& peers) const {
+bool SpeedMonitor::is_cleared_by_hosts(const std::vector<ServerId>& peers) {
   const auto has_probed_peer = [&](const std::vector<ServerId>& machine) {
     return std::ranges::count(machine, context_.maps.get_own_id()) == 0 &&
            std::ranges::find_first_of(machine, peers) != machine.end();
   };
-  return (std::ranges::count_if(list_machines(context_.maps.get_map()), has_probed_peer) <= 1 ||
-          !meter_.get_network_probe().has_tried_all(list_probed_peers(peers))) &&
-         survey_hosts_(EchoSize::kLarge, answered_time_).has_most_hosts();
+  if (std::ranges::count_if(list_machines(context_.maps.get_map()), has_probed_peer) > 1 &&
+      meter_.get_network_probe().has_tried_all(list_probed_peers(peers))) {
+    return false;
+  }
+  const HostReach hosts = survey_hosts_(EchoSize::kLarge, answered_time_);
+  const EchoCounts counts = count_echoes(hosts);
+  needs_echo_counts_ |= counts.needs_comparison();
+  return hosts.has_most_hosts() ||
+         (counts.needs_comparison() && counts.has_all_reports && !counts.is_deficient() &&
+          2 * hosts.reached_count > counts.peer_count);
 }
 
 bool SpeedMonitor::check_large_echoes() {
@@ -104,22 +117,79 @@ bool SpeedMonitor::check_large_echoes() {
       successor_ && successor_probe_->get_unanswered_count() >= kMaxUnansweredProbeCount / 3;
   lossless_time_ = has_recent_report || has_lost_probes ? lossless_time_ : now;
   successor_reply_time_ = has_lost_probes ? successor_reply_time_ : now;
-  const bool lacks_echoes = lossless_time_ < now && lacks_large_echoes(lossless_time_);
-  // The echoes that an earlier report has caused may predate this server's own fault.
-  const bool lacks_new_echoes = has_lost_probes && lacks_large_echoes(successor_reply_time_);
-  awaits_large_echoes_ = has_recent_report && lacks_echoes;
-  return (lacks_echoes && now - lossless_time_ >= kLargeEchoTimeout) ||
-         (lacks_new_echoes && now - successor_reply_time_ >= kLargeEchoTimeout);
+  awaits_large_echoes_ = false;
+  if (lossless_time_ == now) {
+    return false;
+  }
+  const EchoCounts counts = count_echoes(survey_hosts_(EchoSize::kLarge, lossless_time_));
+  needs_echo_counts_ |= counts.needs_comparison();
+  awaits_large_echoes_ = has_recent_report && counts.may_be_deficient();
+  bool lacks_echoes = lacks_large_echoes(counts, lossless_time_);
+  if (has_lost_probes) {
+    // The echoes that an earlier report has caused may predate this server's own fault.
+    const EchoCounts new_counts =
+        count_echoes(survey_hosts_(EchoSize::kLarge, successor_reply_time_));
+    needs_echo_counts_ |= new_counts.needs_comparison();
+    lacks_echoes |= lacks_large_echoes(new_counts, successor_reply_time_);
+    if (should_defer_report(new_counts)) {
+      monitor_.set_dropping_peer(std::nullopt);
+    }
+  }
+  return lacks_echoes;
 }
 
-bool SpeedMonitor::lacks_large_echoes(Time start_time) const {
-  const HostReach hosts = survey_hosts_(EchoSize::kLarge, start_time);
-  // A TLS handshake has large packets too, so the hosts may be unable to connect.
-  size_t host_count = hosts.connected_count;
-  for (const ServerId peer : list_reference_peers()) {
-    host_count = std::max<size_t>(host_count, monitor_.get_peer(peer).reply.host_count());
+EchoCounts SpeedMonitor::count_echoes(const HostReach& hosts) const {
+  EchoCounts counts{.own_count = hosts.reached_count + hosts.unsupported_count,
+                    .connected_count = hosts.connected_count};
+  for (const ServerId peer : monitor_.list_up_peers()) {
+    const pb::PeerHeartbeatReply& reply = monitor_.get_peer(peer).reply;
+    if (answers_probes(peer)) {
+      // A TLS handshake has large packets too, so the hosts may be unable to connect.
+      counts.connected_count = std::max<size_t>(counts.connected_count, reply.host_count());
+    }
+    counts.peer_count = std::max<size_t>(counts.peer_count, reply.echoing_host_count());
+    counts.has_all_reports &= reply.has_echoing_host_count();
   }
-  return 2 * (hosts.reached_count + hosts.unsupported_count) < host_count;
+  return counts;
+}
+
+bool SpeedMonitor::lacks_large_echoes(const EchoCounts& counts, Time start_time) const {
+  const Time now = context_.loop.now();
+  // Hosts open no forwarded route to a server that is down, so it cannot match its peers' counts.
+  return now - start_time >= kLargeEchoTimeout &&
+         (counts.is_deficient() || (counts.may_be_deficient() && context_.maps.is_up() &&
+                                    now - sufficient_count_time_ >= kRedirectSkew));
+}
+
+bool SpeedMonitor::should_defer_report(const EchoCounts& counts) const {
+  return counts.needs_comparison() &&
+         (counts.may_be_deficient() ||
+          (monitor_.get_peer(*successor_).reply.echoing_host_count() >= counts.own_count &&
+           context_.loop.now() - successor_reply_time_ < kEchoCountTimeout));
+}
+
+void SpeedMonitor::report_echo_count() {
+  const Time now = context_.loop.now();
+  pb::PeerHeartbeatReply& report = monitor_.get_own_report();
+  report.set_requests_echo_count(std::exchange(needs_echo_counts_, false));
+  report.clear_echoing_host_count();
+  bool is_requested = report.requests_echo_count();
+  for (int server = 0; server < context_.maps.get_map().servers_size(); ++server) {
+    is_requested |=
+        monitor_.is_responsive(server) && monitor_.get_peer(server).reply.requests_echo_count();
+  }
+  if (!is_requested) {
+    count_request_time_.reset();
+    sufficient_count_time_ = now;
+    return;
+  }
+  count_request_time_ = count_request_time_.value_or(now);
+  const EchoCounts counts = count_echoes(survey_hosts_(EchoSize::kLarge, *count_request_time_));
+  sufficient_count_time_ = counts.may_be_deficient() ? sufficient_count_time_ : now;
+  // The first round only asks for the echoes.
+  if (*count_request_time_ < now) {
+    report.set_echoing_host_count(counts.own_count);
+  }
 }
 
 bool SpeedMonitor::answers_probes(ServerId peer) const {

@@ -28,19 +28,25 @@ class SpeedMonitor {
   }
   /// Returns true if large packets are being lost, and this server's network may be the cause.
   bool is_network_suspect() const { return is_network_suspect_; }
-  /// Returns true if a server has recently had `kLargePacketProblem`, and most hosts have yet to
-  /// return a large echo to this one.
+  /// Returns true if a server has recently had `kLargePacketProblem`, and too few hosts have
+  /// returned a large echo to this one.
   bool awaits_large_echoes() const { return awaits_large_echoes_; }
 
  private:
   void run_round();
   /// Probes of a single other machine cannot tell which of the two drops large packets, and those
   /// of only some peers may all have crossed another rack's uplink.
-  bool is_cleared_by_hosts(const std::vector<ServerId>& peers) const;
+  bool is_cleared_by_hosts(const std::vector<ServerId>& peers);
   /// Behind a rack's faulty uplink, the probes of a neighbor pass. So while any server loses large
-  /// packets, this asks the hosts, and returns true if most of them return no large echo.
+  /// packets, this asks the hosts, and returns true if too few of them return a large echo.
   bool check_large_echoes();
-  bool lacks_large_echoes(Time start_time) const;
+  EchoCounts count_echoes(const HostReach& hosts) const;
+  /// `counts` covers the echoes since `start_time`.
+  bool lacks_large_echoes(const EchoCounts& counts, Time start_time) const;
+  /// Returns true if the successor, whose probes are lost, may yet prove to reach more hosts.
+  bool should_defer_report(const EchoCounts& counts) const;
+  /// Reports this server's count of echoes while any server requests it.
+  void report_echo_count();
   bool answers_probes(ServerId peer) const;
   /// Returns the next server in index order that answers probes, even if it is down.
   std::optional<ServerId> find_successor() const;
@@ -79,6 +85,12 @@ class SpeedMonitor {
   /// The servers that were down for that problem in the latest round.
   std::optional<int> lossy_server_count_;
   bool awaits_large_echoes_ = false;
+  /// A survey of the current round had `EchoCounts::needs_comparison`.
+  bool needs_echo_counts_ = false;
+  /// Since when any server has requested the counts of echoes.
+  std::optional<Time> count_request_time_;
+  /// Of the latest round in which no requested count had `EchoCounts::may_be_deficient`.
+  Time sufficient_count_time_ = context_.loop.now();
   /// In the latest round in which this server was out.
   bool was_starved_ = false;
   /// Grows while this server is too slow, and otherwise falls at the same rate.

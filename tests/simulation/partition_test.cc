@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sim/cluster/cluster.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -39,8 +40,8 @@ class Partition : public testing::TestWithParam<uint64_t> {
     return GetParam() % 2 == 0 ? Names{"server-0", "server-1"} : Names{"server-2", "server-3"};
   }
 
-  Names start_two_racks(uint32_t rack_size = GetParam() <= 3 ? 2 : 3) {
-    start_cluster({.server_count = 2 * rack_size});
+  Names start_two_racks(uint32_t rack_size = GetParam() <= 3 ? 2 : 3, uint32_t host_count = 2) {
+    start_cluster({.server_count = 2 * rack_size, .host_count = host_count});
     Names names;
     for (uint32_t index = 0; index < 2 * rack_size; ++index) {
       const std::string name = cluster->get_server(index).get_name();
@@ -68,6 +69,18 @@ class Partition : public testing::TestWithParam<uint64_t> {
     for (LinkFilter link : cluster->list_outgoing_links(names)) {
       if (link.destination != SimMetadata::kMachine) {
         link.min_packet_bytes = min_packet_bytes;
+        cluster->get_network().block_both_ways(link);
+      }
+    }
+  }
+
+  /// The hosts in the rack of `servers` still reach the other rack through the coordinators.
+  void drop_large_packets_between_racks(Names servers, const Names& hosts) {
+    servers.insert(servers.end(), hosts.begin(), hosts.end());
+    for (LinkFilter link : cluster->list_outgoing_links(servers)) {
+      if (link.destination != SimMetadata::kMachine &&
+          (link.source.starts_with("server-") || link.destination.starts_with("server-"))) {
+        link.min_packet_bytes = kLargePacketBytes;
         cluster->get_network().block_both_ways(link);
       }
     }
@@ -271,6 +284,44 @@ TEST_P(Partition, ARackThatDropsLargePacketsRightAfterTheOtherIsEvicted) {
   evicted_names.clear();
   cut_storage_networks(names, kLargePacketBytes);
   expect_evictions(names);
+}
+
+TEST_P(Partition, ARackThatDropsLargePacketsIsEvictedAfterMostHostsHaveFailed) {
+  const Names names = start_two_racks(GetParam() <= 3 ? 2 : 4, /*host_count=*/3);
+  cluster->isolate_machines({"host-1", "host-2"});
+  cluster->run_for(5s);
+  cut_storage_networks(names, kLargePacketBytes);
+  expect_evictions(names);
+}
+
+TEST_P(Partition, ARackThatExchangesLargePacketsWithHalfOfTheHostsIsEvicted) {
+  const Names names = start_two_racks(GetParam() <= 3 ? 2 : 4);
+  cluster->add_disk({.host = 1, .size_bytes = 2 * kMiB}).start_workload({.rate = 50});
+  cluster->run_for(3s);
+  drop_large_packets_between_racks(names, {"host-1"});
+  expect_evictions(names);
+}
+
+TEST_P(Partition, ARackThatExchangesLargePacketsOnlyWithAnIdleHostIsEvicted) {
+  const Names names = start_two_racks(GetParam() <= 3 ? 2 : 4);
+  drop_large_packets_between_racks(names, {"host-1"});
+  expect_evictions(names);
+}
+
+TEST_P(Partition, ARackThatDropsLargePacketsIsEvictedWithAMinorityOfTheHosts) {
+  const Names names = start_two_racks(GetParam() <= 3 ? 2 : 4, /*host_count=*/5);
+  Names machines = names;
+  machines.insert(machines.end(), {"host-3", "host-4"});
+  cut_storage_networks(machines, kLargePacketBytes);
+  expect_evictions(names);
+}
+
+TEST_P(Partition, ARackThatExchangesLargePacketsWithMostHostsStallsNoOtherHost) {
+  const Names names = start_two_racks(GetParam() <= 3 ? 2 : 4, /*host_count=*/3);
+  drop_large_packets_between_racks(names, {"host-1", "host-2"});
+  cluster->run_for(20s);
+  EXPECT_THAT(cluster->list_safety_violations(), IsEmpty());
+  expect_unless_open_bug("FAIL-26", cluster->get_longest_stall(), testing::Lt(10));
 }
 
 // On a new connection, a host's first ping shares a packet with its test write.

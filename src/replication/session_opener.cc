@@ -90,18 +90,29 @@ Time SessionOpener::compute_cutoff_time(GroupId index) const {
   }
   const Witness& witness = entry->second;
   const pb::Member* member = find_member(pool_.map->groups(index), witness.server);
-  const std::vector<ServerId>& unanswered_servers = servers_[witness.server].unanswered_servers;
+  const ServerProgress& report = servers_[witness.server];
   if (member == nullptr || member->join_epoch() != witness.join_epoch ||
-      unanswered_servers.empty()) {
+      (report.unanswered_servers.empty() && report.sole_answered_incarnations.empty())) {
     return now;
   }
+  Time cutoff_time = witness.fence_time;
   for (ServerId server = 0; server < servers_.size(); ++server) {
-    if (servers_[server].incarnation != pool_.map->servers(server).incarnation() &&
-        !std::ranges::binary_search(unanswered_servers, server)) {
+    const ServerProgress& progress = servers_[server];
+    const uint64_t incarnation = pool_.map->servers(server).incarnation();
+    const bool is_unanswered = std::ranges::binary_search(report.unanswered_servers, server);
+    // Its process has served no earlier session, and its predecessors have had no read lease.
+    const bool is_exempt =
+        incarnation != 0 && progress.first_open_incarnation == incarnation &&
+        (is_unanswered || std::ranges::count(report.sole_answered_incarnations, incarnation) > 0);
+    if (is_exempt) {
+      continue;
+    }
+    if (progress.incarnation != incarnation && !is_unanswered) {
       return now;
     }
+    cutoff_time = std::max(cutoff_time, progress.fence_time);
   }
-  return std::max(witness.fence_time, process_fence_time_);
+  return cutoff_time;
 }
 
 void SessionOpener::send_open(ServerId server) {
@@ -128,10 +139,15 @@ void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
     callbacks_.on_refused(decode_session(reply.fence()));
   } else if (reply.status() == pb::OpenReply::OK) {
     if (std::exchange(progress.incarnation, incarnation) != incarnation) {
-      process_fence_time_ = pool_.loop.now();
+      progress.fence_time = pool_.loop.now();
+    }
+    if (reply.first_open_incarnation() != 0) {
+      progress.first_open_incarnation = reply.first_open_incarnation();
     }
     progress.unanswered_servers.assign(reply.unanswered_servers().begin(),
                                        reply.unanswered_servers().end());
+    progress.sole_answered_incarnations.assign(reply.sole_answered_incarnations().begin(),
+                                               reply.sole_answered_incarnations().end());
     progress.reply_epoch = reply.map_epoch();
     progress.in_doubt_ranges.clear();
     for (const pb::InDoubtRange& range : reply.in_doubt_ranges()) {

@@ -39,8 +39,13 @@ class SessionOpener {
     /// The map epoch of the latest successful reply.
     Epoch reply_epoch = 0;
     std::multimap<GroupId, ByteRange> in_doubt_ranges;
-    /// Of the latest successful reply.
+    /// These two are of the latest successful reply.
     std::vector<ServerId> unanswered_servers;
+    std::vector<uint64_t> sole_answered_incarnations;
+    /// Of the first successful reply for `incarnation`.
+    Time fence_time;
+    /// The latest process that has opened no other session of the disk before this one.
+    uint64_t first_open_incarnation = 0;
     Time earliest_send_time;
   };
 
@@ -65,8 +70,6 @@ class SessionOpener {
   std::vector<ServerProgress> servers_;
   std::vector<GroupId> unfenced_groups_;
   std::map<GroupId, Witness> witnesses_;
-  /// The latest time at which a server process fenced for the first time.
-  Time process_fence_time_;
   /// The maxima over the fenced groups.
   Time fence_time_;
   Time cutoff_time_;

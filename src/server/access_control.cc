@@ -43,6 +43,7 @@ Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::
     }
   }
   history_.raise_fence(disk, session);
+  first_sessions_.try_emplace(disk, session);
   owners_[disk] = {session.attach_epoch, host_name};
   return {};
 }

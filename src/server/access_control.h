@@ -28,6 +28,9 @@ class AccessControl {
   /// Raises the disk's fence and authorizes the session on this process. Fails with
   /// `ErrorCode::kConflict` if another session owns the disk.
   Result<> open_session(const pb::OpenRequest& request, const std::string& host_name);
+  /// Returns the first, and so the lowest, session of `disk` that this process has authorized.
+  /// Requires a successful `open_session` of `disk`.
+  Session get_first_session(DiskId disk) const { return first_sessions_.at(disk); }
   /// Returns `kOk`, `kNotOpen` or `kFenced`.
   IoStatus check_session(DiskId disk, Session session, const std::string& host_name) const;
   bool is_deleted(DiskId disk) const { return revocations_.is_purged(disk); }
@@ -56,6 +59,8 @@ class AccessControl {
   bool is_loaded_ = false;
   bool has_joined_ = false;
   absl::flat_hash_map<DiskId, Owner> owners_;
+  /// Unlike `owners_`, it keeps the disks whose sessions are revoked.
+  absl::flat_hash_map<DiskId, Session> first_sessions_;
   RevocationTable revocations_{store_, history_};
   Timer poll_timer_;
   Lifetime lifetime_;

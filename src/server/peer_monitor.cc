@@ -73,6 +73,16 @@ std::vector<ServerId> PeerMonitor::list_unanswered_peers() const {
   return peers;
 }
 
+std::vector<uint64_t> PeerMonitor::list_sole_answered_incarnations() const {
+  std::vector<uint64_t> incarnations;
+  for (const auto& [server, incarnation] : answered_peers_) {
+    if (incarnation != 0) {
+      incarnations.push_back(incarnation);
+    }
+  }
+  return incarnations;
+}
+
 void PeerMonitor::set_drops_large_messages(bool value) {
   watchdog_.set_drops_large_messages(value ||
                                      drop_report_time_ > context_.loop.now() - kMinFailureTimeout);
@@ -125,7 +135,10 @@ StorePosition PeerMonitor::get_witnessed_position() const {
 
 pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
                                                      const pb::PeerHeartbeat& heartbeat) {
-  answered_peers_.insert(sender);
+  if (const auto entry = answered_peers_.try_emplace(sender, heartbeat.incarnation()).first;
+      entry->second != heartbeat.incarnation()) {
+    entry->second = 0;
+  }
   peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
   peers_[sender].heartbeat_time = context_.loop.now();
   peers_[sender].one_way_round_count = 0;

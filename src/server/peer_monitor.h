@@ -2,7 +2,7 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -55,6 +55,8 @@ class PeerMonitor {
   std::vector<ServerId> list_up_peers() const;
   /// Lists the other servers of which this process has answered no heartbeat, ascending.
   std::vector<ServerId> list_unanswered_peers() const;
+  /// See `pb::OpenReply::sole_answered_incarnations`.
+  std::vector<uint64_t> list_sole_answered_incarnations() const;
   /// Returns an empty string while requests reach this server's device, and complete.
   const std::string& get_device_problem() const { return watchdog_.get_diagnosis().problem; }
   bool is_device_stuck() const { return watchdog_.get_diagnosis().is_stuck; }
@@ -106,8 +108,9 @@ class PeerMonitor {
   Callbacks callbacks_;
   PeerLinks links_;
   std::deque<Peer> peers_;
-  /// Unlike `peers_`, it covers all processes of each server.
-  std::set<ServerId> answered_peers_;
+  /// Unlike `peers_`, it covers all processes of each server. The value is the incarnation of the
+  /// answered heartbeats, or 0 if they had several.
+  std::map<ServerId, uint64_t> answered_peers_;
   pb::PeerHeartbeatReply own_report_;
   std::optional<ServerId> dropping_peer_;
   /// When a peer's heartbeat last named this server in `dropping_server`.

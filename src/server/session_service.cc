@@ -70,6 +70,15 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
   for (const ServerId server : monitor.list_unanswered_peers()) {
     reply.add_unanswered_servers(server);
   }
+  const Session session = decode_session(request.session());
+  if (previous_fence == session) {
+    for (const uint64_t incarnation : monitor.list_sole_answered_incarnations()) {
+      reply.add_sole_answered_incarnations(incarnation);
+    }
+  }
+  if (previous_fence != Session{} && context.access.get_first_session(request.disk()) == session) {
+    reply.set_first_open_incarnation(context.maps.get_incarnation());
+  }
   Task send = [&positions = context.positions, permit = RequestPermit(connection, 0),
                message = std::move(message),
                ranges =

@@ -2,7 +2,6 @@
 #include "check/limits.h"
 #include "placement/striping.h"
 #include "simulation/host_support.h"
-#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -95,16 +94,21 @@ TEST(LimitAfterPoolRestart, WaitOverlapsTheStartTimeoutOfAMissingServer) {
   EXPECT_TRUE(disk.get_client().execute_request(check::RequestType::kRead, {0, kUnitBytes}, 10s));
 }
 
-TEST(LimitAfterPoolRestart, LateServerStallsNoDisk) {
+/// The parameter is the number of milliseconds after which the server starts.
+class LateServer : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Limit, LateServer, testing::Range(4000, 6501, 50));
+
+TEST_P(LateServer, StallsNoDiskAfterAPoolRestart) {
   SimCluster cluster({.server_count = 4});
   SimDisk& disk = cluster.add_disk({.limit = 500});
   cluster.run_for(12s);
   restart_without_first_machines(cluster, disk);
   disk.get_client().submit_request(check::RequestType::kRead, {0, kUnitBytes});
-  cluster.run_for(4500ms);
+  const Duration delay = GetParam() * 1ms;
+  cluster.run_for(delay);
   cluster.get_server(0).start();
-  const bool is_completed = cluster.wait_until([&] { return disk.get_client().is_idle(); }, 5500ms);
-  expect_unless_open_bug("FAIL-21", is_completed, testing::IsTrue());
+  EXPECT_TRUE(cluster.wait_until([&] { return disk.get_client().is_idle(); }, 10s - delay));
 }
 
 /// The parameter is true if the unfenced server's partner restarts before the forced attach.
@@ -112,11 +116,13 @@ class UnfencedServer : public testing::TestWithParam<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(Limit, UnfencedServer, testing::Bool());
 
-TEST_P(UnfencedServer, DelaysTheSuccessorWhileItsHeartbeatsAreAnswered) {
+/// Server 0 serves the deposed host and ignores its successor until `end_fault`.
+void check_limit_with_unfenced_server(bool restarts_partner,
+                                      absl::FunctionRef<void(SimCluster&)> end_fault) {
   SimCluster cluster({.server_count = 4, .layout = {.group_count = 1}});
   SimDisk& disk = cluster.add_disk({.bandwidth = 13 * kKiB});
   DiskClient& old_client = disk.get_client();
-  if (GetParam()) {
+  if (restarts_partner) {
     // Server 1 then lists server 3 as unanswered.
     cluster.get_server(3).crash();
     cluster.run_for(3s);
@@ -137,10 +143,34 @@ TEST_P(UnfencedServer, DelaysTheSuccessorWhileItsHeartbeatsAreAnswered) {
   for (int index = 0; index < 3; ++index) {
     ASSERT_TRUE(old_client.execute_request(check::RequestType::kRead, {0, kMaxFragmentBytes}, 10s));
   }
-  cluster.get_server(0).crash();
+  end_fault(cluster);
   cluster.run_for(8s);
   EXPECT_GT(measure_rate(cluster, disk, 6s), 0);
   expect_limit_held(disk);
+}
+
+TEST_P(UnfencedServer, DelaysTheSuccessorWhileItsHeartbeatsAreAnswered) {
+  check_limit_with_unfenced_server(GetParam(),
+                                   [](SimCluster& cluster) { cluster.get_server(0).crash(); });
+}
+
+TEST_P(UnfencedServer, DelaysTheSuccessorUntilItsFence) {
+  check_limit_with_unfenced_server(
+      GetParam(), [](SimCluster& cluster) { cluster.get_server(0).frame_filter = nullptr; });
+}
+
+TEST_P(UnfencedServer, DelaysTheSuccessorUntilItsRestart) {
+  check_limit_with_unfenced_server(GetParam(), [](SimCluster& cluster) {
+    cluster.get_host(0).crash();
+    cluster.get_server(0).crash();
+    cluster.get_server(0).frame_filter = nullptr;
+    cluster.get_network().heal_all();
+    // Its peers must not evict it.
+    for (const char* server : {"server-1", "server-2", "server-3"}) {
+      cluster.get_network().block_both_ways({server, SimMetadata::kMachine});
+    }
+    cluster.get_server(0).start();
+  });
 }
 
 }  // namespace

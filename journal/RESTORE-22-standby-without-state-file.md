@@ -8,3 +8,4 @@
 - **Failed attempt:** Keeping the host passes the test below, and fails `RestoreSafety.FencedStandbyHostWithoutAStateFileGetsNoExport`:
   a destination that was detached by force wrote again, and the running VM's writes failed.
 - **Test:** `RestoreSafety.MigrationContinuesIfTheStandbyHostHasLostItsStateFile`, an expected failure.
+- **Second attempt:** With the [migration epoch](RESTORE-38-detached-standby-host.md), both tests pass if a forced detachment waits for the servers. That needs a fix of MOVE-24.

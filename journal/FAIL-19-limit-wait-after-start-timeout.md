@@ -25,4 +25,4 @@ Built that way, the highest window was 154% (`Limit/UnfencedServer`).
 
 - **Tests:** `LimitAfterPoolRestart.WaitOverlapsTheStartTimeoutOfAMissingServer` fails without the fix. The script's read took 7.9, 8.5 and 8.2 s, and 8.4 s without a limit. Seeds 19190001 to 19192000 passed.
 - **Cost:** One optional field, which is empty once a server has answered all others.
-- **Not covered:** a server that starts just before its eviction (FAIL-21). In FAIL-16 and MOVE-23 all servers run, so there is no earlier cutoff.
+- **Not covered:** a server that starts just before its eviction ([FAIL-21](FAIL-21-late-server.md), fixed since). In FAIL-16 and MOVE-23 all servers run, so there is no earlier cutoff.

@@ -9,30 +9,16 @@ Causes and fixes come from reading the code. A bug that has had an attempt has a
 ## ADMIN-55: An etcd member reports readiness before it listens
 The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md) has what remains of O2.
 
-## FAIL-22: Failed hosts delay the eviction of a rack that drops large packets
-- **Found by:** an independent test of failure detection (model-labelled).
-- **Runs:** With two of three hosts powered off, 5 of 5 stalled for 16 to 35 s (B3). The control stalled for at most 4.8 s, and 88abd4d for 7 to 9 s (4 runs).
-- **Cause (from reading):** `SpeedMonitor::lacks_large_echoes` counts the failed hosts, so every server suspects its own network.
-- **Fix (tried, not adopted):** compare the number of hosts that return an echo with the highest such number of a peer.
-  The script then stalled for at most 5.1 s (3 runs), but FAIL-23 remained (1 run), and FAIL-12's script held in only 2 of 4 runs on overloaded cores,
-  against 2 of 2 without the change. One stalled for 29 s, and in one a server was still down 90 s after the fault. Neither is traced.
-
-## FAIL-23: A rack that reaches half of the hosts evicts one that reaches all
-- **Found by:** the same test.
-- **Runs:** 5 of 7 stalled one host for about the whole MTU fault (B3), and 88abd4d did too (1 run). A full partition stalled for at most 1.3 s.
-- **Cause (from reading):** Exactly half of the hosts satisfy `lacks_large_echoes`, so both racks blame their successors, and the first report wins.
-- **Fix (not tried):** as for FAIL-22.
-
-## FAIL-21: A late server delays a limited disk's wait
-- **Found by:** a test of the fix for [FAIL-19](FAIL-19-limit-wait-after-start-timeout.md) (model-labelled).
-- **Runs:** In 2 of 2, a read took 11.1 s (B3) with a server that started 4.5 s late. `LimitAfterPoolRestart.LateServerStallsNoDisk` fails with and without that fix.
-- **Cause:** The late server's heartbeats are answered before it fences, so the wait of 6 s counts from its fence.
-- **Fix (not tried):** let that server report that its process has opened no earlier session of the disk, and its partners that they answered no earlier process of it.
+## RESTORE-40: a standby host that has missed its promotion loses its export at a restore
+- **Found by:** `SlowRestoreSequences`. `RestoreSequence.StandbyHostThatHasMissedItsPromotionKeepsItsExport` is the expected failure.
+- **Cause:** The servers know that the migration has ended, but not whether the standby host was detached too.
+- **Fix (not tried):** store the remaining host with the revocation.
 
 ## MOVE-24: a write succeeds just after a forced detachment
 - **Found by:** an independent test of the fixes for restores (model-labelled). Also in 88abd4d.
 - **Runs:** `write_after_forced_detachment.py` failed in 3 of 3 (X4), and its control held.
 - **Cause:** Not traced. The command seems to return before the servers have polled the revocation.
+- **Tried, not adopted:** delay the reply by 2 s. The script held (1 run), but `AggregatedPolicy.ReusesTheShareOfASilentHostOnlyAfterItsRevocation` failed, because it counts from the reply.
 - **Fix (not tried):** reply once the reachable servers have stored it.
 
 ## VM-53: After a pause, one waiting request stops a vhost-user disk
@@ -70,6 +56,7 @@ None of these is traced.
 - After a rollback, servers of 88abd4d send the saved revocations as fences, which may exceed a frame with over 120,000 disks.
 - In one audit, two disks had unreported misses while their host was wiped.
 - `test_released_pool_is_upgraded_without_a_failed_request[hosts_first]` failed twice on an overloaded machine, and then passed 58 times.
+- Seed 12261881 had requests pending 10.2 s after healing with the fixes for FAIL-21 to FAIL-23, and passes at bb4a5cb. Its groups are complete 2.3 s after healing.
 - Seed 11014904 had requests pending 10.1 s after healing, at 2511def. The other 19,999 of that run passed.
 - Seeds 6001961 and 6003455 had requests pending 10.1 and 11.0 s after healing, at 3eef949.
 - Seed 9400982 fails the same check with 10.1 s, at 1dc2cca and dfba1ef, but keeps P3. Its servers are up 1.1 s after healing, and a migrating disk

@@ -1,11 +1,9 @@
-# SPACE-34: A server with less memory makes the pool full (open)
+# SPACE-34: A server with less memory made the pool full
 
 - **Found by:** an independent test of the store (model-labelled).
 - **Symptom:** New data got `ENOSPC` while three of four servers were under 20%, and the fourth one's groups moved without end. A regression from [SPACE-3](SPACE-3-index-memory.md).
 - **Cause:** Each server reports its index's share as used bytes, so the unit differs between servers. The balancer compared the mean of these with its own
   capacity, and took its groups back. The data limit, `CAN STOP`, the drain's check, voluntary evictions and the separation of copies mixed the units too.
-- **Held back:** Commit 38d4613 has the fix and the tests below, and the script held three times with it. With that commit, whose heartbeats are longer, none of the three seeds of
-  [QOS-15](QOS-12-to-16-bounds-that-depend-on-the-seed.md) met 4 s (4.1, 4.9 and 4.3 s, against 3.8, 5.1 and 4.2 s), so that test failed. QOS-15 needs a fix first.
 - **Fix:** All of them convert to stored bytes with `compute_capacity_factors`, from the pool's index bytes per stored byte.
 - **Test:** `SlowUnevenMemory.GroupsStayOnTheServersWithMoreMemory`. `AFullPoolRebuildsOnTheServerWithLessMemory` also passes without the fix: it checks that the moves keep the rebuild reserve.
 - **Cost:** Three optional fields in a heartbeat's reply, and one in a report. The free space of a pool with unequal memory depends on its mean extent size.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "manager/space_status.h"
 #include "placement/copy_separation.h"
 #include "placement/machines.h"
 
@@ -34,10 +35,12 @@ void CopySeparator::review_map() {
 
 Result<pb::ClusterMap> CopySeparator::plan_moves(const pb::ClusterMap& map) const {
   std::vector<ServerSpace> spaces(map.servers_size());
-  for (ServerId server = 0; server < spaces.size(); ++server) {
+  const std::vector<double> factors = list_capacity_factors(pool_);
+  for (ServerId server = 0; server < std::min(spaces.size(), factors.size()); ++server) {
     if (const auto& report = pool_.get_server(server).report) {
       spaces[server] = {.needed_bytes = static_cast<double>(report->used_bytes()),
                         .capacity_bytes = static_cast<double>(report->capacity_bytes())};
+      spaces[server].scale_sizes(factors[server]);
     }
   }
   if (auto next = pool_.is_measured() ? separate_copies(map, std::move(spaces)) : std::nullopt) {

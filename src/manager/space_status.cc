@@ -1,21 +1,34 @@
 #include "manager/space_status.h"
 
 #include "manager/pool_status.h"
+#include "placement/capacity_factors.h"
 #include "placement/rebuild_space.h"
 
 namespace flowdisk {
 
+std::vector<double> list_capacity_factors(const PoolMonitor& pool) {
+  std::vector<IndexUsage> usages(pool.get_map().servers_size());
+  for (ServerId server = 0; server < usages.size(); ++server) {
+    if (const auto& report = pool.get_server(server).report) {
+      usages[server] = decode_index_usage(*report);
+    }
+  }
+  return compute_capacity_factors(pool.get_map(), usages);
+}
+
 std::optional<PoolSize> estimate_pool_size(const PoolMonitor& pool) {
   const pb::ClusterMap& map = pool.get_map();
   PoolSize size{.capacity_bytes = std::vector<double>(map.servers_size())};
+  const std::vector<double> factors = list_capacity_factors(pool);
   double group_bytes = 0;
   double group_count = 0;
   for (ServerId server = 0; server < size.capacity_bytes.size(); ++server) {
     if (const auto& report = pool.get_server(server).report) {
-      size.capacity_bytes[server] = report->capacity_bytes();
+      size.capacity_bytes[server] = factors[server] * report->capacity_bytes();
       if (map.servers(server).is_up()) {
         const bool is_exact = report->has_complete_group_count();
-        group_bytes += is_exact ? report->complete_group_bytes() : report->used_bytes();
+        group_bytes +=
+            factors[server] * (is_exact ? report->complete_group_bytes() : report->used_bytes());
         group_count += is_exact ? report->complete_group_count() : count_memberships(map, server);
       }
     }
@@ -45,6 +58,7 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
   pb::ClusterMap survivors;
   *survivors.mutable_servers() = map.servers();
   std::vector<double> capacity_bytes(map.servers_size());
+  const std::vector<double> factors = list_capacity_factors(state.pool);
   double active_capacity_bytes = 0;
   // Unlike the used bytes, these omit leftover copies and include what a rebuild has yet to copy.
   uint64_t needed_bytes = 0;
@@ -56,12 +70,13 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
       const uint64_t used_bytes = report->used_bytes();
       const uint64_t free_bytes = get_free_bytes(*report);
       status.used_bytes += used_bytes;
-      needed_bytes += report->has_needed_bytes() ? report->needed_bytes() : used_bytes;
+      needed_bytes += static_cast<uint64_t>(
+          factors[server] * (report->has_needed_bytes() ? report->needed_bytes() : used_bytes));
       status.capacity_bytes += report->capacity_bytes();
-      capacity_bytes[server] = report->capacity_bytes();
+      capacity_bytes[server] = factors[server] * report->capacity_bytes();
       if (map.servers(server).mode() == pb::ServerEntry::ACTIVE) {
         status.free_bytes += free_bytes;
-        active_capacity_bytes += report->capacity_bytes();
+        active_capacity_bytes += capacity_bytes[server];
       }
       if (lacks_rebuild_space(*report)) {
         problems.push_back(fmt::format("{}: the rebuild cannot finish: it needs {} bytes of {}",

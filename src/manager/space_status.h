@@ -20,7 +20,10 @@ struct SpaceStatus {
 /// Above this share of the space open to new data, status warns and deleted disks are purged.
 inline constexpr double kNearlyFullFraction = 0.9;
 
-/// What the latest reports say, also about the servers that are down.
+/// Returns `compute_capacity_factors` for the latest reports.
+std::vector<double> list_capacity_factors(const PoolMonitor& pool);
+
+/// What the latest reports say, also about the servers that are down, in stored bytes.
 struct PoolSize {
   /// Both copies of every group.
   double data_bytes = 0;

@@ -17,6 +17,13 @@ struct ServerSpace {
   double used_bytes = 0;
   /// See `RebuildSpace::usable_shares`.
   double usable_share = 1;
+
+  /// Converts a report's sizes to stored bytes. See `compute_capacity_factors`.
+  void scale_sizes(double capacity_factor) {
+    needed_bytes *= capacity_factor;
+    capacity_bytes *= capacity_factor;
+    used_bytes *= capacity_factor;
+  }
 };
 
 /// What a server knows only about itself.

@@ -232,6 +232,7 @@ bool Membership::has_full_substitute() const {
 
 std::vector<ServerSpace> Membership::list_spaces() const {
   const pb::ClusterMap& map = context_.maps.get_map();
+  const std::vector<double> factors = monitor_.list_capacity_factors();
   std::vector<ServerSpace> spaces(map.servers_size());
   for (ServerId server = 0; server < spaces.size(); ++server) {
     if (map.servers(server).is_up()) {
@@ -239,6 +240,7 @@ std::vector<ServerSpace> Membership::list_spaces() const {
                                                  ? monitor_.get_own_report()
                                                  : monitor_.get_peer(server).reply;
       spaces[server] = {report.needed_bytes(), report.capacity_bytes(), report.used_bytes()};
+      spaces[server].scale_sizes(factors[server]);
     }
   }
   return spaces;

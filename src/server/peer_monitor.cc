@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/safety_rule.h"
+#include "placement/capacity_factors.h"
 #include "placement/map_transitions.h"
 
 namespace flowdisk {
@@ -50,6 +51,19 @@ bool PeerMonitor::is_suspected(ServerId server) const {
 
 bool PeerMonitor::is_responsive(ServerId server) const {
   return peers_[server].reply_time > round_time_ - watchdog_.get_failure_timeout();
+}
+
+std::vector<double> PeerMonitor::list_capacity_factors() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const SpaceUsage own_usage = context_.store.get_space_usage();
+  std::vector<IndexUsage> usages(map.servers_size());
+  for (ServerId server = 0; server < usages.size(); ++server) {
+    usages[server] = server == context_.maps.get_own_id()
+                         ? IndexUsage(own_usage.capacity_bytes, own_usage.stored_bytes,
+                                      own_usage.index_bytes, own_usage.index_capacity_bytes)
+                         : decode_index_usage(peers_[server].reply);
+  }
+  return compute_capacity_factors(map, usages);
 }
 
 std::vector<ServerId> PeerMonitor::list_up_peers() const {

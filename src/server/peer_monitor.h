@@ -57,6 +57,8 @@ class PeerMonitor {
   std::vector<ServerId> list_unanswered_peers() const;
   /// See `pb::OpenReply::sole_answered_incarnations`.
   std::vector<uint64_t> list_sole_answered_incarnations() const;
+  /// Returns `compute_capacity_factors` for this server's store and the peers' latest replies.
+  std::vector<double> list_capacity_factors() const;
   /// Returns an empty string while requests reach this server's device, and complete.
   const std::string& get_device_problem() const { return watchdog_.get_diagnosis().problem; }
   bool is_device_stuck() const { return watchdog_.get_diagnosis().is_stuck; }

@@ -11,6 +11,8 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kReviewInterval = 500ms;
+/// Machines of one model differ slightly in their memory.
+constexpr double kMemoryTolerance = 0.02;
 
 /// Indexed by server: it is a member without a full copy in some group.
 std::vector<bool> find_copying_servers(const pb::ClusterMap& map) {
@@ -57,6 +59,9 @@ SpaceBalancer::SpaceBalancer(const ServerContext& context, PeerMonitor& monitor,
 void SpaceBalancer::update_data_limit() {
   const pb::ClusterMap& map = context_.maps.get_map();
   std::vector<double> capacity_bytes(map.servers_size());
+  const std::vector<double> factors = monitor_.list_capacity_factors();
+  const double min_equal_index_bytes =
+      (1 - kMemoryTolerance) * context_.store.get_space_usage().index_capacity_bytes;
   is_limit_estimated_ = false;
   is_limit_reduced_ = context_.store.get_space_usage().is_capacity_reduced;
   for (ServerId server = 0; server < capacity_bytes.size(); ++server) {
@@ -66,11 +71,16 @@ void SpaceBalancer::update_data_limit() {
     if (server != context_.maps.get_own_id() &&
         map.servers(server).mode() == pb::ServerEntry::ACTIVE) {
       is_limit_estimated_ |= capacity_bytes[server] == 0;
-      is_limit_reduced_ |= monitor_.get_peer(server).reply.is_capacity_reduced();
+      const pb::PeerHeartbeatReply& reply = monitor_.get_peer(server).reply;
+      // Tombstones that await a merge lower the factor of a peer with less memory for a while.
+      is_limit_reduced_ |=
+          reply.is_capacity_reduced() ||
+          (factors[server] < 1 && reply.index_capacity_bytes() < min_equal_index_bytes);
     }
     if (capacity_bytes[server] == 0) {
       capacity_bytes[server] = map.servers(server).capacity_bytes();
     }
+    capacity_bytes[server] *= factors[server];
   }
   if (context_.data_limit.has_rebuild_reserve()) {
     rebuild_space_ = compute_rebuild_space(map, std::move(capacity_bytes));
@@ -84,6 +94,7 @@ void SpaceBalancer::report_space(pb::ServerReport& report, bool has_unmerged_tom
   const SpaceUsage usage = context_.store.get_space_usage();
   report.set_used_bytes(usage.used_bytes);
   report.set_capacity_bytes(usage.capacity_bytes);
+  report.set_stored_bytes(usage.stored_bytes);
   report.set_index_bytes(usage.index_bytes);
   report.set_index_capacity_bytes(usage.index_capacity_bytes);
   report.set_needed_bytes(monitor_.get_own_report().needed_bytes());
@@ -143,7 +154,7 @@ double SpaceBalancer::compute_metadata_factor() const {
          std::max<uint64_t>(1, stored_bytes);
 }
 
-std::vector<double> SpaceBalancer::estimate_group_bytes() const {
+std::vector<double> SpaceBalancer::estimate_group_bytes(double capacity_factor) const {
   const pb::ClusterMap& map = context_.maps.get_map();
   const ServerId own_id = context_.maps.get_own_id();
   std::vector<double> group_bytes(map.groups_size());
@@ -153,7 +164,7 @@ std::vector<double> SpaceBalancer::estimate_group_bytes() const {
     if (is_home_server(map.groups(group), own_id) ||
         is_staying_member(map, map.groups(group), own_id)) {
       group_bytes[group] = metadata_factor * context_.store.get_group_bytes(group) +
-                           planner_.estimate_missing_bytes(group);
+                           planner_.estimate_missing_bytes(group) / capacity_factor;
     }
   }
   return group_bytes;
@@ -161,20 +172,25 @@ std::vector<double> SpaceBalancer::estimate_group_bytes() const {
 
 std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
   update_data_limit();
-  std::vector<double> group_bytes = estimate_group_bytes();
+  const ServerId own_id = context_.maps.get_own_id();
+  const SpaceUsage usage = context_.store.get_space_usage();
+  const std::vector<double> factors = monitor_.list_capacity_factors();
+  std::vector<double> group_bytes = estimate_group_bytes(factors[own_id]);
   pb::PeerHeartbeatReply& own_report = monitor_.get_own_report();
   own_report.set_needed_bytes(std::reduce(group_bytes.begin(), group_bytes.end()));
-  own_report.set_used_bytes(context_.store.get_space_usage().used_bytes);
-  own_report.set_capacity_bytes(context_.store.get_space_usage().capacity_bytes);
-  own_report.set_is_capacity_reduced(context_.store.get_space_usage().is_capacity_reduced);
+  own_report.set_used_bytes(usage.used_bytes);
+  own_report.set_capacity_bytes(usage.capacity_bytes);
+  own_report.set_is_capacity_reduced(usage.is_capacity_reduced);
+  own_report.set_stored_bytes(usage.stored_bytes);
+  own_report.set_index_bytes(usage.index_bytes);
+  own_report.set_index_capacity_bytes(usage.index_capacity_bytes);
 
   const pb::ClusterMap& map = context_.maps.get_map();
-  const ServerId own_id = context_.maps.get_own_id();
   // The peers' reports are up to two reviews old, and their groups grow as this server's do,
   // unless this server alone has got new groups.
   const std::vector<bool> is_copying = find_copying_servers(map);
   const double growth_bytes =
-      std::max(0.0, own_report.needed_bytes() - earlier_needed_bytes_.front());
+      factors[own_id] * std::max(0.0, own_report.needed_bytes() - earlier_needed_bytes_.front());
   std::vector<ServerSpace> spaces(map.servers_size());
   for (ServerId server = 0; server < spaces.size(); ++server) {
     if (map.servers(server).is_up()) {
@@ -183,16 +199,20 @@ std::optional<pb::ClusterMap> SpaceBalancer::compute_next_map() {
         return std::nullopt;
       }
       const bool has_grown = server != own_id && (is_copying[server] || !is_copying[own_id]);
-      spaces[server] = {report.needed_bytes() + (has_grown ? growth_bytes : 0),
-                        report.capacity_bytes(), report.used_bytes(),
+      spaces[server] = {report.needed_bytes(), report.capacity_bytes(), report.used_bytes(),
                         rebuild_space_.usable_shares[server]};
+      spaces[server].scale_sizes(factors[server]);
+      spaces[server].needed_bytes += has_grown ? growth_bytes : 0;
     }
+  }
+  for (double& bytes : group_bytes) {
+    bytes *= factors[own_id];
   }
   add_unreported_groups(map, group_bytes, own_id, is_copying, spaces);
   const OwnSpace own{.server = own_id,
                      .group_bytes = std::move(group_bytes),
                      .limit_share = rebuild_space_.data_limit_share,
-                     .is_full = context_.store.get_space_usage().get_used_share() >= 1};
+                     .is_full = usage.get_used_share() >= 1};
   return context_.maps.is_up() ? balance_space(map, own, std::move(spaces)) : std::nullopt;
 }
 

@@ -26,8 +26,8 @@ class SpaceBalancer {
   /// Returns the ratio of the store's used bytes to its data bytes.
   double compute_metadata_factor() const;
   /// Returns the space that each group will take here: 0 unless this server is a home server of the
-  /// group or stays a member.
-  std::vector<double> estimate_group_bytes() const;
+  /// group or stays a member. `capacity_factor` is this server's.
+  std::vector<double> estimate_group_bytes(double capacity_factor) const;
   std::optional<pb::ClusterMap> compute_next_map();
 
   const ServerContext context_;

@@ -83,6 +83,8 @@ struct SpaceUsage {
   /// If the index has used a larger share of its capacity, this is that share of `capacity_bytes`,
   /// so that every limit on space also protects the memory.
   uint64_t used_bytes = 0;
+  /// What `used_bytes` would be with unlimited memory.
+  uint64_t stored_bytes = 0;
   /// The part of `used_bytes` that tombstones take.
   uint64_t tombstone_bytes = 0;
   uint64_t index_bytes = 0;

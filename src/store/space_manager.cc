@@ -97,6 +97,7 @@ SpaceUsage SpaceManager::get_space_usage() const {
   return {
       .capacity_bytes = capacity_bytes,
       .used_bytes = used_bytes,
+      .stored_bytes = get_stored_bytes(),
       .tombstone_bytes = used_bytes - compute_used_bytes(state_.get_index().get_tombstone_count()),
       .index_bytes = index_bytes,
       .index_capacity_bytes = index_capacity_bytes_,

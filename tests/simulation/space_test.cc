@@ -748,6 +748,56 @@ TEST(SlowIndexMemory, TheIndexKeepsMemoryForARebuild) {
   EXPECT_LT(get_index_bytes(cluster, 1), kIndexMemoryBytes);
 }
 
+/// Only server 0 has little memory.
+class SlowUnevenMemory : public testing::Test {
+ protected:
+  /// Writes separate sectors until `max_sector_count` or an error, and returns their number.
+  static uint64_t fill_index(SimCluster& cluster, uint64_t max_sector_count) {
+    cluster.get_server(0).config.get_store_limits = limit_index_memory().server.get_store_limits;
+    cluster.get_server(0).restart();
+    cluster.run_for(10s);
+    SimDisk& disk = cluster.add_disk({.size_bytes = kGiB, .limit = 200});
+    uint64_t sector_count = 0;
+    while (sector_count < max_sector_count &&
+           disk.write_range({sector_count * 32 * kKiB, kSectorBytes})) {
+      ++sector_count;
+    }
+    cluster.run_for(10s);
+    return sector_count;
+  }
+
+  /// At 32 bytes per extent, an even share exceeds the data limit of server 0.
+  static constexpr uint64_t kSectorCount = kIndexMemoryBytes / 32 * 3 / 2;
+};
+
+TEST_F(SlowUnevenMemory, GroupsStayOnTheServersWithMoreMemory) {
+  SimCluster cluster({.layout = {.group_count = 48}});
+  EXPECT_EQ(fill_index(cluster, kSectorCount), kSectorCount);
+  const uint32_t group_count = count_memberships(cluster.get_map(), 0);
+  EXPECT_FALSE(cluster.wait_until(
+      [&] { return count_memberships(cluster.get_map(), 0) != group_count; }, 20s));
+
+  // Without two servers, server 0 would have to hold every group.
+  expect_lack_of_space(cluster.call_api("POST", "/v1/servers/server-3/drain"));
+  cluster.get_server(3).crash();
+  expect_intact_copies(cluster);
+  cluster.run_for(5s);
+  EXPECT_EQ(get_status(cluster)["has_rebuild_space"], false);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-2").body["can_stop"], false);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body["can_stop"], true);
+}
+
+TEST_F(SlowUnevenMemory, AFullPoolRebuildsOnTheServerWithLessMemory) {
+  SimCluster cluster({.server_count = 3, .layout = {.group_count = 48}});
+  EXPECT_LT(fill_index(cluster, kSectorCount), kSectorCount);
+  cluster.get_server(2).crash();
+  expect_intact_copies(cluster);
+  const double used_share =
+      cluster.get_server(0).get_role().get_store()->get_space_usage().get_used_share();
+  EXPECT_GT(used_share, 0.8);
+  EXPECT_LT(used_share, 1);
+}
+
 /// The parameter is true if the pool restarts without server 0, which sets `needs_tombstones`.
 class TrimsDuringBackfill : public testing::TestWithParam<bool> {
  protected:

@@ -12,4 +12,6 @@
 ## ADMIN-52 (open): a name that the pool has not recorded
 
 An independent review (model-labelled) showed that this limit breaks X9. In 3 of 3 runs of `restored_authority_keeps_revoked_key.py --added --unrecorded`,
-the command exited with 0 and the deleted client's key stayed valid. A current copy revoked it. No fix was tried.
+the command exited with 0 and the deleted client's key stayed valid. A current copy revoked it. No fix was built.
+Neither the older copy nor the pool knows that name. A fix must refuse every new name while no manager answers, which also blocks edits before a pool's first start,
+or refuse every unrecorded name, which locks out later clients after a metadata restore.

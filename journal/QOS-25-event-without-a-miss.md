@@ -7,3 +7,5 @@ Found by `Marginal/UnmetAgreement.EventsMatchTheClientsRecordOfOneDisturbance` a
   if blocked requests count neither towards the lightness nor towards the detector's hidden depth.
 - **Fix to try:** Examine the estimate of `UnmetDetector::detect_client_wait`, which assumes evenly spread arrivals. No fix was built.
 - **Test:** That one disk's event at that seed is an expected failure. The other assertions remain.
+
+A later trace showed that the detector estimates a wait of 110 ms where the client's was 93 ms. A higher threshold would hide misses.

@@ -9,3 +9,8 @@ Found by a developer's [scenario runs](scenario-runs.md#the-fixes-of-021-against
 - **Fix:** None was tried. The agent does not know how long a request has waited in its socket, and a longer allowance would report paced clients that met
   every window, as in QOS-25.
 - **Test:** `SlowUnmetReport.ManyClosedLoopsOnASaturatedHostAreReported`, an expected failure.
+
+## An attempt that was not adopted
+
+The agent's own delay counts as time in which the client left a slot free. Excluding it cut the silent evaluations of one real record from 491 to 6 of 2,133,
+and the silent simulated disks from 70 to 20 of 198. It raised the falsely reported ones from 32 to 94 of 319, and closed loops of 64 KiB stayed silent down to 87%.

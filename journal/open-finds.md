@@ -64,3 +64,6 @@ None of these is traced.
 - `virsh destroy` once took 22 s during an agent's restart.
 - Status says `unavailable` during healthy I/O if no node reaches the manager, which cannot tell that from a power loss of the pool. No alert covers a down etcd member or unreadable data.
 - On overloaded cores, `test_dashboard.py` once lacked a miss on the second page of events.
+- Of 60,000 seeds at bb4a5cb, 20001224, 20002357, 20055507 and 20014971 had requests pending 10.1 to 13.4 s after healing. So does 12261881 since the fixes of FAIL-21 to FAIL-23.
+- With about 94% of the open space used and a load with trims, writes got `ENOSPC` once in an upgrade from 88abd4d and once in a rolling restart.
+- `config generate` with a manager's new address and `--reissue` of a server once found no leader, and asked for a repetition.

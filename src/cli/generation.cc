@@ -349,7 +349,8 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
     throw Failure("'{}': {}", cluster_file.string(), valid.error().message);
   }
   const std::optional<ClusterConfig> previous = load_generated_cluster(output);
-  if (const Result<> valid = previous ? check_edits(*previous, cluster) : Result<>();
+  if (const Result<> valid =
+          previous ? check_edits(*previous, cluster, options.reissued_names) : Result<>();
       !valid && !options.is_forced) {
     throw Failure("'{}': {}; use --force if the pool does not exist yet", cluster_file.string(),
                   valid.error().message);

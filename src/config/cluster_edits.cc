@@ -112,6 +112,24 @@ bool has_new_device(const ClusterConfig& previous, const NodeEntry& server) {
          (before->device != server.device || before->device_size != server.device_size);
 }
 
+/// The pool refuses every reissued server at once, so two of them may hold a group's only copies.
+Result<> check_reissued_devices(const ClusterConfig& previous, const ClusterConfig& current,
+                                const std::vector<std::string>& reissued_names) {
+  std::vector<std::string> names;
+  for (const NodeEntry* server : current.list_nodes(NodeRole::kServer)) {
+    if (has_new_device(previous, *server) && std::ranges::count(reissued_names, server->name) > 0) {
+      names.push_back(server->name);
+    }
+  }
+  if (names.size() > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--reissue would disconnect {} together, so their new devices could not be "
+                      "rebuilt; make these edits one at a time",
+                      format_names(names));
+  }
+  return {};
+}
+
 bool has_moved(const NodeEntry& before, const NodeEntry& after) {
   if (after.role == NodeRole::kManager || after.role == NodeRole::kCoordinator) {
     return before.endpoints.front().to_string() != after.endpoints.front().to_string();
@@ -412,7 +430,8 @@ Result<> check_device_locations(const ClusterConfig& cluster) {
   return {};
 }
 
-Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current) {
+Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current,
+                     const std::vector<std::string>& reissued_names) {
   for (const auto& [key, before, after] :
        {std::tuple<std::string_view, uint64_t, uint64_t>{"group_count", previous.layout.group_count,
                                                          current.layout.group_count},
@@ -444,6 +463,7 @@ Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current
                         server->name);
     }
   }
+  FLOWDISK_RETURN_IF_ERROR(check_reissued_devices(previous, current, reissued_names));
   FLOWDISK_RETURN_IF_ERROR(check_kept_addresses(previous, current));
   return check_server_addresses(previous, current);
 }

@@ -26,7 +26,8 @@ struct NodeStates {
 /// such a file, which earlier releases generated.
 Result<> check_device_locations(const ClusterConfig& cluster);
 /// Fails if no procedure applies the edits to an existing pool.
-Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current);
+Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current,
+                     const std::vector<std::string>& reissued_names = {});
 /// Returns what the operator must do once the files are generated, in order, one sentence each.
 /// Each node that is down and has a step starts before the first `flowdisk wait`.
 /// `removed_etcd_names` are former members, whose data has an identity that etcd refuses.

@@ -127,6 +127,16 @@ TEST(ClusterEdits, ReplaceTheDeviceOfAMovedServerAfterItsUpdate) {
                           EndsWith("next start: coordinator, host")));
 }
 
+TEST(ClusterEdits, RefuseNewDevicesForSeveralReissuedServers) {
+  const ClusterConfig previous = parse_edited({});
+  const ClusterConfig current = parse_edited({{"/dev/data", "/dev/new"}});
+  EXPECT_TRUE(check_edits(previous, previous, {"server-0", "server-1"}));
+  EXPECT_TRUE(check_edits(previous, current, {"server-0", "host"}));
+  const Result<> result = check_edits(previous, current, {"server-0", "server-1"});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("server-0, server-1"));
+}
+
 TEST(ClusterEdits, RestartReissuedNodesBeforeTheFirstWait) {
   EXPECT_THAT(list_steps({{"{a,b,c}", "{a,b,d}"}},
                          {.reissued_names = {"server-1", "coordinator", "host", "viewer"}}),

@@ -195,3 +195,21 @@ An independent review (model-labelled) of the changes from f937350 to 2511def. I
 | SPACE-31 | After a stall, the agent holds more than C10's second of requests. A stop is still bounded at 2 s. |
 | FAIL-18 | A16 covers only the oldest request of a queue of over 1 MiB. |
 | LIMIT-17, RESTORE-30 | A withheld share can delay a waking disk beyond L8's second. That is the recorded cost of L7. |
+
+## Seventh review
+
+An independent review (model-labelled) of the changes from 2511def through bb4a5cb to e81b7e5, from reading alone. Nothing in `audit` or `scenarios` changed.
+
+| Check | Verdict | Why |
+| --- | --- | --- |
+| The test of QOS-15 (0ac9ad3) | **Weaker**, only partly justified | No seed must stay under 4 s any more, so 5.9 s at all three passes. The former check could fail by chance, but no check as strict replaced it. |
+| `test_connection_outlives_the_agent_*` | As strict for the holder | The assertions are the same, and 88abd4d is the agent that refuses a transfer. `test_next_agent_serves_the_open_connection` covers the current one. |
+| `test_guest_survives_an_agent_crash_in_the_handshake` | As strict, with another trigger | A plain restart no longer causes a handshake. As before, nothing asserts that the crash meets it. |
+| `SlowRestoreSequences` (new) | Two exemptions, for open bugs | RESTORE-22 and RESTORE-40 exempt an export by the sequence, not by the result. They waive its final read and omit it from the count of exports, even if it survives. Both checks of detached hosts remain. Those begin 1.5 s after a detachment, which excludes MOVE-24. CI runs every seventh sequence, and a refusal with 409 always passes. |
+| `AtCapacity/SlowCheckpointStallTest` | As strict | A disabled test now runs as an expected failure. The case below the capacity keeps its bound. |
+| `LateServer`, `reissued_node_restarts_last.py` | Stricter | The former asserts the same 10 s at 51 delays. The latter also requires a ready pool. |
+| `printed_steps.py` | As strict | It follows three new steps, and an unknown one still fails. |
+| `tools/sim/runtime/socket.cc` | As strict | A send to a closed Unix socket now fails, as on Linux. The fuzzer's checks are unchanged, and its input is a regression test. |
+| `vhost_front_end.py`, `mock_manager.py` | As strict | The former no longer publishes a torn index. The latter serves concurrent requests. |
+| `cases.tsv` | As strict | Fixed cases lose `always`, and none loses `never`. |
+| The other tests, scripts and fixtures | As strict | They add cases, variants or parameters with the former defaults. |

@@ -185,3 +185,7 @@ requests of 0.2 s. It was `unmet` for about 20 s with that cause, which is the d
   still starved, and measured capacity fell from 10,000 to under 3,000 units/s. The P5 misses of the second and third
   run that were examined all coincided with that. Later runs wrote -15 to `/proc/PID/autogroup` for each node and
   client. The product changed between those runs too, so the priority's own effect is not isolated.
+
+An independent test of the [transfer of connections](VM-33-connection-transfer.md) (model-labelled) found no bug in 14 scenarios, each run once with QEMU 7.2 under TCG
+and verified guest I/O. They restarted the agent around pauses, resets, saves, migrations, resizes, a forced attachment and a rollback to 88abd4d, with 17 disks, with paused servers,
+and after a gap of 35 s. A pause during two consecutive restarts held 50 times; before the change, the guest's write timed out after 25 s in the fifth iteration. libvirt was not run.

@@ -44,5 +44,6 @@ Each bug's file has its own cost. These are the main waits that 88abd4d did not 
 | The reads of a pool's only running server need an etcd quorum. | [FAIL-6](FAIL-6-last-running-server.md) |
 | The eviction of half of the pool takes 6 s longer without a host, or up to 50 s if the hosts fell silent too. | [FAIL-2](FAIL-2-isolated-side-evicts.md) |
 | The VM of a fenced host waits, and gets no `EIO`. | [MOVE-6](MOVE-6-fenced-source.md) |
-| After an agent's restart, a migrating guest waits for QEMU's pass over its memory. | [VM-34](VM-34-lost-dirty-log.md) |
+| After an agent's rollback to 88abd4d, a migrating guest waits for QEMU's pass over its memory. | [VM-34](VM-34-lost-dirty-log.md) |
 | The first read after 750 ms of a server's silence takes one more round trip. | [STALE-7](STALE-7-hidden-pause.md) |
+| After a restore, a migration's standby host waits for the servers' reports, and more commands need `--force` while a host is disconnected. | [RESTORE-38](RESTORE-38-detached-standby-host.md) |

@@ -47,3 +47,4 @@ Each bug's file has its own cost. These are the main waits that 88abd4d did not 
 | After an agent's rollback to 88abd4d, a migrating guest waits for QEMU's pass over its memory. | [VM-34](VM-34-lost-dirty-log.md) |
 | The first read after 750 ms of a server's silence takes one more round trip. | [STALE-7](STALE-7-hidden-pause.md) |
 | After a restore, a migration's standby host waits for the servers' reports, and more commands need `--force` while a host is disconnected. | [RESTORE-38](RESTORE-38-detached-standby-host.md) |
+| A server that lacks the echoes of most hosts reports its successor up to 2 s later. | [FAIL-22](FAIL-22-failed-hosts-and-large-echoes.md) |

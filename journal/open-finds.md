@@ -1,6 +1,6 @@
 # Causes of the open bugs that were found after the first list
 
-Independent tests (model-labelled) showed these on the unchanged programs. The README has the symptoms, and `tests/reproductions` the scripts.
+Independent tests (model-labelled) showed these on the unchanged programs, unless an entry names a simulation. The README has the symptoms, and `tests/reproductions` the scripts.
 Causes and fixes come from reading the code. A bug that has had an attempt has a file of its own.
 
 ## VM-49: An upgraded agent keeps a disk for a client that had ended before
@@ -61,7 +61,6 @@ None of these is traced.
 - Seeds 6001961 and 6003455 had requests pending 10.1 and 11.0 s after healing, at 3eef949.
 - Seed 9400982 fails the same check with 10.1 s, at 1dc2cca and dfba1ef, but keeps P3. Its servers are up 1.1 s after healing, and a migrating disk
   with a limit of 33 has its first success at 7.0 s. Its queue then drains without a gap above 0.25 s.
-- `virsh destroy` once took 22 s during an agent's restart.
 - Status says `unavailable` during healthy I/O if no node reaches the manager, which cannot tell that from a power loss of the pool. No alert covers a down etcd member or unreadable data.
 - On overloaded cores, `test_dashboard.py` once lacked a miss on the second page of events.
 - Of 60,000 seeds at bb4a5cb, 20001224, 20002357, 20055507 and 20014971 had requests pending 10.1 to 13.4 s after healing. So does 12261881 since the fixes of FAIL-21 to FAIL-23.

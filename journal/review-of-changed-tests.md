@@ -213,3 +213,5 @@ An independent review (model-labelled) of the changes from 2511def through bb4a5
 | `vhost_front_end.py`, `mock_manager.py` | As strict | The former no longer publishes a torn index. The latter serves concurrent requests. |
 | `cases.tsv` | As strict | Fixed cases lose `always`, and none loses `never`. |
 | The other tests, scripts and fixtures | As strict | They add cases, variants or parameters with the former defaults. |
+
+The former check of QOS-15 fails with the code of e81b7e5: its three seeds give 4.1, 4.9 and 4.3 s.

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "config/certificate_authority.h"
-#include "linux/socket_network.h"
+#include "linux/network/socket_network.h"
 
 namespace flowdisk {
 namespace {

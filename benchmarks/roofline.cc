@@ -14,7 +14,7 @@
 
 #include "base/checksum.h"
 #include "linux/file_descriptor.h"
-#include "linux/ring.h"
+#include "linux/loop/ring.h"
 #include "runtime/storage.h"
 
 namespace flowdisk {

@@ -1,7 +1,7 @@
 # flowdisk_add_library(NAME [DEPENDENCY...]): builds flowdisk_NAME from every .cc file in the
 # current directory except main.cc.
 function(flowdisk_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(flowdisk_${name} STATIC ${sources})
   target_include_directories(flowdisk_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src

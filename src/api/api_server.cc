@@ -13,7 +13,7 @@
 
 #include "api/request_target.h"
 #include "api/web_assets.h"
-#include "linux/socket_address.h"
+#include "linux/network/socket_address.h"
 
 namespace flowdisk {
 namespace {

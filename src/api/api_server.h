@@ -6,8 +6,8 @@
 #include <string>
 
 #include "base/error.h"
-#include "linux/credentials.h"
-#include "linux/renewable_certificate.h"
+#include "linux/tls/credentials.h"
+#include "linux/tls/renewable_certificate.h"
 #include "manager/manager.h"
 
 namespace flowdisk {

@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "base/error.h"
-#include "manager/api_message.h"
+#include "manager/api/api_message.h"
 
 namespace flowdisk {
 

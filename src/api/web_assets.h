@@ -4,7 +4,7 @@
 #include <optional>
 #include <string_view>
 
-#include "manager/api_message.h"
+#include "manager/api/api_message.h"
 
 namespace flowdisk {
 

@@ -7,7 +7,7 @@
 
 #include "config/files.h"
 #include "config/values.h"
-#include "linux/credentials.h"
+#include "linux/tls/credentials.h"
 
 namespace flowdisk {
 

@@ -8,7 +8,7 @@
 #include <system_error>
 
 #include "config/failure.h"
-#include "linux/file_operations.h"
+#include "linux/files/file_operations.h"
 
 namespace flowdisk {
 

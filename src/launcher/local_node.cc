@@ -11,7 +11,7 @@
 #include "base/polling.h"
 #include "config/failure.h"
 #include "launcher/ports.h"
-#include "linux/socket_address.h"
+#include "linux/network/socket_address.h"
 
 namespace flowdisk {
 namespace {

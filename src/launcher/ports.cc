@@ -3,7 +3,7 @@
 #include <random>
 
 #include "config/failure.h"
-#include "linux/socket_address.h"
+#include "linux/network/socket_address.h"
 
 namespace flowdisk {
 namespace {

@@ -6,7 +6,7 @@
 #include "config/failure.h"
 #include "host/export_list_server.h"
 #include "linux/file_descriptor.h"
-#include "linux/socket_address.h"
+#include "linux/network/socket_address.h"
 
 namespace flowdisk::libvirt {
 namespace {

@@ -1,7 +1,7 @@
 #include "manager/leader_state.h"
 
-#include "manager/restore_guard.h"
-#include "manager/rollback_report.h"
+#include "manager/catalog/restore_guard.h"
+#include "manager/status/rollback_report.h"
 
 namespace flowdisk {
 

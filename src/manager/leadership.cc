@@ -4,7 +4,7 @@
 
 #include <limits>
 
-#include "manager/catalog_keys.h"
+#include "manager/catalog/catalog_keys.h"
 
 namespace flowdisk {
 namespace {

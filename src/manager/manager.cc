@@ -1,9 +1,9 @@
 #include "manager/manager.h"
 
-#include "manager/api_router.h"
+#include "manager/api/api_router.h"
 #include "manager/leader_state.h"
-#include "manager/pool_creation.h"
-#include "manager/waiting_peers.h"
+#include "manager/peers/waiting_peers.h"
+#include "manager/pool/pool_creation.h"
 
 namespace flowdisk {
 namespace {

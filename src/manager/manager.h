@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "manager/api_message.h"
+#include "manager/api/api_message.h"
 #include "placement/cluster_map.h"
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"

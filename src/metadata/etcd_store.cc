@@ -4,7 +4,7 @@
 #include <iterator>
 
 #include "base/lifetime.h"
-#include "linux/tls_stream.h"
+#include "linux/tls/tls_stream.h"
 #include "metadata/etcd_json.h"
 #include "metadata/https_client.h"
 #include "runtime/range_pager.h"

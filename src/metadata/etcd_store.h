@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "linux/credentials.h"
-#include "linux/linux_loop.h"
+#include "linux/loop/linux_loop.h"
+#include "linux/tls/credentials.h"
 #include "runtime/metadata_store.h"
 
 namespace flowdisk {

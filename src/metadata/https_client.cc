@@ -7,7 +7,7 @@
 #include <future>
 #include <list>
 
-#include "linux/name_cache.h"
+#include "linux/network/name_cache.h"
 
 namespace flowdisk {
 namespace {

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "linux/certificate_files.h"
+#include "linux/tls/certificate_files.h"
 
 namespace flowdisk {
 

@@ -4,7 +4,7 @@
 
 #include <cerrno>
 
-#include "linux/descriptor_passing.h"
+#include "linux/network/descriptor_passing.h"
 #include "node/device_setup.h"
 
 namespace flowdisk {

@@ -1,7 +1,7 @@
 // Passes an open vhost-user connection to the next agent. See docs/vhost-user.md.
 #pragma once
 
-#include "linux/socket_holder.h"
+#include "linux/network/socket_holder.h"
 
 namespace flowdisk {
 

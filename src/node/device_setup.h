@@ -1,7 +1,7 @@
 // The vhost-user messages that recreate the state of a connection in another agent process.
 #pragma once
 
-#include "linux/socket_holder.h"
+#include "linux/network/socket_holder.h"
 #include "vhost/wire.h"
 
 namespace flowdisk {

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "config/failure.h"
-#include "linux/socket_address.h"
+#include "linux/network/socket_address.h"
 
 namespace flowdisk {
 namespace {

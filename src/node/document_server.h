@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "linux/credentials.h"
+#include "linux/tls/credentials.h"
 
 namespace flowdisk {
 

@@ -17,7 +17,7 @@
 #include "config/certificate_authority.h"
 #include "config/failure.h"
 #include "linux/file_descriptor.h"
-#include "linux/foreign_connections.h"
+#include "linux/network/foreign_connections.h"
 #include "node/etcd_membership.h"
 
 namespace flowdisk {

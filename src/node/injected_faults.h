@@ -5,7 +5,7 @@
 #include <map>
 
 #include "config/cluster_config.h"
-#include "linux/path_fault_network.h"
+#include "linux/network/path_fault_network.h"
 
 namespace flowdisk {
 

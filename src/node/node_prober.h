@@ -3,7 +3,7 @@
 
 #include "base/lifetime.h"
 #include "config/cluster_config.h"
-#include "linux/linux_loop.h"
+#include "linux/loop/linux_loop.h"
 #include "manager/manager.h"
 #include "node/etcd_membership.h"
 

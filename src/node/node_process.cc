@@ -18,15 +18,15 @@
 #include "host/export_list_server.h"
 #include "host/host_agent.h"
 #include "libvirt/link_directory.h"
-#include "linux/file_allocation.h"
-#include "linux/file_operations.h"
-#include "linux/file_storage.h"
-#include "linux/heap_trimmer.h"
-#include "linux/memory_limit.h"
-#include "linux/path_fault_network.h"
-#include "linux/peer_process.h"
-#include "linux/socket_network.h"
-#include "linux/state_file.h"
+#include "linux/files/file_allocation.h"
+#include "linux/files/file_operations.h"
+#include "linux/files/file_storage.h"
+#include "linux/files/state_file.h"
+#include "linux/loop/heap_trimmer.h"
+#include "linux/loop/memory_limit.h"
+#include "linux/network/path_fault_network.h"
+#include "linux/network/peer_process.h"
+#include "linux/network/socket_network.h"
 #include "manager/manager.h"
 #include "metadata/etcd_store.h"
 #include "node/background_log.h"
@@ -35,7 +35,7 @@
 #include "node/node_prober.h"
 #include "node/orphaned_guests.h"
 #include "node/process_link.h"
-#include "node/revocation_keeper.h"
+#include "node/revocation_replica.h"
 #include "node/socket_guard.h"
 #include "server/storage_server.h"
 #include "store/format.h"
@@ -438,7 +438,7 @@ class NodeProcess {
   const NodeEntry& self_;
   const CredentialPaths credentials_;
   std::unique_ptr<LinuxLoop> loop_;
-  std::optional<RevocationKeeper> revocations_;
+  std::optional<RevocationReplica> revocations_;
   std::optional<RenewableCertificate> certificate_;
   std::unique_ptr<Network> network_;
   std::optional<Error> fatal_error_;

@@ -9,8 +9,8 @@
 #include <list>
 
 #include "host/export_list_server.h"
-#include "linux/descriptor_passing.h"
-#include "linux/socket_address.h"
+#include "linux/network/descriptor_passing.h"
+#include "linux/network/socket_address.h"
 #include "node/connection_transfer.h"
 #include "node/device_setup.h"
 #include "vhost/client.h"

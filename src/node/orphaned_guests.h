@@ -8,7 +8,7 @@
 // reconnection would lose those pages.
 #pragma once
 
-#include "linux/socket_holder.h"
+#include "linux/network/socket_holder.h"
 
 namespace flowdisk {
 

@@ -11,7 +11,7 @@
 #include <optional>
 
 #include "linux/file_descriptor.h"
-#include "linux/peer_process.h"
+#include "linux/network/peer_process.h"
 #include "node/process_link.h"
 
 namespace flowdisk {

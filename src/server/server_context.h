@@ -1,14 +1,14 @@
 #pragma once
 
 #include "runtime/event_loop.h"
-#include "server/access_control.h"
-#include "server/data_limit.h"
-#include "server/device_queue.h"
-#include "server/load_meter.h"
-#include "server/map_keeper.h"
-#include "server/position_recorder.h"
-#include "server/queue_delay_meter.h"
-#include "server/rollback_state.h"
+#include "server/device/device_queue.h"
+#include "server/device/load_meter.h"
+#include "server/device/queue_delay_meter.h"
+#include "server/membership/map_replica.h"
+#include "server/membership/position_recorder.h"
+#include "server/repair/rollback_state.h"
+#include "server/requests/access_control.h"
+#include "server/space/data_limit.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
@@ -20,7 +20,7 @@ struct ServerContext {
   EventLoop& loop;
   BlockStore& store;
   DeviceQueue& device;
-  MapKeeper& maps;
+  MapReplica& maps;
   AccessControl& access;
   DataLimit& data_limit;
   QueueDelayMeter& queue_delay;

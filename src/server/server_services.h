@@ -4,15 +4,15 @@
 #include <memory>
 
 #include "protocol/manager_link.h"
-#include "server/address_listeners.h"
-#include "server/connection_table.h"
-#include "server/group_collector.h"
-#include "server/membership.h"
-#include "server/orphan_scanner.h"
-#include "server/scrubber.h"
-#include "server/space_balancer.h"
+#include "server/membership/membership.h"
+#include "server/repair/scrubber.h"
+#include "server/repair/torn_write_recovery.h"
+#include "server/requests/address_listeners.h"
+#include "server/requests/connection_table.h"
+#include "server/space/group_collector.h"
+#include "server/space/orphan_scanner.h"
+#include "server/space/space_balancer.h"
 #include "server/storage_server.h"
-#include "server/torn_write_recovery.h"
 
 namespace flowdisk {
 

@@ -1,7 +1,7 @@
 #include "server/storage_server.h"
 
+#include "server/membership/store_opener.h"
 #include "server/server_services.h"
-#include "server/store_opener.h"
 
 namespace flowdisk {
 namespace {
@@ -62,7 +62,7 @@ class StagedStorageServer final : public StorageServer {
     access_.emplace(loop_, metadata_, *store_);
     maps_.emplace(
         loop_, metadata_, *store_, config_.name,
-        MapKeeper::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
+        MapReplica::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
                              .on_committed = [this] { services_->broadcast_map(); },
                              .on_pool_confirmed =
                                  [this] {
@@ -129,7 +129,7 @@ class StagedStorageServer final : public StorageServer {
   std::unique_ptr<BlockStore> store_;
   std::unique_ptr<DeviceQueue> device_;
   std::optional<AccessControl> access_;
-  std::optional<MapKeeper> maps_;
+  std::optional<MapReplica> maps_;
   std::optional<PositionRecorder> positions_;
   std::optional<DataLimit> data_limit_;
   QueueDelayMeter queue_delay_;

@@ -124,7 +124,7 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
 
 
 def test_every_route_is_described():
-    source = (REPOSITORY / "src/manager/api_router.cc").read_text()
+    source = (REPOSITORY / "src/manager/api/api_router.cc").read_text()
     routes = re.findall(r'"(GET|POST|PUT|DELETE)"[^"\n]*"(/[^"]*)"', source)
     assert {(method.lower(), path) for method, path in routes} == OPERATIONS
 

@@ -1,7 +1,7 @@
 // Deleted disks keep their data until they are purged, and every change of a disk leaves an event.
-#include "manager/event_log.h"
+#include "manager/catalog/event_log.h"
 #include "placement/striping.h"
-#include "server/extent_merge.h"
+#include "server/requests/extent_merge.h"
 #include "simulation/host_support.h"
 #include "simulation/single_group_cluster.h"
 

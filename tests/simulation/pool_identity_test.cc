@@ -1,7 +1,7 @@
 // Nodes that meet an empty etcd, or the etcd, manager or servers of another pool.
 #include <gmock/gmock.h>
 
-#include "manager/catalog_keys.h"
+#include "manager/catalog/catalog_keys.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/metadata_backup.h"

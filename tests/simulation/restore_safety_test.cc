@@ -1,6 +1,6 @@
 // Metadata restores that follow crashes, reused names and earlier restores.
-#include "manager/catalog_keys.h"
-#include "manager/metadata_restore.h"
+#include "manager/catalog/catalog_keys.h"
+#include "manager/catalog/metadata_restore.h"
 #include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
 #include "simulation/open_bug.h"

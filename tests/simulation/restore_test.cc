@@ -1,7 +1,7 @@
 // The restore of a metadata backup into a pool that has moved on.
 #include <gmock/gmock.h>
 
-#include "manager/metadata_restore.h"
+#include "manager/catalog/metadata_restore.h"
 #include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
 #include "simulation/storm_cluster.h"

@@ -1,5 +1,5 @@
 // A server refuses the store of another server or pool, and writes nothing to it.
-#include "server/store_owner.h"
+#include "server/membership/store_owner.h"
 
 #include <gmock/gmock.h>
 

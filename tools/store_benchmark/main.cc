@@ -9,7 +9,7 @@
 #include <random>
 
 #include "config/failure.h"
-#include "linux/file_storage.h"
+#include "linux/files/file_storage.h"
 #include "store/block_store.h"
 #include "store_benchmark/counting_storage.h"
 

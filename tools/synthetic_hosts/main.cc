@@ -5,7 +5,7 @@
 #include "config/certificate_authority.h"
 #include "config/failure.h"
 #include "config/generator.h"
-#include "linux/socket_network.h"
+#include "linux/network/socket_network.h"
 #include "synthetic_hosts/synthetic_host.h"
 
 namespace flowdisk {

@@ -1,4 +1,4 @@
-#include "server/failure_detection.h"
+#include "server/health/failure_detection.h"
 
 #include <gmock/gmock.h>
 

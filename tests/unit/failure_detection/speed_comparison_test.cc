@@ -1,4 +1,4 @@
-#include "server/speed_comparison.h"
+#include "server/health/speed_comparison.h"
 
 #include <gmock/gmock.h>
 

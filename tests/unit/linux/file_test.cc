@@ -5,10 +5,10 @@
 
 #include <fstream>
 
-#include "linux/file_allocation.h"
-#include "linux/file_storage.h"
-#include "linux/memory_limit.h"
-#include "linux/state_file.h"
+#include "linux/files/file_allocation.h"
+#include "linux/files/file_storage.h"
+#include "linux/files/state_file.h"
+#include "linux/loop/memory_limit.h"
 #include "unit/linux/loop_fixture.h"
 
 namespace flowdisk {

@@ -8,9 +8,9 @@
 #include <optional>
 
 #include "config/certificate_authority.h"
-#include "linux/credentials.h"
-#include "linux/linux_loop.h"
-#include "linux/socket_address.h"
+#include "linux/loop/linux_loop.h"
+#include "linux/network/socket_address.h"
+#include "linux/tls/credentials.h"
 
 namespace flowdisk {
 

@@ -3,7 +3,7 @@
 #include <random>
 #include <thread>
 
-#include "linux/timer_heap.h"
+#include "linux/loop/timer_heap.h"
 #include "unit/linux/loop_fixture.h"
 
 namespace flowdisk {

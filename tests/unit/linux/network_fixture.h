@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "base/byte_prefix.h"
-#include "linux/socket_network.h"
+#include "linux/network/socket_network.h"
 #include "unit/linux/loop_fixture.h"
 
 namespace flowdisk {

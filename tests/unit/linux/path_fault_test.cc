@@ -1,4 +1,4 @@
-#include "linux/path_fault_network.h"
+#include "linux/network/path_fault_network.h"
 #include "unit/linux/network_fixture.h"
 
 namespace flowdisk {

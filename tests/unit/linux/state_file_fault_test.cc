@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "linux/state_file.h"
+#include "linux/files/state_file.h"
 #include "unit/linux/loop_fixture.h"
 
 namespace flowdisk {

@@ -1,4 +1,4 @@
-#include "linux/tls_stream.h"
+#include "linux/tls/tls_stream.h"
 
 #include "unit/linux/loop_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "manager/share_division.h"
+#include "manager/rates/share_division.h"
 #include "qos/allocator.h"
 #include "qos/rate_budget.h"
 #include "unit/manager/control_plane.h"

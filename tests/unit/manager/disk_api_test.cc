@@ -1,4 +1,4 @@
-#include "manager/api_input.h"
+#include "manager/api/api_input.h"
 #include "unit/manager/control_plane.h"
 
 namespace flowdisk::sim {

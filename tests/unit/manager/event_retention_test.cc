@@ -1,4 +1,4 @@
-#include "manager/event_retention.h"
+#include "manager/catalog/event_retention.h"
 
 #include <gmock/gmock.h>
 

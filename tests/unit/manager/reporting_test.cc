@@ -1,5 +1,5 @@
-#include "manager/catalog_keys.h"
-#include "manager/event_log.h"
+#include "manager/catalog/catalog_keys.h"
+#include "manager/catalog/event_log.h"
 #include "unit/manager/control_plane.h"
 
 namespace flowdisk::sim {

@@ -1,4 +1,4 @@
-#include "manager/stable_estimate.h"
+#include "manager/rates/stable_estimate.h"
 
 #include <gtest/gtest.h>
 

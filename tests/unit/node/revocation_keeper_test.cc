@@ -1,4 +1,4 @@
-#include "node/revocation_keeper.h"
+#include "node/revocation_replica.h"
 
 #include "unit/linux/loop_fixture.h"
 
@@ -28,7 +28,7 @@ TEST_F(RevocationKeeperTest, ALeaderThatRevokesItsOwnKeyWaitsForEtcd) {
   auto metadata = std::make_unique<DelayedStore>();
   DelayedStore& store = *metadata;
   bool has_stopped = false;
-  RevocationKeeper keeper(*loop, config, std::move(metadata),
+  RevocationReplica keeper(*loop, config, std::move(metadata),
                           [&](const Error&) { has_stopped = true; });
 
   keeper.get_list()->merge_minimums({{{"manager", "manager-0"}, 1}});

@@ -10,7 +10,7 @@
 
 #include "libvirt/link_directory.h"
 #include "linux/file_descriptor.h"
-#include "linux/peer_process.h"
+#include "linux/network/peer_process.h"
 
 namespace flowdisk {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "qos/allocator.h"
 #include "qos/reservation_division.h"
-#include "server/policy_demand_table.h"
+#include "server/device/policy_demand_table.h"
 #include "sim/runtime/process.h"
 
 namespace flowdisk {

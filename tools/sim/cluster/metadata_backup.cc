@@ -1,6 +1,6 @@
 #include "sim/cluster/metadata_backup.h"
 
-#include "manager/metadata_restore.h"
+#include "manager/catalog/metadata_restore.h"
 
 namespace flowdisk::sim {
 

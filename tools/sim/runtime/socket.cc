@@ -8,7 +8,7 @@ namespace flowdisk::sim {
 namespace {
 
 constexpr size_t kMinReferencedBufferBytes = 2 * kKiB;
-/// As in src/linux/socket_transport.h.
+/// As in src/linux/network/socket_transport.h.
 constexpr size_t kBatchBytes = 256 * kKiB;
 
 Error make_close_error(ErrorCode code, const std::string& address) {

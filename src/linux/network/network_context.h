@@ -1,0 +1,16 @@
+#pragma once
+
+#include "linux/loop/background_thread.h"
+#include "linux/network/socket_connection.h"
+#include "linux/tls/tls_handshake.h"
+
+namespace flowdisk {
+
+/// What the listeners and outgoing connections of one network share.
+struct NetworkContext {
+  LinuxLoop& loop;
+  HandshakeContext handshake;
+  Callback<std::unique_ptr<Connection>(EstablishedSocket)> create_connection;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,83 @@
+#include "linux/network/peer_process.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+#include <fstream>
+#include <vector>
+
+namespace flowdisk {
+namespace {
+
+/// Among the fields of /proc/PID/stat that follow the command name.
+constexpr size_t kStartTimeIndex = 19;
+
+/// Returns 0 unless the field `index` of the name `process` is a number.
+int64_t parse_name_field(const std::string& process, size_t index) {
+  const std::vector<std::string> fields = absl::StrSplit(process, ':');
+  return index < fields.size() ? std::strtoll(fields[index].c_str(), nullptr, /*base=*/10) : 0;
+}
+
+/// `pid` is positive, or "self".
+std::string identify_process(const std::string& pid) {
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), status, '\0');
+  if (status.empty()) {
+    const auto number = static_cast<pid_t>(parse_name_field(pid, 0));
+    const bool is_hidden = number > 0 && (kill(number, 0) == 0 || errno == EPERM);
+    return is_hidden ? fmt::format("{}:hidden:{}", pid, get_boot_id()) : "";
+  }
+  const std::vector<std::string> fields =
+      absl::StrSplit(status.substr(status.rfind(')') + 1), ' ', absl::SkipEmpty());
+  const bool is_running = fields.size() > kStartTimeIndex && fields.front() != "Z";
+  return is_running ? fmt::format("{}:{}", pid, fields[kStartTimeIndex]) : "";
+}
+
+}  // namespace
+
+std::string identify_peer_process(int socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
+    return "";
+  }
+  return credentials.pid != 0
+             ? identify_process(std::to_string(credentials.pid))
+             : fmt::format("{}user:{}:{}", kProcessPatternPrefix, credentials.uid, get_boot_id());
+}
+
+std::string identify_earlier_processes() {
+  return fmt::format("{}before:{}:{}", kProcessPatternPrefix,
+                     parse_name_field(identify_process("self"), 1), get_boot_id());
+}
+
+bool is_process_running(const std::string& process) {
+  if (is_process_pattern(process)) {
+    return process.ends_with(get_boot_id());
+  }
+  return !process.empty() && identify_process(process.substr(0, process.find(':'))) == process;
+}
+
+bool matches_process(const std::string& process, const std::string& peer) {
+  if (process.starts_with(fmt::format("{}before:", kProcessPatternPrefix))) {
+    // An unknown start time of `peer` is 0.
+    return is_process_running(process) && !peer.empty() &&
+           parse_name_field(peer, 1) <= parse_name_field(process, 2);
+  }
+  return !process.empty() && process == peer;
+}
+
+const std::string& get_boot_id() {
+  static const std::string kBootId = [] {
+    std::string text;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
+    return text;
+  }();
+  return kBootId;
+}
+
+}  // namespace flowdisk

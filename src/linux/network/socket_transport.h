@@ -1,0 +1,79 @@
+// The system calls and the encryption of an established socket.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "linux/file_descriptor.h"
+#include "linux/network/send_queue.h"
+#include "linux/tls/tls_stream.h"
+#include "runtime/network.h"
+#include "runtime/revocation_list.h"
+
+namespace flowdisk {
+
+struct EstablishedSocket {
+  FileDescriptor descriptor;
+  /// Null on an unencrypted socket.
+  std::unique_ptr<TlsStream> tls;
+  Identity peer;
+  /// For error messages.
+  std::string address;
+  /// Shuts the socket down when the peer's key is revoked. Ends before `descriptor` is closed.
+  RevocationList::Watch revocation_watch;
+};
+
+/// Scratch memory for the transfers of one thread.
+struct TransferBuffers {
+  /// The most that one transfer receives or sends, which bounds how long one connection delays the
+  /// others.
+  static constexpr size_t kBatchBytes = 256 * kKiB;
+
+  std::array<std::byte, kBatchBytes + TlsStream::kMaxRecordBytes + TlsStream::kMaxRecordOverhead>
+      ciphertext;
+  std::array<std::byte, kBatchBytes + TlsStream::kMaxRecordBytes> plaintext;
+};
+
+struct ReceivedBytes {
+  /// Empty if the socket had no bytes or no complete TLS record.
+  ByteSpan plaintext;
+  /// False if the socket was drained.
+  bool may_have_more = false;
+};
+
+/// Never blocks on the network. One thread may receive while another sends.
+class SocketTransport {
+ public:
+  explicit SocketTransport(EstablishedSocket socket) : socket_(std::move(socket)) {}
+
+  int get_descriptor() const { return socket_.descriptor.get(); }
+  bool is_encrypted() const { return socket_.tls != nullptr; }
+
+  /// The result refers to `buffers`. End of stream is an error.
+  Result<ReceivedBytes> receive(TransferBuffers& buffers);
+
+  /// Takes the contents of `queue` if all earlier bytes are sent.
+  void refill_from(SendQueue& queue);
+  /// Sends one batch. Returns false if the socket buffer is full. After an error, `receive`
+  /// returns the unread bytes and then fails.
+  Result<bool> send(TransferBuffers& buffers);
+  size_t get_unsent_bytes() const { return queue_.get_size() + unsent_ciphertext_.get_size(); }
+
+ private:
+  Result<bool> write_queue(SendQueue& queue);
+  Result<ByteSpan> encrypt_batch(TransferBuffers& buffers);
+  /// Returns the plaintext of the next record as contiguous bytes.
+  ByteSpan gather_record(TransferBuffers& buffers) const;
+  /// Returns the number of bytes that the socket accepted.
+  Result<size_t> write_vectors(std::span<iovec> vectors) const;
+
+  EstablishedSocket socket_;
+  /// Both directions share one OpenSSL session.
+  std::mutex tls_mutex_;
+  SendQueue queue_;
+  SendQueue unsent_ciphertext_;
+};
+
+}  // namespace flowdisk

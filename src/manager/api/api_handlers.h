@@ -1,0 +1,97 @@
+// One handler for each operation of src/api/openapi.yaml.
+#pragma once
+
+#include "manager/api/api_call.h"
+
+namespace flowdisk {
+
+// api_disks.cc
+Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name);
+/// Adds the disk that `input` describes. Keeps the other fields of `disk`, and an unused
+/// identifier.
+Result<> plan_disk_creation(const ApiCall& call, const Json& input, pb::DiskRecord disk,
+                            CatalogChange& change);
+Result<Json> list_disks(const ApiCall& call);
+Result<Json> show_disk(const ApiCall& call);
+void create_disk(const ApiCall& call, ReplyCallback reply);
+void create_disks(const ApiCall& call, ReplyCallback reply);
+void set_disk_policy(const ApiCall& call, ReplyCallback reply);
+void resize_disk(const ApiCall& call, ReplyCallback reply);
+
+// api_deletion.cc
+void delete_disk(const ApiCall& call, ReplyCallback reply);
+Result<Json> list_deleted_disks(const ApiCall& call);
+void recover_disk(const ApiCall& call, ReplyCallback reply);
+void purge_disk(const ApiCall& call, ReplyCallback reply);
+
+// api_attachments.cc
+/// Restricts a hook to unforced operations on its own host.
+Result<> authorize_host(const ApiCall& call, const std::string& host, bool is_forced);
+void attach_disk(const ApiCall& call, ReplyCallback reply);
+void allow_migration(const ApiCall& call, ReplyCallback reply);
+void check_vm_restore(const ApiCall& call, ReplyCallback reply);
+void attach_disks(const ApiCall& call, ReplyCallback reply);
+
+// api_detachment.cc
+void detach_disk(const ApiCall& call, ReplyCallback reply);
+/// Detaches `host` if it is the source of a migration whose destination has not written. A VM that
+/// returned to that export would lose its write access by a write on the other host.
+void detach_former_source(const ApiCall& call, const std::string& host, ReplyCallback reply);
+
+// api_orphans.cc
+Result<Json> list_orphans(const ApiCall& call);
+void recover_orphan(const ApiCall& call, ReplyCallback reply);
+void delete_orphan(const ApiCall& call, ReplyCallback reply);
+
+// api_policies.cc
+/// For the message of an event.
+std::string format_rates(const pb::FlowPolicy& rates);
+Json describe_rates(const pb::FlowPolicy& rates, bool is_enforced);
+Result<Json> list_policies(const ApiCall& call);
+Result<Json> show_policy(const ApiCall& call);
+void create_policy(const ApiCall& call, ReplyCallback reply);
+void update_policy(const ApiCall& call, ReplyCallback reply);
+void delete_policy(const ApiCall& call, ReplyCallback reply);
+
+// api_servers.cc
+Json describe_rebuild(const std::optional<RebuildProgress>& rebuild);
+Result<Json> list_servers(const ApiCall& call);
+Result<Json> show_server(const ApiCall& call);
+void create_server(const ApiCall& call, ReplyCallback reply);
+void reset_capacity(const ApiCall& call, ReplyCallback reply);
+void start_server_drain(const ApiCall& call, ReplyCallback reply);
+void cancel_server_drain(const ApiCall& call, ReplyCallback reply);
+void change_server(const ApiCall& call, ReplyCallback reply);
+void declare_server_lost(const ApiCall& call, ReplyCallback reply);
+void delete_server(const ApiCall& call, ReplyCallback reply);
+
+// api_nodes.cc
+Result<Json> list_nodes(const ApiCall& call);
+void finalize_upgrade(const ApiCall& call, ReplyCallback reply);
+
+// api_revocations.cc
+Result<Json> list_known_owners(const ApiCall& call);
+void add_known_owners(const ApiCall& call, ReplyCallback reply);
+Result<Json> list_revocations(const ApiCall& call);
+void revoke_keys(const ApiCall& call, ReplyCallback reply);
+
+// api_latency.cc
+Json summarize_latency(const LatencyHistograms& histograms);
+Result<Json> show_disk_latency(const ApiCall& call);
+Result<Json> show_disk_diagnosis(const ApiCall& call);
+Result<Json> show_server_latency(const ApiCall& call);
+
+// api_flows.cc
+/// Returns null for a detached disk.
+Json describe_disk_flow(const LeaderState& state, DiskId disk);
+Result<Json> list_flows(const ApiCall& call);
+Result<Json> show_flow_history(const ApiCall& call);
+Result<Json> list_events(const ApiCall& call);
+
+// api_status.cc
+Result<Json> show_status(const ApiCall& call);
+Result<Json> show_pool_history(const ApiCall& call);
+Result<Json> list_hosts(const ApiCall& call);
+Result<Json> list_coordinators(const ApiCall& call);
+
+}  // namespace flowdisk

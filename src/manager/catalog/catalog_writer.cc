@@ -1,0 +1,185 @@
+#include "manager/catalog/catalog_writer.h"
+
+#include "manager/catalog/catalog_keys.h"
+#include "protocol/cluster_map.pb.h"
+#include "protocol/metadata_keys.h"
+
+namespace flowdisk {
+
+std::vector<Mutation>& CatalogChange::get_open_transaction() {
+  // The record and its revocation, and the deletion of the previous key of each.
+  constexpr size_t kMaxDiskMutations = 4;
+  if (transactions_.empty() ||
+      transactions_.back().mutations.size() + kMaxDiskMutations +
+              kEventMutationCount * (transactions_.back().events.size() + 1) >
+          kMaxLeaderMutations) {
+    transactions_.emplace_back();
+  }
+  return transactions_.back().mutations;
+}
+
+uint64_t CatalogChange::add_revocation(std::vector<Mutation>& mutations, const pb::DiskRecord& disk,
+                                       uint32_t minimum_attach_epoch, bool is_deleted) {
+  pb::Revocation revocation;
+  revocation.set_disk(disk.id());
+  revocation.set_minimum_attach_epoch(minimum_attach_epoch);
+  revocation.set_is_deleted(is_deleted);
+  revocation.set_deletion_count(disk.deletion_count());
+  revocation.set_migration_epoch(disk.migration_epoch());
+  const uint64_t sequence = leadership_.allocate_revision();
+  mutations.push_back({make_key(kRevocationPrefix, sequence), revocation.SerializeAsString()});
+  if (disk.revocation_sequence() != 0) {
+    mutations.push_back({make_key(kRevocationPrefix, disk.revocation_sequence()), std::nullopt});
+  }
+  return sequence;
+}
+
+void CatalogChange::put_disk(pb::DiskRecord disk) {
+  disk.set_revision(revision_);
+  get_open_transaction().push_back(make_put(disk));
+}
+
+void CatalogChange::put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  disk.set_revocation_sequence(add_revocation(mutations, disk, minimum_attach_epoch, false));
+  disk.set_revision(revision_);
+  mutations.push_back(make_put(disk));
+}
+
+void CatalogChange::rename_disk(pb::DiskRecord disk, const std::string& name) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
+  disk.set_name(name);
+  disk.set_revision(revision_);
+  mutations.push_back(make_put(disk));
+}
+
+void CatalogChange::delete_disk(pb::DiskRecord disk) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  disk.set_deletion_count(disk.deletion_count() + 1);
+  disk.set_revocation_sequence(add_revocation(mutations, disk, disk.attach_epoch() + 1, false));
+  mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
+  mutations.push_back(
+      {make_key(kDeletedDiskPrefix, format_disk_id(disk.id())), disk.SerializeAsString()});
+}
+
+void CatalogChange::finish_recovery(DiskId id) {
+  transactions_.back().mutations.push_back(
+      {make_key(kDeletedDiskPrefix, format_disk_id(id)), std::nullopt});
+}
+
+void CatalogChange::purge_disk(const pb::DiskRecord& disk) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  // Also for a disk without data, which a metadata restore would put in the place of its successor.
+  add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
+  // Another disk may have the name of a deleted one.
+  mutations.push_back({disk.deletion_time_ms() != 0
+                           ? make_key(kDeletedDiskPrefix, format_disk_id(disk.id()))
+                           : make_key(kDiskPrefix, disk.name()),
+                       std::nullopt});
+}
+
+void CatalogChange::delete_orphan(DiskId id) {
+  pb::DiskRecord disk;
+  disk.set_id(id);
+  add_revocation(get_open_transaction(), disk, 0, true);
+}
+
+void CatalogChange::put_policy(pb::PolicyRecord policy) {
+  policy.set_revision(revision_);
+  put_policy_state(policy);
+}
+
+void CatalogChange::put_policy_state(const pb::PolicyRecord& policy) {
+  get_open_transaction().push_back(make_put(policy));
+}
+
+void CatalogChange::delete_policy(const std::string& name) {
+  get_open_transaction().push_back({make_key(kPolicyPrefix, name), std::nullopt});
+}
+
+void CatalogChange::add_event(pb::EventRecord::Type type, const std::string& client_name,
+                              const pb::DiskRecord& disk, std::string_view action,
+                              const std::string& host) {
+  pb::EventRecord& event = transactions_.back().events.emplace_back();
+  event.set_type(type);
+  event.set_client_name(client_name);
+  event.set_disk_name(disk.name());
+  event.set_disk_id(disk.id());
+  event.set_node_name(host);
+  event.set_message(fmt::format("{} {}", client_name, action));
+}
+
+void CatalogWriter::submit(Planner plan, Callback<void(Result<>)> on_done) {
+  operations_.push_back({std::move(plan), std::move(on_done)});
+  start_timer_.start_soon();
+}
+
+void CatalogWriter::submit_urgent(const std::string& disk_name, Planner plan,
+                                  Callback<void(Result<>)> on_done) {
+  urgent_operations_.push_back(
+      {make_key(kDiskPrefix, disk_name), {std::move(plan), std::move(on_done)}});
+  start_timer_.start_soon();
+}
+
+bool CatalogWriter::can_overtake(const std::string& disk_key) const {
+  // Policies and revocations must commit in the order of their revisions.
+  const auto is_independent = [&](const CatalogChange::Transaction& transaction) {
+    return std::ranges::all_of(transaction.mutations, [&](const Mutation& mutation) {
+      return mutation.key.starts_with(kDiskPrefix) && mutation.key != disk_key;
+    });
+  };
+  return operations_.empty() ||
+         std::ranges::all_of(operations_.front().transactions, is_independent);
+}
+
+void CatalogWriter::advance_operations() {
+  if (is_committing_) {
+    return;
+  }
+  if (!urgent_operations_.empty() && can_overtake(urgent_operations_.front().disk_key)) {
+    operations_.push_front(std::move(urgent_operations_.front().operation));
+    urgent_operations_.pop_front();
+  }
+  if (operations_.empty()) {
+    return;
+  }
+  PendingOperation& operation = operations_.front();
+  if (operation.plan) {
+    CatalogChange change(leadership_);
+    if (Result<> planned = std::exchange(operation.plan, {})(change);
+        !planned || change.transactions_.empty()) {
+      finish_operation(std::move(planned));
+      return;
+    }
+    operation.transactions = std::move(change.transactions_);
+  }
+  commit_next_transaction();
+}
+
+void CatalogWriter::commit_next_transaction() {
+  is_committing_ = true;
+  CatalogChange::Transaction& next = operations_.front().transactions.front();
+  events_.commit_with_events(next.mutations, std::move(next.events), [this] {
+    std::deque<CatalogChange::Transaction>& transactions = operations_.front().transactions;
+    for (const Mutation& mutation : transactions.front().mutations) {
+      FLOWDISK_CHECK(catalog_.apply_mutation(mutation).has_value());
+    }
+    transactions.pop_front();
+    is_committing_ = false;
+    if (transactions.empty()) {
+      finish_operation({});
+    } else {
+      advance_operations();
+    }
+  });
+}
+
+void CatalogWriter::finish_operation(Result<> result) {
+  auto on_done = std::move(operations_.front().on_done);
+  operations_.pop_front();
+  start_timer_.start_soon();
+  on_done(std::move(result));
+}
+
+}  // namespace flowdisk

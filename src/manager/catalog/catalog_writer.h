@@ -1,0 +1,110 @@
+// Runs changes to the catalog one at a time, each against the committed result of the previous.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "manager/catalog/catalog.h"
+#include "manager/catalog/event_log.h"
+#include "manager/leadership.h"
+
+namespace flowdisk {
+
+/// The mutations of one operation. Each disk's are atomic; a large change spans transactions.
+class CatalogChange {
+ public:
+  explicit CatalogChange(Leadership& leadership)
+      : leadership_(leadership), revision_(leadership.allocate_revision()) {}
+
+  /// The revision of the records that this change writes.
+  uint64_t get_revision() const { return revision_; }
+
+  void put_disk(pb::DiskRecord disk);
+  /// Also makes the servers refuse every attach epoch below `minimum_attach_epoch`.
+  void put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch);
+  /// Moves the record to the deleted disks, which keep their data.
+  void delete_disk(pb::DiskRecord disk);
+  /// No disk may have `name` before this change.
+  void rename_disk(pb::DiskRecord disk, const std::string& name);
+  /// Follows the `put_disk` of a disk that was deleted, in its transaction.
+  void finish_recovery(DiskId id);
+  /// Removes a disk, deleted or not, and makes the servers drop its data.
+  void purge_disk(const pb::DiskRecord& disk);
+  /// Makes the servers drop the data of a disk that has no record.
+  void delete_orphan(DiskId id);
+  void put_policy(pb::PolicyRecord policy);
+  /// Keeps the revision, for a change that outdates no share.
+  void put_policy_state(const pb::PolicyRecord& policy);
+  void delete_policy(const std::string& name);
+  /// Makes the operation wait for a commit, even if it changes nothing.
+  void require_commit() { get_open_transaction(); }
+  /// Follows a change, in its transaction, at most once. `action` is a predicate, such as "created
+  /// disk a". `disk` is empty for a policy.
+  void add_event(pb::EventRecord::Type type, const std::string& client_name,
+                 const pb::DiskRecord& disk, std::string_view action, const std::string& host = {});
+
+ private:
+  friend class CatalogWriter;
+
+  struct Transaction {
+    std::vector<Mutation> mutations;
+    std::vector<pb::EventRecord> events;
+  };
+
+  /// Returns a transaction with room for one disk's mutations and its event.
+  std::vector<Mutation>& get_open_transaction();
+  /// Returns the sequence of the new revocation, which replaces the disk's previous one.
+  uint64_t add_revocation(std::vector<Mutation>& mutations, const pb::DiskRecord& disk,
+                          uint32_t minimum_attach_epoch, bool is_deleted);
+
+  Leadership& leadership_;
+  uint64_t revision_;
+  std::deque<Transaction> transactions_;
+};
+
+class CatalogWriter {
+ public:
+  /// Fills the change, or fails and changes nothing.
+  using Planner = Callback<Result<>(CatalogChange&)>;
+
+  CatalogWriter(EventLoop& loop, Leadership& leadership, Catalog& catalog, EventLog& events)
+      : leadership_(leadership),
+        catalog_(catalog),
+        events_(events),
+        start_timer_(loop, [this] { advance_operations(); }) {}
+
+  /// Calls `on_done` after the catalog has changed, never inside this call. The caller bounds the
+  /// number of operations in progress.
+  void submit(Planner plan, Callback<void(Result<>)> on_done);
+  /// Like `submit`, for a change of the record of `disk_name` alone, for which I/O waits. It
+  /// overtakes the waiting operations, and the rest of a bulk change of other disks.
+  void submit_urgent(const std::string& disk_name, Planner plan, Callback<void(Result<>)> on_done);
+
+ private:
+  struct PendingOperation {
+    /// Empty once it has run.
+    Planner plan;
+    Callback<void(Result<>)> on_done;
+    /// Not yet committed.
+    std::deque<CatalogChange::Transaction> transactions;
+  };
+  struct UrgentOperation {
+    std::string disk_key;
+    PendingOperation operation;
+  };
+
+  bool can_overtake(const std::string& disk_key) const;
+  void advance_operations();
+  void commit_next_transaction();
+  void finish_operation(Result<> result);
+
+  Leadership& leadership_;
+  Catalog& catalog_;
+  EventLog& events_;
+  std::deque<PendingOperation> operations_;
+  std::deque<UrgentOperation> urgent_operations_;
+  bool is_committing_ = false;
+  Timer start_timer_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,157 @@
+#include "manager/catalog/metadata_restore.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "manager/catalog/catalog_keys.h"
+#include "placement/group_reconciler.h"
+#include "placement/holdings.h"
+#include "protocol/catalog.pb.h"
+#include "protocol/metadata_keys.h"
+
+namespace flowdisk {
+namespace {
+
+/// Above the number of elections, or attachments of one disk, that follow a backup or restore, and
+/// of maps that follow the newest saved one.
+constexpr uint32_t kMinEpochIncrease = 1 << 20;
+/// Leaves the range of a 32-bit epoch for over a century.
+constexpr std::chrono::sys_days kEpochOrigin = std::chrono::year(2020) / 1 / 1;
+
+/// `epoch` is the highest that the backup and the servers know. The result also grows with the
+/// time, because a restore by release 88abd4d or earlier has left no epoch in the map.
+Result<uint32_t> choose_restore_epoch(uint32_t epoch, WallTime now) {
+  const int64_t result = std::max<int64_t>(epoch, (now - kEpochOrigin) / 1s) + kMinEpochIncrease;
+  if (result + kMinEpochIncrease > std::numeric_limits<uint32_t>::max()) {
+    return make_error(ErrorCode::kConflict,
+                      "restore epoch {} is too high for 32 bits; check this machine's date",
+                      result);
+  }
+  return static_cast<uint32_t>(result);
+}
+
+/// A host may hold a later map that no server has saved, so every epoch must exceed those of it.
+pb::ClusterMap create_restored_map(const pb::ClusterMap& map, uint32_t restore_epoch) {
+  pb::ClusterMap next = map;
+  next.set_epoch(map.epoch() + kMinEpochIncrease);
+  next.set_restore_epoch(restore_epoch);
+  for (pb::Group& group : *next.mutable_groups()) {
+    group.set_epoch(next.epoch());
+    // A later map may have ended it.
+    group.clear_unused_epoch();
+  }
+  reconcile_groups(map, next);
+  return next;
+}
+
+Result<pb::ClusterMap> select_newest_map(std::string_view stored,
+                                         const std::vector<pb::ClusterMap>& server_maps) {
+  Result<pb::ClusterMap> newest = parse_cluster_map(stored);
+  FLOWDISK_RETURN_IF_ERROR(newest);
+  for (const pb::ClusterMap& map : server_maps) {
+    FLOWDISK_RETURN_IF_ERROR(validate_cluster_map(map));
+    if (map.pool_id() != newest->pool_id()) {
+      return make_error(ErrorCode::kConflict,
+                        "the backup is of pool {:016x}, but a server belongs to pool {:016x}",
+                        newest->pool_id(), map.pool_id());
+    }
+    if (map.epoch() > newest->epoch()) {
+      newest = map;
+    }
+  }
+  return newest;
+}
+
+}  // namespace
+
+Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> backup,
+                                                   const std::vector<pb::ClusterMap>& server_maps,
+                                                   WallTime now) {
+  std::map<std::string, std::string, std::less<>> values;
+  for (MetadataEntry& entry : backup) {
+    // A deleted disk may have been recovered since, so it must not expire. It becomes an orphan.
+    if (!entry.key.starts_with(kDeletedDiskPrefix)) {
+      values[std::move(entry.key)] = std::move(entry.value);
+    }
+  }
+  for (const std::string_view key : {kMapKey, kSecretKey, kLeaderKey}) {
+    if (!values.contains(key)) {
+      return make_error(ErrorCode::kCorrupt, "the backup lacks the key {}", key);
+    }
+  }
+  const auto map = select_newest_map(values.extract(std::string(kMapKey)).mapped(), server_maps);
+  FLOWDISK_RETURN_IF_ERROR(map);
+
+  std::string& leader_value = values.find(kLeaderKey)->second;
+  pb::LeaderRecord leader;
+  if (!leader.ParseFromString(leader_value) || leader.format_version() > kCatalogFormatVersion) {
+    return make_error(ErrorCode::kCorrupt, "{} is corrupt or has a format_version above {}",
+                      kLeaderKey, kCatalogFormatVersion);
+  }
+
+  uint32_t highest_epoch = std::max(leader.epoch(), map->restore_epoch());
+  std::vector<pb::DiskRecord> disks;
+  for (auto entry = values.lower_bound(kDiskPrefix); entry->first.starts_with(kDiskPrefix);
+       ++entry) {
+    pb::DiskRecord& disk = disks.emplace_back();
+    if (!disk.ParseFromString(entry->second) ||
+        entry->first != make_key(kDiskPrefix, disk.name())) {
+      return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry->first);
+    }
+    highest_epoch = std::max({highest_epoch, disk.attach_epoch(), disk.attach_epoch_floor()});
+  }
+  const Result<uint32_t> epoch = choose_restore_epoch(highest_epoch, now);
+  FLOWDISK_RETURN_IF_ERROR(epoch);
+
+  leader.set_epoch(*epoch);
+  leader.set_restore_epoch(*epoch);
+  leader.clear_name();
+  leader.clear_api_url();
+  leader_value = leader.SerializeAsString();
+  for (pb::DiskRecord& disk : disks) {
+    if (!has_restored_name(disk)) {
+      disk.set_restored_name_revision(disk.revision());
+    }
+    disk.set_revision(make_revision(*epoch, 0));
+    disk.set_attach_epoch_floor(*epoch);
+    disk.clear_restored_attach_epoch();
+    disk.set_is_share_estimated(!disk.policy_name().empty() && !disk.host().empty() &&
+                                disk.policy_revision() != 0);
+    disk.set_restored_standby_host(disk.standby_host());
+    values[make_key(kDiskPrefix, disk.name())] = disk.SerializeAsString();
+  }
+
+  std::vector<MetadataEntry> entries;
+  entries.reserve(values.size() + 1);
+  for (auto& [key, value] : values) {
+    entries.push_back({key, std::move(value)});
+  }
+  entries.push_back({std::string(kMapKey), create_restored_map(*map, *epoch).SerializeAsString()});
+  return entries;
+}
+
+Result<> check_lost_servers(const pb::ClusterMap& map, std::set<std::string> lost_servers) {
+  std::erase_if(lost_servers, [&](const std::string& name) {
+    return !find_server(map, name) &&
+           std::ranges::count(map.servers(), name, &pb::ServerEntry::name) > 0;
+  });
+  // Any other server gets a group only from a holder, which saves that map first.
+  const auto holds_data = [&](const std::string& name) {
+    const std::optional<ServerId> server = find_server(map, name);
+    return server && std::ranges::any_of(map.groups(), [&](const pb::Group& group) {
+             return is_holder(group, *server);
+           });
+  };
+  if (lost_servers.size() < 2 || std::ranges::none_of(lost_servers, holds_data)) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the lost servers {} may have held both copies of acknowledged writes, and the "
+                    "only map that shows it; such sectors can return older data, so this restore "
+                    "requires --accept-data-loss",
+                    fmt::join(lost_servers, ", "));
+}
+
+}  // namespace flowdisk

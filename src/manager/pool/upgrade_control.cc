@@ -1,0 +1,44 @@
+#include "manager/pool/upgrade_control.h"
+
+#include "placement/map_transitions.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+UpgradeControl::UpgradeControl(EventLoop& loop, PoolMonitor& pool, bool has_capacity_record)
+    : pool_(pool),
+      initial_version_(has_capacity_record ? kSecondPoolVersion : kFirstPoolVersion),
+      store_timer_(loop, [this] { store_initial_version(); }) {
+  if (pool.get_map().pool_version() == 0) {
+    store_timer_.start_soon();
+  }
+}
+
+uint32_t UpgradeControl::get_pool_version() const {
+  const uint32_t stored_version = pool_.get_map().pool_version();
+  return stored_version != 0 ? stored_version : initial_version_;
+}
+
+void UpgradeControl::raise_pool_version(uint32_t version, Callback<void(Result<>)> on_done) {
+  pool_.change_map(
+      [version](const pb::ClusterMap& map) -> Result<pb::ClusterMap> {
+        pb::ClusterMap next = advance_epoch(map);
+        next.set_pool_version(std::max(version, map.pool_version()));
+        return next;
+      },
+      std::move(on_done));
+}
+
+void UpgradeControl::store_initial_version() {
+  raise_pool_version(initial_version_, [this](const Result<>& result) {
+    if (!result) {
+      store_timer_.start_after(kRetryDelay);
+    }
+  });
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,27 @@
+// The pool's version, which says what the nodes may use.
+#pragma once
+
+#include "manager/pool/pool_monitor.h"
+#include "placement/pool_version.h"
+
+namespace flowdisk {
+
+class UpgradeControl {
+ public:
+  /// Stores the version of a pool that has none. Only the second release stored a capacity record.
+  UpgradeControl(EventLoop& loop, PoolMonitor& pool, bool has_capacity_record);
+
+  uint32_t get_pool_version() const;
+  bool is_finalized() const { return is_upgrade_finalized(pool_.get_map()); }
+  /// Keeps a higher version.
+  void raise_pool_version(uint32_t version, Callback<void(Result<>)> on_done);
+
+ private:
+  void store_initial_version();
+
+  PoolMonitor& pool_;
+  const PoolVersion initial_version_;
+  Timer store_timer_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,322 @@
+#include "server/health/peer_monitor.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/safety_rule.h"
+#include "placement/capacity_factors.h"
+#include "placement/map_transitions.h"
+
+namespace flowdisk {
+namespace {
+
+/// For the servers that are up in the first map: after a power loss they start at different times.
+constexpr Duration kStartTimeout = 6s;
+/// For a server of a new pool.
+constexpr Duration kFirstStartTimeout = 20s;
+/// A peer whose own heartbeats do not arrive has no read lease. If it reaches etcd, it has acted on
+/// that within these 3.5 s.
+constexpr int kMaxOneWayRoundCount = 14;
+
+/// A server of release d64d0fd gives up complete copies to less loaded peers, which can lose
+/// writes. One peer that reports this load stops that in the whole pool for the rest of the
+/// upgrade.
+pb::ReservedLoad create_saturated_load() {
+  pb::ReservedLoad load;
+  load.set_write_rate(std::numeric_limits<double>::infinity());
+  load.set_capacity(1);
+  load.set_limited_capacity(1);
+  load.set_proved_capacity(1);
+  return load;
+}
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(const ServerContext& context, Network& network, Duration read_lease,
+                         Callbacks callbacks)
+    : context_(context),
+      read_lease_(read_lease),
+      callbacks_(std::move(callbacks)),
+      links_(context, network,
+             {.on_heartbeat_reply = std::bind_front(&PeerMonitor::handle_reply, this),
+              .on_refused = std::bind_front(&PeerMonitor::handle_process_exit, this)}) {
+  *own_report_.mutable_reserved_load() = create_saturated_load();
+  handle_map();
+}
+
+bool PeerMonitor::is_suspected(ServerId server) const {
+  return server != context_.maps.get_own_id() && context_.maps.get_map().servers(server).is_up() &&
+         peers_[server].suspicion_time <= round_time_;
+}
+
+bool PeerMonitor::is_responsive(ServerId server) const {
+  return peers_[server].reply_time > round_time_ - watchdog_.get_failure_timeout();
+}
+
+std::vector<double> PeerMonitor::list_capacity_factors() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const SpaceUsage own_usage = context_.store.get_space_usage();
+  std::vector<IndexUsage> usages(map.servers_size());
+  for (ServerId server = 0; server < usages.size(); ++server) {
+    usages[server] = server == context_.maps.get_own_id()
+                         ? IndexUsage(own_usage.capacity_bytes, own_usage.stored_bytes,
+                                      own_usage.index_bytes, own_usage.index_capacity_bytes)
+                         : decode_index_usage(peers_[server].reply);
+  }
+  return compute_capacity_factors(map, usages);
+}
+
+std::vector<ServerId> PeerMonitor::list_up_peers() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  std::vector<ServerId> peers;
+  for (ServerId server = 0; server < static_cast<ServerId>(map.servers_size()); ++server) {
+    if (server != context_.maps.get_own_id() && map.servers(server).is_up()) {
+      peers.push_back(server);
+    }
+  }
+  return peers;
+}
+
+std::vector<ServerId> PeerMonitor::list_unanswered_peers() const {
+  std::vector<ServerId> peers;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (server != context_.maps.get_own_id() && !answered_peers_.contains(server)) {
+      peers.push_back(server);
+    }
+  }
+  return peers;
+}
+
+std::vector<uint64_t> PeerMonitor::list_sole_answered_incarnations() const {
+  std::vector<uint64_t> incarnations;
+  for (const auto& [server, incarnation] : answered_peers_) {
+    if (incarnation != 0) {
+      incarnations.push_back(incarnation);
+    }
+  }
+  return incarnations;
+}
+
+void PeerMonitor::set_drops_large_messages(bool value) {
+  watchdog_.set_drops_large_messages(value ||
+                                     drop_report_time_ > context_.loop.now() - kMinFailureTimeout);
+}
+
+bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, Time start_time) {
+  const Time earliest_time = std::max(start_time, time - read_lease_);
+  bool is_valid = true;
+  for (const pb::Member& member : group.members()) {
+    Peer& peer = peers_[member.server()];
+    if (member.server() != context_.maps.get_own_id() && peer.confirmation_time < earliest_time) {
+      is_valid = false;
+      // One extra heartbeat per peer is in flight at most.
+      if (peer.request_time <= peer.confirmation_time) {
+        peer.needs_confirmation = true;
+        confirmation_timer_.start_soon();
+      }
+    }
+  }
+  return is_valid || !is_enforced(SafetyRule::kReadLease);
+}
+
+bool PeerMonitor::record_positions(pb::ClusterMap& map) const {
+  bool has_grown = false;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    pb::ServerEntry& entry = *map.mutable_servers(server);
+    const pb::PeerHeartbeatReply& reply = peers_[server].reply;
+    const bool is_self = server == context_.maps.get_own_id();
+    const uint64_t incarnation = is_self ? context_.maps.get_incarnation() : reply.incarnation();
+    StorePosition position = is_self ? context_.positions.get_written_position()
+                                     : StorePosition{reply.saved_epoch(), reply.durable_position()};
+    if (incarnation == entry.incarnation() && get_store_position(entry).is_behind(position)) {
+      position.raise_to(get_store_position(entry));
+      set_store_position(entry, position);
+      has_grown = true;
+    }
+  }
+  return has_grown;
+}
+
+StorePosition PeerMonitor::get_witnessed_position() const {
+  StorePosition position = context_.positions.get_recorded_position();
+  for (const Peer& peer : peers_) {
+    if (peer.reply.sender_incarnation() == context_.maps.get_own_entry().incarnation()) {
+      position.raise_to({peer.reply.sender_saved_epoch(), peer.reply.sender_position()});
+    }
+  }
+  return position;
+}
+
+pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
+                                                     const pb::PeerHeartbeat& heartbeat) {
+  if (const auto entry = answered_peers_.try_emplace(sender, heartbeat.incarnation()).first;
+      entry->second != heartbeat.incarnation()) {
+    entry->second = 0;
+  }
+  peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
+  peers_[sender].heartbeat_time = context_.loop.now();
+  peers_[sender].one_way_round_count = 0;
+  if (heartbeat.has_dropping_server() &&
+      heartbeat.dropping_server() == context_.maps.get_own_id()) {
+    drop_report_time_ = context_.loop.now();
+  }
+  if (!std::ranges::equal(peers_[sender].suspects, heartbeat.suspects())) {
+    peers_[sender].suspects.assign(heartbeat.suspects().begin(), heartbeat.suspects().end());
+    callbacks_.on_health_update();
+  }
+  const pb::ClusterMap& map = context_.maps.get_map();
+  pb::PeerHeartbeatReply reply = own_report_;
+  reply.set_send_time_ns(heartbeat.send_time_ns());
+  reply.set_map_epoch(map.epoch());
+  reply.set_incarnation(context_.maps.get_incarnation());
+  const StorePosition position = context_.positions.get_written_position();
+  reply.set_durable_position(position.sequence);
+  reply.set_saved_epoch(position.saved_epoch);
+  reply.set_is_position_overdue(context_.positions.is_overdue());
+  const DeviceStatistics device = context_.device.get_statistics();
+  reply.set_capacity_units(device.device_capacity_units);
+  reply.set_proved_capacity_units(device.proved_capacity_units);
+  reply.set_sender_incarnation(peers_[sender].reply.incarnation());
+  reply.set_sender_position(peers_[sender].reply.durable_position());
+  reply.set_sender_saved_epoch(peers_[sender].reply.saved_epoch());
+  reply.set_is_sender_duplicate(is_responsive(sender) &&
+                                heartbeat.incarnation() != map.servers(sender).incarnation());
+  reply.set_device_problem(get_device_problem());
+  reply.set_awaits_merges(!get_device_problem().empty());
+  reply.set_is_stuck(watchdog_.get_diagnosis().is_stuck);
+  if (heartbeat.map_epoch() < map.epoch() && !heartbeat.omits_map()) {
+    *reply.mutable_map() = map;
+  }
+  return reply;
+}
+
+void PeerMonitor::handle_map() {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  peers_.resize(map.servers_size());
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    const pb::ServerEntry& entry = map.servers(server);
+    Peer& peer = peers_[server];
+    const auto process = get_process_state(entry);
+    if (peer.process == process) {
+      continue;
+    }
+    // Until this server is up, a change may be an old one that it had missed.
+    const bool has_just_joined = peer.process && context_.maps.is_up();
+    const Duration timeout = entry.store_id() == 0 ? kFirstStartTimeout
+                             : has_just_joined     ? kMaxFailureTimeout
+                                                   : kStartTimeout;
+    if (peer.reply.incarnation() != entry.incarnation()) {
+      peer = {};
+    }
+    peer.process = process;
+    peer.has_exited = false;
+    peer.reply.clear_device_problem();
+    peer.reply.clear_slowness();
+    peer.suspicion_time = context_.loop.now() + timeout;
+    round_timer_.start_soon();
+  }
+}
+
+void PeerMonitor::send_heartbeats() {
+  const Time now = context_.loop.now();
+  const Duration delay = now - round_time_ - kPeerHeartbeatInterval;
+  context_.queue_delay.record_round(delay, now);
+  // The time for which this process did not run is not the peers' silence.
+  if (delay > kPeerHeartbeatInterval) {
+    for (Peer& peer : peers_) {
+      peer.suspicion_time =
+          std::max(peer.suspicion_time,
+                   std::min(peer.suspicion_time + delay, now + watchdog_.get_failure_timeout()));
+    }
+  }
+  watchdog_.observe_device(now - round_time_);
+  round_time_ = now;
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    Peer& peer = peers_[server];
+    peer.one_way_round_count = is_responsive(server) ? peer.one_way_round_count + 1 : 0;
+    if (peer.one_way_round_count > kMaxOneWayRoundCount) {
+      peer.suspicion_time = std::min(peer.suspicion_time, now);
+    }
+  }
+  has_requested_map_ = false;
+  round_timer_.start_after(kPeerHeartbeatInterval);
+  links_.broadcast_heartbeat(create_heartbeat());
+  callbacks_.on_health_update();
+}
+
+void PeerMonitor::request_confirmations() {
+  const Time now = context_.loop.now();
+  const pb::PeerMessage heartbeat = create_heartbeat();
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (std::exchange(peers_[server].needs_confirmation, false)) {
+      peers_[server].request_time = now;
+      links_.send(server, heartbeat);
+    }
+  }
+}
+
+pb::PeerMessage PeerMonitor::create_heartbeat() const {
+  pb::PeerMessage message;
+  pb::PeerHeartbeat& heartbeat = *message.mutable_heartbeat();
+  heartbeat.set_send_time_ns(context_.loop.now().time_since_epoch().count());
+  heartbeat.set_incarnation(context_.maps.get_incarnation());
+  heartbeat.set_map_epoch(context_.maps.get_map().epoch());
+  heartbeat.set_omits_map(true);
+  if (dropping_peer_) {
+    heartbeat.set_dropping_server(*dropping_peer_);
+  }
+  for (ServerId server = 0; server < peers_.size(); ++server) {
+    if (is_suspected(server)) {
+      heartbeat.add_suspects(server);
+    }
+  }
+  return message;
+}
+
+void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply) {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  if (reply.map_epoch() > map.epoch() && !std::exchange(has_requested_map_, true)) {
+    pb::PeerMessage message = create_heartbeat();
+    message.mutable_heartbeat()->clear_omits_map();
+    links_.send(server, message);
+  }
+  if (reply.incarnation() != map.servers(server).incarnation()) {
+    handle_process_exit(server);
+    return;
+  }
+  Peer& peer = peers_[server];
+  if (peer.reply.device_problem().empty()) {
+    peer.problem_time = context_.loop.now();
+  }
+  peer.reply = reply;
+  if (reply.is_position_overdue()) {
+    context_.positions.add_peer_position(reply.incarnation(),
+                                         {reply.saved_epoch(), reply.durable_position()});
+  }
+  peer.reply_time = context_.loop.now();
+  peer.has_exited = false;
+  if (peer.one_way_round_count <= kMaxOneWayRoundCount) {
+    peer.suspicion_time = peer.reply_time + watchdog_.get_failure_timeout();
+  }
+  if (!reply.device_problem().empty() || !context_.maps.is_up()) {
+    callbacks_.on_health_update();
+  }
+  const Time send_time{Duration(reply.send_time_ns())};
+  context_.queue_delay.record_round_trip(server, peer.reply_time - send_time, peer.reply_time);
+  if (reply.map_epoch() <= map.epoch() && send_time > peer.confirmation_time) {
+    peer.confirmation_time = send_time;
+    callbacks_.on_confirmation();
+  }
+}
+
+void PeerMonitor::handle_process_exit(ServerId server) {
+  peers_[server].has_exited = true;
+  // A process that never answered may be starting, and gets its whole timeout.
+  if (is_responsive(server)) {
+    peers_[server].reply_time = Time::min();
+    peers_[server].suspicion_time = context_.loop.now();
+    round_timer_.start_soon();
+  }
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,216 @@
+#include "server/health/speed_comparison.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kConfirmationTime = 2500ms;
+/// For a device below `1 / kCollapsedDeviceFactor`. About the timeout of a device request.
+constexpr Duration kCollapseConfirmationTime = 750ms;
+
+/// Shared machines lose up to 40% of their time to the hypervisor.
+constexpr double kStarvedTimeShare = 0.7;
+/// For a process that hardly runs, so that its own work explains none of the delay.
+constexpr double kFrozenTimeShare = 0.5;
+/// A loop that its own work makes late runs for 60% of the time or more.
+constexpr double kStarvedCpuShare = 0.25;
+/// A late server's probes take this many times as long as its peers'.
+constexpr double kLatencyFactor = 4;
+/// A server with this many times its peers' load may be late because of that load.
+constexpr double kHotLoadFactor = 2;
+/// A late server has failed if its peers have proved this many times its units.
+constexpr double kUnitFactor = 3;
+/// The same for the other rates, one of which a change of the workload would raise.
+/// Writes cannot avoid a slow server, so they fall less than its units do.
+constexpr double kRequestFactor = 2.5;
+constexpr double kTransferFactor = 2.5;
+constexpr double kWrittenUnitFactor = 1.5;
+/// Above the imbalance of the placement.
+constexpr double kEqualWriteFactor = 1.25;
+/// A device this much slower than expected has failed, even if no reservation is late.
+constexpr double kSlowDeviceFactor = 6;
+constexpr double kCollapsedDeviceFactor = 30;
+constexpr double kRecoveredDeviceFactor = 2;
+
+constexpr std::string_view kCpuResource = "CPU";
+constexpr std::string_view kDeviceResource = "device";
+
+double get_latency(const pb::SpeedReport& report) {
+  return report.network_seconds() + report.device_wait_seconds() + report.device_seconds();
+}
+
+bool is_late(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  const double late_seconds = to_seconds(kLateProbeLatency);
+  return get_latency(peers) < late_seconds &&
+         get_latency(own) > std::max(late_seconds, kLatencyFactor * get_latency(peers));
+}
+
+bool has_late_timers(const pb::SpeedReport& own, const pb::SpeedReport& peers, double time_share) {
+  return own.late_time_share() > std::max(time_share, 2 * peers.late_time_share());
+}
+
+/// A device that has always been slower than the others is no failure, within limits.
+double compute_expected_capacity(const pb::SpeedReport& peers, double peak_capacity) {
+  return std::clamp(peak_capacity,
+                    peers.device_capacity() * kSlowDeviceFactor / kCollapsedDeviceFactor,
+                    peers.device_capacity());
+}
+
+/// Allows for the few requests of an idle pool, which the probes' share of `proved` exceeds.
+bool is_hot(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  constexpr double kNegligibleShare = 0.01;
+  return std::ranges::any_of(
+      std::array{&pb::Throughput::units, &pb::Throughput::requests, &pb::Throughput::written_units,
+                 &pb::Throughput::transferred_units},
+      [&](auto get_rate) {
+        return (own.current().*get_rate)() > kHotLoadFactor * (peers.current().*get_rate)() +
+                                                 kNegligibleShare * (peers.proved().*get_rate)();
+      });
+}
+
+/// What the peers have proved no longer holds if their devices have slowed down since.
+double compute_expected_units(const pb::SpeedReport& peers) {
+  return std::min(peers.proved().units(), peers.device_capacity());
+}
+
+bool has_low_throughput(const pb::Throughput& current, const pb::SpeedReport& peers) {
+  return kUnitFactor * current.units() < compute_expected_units(peers) &&
+         kRequestFactor * current.requests() < peers.proved().requests() &&
+         kTransferFactor * current.transferred_units() < peers.proved().transferred_units() &&
+         kWrittenUnitFactor * current.written_units() < peers.proved().written_units();
+}
+
+/// Needs no allowance for a change of the workload, because it compares the same second.
+bool has_under_half_the_throughput(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return get_latency(own) > 2 * to_seconds(kLateProbeLatency) &&
+         2 * own.current().units() < peers.current().units() &&
+         2 * own.current().requests() < peers.current().requests() &&
+         2 * own.current().transferred_units() < peers.current().transferred_units() &&
+         own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
+}
+
+/// Disks that wait for this server send less to its peers, whose throughput then understates the
+/// difference in speed. A workload that lowers the capacity of every device causes no difference.
+bool is_device_bottleneck(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return is_late(own, peers) &&
+         own.device_wait_seconds() >
+             kLatencyFactor * std::max(own.timer_delay_seconds(), own.network_seconds()) &&
+         kEqualWriteFactor * own.current().units() < peers.current().units() &&
+         own.current().requests() < peers.current().requests() &&
+         own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
+}
+
+/// The capacity estimate also falls while a busy event loop starts few jobs. Its timers are then
+/// late too.
+bool has_slow_device_probes(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return own.device_seconds() > kLatencyFactor * own.timer_delay_seconds() &&
+         own.device_seconds() > 2 * peers.device_seconds();
+}
+
+std::string describe_slowness(std::string_view resource, double rate, double expected_rate) {
+  return fmt::format("its {} is too slow: {:.0f} units/s, expected {:.0f}", resource, rate,
+                     expected_rate);
+}
+
+std::string_view name_slow_resource(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  if (is_starved(own, peers)) {
+    return kCpuResource;
+  }
+  return own.network_seconds() > get_latency(own) / 2 ? "network" : kDeviceResource;
+}
+
+template <typename Getter>
+double compute_median(std::span<const pb::SpeedReport* const> reports, Getter get_value) {
+  std::vector<double> values;
+  values.reserve(reports.size());
+  for (const pb::SpeedReport* report : reports) {
+    values.push_back(std::invoke(get_value, *report));
+  }
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
+pb::Throughput compute_median_throughput(std::span<const pb::SpeedReport* const> reports,
+                                         const pb::Throughput& (pb::SpeedReport::*get_throughput)()
+                                             const) {
+  const auto compute_rate = [&](double (pb::Throughput::*get_rate)() const) {
+    return compute_median(reports, [&](const pb::SpeedReport& report) {
+      return ((report.*get_throughput)().*get_rate)();
+    });
+  };
+  pb::Throughput median;
+  median.set_units(compute_rate(&pb::Throughput::units));
+  median.set_requests(compute_rate(&pb::Throughput::requests));
+  median.set_written_units(compute_rate(&pb::Throughput::written_units));
+  median.set_transferred_units(compute_rate(&pb::Throughput::transferred_units));
+  return median;
+}
+
+}  // namespace
+
+bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return has_late_timers(own, peers, kStarvedTimeShare);
+}
+
+pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports) {
+  using Report = pb::SpeedReport;
+  Report median;
+  median.set_network_seconds(compute_median(reports, &Report::network_seconds));
+  median.set_device_wait_seconds(compute_median(reports, &Report::device_wait_seconds));
+  median.set_device_seconds(compute_median(reports, &Report::device_seconds));
+  median.set_late_time_share(compute_median(reports, &Report::late_time_share));
+  median.set_device_capacity(compute_median(reports, &Report::device_capacity));
+  *median.mutable_current() = compute_median_throughput(reports, &Report::current);
+  *median.mutable_proved() = compute_median_throughput(reports, &Report::proved);
+  return median;
+}
+
+std::optional<Slowness> diagnose_starvation(const pb::SpeedReport& own,
+                                            const pb::SpeedReport& peers, double cpu_share) {
+  if (!has_late_timers(own, peers, kFrozenTimeShare) || cpu_share >= kStarvedCpuShare) {
+    return std::nullopt;
+  }
+  return Slowness{
+      fmt::format("its CPU is too slow: the process runs for {:.0f}% of the time", 100 * cpu_share),
+      kConfirmationTime};
+}
+
+std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                                          double peak_capacity) {
+  if (is_hot(own, peers)) {
+    return std::nullopt;
+  }
+  const double expected_capacity = compute_expected_capacity(peers, peak_capacity);
+  if ((kSlowDeviceFactor * own.device_capacity() < expected_capacity &&
+       has_slow_device_probes(own, peers)) ||
+      (kRecoveredDeviceFactor * own.device_capacity() < expected_capacity &&
+       is_device_bottleneck(own, peers))) {
+    // A probe write takes several iterations of a saturated event loop.
+    const std::string_view resource = is_starved(own, peers) ? kCpuResource : kDeviceResource;
+    return Slowness{describe_slowness(resource, own.device_capacity(), expected_capacity),
+                    kCollapsedDeviceFactor * own.device_capacity() < expected_capacity
+                        ? kCollapseConfirmationTime
+                        : kConfirmationTime,
+                    resource == kDeviceResource};
+  }
+  if ((is_late(own, peers) || is_starved(own, peers)) &&
+      (has_low_throughput(own.current(), peers) || has_under_half_the_throughput(own, peers))) {
+    const std::string_view resource = name_slow_resource(own, peers);
+    return Slowness{
+        describe_slowness(resource, own.current().units(), compute_expected_units(peers)),
+        kConfirmationTime, resource == kDeviceResource};
+  }
+  return std::nullopt;
+}
+
+bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity) {
+  return is_late(own, peers) || is_starved(own, peers) ||
+         kRecoveredDeviceFactor * own.device_capacity() <
+             compute_expected_capacity(peers, peak_capacity);
+}
+
+}  // namespace flowdisk

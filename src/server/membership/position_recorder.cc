@@ -1,0 +1,154 @@
+#include "server/membership/position_recorder.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "protocol/metadata_keys.h"
+
+namespace flowdisk {
+namespace {
+
+/// Bounds the age of a rollback that goes undetected after a crash of every server.
+constexpr Duration kMinInterval = 250ms;
+/// Limits a pool to 256 records per second.
+constexpr Duration kIntervalPerServer = Duration(1s) / 256;
+constexpr Duration kOverdueDelay = 500ms;
+
+StorePosition read_position(const BlockStore& store) {
+  const Result<pb::ClusterMap> saved_map = parse_cluster_map(store.get_label());
+  return {.saved_epoch = saved_map ? saved_map->epoch() : 0,
+          .sequence = store.get_durable_position()};
+}
+
+}  // namespace
+
+PositionRecorder::PositionRecorder(EventLoop& loop, MetadataStore& metadata, BlockStore& store,
+                                   const MapReplica& maps)
+    : loop_(loop),
+      metadata_(metadata),
+      store_(store),
+      maps_(maps),
+      recovered_position_(read_position(store)) {}
+
+StorePosition PositionRecorder::get_recorded_position() const {
+  const auto entry = loaded_positions_.find(maps_.get_own_entry().incarnation());
+  return entry != loaded_positions_.end() ? entry->second : StorePosition{};
+}
+
+bool PositionRecorder::is_overdue() const {
+  return attempt_time_ && loop_.now() - *attempt_time_ >= kOverdueDelay;
+}
+
+void PositionRecorder::add_peer_position(uint64_t incarnation, StorePosition position) {
+  peer_positions_[incarnation].raise_to(position);
+}
+
+std::optional<MetadataTransaction> PositionRecorder::create_transaction() const {
+  if (!is_loaded_ || !maps_.has_joined()) {
+    return std::nullopt;
+  }
+  PositionTable positions = peer_positions_;
+  positions[maps_.get_incarnation()] = get_written_position();
+  pb::PositionRecord record;
+  for (const pb::ServerEntry& server : maps_.get_map().servers()) {
+    if (const auto found = positions.find(server.incarnation());
+        found != positions.end() && found->second.sequence > 0) {
+      pb::PositionRecord::Entry& entry = *record.add_entries();
+      entry.set_incarnation(server.incarnation());
+      entry.set_saved_epoch(found->second.saved_epoch);
+      entry.set_durable_position(found->second.sequence);
+    }
+  }
+  std::string value = record.SerializeAsString();
+  if (value == committed_value_) {
+    return std::nullopt;
+  }
+  return MetadataTransaction{.mutations = {{get_own_key(), std::move(value)}}};
+}
+
+void PositionRecorder::run_step() {
+  if (!maps_.has_joined()) {
+    return load_records();
+  }
+  if (!revision_) {
+    return read_revision();
+  }
+  commit_record();
+}
+
+void PositionRecorder::load_records() {
+  metadata_.read({get_key_prefix() + '/', get_key_prefix() + '0'},
+                 lifetime_.guard([this](const Result<std::vector<MetadataEntry>>& entries) {
+                   timer_.start_after(get_interval());
+                   if (!entries) {
+                     return;
+                   }
+                   is_loaded_ = true;
+                   for (const MetadataEntry& stored : *entries) {
+                     pb::PositionRecord record;
+                     if (!record.ParseFromString(stored.value)) {
+                       spdlog::error("ignoring the malformed positions at key {}", stored.key);
+                       continue;
+                     }
+                     for (const pb::PositionRecord::Entry& entry : record.entries()) {
+                       const StorePosition position{entry.saved_epoch(), entry.durable_position()};
+                       loaded_positions_[entry.incarnation()].raise_to(position);
+                       if (stored.key == get_own_key()) {
+                         add_peer_position(entry.incarnation(), position);
+                       }
+                     }
+                   }
+                 }));
+}
+
+void PositionRecorder::read_revision() {
+  attempt_time_ = attempt_time_.value_or(loop_.now());
+  metadata_.read({.start_key = get_own_key()},
+                 lifetime_.guard([this](const Result<std::vector<MetadataEntry>>& entries) {
+                   if (!entries) {
+                     return timer_.start_after(get_interval());
+                   }
+                   revision_ = entries->empty() ? 0 : entries->front().revision;
+                   committed_value_ = entries->empty() ? "" : entries->front().value;
+                   commit_record();
+                 }));
+}
+
+void PositionRecorder::commit_record() {
+  const Time next_time = loop_.now() + get_interval();
+  std::optional<MetadataTransaction> transaction = create_transaction();
+  if (!transaction) {
+    attempt_time_.reset();
+    return timer_.start_no_later_than(next_time);
+  }
+  attempt_time_ = attempt_time_.value_or(loop_.now());
+  transaction->conditions = {{get_own_key(), *revision_}};
+  std::string value = *transaction->mutations.front().value;
+  metadata_.commit(
+      std::move(*transaction),
+      lifetime_.guard([this, next_time, value = std::move(value)](const Result<int64_t>& result) {
+        revision_ = result ? std::optional(*result) : std::nullopt;
+        if (result) {
+          committed_value_ = value;
+          attempt_time_.reset();
+        }
+        timer_.start_no_later_than(next_time);
+      }));
+}
+
+std::string PositionRecorder::get_key_prefix() const {
+  return fmt::format("{}{:016x}", kPositionPrefix, maps_.get_map().pool_id());
+}
+
+std::string PositionRecorder::get_own_key() const {
+  return fmt::format("{}/{}", get_key_prefix(), maps_.get_own_id());
+}
+
+Duration PositionRecorder::get_interval() const {
+  return std::max(kMinInterval,
+                  kIntervalPerServer *
+                      std::ranges::count_if(maps_.get_map().servers(), &pb::ServerEntry::is_up));
+}
+
+}  // namespace flowdisk

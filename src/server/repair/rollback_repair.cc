@@ -1,0 +1,107 @@
+#include "server/repair/rollback_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/requests/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr size_t kMaxCopyCount = 64;
+
+bool lacks_write(const Extent& complete, const Extent& confirmed) {
+  // A complete member omits a tombstone where it reads as zeros.
+  return confirmed.version > complete.version &&
+         (confirmed.kind != ExtentKind::kZero || complete.kind != ExtentKind::kZero);
+}
+
+/// A merged tombstone may cover an earlier session's write that has reached only the other member.
+bool may_be_merged_over(const Extent& offered, const Extent& local) {
+  return offered.kind == ExtentKind::kZero && local.is_in_doubt &&
+         local.version.session < offered.version.session;
+}
+
+}  // namespace
+
+std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
+                                              const Extent& complete) {
+  const pb::Group& entry = context.maps.get_map().groups(group);
+  // Without `needs_tombstones`, a later zeroing may have left the version of a hole unchanged.
+  if (entry.has_accepted_loss() || context.access.is_deleted(complete.disk) ||
+      (complete.kind == ExtentKind::kZero && !entry.needs_tombstones())) {
+    return {};
+  }
+  std::vector<Extent> extents = list_versions(context.store, group, complete.disk, complete.range);
+  std::erase_if(extents, [&](const Extent& local) {
+    return local.is_in_doubt || local.is_torn || !lacks_write(complete, local);
+  });
+  return extents;
+}
+
+bool replaces_confirmed_version(const ServerContext& context, GroupId group, Extent complete,
+                                const Extent& local) {
+  complete.range = local.range;
+  return !list_rolled_back_versions(context, group, complete).empty();
+}
+
+RollbackRepair::RollbackRepair(const ServerContext& context, PeerLinks& links)
+    : context_(context), links_(links) {
+  context.rollbacks.handle_offer = std::bind_front(&RollbackRepair::handle_offer, this);
+}
+
+bool RollbackRepair::handle_offer(ServerId sender, const pb::ScanRequest& request) {
+  const GroupId group = request.group().group();
+  bool lacks_extent = false;
+  for (const pb::Extent& message : request.offered_extents()) {
+    const Extent offered = decode_extent(message);
+    if (is_valid_extent(message) && !context_.access.is_deleted(offered.disk) &&
+        check_extent(group, offered)) {
+      lacks_extent = true;
+      start_copy({.group = group,
+                  .group_epoch = request.group().epoch(),
+                  .server = sender,
+                  .is_urgent = true,
+                  .version = offered.version},
+                 offered);
+    }
+  }
+  return lacks_extent;
+}
+
+bool RollbackRepair::check_extent(GroupId group, const Extent& offered) {
+  const bool is_complete = context_.maps.find_own_member(group)->state() == pb::Member::COMPLETE;
+  const auto is_missing = [&](const Extent& local) {
+    if (!is_complete) {
+      return offered.version > local.version;
+    }
+    if (lacks_write(local, offered) && !may_be_merged_over(offered, local) &&
+        context_.rollbacks.detection_times.insert_or_assign(offered.disk, context_.loop.now())
+            .second) {
+      spdlog::error(
+          "a rolled-back store has served group {} without acknowledged writes of disk {:x}; "
+          "restoring them",
+          group, offered.disk);
+    }
+    return lacks_write(local, offered);
+  };
+  return !select_ranges(context_.store, group, offered.disk, offered.range, is_missing).empty();
+}
+
+void RollbackRepair::start_copy(const CopySource& source, const Extent& offered) {
+  const StoredRange location{source.group, offered.disk, offered.range};
+  auto copier = std::make_unique<RangeCopier>(
+      context_, links_, source, [this, source](const Extent& incoming, const Extent& local) {
+        // A member of a later group epoch may already have copied this range.
+        return context_.maps.get_map().groups(source.group).epoch() == source.group_epoch &&
+               is_newer_extent(incoming, local);
+      });
+  if (offered.kind != ExtentKind::kData) {
+    copier->store_extent(offered, {});
+  } else if (copiers_.size() < kMaxCopyCount && !copiers_.contains(location)) {
+    (copiers_[location] = std::move(copier))
+        ->copy_range(offered.disk, offered.range,
+                     [this, location](CopyResult) { copiers_.erase(StoredRange(location)); });
+  }
+}
+
+}  // namespace flowdisk

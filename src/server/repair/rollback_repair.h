@@ -1,0 +1,39 @@
+// Undoes a rollback that no recorded position has revealed. The store then counts as complete
+// although it lacks acknowledged writes. A member that returns with one of them *offers* it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "server/sync/range_copier.h"
+
+namespace flowdisk {
+
+/// Returns the confirmed versions in this store that a complete member cannot lack, if `complete`
+/// is its state of that range, unless it was rolled back.
+std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
+                                              const Extent& complete);
+
+/// Returns true if `complete` would replace such a version, as `local` or beneath it.
+bool replaces_confirmed_version(const ServerContext& context, GroupId group, Extent complete,
+                                const Extent& local);
+
+class RollbackRepair {
+ public:
+  RollbackRepair(const ServerContext& context, PeerLinks& links);
+
+ private:
+  /// Starts to copy the offered extents of `request` from `sender`. Returns true if the store lacks
+  /// one of them, and the sender must repeat the offer.
+  bool handle_offer(ServerId sender, const pb::ScanRequest& request);
+  /// Returns true if the store lacks a part of `offered`.
+  bool check_extent(GroupId group, const Extent& offered);
+  void start_copy(const CopySource& source, const Extent& offered);
+
+  const ServerContext context_;
+  PeerLinks& links_;
+  std::map<StoredRange, std::unique_ptr<RangeCopier>> copiers_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,98 @@
+#include "server/repair/scrubber.h"
+
+#include <algorithm>
+
+#include "server/device/callback_job.h"
+#include "server/requests/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kMaxStepInterval = 1s;
+/// The tombstones and empty groups that one step may skip.
+constexpr int kMaxSkipCount = 1024;
+/// A pass is planned to leave this share of the period for delays.
+constexpr double kSlackShare = 0.1;
+/// Beyond this share of the period, a delay raises the scrub to the rank of a planned move.
+constexpr double kMaxRoutineDelayShare = 0.02;
+
+Duration scale_duration(Duration duration, double share) {
+  return from_seconds(to_seconds(duration) * share);
+}
+
+}  // namespace
+
+Scrubber::Scrubber(const ServerContext& context, RepairQueue& repairs, Duration period)
+    : context_(context),
+      repairs_(repairs),
+      period_(period),
+      // A random start keeps frequent restarts from scrubbing the same groups only.
+      group_(context.loop.generate_random() % context.maps.get_map().groups_size()) {
+  due_time_ += kMaxStepInterval;
+  step_timer_.start_at(due_time_);
+  log_timer_.start_after(scale_duration(period_, 1 - kSlackShare));
+}
+
+void Scrubber::renew_log() {
+  context_.store.request_checkpoint();
+  log_timer_.start_after(scale_duration(period_, 1 - kSlackShare));
+}
+
+Duration Scrubber::get_reported_delay() const {
+  return get_delay() > scale_duration(period_, kSlackShare) ? get_delay() : 0s;
+}
+
+std::optional<Extent> Scrubber::find_next_extent() {
+  std::optional<Extent> found;
+  for (int skip_count = 0; !found && skip_count < kMaxSkipCount; ++skip_count) {
+    bool is_group_finished = true;
+    context_.store.visit_extents(group_, position_, kLastExtentKey, [&](Extent extent) {
+      if (extent.kind != ExtentKind::kZero) {
+        extent.range.length = std::min(extent.range.length, kMaxFragmentBytes);
+        found = extent;
+      }
+      position_ = {extent.disk, extent.range.end()};
+      is_group_finished = false;
+      return false;
+    });
+    if (is_group_finished) {
+      group_ = (group_ + 1) % context_.maps.get_map().groups_size();
+      position_ = {};
+    }
+  }
+  return found;
+}
+
+void Scrubber::scrub_next_extent() {
+  const uint64_t used_bytes = context_.store.get_space_usage().used_bytes;
+  const std::optional<Extent> extent = used_bytes > 0 ? find_next_extent() : std::nullopt;
+  if (!extent) {
+    due_time_ = context_.loop.now() + kMaxStepInterval;
+    step_timer_.start_at(due_time_);
+    return;
+  }
+  const double fraction =
+      static_cast<double>(extent->range.length) / static_cast<double>(used_bytes);
+  // One whole pass makes up any delay.
+  const Time next_time = std::min(context_.loop.now() + kMaxStepInterval,
+                                  std::max(due_time_, context_.loop.now() - period_) +
+                                      scale_duration(period_, (1 - kSlackShare) * fraction));
+  const bool is_late = get_delay() > scale_duration(period_, kMaxRoutineDelayShare);
+  auto read = [this, extent](Callback<void(Result<Buffer>)> on_done) {
+    context_.store.read(group_, extent->disk, extent->range, std::move(on_done));
+  };
+  auto on_read = [this, extent, next_time](const Result<Buffer>& data) {
+    scrubbed_bytes_ += extent->range.length;
+    if (!data) {
+      repairs_.add_range(group_, extent->disk, extent->range);
+    }
+    due_time_ = next_time;
+    step_timer_.start_at(due_time_);
+  };
+  context_.device.submit(
+      {.job_class = is_late ? JobClass::kRebalance : JobClass::kScrub,
+       .units = count_device_units(Operation::kRead, extent->range.length)},
+      std::make_unique<CallbackJob<Result<Buffer>>>(lifetime_.get_token(), read, on_read));
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,36 @@
+// Reads every stored extent once per period, so that corruption is repaired while the other copy is
+// still intact. It renews the log as often, which only a start would read.
+#pragma once
+
+#include "server/repair/repair_queue.h"
+
+namespace flowdisk {
+
+class Scrubber {
+ public:
+  Scrubber(const ServerContext& context, RepairQueue& repairs, Duration period);
+
+  uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
+  /// Returns how far the scrub is behind its period, or 0 while it can still make that up.
+  Duration get_reported_delay() const;
+
+ private:
+  void renew_log();
+  void scrub_next_extent();
+  std::optional<Extent> find_next_extent();
+  Duration get_delay() const { return context_.loop.now() - due_time_; }
+
+  const ServerContext context_;
+  RepairQueue& repairs_;
+  const Duration period_;
+  GroupId group_;
+  ExtentKey position_;
+  uint64_t scrubbed_bytes_ = 0;
+  /// When the next step should start.
+  Time due_time_ = context_.loop.now();
+  Timer step_timer_{context_.loop, [this] { scrub_next_extent(); }};
+  Timer log_timer_{context_.loop, [this] { renew_log(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,71 @@
+// Decides which host may use which disk: attachment tokens, revocations and fences.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+
+#include "base/lifetime.h"
+#include "protocol/client.pb.h"
+#include "protocol/frame.h"
+#include "runtime/event_loop.h"
+#include "runtime/metadata_store.h"
+#include "server/requests/revocation_table.h"
+
+namespace flowdisk {
+
+class AccessControl {
+ public:
+  AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store);
+
+  /// Starts to read etcd, which must hold this server's pool by now.
+  void start() { poll_timer_.start_soon(); }
+  /// Lets revocations change the store. A commit before the server has joined would raise the
+  /// durable position, and could hide a rollback.
+  void handle_joined();
+  /// Returns true once the secret and all revocations have been read. `open_session` requires that.
+  bool is_loaded() const { return is_loaded_; }
+  /// Raises the disk's fence and authorizes the session on this process. Fails with
+  /// `ErrorCode::kConflict` if another session owns the disk.
+  Result<> open_session(const pb::OpenRequest& request, const std::string& host_name);
+  /// Returns the first, and so the lowest, session of `disk` that this process has authorized.
+  /// Requires a successful `open_session` of `disk`.
+  Session get_first_session(DiskId disk) const { return first_sessions_.at(disk); }
+  /// Returns `kOk`, `kNotOpen` or `kFenced`.
+  IoStatus check_session(DiskId disk, Session session, const std::string& host_name) const;
+  bool is_deleted(DiskId disk) const { return revocations_.is_purged(disk); }
+  const RevocationTable& get_revocations() const { return revocations_; }
+  /// Returns the sequence number of the latest revocation that has been applied, or 0.
+  uint64_t get_revocation_sequence() const;
+  /// Returns the lowest attach epoch that neither a revocation nor the fence refuses.
+  uint32_t get_minimum_attach_epoch(DiskId disk) const;
+  /// Returns an empty string unless a host has opened the disk on this process, and still may.
+  std::string get_owner_name(DiskId disk) const;
+  SessionHistory& get_history() { return history_; }
+
+ private:
+  struct Owner {
+    uint32_t attach_epoch = 0;
+    std::string host_name;
+  };
+
+  void poll();
+  void read_revocations();
+  void apply_revocation(const pb::Revocation& revocation);
+
+  MetadataStore& metadata_;
+  BlockStore& store_;
+  SessionHistory history_{store_};
+  std::string secret_;
+  std::string next_revocation_key_;
+  bool is_loaded_ = false;
+  bool has_joined_ = false;
+  absl::flat_hash_map<DiskId, Owner> owners_;
+  /// Unlike `owners_`, it keeps the disks whose sessions are revoked.
+  absl::flat_hash_map<DiskId, Session> first_sessions_;
+  RevocationTable revocations_{store_, history_};
+  Timer poll_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

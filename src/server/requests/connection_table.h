@@ -1,0 +1,57 @@
+// Owns the accepted connections, and routes each frame to the service that its sender may use.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "forwarding/forwarder.h"
+#include "server/device/policy_demand_table.h"
+#include "server/health/speed_monitor.h"
+#include "server/requests/io_service.h"
+
+namespace flowdisk {
+
+class ConnectionTable {
+ public:
+  ConnectionTable(const ServerContext& context, Network& network, IoService& io,
+                  PeerMonitor& monitor, SpeedMonitor& speed);
+  ~ConnectionTable();
+
+  void add_connection(std::unique_ptr<Connection> accepted);
+  /// Tells every host the map epoch, and whether the store is full.
+  void notify_hosts();
+  /// Counts the hosts that have a direct connection.
+  uint32_t count_hosts() const;
+  /// See `HostSurvey`.
+  HostReach survey_hosts(EchoSize size, Time start_time);
+
+ private:
+  using SharedConnection = std::shared_ptr<InboundConnection>;
+
+  void handle_error(uint64_t id, const Error& error);
+  void resume_frames(uint64_t id);
+  Result<> handle_frame(uint64_t id, const SharedConnection& connection, Frame& frame);
+  Result<> handle_client_message(uint64_t id, const SharedConnection& connection,
+                                 const pb::ClientMessage& message);
+  void answer_audit(InboundConnection& connection, pb::ClientMessage message);
+  void cancel_resent_requests(const InboundConnection& route, const pb::ResendNotice& notice);
+  Result<> handle_peer_message(const SharedConnection& connection, pb::PeerMessage& message,
+                               const Payload& payload);
+  /// Closes the least recently active connection of a host that has too many.
+  void limit_connections(const std::string& host_name);
+  void close_connection(uint64_t id);
+  void close_silent_connections();
+
+  const ServerContext context_;
+  IoService& io_;
+  PeerMonitor& monitor_;
+  SpeedMonitor& speed_;
+  Forwarder forwarder_;
+  PolicyDemandTable policy_demands_{context_.loop};
+  std::map<uint64_t, SharedConnection> connections_;
+  uint64_t next_id_ = 0;
+  uint64_t activity_count_ = 0;
+  Timer sweep_timer_{context_.loop, [this] { close_silent_connections(); }};
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,453 @@
+#include "server/requests/io_service.h"
+
+#include "base/safety_rule.h"
+#include "placement/merge.h"
+#include "placement/unused_epoch.h"
+#include "protocol/session_codec.h"
+#include "server/requests/extent_merge.h"
+#include "server/requests/merged_read.h"
+#include "server/storage_server.h"
+
+namespace flowdisk {
+namespace {
+
+/// Long enough for a partner whose device is as slow to have reported that.
+constexpr Duration kDeviceReadTimeout = 3s;
+
+Result<> validate_request(const IoRequest& request, size_t data_bytes, GroupId group_count) {
+  const bool is_valid =
+      request.operation <= Operation::kBlockStatus && request.group < group_count &&
+      request.weight > 0 && is_valid_range({request.offset, request.length}) &&
+      (!has_data(request.operation) || request.length <= kMaxFragmentBytes) &&
+      (data_bytes == (request.operation == Operation::kWrite ? request.length : 0) ||
+       (data_bytes == 0 && (request.flags & kIoFlagCredit) != 0)) &&
+      changes_data(request.operation) == (request.sequence > 0) &&
+      std::max(request.sequence, request.watermark) <= kMaxSequence;
+  if (!is_valid) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid I/O request: operation {}, group {}, offset {}, length {}, "
+                      "data_bytes {}, sequence {}, weight {}",
+                      std::to_underlying(request.operation), request.group, request.offset,
+                      request.length, data_bytes, request.sequence, request.weight);
+  }
+  return {};
+}
+
+/// A host cannot abandon a write that it has sent, so the writes in flight when the store becomes
+/// full must fit into its reserve.
+ServerLoad limit_credit_to_space(ServerLoad load, const IoRequest& request, SpaceUsage usage) {
+  // The reserve is 9% of the capacity, so only a very small store depends on this estimate.
+  constexpr uint64_t kWriterCount = 16;
+  if ((request.flags & kIoFlagAllowsOverwrites) != 0) {
+    load.credit_units = std::numeric_limits<uint16_t>::max();
+  }
+  const uint64_t limit_bytes = usage.capacity_bytes + usage.capacity_bytes / 16;
+  const uint64_t free_units = (limit_bytes - std::min(limit_bytes, usage.used_bytes)) / kUnitBytes;
+  load.credit_units = std::min<uint64_t>(load.credit_units, 1 + free_units / kWriterCount);
+  return load;
+}
+
+/// Returns the end of the longest prefix of the request's range that has at most `max_extent_count`
+/// stored extents.
+uint64_t find_scan_end(const BlockStore& store, const IoRequest& request, size_t max_extent_count) {
+  uint64_t end = request.offset + request.length;
+  size_t extent_count = 0;
+  store.visit_extents(request.group, {request.disk, request.offset}, {request.disk, end},
+                      [&](const Extent& extent) {
+                        end = ++extent_count > max_extent_count ? extent.range.offset : end;
+                        return extent_count <= max_extent_count;
+                      });
+  return end;
+}
+
+absl::flat_hash_map<DiskId, Version> collect_newest_doubts(const BlockStore& store) {
+  constexpr uint32_t kMaxValue = std::numeric_limits<uint32_t>::max();
+  absl::flat_hash_map<DiskId, Version> versions;
+  store.visit_fences([&](DiskId disk, Session) {
+    for (const auto& [group, range] :
+         store.list_in_doubt(disk, {kMaxValue, kMaxValue, kMaxValue})) {
+      for (const Extent& extent : list_versions(store, group, disk, range)) {
+        versions[disk] = std::max(versions[disk], extent.version);
+      }
+    }
+  });
+  return versions;
+}
+
+}  // namespace
+
+class IoService::Job final : public DeviceJob {
+ public:
+  Job(IoService& service, const std::shared_ptr<InboundConnection>& connection,
+      const IoRequest& request, Buffer data)
+      : service_(service),
+        store_(service.context_.store),
+        permit_(connection, has_data(request.operation) ? request.length : 0),
+        request_(request),
+        arrival_time_(service.context_.loop.now()),
+        data_(std::move(data)) {
+    if (request.hints.follows_silence) {
+      connection->lease_start_time = arrival_time_;
+    }
+    lease_start_time_ =
+        request.operation == Operation::kBlockStatus ? arrival_time_ : connection->lease_start_time;
+  }
+
+  /// Returns the cause for which the request is refused now, or `kOk`.
+  IoStatus check_request() const {
+    const InboundConnection& connection = permit_.get_connection();
+    return !connection.channel ||
+                   std::ranges::binary_search(connection.resent_request_ids, request_.request_id)
+               ? IoStatus::kRetryLater
+               : service_.check_request(request_, connection.host_name);
+  }
+
+  /// A block status is also a host's probe of its ownership, which no evicted server may answer.
+  bool check_lease() {
+    if (changes_data(request_.operation)) {
+      return true;
+    }
+    const pb::Group& group = service_.context_.maps.get_map().groups(request_.group);
+    // No other member could report that a merge has replaced this server.
+    if (is_epoch_unused(group) && is_enforced(SafetyRule::kLeaseFromEtcd)) {
+      return service_.check_etcd_lease(arrival_time_, lease_start_time_);
+    }
+    return service_.monitor_.check_read_lease(group, arrival_time_, lease_start_time_);
+  }
+
+  JobTag create_tag() const { return create_job_tag(request_, !data_.empty(), arrival_time_); }
+
+  /// Requires that `check_request` succeeds.
+  bool needs_other_servers() const {
+    const MapReplica& maps = service_.context_.maps;
+    return !changes_data(request_.operation) &&
+           maps.find_own_member(request_.group)->state() != pb::Member::COMPLETE &&
+           list_merged_servers(maps.get_map().groups(request_.group)).size() > 1;
+  }
+
+  /// Replaces `start`. It waits for other servers, which no job in the device queue may do.
+  void start_merged_read(Task on_done) {
+    on_done_ = std::move(on_done);
+    merged_read_ = std::make_unique<MergedRead>(service_.context_, service_.monitor_.get_links(),
+                                                request_, arrival_time_,
+                                                std::bind_front(&Job::complete_merged_read, this));
+  }
+
+  bool is_cancelled() const override {
+    // A fence or a map may have passed while the job was queued.
+    return !permit_.get_connection().channel ||
+           (is_enforced(SafetyRule::kCheckAtAppend) && check_request() != IoStatus::kOk);
+  }
+
+  void start(Task on_done) override {
+    on_done_ = std::move(on_done);
+    status_ = IoStatus::kOk;
+    if (request_.operation == Operation::kRead) {
+      read_data();
+    } else if (request_.operation == Operation::kBlockStatus) {
+      read_block_status();
+    } else if (request_.operation == Operation::kWrite && data_.empty()) {
+      status_ = IoStatus::kCreditGranted;
+      complete();
+    } else {
+      write_extent();
+    }
+  }
+
+  void finish() override {
+    if (std::exchange(has_replied_, true)) {
+      return;
+    }
+    const Duration residence = service_.context_.loop.now() - arrival_time_;
+    const IoReply reply{.request_id = request_.request_id,
+                        .map_epoch = service_.context_.maps.get_map().epoch(),
+                        .residence_ns = static_cast<uint64_t>(residence.count()),
+                        .load = limit_credit_to_space(service_.context_.device.get_load(), request_,
+                                                      store_.get_space_usage()),
+                        .status = status_ ? *status_ : get_refusal(),
+                        .is_full = (request_.flags & kIoFlagAllowsOverwrites) != 0
+                                       ? service_.context_.data_limit.is_reached()
+                                       : service_.context_.data_limit.is_store_full(),
+                        .was_due = is_due,
+                        .common_delay = ShortDuration(service_.context_.device.get_common_delay())};
+    ++permit_.get_connection().io_reply_count;
+    permit_.get_connection().send(MessageType::kIoReply, view_bytes(reply), result_);
+  }
+
+ private:
+  ByteRange get_range() const { return {request_.offset, request_.length}; }
+
+  /// A job that never started must not be acknowledged, whatever has changed since its refusal.
+  IoStatus get_refusal() const {
+    const IoStatus status = check_request();
+    return status == IoStatus::kOk ? IoStatus::kRetryLater : status;
+  }
+
+  /// May destroy this job.
+  void complete() { std::exchange(on_done_, nullptr)(); }
+
+  RangeList list_allocated_ranges(ByteRange range) const {
+    return select_ranges(store_, request_.group, request_.disk, range,
+                         [](const Extent& extent) { return extent.kind != ExtentKind::kZero; });
+  }
+
+  /// A drive may retry a bad sector for many seconds, and not every pool can evict its server.
+  void redirect_late_read() {
+    const MapReplica& maps = service_.context_.maps;
+    const auto is_healthy_copy = [&](const pb::Member& member) {
+      return member.server() != maps.get_own_id() && member.state() == pb::Member::COMPLETE &&
+             service_.monitor_.is_responsive(member.server()) &&
+             service_.monitor_.get_peer(member.server()).reply.device_problem().empty();
+    };
+    if (std::ranges::any_of(maps.get_map().groups(request_.group).members(), is_healthy_copy)) {
+      status_ = IoStatus::kRetryLater;
+      finish();
+    }
+  }
+
+  void read_data() {
+    read_timer_.emplace(service_.context_.loop, [this] { redirect_late_read(); });
+    read_timer_->start_after(kDeviceReadTimeout);
+    store_.read(request_.group, request_.disk, get_range(), [this](Result<Buffer> data) {
+      read_timer_.reset();
+      if (data) {
+        result_ = Payload::create(std::move(*data));
+      } else {
+        const bool is_repairable =
+            service_.repairs_.add_awaited_range(request_.group, request_.disk, get_range());
+        // An in-doubt repair defers a lost sector, so that other fragments do not wait for it.
+        const bool must_wait =
+            (request_.flags & kIoFlagRepairRead) != 0
+                ? has_torn_extent(store_, request_.group, request_.disk, get_range())
+                : is_repairable;
+        status_ = must_wait ? IoStatus::kRetryLater : IoStatus::kCorrupt;
+      }
+      complete();
+    });
+  }
+
+  void read_block_status() {
+    const uint64_t end = find_scan_end(store_, request_, get_max_status_count());
+    complete_block_status(list_allocated_ranges({request_.offset, end - request_.offset}), end);
+  }
+
+  void complete_merged_read(MergedRead::Outcome outcome) {
+    // The data may be a later session's, or this server may have resolved a dispute meanwhile.
+    if (check_request() != IoStatus::kOk || !needs_other_servers()) {
+      return complete();
+    }
+    const bool is_repair = (request_.flags & kIoFlagRepairRead) != 0;
+    status_ = outcome.status == IoStatus::kDisputed && !is_repair ? IoStatus::kRetryLater
+                                                                  : outcome.status;
+    is_due = create_tag().deadline.value_or(Time::max()) <= service_.context_.loop.now();
+    if (status_ != IoStatus::kOk || request_.operation == Operation::kRead) {
+      result_ = Payload::create(status_ == IoStatus::kOk ? std::move(outcome.data) : Buffer());
+      return complete();
+    }
+    RangeList ranges(outcome.allocated_ranges.begin(), outcome.allocated_ranges.end());
+    if (ranges.size() > get_max_status_count()) {
+      outcome.scan_end = ranges[get_max_status_count()].offset;
+      ranges.resize(get_max_status_count());
+    }
+    complete_block_status(std::move(ranges), outcome.scan_end);
+  }
+
+  bool allows_partial_status() const { return (request_.flags & kIoFlagPartialStatus) != 0; }
+
+  size_t get_max_status_count() const {
+    return allows_partial_status() ? kMaxPartialStatusExtents
+                                   : kMaxFragmentBytes / sizeof(ByteRange) - 1;
+  }
+
+  /// `ranges` are the allocated ones before `end`.
+  void complete_block_status(RangeList ranges, uint64_t end) {
+    if (end < get_range().end()) {
+      // Without `kPartial`, the host takes the remainder as a range that may hold data.
+      ranges.push_back({end, get_range().end() - end});
+      status_ = allows_partial_status() ? IoStatus::kPartial : IoStatus::kOk;
+    }
+    result_ = Payload::create(Buffer::copy_from(std::as_bytes(std::span(ranges))));
+    complete();
+  }
+
+  void write_extent() {
+    Extent extent{
+        .disk = request_.disk,
+        .range = get_range(),
+        .version = {request_.session, request_.sequence},
+        .kind = request_.operation == Operation::kWrite ? ExtentKind::kData : ExtentKind::kZero,
+        .is_in_doubt = true,
+        .has_history = true};
+    if (extent.kind == ExtentKind::kZero && can_omit_tombstone()) {
+      const RangeList ranges = list_allocated_ranges(get_range());
+      extent.range = ranges.empty() ? ByteRange{}
+                                    : ByteRange{ranges.front().offset,
+                                                ranges.back().end() - ranges.front().offset};
+    }
+    service_.context_.access.get_history().advance_watermark(
+        request_.disk, {request_.session, request_.watermark});
+    bool has_stored = false;
+    const auto should_replace = [&](const Extent& local) {
+      const bool is_replaced =
+          is_newer_extent(extent, local) || !is_enforced(SafetyRule::kCompareVersions);
+      has_stored = has_stored || is_replaced;
+      return is_replaced;
+    };
+    const bool is_repair =
+        extent.kind == ExtentKind::kData && (request_.flags & kIoFlagRepairWrite) != 0;
+    if (extent.range.length > 0 &&
+        !merge_extent(store_, request_.group, extent, data_, should_replace, is_repair)) {
+      status_ = IoStatus::kRetryLater;
+    }
+    if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero() &&
+        !service_.tombstone_merger_.merge_tombstones(request_.group, extent,
+                                                     {request_.session, request_.watermark})) {
+      service_.tombstone_sweeper_.request_sweep(request_.group);
+    }
+    data_ = {};
+    if (status_ != IoStatus::kOk ||
+        !is_enforced(has_stored ? SafetyRule::kReplyAfterDurable
+                                : SafetyRule::kReplyToDuplicateAfterDurable)) {
+      complete();
+      return;
+    }
+    store_.wait_until_durable([this] {
+      service_.monitor_.record_durable_write();
+      verify_write();
+    });
+  }
+
+  /// A recovery cannot tell whether an unreadable block is torn. A failed read marks the block as
+  /// lost, so that the host's next retry replaces it.
+  void verify_write() {
+    const Version version{request_.session, request_.sequence};
+    const auto recovered = service_.recovered_versions_.find(request_.disk);
+    if (request_.operation != Operation::kWrite ||
+        recovered == service_.recovered_versions_.end() || version > recovered->second) {
+      return complete();
+    }
+    store_.read_version(request_.group, request_.disk, get_range(), version,
+                        [this](const Result<Buffer>& data) {
+                          status_ = data ? IoStatus::kOk : IoStatus::kRetryLater;
+                          complete();
+                        });
+  }
+
+  bool is_sparse_zero() const { return (request_.flags & kIoFlagSparseZero) != 0; }
+
+  /// Otherwise, backfill or the repair of a rollback could still bring older data into the range.
+  bool can_omit_tombstone() const {
+    const pb::Member* member = service_.context_.maps.find_own_member(request_.group);
+    return is_sparse_zero() && member != nullptr && member->state() == pb::Member::COMPLETE &&
+           !service_.context_.maps.get_map().groups(request_.group).needs_tombstones();
+  }
+
+  IoService& service_;
+  BlockStore& store_;
+  RequestPermit permit_;
+  const IoRequest request_;
+  const Time arrival_time_;
+  Time lease_start_time_;
+  Buffer data_;
+  /// No value before `start`.
+  std::optional<IoStatus> status_;
+  bool has_replied_ = false;
+  std::optional<Timer> read_timer_;
+  Payload result_;
+  Task on_done_;
+  std::unique_ptr<MergedRead> merged_read_;
+};
+
+IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
+                     RepairQueue& repairs)
+    : context_(context),
+      monitor_(monitor),
+      planner_(planner),
+      repairs_(repairs),
+      recovered_versions_(collect_newest_doubts(context.store)) {}
+
+IoService::~IoService() = default;
+
+Result<> IoService::handle_request(const std::shared_ptr<InboundConnection>& connection,
+                                   Frame& frame) {
+  const std::optional<IoRequest> request = frame.decode<IoRequest>();
+  if (!request) {
+    return make_error(ErrorCode::kCorrupt, "I/O request has {} bytes, expected {}",
+                      frame.body.size(), sizeof(IoRequest));
+  }
+  Result<> valid =
+      validate_request(*request, frame.payload.data.size(), context_.maps.get_map().groups_size());
+  if (valid) {
+    admit_job(std::make_unique<Job>(*this, connection, *request, std::move(frame.payload.data)));
+  }
+  return valid;
+}
+
+void IoService::handle_overdue_report(const InboundConnection& connection,
+                                      const pb::OverdueReport& report) const {
+  if (context_.access.check_session(report.disk(), decode_session(report.session()),
+                                    connection.host_name) == IoStatus::kOk) {
+    context_.device.mark_overdue(report.disk(), report.group());
+  }
+}
+
+void IoService::resume_reads() {
+  for (std::unique_ptr<Job>& job : std::exchange(reads_without_lease_, {})) {
+    admit_job(std::move(job));
+  }
+}
+
+bool IoService::check_etcd_lease(Time time, Time start_time) {
+  if (context_.maps.get_confirmation_time() >=
+      std::max(start_time, time - context_.config.read_lease)) {
+    return true;
+  }
+  if (!std::exchange(is_confirming_map_, true)) {
+    // A proposal without a change only reads the map.
+    context_.maps.propose([] { return std::optional<pb::ClusterMap>(); },
+                          [this] {
+                            is_confirming_map_ = false;
+                            resume_reads();
+                          });
+  }
+  return false;
+}
+
+void IoService::admit_job(std::unique_ptr<Job> job) {
+  if (job->check_request() != IoStatus::kOk) {
+    job->finish();
+  } else if (!job->check_lease()) {
+    reads_without_lease_.push_back(std::move(job));
+  } else if (job->needs_other_servers()) {
+    const auto position = merged_reads_.insert(merged_reads_.end(), std::move(job));
+    (*position)->start_merged_read([this, position] {
+      (*position)->finish();
+      merged_reads_.erase(position);
+    });
+  } else {
+    const JobTag tag = job->create_tag();
+    context_.device.submit(tag, std::move(job));
+  }
+}
+
+IoStatus IoService::check_request(const IoRequest& request, const std::string& host_name) const {
+  if (const IoStatus status =
+          context_.access.check_session(request.disk, request.session, host_name);
+      status != IoStatus::kOk) {
+    return status;
+  }
+  const pb::Member* member = context_.maps.find_own_member(request.group);
+  if (member == nullptr ||
+      (context_.maps.get_map().groups(request.group).epoch() != request.group_epoch &&
+       is_enforced(SafetyRule::kCheckGroupEpoch))) {
+    return IoStatus::kWrongEpoch;
+  }
+  const pb::ClusterMap& map = context_.maps.get_map();
+  const bool is_ready = member->state() == pb::Member::COMPLETE ||
+                        (planner_.has_copied_fences(request.group) &&
+                         (changes_data(request.operation) ||
+                          can_serve_reads(map, map.groups(request.group), *member)));
+  return is_ready ? IoStatus::kOk : IoStatus::kRetryLater;
+}
+
+}  // namespace flowdisk

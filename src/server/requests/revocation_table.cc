@@ -1,0 +1,85 @@
+#include "server/requests/revocation_table.h"
+
+#include <limits>
+
+namespace flowdisk {
+namespace {
+
+/// The minimum attach epoch of a purged disk.
+constexpr uint32_t kPurgedEpoch = std::numeric_limits<uint32_t>::max();
+constexpr uint32_t kMaxDeletionCount = 65'535;
+/// The saved counter is this plus the deletion count. A host's counter follows the Unix time, and
+/// its nonce is random.
+constexpr uint32_t kRevokedCounter = std::numeric_limits<uint32_t>::max() - kMaxDeletionCount;
+constexpr uint32_t kRevocationNonce = std::numeric_limits<uint32_t>::max();
+/// An entry has no room for the migration epoch, which is the epoch of the entry `disk ^` this.
+constexpr DiskId kMigrationEntryMask = DiskId{1} << 62;
+
+}  // namespace
+
+bool is_saved_revocation(Session fence) {
+  return fence.counter >= kRevokedCounter && fence.nonce == kRevocationNonce;
+}
+
+RevocationTable::RevocationTable(BlockStore& store, SessionHistory& history)
+    : store_(store), history_(history) {
+  store.visit_fences([this](DiskId key, Session fence) {
+    if (is_saved_revocation(fence)) {
+      entries_[~key] = fence;
+    }
+  });
+}
+
+void RevocationTable::add_revocation(const pb::Revocation& revocation) {
+  const DiskId disk = revocation.disk();
+  const uint32_t epoch = revocation.is_deleted() ? kPurgedEpoch : revocation.minimum_attach_epoch();
+  raise_entry(disk, epoch, std::min(revocation.deletion_count(), kMaxDeletionCount));
+  if (revocation.migration_epoch() > get_migration_epoch(disk)) {
+    raise_entry(disk ^ kMigrationEntryMask, revocation.migration_epoch(), 0);
+  }
+}
+
+void RevocationTable::raise_entry(DiskId disk, uint32_t epoch, uint32_t deletion_count) {
+  // After a restore, either value may be outdated by itself.
+  const Session entry{std::max(epoch, get_minimum_attach_epoch(disk)),
+                      kRevokedCounter + std::max(deletion_count, get_deletion_count(disk)),
+                      kRevocationNonce};
+  entries_[disk] = entry;
+  unsaved_disks_.insert(disk);
+}
+
+void RevocationTable::save_revocations() {
+  absl::erase_if(unsaved_disks_, [this](DiskId disk) {
+    // A disk has no extent without a fence.
+    const bool has_purged_data = is_purged(disk) && store_.get_fence(disk) != Session{};
+    if (!has_purged_data && !store_.can_accept(ExtentKind::kZero)) {
+      return false;
+    }
+    // The log is ordered, so no crash leaves a disk without both its data and its revocation.
+    store_.raise_fence(~disk, get_entry(disk));
+    if (has_purged_data) {
+      store_.drop_disk(disk);
+      history_.drop_disk(disk);
+    }
+    return true;
+  });
+}
+
+bool RevocationTable::is_purged(DiskId disk) const {
+  return get_entry(disk).attach_epoch == kPurgedEpoch;
+}
+
+uint32_t RevocationTable::get_deletion_count(DiskId disk) const {
+  return std::max(get_entry(disk).counter, kRevokedCounter) - kRevokedCounter;
+}
+
+uint32_t RevocationTable::get_migration_epoch(DiskId disk) const {
+  return get_entry(disk ^ kMigrationEntryMask).attach_epoch;
+}
+
+Session RevocationTable::get_entry(DiskId disk) const {
+  const auto entry = entries_.find(disk);
+  return entry != entries_.end() ? entry->second : Session{};
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,45 @@
+// The revocations that a server has read from etcd. They are saved in its store, because a metadata
+// restore has no other source for those that followed the backup.
+//
+// A revocation is saved as the fence of the complement of its disk's id, which every release keeps.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/cluster_map.pb.h"
+#include "server/requests/session_history.h"
+
+namespace flowdisk {
+
+/// Returns true if `fence` is a saved revocation, and not a session.
+bool is_saved_revocation(Session fence);
+
+class RevocationTable {
+ public:
+  RevocationTable(BlockStore& store, SessionHistory& history);
+
+  void add_revocation(const pb::Revocation& revocation);
+  /// Drops the data of the purged disks. Saves the other revocations as far as the log has room.
+  void save_revocations();
+
+  /// Returns 0 for a disk without a revocation.
+  uint32_t get_minimum_attach_epoch(DiskId disk) const { return get_entry(disk).attach_epoch; }
+  bool is_purged(DiskId disk) const;
+  /// See `pb::DiskRecord::deletion_count`.
+  uint32_t get_deletion_count(DiskId disk) const;
+  /// See `pb::DiskRecord::migration_epoch`.
+  uint32_t get_migration_epoch(DiskId disk) const;
+
+ private:
+  Session get_entry(DiskId disk) const;
+  void raise_entry(DiskId disk, uint32_t epoch, uint32_t deletion_count);
+
+  BlockStore& store_;
+  SessionHistory& history_;
+  /// In their saved form, in which a later revocation is not lower.
+  absl::flat_hash_map<DiskId, Session> entries_;
+  absl::btree_set<DiskId> unsaved_disks_;
+};
+
+}  // namespace flowdisk

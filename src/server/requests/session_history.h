@@ -1,0 +1,68 @@
+// What this process knows about each disk's recent sessions, beyond the stored fence. It proves for
+// most in-doubt writes that no later session has read past them. A restart forgets it, which can
+// only add disputes (server/sync/dispute_ledger.h).
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+
+#include "protocol/peer.pb.h"
+#include "store/block_store.h"
+
+namespace flowdisk {
+
+/// A source's fences at a time after this server joined the group. A lower session is superseded.
+using FenceSnapshot = absl::flat_hash_map<DiskId, Session>;
+
+inline bool is_superseded(const FenceSnapshot& fences, const Extent& extent) {
+  const auto fence = fences.find(extent.disk);
+  return fence != fences.end() && extent.version.session < fence->second;
+}
+
+class SessionHistory {
+ public:
+  explicit SessionHistory(BlockStore& store) : store_(store) {}
+
+  /// Raises the stored fence. `predecessor` bounds the lower sessions that another server has seen.
+  void raise_fence(DiskId disk, Session session, Session predecessor = {});
+  /// Returns a bound on the sessions below the fence: the fence itself if none is known.
+  Session get_predecessor(DiskId disk) const;
+  /// Also advances the store's watermark.
+  void advance_watermark(DiskId disk, Version watermark);
+  bool is_acknowledged(DiskId disk, Version version) const;
+  bool has_watermark(DiskId disk) const;
+  absl::flat_hash_map<DiskId, Version> list_latest_watermarks() const;
+  void drop_disk(DiskId disk) { disks_.erase(disk); }
+
+  void encode_fences(pb::SyncReply& reply) const;
+  /// Takes over what another server's `encode_fences` wrote.
+  void adopt_fence(const pb::Fence& fence);
+
+  /// Keeps the first `fences` that a complete member has sent in the membership of `join_epoch`.
+  void record_join(GroupId group, Epoch join_epoch, std::shared_ptr<const FenceSnapshot> fences);
+  void drop_join(GroupId group) { joins_.erase(group); }
+  /// Returns true if every session after that of `extent` has fenced `group` with this server,
+  /// which has been a member since `join_epoch`, and so has listed `extent` if it was in doubt.
+  bool is_listed_to_later_sessions(GroupId group, Epoch join_epoch, const Extent& extent) const;
+
+ private:
+  struct Disk {
+    /// `predecessor` is valid while this is the stored fence.
+    Session fence;
+    Session predecessor;
+    /// Of the latest sessions, in ascending order.
+    absl::InlinedVector<Version, 1> watermarks;
+  };
+  struct Join {
+    Epoch epoch = 0;
+    std::shared_ptr<const FenceSnapshot> fences;
+  };
+
+  BlockStore& store_;
+  absl::flat_hash_map<DiskId, Disk> disks_;
+  absl::flat_hash_map<GroupId, Join> joins_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,53 @@
+// Decides when hosts must refuse new data for this server, so that a rebuild has room.
+#pragma once
+
+#include "server/membership/map_replica.h"
+#include "store/block_store.h"
+
+namespace flowdisk {
+
+/// The limit applies to the groups of which this server is a home server. The copies that it holds
+/// as a substitute use the room above the limit, so a failover does not lower the pool's free
+/// space. A copy counts once it has caught up, as it does not count while its server is down.
+class DataLimit {
+ public:
+  /// Without `is_enabled`, the limit is the store's capacity.
+  DataLimit(EventLoop& loop, const BlockStore& store, const MapReplica& maps, bool is_enabled)
+      : loop_(loop), store_(store), maps_(maps), is_enabled_(is_enabled) {}
+
+  /// Returns false while the limit is the store's capacity, whatever `set_share` says.
+  bool has_rebuild_reserve() const { return is_enabled_ && !is_first_pool_version(); }
+  /// Sets the limit as a share of the store's capacity.
+  void set_share(double share) { share_ = has_rebuild_reserve() ? share : 1; }
+  /// Sets the space that the groups will take once they are copied. New data must not use it up.
+  void set_needed_bytes(double needed_bytes) {
+    needed_bytes_ = is_first_pool_version() ? 0 : needed_bytes;
+  }
+  double get_share() const { return share_; }
+  /// Returns the share of the store's capacity that counts towards the limit. `needs_full_copy`
+  /// omits the groups that have yet to catch up, whose data may have been trimmed since.
+  double compute_home_share(bool needs_full_copy = false) const;
+  /// Returns the new data that the server still accepts.
+  uint64_t compute_free_bytes() const;
+  /// Called for every reply, so it is cheap.
+  bool is_reached();
+  /// Returns true if a host of the first release must refuse writes. It refuses overwrites too, so
+  /// the copies of a substitute, which are temporary, may take half of the store's reserve first.
+  bool is_store_full() const;
+
+ private:
+  /// The first release had no limit, and its pools must not refuse data in the middle of an
+  /// upgrade.
+  bool is_first_pool_version() const;
+
+  EventLoop& loop_;
+  const BlockStore& store_;
+  const MapReplica& maps_;
+  const bool is_enabled_;
+  double share_ = 1;
+  double needed_bytes_ = 0;
+  bool was_reached_ = false;
+  Time expiry_ = Time::min();
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,156 @@
+#include "server/space/orphan_scanner.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <limits>
+
+#include "placement/striping.h"
+#include "server/requests/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+/// Together these bound the delay of requests, and the scan's share of the loop.
+constexpr size_t kSliceExtentCount = 1024;
+constexpr Duration kSliceInterval = 1ms;
+/// Keeps the report within one frame.
+constexpr size_t kMaxOrphanCount = 250'000;
+
+void add_deletion(const RevocationTable& revocations, DiskId disk, pb::AccessReport& report) {
+  if (revocations.is_purged(disk) || revocations.get_deletion_count(disk) > 0) {
+    pb::Revocation& deletion = *report.add_deletions();
+    deletion.set_disk(disk);
+    deletion.set_is_deleted(revocations.is_purged(disk));
+    deletion.set_deletion_count(revocations.get_deletion_count(disk));
+  }
+}
+
+void add_access(const ServerContext& context, DiskId disk, pb::AccessReport& report) {
+  const RevocationTable& revocations = context.access.get_revocations();
+  const uint32_t minimum = revocations.get_minimum_attach_epoch(disk);
+  if (const uint32_t epoch = context.store.get_fence(disk).attach_epoch;
+      epoch != 0 && epoch >= minimum) {
+    pb::AccessReport::Owner& owner = *report.add_owners();
+    owner.set_disk(disk);
+    owner.set_attach_epoch(epoch);
+    owner.set_host(context.access.get_owner_name(disk));
+  }
+  add_deletion(revocations, disk, report);
+  if (const uint32_t epoch = revocations.get_migration_epoch(disk); epoch != 0) {
+    pb::Revocation& revocation = *report.add_revocations();
+    revocation.set_disk(disk);
+    revocation.set_minimum_attach_epoch(context.access.get_minimum_attach_epoch(disk));
+    revocation.set_migration_epoch(epoch);
+  }
+}
+
+}  // namespace
+
+void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
+  const absl::flat_hash_set<DiskId> known_disks(request.known_disks().begin(),
+                                                request.known_disks().end());
+  pb::ControlMessage message;
+  pb::AccessReport& access_report = *message.mutable_access_report();
+  report_.Clear();
+  report_.set_request_id(request.id());
+  for (int index = 0; index < std::min(request.known_disks_size(), request.attach_epochs_size());
+       ++index) {
+    const DiskId disk = request.known_disks(index);
+    if (const uint32_t minimum = context_.access.get_minimum_attach_epoch(disk);
+        minimum > request.attach_epochs(index)) {
+      pb::Revocation& revocation = *report_.add_revocations();
+      revocation.set_disk(disk);
+      revocation.set_minimum_attach_epoch(minimum);
+      revocation.set_is_deleted(context_.access.is_deleted(disk));
+    }
+    if (request.attach_epochs(index) != std::numeric_limits<uint32_t>::max()) {
+      add_access(context_, disk, access_report);
+    }
+  }
+  for (const DiskId disk : request.orphans()) {
+    if (context_.access.is_deleted(disk)) {
+      pb::Revocation& revocation = *report_.add_revocations();
+      revocation.set_disk(disk);
+      revocation.set_is_deleted(true);
+    }
+  }
+  orphans_.clear();
+  // A disk has no extent without a fence.
+  context_.store.visit_fences([&](DiskId disk, Session fence) {
+    if (!known_disks.contains(disk) && !is_saved_revocation(fence)) {
+      pb::Orphan& orphan = orphans_[disk];
+      orphan.set_disk(disk);
+      orphan.set_attach_epoch(fence.attach_epoch);
+      orphan.set_host(context_.access.get_owner_name(disk));
+      orphan.set_is_revoked(context_.access.get_minimum_attach_epoch(disk) > fence.attach_epoch);
+    }
+  });
+  while (orphans_.size() > kMaxOrphanCount) {
+    orphans_.erase(std::prev(orphans_.end()));
+  }
+  for (const auto& [disk, orphan] : orphans_) {
+    add_access(context_, disk, access_report);
+  }
+  access_report.mutable_revocations()->MergeFrom(report_.revocations());
+  manager_.send(message);
+  group_ = 0;
+  cursor_ = {};
+  timer_.start_soon();
+}
+
+void OrphanScanner::scan_slice() {
+  for (size_t count = 0; count < kSliceExtentCount;
+       count += advance_cursor(kSliceExtentCount - count)) {
+    if (std::cmp_equal(group_, context_.maps.get_map().groups_size())) {
+      send_report();
+      return;
+    }
+  }
+  timer_.start_after(kSliceInterval);
+}
+
+size_t OrphanScanner::advance_cursor(size_t max_count) {
+  std::optional<ExtentKey> next;
+  size_t count = 1;
+  context_.store.visit_extents(group_, cursor_, kLastExtentKey, [&](const Extent& extent) {
+    const auto orphan = orphans_.lower_bound(extent.disk);
+    if (orphan == orphans_.end()) {
+      return false;
+    }
+    if (orphan->first != extent.disk) {
+      next = {orphan->first, 0};
+      return false;
+    }
+    add_extent(orphan->second, extent);
+    if (++count >= max_count) {
+      next = {extent.disk, extent.range.end()};
+    }
+    return !next;
+  });
+  group_ += next ? 0 : 1;
+  cursor_ = next.value_or(ExtentKey{});
+  return count;
+}
+
+void OrphanScanner::add_extent(pb::Orphan& orphan, const Extent& extent) const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  if (extent.kind == ExtentKind::kData) {
+    orphan.set_stored_bytes(orphan.stored_bytes() + extent.range.length);
+  }
+  const Striping striping(extent.disk, map.groups_size(), map.stripe_bytes());
+  const uint64_t last_offset = striping.get_disk_offset(group_, extent.range.end() - 1);
+  orphan.set_end_offset(std::clamp(last_offset + 1, orphan.end_offset(), kMaxDiskBytes));
+}
+
+void OrphanScanner::send_report() {
+  pb::ControlMessage message;
+  pb::OrphanReport& report = *message.mutable_orphan_report() = std::move(report_);
+  for (auto& [disk, orphan] : std::exchange(orphans_, {})) {
+    if (orphan.end_offset() > 0) {
+      *report.add_orphans() = std::move(orphan);
+    }
+  }
+  manager_.send(message);
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,315 @@
+#include "server/sync/group_sync.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/safety_rule.h"
+#include "server/repair/rollback_repair.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr size_t kPageExtents = 512;
+constexpr uint64_t kMaxOutstandingUnits = 64;
+constexpr Duration kPageRetryDelay = 100ms;
+/// The source has this many attempts to repair a lost extent before the loss is copied.
+constexpr int kRepairAttemptCount = 20;
+constexpr int kMaxPageFailureCount = 30;
+
+/// The version beneath a member's own copy of a torn write may be older than one that it has
+/// missed, so the member resolves that write with its source, before it is promoted.
+bool is_same_torn_write(const Extent& incoming, const Extent& local) {
+  return incoming.is_torn && local.is_torn && incoming.version == local.version;
+}
+
+}  // namespace
+
+GroupSync::GroupSync(const ServerContext& context, PeerLinks& links, SyncPlan plan,
+                     std::shared_ptr<const FenceSnapshot> fences, Callbacks callbacks)
+    : context_(context),
+      links_(links),
+      plan_(plan),
+      fences_(std::move(fences)),
+      callbacks_(std::move(callbacks)),
+      copier_(context, links, plan.source, std::bind_front(&GroupSync::should_replace, this)) {
+  scan_timer_.start_soon();
+}
+
+void GroupSync::scan_page() {
+  size_t extent_count = 0;
+  uint64_t digest = 0;
+  uint64_t local_bytes = 0;
+  ExtentKey end = kLastExtentKey;
+  const pb::Group& group = context_.maps.get_map().groups(plan_.source.group);
+  confirmed_versions_.clear();
+  context_.store.visit_extents(
+      plan_.source.group, page_start_, kLastExtentKey, [&](const Extent& extent) {
+        if (extent_count++ == kPageExtents) {
+          end = {extent.disk, extent.range.offset};
+          return false;
+        }
+        if (!extent.is_in_doubt &&
+            (group.has_accepted_loss() ||
+             (extent.kind != ExtentKind::kZero && !group.needs_tombstones()))) {
+          confirmed_versions_.emplace(extent.disk, extent.version);
+        }
+        // The source may have the same torn write, which is no evidence of what it has replaced.
+        digest += compute_extent_digest(extent) + (extent.is_torn ? 1 : 0);
+        local_bytes += extent.kind == ExtentKind::kData ? extent.range.length : 0;
+        return true;
+      });
+  pb::SyncRequest request;
+  pb::ScanRequest& scan = *request.mutable_scan();
+  encode_group_epoch(plan_.source, scan.mutable_group());
+  encode_key(page_start_, scan.mutable_start());
+  encode_key(end, scan.mutable_end());
+  scan.set_digest(digest);
+  links_.send_sync_request(
+      plan_.source.server, std::move(request),
+      lifetime_.guard([this, local_bytes](const pb::SyncReply& reply, const Buffer&) {
+        page_end_ = decode_key(reply.end());
+        has_page_failed_ = reply.status() == pb::SyncReply::UNAVAILABLE || page_end_ <= page_start_;
+        if (reply.status() == pb::SyncReply::EQUAL) {
+          callbacks_.on_progress(0, local_bytes);
+        } else if (!has_page_failed_ && !compare_page(reply)) {
+          finish(false);
+          return;
+        }
+        continue_page();
+      }));
+}
+
+bool GroupSync::compare_page(const pb::SyncReply& reply) {
+  ExtentKey position = page_start_;
+  for (const pb::Extent& message : reply.extents()) {
+    const Extent extent = decode_extent(message);
+    if (!is_valid_extent(message)) {
+      return false;
+    }
+    compare_gap(position, {extent.disk, extent.range.offset});
+    compare_extent(extent);
+    position = {extent.disk, extent.range.end()};
+  }
+  compare_gap(position, page_end_);
+  return true;
+}
+
+void GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
+  if (start >= end) {
+    return;
+  }
+  std::vector<Extent> extents;
+  context_.store.visit_extents(plan_.source.group, start, end, [&](const Extent& local) {
+    extents.push_back(local);
+    return true;
+  });
+  for (const Extent& local : extents) {
+    const Extent hole{.disk = local.disk, .range = local.range, .kind = ExtentKind::kZero};
+    collect_offers(hole);
+    has_page_failed_ |= !copier_.store_extent(hole, {});
+  }
+}
+
+void GroupSync::compare_extent(Extent incoming) {
+  if (context_.access.is_deleted(incoming.disk)) {
+    return;
+  }
+  collect_offers(incoming);
+  // A failing device may lose each repaired block again, so that no scan lists it as lost.
+  const auto is_inside = [&](const DiskRange& corrupt) {
+    return corrupt.disk == incoming.disk && corrupt.range.offset >= incoming.range.offset &&
+           corrupt.range.end() <= incoming.range.end();
+  };
+  if (incoming.kind == ExtentKind::kData && page_failure_count_ >= kRepairAttemptCount &&
+      std::ranges::any_of(corrupt_ranges_, is_inside)) {
+    incoming.kind = ExtentKind::kLost;
+  }
+  const RangeList ranges =
+      list_missing_ranges(context_.store, plan_.source.group, incoming, [&](const Extent& local) {
+        return should_replace(incoming, local) || is_same_torn_write(incoming, local);
+      });
+  has_page_failed_ |= !release_replaced_versions(
+      context_.store, plan_.source.group, incoming,
+      [&](const Extent& local) { return should_replace(incoming, local); });
+  if (incoming.kind == ExtentKind::kLost && incoming.is_in_doubt && !ranges.empty() &&
+      is_enforced(SafetyRule::kKeepIntactVersion) && defer_lost_write(incoming, ranges)) {
+    return;
+  }
+  // A fetch of a lost extent makes the source read again after a media error.
+  if (incoming.kind == ExtentKind::kZero ||
+      (incoming.kind == ExtentKind::kLost && page_failure_count_ >= kRepairAttemptCount)) {
+    if (!ranges.empty() && !copier_.store_extent(incoming, {})) {
+      has_page_failed_ = true;
+    }
+    return;
+  }
+  uint64_t equal_bytes = incoming.range.length;
+  for (const ByteRange range : ranges) {
+    equal_bytes -= range.length;
+    // A retry fetches each extent alone, so that a corrupt one does not block its neighbors.
+    DiskRange* last =
+        missing_ranges_.empty() || page_failure_count_ > 0 ? nullptr : &missing_ranges_.back();
+    if (last != nullptr && last->disk == incoming.disk && last->range.end() == range.offset &&
+        last->range.length + range.length <= kMaxFragmentBytes) {
+      last->range.length += range.length;
+    } else {
+      missing_ranges_.push_back({incoming.disk, range});
+    }
+  }
+  callbacks_.on_progress(0, equal_bytes);
+}
+
+bool GroupSync::defer_lost_write(const Extent& incoming, const RangeList& ranges) {
+  // A full copy lacks a write only if it was never acknowledged. The range stays in doubt on the
+  // source, so its owner or the next one makes the copies equal.
+  if (is_full_copy(*context_.maps.find_own_member(plan_.source.group))) {
+    return true;
+  }
+  if (!incoming.is_torn && list_witnesses(context_.maps.get_map(), plan_.source).empty()) {
+    return false;
+  }
+  for (const ByteRange range : ranges) {
+    lost_writes_.push_back(incoming);
+    lost_writes_.back().range = range;
+  }
+  return true;
+}
+
+void GroupSync::continue_page() {
+  while (!missing_ranges_.empty() && outstanding_units_ < kMaxOutstandingUnits) {
+    const auto [disk, range] = missing_ranges_.front();
+    if (!copier_.has_room(disk, range)) {
+      finish(false);
+      return;
+    }
+    missing_ranges_.pop_front();
+    outstanding_units_ += count_units(range.length);
+    copier_.copy_range(disk, range, [this, copied = DiskRange{disk, range}](CopyResult result) {
+      const uint64_t length = copied.range.length;
+      outstanding_units_ -= count_units(length);
+      std::erase(corrupt_ranges_, copied);
+      if (result == CopyResult::kCopied) {
+        callbacks_.on_progress(length, length);
+      } else {
+        has_page_failed_ = true;
+      }
+      if (result == CopyResult::kCorrupt) {
+        corrupt_ranges_.push_back(copied);
+      }
+      continue_page();
+    });
+  }
+  if (outstanding_units_ == 0) {
+    offer_extents(0);
+  }
+}
+
+void GroupSync::collect_offers(const Extent& incoming) {
+  if (plan_.mode != SyncMode::kAuthoritative) {
+    return;
+  }
+  for (const Extent& extent : list_rolled_back_versions(context_, plan_.source.group, incoming)) {
+    offered_extents_.push_back(extent);
+    // No such write was in flight during the scan, and an older release ignores the offer.
+    has_page_failed_ |= is_superseded(*fences_, extent);
+  }
+}
+
+void GroupSync::offer_extents(int member_index) {
+  const auto& members = context_.maps.get_map().groups(plan_.source.group).members();
+  if (offered_extents_.empty() || member_index > members.size()) {
+    offered_extents_.clear();
+    return resolve_lost_writes();
+  }
+  const bool is_last = member_index == members.size();
+  const ServerId server = is_last ? plan_.source.server : members[member_index].server();
+  if (!is_last && (server == plan_.source.server || server == context_.maps.get_own_id())) {
+    return offer_extents(member_index + 1);
+  }
+  pb::SyncRequest request;
+  pb::ScanRequest& scan = *request.mutable_scan();
+  encode_group_epoch(plan_.source, scan.mutable_group());
+  encode_key({.offset = kSectorBytes}, scan.mutable_end());
+  for (const Extent& extent : offered_extents_) {
+    encode_extent(extent, scan.add_offered_extents());
+  }
+  links_.send_sync_request(
+      server, std::move(request),
+      lifetime_.guard([this, member_index](const pb::SyncReply& reply, const Buffer&) {
+        if (reply.status() == pb::SyncReply::UNAVAILABLE || reply.lacks_offered_extent()) {
+          has_page_failed_ = true;
+          offered_extents_.clear();
+        }
+        offer_extents(member_index + 1);
+      }));
+}
+
+void GroupSync::resolve_lost_writes() {
+  // The retry of a failed page lists the same writes, and each of their sectors takes round trips.
+  if (lost_writes_.empty() || has_page_failed_) {
+    lost_writes_.clear();
+    return finish_page();
+  }
+  auto replaces_lost_write = [this, lost_writes = lost_writes_](const Extent& incoming,
+                                                                const Extent& local) {
+    return should_replace(incoming, local) ||
+           std::ranges::any_of(lost_writes,
+                               [&](const Extent& lost) { return is_same_torn_write(lost, local); });
+  };
+  resolver_ = std::make_unique<LostWriteResolver>(
+      context_, links_, plan_.source, std::move(replaces_lost_write),
+      std::exchange(lost_writes_, {}), [this](bool is_resolved) {
+        has_page_failed_ = !is_resolved && !wait_for_down_witness();
+        finish_page();
+      });
+}
+
+bool GroupSync::wait_for_down_witness() {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  for (const ServerId witness : list_queried_servers(map, plan_.source)) {
+    if (!map.servers(witness).is_up() && !std::exchange(is_waiting_for_witness_, true)) {
+      spdlog::warn(
+          "group {} waits for server '{}' to return or be abandoned: it may hold the only intact "
+          "copy of a sector",
+          plan_.source.group, map.servers(witness).name());
+    }
+  }
+  return is_waiting_for_witness_;
+}
+
+void GroupSync::finish_page() {
+  page_failure_count_ = has_page_failed_ ? page_failure_count_ + 1 : 0;
+  if (page_failure_count_ == kMaxPageFailureCount) {
+    finish(false);
+  } else if (has_page_failed_) {
+    scan_timer_.start_after(kPageRetryDelay);
+  } else if (page_end_ == kLastExtentKey) {
+    context_.store.wait_until_durable(
+        lifetime_.guard([this] { finish(!is_waiting_for_witness_); }));
+  } else {
+    page_start_ = page_end_;
+    corrupt_ranges_.clear();
+    scan_timer_.start_soon();
+  }
+}
+
+void GroupSync::finish(bool is_complete) {
+  std::exchange(callbacks_.on_done, nullptr)(is_complete);
+}
+
+bool GroupSync::should_replace(const Extent& incoming, const Extent& local) const {
+  // A newer extent of the current session stays: its host retries it until every member has it, or
+  // the next owner finds it in doubt here.
+  return is_newer_extent(incoming, local) ||
+         // A complete source has every acknowledged write, and the host resends any other.
+         (plan_.mode == SyncMode::kAuthoritative && local.is_torn) ||
+         (plan_.mode == SyncMode::kAuthoritative && local.version > incoming.version &&
+          (is_superseded(*fences_, local) ||
+           confirmed_versions_.contains({local.disk, local.version})) &&
+          is_enforced(SafetyRule::kReplaceSuperseded) &&
+          !replaces_confirmed_version(context_, plan_.source.group, incoming, local));
+}
+
+}  // namespace flowdisk

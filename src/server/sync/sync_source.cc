@@ -1,0 +1,216 @@
+#include "server/sync/sync_source.h"
+
+#include "base/safety_rule.h"
+#include "placement/map_transitions.h"
+#include "protocol/session_codec.h"
+#include "server/device/callback_job.h"
+#include "server/requests/extent_merge.h"
+#include "server/requests/merged_scan.h"
+
+namespace flowdisk {
+namespace {
+
+/// Twice the requester's page, so that a page that this store has split more finely still fits.
+constexpr size_t kMaxScanExtents = 1024;
+
+struct FetchOutcome {
+  pb::SyncReply reply;
+  Buffer data;
+};
+
+/// In the requester's group epoch, every write that this server accepts also goes to the requester.
+bool can_serve(const ServerContext& context, const pb::GroupEpoch& group) {
+  return context.maps.find_own_member(group.group()) != nullptr &&
+         (context.maps.get_map().groups(group.group()).epoch() == group.epoch() ||
+          !is_enforced(SafetyRule::kCheckSourceEpoch));
+}
+
+/// Returns false if the map would take this store for a replaced or rolled-back one.
+bool has_recorded_store(const ServerContext& context) {
+  const pb::ServerEntry& entry = context.maps.get_own_entry();
+  const StorePosition position = context.positions.get_recovered_position();
+  return context.maps.has_joined() ||
+         (entry.store_id() == context.store.get_store_id() &&
+          !position.is_behind(get_store_position(entry)) && context.positions.is_loaded() &&
+          !position.is_behind(context.positions.get_recorded_position()));
+}
+
+void send_reply(const RequestPermit& permit, uint64_t id, pb::SyncReply reply, Buffer data = {}) {
+  reply.set_id(id);
+  pb::PeerMessage message;
+  *message.mutable_sync_reply() = std::move(reply);
+  permit.get_connection().send(MessageType::kPeer, message, Payload::create(std::move(data)));
+}
+
+pb::SyncReply list_fences(const ServerContext& context, const pb::FenceRequest& request) {
+  pb::SyncReply reply;
+  for (const pb::GroupEpoch& group : request.groups()) {
+    if (can_serve(context, group)) {
+      *reply.add_groups() = group;
+      reply.add_group_bytes(context.store.get_group_bytes(group.group()));
+    }
+  }
+  if (!reply.groups().empty()) {
+    context.access.get_history().encode_fences(reply);
+  }
+  return reply;
+}
+
+pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& request) {
+  pb::SyncReply reply;
+  if (!can_serve(context, request.group())) {
+    reply.set_status(pb::SyncReply::UNAVAILABLE);
+    return reply;
+  }
+  std::vector<Extent> extents;
+  uint64_t digest = 0;
+  const ExtentKey requested_end = decode_key(request.end());
+  ExtentKey end = requested_end;
+  const GroupId group = request.group().group();
+  const auto add_extent = [&](const Extent& extent) {
+    if (extents.size() == kMaxScanExtents) {
+      end = {extent.disk, extent.range.offset};
+      return false;
+    }
+    extents.push_back(extent);
+    digest += compute_extent_digest(extent);
+    return true;
+  };
+  if (request.purpose() == pb::ScanRequest::HIDDEN_EXTENTS) {
+    visit_hidden_extents(context, group, decode_key(request.start()), add_extent);
+  } else {
+    context.store.visit_extents(group, decode_key(request.start()), requested_end, add_extent);
+  }
+  encode_key(end, reply.mutable_end());
+  if (end == requested_end && digest == request.digest()) {
+    reply.set_status(pb::SyncReply::EQUAL);
+    return reply;
+  }
+  for (const Extent& extent : extents) {
+    pb::Extent* message = reply.add_extents();
+    encode_extent(extent, message);
+    message->set_is_never_hidden(request.purpose() == pb::ScanRequest::MERGED_READ &&
+                                 extent.is_in_doubt && !may_be_hidden(context, group, extent));
+  }
+  return reply;
+}
+
+pb::SyncReply answer_scan(const ServerContext& context, const std::string& sender_name,
+                          const pb::ScanRequest& request) {
+  pb::SyncReply reply = scan_extents(context, request);
+  if (!request.offered_extents().empty() && reply.status() != pb::SyncReply::UNAVAILABLE) {
+    const std::optional<ServerId> sender = find_server(context.maps.get_map(), sender_name);
+    reply.set_lacks_offered_extent(!sender || context.rollbacks.handle_offer(*sender, request));
+  }
+  return reply;
+}
+
+Version get_requested_version(const pb::FetchRequest& request) {
+  return {decode_session(request.session()), request.sequence()};
+}
+
+void list_fetched_extents(const BlockStore& store, const pb::FetchRequest& request,
+                          pb::SyncReply& reply) {
+  const GroupId group = request.group().group();
+  const ByteRange range{request.offset(), request.length()};
+  reply.clear_extents();
+  reply.clear_retained_extents();
+  const auto add_extent = [&](const Extent& extent) {
+    if (!request.has_session() || extent.version == get_requested_version(request)) {
+      encode_extent(extent, reply.add_extents());
+    }
+    return true;
+  };
+  store.visit_extents(group, {request.disk(), range.offset}, {request.disk(), range.end()},
+                      add_extent);
+  for (const Extent& extent : store.list_retained(group, request.disk(), range)) {
+    if (request.has_session()) {
+      add_extent(extent);
+    } else if (request.lists_retained()) {
+      encode_extent(extent, reply.add_retained_extents());
+    }
+  }
+}
+
+void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
+                 Callback<void(FetchOutcome)> on_done) {
+  pb::SyncReply reply;
+  if (!request.is_repair() && !can_serve(context, request.group())) {
+    reply.set_status(pb::SyncReply::UNAVAILABLE);
+    on_done({std::move(reply)});
+    return;
+  }
+  reply.set_map_epoch(has_recorded_store(context) ? context.maps.get_map().epoch() : 0);
+  list_fetched_extents(context.store, request, reply);
+  auto on_read = [context, request, reply = std::move(reply),
+                  on_done = std::move(on_done)](const Result<Buffer>& data) mutable {
+    reply.set_status(data ? pb::SyncReply::OK : pb::SyncReply::CORRUPT);
+    if (!data) {
+      // The read has found which blocks are lost.
+      list_fetched_extents(context.store, request, reply);
+    }
+    // A block that was listed as lost after a media error may have become readable.
+    for (pb::Extent& extent : *reply.mutable_extents()) {
+      if (data && extent.kind() == std::to_underlying(ExtentKind::kLost)) {
+        extent.set_kind(std::to_underlying(ExtentKind::kData));
+      }
+    }
+    on_done({std::move(reply), data.value_or(Buffer())});
+  };
+  const GroupId group = request.group().group();
+  const ByteRange range{request.offset(), request.length()};
+  if (request.has_session()) {
+    context.store.read_version(group, request.disk(), range, get_requested_version(request),
+                               std::move(on_read));
+  } else {
+    context.store.read(group, request.disk(), range, std::move(on_read));
+  }
+}
+
+JobTag create_fetch_tag(const ServerContext& context, const pb::FetchRequest& fetch) {
+  IoRequest read{};
+  if (fetch.client_request().size() != sizeof(read) || !can_serve(context, fetch.group())) {
+    return {.job_class = fetch.is_urgent() ? JobClass::kRebuild : JobClass::kRebalance,
+            .units = count_device_units(Operation::kRead, fetch.length())};
+  }
+  std::memcpy(&read, fetch.client_request().data(), sizeof(read));
+  read.operation = Operation::kRead;
+  read.group = fetch.group().group();
+  read.length = fetch.length();
+  read.weight = std::max<uint16_t>(read.weight, 1);
+  return create_job_tag(read, false, context.loop.now());
+}
+
+}  // namespace
+
+Result<> answer_sync_request(const ServerContext& context,
+                             const std::shared_ptr<InboundConnection>& connection,
+                             const pb::SyncRequest& request) {
+  if (request.has_fences() || (request.has_scan() && decode_key(request.scan().start()) <
+                                                         decode_key(request.scan().end()))) {
+    context.store.wait_until_durable(
+        [permit = RequestPermit(connection, kMaxFragmentBytes), id = request.id(),
+         reply = request.has_fences() ? list_fences(context, request.fences())
+                                      : answer_scan(context, connection->channel->get_peer().name,
+                                                    request.scan())]() mutable {
+          send_reply(permit, id, std::move(reply));
+        });
+    return {};
+  }
+  const pb::FetchRequest& fetch = request.fetch();
+  if (!is_valid_range({fetch.offset(), fetch.length()}) || fetch.length() > kMaxFragmentBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "sync request {} has an invalid range",
+                      request.id());
+  }
+  context.device.submit(create_fetch_tag(context, fetch),
+                        std::make_unique<CallbackJob<FetchOutcome>>(
+                            connection, std::bind_front(fetch_range, context, fetch),
+                            [permit = RequestPermit(connection, fetch.length()),
+                             id = request.id()](FetchOutcome outcome) {
+                              send_reply(permit, id, std::move(outcome.reply),
+                                         std::move(outcome.data));
+                            }));
+  return {};
+}
+
+}  // namespace flowdisk

@@ -23,8 +23,8 @@ Result<> catch_failure(Function function) {
 }  // namespace
 
 RevocationReplica::RevocationReplica(LinuxLoop& loop, const NodeConfig& config,
-                                   std::unique_ptr<MetadataStore> metadata,
-                                   Callback<void(const Error&)> on_revoked)
+                                     std::unique_ptr<MetadataStore> metadata,
+                                     Callback<void(const Error&)> on_revoked)
     : own_key_(load_certificate_summary(CredentialPaths(config.directory).certificate).key),
       list_(std::make_shared<RevocationList>(
           load_certificate_summary(CredentialPaths(config.directory).authority).serial_number)),

@@ -14,8 +14,8 @@ class RevocationReplica {
   /// `metadata` is null on a host, to which the manager sends the list. `on_revoked` reports that
   /// the node's own key is revoked. Throws `Failure`.
   RevocationReplica(LinuxLoop& loop, const NodeConfig& config,
-                   std::unique_ptr<MetadataStore> metadata,
-                   Callback<void(const Error&)> on_revoked);
+                    std::unique_ptr<MetadataStore> metadata,
+                    Callback<void(const Error&)> on_revoked);
 
   const std::shared_ptr<RevocationList>& get_list() const { return list_; }
 

@@ -1,4 +1,5 @@
-// The names by which a host agent knows the processes of its clients. See linux/network/peer_process.h.
+// The names by which a host agent knows the processes of its clients. See
+// linux/network/peer_process.h.
 #pragma once
 
 #include <string_view>

@@ -63,13 +63,13 @@ class StagedStorageServer final : public StorageServer {
     maps_.emplace(
         loop_, metadata_, *store_, config_.name,
         MapReplica::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
-                             .on_committed = [this] { services_->broadcast_map(); },
-                             .on_pool_confirmed =
-                                 [this] {
-                                   access_->start();
-                                   positions_->start();
-                                 },
-                             .on_fatal_error = [this](const Error& error) { fail(error); }});
+                              .on_committed = [this] { services_->broadcast_map(); },
+                              .on_pool_confirmed =
+                                  [this] {
+                                    access_->start();
+                                    positions_->start();
+                                  },
+                              .on_fatal_error = [this](const Error& error) { fail(error); }});
     positions_.emplace(loop_, metadata_, *store_, *maps_);
     if (store_->get_label().empty()) {
       blank_store_link_ = create_manager_link(loop_, network_, config_.managers,

@@ -60,7 +60,7 @@ MetadataTransaction::Condition create_map_condition(const MetadataEntry& stored_
 }
 
 MapReplica::MapReplica(EventLoop& loop, MetadataStore& metadata, BlockStore& store,
-                     std::string server_name, Callbacks callbacks)
+                       std::string server_name, Callbacks callbacks)
     : loop_(loop),
       metadata_(metadata),
       store_(store),
@@ -146,7 +146,8 @@ void MapReplica::drop_copies_from_before_losses() {
       store_.drop_group(index);
     } else if (has_missed_removal && !has_holding(group, own_id_, delayed_label_end_epoch_) &&
                has_extents(store_, index)) {
-      spdlog::warn("dropping an unused copy of group {} from before the removal of a server", index);
+      spdlog::warn("dropping an unused copy of group {} from before the removal of a server",
+                   index);
       store_.drop_group(index);
     }
   }

@@ -31,7 +31,7 @@ class MapReplica {
   using Transition = Callback<std::optional<pb::ClusterMap>()>;
 
   MapReplica(EventLoop& loop, MetadataStore& metadata, BlockStore& store, std::string server_name,
-            Callbacks callbacks);
+             Callbacks callbacks);
 
   /// Returns true once a map names this server. The other queries require that.
   bool has_map() const { return map_.has_value(); }

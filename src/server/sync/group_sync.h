@@ -86,7 +86,8 @@ class GroupSync {
   /// The parts of this page whose fetch the source could not read.
   std::vector<DiskRange> corrupt_ranges_;
   std::deque<Extent> lost_writes_;
-  /// See server/repair/rollback_repair.h. A write that is confirmed during a scan is among them too.
+  /// See server/repair/rollback_repair.h. A write that is confirmed during a scan is among them
+  /// too.
   std::vector<Extent> offered_extents_;
   /// The versions of this page that were confirmed before its scan, and that may not be restored.
   /// One that the source lacks is then given up, even if its session still runs.

@@ -1,5 +1,4 @@
 #include "node/revocation_replica.h"
-
 #include "unit/linux/loop_fixture.h"
 
 namespace flowdisk {
@@ -29,7 +28,7 @@ TEST_F(RevocationKeeperTest, ALeaderThatRevokesItsOwnKeyWaitsForEtcd) {
   DelayedStore& store = *metadata;
   bool has_stopped = false;
   RevocationReplica keeper(*loop, config, std::move(metadata),
-                          [&](const Error&) { has_stopped = true; });
+                           [&](const Error&) { has_stopped = true; });
 
   keeper.get_list()->merge_minimums({{{"manager", "manager-0"}, 1}});
   run_until([&] { return has_stopped || store.on_read; });

@@ -13,10 +13,13 @@ enum PoolVersion : uint8_t {
   kFirstPoolVersion = 1,
   /// Commit d64d0fd: socket names have generations, and servers keep room for a rebuild.
   kSecondPoolVersion = 2,
-  /// Release 0.2.0: vhost-user sockets and recoverable deletion.
-  kCurrentPoolVersion = 3,
+  /// Releases 0.2.0 and 0.2.1: vhost-user sockets and recoverable deletion.
+  kThirdPoolVersion = 3,
+  /// Release 0.3.0: every protocol and format that 0.2.1 cannot continue with.
+  kCurrentPoolVersion = 4,
 };
 
+/// Returns false while a node may run release 0.2.1, or return to it.
 inline bool is_upgrade_finalized(const pb::ClusterMap& map) {
   return map.pool_version() >= kCurrentPoolVersion;
 }

@@ -129,7 +129,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       return make_error(ErrorCode::kConflict, "host {} is not connected to the manager",
                         quote_text(request.host));
     }
-    if (request.needs_vhost_user && !state_.upgrade.is_finalized()) {
+    if (request.needs_vhost_user && state_.upgrade.get_pool_version() < kThirdPoolVersion) {
       return make_error(
           ErrorCode::kConflict,
           "protocol \"vhost-user\" needs 'flowdisk upgrade finalize', because its VMs "

@@ -52,7 +52,8 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
                       disk.fenced_hosts(0));
   }
   // A manager of an earlier release would never purge the disk.
-  if (is_purged || state.config.deletion_retention == 0s || !state.upgrade.is_finalized()) {
+  if (is_purged || state.config.deletion_retention == 0s ||
+      state.upgrade.get_pool_version() < kThirdPoolVersion) {
     change.purge_disk(disk);
     change.add_event(pb::EventRecord::DISK_DELETED, call.client.name, disk,
                      fmt::format("deleted and purged disk {}", disk.name()));

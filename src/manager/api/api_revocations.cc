@@ -61,8 +61,9 @@ Result<std::set<KeyOwner>> read_known_owners(const ApiCall& call) {
 Result<Json> describe_enforcement(const ApiCall& call) {
   Json names = Json::array();
   for (const NodeStatus& node : collect_nodes(call.state)) {
-    const bool may_be_legacy = node.version == kLegacyVersion ||
-                               (node.version.empty() && !call.state.upgrade.is_finalized());
+    const bool may_be_legacy =
+        node.version == kLegacyVersion ||
+        (node.version.empty() && call.state.upgrade.get_pool_version() < kThirdPoolVersion);
     if (may_be_legacy && node.role != "host" && node.role != "etcd" &&
         call.state.upgrade.get_pool_version() != kSecondPoolVersion) {
       names.push_back(node.name);

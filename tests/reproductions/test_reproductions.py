@@ -1,7 +1,7 @@
 """Runs the scripts of cases.tsv, each on a cluster of its own. Needs root.
 
 A script exits with 0 if the promise holds, with 1 if its bug shows, and with 2 if its set-up fails.
-The cases of a bug under "Known issues" in the README are expected to fail. A third column says
+The cases of a bug in docs/known-issues.md are expected to fail. A third column says
 "always" if the trigger is certain, and "never" for a part of that bug that is fixed."""
 
 import re
@@ -9,8 +9,8 @@ import re
 import pytest
 from script_runner import DIRECTORY, REPOSITORY, BrokenPromiseError, check_script
 
-README_TEXT = (REPOSITORY / "README.md").read_text()
-OPEN_BUG_IDS = set(re.findall(r"^\| ([A-Z]+-\d+) \|", README_TEXT, re.MULTILINE))
+KNOWN_ISSUES = (REPOSITORY / "docs/known-issues.md").read_text()
+OPEN_BUG_IDS = set(re.findall(r"^\| ([A-Z]+-\d+) \|", KNOWN_ISSUES, re.MULTILINE))
 
 
 def list_cases():

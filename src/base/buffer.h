@@ -16,6 +16,8 @@ using ByteSpan = std::span<const std::byte>;
 class Buffer {
  public:
   Buffer() = default;
+  /// The deleter of `data` may run on any thread.
+  Buffer(std::shared_ptr<std::byte> data, size_t size) : data_(std::move(data)), size_(size) {}
 
   /// Returns `size` uninitialized bytes whose address is a multiple of `alignment`.
   static Buffer allocate(size_t size, size_t alignment = 1) {
@@ -52,8 +54,6 @@ class Buffer {
   ByteSpan span() const { return {data(), size()}; }
 
  private:
-  Buffer(std::shared_ptr<std::byte> data, size_t size) : data_(std::move(data)), size_(size) {}
-
   std::shared_ptr<std::byte> data_;
   size_t size_ = 0;
 };

@@ -111,6 +111,8 @@ class IpcConnection {
   virtual bool has_memory_fault() const = 0;
 };
 
+class StreamRetention;
+
 class Ipc {
  public:
   using AcceptCallback = Callback<void(std::unique_ptr<IpcConnection>)>;
@@ -119,6 +121,8 @@ class Ipc {
   /// Like `Network::listen_unix`.
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& path,
                                                    AcceptCallback on_accept) = 0;
+  /// Returns null if every byte stream closes when this process ends.
+  virtual StreamRetention* get_stream_retention() { return nullptr; }
 };
 
 }  // namespace flowdisk

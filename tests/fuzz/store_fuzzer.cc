@@ -2,6 +2,8 @@
 // refuse the device, or else work without a crash.
 #include "fuzz/fuzz_input.h"
 #include "store/format.h"
+#include "store/index/key_filter.h"
+#include "store/index/run_node.h"
 #include "unit/store/simulated_store.h"
 
 namespace flowdisk::store {
@@ -20,6 +22,11 @@ void mutate_store(SimulatedStore& target, FuzzInput& input, uint64_t mutation_co
         {{static_cast<uint32_t>(sequence / 16), 0, 0}, sequence},
         input.choose_one_in(4) ? ExtentKind::kZero : ExtentKind::kData,
         true};
+    const Result<RangePin> pin =
+        target.pin_range(create_key_range(group, extent.disk, extent.range));
+    if (!pin) {
+      return;
+    }
     store.put(group, extent,
               extent.kind == ExtentKind::kData ? make_tagged_data(sequence, extent.range.length)
                                                : Buffer());
@@ -36,9 +43,10 @@ void mutate_store(SimulatedStore& target, FuzzInput& input, uint64_t mutation_co
 }
 
 /// Returns a store with a checkpoint, records of every type and no seal.
-sim::DeviceImage create_image() {
+sim::DeviceImage create_image(bool migrates) {
   SimulatedStore target;
-  FLOWDISK_CHECK(target.reopen());
+  target.migrates = migrates;
+  target.create_store();
   FuzzInput input(nullptr, 0);
   mutate_store(target, input, 150);
   target.wait_until_durable();
@@ -88,18 +96,23 @@ void modify_metadata(sim::DeviceImage& image, const Superblock& superblock, Fuzz
 }
 
 void run_input(FuzzInput input) {
-  static const sim::DeviceImage kImage = create_image();
-  sim::DeviceImage image = kImage;
+  static const std::array kImages{create_image(false), create_image(true)};
+  const sim::DeviceImage& original = kImages[input.read_below(kImages.size())];
+  sim::DeviceImage image = original;
   for (uint64_t count = 1 + input.read_below(4); count > 0; --count) {
-    modify_metadata(image, *decode_superblock(kImage.at(0).span()), input);
+    modify_metadata(image, *decode_superblock(original.at(0).span()), input);
   }
   SimulatedStore target;
+  target.migrates = input.choose_one_in(2);
   target.device.restore_image(std::move(image));
   if (!target.reopen()) {
     FLOWDISK_CHECK(target.device.get_counters().write_count == 0);
     return;
   }
   for (GroupId group = 0; group < kGroupCount; ++group) {
+    if (!target.scan_index(group)) {
+      return;
+    }
     ExtentKey previous_end;
     for (const Extent& extent : target.list_extents(group)) {
       FLOWDISK_CHECK(extent.range.length > 0 &&
@@ -112,13 +125,44 @@ void run_input(FuzzInput input) {
     }
   }
   mutate_store(target, input, input.choose_value<uint64_t>({1, 10, 200}));
-  FLOWDISK_CHECK(target.failures.empty());
+  // Only format 2 stores totals and references, which may contradict the entries.
+  FLOWDISK_CHECK(target.failures.empty() ||
+                 (&original == &kImages[1] && target.failures[0].code == ErrorCode::kCorrupt));
+}
+
+/// A page of a run has a checksum that the modifications above do not compute.
+void decode_modified_node(FuzzInput& input) {
+  LeafEncoder encoder;
+  for (uint64_t index = 0; index < 8; ++index) {
+    Entry entry{.sector = index * 20, .sequence = index / 2};
+    entry.set_block(kMiB + index * kUnitBytes, make_tagged_data(index, kUnitBytes).span());
+    encoder.add_entry({index / 4, static_cast<LayerId>(index % 2), {}, entry});
+  }
+  ByteWriter writer;
+  writer.add_fixed(NodeHeader{1, 1, 8, {}, kRunEnd});
+  writer.add_bytes(encoder.get_bytes());
+  Buffer bytes = Buffer::copy_from(writer.get_bytes());
+  for (uint64_t count = input.read_below(8); count > 0; --count) {
+    bytes = modify_field(bytes.span(), bytes.size(), input);
+  }
+  const Geometry geometry = choose_geometry(kMinStorageBytes);
+  if (const auto node = decode_node(bytes.span(), 1000, geometry)) {
+    for (size_t index = (*node)->find_first_entry({0, 0}); index < (*node)->entries.size();
+         ++index) {
+      FLOWDISK_CHECK(is_valid_entry((*node)->get_entry(index).entry, geometry));
+    }
+    for (const NodeReference& child : (*node)->children) {
+      may_overlap((*node)->get_filter(child), {0, 0, kMaxBlockSectors});
+    }
+  }
 }
 
 }  // namespace
 }  // namespace flowdisk::store
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  flowdisk::FuzzInput input(data, size);
+  flowdisk::store::decode_modified_node(input);
   flowdisk::store::run_input({data, size});
   return 0;
 }

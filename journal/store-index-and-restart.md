@@ -1,5 +1,7 @@
 # The store's index and its restart time
 
+This describes format 1. `index-on-the-device.md` has format 2.
+
 ## Problem
 
 The goals are under 4 GiB of memory per TiB of random 8 KiB writes, which is 32 bytes per extent, and a restart under

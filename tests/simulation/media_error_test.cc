@@ -225,6 +225,32 @@ TEST(DamagedLog, ATransientErrorOfItsSealErasesNoCommitWithACorruptBlock) {
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
+TEST(DamagedLog, AnUnreadableSealDoesNotHoldBackALastCopy) {
+  SingleGroupCluster cluster;
+  cluster.run_for(1s);
+  cluster.crash_all_servers();
+  cluster.get_server(1).device.wipe();
+  SimDevice& device = cluster.get_server(0).device;
+  device.set_unreadable(list_log_tail(device).front().offset);
+  std::ranges::for_each(cluster.get_servers(), &ServerNode::start);
+  EXPECT_TRUE(cluster.disk.read_range(SingleGroupCluster::kBlock, 20s));
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST(DamagedLog, AnOutdatedStoreDoesNotWaitForTheGroupsOfOtherServers) {
+  SingleGroupCluster cluster;
+  cluster.run_for(1s);
+  cluster.crash_and_evict(3);
+  cluster.get_server(1).crash();
+  cluster.crash_and_evict(0);
+  cluster.wait_until_up(1, false);
+  ServerNode& server = cluster.get_server(3);
+  server.device.set_unreadable(list_log_tail(server.device).front().offset);
+  server.device.set_unreadable(store::kSyncMarkOffset);
+  server.start();
+  EXPECT_TRUE(cluster.wait_until([&] { return server.is_serving(); }, 30s));
+}
+
 // The procedure of docs/operations.md.
 TEST(DamagedLog, AnUnreadableLastCommitOnBothPartnersCostsOnlyThatCommit) {
   SimCluster cluster({.layout = {.group_count = 1}});

@@ -349,6 +349,18 @@ TEST_F(Merge, AnArbiterCannotRejoinWithAnEmptyDevice) {
   device.restore_image(image);
 }
 
+TEST_F(Merge, AnArbiterReturnsAlthoughThePageAfterItsLastCommitIsUnreadable) {
+  hide_write(1);
+  cluster.run_for(1s);
+  cluster.crash_and_evict(0);
+  restart_server(1);
+  ASSERT_TRUE(is_arbiter(get_group(), 0));
+  ServerNode& arbiter = cluster.get_server(0);
+  arbiter.device.set_unreadable(list_log_tail(arbiter.device).front().offset);
+  arbiter.start();
+  EXPECT_TRUE(disk.read_range(SingleGroupCluster::kBlock, 20s));
+}
+
 TEST_F(Merge, AnEvictionByAnOlderReleaseIsCompleted) {
   miss_write();
   restart_server(1);

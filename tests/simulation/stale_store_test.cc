@@ -6,6 +6,7 @@
 #include "sim/cluster/stored_data.h"
 #include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
+#include "store/format.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -524,9 +525,10 @@ TEST_F(StaleStore, ASecondProcessDoesNotOutdateTheStoreOfAServerThatRejoins) {
   config.addresses = config.listen_addresses = {"other-machine:7400"};
   ServerNode duplicate({cluster.get_simulation(), cluster.get_network(), cluster.get_metadata()},
                        config, cluster.get_options().device_bytes, {});
-  // Only the second machine fails to read the seal.
+  // Only the second machine fails to read the seal and the sync mark.
   duplicate.device.restore_image(server.device.get_durable_image());
   duplicate.device.set_unreadable(list_log_tail(server.device).front().offset);
+  duplicate.device.set_unreadable(store::kSyncMarkOffset);
   duplicate.start();
   ASSERT_TRUE(cluster.wait_until(
       [&] { return cluster.get_map().servers(1).durable_position() == kUnreachablePosition; }));

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "placement/map_transitions.h"
+#include "placement/merge.h"
 #include "protocol/metadata_keys.h"
 #include "server/membership/map_replica.h"
 #include "server/membership/store_owner.h"
@@ -63,10 +64,14 @@ void StoreOpener::open_store() {
        .defers_writes = true});
 }
 
-Result<> StoreOpener::permit_truncation(const Error& damage) {
+Result<> StoreOpener::permit_truncation(const Error& damage, bool may_be_acknowledged) {
   truncation_time_ = truncation_time_.value_or(loop_.now() + kTruncationDelay);
   if (loop_.now() < *truncation_time_) {
     return make_error(ErrorCode::kUnavailable, "{}; repeating the recovery", damage.message);
+  }
+  if (!may_be_acknowledged) {
+    spdlog::warn("{}; the sync mark shows that it holds no acknowledged write", damage.message);
+    return {};
   }
   const std::optional<ServerId> server =
       pool_map_ ? find_server(*pool_map_, server_name_) : std::nullopt;
@@ -77,18 +82,18 @@ Result<> StoreOpener::permit_truncation(const Error& damage) {
                    damage.message);
       return {};
     }
-    const auto has_live_copy = [&](const pb::Group& group) {
-      return count_live_copies(*pool_map_, group) > 0;
+    const auto needs_store = [&](const pb::Group& group) {
+      return (is_holder(group, *server) || is_arbiter(group, *server)) &&
+             count_live_copies(*pool_map_, group) == 0;
     };
-    if (!entry.is_up() && std::ranges::all_of(pool_map_->groups(), has_live_copy)) {
+    if (!entry.is_up() && std::ranges::none_of(pool_map_->groups(), needs_store)) {
       mark_store_outdated(*server);
     }
   }
-  return make_error(
-      ErrorCode::kUnavailable,
-      "{}, and may hold acknowledged writes; waiting until every group has a complete "
-      "copy on another server",
-      damage.message);
+  return make_error(ErrorCode::kUnavailable,
+                    "{}, and may hold acknowledged writes; waiting until every group of this "
+                    "server has a complete copy on another server",
+                    damage.message);
 }
 
 // The next attempt reads the result.

@@ -30,9 +30,8 @@ class StoreOpener {
  private:
   void read_map();
   void open_store();
-  /// An unreadable page may hold an acknowledged commit, so the store must first cease to count as
-  /// a copy.
-  Result<> permit_truncation(const Error& damage);
+  /// A store that may lose an acknowledged commit must first cease to count as a copy.
+  Result<> permit_truncation(const Error& damage, bool may_be_acknowledged);
   void mark_store_outdated(ServerId server);
   void handle_store(Result<std::unique_ptr<BlockStore>> store);
 

@@ -9,6 +9,7 @@
 #include "host/guest_record.h"
 #include "host/host_context.h"
 #include "host/request_pipeline.h"
+#include "host/write_access_record.h"
 #include "nbd/export.h"
 #include "vhost/export.h"
 
@@ -68,7 +69,7 @@ class AttachedDisk {
   /// For the state of release 88abd4d or older, which names no process.
   void adopt_unidentified_clients();
   /// Call it before the export ends.
-  void forget_guest() { guest_.set_process(""); }
+  void forget_clients();
   const pb::StoredDisk& get_stored_state();
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;
@@ -129,8 +130,10 @@ class AttachedDisk {
   double reservation_share_ = 0;
   ExpectedClients expected_clients_{context_, stored_, [this] { report_clients(); }};
   GuestRecord guest_{context_, stored_, address_.socket_path, [this] { report_clients(); }};
+  WriteAccessRecord write_access_{context_, stored_, address_.socket_path, may_be_resumed_};
   RequestPipeline pipeline_;
-  frontend::ClientRegistry clients_{pipeline_, [this] { update_guest(); }};
+  frontend::ClientRegistry clients_{context_.loop, pipeline_, write_access_,
+                                    [this] { update_guest(); }};
   nbd::Export nbd_export_;
   vhost::Export vhost_export_;
   std::unique_ptr<DiskSession> session_;

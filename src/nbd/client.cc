@@ -53,7 +53,9 @@ Operation get_operation(Command command) {
 }  // namespace
 
 Client::Client(std::unique_ptr<Connection> connection, ExportContext& context)
-    : frontend::Client(context.loop, context.registry),
+    : frontend::Client(
+          context.loop, context.registry,
+          {.protocol = frontend::Protocol::kNbd, .process = connection->get_peer().name}),
       context_(context),
       connection_(std::move(connection)),
       handshake_(std::make_unique<Handshake>(*connection_, context.description)),
@@ -160,7 +162,7 @@ void Client::handle_data(ByteSpan bytes) {
 
 void Client::handle_drained() { update_memory_usage(); }
 
-void Client::handle_closed(const Error& /*error*/) { close(); }
+void Client::handle_closed(const Error& /*error*/) { close(frontend::CloseCause::kHangup); }
 
 void Client::consume(ByteSpan& bytes) {
   while (connection_ && state_ != State::kDisconnecting) {
@@ -321,11 +323,11 @@ void Client::update_memory_usage() {
   }
 }
 
-void Client::close() {
+void Client::close(frontend::CloseCause cause) {
   if (!connection_) {
     return;
   }
-  record_close();
+  record_close(state_ == State::kDisconnecting ? frontend::CloseCause::kDisconnect : cause);
   memory_.clear_guarantee();
   handshake_.reset();
   connection_.reset();

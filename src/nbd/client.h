@@ -60,7 +60,7 @@ class Client final : public frontend::Client, private ConnectionHandler {
   /// Returns true if the connection holds the export's memory, and its peer has neither read its
   /// replies nor completed its payload for `kStallTimeout`.
   bool is_stalled() const;
-  void close();
+  void close(frontend::CloseCause cause = frontend::CloseCause::kInterruption);
   /// Logs `error` as the cause.
   void close_with_error(const Error& error);
   /// Like `close_with_error`, for a peer that is only slow, and may reconnect.

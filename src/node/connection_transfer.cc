@@ -26,10 +26,12 @@ bool ConnectionTransfer::send_next_message() {
   const auto send_message = [this](const SocketMessage& message, int descriptor) {
     return send_with_descriptor(channel_.get(), message.bytes, descriptor).has_value();
   };
+  const bool has_header = has_transfer_header(setup_);
   if (sent_count_ == 0) {
-    return send_message(encode_request(vhost::MessageType::kBeginTransfer), socket_);
+    return has_header ? send_message(setup_.front(), socket_)
+                      : send_message(encode_request(vhost::MessageType::kBeginTransfer), socket_);
   }
-  const size_t index = sent_count_ - 1;
+  const size_t index = sent_count_ - (has_header ? 0 : 1);
   if (index < setup_.size()) {
     const SocketMessage& message = setup_[index];
     return send_message(message,

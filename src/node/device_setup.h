@@ -12,6 +12,9 @@ SocketMessage encode_request(vhost::MessageType type, ByteSpan payload = {},
 /// Applies a complete `message` of the front end to `setup`, which keeps the latest message of each
 /// setting, in an order that a new connection accepts.
 void update_device_setup(SocketMessageList& setup, SocketMessage message);
+/// Returns true if `setup` begins with `kBeginTransfer`, in which an agent stores the connection's
+/// rank.
+bool has_transfer_header(const SocketMessageList& setup);
 /// Returns the descriptor of the latest dirty log, or -1.
 int find_dirty_log(const SocketMessageList& setup);
 

@@ -31,10 +31,10 @@
 #include "metadata/etcd_store.h"
 #include "node/background_log.h"
 #include "node/etcd_member.h"
+#include "node/guest_files.h"
 #include "node/injected_faults.h"
 #include "node/node_prober.h"
 #include "node/orphaned_guests.h"
-#include "node/process_link.h"
 #include "node/revocation_replica.h"
 #include "node/socket_guard.h"
 #include "server/storage_server.h"
@@ -73,14 +73,6 @@ std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role)
     names.push_back(node->name);
   }
   return names;
-}
-
-GuestLinks create_guest_links() {
-  const auto get_link = [](Path socket_path) { return socket_path.replace_extension(".guest"); };
-  return {[=](const std::string& path) { return load_process_link(get_link(path)); },
-          [=](const std::string& path, const std::string& process) {
-            store_process_link(get_link(path), process);
-          }};
 }
 
 /// Returns null for a role without guests.

@@ -90,14 +90,14 @@ void Export::add_connection(std::unique_ptr<IpcConnection> connection) {
     }
     (*evicted)->close();
   }
-  add_client(std::move(connection), /*transfer_channel=*/nullptr);
+  add_client(std::move(connection), /*transfer=*/std::nullopt);
 }
 
 void Export::add_client(std::unique_ptr<IpcConnection> connection,
-                        std::unique_ptr<IpcConnection> transfer_channel) {
+                        std::optional<Transfer> transfer) {
   connection->set_traffic_class(traffic_class_);
   clients_.push_back(
-      std::make_unique<Client>(std::move(connection), std::move(transfer_channel), *context_));
+      std::make_unique<Client>(std::move(connection), std::move(transfer), *context_));
 }
 
 void Export::service_clients() {

@@ -18,6 +18,7 @@ inline constexpr size_t kMaxExportConnectionCount = 8;
 
 class Client;
 struct ExportContext;
+struct Transfer;
 
 /// The destructor closes every connection and invalidates the requests that the backend holds.
 class Export {
@@ -46,8 +47,7 @@ class Export {
 
  private:
   void add_connection(std::unique_ptr<IpcConnection> connection);
-  void add_client(std::unique_ptr<IpcConnection> connection,
-                  std::unique_ptr<IpcConnection> transfer_channel);
+  void add_client(std::unique_ptr<IpcConnection> connection, std::optional<Transfer> transfer);
   void service_clients();
 
   Timer service_timer_;

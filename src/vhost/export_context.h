@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "frontend/memory_budget.h"
@@ -9,6 +10,13 @@
 #include "vhost/stop_deadlines.h"
 
 namespace flowdisk::vhost {
+
+/// How the socket holder of an earlier agent passes a connection on.
+struct Transfer {
+  /// The holder repeats the front end's settings on it.
+  std::unique_ptr<IpcConnection> channel;
+  frontend::ConnectionRank rank;
+};
 
 /// What the connections to one export share.
 struct ExportContext {
@@ -27,7 +35,7 @@ struct ExportContext {
   Timer& service_timer;
   StopDeadlines& stop_deadlines;
   /// Creates a `Client` with these two arguments.
-  Callback<void(std::unique_ptr<IpcConnection>, std::unique_ptr<IpcConnection>)> add_client;
+  Callback<void(std::unique_ptr<IpcConnection>, std::optional<Transfer>)> add_client;
   /// A connection may be waiting for the release of a request.
   bool has_waiting_request = false;
   MappingBudget mappings;

@@ -7,6 +7,7 @@
 #include "fuzz/fuzz_input.h"
 #include "nbd/export.h"
 #include "sim/runtime/network.h"
+#include "sim/runtime/write_access_store.h"
 
 namespace flowdisk::nbd {
 namespace {
@@ -148,7 +149,8 @@ class NbdFuzzer final : frontend::Backend, ConnectionHandler {
   sim::SimNetwork network_{simulation_, {.split_probability = 0.5}};
   sim::SimProcess process_{simulation_};
   std::unique_ptr<sim::SimNetworkInterface> interface_ = network_.attach(process_, {});
-  frontend::ClientRegistry registry_{*this};
+  sim::MemoryWriteAccessStore store_;
+  frontend::ClientRegistry registry_{process_, *this, store_};
   frontend::MemoryBudget memory_{frontend::kMaxBorrowedProcessBytes};
   Export export_{process_, registry_, {"disk", kExportBytes}, memory_};
   std::vector<Request> requests_;

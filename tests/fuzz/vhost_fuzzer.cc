@@ -5,6 +5,7 @@
 
 #include "fuzz/fuzz_input.h"
 #include "sim/runtime/process.h"
+#include "sim/runtime/write_access_store.h"
 #include "sim/vhost/front_end.h"
 #include "vhost/export.h"
 
@@ -179,7 +180,8 @@ class VhostFuzzer final : frontend::Backend {
   sim::SimProcess process_{simulation_};
   sim::IpcNamespace paths_;
   sim::SimIpc ipc_{paths_, process_};
-  frontend::ClientRegistry registry_{*this};
+  sim::MemoryWriteAccessStore store_;
+  frontend::ClientRegistry registry_{process_, *this, store_};
   frontend::MemoryBudget memory_{frontend::kMaxBorrowedProcessBytes};
   StopDeadlines stop_deadlines_;
   Export export_{process_, registry_, "disk", kDiskBytes, memory_, stop_deadlines_};

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/runtime/process.h"
+#include "sim/runtime/write_access_store.h"
 #include "sim/vhost/front_end.h"
 #include "vhost/export.h"
 
@@ -64,13 +65,16 @@ struct RecordingBackend final : frontend::Backend {
 /// What an agent process has for one disk.
 struct Agent {
   Agent(EventLoop& loop, sim::IpcNamespace& paths)
-      : ipc(paths, loop), server(loop, registry, "disk", kDiskBytes, memory, stop_deadlines) {
+      : ipc(paths, loop),
+        registry(loop, backend, store),
+        server(loop, registry, "disk", kDiskBytes, memory, stop_deadlines) {
     FLOWDISK_CHECK(server.listen(ipc, kSocketPath));
   }
 
   sim::SimIpc ipc;
   RecordingBackend backend;
-  frontend::ClientRegistry registry{backend};
+  sim::MemoryWriteAccessStore store;
+  frontend::ClientRegistry registry;
   frontend::MemoryBudget memory{frontend::kMaxBorrowedProcessBytes};
   StopDeadlines stop_deadlines;
   Export server;

@@ -78,6 +78,10 @@ void ServerNode::destroy_role() {
 
 void HostNode::start_role(SimProcess& process, Network& network, MetadataStore& /*metadata*/) {
   open_state_file_ = state_file.open(process);
+  config.guest_links.load_write_access = [this](const auto& path) { return writer_files_[path]; };
+  config.guest_links.store_write_access = [this](const auto& path, const auto& contents) {
+    writer_files_[path] = contents;
+  };
   service =
       start_host_agent(process, network, *open_state_file_, config, make_fatal_error_handler());
 }

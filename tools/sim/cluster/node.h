@@ -1,6 +1,7 @@
 // One simulated machine for each role. A node outlives its processes.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -117,6 +118,8 @@ class HostNode final : public RoleNode<HostAgent, HostConfig> {
   void destroy_role() override;
 
   std::unique_ptr<StateFile> open_state_file_;
+  /// By socket path. See `GuestLinks`.
+  std::map<std::string, std::string> writer_files_;
 };
 
 class CoordinatorNode final : public RoleNode<Coordinator, CoordinatorConfig> {

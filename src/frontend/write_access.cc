@@ -1,0 +1,100 @@
+#include "frontend/write_access.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "runtime/process_name.h"
+
+namespace flowdisk::frontend {
+namespace {
+
+bool is_identified(const RankedConnection& connection) {
+  return !connection.process.empty() && !is_process_pattern(connection.process);
+}
+
+}  // namespace
+
+WriteAccessTable::WriteAccessTable(EventLoop& loop, WriteAccessStore& store)
+    : loop_(loop), store_(store) {
+  WriteAccessState state = store.load_state();
+  last_serial_number_ = state.revision;
+  start_age_ = take_serial_number();
+  writer_ = std::move(state.writer);
+  for (const RankedConnection& connection : state.connections) {
+    interrupted_connections_.emplace(connection.rank, connection);
+  }
+}
+
+uint64_t WriteAccessTable::take_serial_number() {
+  // The clock keeps the order if the stored state is lost.
+  return last_serial_number_ =
+             std::max<uint64_t>(last_serial_number_ + 1, loop_.now().time_since_epoch() / 1ns);
+}
+
+WriteAccessTable::Admission WriteAccessTable::add_connection(const ConnectionOrigin& origin) {
+  const uint64_t serial_number = take_serial_number();
+  Admission admission{.rank = origin.transferred_rank.value_or(ConnectionRank{}),
+                      .is_continuation = origin.transferred_rank.has_value()};
+  if (admission.rank.serial_number != 0 && !open_connections_.contains(admission.rank)) {
+    interrupted_connections_.erase(admission.rank);
+  } else if (const std::optional<ConnectionRank> previous = take_interrupted_rank(origin)) {
+    admission = {.rank = {previous->age, serial_number}, .is_continuation = true};
+  } else {
+    // A transferred connection has no rank if it comes from release 0.2.1 or a listener's backlog.
+    admission.rank = {origin.transferred_rank ? start_age_ : serial_number, serial_number};
+  }
+  open_connections_[admission.rank] = {admission.rank, origin.protocol, origin.process};
+  save_state();
+  return admission;
+}
+
+std::optional<ConnectionRank> WriteAccessTable::take_interrupted_rank(
+    const ConnectionOrigin& origin) {
+  // Nothing tells the reconnections of one process apart. The first one continues the writer, if
+  // the process had that, and the others follow from the lowest rank up.
+  std::optional<ConnectionRank> result;
+  for (const auto& [rank, connection] : interrupted_connections_) {
+    if (connection.protocol == origin.protocol && connection.process == origin.process &&
+        (!result || rank.age == writer_.rank.age)) {
+      result = rank;
+    }
+  }
+  if (result) {
+    interrupted_connections_.erase(*result);
+  }
+  return result;
+}
+
+void WriteAccessTable::remove_connection(ConnectionRank rank, bool may_reconnect) {
+  auto node = open_connections_.extract(rank);
+  FLOWDISK_CHECK(!node.empty());
+  if (may_reconnect && is_identified(node.mapped())) {
+    interrupted_connections_.insert(std::move(node));
+  }
+  save_state();
+}
+
+bool WriteAccessTable::acquire_write_access(ConnectionRank rank) {
+  if (rank > writer_.rank) {
+    writer_ = open_connections_.at(rank);
+    save_state();
+  }
+  return rank == writer_.rank;
+}
+
+void WriteAccessTable::save_state() {
+  std::erase_if(interrupted_connections_, [this](const auto& entry) {
+    return !store_.is_process_running(entry.second.process);
+  });
+  WriteAccessState state{.revision = take_serial_number(), .writer = writer_};
+  for (const auto* connections : {&open_connections_, &interrupted_connections_}) {
+    for (const auto& [rank, connection] : *connections) {
+      if (is_identified(connection)) {
+        state.connections.push_back(connection);
+      }
+    }
+  }
+  store_.save_state(state);
+}
+
+}  // namespace flowdisk::frontend

@@ -1,0 +1,100 @@
+// Decides which connections to a disk may write: those that rank no lower than the writer, the
+// highest-ranked connection that has written.
+//
+// A connection keeps its rank for life, and passes its age on to its reconnection. The writer's
+// rank only rises, and is stored before that writer's first write. No restart of the agent can
+// therefore return the write access to a connection that has lost it
+// (journal/VM-54-write-access.md).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+#include "runtime/event_loop.h"
+
+namespace flowdisk::frontend {
+
+/// Comparable across the agent processes of one boot. The socket holder keeps these bytes.
+struct ConnectionRank {
+  /// The serial number of the connection that began a series of reconnections.
+  uint64_t age = 0;
+  /// Unique and ascending. 0 if the rank is unknown.
+  uint64_t serial_number = 0;
+
+  auto operator<=>(const ConnectionRank&) const = default;
+};
+
+enum class Protocol : uint8_t { kNbd, kVhostUser };
+
+struct ConnectionOrigin {
+  Protocol protocol = Protocol::kNbd;
+  /// The peer. If it is empty or a pattern, a reconnection counts as a new connection.
+  std::string process;
+  /// Set for a connection that an earlier agent process has accepted.
+  std::optional<ConnectionRank> transferred_rank;
+};
+
+struct RankedConnection {
+  ConnectionRank rank;
+  Protocol protocol = Protocol::kNbd;
+  std::string process;
+};
+
+/// What the next agent process needs.
+struct WriteAccessState {
+  /// Higher in each later state, and no lower than any serial number so far.
+  uint64_t revision = 0;
+  /// Its rank is unknown if no connection has written.
+  RankedConnection writer;
+  /// The connections that are open, or whose process may reconnect.
+  std::vector<RankedConnection> connections;
+};
+
+class WriteAccessStore {
+ public:
+  virtual ~WriteAccessStore() = default;
+  virtual WriteAccessState load_state() = 0;
+  /// If this process crashes after the call, the next one loads `state`.
+  virtual void save_state(const WriteAccessState& state) = 0;
+  virtual bool is_process_running(const std::string& process) = 0;
+};
+
+class WriteAccessTable {
+ public:
+  struct Admission {
+    ConnectionRank rank;
+    /// True for a transferred connection and for a reconnection.
+    bool is_continuation = false;
+  };
+
+  /// The references outlive the table.
+  WriteAccessTable(EventLoop& loop, WriteAccessStore& store);
+
+  Admission add_connection(const ConnectionOrigin& origin);
+  /// With `may_reconnect`, the next connection of the same process and protocol inherits the age.
+  void remove_connection(ConnectionRank rank, bool may_reconnect);
+  /// Returns false if the connection has lost its write access. Otherwise it is the writer now.
+  bool acquire_write_access(ConnectionRank rank);
+  const RankedConnection& get_writer() const { return writer_; }
+
+ private:
+  uint64_t take_serial_number();
+  /// Removes and returns the rank of the interrupted connection that `origin` continues.
+  std::optional<ConnectionRank> take_interrupted_rank(const ConnectionOrigin& origin);
+  void save_state();
+
+  EventLoop& loop_;
+  WriteAccessStore& store_;
+  uint64_t last_serial_number_ = 0;
+  /// Above the ranks of earlier agent processes, and below those that this one assigns.
+  uint64_t start_age_ = 0;
+  RankedConnection writer_;
+  std::map<ConnectionRank, RankedConnection> open_connections_;
+  /// Closed without their peer's consent, or still in the socket holder.
+  std::map<ConnectionRank, RankedConnection> interrupted_connections_;
+};
+
+}  // namespace flowdisk::frontend

@@ -1,0 +1,64 @@
+#include "host/write_access_record.h"
+
+namespace flowdisk::host {
+namespace {
+
+using StoredConnection = pb::StoredWriteAccess::Connection;
+
+frontend::RankedConnection decode_connection(const StoredConnection& stored) {
+  return {.rank = {stored.age(), stored.serial_number()},
+          .protocol =
+              stored.is_vhost_user() ? frontend::Protocol::kVhostUser : frontend::Protocol::kNbd,
+          .process = stored.process()};
+}
+
+StoredConnection encode_connection(const frontend::RankedConnection& connection) {
+  StoredConnection stored;
+  stored.set_age(connection.rank.age);
+  stored.set_serial_number(connection.rank.serial_number);
+  stored.set_is_vhost_user(connection.protocol == frontend::Protocol::kVhostUser);
+  stored.set_process(connection.process);
+  return stored;
+}
+
+}  // namespace
+
+WriteAccessRecord::WriteAccessRecord(HostContext& context, pb::StoredDisk& stored,
+                                     std::string socket_path, bool may_be_resumed)
+    : context_(context), stored_(stored), socket_path_(std::move(socket_path)) {
+  pb::StoredWriteAccess latest;
+  if (may_be_resumed &&
+      latest.ParseFromString(context.guest_links.load_write_access(socket_path_)) &&
+      latest.revision() > stored.write_access().revision()) {
+    *stored.mutable_write_access() = std::move(latest);
+  }
+}
+
+frontend::WriteAccessState WriteAccessRecord::load_state() {
+  const pb::StoredWriteAccess& stored = stored_.write_access();
+  frontend::WriteAccessState state{stored.revision(), decode_connection(stored.writer())};
+  std::ranges::transform(stored.connections(), std::back_inserter(state.connections),
+                         decode_connection);
+  return state;
+}
+
+void WriteAccessRecord::save_state(const frontend::WriteAccessState& state) {
+  pb::StoredWriteAccess& stored = *stored_.mutable_write_access();
+  stored.set_revision(state.revision);
+  *stored.mutable_writer() = encode_connection(state.writer);
+  stored.clear_connections();
+  for (const frontend::RankedConnection& connection : state.connections) {
+    *stored.add_connections() = encode_connection(connection);
+  }
+  store_file();
+  context_.store.save_state_lazily();
+}
+
+void WriteAccessRecord::store_file() const {
+  if (stored_.has_write_access()) {
+    context_.guest_links.store_write_access(socket_path_,
+                                            stored_.write_access().SerializeAsString());
+  }
+}
+
+}  // namespace flowdisk::host

@@ -1,0 +1,1 @@
+flowdisk_add_test(frontend flowdisk_frontend flowdisk_sim_runtime)

@@ -1,0 +1,286 @@
+// Restarts, transfers and reconnections must not change which connections may write (VM-54).
+#include <gtest/gtest.h>
+
+#include <array>
+#include <deque>
+#include <set>
+
+#include "frontend/request.h"
+#include "sim/runtime/process.h"
+#include "sim/runtime/write_access_store.h"
+
+namespace flowdisk::frontend {
+namespace {
+
+struct QueueBackend final : Backend {
+  void submit(Request request) override { requests.push_back(std::move(request)); }
+  void discard_requests(uint64_t /*client_id*/, bool /*only_writes*/) override {}
+
+  std::vector<Request> requests;
+};
+
+struct TestClient final : Client {
+  TestClient(EventLoop& loop, ClientRegistry& registry, const ConnectionOrigin& origin)
+      : Client(loop, registry, origin) {}
+  using Client::record_close;
+  using Client::submit_to_backend;
+
+  void deliver_success(const Request& /*request*/, std::span<Buffer> /*data*/) override {}
+  void deliver_error(const Request& /*request*/, const Error& /*error*/) override {}
+  void deliver_block_status(const Request& /*request*/,
+                            std::span<const ByteRange> /*ranges*/) override {}
+};
+
+/// The agent of one disk. Its clock stands still, so only the stored state orders the connections.
+class Agent {
+ public:
+  Agent() { restart(); }
+
+  void restart() {
+    clients_.clear();
+    registry_.emplace(process_, backend_, store);
+  }
+
+  TestClient& connect(const std::string& process, std::optional<ConnectionRank> rank = {},
+                      Protocol protocol = Protocol::kVhostUser) {
+    return clients_.emplace_back(process_, *registry_, ConnectionOrigin{protocol, process, rank});
+  }
+
+  /// Returns the request if the backend has received it.
+  std::optional<Request> submit_write(TestClient& client) {
+    client.submit_to_backend(
+        {.client = &client, .operation = Operation::kZero, .range = {0, kSectorBytes}});
+    const std::vector<Request> requests = std::exchange(backend_.requests, {});
+    return requests.empty() ? std::nullopt : std::optional(requests.front());
+  }
+
+  bool write_sector(TestClient& client) {
+    const std::optional<Request> request = submit_write(client);
+    if (request) {
+      client.send_success(*request, {});
+    }
+    return request.has_value();
+  }
+
+  void advance_clock() { simulation_.run_for(1ms); }
+
+  sim::MemoryWriteAccessStore store;
+
+ private:
+  sim::Simulation simulation_;
+  sim::SimProcess process_{simulation_};
+  QueueBackend backend_;
+  std::optional<ClientRegistry> registry_;
+  std::deque<TestClient> clients_;
+};
+
+enum class Step : uint8_t {
+  kConnect,
+  kWrite,
+  kDisconnect,
+  /// The agent or the holder closes the connection.
+  kInterrupt,
+  kTransfer,
+  kAbortTransfer,
+  kReconnect,
+  kFailHandshake,
+  kRestart,
+};
+constexpr std::array kStepNames{"connect",   "write",          "disconnect",
+                                "interrupt", "transfer",       "abort transfer",
+                                "reconnect", "fail handshake", "restart"};
+constexpr size_t kPeerCount = 3;
+
+using History = std::vector<std::pair<Step, size_t>>;
+
+/// Runs a history on an `Agent`, and on a model in which only the peers open and close connections.
+class HistoryRunner {
+ public:
+  /// Returns false if `step` is impossible now.
+  bool run_step(Step step, size_t peer_index) {
+    Peer& peer = peers_[peer_index];
+    const std::string process = std::to_string(peer_index);
+    const auto is_step = [&](Step expected_step, Phase expected_phase) {
+      return step == expected_step && peer.phase == expected_phase;
+    };
+    if (step == Step::kRestart && peer_index == 0) {
+      restart_agent();
+    } else if (is_step(Step::kConnect, Phase::kAbsent)) {
+      peer = {Phase::kOpen, ++last_age_, &agent_.connect(process)};
+    } else if (is_step(Step::kWrite, Phase::kOpen)) {
+      has_mismatch_ |= agent_.write_sector(*peer.client) != (peer.age >= writer_age_);
+      writer_age_ = std::max(writer_age_, peer.age);
+      peer.last_step = step;
+    } else if (is_step(Step::kDisconnect, Phase::kOpen)) {
+      peer.client->record_close(CloseCause::kDisconnect);
+      peer = {};
+    } else if (is_step(Step::kInterrupt, Phase::kOpen) && peer.last_step != Step::kConnect) {
+      peer.client->record_close(CloseCause::kInterruption);
+      peer = {Phase::kClosed, peer.age, nullptr, step};
+    } else if (is_step(Step::kInterrupt, Phase::kHeld)) {
+      peer.phase = Phase::kClosed;
+    } else if (is_step(Step::kTransfer, Phase::kHeld)) {
+      peer = {Phase::kOpen, peer.age, &agent_.connect(process, peer.held_rank), step};
+    } else if (is_step(Step::kAbortTransfer, Phase::kHeld)) {
+      agent_.connect(process, peer.held_rank).record_close(CloseCause::kHangup);
+      peer.last_step = step;
+    } else if (is_step(Step::kReconnect, Phase::kClosed)) {
+      peer = {Phase::kOpen, peer.age, &agent_.connect(process), step};
+    } else if (is_step(Step::kFailHandshake, Phase::kClosed)) {
+      agent_.connect(process).record_close(CloseCause::kHangup);
+      peer.last_step = step;
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  bool has_mismatch() const { return has_mismatch_; }
+
+  /// Equal for two histories that differ only in the values of the ages and in earlier steps.
+  std::vector<int> get_state_key() const {
+    std::vector<int> key;
+    for (const Peer& peer : peers_) {
+      const auto is_older = [&](const Peer& other) { return other.age < peer.age; };
+      key.insert(key.end(), {std::to_underlying(peer.phase), std::to_underlying(peer.last_step),
+                             static_cast<int>(std::ranges::count_if(peers_, is_older)),
+                             (peer.age > writer_age_) - (peer.age < writer_age_)});
+    }
+    return key;
+  }
+
+ private:
+  enum class Phase : uint8_t { kAbsent, kOpen, kHeld, kClosed };
+  struct Peer {
+    Phase phase = Phase::kAbsent;
+    int age = 0;
+    TestClient* client = nullptr;
+    /// `kRestart` after a second restart without a connection.
+    Step last_step = Step::kConnect;
+    ConnectionRank held_rank;
+  };
+
+  void restart_agent() {
+    for (Peer& peer : peers_) {
+      if (peer.phase == Phase::kOpen) {
+        peer = {Phase::kHeld, peer.age, nullptr, Step::kConnect, peer.client->get_rank()};
+      } else if (peer.phase != Phase::kAbsent) {
+        peer.last_step = Step::kRestart;
+      }
+    }
+    agent_.restart();
+  }
+
+  Agent agent_;
+  std::array<Peer, kPeerCount> peers_;
+  int last_age_ = 0;
+  int writer_age_ = 0;
+  bool has_mismatch_ = false;
+};
+
+std::string describe_history(const History& history) {
+  std::string text;
+  for (const auto& [step, peer_index] : history) {
+    text += fmt::format("{} {}; ", kStepNames.at(std::to_underlying(step)), peer_index);
+  }
+  return text;
+}
+
+TEST(WriteAccess, NoOrderOfRestartsTransfersAndReconnectionsChangesIt) {
+  std::set<std::vector<int>> visited_keys;
+  for (std::deque<History> histories(1); !histories.empty(); histories.pop_front()) {
+    for (size_t index = 0; index < kStepNames.size() * kPeerCount; ++index) {
+      History history = histories.front();
+      history.emplace_back(static_cast<Step>(index / kPeerCount), index % kPeerCount);
+      HistoryRunner runner;
+      if (!std::ranges::all_of(history, [&](const auto& entry) {
+            return runner.run_step(entry.first, entry.second);
+          })) {
+        continue;
+      }
+      ASSERT_FALSE(runner.has_mismatch()) << describe_history(history);
+      if (visited_keys.insert(runner.get_state_key()).second) {
+        histories.push_back(std::move(history));
+      }
+    }
+  }
+  EXPECT_GT(visited_keys.size(), 10'000);
+  RecordProperty("state_count", static_cast<int>(visited_keys.size()));
+}
+
+TEST(WriteAccess, PeerThatHangsUpWithAnIncompleteWriteCannotRepeatItOverANewerWrite) {
+  Agent agent;
+  TestClient& older = agent.connect("older");
+  ASSERT_TRUE(agent.submit_write(older));
+  older.record_close(CloseCause::kHangup);
+  ASSERT_TRUE(agent.write_sector(agent.connect("newer")));
+  TestClient& reconnection = agent.connect("older");
+  EXPECT_FALSE(agent.write_sector(reconnection));
+  reconnection.record_close(CloseCause::kHangup);
+  EXPECT_TRUE(agent.write_sector(agent.connect("older")));
+}
+
+TEST(WriteAccess, ConnectionOverAnotherProtocolIsNoReconnection) {
+  Agent agent;
+  const ConnectionRank rank = agent.connect("vm").get_rank();
+  ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
+  agent.restart();
+  EXPECT_TRUE(agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)));
+  EXPECT_FALSE(agent.write_sector(agent.connect("vm", rank)));
+}
+
+TEST(WriteAccess, NewConnectionOutranksAHeldOneOfItsProcess) {
+  Agent agent;
+  TestClient& held = agent.connect("vm");
+  ASSERT_TRUE(agent.write_sector(held));
+  const ConnectionRank rank = held.get_rank();
+  agent.restart();
+  EXPECT_TRUE(agent.write_sector(agent.connect("vm")));
+  EXPECT_FALSE(agent.write_sector(agent.connect("vm", rank)));
+}
+
+TEST(WriteAccess, FirstReconnectionOfAProcessContinuesItsWriter) {
+  Agent agent;
+  agent.connect("vm");
+  ASSERT_TRUE(agent.write_sector(agent.connect("vm")));
+  agent.connect("vm");
+  agent.restart();
+  EXPECT_TRUE(agent.write_sector(agent.connect("vm")));
+  EXPECT_FALSE(agent.write_sector(agent.connect("vm")));
+}
+
+TEST(WriteAccess, TransferWithoutARankIsOlderThanOnlyTheConnectionsOfThisProcess) {
+  for (const bool has_newer_writer : {false, true}) {
+    Agent agent;
+    // The state is from before a rollback to release 0.2.1.
+    ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
+    agent.restart();
+    ASSERT_TRUE(!has_newer_writer || agent.write_sector(agent.connect("newer")));
+    EXPECT_EQ(agent.write_sector(agent.connect("vm", ConnectionRank{})), !has_newer_writer);
+  }
+}
+
+TEST(WriteAccess, NewConnectionOutranksATransferredOneAfterALossOfTheState) {
+  Agent agent;
+  const ConnectionRank rank = agent.connect("vm").get_rank();
+  agent.store.state = {};
+  agent.advance_clock();
+  agent.restart();
+  EXPECT_TRUE(agent.write_sector(agent.connect("tool")));
+  EXPECT_FALSE(agent.write_sector(agent.connect("vm", rank)));
+}
+
+TEST(WriteAccess, StateOmitsExitedAndUnidentifiedProcesses) {
+  Agent agent;
+  for (const char* process : {"exited", "", "any:user:1000:boot", "running"}) {
+    agent.connect(process);
+  }
+  agent.store.exited_processes = {"exited"};
+  agent.restart();
+  agent.connect("");
+  ASSERT_EQ(agent.store.state.connections.size(), 1);
+  EXPECT_EQ(agent.store.state.connections.front().process, "running");
+}
+
+}  // namespace
+}  // namespace flowdisk::frontend

@@ -92,6 +92,7 @@ constexpr std::array kStepNames{"connect",   "write",          "disconnect",
 constexpr size_t kPeerCount = 3;
 
 using History = std::vector<std::pair<Step, size_t>>;
+using StateKey = std::multiset<std::array<int, 4>>;
 
 /// Runs a history on an `Agent`, and on a model in which only the peers open and close connections.
 class HistoryRunner {
@@ -137,14 +138,15 @@ class HistoryRunner {
 
   bool has_mismatch() const { return has_mismatch_; }
 
-  /// Equal for two histories that differ only in the values of the ages and in earlier steps.
-  std::vector<int> get_state_key() const {
-    std::vector<int> key;
+  /// Equal for two histories that differ only in the peers' indexes, in the values of the ages and
+  /// in earlier steps.
+  StateKey get_state_key() const {
+    StateKey key;
     for (const Peer& peer : peers_) {
       const auto is_older = [&](const Peer& other) { return other.age < peer.age; };
-      key.insert(key.end(), {std::to_underlying(peer.phase), std::to_underlying(peer.last_step),
-                             static_cast<int>(std::ranges::count_if(peers_, is_older)),
-                             (peer.age > writer_age_) - (peer.age < writer_age_)});
+      key.insert({std::to_underlying(peer.phase), std::to_underlying(peer.last_step),
+                  static_cast<int>(std::ranges::count_if(peers_, is_older)),
+                  std::clamp(peer.age - writer_age_, -1, 1)});
     }
     return key;
   }
@@ -187,7 +189,7 @@ std::string describe_history(const History& history) {
 }
 
 TEST(WriteAccess, NoOrderOfRestartsTransfersAndReconnectionsChangesIt) {
-  std::set<std::vector<int>> visited_keys;
+  std::set<StateKey> visited_keys;
   for (std::deque<History> histories(1); !histories.empty(); histories.pop_front()) {
     for (size_t index = 0; index < kStepNames.size() * kPeerCount; ++index) {
       History history = histories.front();
@@ -204,7 +206,7 @@ TEST(WriteAccess, NoOrderOfRestartsTransfersAndReconnectionsChangesIt) {
       }
     }
   }
-  EXPECT_GT(visited_keys.size(), 10'000);
+  EXPECT_GT(visited_keys.size(), 1000);
   RecordProperty("state_count", static_cast<int>(visited_keys.size()));
 }
 

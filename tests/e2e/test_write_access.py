@@ -1,0 +1,95 @@
+"""No order of agent restarts, transfers and reconnections returns a lost write access (VM-54)."""
+
+import contextlib
+import itertools
+import socket
+
+import psutil
+import pytest
+from local_cluster import wait_until
+from reconnecting_client import start_client_process
+
+PROTOCOLS = ("nbd", "vhost-user")
+# The older connection's protocol, the newer one's, and when the newer one connects and writes.
+CASES = list(itertools.product(PROTOCOLS, PROTOCOLS, ("before", "after")))
+
+
+@pytest.fixture(scope="module")
+def pool(start_module_cluster):
+    return start_module_cluster(servers=3, managers=1, etcd=1, hosts=1)
+
+
+def is_refusing_connections(path):
+    with socket.socket(socket.AF_UNIX) as probe:
+        return probe.connect_ex(path) != 0
+
+
+def end_agent(cluster, fault, socket_paths, paused_holders):
+    """The connections stay in a holder that is paused until `paused_holders` closes."""
+    (node,) = cluster.list_nodes("host")
+    agent = psutil.Process(node["pid"])
+    (holder,) = (child for child in agent.children() if child.name() == "flowdisk-holder")
+    if fault == "crash-with-holder":
+        holder.kill()
+    cluster.control("stop" if fault == "stop" else "kill", "host-0")
+    if fault == "crash-and-pause-holder":
+        wait_until(lambda: all(map(is_refusing_connections, socket_paths)), "the listeners close")
+        holder.suspend()
+        paused_holders.callback(holder.resume)
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        ["stop"],
+        ["crash"],
+        ["crash-with-holder"],
+        ["crash-and-pause-holder"],
+        *map(list, itertools.product(["crash-with-holder", "crash-and-pause-holder"], repeat=2)),
+    ],
+    ids="+".join,
+)
+def test_older_connection_cannot_write_after_a_newer_one(pool, faults):
+    exports = {}
+    for index, case in enumerate(CASES):
+        pool.run("disk", "create", f"disk-{index}", size="8M")
+        exports[case] = pool.run_json("disk", "attach", f"disk-{index}", host="host-0")
+    socket_paths = [export["vhost_user_socket"] for export in exports.values()]
+
+    def take_write_access(time_label):
+        for case in CASES:
+            if case[2] == time_label:
+                newer(case, "connect", case[1], exports[case])
+                assert newer(case, "execute_request", "write", b"N") == "ok", case
+
+    try:
+        with start_client_process() as older, start_client_process() as newer:
+            for case in CASES:
+                older(case, "connect", case[0], exports[case])
+                assert older(case, "execute_request", "write", b"0") == "ok", case
+            # The agent ends before a lazy save of its state file.
+            take_write_access("before")
+            with contextlib.ExitStack() as paused_holders:
+                for index, fault in enumerate(faults):
+                    end_agent(pool, fault, socket_paths, paused_holders)
+                    if index == 0:
+                        for case in CASES:
+                            older(case, "submit_request", "write", b"1")
+                    pool.control("start", "host-0")
+                    if index == 0:
+                        take_write_access("after")
+            results = {}
+            for case in CASES:
+                # This write may precede the newer connection's.
+                older(case, "wait_for_result")
+                results[case] = (
+                    older(case, "execute_request", "write", b"2"),
+                    older(case, "execute_request", "read"),
+                    newer(case, "execute_request", "write", b"N"),
+                )
+        assert results == dict.fromkeys(CASES, ("error", b"N", "ok"))
+    finally:
+        pool.control("start", "host-0", check=False)
+        for index in range(len(CASES)):
+            pool.run("disk", "detach", f"disk-{index}", force=True)
+            pool.run("disk", "delete", f"disk-{index}")

@@ -1,0 +1,38 @@
+# VM-54: a restart of the agent returned a lost write access
+
+Found by an independent test (model-labelled). Three of its four cases were regressions from the fix of [VM-33](VM-33-connection-transfer.md).
+
+- **Symptom:** After a restart, a connection that had lost its write access overwrote acknowledged data and locked the writer out, or its write in flight applied a second time (P2).
+- **Cause:** The rule "a connection may write until a newer one has written" compared a counter of the agent process. A transferred connection and a reconnection both counted as new.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| 1. A priority per connection that the holder keeps, set to 0 at a revocation (7740e2b), and a list of superseded NBD processes in the state file (2f7d980) | Held in the four scripts. But a revocation reached only connections that the agent had at that moment, so a second restart before a transfer forgot it. The list was saved lazily, and a vhost-user reconnection was new. 0.2.1 also refused its new message, and with it every transfer after a rollback. |
+| 2. A table by socket cookie, with nothing in the transfer | Not built. An entry must stay for as long as a holder may have the socket, which the agent cannot see. An unknown cookie is ambiguous: revoked and forgotten, or accepted by 0.2.1. |
+| 3. Refuse writes until the holder has passed on every connection | Not built. A paused holder would stall the disk, and an idle NBD client reconnects at any later time. |
+| **4. A fixed rank per connection, and the writer's rank stored before its first write** | Chosen. |
+
+With option 4 nothing is revoked connection by connection. "May write" is `rank >= writer's rank`; the left side never changes and the right side only rises, so the order of events cannot matter.
+
+- A rank is (age, serial number). A reconnection takes the age of its process's interrupted connection, and a new serial number. It thus outranks its predecessor and nothing else that was newer.
+- A connection counts as interrupted if the agent ended or closed it, or if its peer hung up with a write in flight. Any other close by the peer is deliberate, so "reconnect to write" still works.
+  A reconnection that ends before its first request passes the age on.
+- The rank travels as the payload of `kBeginTransfer`, which 0.2.1 ignores.
+- A transfer without a rank comes from 0.2.1 or from a listener's backlog. It ranks above the stored state and below this process's connections. My first idea was the lowest rank, but
+  after a rollback and a second upgrade the stored writer is outdated, and the VM would have got I/O errors.
+- The state is a file beside the sockets, replaced by a rename without a sync, because no connection outlives a reboot. The state file has a lazy copy for a full or deleted socket directory.
+
+## Tests
+
+- `WriteAccess.NoOrderOfRestartsTransfersAndReconnectionsChangesIt` searches the histories of three processes and nine kinds of steps until it finds no new state (8,405 states), against a model without restarts.
+- `tests/e2e/test_write_access.py` runs 8 sequences of stops, crashes, and paused or killed holders on real processes, each with 8 disks: both protocols for either connection, and the newer write before or after the first restart.
+
+## Cost and limits
+
+- One small file is replaced at each connection, each close and each change of the writer. A write of the current writer costs one pointer comparison.
+- A restart of the agent no longer repairs a VM whose write access a tool has taken. That repair was the bug.
+- A process that closes its connection while no agent runs, and then opens a new one on purpose, counts as reconnecting once.
+- The reconnections of one process cannot be told apart, and those of a process outside the agent's PID namespace cannot be recognized. Transferred connections have neither limit.
+- If the socket directory is unwritable and the agent crashes within 0.5 s of a change, that change is lost.

@@ -69,6 +69,13 @@ struct Slowdown {
   double time = 0;
 };
 
+/// The process of `node`, such as "server-0", stops at `time` for `seconds`. That is no failover.
+struct Pause {
+  std::string node = "server-0";
+  double time = 7;
+  double seconds = 0;
+};
+
 struct QosCase {
   uint32_t server_count = 4;
   uint32_t host_count = 8;
@@ -86,6 +93,7 @@ struct QosCase {
   /// Every manager is dead from before the workload until after it.
   bool are_managers_dead = false;
   Slowdown slowdown;
+  Pause pause;
 
   std::map<std::string, DiskGroup> groups;
   /// The groups with `shares_reservation` together reserve this fraction of what they reach in

@@ -8,10 +8,16 @@ namespace {
 
 constexpr size_t kSampleCount = 9;
 constexpr size_t kWriteSampleCount = 3;
-/// A sample with fewer writes says too little about their cost. If the other readers of the device
-/// leave no better one for a second, the previous cost stays.
+/// A sample that raises the fraction of writes by less says too little about their cost. If the
+/// other jobs of the device leave no better one, the previous cost stays.
 constexpr double kMinWriteFraction = 0.5;
+/// A repeated probe runs beside the clients, so it gives up sooner.
 constexpr size_t kMaxWriteAttemptCount = 50;
+constexpr size_t kMaxRepeatedWriteAttemptCount = 2 * kWriteSampleCount;
+/// Contention only slows a probe down, so the cost is the lowest result of this many probes.
+constexpr size_t kWriteProbeCount = 3;
+/// The interval between write probes doubles up to this, which bounds the device's wear.
+constexpr Duration kMaxWriteProbeInterval = 5min;
 constexpr Duration kPassiveSampleTime = 100ms;
 constexpr Duration kProbeSampleTime = 20ms;
 /// One probe sample per period saturates the device for 0.4% of the time, which stays out of p99.
@@ -22,10 +28,9 @@ constexpr double kVerificationTolerance = 0.05;
 
 void CapacityEstimator::start_probe() {
   state_ = State::kMeasuringReads;
-  is_write_probe_pending_ = true;
   samples_.clear();
-  write_costs_.clear();
-  write_attempt_count_ = 0;
+  write_probe_time_ = Time::min();
+  write_probe_interval_ = {};
 }
 
 void CapacityEstimator::record_progress(Time now, Progress completed, bool is_saturated) {
@@ -48,7 +53,7 @@ void CapacityEstimator::record_progress(Time now, Progress completed, bool is_sa
       return;
     }
     const auto units = static_cast<double>(sample_progress_.units);
-    add_sample({units / to_seconds(elapsed), sample_progress_.write_units / units});
+    add_sample(now, {units / to_seconds(elapsed), sample_progress_.write_units / units});
     last_sample_time_ = now;
   }
   sample_start_ = now;
@@ -67,9 +72,9 @@ bool CapacityEstimator::is_expected_rate(double rate) const {
          rate <= (1 + kVerificationTolerance) * highest.rate;
 }
 
-void CapacityEstimator::add_sample(Sample sample) {
+void CapacityEstimator::add_sample(Time now, Sample sample) {
   if (is_probing_writes()) {
-    add_write_sample(sample);
+    add_write_sample(now, sample);
     return;
   }
   if (state_ == State::kVerifying && !is_expected_rate(sample.rate)) {
@@ -85,24 +90,44 @@ void CapacityEstimator::add_sample(Sample sample) {
   capacity_ = median.rate;
   write_fraction_ = median.write_fraction;
   peak_capacity_ = std::max(peak_capacity_, capacity_);
-  state_ =
-      std::exchange(is_write_probe_pending_, false) ? State::kMeasuringWrites : State::kPassive;
+  if (!is_probing() || now < write_probe_time_) {
+    state_ = State::kPassive;
+    return;
+  }
+  state_ = State::kMeasuringWrites;
+  sample_costs_.clear();
+  remaining_attempt_count_ =
+      write_probe_interval_ > 0s ? kMaxRepeatedWriteAttemptCount : kMaxWriteAttemptCount;
 }
 
-void CapacityEstimator::add_write_sample(Sample sample) {
-  // The last probe reads are still in the device when the writes start, and other readers continue.
-  if (sample.write_fraction >= kMinWriteFraction) {
-    const double write_seconds = 1 / sample.rate - (1 - sample.write_fraction) / capacity_;
-    write_costs_.push_back(capacity_ * write_seconds / sample.write_fraction);
+void CapacityEstimator::add_write_sample(Time now, Sample sample) {
+  // The last probe reads are still in the device when the writes start, and the clients continue.
+  // The time per unit is linear in the fraction of writes, and two points of that line are known.
+  if (const double step = sample.write_fraction - write_fraction_; step >= kMinWriteFraction) {
+    const double slope = (1 / sample.rate - 1 / capacity_) / step;
+    if (const double read_seconds = 1 / capacity_ - write_fraction_ * slope; read_seconds > 0) {
+      sample_costs_.push_back(1 + slope / read_seconds);
+    }
   }
-  if (write_costs_.size() == kWriteSampleCount) {
-    std::ranges::sort(write_costs_);
-    const double cost = write_costs_[kWriteSampleCount / 2];
-    write_cost_ = cost > 1 + kVerificationTolerance ? cost : 1;
+  if (sample_costs_.size() == kWriteSampleCount) {
+    std::ranges::sort(sample_costs_);
+    record_write_cost(sample_costs_[kWriteSampleCount / 2]);
+  } else if (--remaining_attempt_count_ > 0) {
+    return;
   }
-  if (write_costs_.size() == kWriteSampleCount || ++write_attempt_count_ == kMaxWriteAttemptCount) {
-    state_ = State::kPassive;
+  state_ = State::kPassive;
+  write_probe_interval_ =
+      std::clamp(2 * write_probe_interval_, kVerificationPeriod, kMaxWriteProbeInterval);
+  const bool is_lowest_cost = !probe_costs_.empty() && probe_costs_.back() == 1;
+  write_probe_time_ = is_lowest_cost ? Time::max() : now + write_probe_interval_;
+}
+
+void CapacityEstimator::record_write_cost(double cost) {
+  probe_costs_.push_back(cost > 1 + kVerificationTolerance ? cost : 1);
+  if (probe_costs_.size() > kWriteProbeCount) {
+    probe_costs_.pop_front();
   }
+  write_cost_ = std::ranges::min(probe_costs_);
 }
 
 }  // namespace flowdisk

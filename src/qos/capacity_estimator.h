@@ -12,7 +12,8 @@ namespace flowdisk {
 
 /// The estimate is the median of the latest samples. When clients do not saturate the device, the
 /// estimator asks for probe jobs: one short sample now and then, and a new set of samples if that
-/// one disagrees with the estimate. A full probe also measures the cost of a write in reads.
+/// one disagrees with the estimate. A full probe also measures the cost of a write in reads. While
+/// that exceeds 1, later probes repeat the measurement, at growing intervals.
 class CapacityEstimator {
  public:
   struct Progress {
@@ -48,14 +49,20 @@ class CapacityEstimator {
 
   static Sample find_median(std::deque<Sample> samples);
   bool is_expected_rate(double rate) const;
-  void add_sample(Sample sample);
-  void add_write_sample(Sample sample);
+  void add_sample(Time now, Sample sample);
+  void add_write_sample(Time now, Sample sample);
+  void record_write_cost(double cost);
 
   State state_ = State::kPassive;
-  bool is_write_probe_pending_ = false;
   std::deque<Sample> samples_;
-  std::vector<double> write_costs_;
-  size_t write_attempt_count_ = 0;
+  /// The write costs of the current probe's samples, and the results of the latest probes.
+  std::vector<double> sample_costs_;
+  std::deque<double> probe_costs_;
+  size_t remaining_attempt_count_ = 0;
+  /// The first probe that ends after this time also measures writes.
+  Time write_probe_time_ = Time::max();
+  /// 0 during a full probe.
+  Duration write_probe_interval_{};
   double capacity_ = 0;
   double peak_capacity_ = 0;
   double write_fraction_ = 0;

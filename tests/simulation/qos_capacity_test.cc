@@ -200,6 +200,55 @@ TEST_F(SlowPlannedCapacity, IgnoresAShallowDiskAndPausesOfTheServers) {
   EXPECT_NEAR(get_capacity_iops(), kDeviceUnits, 1000);
 }
 
+class NewDeviceCapacity : public testing::Test {
+ protected:
+  void replace_device() {
+    cluster.run_for(6s);
+    server.crash();
+    ASSERT_TRUE(cluster.wait_until([this] { return !cluster.get_map().servers(1).is_up(); }));
+    ASSERT_TRUE(cluster.wait_until_replicated());
+    server.device.wipe();
+    server.start();
+  }
+
+  double get_planned_units() {
+    return cluster.call_api("GET", "/v1/servers/server-1").body.at("planned_device_iops");
+  }
+  std::string get_problems() {
+    return cluster.call_api("GET", "/v1/status").body.at("problems").dump();
+  }
+
+  static constexpr double kDeviceUnits = 10'000;
+
+  SimCluster cluster{
+      {.server = {.device_model = DeviceModelConfig{.units_per_second = kDeviceUnits}}}};
+  ServerNode& server = cluster.get_server(1);
+};
+
+TEST_F(NewDeviceCapacity, ForgetsASlowStartAcrossARestartOfTheManager) {
+  replace_device();
+  server.get_role().set_model_speed(0.3);
+  cluster.run_for(15s);
+  ASSERT_NEAR(get_planned_units() / kDeviceUnits, 0.3, 0.03);
+  cluster.get_manager(0).restart();
+  cluster.run_for(5s);
+  server.get_role().set_model_speed(1);
+  cluster.run_for(15s);
+  EXPECT_NEAR(get_planned_units() / kDeviceUnits, 1, 0.05);
+  EXPECT_EQ(get_problems(), "[]");
+}
+
+TEST_F(NewDeviceCapacity, IsAProblemWhileItIsFarBelowTheOthers) {
+  replace_device();
+  server.get_role().set_model_speed(0.2);
+  for (const Duration duration : {15s, 120s}) {
+    cluster.run_for(duration);
+    EXPECT_NEAR(get_planned_units() / kDeviceUnits, 0.2, 0.02);
+    EXPECT_THAT(get_problems(), testing::ContainsRegex("server-1: its planned capacity is "
+                                                       "[0-9]+ units/s, and the servers' median"));
+  }
+}
+
 TEST(SlowQosCapacity, CoordinatorsAreTheBottleneck) {
   QosPool pool({.network = {.bytes_per_second = 6000 * kUnitBytes}});
   pool.add_reserved_disks({.load = 0.35, .workload = {.queue_depth = 32, .range = kWorkingSet}});

@@ -8,6 +8,8 @@ namespace flowdisk {
 namespace {
 
 constexpr int kAdmissionPercent = 90;
+/// Of the servers' median capacity. Unequal devices of one pool stay above it.
+constexpr double kLowCapacityFraction = 0.25;
 
 /// Indexed by server: the policy IOPS that reservations can count on.
 std::vector<double> list_server_iops(const LeaderState& state) {
@@ -90,6 +92,25 @@ Result<> check_machine_loss(const LeaderState& state) {
                     "the total reservation of {} IOPS would exceed {}% of the {:.0f} IOPS that "
                     "remain after the loss of the machine of {}",
                     reserved_iops, kAdmissionPercent, capacity_iops, server_name);
+}
+
+void add_capacity_problems(const LeaderState& state, std::vector<std::string>& problems) {
+  const std::vector<ServerCapacity> capacities = state.capacity.list_capacities();
+  std::vector<double> rates;
+  for (const ServerCapacity& capacity : capacities) {
+    if (capacity.planned > 0) {
+      rates.push_back(capacity.planned);
+    }
+  }
+  const double median = rates.empty() ? 0 : compute_median(std::move(rates));
+  for (ServerId server = 0; server < capacities.size(); ++server) {
+    if (const double rate = capacities[server].planned;
+        rate > 0 && rate < kLowCapacityFraction * median) {
+      problems.push_back(
+          fmt::format("{}: its planned capacity is {:.0f} units/s, and the servers' median {:.0f}",
+                      state.pool.get_map().servers(server).name(), rate, median));
+    }
+  }
 }
 
 }  // namespace flowdisk

@@ -19,4 +19,7 @@ Result<> admit_reservation(const LeaderState& state, int64_t added_iops);
 /// pool on one machine plans for the loss of one server.
 Result<> check_machine_loss(const LeaderState& state);
 
+/// Adds a problem for each server whose planned capacity is far below the others'.
+void add_capacity_problems(const LeaderState& state, std::vector<std::string>& problems);
+
 }  // namespace flowdisk

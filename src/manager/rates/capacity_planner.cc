@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kSampleInterval = 1s;
 /// From this part of its capacity, the device is what holds the surplus back.
 constexpr double kSaturatedDeviceFraction = 0.85;
+/// A new device below this part of the median device may have been measured during contention.
+constexpr double kSuspectCapacityFraction = 0.5;
 constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 StableEstimate load_estimate(double value, size_t first_count = StableEstimate::kFirstSampleCount) {
@@ -139,26 +141,47 @@ void CapacityPlanner::take_samples() {
            flow.host->forwarder_names.empty();
   });
   double device_units = 0;
+  std::vector<ServerId> measured_ids;
   for (ServerId id = 0; id < servers_.size(); ++id) {
     if (const uint64_t store_id = map.servers(id).store_id(); servers_[id].store_id != store_id) {
       servers_[id] = {store_id};
     }
     if (pool_.get_capacity(id) > 0) {
-      sample_server(pool_.get_server(id), is_surplus_waiting, servers_[id]);
+      measured_ids.push_back(id);
+      sample_limit(pool_.get_server(id), is_surplus_waiting, servers_[id]);
       device_units += pool_.get_server(id).report->device_capacity_units();
     }
   }
+  sample_devices(measured_ids);
   mix_.add_sample(flows_.measure_reserved_mix(), catalog_.get_total_reservation(), device_units);
   store_record();
 }
 
-void CapacityPlanner::sample_server(const ServerActivity& activity, bool is_surplus_waiting,
-                                    Server& server) {
-  const pb::ServerReport& report = *activity.report;
-  const auto [read_capacity, write_capacity] = get_device_capacities(report);
-  server.read_capacity.add_sample(read_capacity);
-  server.write_capacity.add_sample(write_capacity);
+void CapacityPlanner::sample_devices(const std::vector<ServerId>& ids) {
+  std::vector<double> read_capacities;
+  std::vector<double> write_capacities;
+  for (const ServerId id : ids) {
+    const auto [read_capacity, write_capacity] =
+        get_device_capacities(*pool_.get_server(id).report);
+    read_capacities.push_back(read_capacity);
+    write_capacities.push_back(write_capacity);
+  }
+  const auto add_samples = [&](StableEstimate Server::* estimate,
+                               const std::vector<double>& samples) {
+    const double threshold = kSuspectCapacityFraction * compute_median(samples);
+    for (size_t index = 0; index < ids.size(); ++index) {
+      (servers_[ids[index]].*estimate).add_sample(samples[index], samples[index] < threshold);
+    }
+  };
+  if (!ids.empty()) {
+    add_samples(&Server::read_capacity, read_capacities);
+    add_samples(&Server::write_capacity, write_capacities);
+  }
+}
 
+void CapacityPlanner::sample_limit(const ServerActivity& activity, bool is_surplus_waiting,
+                                   Server& server) {
+  const pb::ServerReport& report = *activity.report;
   const LoadSample sample{
       .throughput = activity.client_rate.get_rate() + activity.background_rate.get_rate(),
       .busy_fraction = std::clamp(report.busy_fraction(), 0.0, 1.0),
@@ -195,8 +218,8 @@ pb::CapacityRecord CapacityPlanner::create_record() const {
   for (const Server& server : servers_) {
     pb::CapacityRecord::Server& entry = *record.add_servers();
     entry.set_store_id(server.store_id);
-    entry.set_read_capacity(server.read_capacity.get_provisional_value().value_or(0));
-    entry.set_write_capacity(server.write_capacity.get_provisional_value().value_or(0));
+    entry.set_read_capacity(server.read_capacity.get_value().value_or(0));
+    entry.set_write_capacity(server.write_capacity.get_value().value_or(0));
     entry.set_limit(server.limit.get_value().value_or(0));
     entry.set_limiting_resource(server.limiting_resource);
   }

@@ -45,7 +45,8 @@ class CapacityPlanner {
   };
 
   void take_samples();
-  void sample_server(const ServerActivity& activity, bool is_surplus_waiting, Server& server);
+  void sample_devices(const std::vector<ServerId>& ids);
+  void sample_limit(const ServerActivity& activity, bool is_surplus_waiting, Server& server);
   pb::CapacityRecord create_record() const;
   void store_record();
 

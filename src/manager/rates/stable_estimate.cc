@@ -11,13 +11,15 @@ double compute_median(std::vector<double> values) {
   return *median;
 }
 
-void StableEstimate::add_sample(double sample) {
-  if (!run_.empty() && is_falling(run_.back()) != is_falling(sample)) {
+void StableEstimate::add_sample(double sample, bool is_suspect) {
+  const bool was_suspect = std::exchange(is_run_suspect_, is_suspect && !value_);
+  if (was_suspect != is_run_suspect_ ||
+      (!run_.empty() && is_falling(run_.back()) != is_falling(sample))) {
     run_.clear();
   }
   run_.push_back(sample);
   const size_t change_count = is_falling(sample) ? kFallSampleCount : kRiseSampleCount;
-  if (run_.size() >= (value_ ? change_count : first_count_)) {
+  if (run_.size() >= (value_ || is_suspect ? change_count : first_count_)) {
     value_ = compute_median(std::exchange(run_, {}));
   }
 }

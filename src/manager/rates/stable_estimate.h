@@ -22,8 +22,9 @@ class StableEstimate {
       : value_(value), first_count_(first_count) {}
   StableEstimate() : StableEstimate(std::nullopt) {}
 
-  /// The value becomes the median of a run of samples that all lie on one side of it.
-  void add_sample(double sample);
+  /// The value becomes the median of a run of samples that all lie on one side of it. A first value
+  /// from samples with `is_suspect` needs as long a run as a decrease; any other sample ends it.
+  void add_sample(double sample, bool is_suspect = false);
   /// Records a second without evidence. It cancels one sample of a run that would lower the value,
   /// or set the first.
   void skip_sample();
@@ -39,6 +40,7 @@ class StableEstimate {
   std::optional<double> value_;
   size_t first_count_;
   std::vector<double> run_;
+  bool is_run_suspect_ = false;
 };
 
 /// `values` is not empty.

@@ -231,6 +231,7 @@ PoolStatus collect_pool_status(const LeaderState& state) {
   status.survives_machine_loss =
       status.groups.degraded_count == 0 && check_machine_loss(state).has_value();
   const bool are_servers_healthy = add_servers(state, observed_map, status);
+  add_capacity_problems(state, status.problems);
   state.damage.add_problems(status.problems);
   status.space = collect_space_status(state, status.problems);
   add_clients(state, status);

@@ -57,5 +57,54 @@ TEST(CapacityEstimator, AProbeEndsBesideAnyShareOfOtherReads) {
   }
 }
 
+/// A device with 10,000 reads per second, whose probes fill the time that the clients leave.
+class WriteCostProbe : public testing::Test {
+ protected:
+  WriteCostProbe() { estimator.start_probe(); }
+
+  /// Returns the time in which the device served probe writes.
+  Duration run_device(Duration duration, double write_cost, uint64_t client_write_percent = 0) {
+    Duration write_time{};
+    for (const Time end = now + duration; now < end;) {
+      const uint64_t write_units = estimator.is_probing_writes() ? 100 : client_write_percent;
+      const Duration step = from_seconds((100 + (write_cost - 1) * write_units) / 10'000);
+      write_time += estimator.is_probing_writes() ? step : 0s;
+      now += step;
+      estimator.record_progress(now, {100, write_units}, estimator.is_probing());
+    }
+    return write_time;
+  }
+
+  CapacityEstimator estimator;
+  Time now;
+};
+
+TEST_F(WriteCostProbe, ForgetsContentionAtTheStart) {
+  run_device(3s, 50);
+  ASSERT_NEAR(estimator.get_write_capacity(), 200, 1);
+  run_device(10s, 2);
+  EXPECT_NEAR(estimator.get_write_capacity(), 5000, 10);
+}
+
+TEST_F(WriteCostProbe, ForgetsContentionBesideTheClientsWrites) {
+  run_device(3s, 50);
+  run_device(20s, 2, /*client_write_percent=*/30);
+  EXPECT_NEAR(estimator.get_write_capacity(), 5000, 10);
+  EXPECT_NEAR(estimator.get_read_capacity(), 10'000, 10);
+}
+
+TEST_F(WriteCostProbe, RaisesTheCostOnlyAfterThreeProbes) {
+  run_device(1s, 2);
+  run_device(25s, 4);
+  EXPECT_NEAR(estimator.get_write_cost(), 2, 0.01);
+  run_device(25s, 4);
+  EXPECT_NEAR(estimator.get_write_cost(), 4, 0.01);
+}
+
+TEST_F(WriteCostProbe, RarelyWrites) {
+  run_device(10min, 4);
+  EXPECT_LT(run_device(1h, 4), 2s);
+}
+
 }  // namespace
 }  // namespace flowdisk

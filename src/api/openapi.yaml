@@ -561,7 +561,7 @@ paths:
           description: The pool has the revocations.
           content:
             application/json:
-              schema: {type: object, additionalProperties: false, required: [outdated_nodes], properties: {outdated_nodes: {type: array, items: {type: string}, description: These accept revoked keys until they are upgraded.}}}
+              schema: {type: object, additionalProperties: false, required: [outdated_nodes], properties: {outdated_nodes: {type: array, items: {type: string}, deprecated: true, description: Always empty.}}}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:

@@ -36,13 +36,9 @@ Result<PoolState> fetch_pool_state(const ClusterDirectory& output) try {
   for (const Document& item : client.list_items(kRevocationsPath)) {
     state.minimums[{item.at("role"), item.at("name")}] = item.at("minimum_generation");
   }
-  // A manager of release 88abd4d refuses this path.
-  if (const Result<std::string> reply = client.try_request("GET", kKeyOwnersPath);
-      reply || reply.error().code != ErrorCode::kInvalidArgument) {
-    state.client_config = load_client_config(output.get_client_file());
-    for (const Document& item : client.list_items(kKeyOwnersPath)) {
-      state.minimums.try_emplace({item.at("role"), item.at("name")}, 0);
-    }
+  state.client_config = load_client_config(output.get_client_file());
+  for (const Document& item : client.list_items(kKeyOwnersPath)) {
+    state.minimums.try_emplace({item.at("role"), item.at("name")}, 0);
   }
   for (const Document& host : client.list_items("/v1/hosts")) {
     if (host.at("connected") == false) {
@@ -329,13 +325,6 @@ Result<> send_pool_revocations(const ClusterDirectory& output, const KeyRegistry
   const Result<std::string> reply = connect_pool(output).try_request(
       "POST", kRevocationsPath, Document{{"revocations", entries}}.dump());
   FLOWDISK_RETURN_IF_ERROR(reply);
-  if (const auto names =
-          Document::parse(*reply).value("outdated_nodes", std::vector<std::string>());
-      !names.empty()) {
-    return make_error(ErrorCode::kConflict,
-                      "first upgrade these nodes, which enforce no revocation or are down: {}",
-                      fmt::join(names, ", "));
-  }
   return {};
 }
 

@@ -1,4 +1,4 @@
-// Formats the API's `LatencySummary`. A manager of an earlier release sends none, which gives "-".
+// Formats the API's `LatencySummary`.
 #pragma once
 
 #include "cli/output.h"

@@ -59,12 +59,11 @@ class HostAttachments {
       return existing.vhost_user_socket();
     }
     client_.set_leader_timeout(is_usable ? Duration::zero() : ApiClient::kDefaultLeaderTimeout);
-    const Result<std::string> reply = send_compatible_request(disk, "attach",
-                                                              {{"host", host_},
-                                                               {"migrate", is_migration},
-                                                               {"protocol", "vhost-user"},
-                                                               {"domain_uuid", domain_uuid}},
-                                                              "domain_uuid");
+    const Result<std::string> reply = send_request(disk, "attach",
+                                                   {{"host", host_},
+                                                    {"migrate", is_migration},
+                                                    {"protocol", "vhost-user"},
+                                                    {"domain_uuid", domain_uuid}});
     // Only a manager knows whether a rollback, which would end the guest's I/O, is still possible.
     if (!reply && is_usable && !reply.error().message.contains("upgrade finalize")) {
       return existing.vhost_user_socket();
@@ -78,7 +77,6 @@ class HostAttachments {
   }
 
   void allow_migration(const std::string& disk) {
-    // A manager of version 0.2.0 has no such operation, and needs none.
     std::ignore = send_request(disk, "allow-migration", {{"host", host_}}, /*is_heartbeat=*/true);
   }
 
@@ -91,13 +89,8 @@ class HostAttachments {
 
   /// Fails if another host may have saved a fenced VM of `disk`. Returns the manager's reply.
   Document check_fenced_hosts(const std::string& disk, bool has_saved_vm) {
-    const Result<std::string> reply =
-        send_request(disk, "check-restore", {{"host", host_}, {"has_saved_vm", has_saved_vm}});
-    // A manager of version 0.2.0 has no such operation.
-    if (!reply && !reply.error().message.ends_with("needs an admin certificate")) {
-      throw Failure("{}", reply.error().message);
-    }
-    return reply ? Document::parse(*reply) : Document::object();
+    return Document::parse(get_or_throw(
+        send_request(disk, "check-restore", {{"host", host_}, {"has_saved_vm", has_saved_vm}})));
   }
 
   /// Returns true if the export with `socket_path` has ended without force. Fails as
@@ -118,28 +111,22 @@ class HostAttachments {
   /// Returns true if this call has ended the export with `socket_path`.
   bool detach_disk(const std::string& disk, const Path& socket_path, bool has_saved_vm) {
     const auto send_detachment = [&] {
-      return send_compatible_request(
-          disk, "detach", {{"host", host_}, {"has_saved_vm", has_saved_vm}}, "has_saved_vm");
+      return send_request(disk, "detach", {{"host", host_}, {"has_saved_vm", has_saved_vm}});
     };
-    const bool did_socket_exist = std::filesystem::exists(socket_path);
     Result<std::string> reply = send_detachment();
     if (!reply && !is_manager_unavailable_) {
       libvirt::fetch_export(config_.socket_directory, disk, kDetachmentTimeout,
                             [&](const Export& entry) {
                               if (socket_path.empty() || entry.vhost_user_socket() != socket_path ||
-                                  !entry.has_connection_count() || entry.connection_count() > 0 ||
-                                  entry.has_guest()) {
+                                  entry.connection_count() > 0 || entry.has_guest()) {
                                 return true;
                               }
                               reply = send_detachment();
                               return reply.has_value() || is_manager_unavailable_;
                             });
     }
-    const Document document = Document::parse(get_or_throw(reply));
-    // A manager of an earlier release omits the member.
-    const auto ended_socket = document.find("ended_vhost_user_socket");
-    return ended_socket == document.end() ? did_socket_exist
-                                          : *ended_socket == socket_path.native();
+    return Document::parse(get_or_throw(reply)).at("ended_vhost_user_socket") ==
+           socket_path.native();
   }
 
  private:
@@ -174,17 +161,6 @@ class HostAttachments {
     if (is_manager_unavailable_) {
       // The domain's other disks do not wait for an election again.
       client_.set_leader_timeout(Duration::zero());
-    }
-    return reply;
-  }
-
-  /// Omits `new_parameter` from `body` for a manager of version 0.2.0.
-  Result<std::string> send_compatible_request(const std::string& disk, std::string_view operation,
-                                              Document body, const std::string& new_parameter) {
-    Result<std::string> reply = send_request(disk, operation, body);
-    if (!reply && reply.error().message.starts_with("unknown parameter")) {
-      body.erase(new_parameter);
-      reply = send_request(disk, operation, body);
     }
     return reply;
   }

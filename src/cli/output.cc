@@ -108,26 +108,19 @@ std::string format_status(const Document& status) {
   for (const Document& problem : status.at("problems")) {
     text += fmt::format("problem   {}\n", format_value(problem));
   }
-  if (status.contains("dashboard_url")) {
-    text += fmt::format("dashboard {}\n", get("dashboard_url"));
-  }
+  text += fmt::format("dashboard {}\n", get("dashboard_url"));
   text += fmt::format("nodes     {}/{} servers, {}/{} coordinators, {}/{} hosts ({} redirected)\n",
                       get("servers_up"), get("server_count"), get("coordinators_connected"),
                       get("coordinator_count"), get("hosts_connected"), get("host_count"),
                       get("hosts_redirected"));
-  // A manager of version 0.1.0 does not report these.
-  if (status.contains("versions")) {
-    std::vector<std::string> counts;
-    for (const auto& [version, count] : status.at("versions").items()) {
-      counts.push_back(fmt::format("{} on {} nodes", version, format_value(count)));
-    }
-    text += fmt::format("version   {}{}\n", fmt::join(counts, ", "),
-                        status.at("upgrade_finalized") == true
-                            ? ""
-                            : "; not finalized, so nodes can be rolled back");
+  std::vector<std::string> counts;
+  for (const auto& [version, count] : status.at("versions").items()) {
+    counts.push_back(fmt::format("{} on {} nodes", version, format_value(count)));
   }
-  // A manager of an earlier release reports neither this nor the dashboard's URL.
-  const double background = status.value("background_device_iops", 0.0);
+  text += fmt::format(
+      "version   {}{}\n", fmt::join(counts, ", "),
+      status.at("upgrade_finalized") == true ? "" : "; not finalized, so nodes can be rolled back");
+  const double background = status.at("background_device_iops");
   text += fmt::format("load      {:.0f} of {} device units/s, {:.0f} of them in the background\n",
                       status.at("device_iops").get<double>() + background,
                       get("capacity_device_iops"), background);
@@ -137,12 +130,8 @@ std::string format_status(const Document& status) {
   text +=
       fmt::format("space     {} of {}, both copies counted", format_bytes(status.at("used_bytes")),
                   format_bytes(status.at("capacity_bytes")));
-  // A manager of version 1 does not report these.
-  if (status.contains("free_bytes")) {
-    text += fmt::format("; {} free; rebuilds after the loss of a machine: {}",
-                        format_bytes(status.at("free_bytes")), get("has_rebuild_space"));
-  }
-  text += "\n";
+  text += fmt::format("; {} free; rebuilds after the loss of a machine: {}\n",
+                      format_bytes(status.at("free_bytes")), get("has_rebuild_space"));
   text += fmt::format("groups    {}: {} degraded, {} unavailable, {} moving\n", get("group_count"),
                       get("degraded_groups"), get("unavailable_groups"), get("moving_groups"));
   if (const int count = status.value("colocated_groups", 0); count > 0) {

@@ -27,7 +27,6 @@ Document load_server_description(const Arguments& arguments) {
   return body;
 }
 
-/// Omits the field without the flag, because a manager of an earlier release rejects it.
 Document add_overcommit_field(const Arguments& arguments, Document body) {
   if (arguments.contains("--allow-overcommit")) {
     body["allow_overcommit"] = true;

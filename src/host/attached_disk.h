@@ -66,8 +66,6 @@ class AttachedDisk {
     return !is_exclusive_ && !stored_.is_fenced() && !get_attachment().is_standby() &&
            listen_error_.empty();
   }
-  /// For the state of release 88abd4d or older, which names no process.
-  void adopt_unidentified_clients();
   /// Call it before the export ends.
   void forget_clients();
   const pb::StoredDisk& get_stored_state();

@@ -24,7 +24,7 @@ class DiskTable {
   /// Reports every disk's status and the state file's problem.
   void report_statuses();
   /// Applies each change as a task of `HostContext::pacer`.
-  void apply_update(const pb::AttachmentUpdate& update, bool releases_omitted_disks);
+  void apply_update(const pb::AttachmentUpdate& update);
   const DiskMap& get_disks() const { return disks_; }
   /// The latest first.
   const std::deque<pb::AttachmentStatus>& get_releases() const { return releases_; }

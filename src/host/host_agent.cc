@@ -55,7 +55,6 @@ class Agent final : public HostAgent {
                  .store = store_,
                  .socket_directory = std::move(config.socket_directory),
                  .is_process_running = std::move(config.is_process_running),
-                 .earlier_processes = std::move(config.earlier_processes),
                  .guest_links = std::move(config.guest_links)},
         restore_timer_(loop, [this] {
           if (const Result<> result = restore_state(); !result) {
@@ -170,9 +169,7 @@ class Agent final : public HostAgent {
         // The manager's attachments replace the file, as they would a lost one.
         finish_restore();
       }
-      // A manager of commit 6332a21 names no pool, and creates an empty one in an empty etcd.
-      disks_.apply_update(message.attachment_update(),
-                          manager_->is_leader_identified() || get_pool_id() == 0);
+      disks_.apply_update(message.attachment_update());
       if (message.attachment_update().is_complete()) {
         clients_.handle_complete_update();
       }

@@ -32,8 +32,6 @@ struct HostConfig {
   std::shared_ptr<RevocationList> revocations = std::make_shared<RevocationList>();
   /// Takes the peer's name of a connection to a Unix socket.
   std::function<bool(const std::string&)> is_process_running = [](const auto&) { return false; };
-  /// The pattern of the processes that started before this one.
-  std::string earlier_processes;
   GuestLinks guest_links;
 };
 

@@ -23,9 +23,8 @@ struct HostContext {
   ManagerLink& manager;
   StateStore& store;
   std::string socket_directory;
-  /// See `HostConfig` for these three.
+  /// See `HostConfig` for these two.
   Callback<bool(const std::string&)> is_process_running;
-  std::string earlier_processes;
   GuestLinks guest_links;
   MeterContext meters{LoopLagMeter(loop)};
   /// Sends a status to the manager once the current state is durable, or cannot be saved.

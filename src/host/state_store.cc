@@ -39,7 +39,6 @@ Result<pb::HostState> parse_state(const Result<std::string>& contents) {
       !state.ParseFromString(envelope.state())) {
     return make_error(ErrorCode::kCorrupt, "the host state file is corrupt");
   }
-  state.set_lacks_processes(envelope.format_version_copy() == 0);
   return state;
 }
 

@@ -1,7 +1,6 @@
 #include "node/etcd_revocations.h"
 
 #include <absl/strings/escaping.h>
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -16,7 +15,6 @@
 #include "base/polling.h"
 #include "config/certificate_authority.h"
 #include "config/failure.h"
-#include "linux/file_descriptor.h"
 #include "linux/network/foreign_connections.h"
 #include "node/etcd_membership.h"
 
@@ -92,27 +90,6 @@ class EnforcedList {
     }
   }
 
-  /// After a rollback, release 88abd4d reads only the installed file.
-  void update_installed_file() const {
-    const Path& path = credentials_.etcd_revocations;
-    if (!extends_list(installed_list_)) {
-      return;
-    }
-    // The directory is root's, so the file is overwritten in place. The new list is longer.
-    const FileDescriptor file(open(path.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
-    if (!file.is_open()) {
-      throw Failure("cannot update '{}'; install this member's current files before a rollback: {}",
-                    path.string(), describe_errno());
-    }
-    const std::string list = read_file(path_);
-    // This throws once the files of a new authority are installed.
-    parse_revocations(list, credentials_.etcd_authority);
-    if (read_file(path) == installed_list_ &&
-        write(file.get(), list.data(), list.size()) != std::ssize(list)) {
-      throw Failure("cannot write '{}': {}", path.string(), describe_errno());
-    }
-  }
-
   /// Returns true if this list has every entry of `list`, which may be empty, and more.
   bool extends_list(const std::string& list) const {
     const std::set<std::string> serial_numbers =
@@ -163,7 +140,7 @@ void run_logged(std::string& last_message, const auto& step) {
   const NodeEntry& self = config.self;
   const std::string url = self.endpoints.front().to_url();
   uint64_t closed_version = enforced.get_version();
-  std::array<std::string, 4> messages;
+  std::array<std::string, 3> messages;
   while (true) {
     std::this_thread::sleep_for(kPollInterval);
     std::string published;
@@ -182,8 +159,7 @@ void run_logged(std::string& last_message, const auto& step) {
     run_logged(messages[1], [&] {
       is_adopted = !published.empty() && enforced.adopt_list(published, /*may_drop_entries=*/false);
     });
-    run_logged(messages[2], [&] { enforced.update_installed_file(); });
-    run_logged(messages[3], [&] {
+    run_logged(messages[2], [&] {
       // etcd checks a certificate in the handshake only, and does not tell whose a connection is.
       if (closed_version != enforced.get_version()) {
         std::this_thread::sleep_for(kCloseDelay);

@@ -117,8 +117,7 @@ void NodeProber::probe_nodes() {
 void NodeProber::handle_response(NodeRole role, Target& target, const HttpsResponse& response) {
   const bool is_manager = role == NodeRole::kManager;
   target.cluster_id = is_manager ? "" : parse_etcd_cluster_id(response);
-  // A manager of `kLegacyVersion` refuses the certificates of other managers.
-  const bool is_success = response.status == 200 || (is_manager && response.status == 403);
+  const bool is_success = response.status == 200;
   target.failure_count = is_success ? 0 : target.failure_count + 1;
   NodeStatus& status = target.status;
   status.is_connected = target.failure_count < kMinFailureCount;

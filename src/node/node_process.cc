@@ -234,7 +234,6 @@ class NodeProcess {
     const Path state_path = self_.state_directory / "host.state";
     const auto state_file =
         get_or_throw(open_state_file(*loop_, state_path, self_.socket_directory));
-    const bool is_rebooted = is_file_of_earlier_boot(state_path, self_.socket_directory);
     const auto fault_network =
         cluster_.is_test_cluster ? create_path_fault_network(*loop_, *network_) : nullptr;
     const auto agent =
@@ -246,7 +245,6 @@ class NodeProcess {
                           .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
                           .revocations = revocations_->get_list(),
                           .is_process_running = is_process_running,
-                          .earlier_processes = is_rebooted ? "" : identify_earlier_processes(),
                           .guest_links = create_guest_links()},
                          [this](const Error& error) { stop_with_error(error); });
     Timer directory_timer(*loop_, [&] {

@@ -244,10 +244,6 @@ bool is_staying_member(const pb::ClusterMap& map, const pb::Group& group, Server
          (is_home_server(group, server) || std::ranges::any_of(group.home_servers(), is_absent));
 }
 
-bool is_former_member(const pb::Group& group, ServerId server) {
-  return group.has_former_member() && group.former_member().server() == server;
-}
-
 const pb::Member* find_successor(const pb::Group& group) {
   if (!group.has_former_member()) {
     return nullptr;

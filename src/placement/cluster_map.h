@@ -75,7 +75,6 @@ bool has_live_full_copy(const pb::ClusterMap& map, const pb::Group& group);
 bool is_home_server(const pb::Group& group, ServerId server);
 /// Returns true if `server` is a member that stays once the group's planned move has ended.
 bool is_staying_member(const pb::ClusterMap& map, const pb::Group& group, ServerId server);
-bool is_former_member(const pb::Group& group, ServerId server);
 /// Returns the member that holds every write acknowledged since the former member left, or null.
 const pb::Member* find_successor(const pb::Group& group);
 

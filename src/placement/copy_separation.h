@@ -1,5 +1,5 @@
 // Separates the copies of groups whose home servers are on one machine. Release 0.1.0 placed groups
-// without regard to machines, and its servers still do during an upgrade.
+// without regard to machines.
 #pragma once
 
 #include <optional>

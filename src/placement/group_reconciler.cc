@@ -135,10 +135,6 @@ void update_members_without_full_copy(const pb::ClusterMap& map, pb::Group& grou
     }
   } else if (const std::optional<std::vector<ServerId>> servers = plan_merge(map, group)) {
     add_backfilling_members(map, group, *servers);
-  } else if (find_successor(group) != nullptr &&
-             !supports_merges(map.servers(group.former_member().server()))) {
-    // A former member of an older release copies from its successor while the group waits.
-    add_backfilling_members(map, group, {group.former_member().server()});
   }
 }
 
@@ -234,14 +230,12 @@ void add_substitutes(pb::ClusterMap& map) {
 
 void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
   for (pb::Group& group : *next.mutable_groups()) {
-    drop_unreliable_holdings(next, group);
     update_members(next, group);
   }
   add_substitutes(next);
   for (int index = 0; index < next.groups_size(); ++index) {
     pb::Group& group = *next.mutable_groups(index);
     const pb::Group& previous_group = previous.groups(index);
-    drop_unreliable_holdings(next, group);
     if (list_members(group) != list_members(previous_group)) {
       group.set_epoch(next.epoch());
     }

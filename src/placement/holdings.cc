@@ -23,7 +23,7 @@ std::vector<Holding> list_former_holdings(const pb::Group& group) {
   return holdings;
 }
 
-/// The latest full copy becomes `former_member`, which every release understands.
+/// The latest full copy becomes `former_member`.
 void set_former_holdings(pb::Group& group, std::vector<Holding> holdings) {
   group.clear_former_member();
   group.clear_holdings();
@@ -154,19 +154,6 @@ void extend_holdings(pb::Group& group, Epoch unused_epoch) {
       holding.until_epoch = group.epoch();
     }
   }
-  set_former_holdings(group, std::move(holdings));
-}
-
-void drop_unreliable_holdings(const pb::ClusterMap& map, pb::Group& group) {
-  if (group.holdings().empty()) {
-    return;
-  }
-  std::vector<Holding> holdings = list_former_holdings(group);
-  const auto is_unreliable = [&](const Holding& holding) {
-    return !supports_merges(map.servers(holding.server));
-  };
-  const auto listed = holdings.begin() + (group.has_former_member() ? 1 : 0);
-  holdings.erase(std::remove_if(listed, holdings.end(), is_unreliable), holdings.end());
   set_former_holdings(group, std::move(holdings));
 }
 

@@ -23,12 +23,6 @@ struct Holding {
   Epoch until_epoch = kEndlessEpoch;
 };
 
-/// Returns false if the server's latest process is of release d64d0fd or older. It cannot be the
-/// base of a merge, and it would not remove its holdings from the map if its store were replaced.
-inline bool supports_merges(const pb::ServerEntry& entry) {
-  return entry.merging_incarnation() == entry.incarnation();
-}
-
 /// Includes the members.
 std::vector<Holding> list_holdings(const pb::Group& group);
 /// Returns the members and the former members. Each acknowledged write is on two of them, unless a
@@ -50,8 +44,6 @@ void remove_down_members(const pb::ClusterMap& map, pb::Group& group);
 void forget_holdings(pb::Group& group, ServerId server);
 /// Lets the holdings that end at `unused_epoch` end at the group's present epoch instead.
 void extend_holdings(pb::Group& group, Epoch unused_epoch);
-/// Forgets the holdings that an older release may have invalidated. Precedes their use.
-void drop_unreliable_holdings(const pb::ClusterMap& map, pb::Group& group);
 /// Forgets the holdings whose writes are all on two other servers.
 void drop_redundant_holdings(pb::Group& group);
 

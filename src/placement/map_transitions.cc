@@ -25,17 +25,12 @@ Result<ServerId> resolve_server(const pb::ClusterMap& map, std::string_view name
 /// only the old process answered.
 Result<> restart_member(const pb::ClusterMap& map, pb::Group& group, ServerId server,
                         bool is_store_stale) {
-  // An older release may have replaced an arbiter's store, and then has cleared `former_member`.
-  const bool is_unknown_arbiter = is_arbiter(group, server) &&
-                                  !supports_merges(map.servers(server)) &&
-                                  !is_former_member(group, server);
-  if (is_unknown_arbiter || (is_store_stale && is_irreplaceable(group, server))) {
+  if (is_store_stale && is_irreplaceable(group, server)) {
     return make_error(ErrorCode::kConflict,
                       "the store is empty or older than the one that holds the last full copy "
                       "of a group; restore that store, start the group's previous member, or "
                       "abandon this server");
   }
-  drop_unreliable_holdings(map, group);
   if (is_store_stale) {
     forget_holdings(group, server);
   }
@@ -70,13 +65,8 @@ std::vector<ServerId> list_remaining_copies(const pb::Group& group) {
 /// Continues a group without the abandoned server `name`, which its reads needed.
 Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::string_view name,
                            bool accepts_data_loss) {
-  const std::optional<std::vector<ServerId>> cover = find_merge_servers(map, list_holdings(group));
+  const std::optional<std::vector<ServerId>> cover = find_cover(list_holdings(group));
   const std::vector<ServerId> servers = cover.value_or(list_remaining_copies(group));
-  if (!cover && !servers.empty() && !supports_merges(map.servers(servers.front()))) {
-    return make_error(ErrorCode::kConflict,
-                      "server '{}' must be upgraded before it can take over data of server '{}'",
-                      map.servers(servers.front()).name(), name);
-  }
   if (!cover && !accepts_data_loss) {
     return make_error(ErrorCode::kConflict,
                       "server '{}' may hold the only copy of acknowledged writes; abandoning it "
@@ -317,7 +307,7 @@ pb::ClusterMap start_merges(const pb::ClusterMap& map, std::span<const MergeStar
   for (const MergeStart& start : starts) {
     pb::Group& group = *next.mutable_groups(static_cast<int>(start.group));
     if (group.epoch() == start.group_epoch && plan_merge(map, group) == start.servers &&
-        (!start.has_disputes || can_arbitrate(map, group, start.servers.front()))) {
+        (!start.has_disputes || can_arbitrate(group, start.servers.front()))) {
       start_merge(next, group, start.servers,
                   start.has_disputes ? list_merged_servers(group) : std::vector<ServerId>{});
     }

@@ -30,11 +30,7 @@ bool is_arbiter(const pb::Group& group, ServerId server) {
 
 std::vector<ServerId> list_live_arbiters(const pb::ClusterMap& map, const pb::Group& group) {
   const auto& arbiters = group.merge().arbiters();
-  // An older release joins with a replaced store, and then only clears `former_member`.
-  const auto is_usable = [&](ServerId server) {
-    return is_live_member(map, group, server) &&
-           (supports_merges(map.servers(server)) || is_former_member(group, server));
-  };
+  const auto is_usable = [&](ServerId server) { return is_live_member(map, group, server); };
   if (!has_arbiters(group) || !std::ranges::all_of(arbiters, is_usable)) {
     return {};
   }
@@ -100,17 +96,6 @@ std::vector<ServerId> list_awaited_servers(const pb::ClusterMap& map, const pb::
   return servers;
 }
 
-std::optional<std::vector<ServerId>> find_merge_servers(const pb::ClusterMap& map,
-                                                        std::vector<Holding> holdings) {
-  // A former full copy of an older release cannot be the base.
-  for (Holding& holding : holdings) {
-    if (!supports_merges(map.servers(holding.server))) {
-      holding.from_epoch = std::max<Epoch>(holding.from_epoch, 1);
-    }
-  }
-  return find_cover(holdings);
-}
-
 std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const pb::Group& group) {
   // The base of a merge with disputes has copied hidden writes, and would not report them as such.
   if (has_live_data(map, group) ||
@@ -120,17 +105,14 @@ std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const
   std::vector<Holding> holdings = list_holdings(group);
   std::erase_if(holdings,
                 [&](const Holding& holding) { return !map.servers(holding.server).is_up(); });
-  return find_merge_servers(map, std::move(holdings));
+  return find_cover(holdings);
 }
 
-bool can_arbitrate(const pb::ClusterMap& map, const pb::Group& group, ServerId base) {
-  // A base copies disputed writes over its own state, so it cannot be an arbiter.
-  const auto is_usable = [&](ServerId server) {
-    return server != base && supports_merges(map.servers(server));
-  };
-  // The newest version on a merge's servers cannot decide a sector that is disputed among them.
+bool can_arbitrate(const pb::Group& group, ServerId base) {
+  // A base copies disputed writes over its own state, so it cannot be an arbiter. The newest
+  // version on a merge's servers cannot decide a sector that is disputed among them.
   return find_merge(group) == nullptr ||
-         (!has_arbiters(group) && std::ranges::all_of(group.merge().servers(), is_usable));
+         (!has_arbiters(group) && std::ranges::count(group.merge().servers(), base) == 0);
 }
 
 void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,

@@ -9,7 +9,7 @@
 
 namespace flowdisk {
 
-/// Returns null if the group has a full copy. An older release does not clear `Group::merge`.
+/// Returns null if the group has a full copy.
 const pb::Merge* find_merge(const pb::Group& group);
 bool is_merge_base(const pb::Group& group, ServerId server);
 /// Returns true while the group's merge may have disputed sectors.
@@ -32,16 +32,13 @@ bool is_needed_by_group(const pb::ClusterMap& map, const pb::Group& group, Serve
 /// Returns the down servers without which the group, or a disputed sector of it, cannot be read.
 std::vector<ServerId> list_awaited_servers(const pb::ClusterMap& map, const pb::Group& group);
 
-/// Like `find_cover`, with a first server that can be the base of a merge.
-std::optional<std::vector<ServerId>> find_merge_servers(const pb::ClusterMap& map,
-                                                        std::vector<Holding> holdings);
 /// Returns the up servers that can take over a group without live data. They first become members,
 /// and their base starts the merge once it knows the disputed sectors. Until then, the return of
 /// the down server undoes the plan.
 std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const pb::Group& group);
 /// Returns true if the servers that hold the group can be the arbiters of a merge with this `base`.
 /// Otherwise that merge may start only if it has no disputed sector.
-bool can_arbitrate(const pb::ClusterMap& map, const pb::Group& group, ServerId base);
+bool can_arbitrate(const pb::Group& group, ServerId base);
 /// Makes `servers` the group's merge, and removes the other members that are down.
 void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,
                  const std::vector<ServerId>& arbiters);

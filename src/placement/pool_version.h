@@ -9,9 +9,9 @@ namespace flowdisk {
 /// The values of `pb::ClusterMap::pool_version`. The first two releases leave it 0, and the first
 /// leader of a later release finds out which of them ran the pool.
 enum PoolVersion : uint8_t {
-  /// Commit 6332a21.
+  /// Release 0.1.0.
   kFirstPoolVersion = 1,
-  /// Commit d64d0fd: socket names have generations, and servers keep room for a rebuild.
+  /// Release 0.1.1: socket names have generations, and servers keep room for a rebuild.
   kSecondPoolVersion = 2,
   /// Releases 0.2.0 and 0.2.1: vhost-user sockets and recoverable deletion.
   kThirdPoolVersion = 3,

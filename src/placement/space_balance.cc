@@ -268,10 +268,7 @@ std::optional<pb::ClusterMap> balance_space(const pb::ClusterMap& map, const Own
   } else if (!next) {
     next = move_groups_away(map, own, spaces);
   }
-  // An older release cannot merge a chain of substitutes.
-  if (!next && std::ranges::all_of(map.servers(), [](const pb::ServerEntry& entry) {
-        return entry.mode() == pb::ServerEntry::REMOVED || supports_merges(entry);
-      })) {
+  if (!next) {
     next = move_substitute_copies(map, own, std::move(spaces));
   }
   if (next) {

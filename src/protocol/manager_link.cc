@@ -34,7 +34,6 @@ class ReconnectingManagerLink final : public ManagerLink {
 
   bool is_connected() const override { return leader_ != nullptr; }
   uint64_t get_leader_pool_id() const override { return leader_pool_id_; }
-  bool is_leader_identified() const override { return is_leader_identified_; }
 
   void send(const pb::ControlMessage& message) override {
     if (is_connected() && leader_->channel->get_queued_bytes() < kMaxQueuedBytes) {
@@ -119,8 +118,7 @@ class ReconnectingManagerLink final : public ManagerLink {
       return;
     }
     highest_leader_epoch_ = greeting.leader_epoch();
-    is_leader_identified_ = greeting.pool_id() != 0;
-    leader_pool_id_ = is_leader_identified_ ? greeting.pool_id() : leader_pool_id_;
+    leader_pool_id_ = greeting.pool_id();
     refused_pool_id_ = 0;
     leader_ = &candidate;
     for (Candidate& other : candidates_) {
@@ -182,7 +180,6 @@ class ReconnectingManagerLink final : public ManagerLink {
   Candidate* leader_ = nullptr;
   uint64_t highest_leader_epoch_ = 0;
   uint64_t leader_pool_id_ = 0;
-  bool is_leader_identified_ = false;
   uint64_t refused_pool_id_ = 0;
   int64_t reported_expiry_ = 0;
   Time send_time_ = Time::min();

@@ -36,10 +36,8 @@ class ManagerLink {
   virtual ~ManagerLink() = default;
 
   virtual bool is_connected() const = 0;
-  /// Returns the pool of the latest leader that was accepted and named one, or 0.
+  /// Returns the pool of the latest leader that was accepted, or 0.
   virtual uint64_t get_leader_pool_id() const = 0;
-  /// Returns false if the current leader has not named its pool, as in version 0.1.0.
-  virtual bool is_leader_identified() const = 0;
   /// Drops `message` while no leader is connected or the send queue is full.
   virtual void send(const pb::ControlMessage& message) = 0;
 };

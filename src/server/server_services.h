@@ -48,8 +48,7 @@ class ServerServices {
   std::unique_ptr<ManagerLink> manager_;
   OrphanScanner orphan_scanner_{context_, *manager_};
   uint64_t corrupt_extent_count_ = 0;
-  /// `ServerNotice::is_full` and `ServerNotice::refuses_new_data`.
-  std::pair<bool, bool> reported_fullness_;
+  bool was_full_ = false;
   bool was_saturated_ = false;
   Duration reported_queue_delay_{};
   pb::Resource reported_resource_ = pb::RESOURCE_NONE;

@@ -18,7 +18,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("FLOWDISK_BUILD", REPOSITORY / "build/release")).resolve()
 FLOWDISK = BUILD_DIRECTORY / "flowdisk"
 RELEASED_PROGRAM = Path(
-    os.environ.get("FLOWDISK_RELEASED_PROGRAM", REPOSITORY / "build/release-0.1.0/flowdisk")
+    os.environ.get("FLOWDISK_RELEASED_PROGRAM", REPOSITORY / "build/release-0.2.1/flowdisk")
 )
 COMMAND_TIMEOUT_SECONDS = 180
 

@@ -7,7 +7,6 @@ from script_runner import check_script
 @pytest.mark.parametrize(
     "script",
     [
-        "admitted-losses/old_manager_ends_exports_after_etcd_loss.py",
         "deployment/agent_ready_before_sockets.py",
         "deployment/finalize_with_added_host_down.py",
         "deployment/foreign_etcd_certificate.py",

@@ -228,15 +228,3 @@ def test_package_installs_the_libvirt_hook(package_root):
 def test_package_has_the_changelog_with_the_upgrade_steps(package_root):
     changelog = package_root / "usr/share/doc/flowdisk/CHANGELOG.md"
     assert changelog.read_text() == (REPOSITORY / "CHANGELOG.md").read_text()
-
-
-@pytest.mark.parametrize("version, kill_mode", [("0.2.0", "process"), ("0.2.1", "control-group")])
-def test_only_a_rollback_overrides_the_next_kill_mode(package_root, tmp_path, version, kill_mode):
-    unit_directory = tmp_path / "run/systemd/system"
-    unit_directory.mkdir(parents=True)
-    script = package_root.parent / "control/prerm"
-    run_program("env", f"DPKG_ROOT={tmp_path}", script, "upgrade", version)
-    (tmp_path / "flowdisk@.service").write_text("[Service]\nExecStart=/bin/true\n")
-    variables = [f"SYSTEMD_UNIT_PATH={unit_directory}:{tmp_path}:", "SYSTEMD_LOG_LEVEL=debug"]
-    dump = run_program("env", *variables, "systemd-analyze", "verify", "flowdisk@host-0.service")
-    assert re.findall("KillMode: (.*)", dump.stdout) == [kill_mode]

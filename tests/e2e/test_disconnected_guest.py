@@ -3,7 +3,6 @@
 import contextlib
 import os
 import select
-import shutil
 import signal
 import socket
 import struct
@@ -14,11 +13,9 @@ from pathlib import Path
 import nbd
 import pytest
 from libvirt_host import LibvirtHost, write_domain
-from local_cluster import FLOWDISK, REPOSITORY, connect_nbd, run_program, wait_until
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, run_program, wait_until
 from test_libvirt import expect_refusal
 from wire_client import get_message_class
-
-PREVIOUS_PROGRAM = REPOSITORY / "build/release-88abd4d/flowdisk"
 
 
 @pytest.fixture
@@ -99,7 +96,7 @@ def test_writer_that_the_state_file_lacks_keeps_its_disk(cluster, start_domain, 
     start_domain(check=True)
 
 
-@pytest.mark.parametrize("cluster", [PREVIOUS_PROGRAM], indirect=True)
+@pytest.mark.parametrize("cluster", [RELEASED_PROGRAM], indirect=True)
 def test_client_of_the_previous_release_keeps_its_disk(cluster, start_domain):
     with start_idle_writer(cluster):
         wait_until(lambda: has_stored_client(cluster), "the agent has saved its state")
@@ -107,30 +104,9 @@ def test_client_of_the_previous_release_keeps_its_disk(cluster, start_domain):
             cluster.control("stop", "host-0")
             cluster.control("start", "host-0")
             wait_for_export(cluster)
-            expect_refusal(start_domain(), "the agent cannot identify")
-    expect_refusal(cluster.run("disk", "detach", "payments", check=False), "--force")
-    cluster.run("disk", "detach", "payments", force=True)
-    cluster.attach_disk("payments")
+            expect_refusal(start_domain(), "in use by another VM")
+        expect_refusal(cluster.run("disk", "detach", "payments", check=False), "--force")
     start_domain(check=True)
-
-
-@pytest.mark.parametrize("cluster", [PREVIOUS_PROGRAM], indirect=True)
-@pytest.mark.parametrize("is_rebooted", [False, True])
-def test_client_of_the_previous_release_ends_with_its_boot(cluster, start_domain, is_rebooted):
-    socket_directory = Path(cluster.attach_disk("payments", protocol="vhost-user")).parent
-    with start_idle_writer(cluster):
-        wait_until(lambda: has_stored_client(cluster), "the agent has saved its state")
-        cluster.control("kill", "host-0")
-    shutil.rmtree(socket_directory)
-    if is_rebooted:
-        os.utime(cluster.get_state_directory("host-0") / "host.state", (1, 1))
-    cluster.control("start", "host-0")
-    wait_for_export(cluster)
-    if is_rebooted:
-        start_domain(check=True)
-    else:
-        # A guest can outlive its socket directory.
-        expect_refusal(start_domain(), "the agent cannot identify")
 
 
 def test_writer_of_another_pid_namespace_keeps_its_disk(cluster, start_domain):

@@ -7,6 +7,7 @@ import nbd
 import pytest
 from local_cluster import FLOWDISK, Cluster, connect_nbd, get_socket_path, wait_until
 from qemu_workload import QemuWorkload
+from stored_metadata import lower_pool_version
 from test_upgrade import RELEASED_PROGRAM, restart_node
 
 
@@ -52,6 +53,7 @@ def test_export_from_the_middle_of_an_upgrade_keeps_its_socket(
     cluster = start_cluster(
         program=RELEASED_PROGRAM, servers=3, hosts=1, managers=1, coordinators=1, etcd=1
     )
+    lower_pool_version(cluster, 1)
     cluster.program = FLOWDISK
     restart_node(cluster, first_node)
     uri = cluster.create_attached_disk("vm")

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from libvirt_host import LibvirtHost, write_domain
-from local_cluster import FLOWDISK, REPOSITORY, connect_nbd, run_program, wait_until
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, run_program, wait_until
 from mock_manager import replace_first_manager
 from test_vms import check_file_system, restart_agent
 from virtual_machine import IMAGE_SIZE, GuestConsole, build_guest_image
@@ -105,7 +105,7 @@ def test_domain_starts_without_a_manager_where_its_disk_is_attached(cluster, dir
     expect_refusal(result, "no leading manager")
 
 
-@pytest.mark.parametrize("cluster", [REPOSITORY / "build/release-88abd4d/flowdisk"], indirect=True)
+@pytest.mark.parametrize("cluster", [RELEASED_PROGRAM], indirect=True)
 def test_hook_works_with_the_nodes_of_the_previous_release(cluster, directory, hosts):
     first, second, third = hosts
     first.run_virsh("define", write_domain(directory))

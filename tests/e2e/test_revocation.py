@@ -249,8 +249,6 @@ def test_etcd_members_with_their_own_files_refuse_revoked_keys(start_cluster, tm
         cluster.run("config", "generate", output / "cluster.toml", output=output, reissue="alice")
         assert not any(can_call(lambda: read_key(connection)) for connection in connections)
         assert not any(can_call(lambda: read_key(open_connection(index))) for index in range(2))
-        path = "nodes/etcd-0/etcd.crl"
-        assert (cluster.directory / path).read_bytes() == (output / path).read_bytes()
         cluster.control("start", "etcd-2")
         cluster.wait_until_ready()
         wait_until(lambda: not can_call(lambda: read_key(open_connection(2))), "etcd-2 refuses")

@@ -1,36 +1,62 @@
-"""Pools of the releases after 0.1.0 are upgraded one node at a time under verified load."""
+"""A pool of release 0.2.1 changes its version one node at a time, under NBD and vhost-user load."""
 
 import contextlib
 
 import pytest
-from local_cluster import FLOWDISK, REPOSITORY, wait_until
+from console_guest import ConsoleGuest, list_vhost_user_options
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, wait_until
 from qemu_workload import QemuWorkload
-from test_upgrade import read_catalog, restart_node, write_detached_disk
-from verified_workload import verify_contents
+from stored_metadata import lower_pool_version, read_map
+from test_upgrade import CURRENT_POOL_VERSION, read_catalog, restart_node, write_detached_disk
+from test_vhost_user_guests import initramfs  # noqa: F401
+from test_vms import directory  # noqa: F401
+from verified_workload import VerifiedWorkload, verify_contents, write_random_contents
 
 NODE_NAMES = "manager-0 coordinator-0 server-0 server-1 server-2 host-0 host-1".split()
+RELEASED_POOL_VERSION = 3
 
 
-@pytest.mark.parametrize("release", ["d64d0fd", "88abd4d"])
-def test_pool_is_upgraded_and_rolled_back_without_a_failed_request(start_cluster, release):
-    released_program = REPOSITORY / f"build/release-{release}/flowdisk"
-    cluster = start_cluster(program=released_program, servers=3, managers=1, coordinators=1, etcd=1)
+def start_released_cluster(start_cluster, **options):
+    return start_cluster(
+        program=RELEASED_PROGRAM, servers=3, managers=1, coordinators=1, etcd=1, **options
+    )
+
+
+def test_pool_is_upgraded_rolled_back_and_finalized_without_a_failed_request(
+    start_cluster, directory, initramfs  # noqa: F811
+):
+    cluster = start_released_cluster(start_cluster)
     cluster.run("policy", "create", "bronze", limit=5000)
     detached_contents = write_detached_disk(cluster)
     uris = {name: cluster.create_attached_disk(name, host=name) for name in ("host-0", "host-1")}
+    cluster.run("disk", "create", "vm", size="64M")
+    guest_options = list_vhost_user_options(cluster.attach_disk("vm", protocol="vhost-user"))
     catalog = read_catalog(cluster)
     cluster.control("cut-path", "host-1", path="all", mode="reset")
     with contextlib.ExitStack() as stack:
+        guest = stack.enter_context(ConsoleGuest(directory / "vm", initramfs, *guest_options))
         workloads = [
             stack.enter_context(QemuWorkload(uri, cluster.directory / f"{name}.sock"))
             for name, uri in uris.items()
         ]
-        for program in (FLOWDISK, released_program, FLOWDISK):
+        guest.start_load()
+
+        def switch_nodes(program, names):
             cluster.program = program
-            for name in NODE_NAMES if program == FLOWDISK else reversed(NODE_NAMES):
+            for name in names:
                 restart_node(cluster, name)
                 for workload in workloads:
                     workload.wait_for_progress()
+            guest.wait_for_progress()
+
+        switch_nodes(FLOWDISK, NODE_NAMES)
+        switch_nodes(RELEASED_PROGRAM, reversed(NODE_NAMES))
+        switch_nodes(FLOWDISK, NODE_NAMES)
+        assert read_map(cluster).pool_version == RELEASED_POOL_VERSION
+        cluster.run("upgrade", "finalize")
+        assert read_map(cluster).pool_version == CURRENT_POOL_VERSION
+        switch_nodes(FLOWDISK, ["server-1", "host-0"])
+        guest.stop_load()
     assert read_catalog(cluster) == catalog
     cluster.control("kill", "server-0")
     for uri, workload in zip(uris.values(), workloads):
@@ -38,30 +64,55 @@ def test_pool_is_upgraded_and_rolled_back_without_a_failed_request(start_cluster
     verify_contents(cluster.attach_disk("detached", host="host-1"), detached_contents)
 
 
-def test_pool_with_shed_groups_is_upgraded_without_a_failed_request(start_cluster):
-    released_program = REPOSITORY / "build/release-d64d0fd/flowdisk"
-    cluster = start_cluster(
-        program=released_program, servers=3, managers=1, coordinators=1, etcd=1, server_iops=2000
-    )
-    uri = cluster.create_attached_disk("data", reservation=1500)
+def upgrade_other_nodes(cluster, name):
+    cluster.program = FLOWDISK
+    for other_name in NODE_NAMES:
+        if other_name != name:
+            restart_node(cluster, other_name)
 
-    def count_groups():
-        return cluster.run_json("server", "show", "server-2")["group_count"]
 
-    home_count = count_groups()
+def miss_finalization(cluster, name):
+    """Starts the released program of `name` in the finalized pool, until status reports that."""
+    cluster.control("stop", name)
+    cluster.run("upgrade", "finalize", force=True)
+    cluster.program = RELEASED_PROGRAM
+    cluster.control("start", name)
+    cluster.program = FLOWDISK
+
+    def is_upgrade_requested():
+        problems = cluster.get_status()["problems"]
+        return any(line.startswith(name) and "upgrade at once" in line for line in problems)
+
+    wait_until(is_upgrade_requested, f"status asks for the upgrade of {name}", 30)
+
+
+@pytest.mark.parametrize("name", ["server-1", "coordinator-0", "host-1"])
+def test_node_that_missed_the_finalization_works_after_its_upgrade(start_cluster, name):
+    cluster = start_released_cluster(start_cluster)
+    uri = cluster.create_attached_disk("data", host="host-1")
+    cluster.control("cut-path", "host-1", path="all", mode="reset")
     with QemuWorkload(uri, cluster.directory / "data.sock") as workload:
-        with cluster.expect_log_message("server-2", "shedding groups"):
-            cluster.control("slow", "server-2", speed=0.02)
-        wait_until(lambda: count_groups() < home_count, "server-2 leaves groups")
-        cluster.program = FLOWDISK
-        for name in NODE_NAMES:
-            cluster.control("stop", name)
-            with cluster.expect_log_message(name, "this server is up" if "server" in name else ""):
-                cluster.control("start", name)
-            workload.wait_for_progress()
-        cluster.control("slow", "server-2", speed=1)
-        cluster.run("wait", timeout=120)
-        wait_until(lambda: count_groups() == home_count, "server-2 has its groups again")
+        upgrade_other_nodes(cluster, name)
+        miss_finalization(cluster, name)
+        restart_node(cluster, name)
         workload.wait_for_progress()
+        assert len(cluster.get_status()["versions"]) == 1
     cluster.control("kill", "server-0")
     verify_contents(uri, workload.expected)
+
+
+@pytest.mark.parametrize("pool_version", [1, RELEASED_POOL_VERSION])
+def test_second_host_that_missed_the_finalization_takes_over(start_cluster, pool_version):
+    cluster = start_released_cluster(start_cluster)
+    if pool_version != RELEASED_POOL_VERSION:
+        lower_pool_version(cluster, pool_version)
+    source_uri = cluster.create_attached_disk("data")
+    destination_uri = cluster.attach_disk("data", "host-1", migrate=True)
+    upgrade_other_nodes(cluster, "host-1")
+    miss_finalization(cluster, "host-1")
+    contents = write_random_contents(source_uri)
+    restart_node(cluster, "host-1")
+    verify_contents(destination_uri, contents)
+    with VerifiedWorkload(destination_uri) as workload:
+        cluster.run("disk", "detach", "data", host="host-0")
+        workload.wait_for_progress()

@@ -1,4 +1,4 @@
-"""The eviction of a slow server in a pool whose other nodes are of release 0.1.0."""
+"""The eviction of a slow server in a pool whose other nodes are of release 0.2.1."""
 
 from local_cluster import FLOWDISK, RELEASED_PROGRAM, wait_until
 from qemu_workload import QemuWorkload

@@ -1,4 +1,4 @@
-"""The upgrade of a pool that release 0.1.0 created, one node at a time, while its disks are in use.
+"""The upgrade of a pool of release 0.2.1, one node at a time, while its disks are in use.
 
 scripts/test builds the released program. FLOWDISK_RELEASED_PROGRAM names another copy of it."""
 
@@ -7,6 +7,7 @@ import contextlib
 import pytest
 from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, connect_tls, wait_until
 from qemu_workload import QemuWorkload
+from stored_metadata import lower_pool_version, read_map
 from verified_workload import verify_contents, write_random_contents
 from wire_client import WireClient
 
@@ -16,11 +17,13 @@ NODE_ORDERS = {
     "hosts_first": "host-1 host-0 server-3 server-0 etcd-2 server-2 server-1 "
     "coordinator-0 manager-1 etcd-0 manager-0 etcd-1",
 }
+RELEASED_VERSION = "0.2.1"
+CURRENT_POOL_VERSION = 4
 CATALOG_FIELDS = ("name", "size_bytes", "host", "policy", "reservation", "limit", "weight")
 
 
 def move_to_second_machine(cluster, names):
-    """Gives the servers another loopback address. The released program ignores machines."""
+    """Gives the servers another loopback address."""
     cluster_file = cluster.directory / "cluster.toml"
     text = cluster_file.read_text()
     for name in names:
@@ -106,6 +109,7 @@ def test_released_pool_is_upgraded_without_a_failed_request(start_cluster, order
             assert node["role"] == "etcd" or FLOWDISK.samefile(f"/proc/{node['pid']}/exe")
         wait_until(lambda: count_groups_on_one_address(cluster) == 0, "copies are separated")
         cluster.run("upgrade", "finalize")
+        assert read_map(cluster).pool_version == CURRENT_POOL_VERSION
         for workload in workloads:
             workload.wait_for_progress()
     assert read_catalog(cluster) == catalog
@@ -132,6 +136,8 @@ def test_every_node_returns_to_the_released_program_until_the_upgrade_is_finaliz
     cluster = start_cluster(
         program=RELEASED_PROGRAM, servers=3, hosts=1, managers=2, coordinators=1, etcd=1
     )
+    # The pool has run no finalization since release 0.1.0.
+    lower_pool_version(cluster, 1)
     names = [
         "manager-0",
         "manager-1",
@@ -160,16 +166,13 @@ def test_every_node_returns_to_the_released_program_until_the_upgrade_is_finaliz
         start_workload("before")
         switch_nodes(FLOWDISK, names[:1])
         cluster.control("stop", "manager-1")
-        wait_until(lambda: "versions" in cluster.get_status(), "the upgraded manager leads")
+        wait_until(lambda: cluster.get_status()["leader"] == "manager-0", "manager-0 leads")
         cluster.program = RELEASED_PROGRAM
         cluster.control("start", "manager-1")
         cluster.program = FLOWDISK
-        wait_until(lambda: cluster.get_status()["versions"].get("0.1.0") == 6, "the versions")
+        wait_until(lambda: cluster.get_status()["versions"].get(RELEASED_VERSION) == 6, "versions")
         assert "manager-1, server-0" in " ".join(cluster.get_status()["problems"])
         assert "host-0" in get_refusal(cluster, "upgrade", "finalize", force=True)
-        cluster_file = cluster.directory / "cluster.toml"
-        options = {"output": cluster.directory, "reissue": "viewer"}
-        assert "server-2" in get_refusal(cluster, "config", "generate", cluster_file, **options)
 
         switch_nodes(FLOWDISK, names[1:])
         start_workload("during")
@@ -204,6 +207,7 @@ def test_pool_above_the_new_data_limit_accepts_writes_throughout_its_upgrade(sta
         etcd=1,
         server_size="128M",
     )
+    lower_pool_version(cluster, 1)
     uri = cluster.create_attached_disk("data")
     offsets = iter(range(0, 1 << 30, 1 << 20))
 

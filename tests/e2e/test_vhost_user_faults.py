@@ -6,11 +6,11 @@ import os
 import select
 import socket
 import struct
+import threading
 import time
 
 import pytest
 from local_cluster import connect_nbd, wait_until
-from test_disconnected_guest import PREVIOUS_PROGRAM
 from test_space import CHUNK_BYTES, SMALL_CLUSTER_OPTIONS, fill_pool, try_write_chunk
 
 SET_FEATURES, SET_MEM_TABLE, SET_LOG_BASE = 2, 5, 6
@@ -91,6 +91,13 @@ def test_truncated_guest_memory_ends_only_its_connection(shared_cluster, size):
         assert not any(reader.pread(CHUNK_BYTES, 0))
 
 
+def refuse_connections(listener):
+    """Stands for an agent that refuses the transfer of each connection."""
+    with contextlib.suppress(OSError):
+        while True:
+            listener.accept()[0].close()
+
+
 @pytest.mark.parametrize("is_migrating", [True, False])
 def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_cluster, is_migrating):
     log_bytes = 3 << 20
@@ -99,7 +106,9 @@ def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_clust
     with (
         connect_front_end(cluster, "vm") as front_end,
         open(os.memfd_create("log"), "wb") as log,
+        socket.socket(socket.AF_UNIX) as listener,
     ):
+        socket_path = front_end.socket.getpeername()
         os.pwrite(log.fileno(), b"\1", log_bytes - 1)
         front_end.send_message(SET_LOG_BASE, struct.pack("<QQ", log_bytes, 0), log.fileno())
         assert len(front_end.socket.recv(20)) == 20
@@ -109,10 +118,10 @@ def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_clust
         front_end.send_message(GET_QUEUE_NUM, b"")
         assert len(front_end.socket.recv(20)) == 20
         cluster.control("kill", "host-0")
-        # This release refuses the transfer of the connection.
-        cluster.program = PREVIOUS_PROGRAM
-        cluster.control("start", "host-0")
-        cluster.wait_until_ready()
+        os.unlink(socket_path)
+        listener.bind(socket_path)
+        listener.listen()
+        threading.Thread(target=refuse_connections, args=[listener], daemon=True).start()
         if is_migrating:
             front_end.send_message(SET_MEM_TABLE, bytes(8))
             assert not select.select([front_end.socket], [], [], 3)[0]

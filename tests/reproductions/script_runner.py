@@ -21,6 +21,7 @@ def check_script(command_line):
         log_path = Path(temporary_directory, "output")
         environment = os.environ | {
             "FLOWDISK_SOURCE": str(REPOSITORY),
+            "FLOWDISK_RELEASED_PROGRAM": str(REPOSITORY / "build/release-0.2.1/flowdisk"),
             "FLOWDISK_6332A21": str(REPOSITORY / "build/release-0.1.0/flowdisk"),
             "FLOWDISK_D64D0FD": str(REPOSITORY / "build/release-d64d0fd/flowdisk"),
             "PATH": f"{REPOSITORY / 'build/release'}:{os.environ['PATH']}",

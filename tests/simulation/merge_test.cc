@@ -361,22 +361,6 @@ TEST_F(Merge, AnArbiterReturnsAlthoughThePageAfterItsLastCommitIsUnreadable) {
   EXPECT_TRUE(disk.read_range(SingleGroupCluster::kBlock, 20s));
 }
 
-TEST_F(Merge, AnEvictionByAnOlderReleaseIsCompleted) {
-  miss_write();
-  restart_server(1);
-  cluster.crash_and_evict(0);
-  ASSERT_TRUE(disk.write_range(kSecondBlock));
-  restart_server(0);
-  // An older release changes no member of a group without a full copy.
-  cluster.get_server(0).crash();
-  pb::ClusterMap map = cluster.get_map();
-  map.set_epoch(map.epoch() + 1);
-  map.mutable_servers(0)->set_is_up(false);
-  ASSERT_TRUE(cluster.get_metadata().commit_now(
-      {.mutations = {{std::string(kMapKey), map.SerializeAsString()}}}));
-  expect_service();
-}
-
 TEST(StalledRead, IsOvertakenByWritesAndAnsweredAfterThem) {
   SingleGroupCluster cluster(2 * kMaxFragmentBytes);
   block_synchronizations(cluster);

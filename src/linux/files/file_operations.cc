@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include <cerrno>
-#include <ctime>
 #include <filesystem>
 #include <thread>
 
@@ -54,21 +53,6 @@ Result<> replace_file(const std::string& path, std::string_view contents,
     return make_system_error(error_number, "cannot write", path);
   }
   return sync_parent_directory(path);
-}
-
-bool is_file_of_earlier_boot(const std::string& path, const std::string& runtime_directory) {
-  const auto read_status = [](const std::string& name, unsigned field, struct statx& status) {
-    return statx(AT_FDCWD, name.c_str(), AT_STATX_DONT_SYNC, field, &status) == 0 &&
-           (status.stx_mask & field) != 0;
-  };
-  struct statx file{};
-  struct statx directory{};
-  timespec uptime{};
-  return read_status(path, STATX_MTIME, file) &&
-         read_status(runtime_directory, STATX_BTIME, directory) &&
-         file.stx_mtime.tv_sec < directory.stx_btime.tv_sec &&
-         clock_gettime(CLOCK_BOOTTIME, &uptime) == 0 &&
-         file.stx_mtime.tv_sec < time(nullptr) - uptime.tv_sec;
 }
 
 }  // namespace flowdisk

@@ -19,9 +19,4 @@ Result<> sync_parent_directory(const std::string& path);
 Result<> replace_file(const std::string& path, std::string_view contents,
                       const std::string& temporary_path, const FileDescriptor& file);
 
-/// Whether `path` was last written before this boot, and before the creation of
-/// `runtime_directory`. Either alone is no proof: a clock step moves the boot time, and the
-/// directory may have been deleted. False if a timestamp is unknown.
-bool is_file_of_earlier_boot(const std::string& path, const std::string& runtime_directory);
-
 }  // namespace flowdisk

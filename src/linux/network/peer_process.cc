@@ -50,11 +50,6 @@ std::string identify_peer_process(int socket) {
              : fmt::format("{}user:{}:{}", kProcessPatternPrefix, credentials.uid, get_boot_id());
 }
 
-std::string identify_earlier_processes() {
-  return fmt::format("{}before:{}:{}", kProcessPatternPrefix,
-                     parse_name_field(identify_process("self"), 1), get_boot_id());
-}
-
 bool is_process_running(const std::string& process) {
   if (is_process_pattern(process)) {
     return process.ends_with(get_boot_id());
@@ -64,7 +59,8 @@ bool is_process_running(const std::string& process) {
 
 bool matches_process(const std::string& process, const std::string& peer) {
   if (process.starts_with(fmt::format("{}before:", kProcessPatternPrefix))) {
-    // An unknown start time of `peer` is 0.
+    // An agent of 0.2.1 stored this pattern for the clients that preceded its own upgrade. An
+    // unknown start time of `peer` is 0.
     return is_process_running(process) && !peer.empty() &&
            parse_name_field(peer, 1) <= parse_name_field(process, 2);
   }

@@ -14,8 +14,6 @@ namespace flowdisk {
 
 /// Returns an empty string if the peer has exited.
 std::string identify_peer_process(int socket);
-/// Returns the pattern of the processes that started before this one.
-std::string identify_earlier_processes();
 /// `process` may come from an earlier process. A pattern counts as running until a reboot.
 bool is_process_running(const std::string& process);
 /// Returns true if `peer`, a result of `identify_peer_process`, may be `process`.

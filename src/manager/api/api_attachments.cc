@@ -344,9 +344,6 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     }
     if (status != nullptr &&
         (!disk->standby_host().empty() || state_.feed.is_serving(disk->id()))) {
-      if (request.needs_vhost_user && status->vhost_user_socket().empty()) {
-        return fail(ErrorCode::kConflict, "its agent serves NBD only; upgrade the agent");
-      }
       return Json{{"disk", request.disk_name},
                   {"host", request.host},
                   {"nbd_uri", status->nbd_uri()},

@@ -72,12 +72,10 @@ Result<> check_no_clients(const ApiCall& call, const DetachRequest& request) {
                         quote_text(call.name), *count, count == 1U ? "client" : "clients",
                         quote_text(host), count == 1U ? "it" : "them");
     }
-    if (!state.peers.is_legacy(Role::kHost, host)) {
-      return make_error(ErrorCode::kConflict,
-                        "disk {} may have a client on host {}, which does not answer the manager; "
-                        "use force (--force) if its VM has ended",
-                        quote_text(call.name), quote_text(host));
-    }
+    return make_error(ErrorCode::kConflict,
+                      "disk {} may have a client on host {}, which does not answer the manager; "
+                      "use force (--force) if its VM has ended",
+                      quote_text(call.name), quote_text(host));
   }
   return {};
 }

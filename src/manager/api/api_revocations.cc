@@ -1,7 +1,5 @@
 // Listing and revoking the keys of nodes and clients.
-#include "base/version.h"
 #include "manager/api/api_handlers.h"
-#include "manager/status/node_status.h"
 
 namespace flowdisk {
 namespace {
@@ -57,19 +55,9 @@ Result<std::set<KeyOwner>> read_known_owners(const ApiCall& call) {
   return owners;
 }
 
-/// The first release enforces no revocation, and reports no other version than the second.
-Result<Json> describe_enforcement(const ApiCall& call) {
-  Json names = Json::array();
-  for (const NodeStatus& node : collect_nodes(call.state)) {
-    const bool may_be_legacy =
-        node.version == kLegacyVersion ||
-        (node.version.empty() && call.state.upgrade.get_pool_version() < kThirdPoolVersion);
-    if (may_be_legacy && node.role != "host" && node.role != "etcd" &&
-        call.state.upgrade.get_pool_version() != kSecondPoolVersion) {
-      names.push_back(node.name);
-    }
-  }
-  return Json{{"outdated_nodes", std::move(names)}};
+/// Clients of API version 0.2 expect the field. Every supported node enforces revocations.
+Result<Json> describe_enforcement(const ApiCall&) {
+  return Json{{"outdated_nodes", Json::array()}};
 }
 
 }  // namespace

@@ -68,11 +68,6 @@ const pb::NodeReport* PeerTable::find_node_report(Role role, std::string_view na
   return peer != nullptr && peer->node_report ? &*peer->node_report : nullptr;
 }
 
-bool PeerTable::is_legacy(Role role, std::string_view name) const {
-  const pb::NodeReport* report = find_node_report(role, name);
-  return report != nullptr && report->version() == kLegacyVersion;
-}
-
 std::vector<std::string> PeerTable::list_names(Role role) const {
   std::vector<std::string> names;
   for (const auto& [name, peer] : peers_.at(role)) {

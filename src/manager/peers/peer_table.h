@@ -29,8 +29,6 @@ class PeerTable {
   bool is_connected(Role role, std::string_view name) const;
   /// Returns null unless the peer is connected and has sent a message.
   const pb::NodeReport* find_node_report(Role role, std::string_view name) const;
-  /// Returns true for a connected peer of `kLegacyVersion`.
-  bool is_legacy(Role role, std::string_view name) const;
   std::vector<std::string> list_names(Role role) const;
   /// Drops `message` if the peer is not connected. A peer that does not read is disconnected, and
   /// gets the whole state when it returns.

@@ -282,7 +282,7 @@ DiskDiagnosis diagnose_disk(const LeaderState& state, const pb::DiskRecord& disk
   }
   return {"unmeasured",
           "The disk is active, but its host has reported no latency of a read or write.",
-          "Try again in 5 s. The agents of earlier releases report none."};
+          "Try again in 5 s."};
 }
 
 }  // namespace flowdisk

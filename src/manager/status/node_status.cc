@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "base/version.h"
 #include "manager/status/pool_status.h"
 
@@ -19,6 +21,20 @@ NodeStatus describe_peer(const LeaderState& state, Role role, std::string_view r
     node.certificate_expiry = report->certificate_expiry();
   }
   return node;
+}
+
+/// Returns the remedy for a node of `version`, or an empty string if it can run in this pool.
+std::string advise_upgrade(const std::string& version, bool is_finalized) {
+  const auto precedes = [&](std::string_view other) {
+    return strverscmp(version.c_str(), std::string(other).c_str()) < 0;
+  };
+  if (is_finalized && precedes(get_version())) {
+    return "; the pool is finalized, so upgrade at once";
+  }
+  // The pool version does not tell 0.2.0 from 0.2.1.
+  return precedes(kPreviousVersion)
+             ? fmt::format("; only {} runs beside it, so upgrade at once", kPreviousVersion)
+             : "";
 }
 
 }  // namespace
@@ -74,9 +90,7 @@ void add_node_problems(const LeaderState& state, const std::vector<NodeStatus>& 
     if (version != get_version()) {
       problems.push_back(fmt::format("{}: version {}, but the leader has {}{}",
                                      abbreviate_names(names), version, get_version(),
-                                     version == kLegacyVersion && state.upgrade.is_finalized()
-                                         ? "; the pool is finalized, so upgrade at once"
-                                         : ""));
+                                     advise_upgrade(version, state.upgrade.is_finalized())));
     }
   }
 }

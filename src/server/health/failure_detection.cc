@@ -135,7 +135,7 @@ DeviceDiagnosis diagnose_device(const DeviceObservation& observation) {
 
 bool can_start_merge(const pb::ClusterMap& map, const pb::Group& group) {
   const std::optional<std::vector<ServerId>> servers = plan_merge(map, group);
-  return servers && servers->size() >= 2 && can_arbitrate(map, group, servers->front());
+  return servers && servers->size() >= 2 && can_arbitrate(group, servers->front());
 }
 
 bool is_contested(const pb::ClusterMap& map, const PoolObservation& observation) {

@@ -35,15 +35,13 @@ Result<> validate_request(const IoRequest& request, size_t data_bytes, GroupId g
 
 /// A host cannot abandon a write that it has sent, so the writes in flight when the store becomes
 /// full must fit into its reserve.
-ServerLoad limit_credit_to_space(ServerLoad load, const IoRequest& request, SpaceUsage usage) {
+ServerLoad limit_credit_to_space(ServerLoad load, SpaceUsage usage) {
   // The reserve is 9% of the capacity, so only a very small store depends on this estimate.
   constexpr uint64_t kWriterCount = 16;
-  if ((request.flags & kIoFlagAllowsOverwrites) != 0) {
-    load.credit_units = std::numeric_limits<uint16_t>::max();
-  }
   const uint64_t limit_bytes = usage.capacity_bytes + usage.capacity_bytes / 16;
   const uint64_t free_units = (limit_bytes - std::min(limit_bytes, usage.used_bytes)) / kUnitBytes;
-  load.credit_units = std::min<uint64_t>(load.credit_units, 1 + free_units / kWriterCount);
+  load.credit_units =
+      std::min<uint64_t>(std::numeric_limits<uint16_t>::max(), 1 + free_units / kWriterCount);
   return load;
 }
 
@@ -162,12 +160,10 @@ class IoService::Job final : public DeviceJob {
     const IoReply reply{.request_id = request_.request_id,
                         .map_epoch = service_.context_.maps.get_map().epoch(),
                         .residence_ns = static_cast<uint64_t>(residence.count()),
-                        .load = limit_credit_to_space(service_.context_.device.get_load(), request_,
+                        .load = limit_credit_to_space(service_.context_.device.get_load(),
                                                       store_.get_space_usage()),
                         .status = status_ ? *status_ : get_refusal(),
-                        .is_full = (request_.flags & kIoFlagAllowsOverwrites) != 0
-                                       ? service_.context_.data_limit.is_reached()
-                                       : service_.context_.data_limit.is_store_full(),
+                        .is_full = service_.context_.data_limit.is_reached(),
                         .was_due = is_due,
                         .common_delay = ShortDuration(service_.context_.device.get_common_delay())};
     ++permit_.get_connection().io_reply_count;

@@ -151,7 +151,6 @@ Result<> answer_client_message(const ServerContext& context, const PeerMonitor& 
 pb::ClientMessage create_notice(const ServerContext& context) {
   pb::ClientMessage message;
   message.mutable_notice()->set_map_epoch(context.maps.get_map().epoch());
-  message.mutable_notice()->set_is_full(context.data_limit.is_store_full());
   message.mutable_notice()->set_refuses_new_data(context.data_limit.is_reached());
   message.mutable_notice()->set_queue_delay_us(context.queue_delay.get_delay() / 1us);
   message.mutable_notice()->set_queue_resource(context.queue_delay.get_resource());

@@ -9,8 +9,6 @@ namespace {
 
 /// Above the limit, the sum over the groups is computed this often at most.
 constexpr Duration kResultLifetime = 2ms;
-/// The rest of the store's reserve is for the writes in flight.
-constexpr double kMaxShareWithSubstitutes = 1.045;
 
 }  // namespace
 
@@ -40,11 +38,6 @@ uint64_t DataLimit::compute_free_bytes() const {
   const double taken_share = std::max(usage.get_used_share(), needed_bytes_ / usage.capacity_bytes);
   return static_cast<uint64_t>(std::max(0.0, std::min(share_ - home_share, 1 - taken_share)) *
                                static_cast<double>(usage.capacity_bytes));
-}
-
-bool DataLimit::is_store_full() const {
-  const double used_share = store_.get_space_usage().get_used_share();
-  return used_share >= 1 && (used_share >= kMaxShareWithSubstitutes || compute_home_share() >= 1);
 }
 
 bool DataLimit::is_reached() {

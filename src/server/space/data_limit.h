@@ -31,13 +31,9 @@ class DataLimit {
   uint64_t compute_free_bytes() const;
   /// Called for every reply, so it is cheap.
   bool is_reached();
-  /// Returns true if a host of the first release must refuse writes. It refuses overwrites too, so
-  /// the copies of a substitute, which are temporary, may take half of the store's reserve first.
-  bool is_store_full() const;
 
  private:
-  /// The first release had no limit, and its pools must not refuse data in the middle of an
-  /// upgrade.
+  /// Release 0.1.0 had no limit, so its pools refuse no data before their first finalization.
   bool is_first_pool_version() const;
 
   EventLoop& loop_;

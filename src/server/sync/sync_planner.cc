@@ -34,19 +34,6 @@ std::map<GroupId, std::vector<StoredRange>> list_superseded_doubts(const BlockSt
   return doubts;
 }
 
-/// Returns the map with the members that a merge needs, if an older release has left them out.
-std::optional<pb::ClusterMap> complete_merge_members(const pb::ClusterMap& map) {
-  const auto is_served = [&](const pb::Group& group) { return has_live_full_copy(map, group); };
-  if (std::ranges::all_of(map.groups(), is_served)) {
-    return std::nullopt;
-  }
-  pb::ClusterMap next = start_merges(map, {});
-  const bool has_changed = std::ranges::any_of(next.groups(), [&](const pb::Group& group) {
-    return group.epoch() == next.epoch() && !is_served(group);
-  });
-  return has_changed ? std::optional(std::move(next)) : std::nullopt;
-}
-
 }  // namespace
 
 SyncPlanner::SyncPlanner(const ServerContext& context, PeerMonitor& monitor)
@@ -420,8 +407,7 @@ std::optional<pb::ClusterMap> SyncPlanner::compute_next_map() {
     };
     const pb::Group& state = map.groups(static_cast<int>(group));
     if (entry.progress.is_done && entry.plan.task == SyncTask::kPrepareMerge) {
-      if (const bool is_disputed = has_disputes();
-          !is_disputed || can_arbitrate(map, state, own_id)) {
+      if (const bool is_disputed = has_disputes(); !is_disputed || can_arbitrate(state, own_id)) {
         starts.push_back({group, entry.plan.group_epoch, entry.plan.merge_servers, is_disputed});
       }
     } else if (entry.progress.is_done) {
@@ -439,7 +425,7 @@ std::optional<pb::ClusterMap> SyncPlanner::compute_next_map() {
   if (!settled_groups.empty()) {
     return settle_merges(map, settled_groups);
   }
-  return context_.maps.is_up() ? complete_merge_members(map) : std::nullopt;
+  return std::nullopt;
 }
 
 }  // namespace flowdisk

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Before `upgrade finalize`, a fenced VM reads and overwrites a later attachment (B2, D10).
 
-A pool of commit 6332a21 is upgraded on every node. Attachments made afterwards still get NAME.sock.
+A pool of release 0.1.0 is upgraded through 0.2.1. Attachments made afterwards still get NAME.sock.
 A VM's disk is detached by force and deleted, and a new disk of that name is attached to the same
 host. The old QEMU reconnects to it. With --return, the same disk is forced to another host and then
 returns.
@@ -17,11 +17,11 @@ from local_pool import LocalPool, QemuClient, connect_nbd, run_script
 
 def main(is_control):
     with LocalPool(program=os.environ["FLOWDISK_6332A21"], hosts=2) as pool:
-        pool.program = "flowdisk"
-        for name in ["etcd-0", "manager-0", "coordinator-0", *pool.servers, "host-0", "host-1"]:
-            pool.control("stop", name)
-            pool.control("start", name)
-            pool.wait_until_ready()
+        for pool.program in (os.environ["FLOWDISK_RELEASED_PROGRAM"], "flowdisk"):
+            for name in ["etcd-0", "manager-0", "coordinator-0", *pool.servers, "host-0", "host-1"]:
+                pool.control("stop", name)
+                pool.control("start", name)
+                pool.wait_until_ready()
         if is_control:
             pool.run("upgrade", "finalize")
         print("problems:", pool.get_status()["problems"])

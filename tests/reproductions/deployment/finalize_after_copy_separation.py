@@ -42,11 +42,11 @@ def run_scenario(pool, is_control):
     write_new_data(
         int((0.25 if is_control else 0.41) * pool.run_json("status")["capacity_bytes"] / 2) >> 18
     )
-    pool.program = shutil.which("flowdisk")
-    for name in pool.list_names():
-        pool.wait_until_ready()
-        pool.restart_node(name)
-        time.sleep(5)
+    for pool.program in (os.environ["FLOWDISK_RELEASED_PROGRAM"], shutil.which("flowdisk")):
+        for name in pool.list_names():
+            pool.wait_until_ready()
+            pool.restart_node(name)
+            time.sleep(5)
     # Servers drop the copies of a rebuild after 30 s.
     time.sleep(45)
     if (outcome := write_new_data(4)) != "success":

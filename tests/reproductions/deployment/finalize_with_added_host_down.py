@@ -41,4 +41,4 @@ def run_scenario(pool, is_control):
     )
 
 
-run_script(run_scenario, server_size="64M", program=os.environ["FLOWDISK_6332A21"])
+run_script(run_scenario, server_size="64M", program=os.environ["FLOWDISK_RELEASED_PROGRAM"])

@@ -16,6 +16,7 @@ BLOCKS = "/dev/vda 0 4096 16 8192 16"
 def run_test(environment, arguments):
     new_path = os.environ["PATH"]
     old_path = f"{Path(os.environ['FLOWDISK_D64D0FD']).parent}:{new_path}"
+    released_path = f"{Path(os.environ['FLOWDISK_RELEASED_PROGRAM']).parent}:{new_path}"
 
     def restart_nodes(search_path, *names):
         for name in names:
@@ -27,9 +28,10 @@ def run_test(environment, arguments):
     os.environ["PATH"] = old_path
     cluster = environment.start_cluster(host_count=1)
     cluster.run_command("disk", "create", "payments", "--size=64M")
-    restart_nodes(
-        new_path, "manager-0", "coordinator-0", "server-0", "server-1", "server-2", "host-0"
-    )
+    for path in (released_path, new_path):
+        restart_nodes(
+            path, "manager-0", "coordinator-0", "server-0", "server-1", "server-2", "host-0"
+        )
     node_files = {path: path.read_text() for path in cluster.directory.glob("nodes/*/node.toml")}
     cluster_file = cluster.directory / "cluster.toml"
     node_files[cluster_file] = cluster_file.read_text()
@@ -51,7 +53,7 @@ def run_test(environment, arguments):
         return False, "expected a refusal, got: " + " ".join(result.stderr.split())[-120:]
     host.wait_for_boot()
     log_message("before the rollback: " + host.run_command(f"guest_io write {BLOCKS} 1"))
-    restart_nodes(old_path, "host-0")
+    restart_nodes(released_path, "host-0")
     try:
         outcome = host.run_command(f"guest_io write {BLOCKS} 2", 30)
     except TimeoutError:

@@ -17,7 +17,6 @@ from pathlib import Path
 BINARY = Path(os.environ.get("FLOWDISK_BINARY", "build/release/flowdisk")).resolve()
 WINDOW_MS = 5000
 UNIT_BYTES = 8192
-RELEASED_COMMITS = ("6332a21", "d64d0fd", "88abd4d")
 
 
 def finish(passed: bool, figure: str) -> None:
@@ -197,17 +196,3 @@ def try_control(cluster: Cluster, action: str, *arguments: object) -> bool:
         return subprocess.run(command, capture_output=True, timeout=30).returncode == 0
     except subprocess.TimeoutExpired:
         return False
-
-
-def build_released_binary(commit: str) -> Path:
-    source = Path(tempfile.gettempdir()) / f"flowdisk-{commit}"
-    binary = source / "build/release/flowdisk"
-    if not binary.exists():
-        source.mkdir(exist_ok=True)
-        subprocess.run(
-            f"git archive {commit} | tar -x -C {source} && {source}/run build",
-            shell=True,
-            check=True,
-            stdout=subprocess.DEVNULL,
-        )
-    return binary

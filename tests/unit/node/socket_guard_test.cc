@@ -18,6 +18,9 @@ namespace {
 constexpr uid_t kAgentUser = 100;
 constexpr uid_t kQemuUser = 200;
 
+/// Returns the pattern that an agent of 0.2.1 stores if it starts after all processes of the test.
+std::string make_earlier_process_pattern() { return "any:before:999999999999:" + get_boot_id(); }
+
 class SocketGuardTest : public testing::Test {
  protected:
   SocketGuardTest() {
@@ -126,7 +129,7 @@ TEST_F(SocketGuardTest, AdmitsOnlyAProcessThatMayBeTheUnidentifiedGuest) {
   previous_writer_process = "any:user:0:" + get_boot_id();
   EXPECT_FALSE(try_connection("a.sock", 1));
   // The first one may be a backup.
-  previous_writer_process = identify_earlier_processes();
+  previous_writer_process = make_earlier_process_pattern();
   EXPECT_TRUE(try_connection("a.sock", 1));
   EXPECT_TRUE(try_connection("a.vblk", 2));
 }
@@ -150,7 +153,7 @@ TEST_F(SocketGuardTest, AdmitsOnlyTheProcessOfAGrantedPidFile) {
 }
 
 TEST_F(SocketGuardTest, ProcessThatPrecedesTheUpgradeNeedsNoGrant) {
-  exempt_processes = identify_earlier_processes();
+  exempt_processes = make_earlier_process_pattern();
   EXPECT_FALSE(try_connection("a.sock", 1, kQemuUser + 1));
   std::filesystem::remove(grant_path);
   EXPECT_TRUE(try_connection("a.sock", 1, kQemuUser + 1));
@@ -159,7 +162,7 @@ TEST_F(SocketGuardTest, ProcessThatPrecedesTheUpgradeNeedsNoGrant) {
 }
 
 TEST(PeerProcess, PatternEndsWithItsBoot) {
-  EXPECT_TRUE(is_process_running(identify_earlier_processes()));
+  EXPECT_TRUE(is_process_running(make_earlier_process_pattern()));
   EXPECT_FALSE(is_process_running("any:user:0:other-boot"));
 }
 

@@ -2,9 +2,9 @@
 """Runs a local cluster under load and random faults, records every request, and checks the record.
 
 The seed selects the pool's shape, the requests and the faults; the timing of processes is not
-repeatable. Needs root (a private network namespace with nftables), g++, numpy, psutil, fusepy, and
-`flowdisk` on PATH with libflowdisk-vhost-client.so beside it. Exits with 1 for a violation, 0 for
-none, and 2 if the set-up failed.
+repeatable. Needs root (a private network namespace with nftables), g++, numpy, psutil, fusepy,
+protobuf, and `flowdisk` on PATH with libflowdisk-vhost-client.so beside it. Exits with 1 for a
+violation, 0 for none, and 2 if the set-up failed.
 """
 import argparse
 import base64
@@ -21,12 +21,17 @@ import sys
 import tempfile
 import time
 
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.unknown_fields import UnknownFieldSet
+
 import check_history
 from disk_recorder import DiskRecorder
 from fault_injector import CONTROL_FAULTS, HOST_FAULTS, SERVER_FAULTS, FaultInjector
 from history_pool import LocalPool, SetupError, enter_network_namespace
 from volatile_device import VolatileDevice
 
+# The field numbers of pb::Revocation.
+DISK_FIELD, MINIMUM_ATTACH_EPOCH_FIELD, MIGRATION_EPOCH_FIELD = 1, 2, 82
 ACTIONS = "backup,invalid,refusal,reconnect,force,migrate,reattach,resize,policy,recreate,recover"
 DISKS = "hot,mixed,large,tiny,sparse,trimmer,cold,limited"
 ALL_FAULTS = ",".join(
@@ -187,6 +192,11 @@ def list_file_modes(pool):
     return modes
 
 
+def list_disk_ids(revocations, field_number):
+    """Returns the disks with a revocation whose field `field_number` is not 0."""
+    return {revocation[DISK_FIELD] for revocation in revocations if field_number in revocation}
+
+
 def measure_space(pool):
     """Returns the used bytes of each server that is up, and the size of the metadata in etcd."""
     with tempfile.TemporaryDirectory() as directory:
@@ -195,12 +205,19 @@ def measure_space(pool):
         entries = json.loads(path.read_text())["entries"]
     values = {key: base64.b64decode(value) for key, value in entries}
     servers = json.loads(pool.run_command("server", "list", "--json", check=True).stdout)
+    revocations = [
+        {field.field_number: field.data for field in UnknownFieldSet(Empty.FromString(value))}
+        for key, value in values.items()
+        if key.startswith("/flowdisk/revocations/")
+    ]
+    disk_ids = list_disk_ids(revocations, DISK_FIELD)
+    migrated_ids = list_disk_ids(revocations, MIGRATION_EPOCH_FIELD)
     return dict(
         map_bytes=len(values["/flowdisk/map"]),
-        # A serialized revocation starts with the tag and the 8 bytes of its disk's ID.
-        revoked_disk_count=len(
-            {value[:9] for key, value in values.items() if key.startswith("/flowdisk/revocations/")}
-        ),
+        revoked_disk_count=len(disk_ids),
+        migrated_disk_count=len(migrated_ids),
+        # The purge of an orphan, and one that a restore has repeated, name no epoch.
+        orphan_count=len(disk_ids - list_disk_ids(revocations, MINIMUM_ATTACH_EPOCH_FIELD)),
         used_bytes={
             server["name"]: server["used_bytes"] for server in servers if server["state"] == "up"
         },

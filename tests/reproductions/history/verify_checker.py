@@ -215,9 +215,27 @@ def list_cases():
         )
     for mode, expected in (0o600, None), (0o640, "file_mode"):
         yield f"file mode {mode:o}", expected, [first], dict(modes=dict(key=mode))
-    for used_bytes, expected in (522, None), (523, "space_not_freed"):
-        space = dict(map_bytes=100, revoked_disk_count=2, used_bytes={"server-0": used_bytes})
-        yield f"{used_bytes} bytes after a purge", expected, [first], dict(space_after_purge=space)
+    # The map and two revocations take 522 bytes, and the entry of a migration 96.
+    for used_bytes, migrated_count, orphan_count, expected in (
+        (522, 0, 0, None),
+        (523, 0, 0, "space_not_freed"),
+        (618, 0, 0, "space_not_freed"),
+        (618, 1, 0, None),
+        (522, 1, 0, "space_not_freed"),
+        (714, 1, 0, "space_not_freed"),
+        (618, 1, 1, None),
+        (714, 1, 1, None),
+        (715, 1, 1, "space_not_freed"),
+        (810, 1, 1, "space_not_freed"),
+    ):
+        space = dict(
+            map_bytes=100,
+            revoked_disk_count=2,
+            migrated_disk_count=migrated_count,
+            orphan_count=orphan_count,
+            used_bytes={"server-0": used_bytes},
+        )
+        yield f"a purge that leaves {space}", expected, [first], dict(space_after_purge=space)
 
 
 def is_linearizable(requests):

@@ -19,7 +19,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       events(loop, leadership, peers, stored.secret, std::move(stored.events)),
       writer(loop, leadership, catalog, events),
       pool(loop, metadata, leadership, events, std::move(stored.map)),
-      upgrade(loop, pool, stored.capacity.format_version() != 0),
+      upgrade(loop, leadership, pool, stored.capacity.format_version() != 0),
       flows(loop, catalog, config.report_delay),
       capacity(loop, leadership, pool, catalog, flows, stored.capacity),
       feed(loop, catalog, peers, upgrade, stored.secret),

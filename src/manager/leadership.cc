@@ -41,6 +41,11 @@ uint64_t Leadership::allocate_revision() {
   return make_revision(record_.epoch(), ++revision_counter_);
 }
 
+void Leadership::raise_format_version() {
+  FLOWDISK_CHECK(is_leader_);
+  record_.set_format_version(kMaxCatalogFormatVersion);
+}
+
 void Leadership::commit(MetadataTransaction transaction, CommitCallback on_done) {
   FLOWDISK_CHECK(is_leader_ && transaction.mutations.size() <= kMaxLeaderMutations);
   commits_.push_back({std::move(transaction), std::move(on_done)});
@@ -88,10 +93,11 @@ void Leadership::handle_observation(const Result<MetadataEntry>& entry) {
   const bool is_new = entry->revision != record_revision_ || entry->value != record_value_;
   record_value_ = entry->value;
   record_revision_ = entry->revision;
-  if (!record_.ParseFromString(entry->value) || record_.format_version() > kCatalogFormatVersion) {
+  if (!record_.ParseFromString(entry->value) ||
+      record_.format_version() > kMaxCatalogFormatVersion) {
     if (is_new) {
       spdlog::error("{}: cannot lead: {} is corrupt or has a format_version above {}", name_,
-                    kLeaderKey, kCatalogFormatVersion);
+                    kLeaderKey, kMaxCatalogFormatVersion);
     }
     return;
   }
@@ -124,7 +130,7 @@ void Leadership::run_for_first_election() {
 void Leadership::run_for_election(MetadataTransaction transaction) {
   timer_.cancel();
   pb::LeaderRecord record = record_;
-  record.set_format_version(kCatalogFormatVersion);
+  record.set_format_version(std::max(record_.format_version(), kCatalogFormatVersion));
   record.set_name(name_);
   record.set_api_url(api_url_);
   record.set_epoch(record_.epoch() + 1);

@@ -50,6 +50,8 @@ class Leadership {
   void commit(MetadataTransaction transaction, CommitCallback on_done);
   /// Leader only. Returns a value above every earlier one of any leader.
   uint64_t allocate_revision();
+  /// Leader only. From the next commit on, the leader record has `kMaxCatalogFormatVersion`.
+  void raise_format_version();
 
  private:
   struct PendingCommit {

@@ -105,8 +105,7 @@ Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
                       servers.size());
   }
   pb::ClusterMap map;
-  map.set_format_version(kMapFormatVersion);
-  map.set_pool_version(kCurrentPoolVersion);
+  raise_pool_version(map, kCurrentPoolVersion);
   map.set_pool_id(pool_id);
   map.set_epoch(1);
   map.set_stripe_bytes(layout.stripe_bytes);
@@ -130,10 +129,15 @@ Result<pb::ClusterMap> create_cluster_map(uint64_t pool_id, PoolLayout layout,
   return map;
 }
 
+void raise_pool_version(pb::ClusterMap& map, uint32_t pool_version) {
+  map.set_pool_version(std::max(map.pool_version(), pool_version));
+  map.set_format_version(is_upgrade_finalized(map) ? kMapFormatVersion : kFirstMapFormatVersion);
+}
+
 Result<> validate_cluster_map(const pb::ClusterMap& map) {
-  if (map.format_version() != kMapFormatVersion) {
-    return make_error(ErrorCode::kCorrupt, "cluster map has format_version {}, expected {}",
-                      map.format_version(), kMapFormatVersion);
+  if (map.format_version() < kFirstMapFormatVersion || map.format_version() > kMapFormatVersion) {
+    return make_error(ErrorCode::kCorrupt, "cluster map has format_version {}, expected {} to {}",
+                      map.format_version(), kFirstMapFormatVersion, kMapFormatVersion);
   }
   if (static_cast<size_t>(map.servers_size()) > kMaxServerCount) {
     return make_error(ErrorCode::kCorrupt, "cluster map has {} servers; the limit is {}",

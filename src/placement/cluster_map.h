@@ -12,7 +12,11 @@
 
 namespace flowdisk {
 
-inline constexpr uint32_t kMapFormatVersion = 1;
+/// The format until the upgrade from 0.2.1 is finalized.
+inline constexpr uint32_t kFirstMapFormatVersion = 1;
+/// Release 0.2.1 refuses this format, so none of its nodes takes part in a finalized pool. See
+/// journal/missed-finalization.md.
+inline constexpr uint32_t kMapFormatVersion = 2;
 inline constexpr size_t kMaxServerCount = 1024;
 /// Each server saves the serialized map as the label of its store.
 inline constexpr size_t kMaxMapBytes = kMiB;
@@ -48,6 +52,8 @@ Result<> validate_cluster_map(const pb::ClusterMap& map);
 /// Checks that every server and group index of `previous` is valid in `next`.
 Result<> validate_map_change(const pb::ClusterMap& previous, const pb::ClusterMap& next);
 Result<pb::ClusterMap> parse_cluster_map(std::string_view serialized);
+/// Never lowers the pool version. Also sets the format version that belongs to it.
+void raise_pool_version(pb::ClusterMap& map, uint32_t pool_version);
 
 /// Indexed by server, so removed servers are included.
 std::vector<ServerDescription> describe_servers(const pb::ClusterMap& map);

@@ -42,7 +42,7 @@ Result<pb::ClusterMap> decode_map_reply(const pb::MapReply& reply, const pb::Clu
   pb::ClusterMap map = reply.base_epoch() == 0 ? received : *known;
   if (reply.base_epoch() != 0) {
     map.set_epoch(received.epoch());
-    map.set_pool_version(std::max(map.pool_version(), received.pool_version()));
+    raise_pool_version(map, received.pool_version());
     *map.mutable_servers() = received.servers();
     for (int position = 0; position < received.groups_size(); ++position) {
       const GroupId group = reply.group_indexes(position);

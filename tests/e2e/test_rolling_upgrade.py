@@ -1,6 +1,7 @@
 """A pool of release 0.2.1 changes its version one node at a time, under NBD and vhost-user load."""
 
 import contextlib
+import time
 
 import pytest
 from console_guest import ConsoleGuest, list_vhost_user_options
@@ -94,11 +95,28 @@ def test_node_that_missed_the_finalization_works_after_its_upgrade(start_cluster
     with QemuWorkload(uri, cluster.directory / "data.sock") as workload:
         upgrade_other_nodes(cluster, name)
         miss_finalization(cluster, name)
+        if name.startswith("server"):
+            assert cluster.run_json("server", "show", name)["state"] == "down"
+            workload.wait_for_progress()
         restart_node(cluster, name)
         workload.wait_for_progress()
         assert len(cluster.get_status()["versions"]) == 1
     cluster.control("kill", "server-0")
     verify_contents(uri, workload.expected)
+
+
+def test_manager_that_missed_the_finalization_leads_only_after_its_upgrade(start_cluster):
+    cluster = start_cluster(program=RELEASED_PROGRAM, servers=3, managers=2, coordinators=1, etcd=1)
+    upgrade_other_nodes(cluster, "manager-1")
+    miss_finalization(cluster, "manager-1")
+    cluster.control("stop", "manager-0")
+    # This is twice the election timeout.
+    time.sleep(4)
+    cluster.control("start", "manager-0")
+    assert cluster.get_status()["leader"] == "manager-0"
+    restart_node(cluster, "manager-1")
+    cluster.control("stop", "manager-0")
+    assert cluster.get_status()["leader"] == "manager-1"
 
 
 @pytest.mark.parametrize("pool_version", [1, RELEASED_POOL_VERSION])

@@ -86,9 +86,9 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
 
   std::string& leader_value = values.find(kLeaderKey)->second;
   pb::LeaderRecord leader;
-  if (!leader.ParseFromString(leader_value) || leader.format_version() > kCatalogFormatVersion) {
+  if (!leader.ParseFromString(leader_value) || leader.format_version() > kMaxCatalogFormatVersion) {
     return make_error(ErrorCode::kCorrupt, "{} is corrupt or has a format_version above {}",
-                      kLeaderKey, kCatalogFormatVersion);
+                      kLeaderKey, kMaxCatalogFormatVersion);
   }
 
   uint32_t highest_epoch = std::max(leader.epoch(), map->restore_epoch());

@@ -9,13 +9,16 @@ constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-UpgradeControl::UpgradeControl(EventLoop& loop, PoolMonitor& pool, bool has_capacity_record)
-    : pool_(pool),
+UpgradeControl::UpgradeControl(EventLoop& loop, Leadership& leadership, PoolMonitor& pool,
+                               bool has_capacity_record)
+    : leadership_(leadership),
+      pool_(pool),
       initial_version_(has_capacity_record ? kSecondPoolVersion : kFirstPoolVersion),
       store_timer_(loop, [this] { store_initial_version(); }) {
   if (pool.get_map().pool_version() == 0) {
     store_timer_.start_soon();
   }
+  exclude_previous_release();
 }
 
 uint32_t UpgradeControl::get_pool_version() const {
@@ -27,10 +30,19 @@ void UpgradeControl::raise_pool_version(uint32_t version, Callback<void(Result<>
   pool_.change_map(
       [version](const pb::ClusterMap& map) -> Result<pb::ClusterMap> {
         pb::ClusterMap next = advance_epoch(map);
-        next.set_pool_version(std::max(version, map.pool_version()));
+        flowdisk::raise_pool_version(next, version);
         return next;
       },
-      std::move(on_done));
+      [this, on_done = std::move(on_done)](Result<> result) mutable {
+        exclude_previous_release();
+        on_done(std::move(result));
+      });
+}
+
+void UpgradeControl::exclude_previous_release() {
+  if (is_finalized()) {
+    leadership_.raise_format_version();
+  }
 }
 
 void UpgradeControl::store_initial_version() {

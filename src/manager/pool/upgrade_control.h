@@ -1,6 +1,7 @@
 // The pool's version, which says what the nodes may use.
 #pragma once
 
+#include "manager/leadership.h"
 #include "manager/pool/pool_monitor.h"
 #include "placement/pool_version.h"
 
@@ -9,7 +10,8 @@ namespace flowdisk {
 class UpgradeControl {
  public:
   /// Stores the version of a pool that has none. Only the second release stored a capacity record.
-  UpgradeControl(EventLoop& loop, PoolMonitor& pool, bool has_capacity_record);
+  UpgradeControl(EventLoop& loop, Leadership& leadership, PoolMonitor& pool,
+                 bool has_capacity_record);
 
   uint32_t get_pool_version() const;
   bool is_finalized() const { return is_upgrade_finalized(pool_.get_map()); }
@@ -18,7 +20,10 @@ class UpgradeControl {
 
  private:
   void store_initial_version();
+  /// A manager of 0.2.1 would win an election, and then fail to load a finalized map.
+  void exclude_previous_release();
 
+  Leadership& leadership_;
   PoolMonitor& pool_;
   const PoolVersion initial_version_;
   Timer store_timer_;

@@ -4,7 +4,8 @@ import hashlib
 import os
 import struct
 
-from local_cluster import FLOWDISK, RELEASED_PROGRAM, wait_until
+from local_cluster import wait_until
+from stored_pool import StoredPool
 from verified_workload import verify_contents, write_random_contents
 
 SMALL_CLUSTER = {"servers": 3, "server_size": "64M", "server_iops": 0, "managers": 1, "etcd": 1}
@@ -35,15 +36,12 @@ def run_server(cluster, name):
 
 
 def test_released_stores_exchanged_at_the_upgrade_are_refused_unchanged(start_cluster):
-    cluster = start_cluster(program=RELEASED_PROGRAM, **SMALL_CLUSTER)
-    contents = write_random_contents(cluster.create_attached_disk("a"), 8 << 20)
-    cluster.control("down")
-    cluster.program = FLOWDISK
+    pool = StoredPool(start_cluster, "0.1.0")
+    cluster = pool.cluster
     names = ("server-0", "server-1")
     paths = [get_device_path(cluster, name) for name in names]
     exchange_files(*paths)
     digests = list(map(compute_digest, paths))
-    cluster.control("start", "etcd-0")
     for name, owner in (names, reversed(names)):
         message = f"device of server '{name}' holds the store of server '{owner}'"
         assert message in run_server(cluster, name)
@@ -51,7 +49,7 @@ def test_released_stores_exchanged_at_the_upgrade_are_refused_unchanged(start_cl
 
     exchange_files(*paths)
     cluster.control("up")
-    verify_contents(cluster.attach_disk("a"), contents)
+    verify_contents(cluster.attach_disk("attached"), pool.files["disks/attached"])
 
 
 def test_device_in_use_is_refused_under_another_name(start_cluster):

@@ -40,9 +40,13 @@ class FrontEnd:
         self.send_message(SET_MEM_TABLE, region, self.memory_file)
         self.send_message(SET_VRING_NUM, struct.pack("<II", 0, QUEUE_SIZE))
         self.send_message(SET_VRING_ADDR, struct.pack("<8x3Q8x", DESCRIPTORS, USED, AVAILABLE))
+        self.configure_ring()
         self.send_message(SET_VRING_KICK, bytes(8), self.kick)
         self.send_message(GET_QUEUE_NUM, b"")
         assert len(self.socket.recv(20)) == 20
+
+    def configure_ring(self):
+        """Runs just before the ring starts."""
 
     def close(self):
         self.socket.close()

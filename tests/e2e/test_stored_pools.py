@@ -12,7 +12,7 @@ from test_upgrade import CATALOG_FIELDS, CURRENT_POOL_VERSION
 from test_vhost_user_faults import PAYLOAD, STATUS
 from verified_workload import verify_contents
 
-POOL_VERSIONS = dict(zip(RELEASES, (1, 2, 3, 3)))
+POOL_VERSIONS = {"0.1.0": 1, "0.1.1": 2, "0.2.0": 3, "0.2.1": 3}
 POLICY_FIELDS = ("name", "type", "reservation", "limit")
 
 

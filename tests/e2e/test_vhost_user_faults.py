@@ -5,6 +5,7 @@ import mmap
 import os
 import select
 import socket
+import socketserver
 import struct
 import threading
 import time
@@ -95,11 +96,24 @@ def test_truncated_guest_memory_ends_only_its_connection(shared_cluster, size):
         assert not any(reader.pread(CHUNK_BYTES, 0))
 
 
-def refuse_connections(listener):
-    """Stands for an agent that refuses the transfer of each connection."""
-    with contextlib.suppress(OSError):
-        while True:
-            listener.accept()[0].close()
+@contextlib.contextmanager
+def run_refusing_agent(socket_path):
+    """Stands for an agent that refuses a transfer at its first message."""
+
+    class RefusingHandler(socketserver.BaseRequestHandler):
+        def handle(self):
+            self.request.recv(1)
+
+    with contextlib.ExitStack() as stack:
+        for path in (socket_path, os.path.dirname(socket_path) + "/.exports"):
+            os.unlink(path)
+            server = stack.enter_context(
+                socketserver.ThreadingUnixStreamServer(path, RefusingHandler)
+            )
+            server.daemon_threads = True
+            stack.callback(server.shutdown)
+            threading.Thread(target=server.serve_forever).start()
+        yield
 
 
 @pytest.mark.parametrize("is_migrating", [True, False])
@@ -110,9 +124,7 @@ def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_clust
     with (
         connect_front_end(cluster, "vm") as front_end,
         open(os.memfd_create("log"), "wb") as log,
-        socket.socket(socket.AF_UNIX) as listener,
     ):
-        socket_path = front_end.socket.getpeername()
         os.pwrite(log.fileno(), b"\1", log_bytes - 1)
         front_end.send_message(SET_LOG_BASE, struct.pack("<QQ", log_bytes, 0), log.fileno())
         assert len(front_end.socket.recv(20)) == 20
@@ -122,15 +134,12 @@ def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_clust
         front_end.send_message(GET_QUEUE_NUM, b"")
         assert len(front_end.socket.recv(20)) == 20
         cluster.control("kill", "host-0")
-        os.unlink(socket_path)
-        listener.bind(socket_path)
-        listener.listen()
-        threading.Thread(target=refuse_connections, args=[listener], daemon=True).start()
-        if is_migrating:
-            front_end.send_message(SET_MEM_TABLE, bytes(8))
-            assert not select.select([front_end.socket], [], [], 3)[0]
-            os.pwrite(log.fileno(), b"\0", log_bytes - 1)
-        assert front_end.socket.recv(1) == b""
+        with run_refusing_agent(front_end.socket.getpeername()):
+            if is_migrating:
+                front_end.send_message(SET_MEM_TABLE, bytes(8))
+                assert not select.select([front_end.socket], [], [], 3)[0]
+                os.pwrite(log.fileno(), b"\0", log_bytes - 1)
+            assert front_end.socket.recv(1) == b""
 
 
 @pytest.mark.parametrize("is_migrating", [True, False])

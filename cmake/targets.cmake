@@ -9,6 +9,9 @@ function(flowdisk_add_library name)
   target_link_libraries(flowdisk_${name} PUBLIC ${ARGN})
 endfunction()
 
+# The programs that CTest runs.
+add_custom_target(test_programs)
+
 # flowdisk_add_test(NAME [DEPENDENCY...]): builds the GoogleTest program NAME_test from every .cc
 # file in the current directory.
 function(flowdisk_add_test name)
@@ -16,6 +19,7 @@ function(flowdisk_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  add_dependencies(test_programs ${name}_test)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST)
 endfunction()
 

@@ -39,6 +39,8 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The manager's control loop](manager-control-loop.md)
 - [Leader election, failover and restore](manager-failover.md)
 - [Media errors](media-errors.md)
+- [A node that misses a finalization](missed-finalization.md)
+- [Only 0.2.1 runs beside this release](mixed-releases.md)
 - [NBD reconnects](nbd-reconnect.md)
 - [Placement follows capacity](placement-by-capacity.md)
 - [A capacity that an operator can plan on](planned-capacity.md)
@@ -88,6 +90,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Review of the checks that changed after d64d0fd](review-of-changed-checks.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
 - [Review of the fixes for data loss and outages](review-of-safety-fixes.md)
+- [Review of the recorder's check of freed space](review-of-the-freed-space-check.md)
 - [Review of the code against its specifications](review.md)
 - [Runs on separate machines](scale-runs.md)
 - [What the scenarios found on running processes](scenario-runs.md)
@@ -260,6 +263,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [VM-49: an upgraded agent keeps a disk for a client that had ended before](VM-49-ended-client.md)
 - [VM-51: the stops of a VM's disks added up](VM-51-stops-add-up.md)
 - [VM-52: a leader that hung blocked `flowdisk-watch`](VM-52-blocked-watcher.md)
+- [VM-54: a restart of the agent returned a lost write access](VM-54-write-access.md)
 
 ### LIMIT: limits
 

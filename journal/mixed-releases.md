@@ -29,7 +29,7 @@ because a store keeps its old commits, and a state file its old fields, for as l
 | `kLegacyVersion` | Status must name a node that was never upgraded. The pool version cannot: 0.2.0 and 0.2.1 both have 3. |
 | the seal of an idle log | Only 0.2.0 needs it, but it is a second proof beside the sync mark, and tests of damaged logs build on it. |
 
-The design review counted the first three rows as deletable. They are not, for the reasons given.
+A design review had counted the first three rows as deletable.
 
 ## Stored data
 
@@ -52,6 +52,6 @@ Five reproductions still need an old writer. `./run test reproductions` builds i
 | 14 reproductions, `test_pool_with_shed_groups_is_upgraded_*`, `Merge.AnEvictionByAnOlderReleaseIsCompleted`, `test_only_a_rollback_overrides_the_next_kill_mode`, `test_client_of_the_previous_release_ends_with_its_boot` | Removed with the behavior that they tested. |
 | `test_upgrade.py`, `test_rolling_upgrade.py`, `test_slow_server.py`, `test_store_format.py`, `test_libvirt.py`, `test_export_identity.py`, `finalize_with_added_host_down.py` | The old program is 0.2.1. The refusal of a revocation beside nodes of 0.1.0 is no longer asserted. |
 | `test_client_of_the_previous_release_keeps_its_disk` | 0.2.1 stores the client's process, so the refusal names a VM, and ends with that process. |
-| `test_connection_outlives_the_agent_while_its_dirty_log_is_unread` | A listener that closes each connection replaces the agent of 0.2.0. The assertions are the same. |
+| `test_connection_outlives_the_agent_while_its_dirty_log_is_unread` | A listener that closes each connection at its first message replaces the agent of 0.2.0. The assertions are the same. |
 | `test_etcd_members_with_their_own_files_refuse_revoked_keys` | It no longer expects the installed `etcd.crl` to change. |
 | the reproductions of VM-5, VM-16 and SPACE-7 | They upgrade through 0.2.1. |

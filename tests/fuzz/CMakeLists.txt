@@ -6,6 +6,7 @@ function(add_fuzzer name run_count)
   target_compile_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+  add_dependencies(test_programs ${name}_fuzzer)
   # Comparison tracing feeds addresses into the mutations, which would make the test vary.
   add_test(NAME fuzz.${name}
            COMMAND ${name}_fuzzer -runs=${run_count} -seed=1 -use_cmp=0 -use_memmem=0 -verbosity=0)

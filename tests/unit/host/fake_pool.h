@@ -13,6 +13,8 @@ struct FakePoolState {
   bool is_stalled = false;
   /// While set, the session loses the disk.
   bool is_fencing = false;
+  /// While set, the session does not become exclusive.
+  bool is_opening = false;
   bool has_session = false;
   int session_count = 0;
   /// Of the latest session.
@@ -58,7 +60,7 @@ class FakeSession final : public DiskSession {
  private:
   void handle_timer() {
     timer_.start_after(200us);
-    if (options_.on_exclusive) {
+    if (options_.on_exclusive && !state_.is_opening) {
       std::exchange(options_.on_exclusive, {})();
     }
     is_fenced_ |= state_.is_fencing;

@@ -379,6 +379,81 @@ TEST_F(HostAgentTest, RetriesARequestThatIsFencedDuringAHandover) {
   EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
 }
 
+/// A write is in flight when the servers fence the session. The next attach epoch of this host
+/// arrives afterwards, and its session does not become exclusive yet.
+class RenewalAfterFence : public HostAgentTest {
+ protected:
+  void SetUp() override {
+    attachment.set_export_generation(1);
+    attachment.set_is_migrating(true);
+    send_update();
+    pool.is_stalled = true;
+    client = &clients.emplace_back(
+        simulation,
+        peer_network->connect_unix(make_export_address("/run", "disk", 7, 1).socket_path));
+    ASSERT_EQ(client->negotiate_export(), attachment.size_bytes());
+    client->send_request(Command::kWrite, 1, {0, 512});
+    simulation.run_for(10ms);
+    set_fenced();
+    pool.is_stalled = false;
+    pool.is_opening = true;
+    move_ownership(/*is_standby=*/false);
+    ASSERT_EQ(pool.session.attach_epoch, 2);
+    ASSERT_EQ(client->receive_reply(100ms), std::nullopt);
+  }
+
+  void set_fenced() {
+    pool.is_fencing = true;
+    simulation.run_for(10ms);
+    pool.is_fencing = false;
+  }
+
+  void return_ownership() {
+    pool.is_opening = false;
+    move_ownership(/*is_standby=*/false);
+  }
+
+  void expect_failure_without_repetition() {
+    const std::optional<SimpleReply> reply = client->receive_reply();
+    ASSERT_TRUE(reply);
+    EXPECT_NE(*reply, (SimpleReply{1, 0}));
+    EXPECT_EQ(pool.submitted_fragment_count, 1);
+  }
+
+  RawClient* client = nullptr;
+};
+
+TEST_F(RenewalAfterFence, RepeatsTheWriteIfALaterOwnerRefusesTheRenewal) {
+  set_fenced();
+  move_ownership(/*is_standby=*/true);
+  return_ownership();
+  EXPECT_EQ(client->receive_reply(), (SimpleReply{1, 0}));
+}
+
+TEST_F(RenewalAfterFence, RepeatsTheWriteIfTheOrderToStandByPrecedesTheRefusal) {
+  move_ownership(/*is_standby=*/true);
+  return_ownership();
+  EXPECT_EQ(client->receive_reply(), (SimpleReply{1, 0}));
+}
+
+TEST_F(RenewalAfterFence, FailsTheWriteIfTheLaterOwnerHasWritten) {
+  attachment.set_writer_export_generation(2);
+  move_ownership(/*is_standby=*/true);
+  return_ownership();
+  expect_failure_without_repetition();
+}
+
+TEST_F(RenewalAfterFence, FailsTheWriteIfAnotherProcessOfTheHostHasFencedIt) {
+  pool.is_opening = false;
+  expect_failure_without_repetition();
+}
+
+TEST_F(RenewalAfterFence, FailsTheWriteIfThatProcessFencesTheRenewalToo) {
+  set_fenced();
+  return_ownership();
+  expect_failure_without_repetition();
+}
+
 TEST_F(HostAgentTest, ReportsDemandOnlyWhileAFlowIsActive) {
   send_update();
   connect_and_write({0, 64 * kKiB});

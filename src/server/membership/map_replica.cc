@@ -31,11 +31,13 @@ size_t count_removed_servers(const pb::ClusterMap& map) {
   return std::ranges::count(map.servers(), pb::ServerEntry::REMOVED, &pb::ServerEntry::mode);
 }
 
-/// Returns true if `group` counts on `server` for a group epoch up to `last_epoch`.
-bool has_holding(const pb::Group& group, ServerId server, Epoch last_epoch) {
-  return std::ranges::any_of(list_holdings(group), [&](const Holding& holding) {
-    return holding.server == server && holding.from_epoch <= last_epoch;
-  });
+/// Returns true if `group` counts on `server` for a group epoch up to `last_epoch`. An arbiter
+/// decides disputed sectors even if other servers hold each of its epochs.
+bool relies_on_copy(const pb::Group& group, ServerId server, Epoch last_epoch) {
+  return is_arbiter(group, server) ||
+         std::ranges::any_of(list_holdings(group), [&](const Holding& holding) {
+           return holding.server == server && holding.from_epoch <= last_epoch;
+         });
 }
 
 /// Returns true if `group` may need a write that `server` stored before the accepted loss, or in a
@@ -45,7 +47,7 @@ bool needs_stored_writes(const pb::Group& group, ServerId server, Epoch last_wri
   const bool is_merged = std::ranges::count(list_merged_servers(group), server) > 0;
   const Epoch last_epoch =
       std::max(last_write_epoch, group.accepted_loss_epoch() - (is_merged ? 0 : 1));
-  return has_holding(group, server, last_epoch);
+  return relies_on_copy(group, server, last_epoch);
 }
 
 }  // namespace
@@ -144,7 +146,7 @@ void MapReplica::drop_copies_from_before_losses() {
           "dropping a copy of group {} from before the data loss that was accepted in epoch {}",
           index, group.accepted_loss_epoch());
       store_.drop_group(index);
-    } else if (has_missed_removal && !has_holding(group, own_id_, delayed_label_end_epoch_) &&
+    } else if (has_missed_removal && !relies_on_copy(group, own_id_, delayed_label_end_epoch_) &&
                has_extents(store_, index)) {
       spdlog::warn("dropping an unused copy of group {} from before the removal of a server",
                    index);

@@ -15,5 +15,5 @@ A write is acknowledged by A and B, the pool and the host lose their power befor
 write. Every node but B is then in the state that a power loss just before that write leaves, in which the pool must serve without B. Only
 a third durable record before each acknowledgement, or a wait for B after every power loss, could tell the two apart.
 
-A host that survives knows more. Using it as a witness needs the position in each write's reply, whose fixed format has no room, and was
-not done. [The protocol](../docs/protocol.md#rolled-back-stores) lists the writes that the partner cannot restore.
+A host that survives knows more. [STALE-19](STALE-19-host-replays-recent-writes.md) uses that.
+[The protocol](../docs/protocol.md#an-undetectable-rollback) lists the writes that the partner cannot restore.

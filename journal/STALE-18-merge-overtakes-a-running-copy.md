@@ -11,4 +11,4 @@
 - **Cost:** In 72 simulated runs with 3 to 5 servers, a server could not open connections or was cut off from its peers during another's catch-up. The longest stall rose from 4.8 s to 7.7 s.
 - **Limit:** If the partner stays away, or is evicted after the image has rejoined as a full copy, the assumption of the [fault model](../docs/protocol.md#fault-model) applies.
   [STALE-1](STALE-1-recent-image-passes.md) says why.
-  D4 makes no such exception, so this is the open bug STALE-19. `StaleStore.AnImageAtTheRecordedPositionServesNoStaleRead` is an expected failure.
+  D4 makes no such exception, so this became [STALE-19](STALE-19-host-replays-recent-writes.md).

@@ -64,9 +64,11 @@ enum class SafetyRule : uint8_t {
   kKeepIntactVersion,
   /// A write in a damaged last commit is undone only after its witnesses have answered.
   kAskAboutTornWrite,
+  /// After a server's restart, a host replays the writes that no recorded position covers.
+  kReplayWrites,
 };
 
-inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kAskAboutTornWrite) + 1;
+inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kReplayWrites) + 1;
 
 /// Bit `n` removes the rule with value `n`.
 inline thread_local uint64_t removed_safety_rules = 0;

@@ -115,6 +115,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
         })) {
       last_failover_time_ = pool_.loop.now();
     }
+    pool_.replay_log.handle_map(*pool_.map);
     for (ReplicatedSession* session : sessions_) {
       session->handle_map();
     }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/replay_log.h"
 #include "replication/server_link.h"
 
 namespace flowdisk {
@@ -14,6 +15,7 @@ struct PoolView {
   std::optional<pb::ClusterMap> map;
   /// Indexed by server. Covers every server of `map`. Any further link is closed.
   std::vector<std::unique_ptr<ServerLink>> links;
+  ReplayLog replay_log;
   /// Runs when a session owes the servers a watermark.
   Task on_watermark_owed;
 };

@@ -1,9 +1,11 @@
 #include "replication/replicator.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/safety_rule.h"
 #include "placement/merge.h"
+#include "placement/pool_version.h"
 #include "protocol/session_codec.h"
 
 namespace flowdisk {
@@ -131,6 +133,7 @@ bool Replicator::has_blocked_write(GroupId group) const {
 
 void Replicator::handle_map() {
   servers_.resize(pool_.links.size());
+  replayer_.handle_map();
   for (int index = 0; index < pool_.map->groups_size(); ++index) {
     // The host may learn only later of the abandonment that ends a group's outage.
     if (const pb::Group& group = pool_.map->groups(index);
@@ -225,23 +228,22 @@ void Replicator::start_transfer(TransferHandle transfer) {
 void Replicator::send_attempts(TransferHandle transfer) {
   transfer->retry_time.reset();
   const Fragment& fragment = transfer->fragment;
-  const IoRequest request{
-      .disk = disk_,
-      .group_epoch = transfer->group_epoch,
-      .offset = fragment.location.range.offset,
-      .length = fragment.location.range.length,
-      .sequence = transfer->sequence,
-      .watermark = get_watermark(),
-      .session = session_,
-      .group = fragment.location.group,
-      .weight = fragment.weight,
-      .operation = fragment.operation,
-      .flags = static_cast<uint8_t>(transfer->flags | fragment.flags | kIoFlagAllowsOverwrites)};
+  IoRequest request{.disk = disk_,
+                    .group_epoch = transfer->group_epoch,
+                    .offset = fragment.location.range.offset,
+                    .length = fragment.location.range.length,
+                    .sequence = transfer->sequence,
+                    .watermark = get_watermark(),
+                    .session = session_,
+                    .group = fragment.location.group,
+                    .weight = fragment.weight,
+                    .operation = fragment.operation};
   for (Attempt& attempt : transfer->attempts) {
     if (attempt.call != 0 || attempt.has_succeeded) {
       continue;
     }
     const ServerId server = attempt.server;
+    request.flags = get_request_flags(*transfer, server);
     servers_[server].outstanding_units += count_fragment_units(fragment);
     if (changes_data(fragment.operation)) {
       owe_watermark(server);
@@ -251,6 +253,28 @@ void Replicator::send_attempts(TransferHandle transfer) {
                                       [this, transfer, server](IoStatus status, Buffer data) {
                                         handle_reply(transfer, server, status, std::move(data));
                                       }});
+  }
+}
+
+uint8_t Replicator::get_request_flags(const Transfer& transfer, ServerId server) const {
+  const Fragment& fragment = transfer.fragment;
+  uint8_t flags = transfer.flags | fragment.flags | kIoFlagAllowsOverwrites;
+  if (changes_data(fragment.operation) && is_upgrade_finalized(*pool_.map)) {
+    flags |= kIoFlagReportPosition;
+  }
+  // The replay of an earlier write would otherwise fill a hole that this zeroing has skipped.
+  if (fragment.operation == Operation::kZero &&
+      replayer_.is_awaited(fragment.location.group, server)) {
+    flags &= ~kIoFlagSparseZero;
+  }
+  return flags;
+}
+
+void Replicator::start_waiting_reads() {
+  for (auto read = reads_.begin(); read != reads_.end(); ++read) {
+    if (read->attempts.empty()) {
+      start_transfer(read);
+    }
   }
 }
 
@@ -268,7 +292,8 @@ std::optional<ServerId> Replicator::choose_read_server(const Transfer& transfer)
   int best_score = -1;
   for (const pb::Member& member : get_group(transfer).members()) {
     const ServerId server = member.server();
-    if (!can_serve_reads(*pool_.map, get_group(transfer), member)) {
+    if (!can_serve_reads(*pool_.map, get_group(transfer), member) ||
+        replayer_.is_awaited(transfer.fragment.location.group, server)) {
       continue;
     }
     const bool is_reachable = pool_.links[server]->get_state().route != RouteKind::kNone;
@@ -295,8 +320,13 @@ void Replicator::handle_reply(TransferHandle transfer, ServerId server, IoStatus
     handle_refusal(transfer, server, status);
   } else if (!changes_data(transfer->fragment.operation)) {
     complete_read(transfer, std::move(data));
-  } else if (std::ranges::all_of(transfer->attempts, &Attempt::has_succeeded)) {
-    complete_write(transfer);
+  } else {
+    if (!data.empty()) {
+      std::memcpy(&attempt.position.emplace(), data.data(), sizeof(WritePosition));
+    }
+    if (std::ranges::all_of(transfer->attempts, &Attempt::has_succeeded)) {
+      complete_write(transfer);
+    }
   }
 }
 
@@ -380,6 +410,7 @@ void Replicator::complete_write(TransferHandle transfer) {
   transfer->payload = {};
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);
+  log_write(*transfer);
   confirm_overtaking_write(*transfer);
   if (transfer->fragment.operation == Operation::kZero) {
     record_completed_zero(*transfer);
@@ -394,6 +425,22 @@ void Replicator::complete_write(TransferHandle transfer) {
   for (Transfer& entry : completed) {
     entry.fragment.on_done(IoResult::kOk, std::move(entry.payload.data));
   }
+}
+
+void Replicator::log_write(const Transfer& write) {
+  LoggedWrite entry{.disk = disk_,
+                    .location = write.fragment.location,
+                    .version = {session_, write.sequence},
+                    .is_zero = write.fragment.operation == Operation::kZero,
+                    .group_epoch = write.group_epoch};
+  for (const Attempt& attempt : write.attempts) {
+    if (!attempt.position) {
+      return;
+    }
+    entry.copies.push_back(pool_.replay_log.record_reply(
+        *pool_.map, *find_member(get_group(write), attempt.server), *attempt.position));
+  }
+  pool_.replay_log.add_write(std::move(entry));
 }
 
 void Replicator::confirm_overtaking_write(const Transfer& write) {

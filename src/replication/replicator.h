@@ -10,6 +10,7 @@
 
 #include "replication/allocation_map.h"
 #include "replication/pool_view.h"
+#include "replication/write_replayer.h"
 
 namespace flowdisk {
 
@@ -57,6 +58,8 @@ class Replicator {
     /// 0 unless a reply is awaited.
     ServerLink::CallId call = 0;
     bool has_succeeded = false;
+    /// From the successful reply to a write with `kIoFlagReportPosition`.
+    std::optional<WritePosition> position;
   };
   struct Transfer {
     Fragment fragment;
@@ -92,6 +95,8 @@ class Replicator {
   /// Chooses the servers anew and sends.
   void start_transfer(TransferHandle transfer);
   void send_attempts(TransferHandle transfer);
+  uint8_t get_request_flags(const Transfer& transfer, ServerId server) const;
+  void start_waiting_reads();
   void cancel_attempts(Transfer& transfer);
   std::optional<ServerId> choose_read_server(const Transfer& transfer) const;
   void handle_reply(TransferHandle transfer, ServerId server, IoStatus status, Buffer data);
@@ -99,6 +104,7 @@ class Replicator {
   void retry_transfers();
   void complete_read(TransferHandle transfer, Buffer data);
   void complete_write(TransferHandle transfer);
+  void log_write(const Transfer& write);
   /// Keeps a write that waits from leaving the later, acknowledged ones in doubt.
   void confirm_overtaking_write(const Transfer& write);
   /// Returns the generation for which the answer to a query in `group` is valid.
@@ -126,6 +132,7 @@ class Replicator {
   Epoch map_epoch_ = pool_.map->epoch();
   std::vector<uint32_t> group_write_counts_;
   std::vector<ServerUsage> servers_;
+  WriteReplayer replayer_{pool_, disk_, session_, [this] { start_waiting_reads(); }};
   Timer expiry_timer_{pool_.loop, [this] { allocation_map_.clear(); }};
   Timer retry_timer_{pool_.loop, [this] { retry_transfers(); }};
 };

@@ -259,7 +259,13 @@ void evict_member_between_scan_and_promotion(SingleGroupCluster& cluster) {
   cluster.write_block();
 }
 
+/// The servers' rules must hold by themselves, because a host may have lost its replay log.
+void disable_replays() {
+  removed_safety_rules |= uint64_t{1} << std::to_underlying(SafetyRule::kReplayWrites);
+}
+
 void restart_with_old_image(SingleGroupCluster& cluster) {
+  disable_replays();
   DeviceImage image = cluster.get_server(1).device.get_durable_image();
   cluster.write_block();
   cluster.crash_all_servers();
@@ -267,6 +273,7 @@ void restart_with_old_image(SingleGroupCluster& cluster) {
 }
 
 void restart_empty_while_partner_is_down(SingleGroupCluster& cluster) {
+  disable_replays();
   cluster.crash_all_servers();
   cluster.get_server(1).device.wipe();
   for (const ServerId server : {1, 2, 3}) {
@@ -376,6 +383,20 @@ void damage_last_commit_and_start_partner_late(SingleGroupCluster& cluster) {
   cluster.read_block();
 }
 
+void restart_with_recent_image_and_without_partner(SingleGroupCluster& cluster) {
+  const DeviceImage image = cluster.get_server(1).device.get_durable_image();
+  // Until the partner returns, the map does not name the only copy.
+  cluster.get_holder_monitor().excuse_group(0);
+  cluster.write_block();
+  cluster.crash_all_servers();
+  cluster.get_server(1).device.restore_image(image);
+  for (const ServerId server : {1, 2, 3}) {
+    cluster.get_server(server).start();
+  }
+  cluster.wait_until_up(0, false);
+  cluster.read_block();
+}
+
 struct Counterexample {
   SafetyRule rule;
   const char* name;
@@ -421,6 +442,7 @@ constexpr Counterexample kCounterexamples[] = {
      rebuild_from_corrupt_write_after_substitute_failed},
     {kKeepIntactVersion, "KeepIntactVersionInMove", drain_partner_of_corrupt_write},
     {kAskAboutTornWrite, "AskAboutTornWrite", damage_last_commit_and_start_partner_late},
+    {kReplayWrites, "ReplayWrites", restart_with_recent_image_and_without_partner},
 };
 
 class SafetyRules : public testing::TestWithParam<Counterexample> {

@@ -51,8 +51,7 @@ TEST_F(StaleStore, AnImageAtTheRecordedPositionServesNoStaleRead) {
   ASSERT_TRUE(cluster.write_block());
   start_without_partner(image);
   ASSERT_THAT(cluster.list_safety_violations(), IsEmpty());
-  cluster.read_block();
-  expect_unless_open_bug("STALE-19", cluster.list_safety_violations(), IsEmpty());
+  expect_refusal_and_recovery();
 }
 
 TEST_F(StaleStore, AStopRecordsTheLastWrite) {

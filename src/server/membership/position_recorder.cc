@@ -119,22 +119,24 @@ void PositionRecorder::commit_record() {
   const Time next_time = loop_.now() + get_interval();
   std::optional<MetadataTransaction> transaction = create_transaction();
   if (!transaction) {
+    committed_sequence_ = written_position_.sequence;
     attempt_time_.reset();
     return timer_.start_no_later_than(next_time);
   }
   attempt_time_ = attempt_time_.value_or(loop_.now());
   transaction->conditions = {{get_own_key(), *revision_}};
   std::string value = *transaction->mutations.front().value;
-  metadata_.commit(
-      std::move(*transaction),
-      lifetime_.guard([this, next_time, value = std::move(value)](const Result<int64_t>& result) {
-        revision_ = result ? std::optional(*result) : std::nullopt;
-        if (result) {
-          committed_value_ = value;
-          attempt_time_.reset();
-        }
-        timer_.start_no_later_than(next_time);
-      }));
+  metadata_.commit(std::move(*transaction),
+                   lifetime_.guard([this, next_time, sequence = written_position_.sequence,
+                                    value = std::move(value)](const Result<int64_t>& result) {
+                     revision_ = result ? std::optional(*result) : std::nullopt;
+                     if (result) {
+                       committed_value_ = value;
+                       committed_sequence_ = sequence;
+                       attempt_time_.reset();
+                     }
+                     timer_.start_no_later_than(next_time);
+                   }));
 }
 
 std::string PositionRecorder::get_key_prefix() const {

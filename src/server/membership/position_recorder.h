@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "placement/store_position.h"
+#include "protocol/frame.h"
 #include "server/membership/map_replica.h"
 
 namespace flowdisk {
@@ -26,6 +27,11 @@ class PositionRecorder {
   StorePosition get_recorded_position() const;
   /// Returns the position after the latest `record_durable_write`.
   StorePosition get_written_position() const { return written_position_; }
+  /// Returns what a host learns with the acknowledgement that follows `record_durable_write`.
+  WritePosition get_write_position() const {
+    return {.durable_sequence = written_position_.sequence,
+            .recorded_sequence = committed_sequence_};
+  }
   /// Records that the store's durable position now covers a change on which another node relies.
   void record_durable_write() {
     written_position_ = {maps_.get_durable_epoch(), store_.get_durable_position()};
@@ -62,6 +68,8 @@ class PositionRecorder {
   /// Of this server's key. A commit that has timed out must not replace a later one.
   std::optional<int64_t> revision_;
   std::string committed_value_;
+  /// This process's own position in the latest record that etcd is known to have.
+  uint64_t committed_sequence_ = 0;
   /// The start of the first commit since the last one that succeeded.
   std::optional<Time> attempt_time_;
   Timer timer_{loop_, [this] { run_step(); }};

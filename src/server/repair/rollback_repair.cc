@@ -9,12 +9,6 @@ namespace {
 
 constexpr size_t kMaxCopyCount = 64;
 
-bool lacks_write(const Extent& complete, const Extent& confirmed) {
-  // A complete member omits a tombstone where it reads as zeros.
-  return confirmed.version > complete.version &&
-         (confirmed.kind != ExtentKind::kZero || complete.kind != ExtentKind::kZero);
-}
-
 /// A merged tombstone may cover an earlier session's write that has reached only the other member.
 bool may_be_merged_over(const Extent& offered, const Extent& local) {
   return offered.kind == ExtentKind::kZero && local.is_in_doubt &&
@@ -22,6 +16,21 @@ bool may_be_merged_over(const Extent& offered, const Extent& local) {
 }
 
 }  // namespace
+
+bool lacks_write(const Extent& complete, const Extent& confirmed) {
+  // A complete member omits a tombstone where it reads as zeros.
+  return confirmed.version > complete.version &&
+         (confirmed.kind != ExtentKind::kZero || complete.kind != ExtentKind::kZero);
+}
+
+void report_rollback(const ServerContext& context, GroupId group, DiskId disk) {
+  if (context.rollbacks.detection_times.insert_or_assign(disk, context.loop.now()).second) {
+    spdlog::error(
+        "a rolled-back store has served group {} without acknowledged writes of disk {:x}; "
+        "restoring them",
+        group, disk);
+  }
+}
 
 std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
                                               const Extent& complete) {
@@ -74,13 +83,8 @@ bool RollbackRepair::check_extent(GroupId group, const Extent& offered) {
     if (!is_complete) {
       return offered.version > local.version;
     }
-    if (lacks_write(local, offered) && !may_be_merged_over(offered, local) &&
-        context_.rollbacks.detection_times.insert_or_assign(offered.disk, context_.loop.now())
-            .second) {
-      spdlog::error(
-          "a rolled-back store has served group {} without acknowledged writes of disk {:x}; "
-          "restoring them",
-          group, offered.disk);
+    if (lacks_write(local, offered) && !may_be_merged_over(offered, local)) {
+      report_rollback(context_, group, offered.disk);
     }
     return lacks_write(local, offered);
   };

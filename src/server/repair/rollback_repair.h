@@ -10,6 +10,12 @@
 
 namespace flowdisk {
 
+/// Returns true if a complete member whose state is `complete` lacks the write `confirmed`.
+bool lacks_write(const Extent& complete, const Extent& confirmed);
+
+/// Makes status name `disk`, of which this server's full copy has lacked an acknowledged write.
+void report_rollback(const ServerContext& context, GroupId group, DiskId disk);
+
 /// Returns the confirmed versions in this store that a complete member cannot lack, if `complete`
 /// is its state of that range, unless it was rolled back.
 std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,

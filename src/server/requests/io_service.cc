@@ -309,6 +309,10 @@ class IoService::Job final : public DeviceJob {
     }
     store_.wait_until_durable([this] {
       service_.monitor_.record_durable_write();
+      if ((request_.flags & kIoFlagReportPosition) != 0) {
+        result_ = Payload::create(
+            Buffer::copy_from(view_bytes(service_.context_.positions.get_write_position())));
+      }
       verify_write();
     });
   }

@@ -7,6 +7,7 @@
 #include "placement/unused_epoch.h"
 #include "protocol/pool_id.h"
 #include "protocol/session_codec.h"
+#include "server/repair/rollback_replay.h"
 #include "server/requests/io_service.h"
 
 namespace flowdisk {
@@ -137,6 +138,8 @@ Result<> answer_client_message(const ServerContext& context, const PeerMonitor& 
       map_reply = encode_map_reply(context.maps.get_map(), message.map_request().known_epoch());
     }
     connection->send(MessageType::kClient, reply);
+  } else if (is_host && message.open_request().has_replay()) {
+    return answer_replay(context, connection, message.open_request());
   } else if (is_host && message.has_open_request()) {
     answer_open(context, monitor, activator, connection, message.open_request());
   } else if (is_host && message.has_ping()) {

@@ -30,6 +30,8 @@ class SimDisk {
   bool has_client() const { return !clients_.empty(); }
   /// Returns the client of the latest attachment.
   DiskClient& get_client() const { return *clients_.at(clients_.size() - 1); }
+  /// Returns the client whose requests have `check::Request::owner`.
+  const DiskClient& get_client(uint16_t owner) const { return *clients_.at(owner); }
 
   /// Adds a workload to `get_client()`, whose queue depth becomes the sum over its workloads.
   Workload& start_workload(WorkloadOptions options);

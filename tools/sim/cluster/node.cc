@@ -31,6 +31,7 @@ void Node::crash(CrashKind kind) {
   if (!is_running()) {
     return;
   }
+  exit_times_.push_back(environment_.simulation.get_elapsed());
   process_->crash(kind);
   destroy_role();
   metadata_.reset();

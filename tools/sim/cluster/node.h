@@ -44,6 +44,8 @@ class Node {
   bool is_paused() const { return is_running() && process_->is_paused(); }
   /// Returns the errors with which the role ended its processes. Nothing restarts such a process.
   const std::vector<Error>& get_fatal_errors() const { return fatal_errors_; }
+  /// Returns the `Simulation::get_elapsed()` at which each process ended.
+  const std::vector<Duration>& get_exit_times() const { return exit_times_; }
 
   /// Applies from the next `start`.
   ClockOptions clock;
@@ -62,6 +64,7 @@ class Node {
   std::unique_ptr<Network> network_;
   std::unique_ptr<MetadataStore> metadata_;
   std::vector<Error> fatal_errors_;
+  std::vector<Duration> exit_times_;
 };
 
 /// A node whose process runs one `Service`.

@@ -39,6 +39,24 @@ void FaultExcuses::end_rollback(const SimDisk& disk, Duration restore_time) {
   }
 }
 
+bool FaultExcuses::is_replay_log_lost(SimDisk& disk, const Request& write,
+                                      const Request& read) const {
+  const auto is_other_owner = [&](const Request& request) {
+    return request.owner != write.owner && request.issued >= write.issued &&
+           request.issued <= read.completed;
+  };
+  const auto is_in_period = [&](Duration time) {
+    return time >= write.issued && time <= read.completed;
+  };
+  const std::string& socket_path = disk.get_client(write.owner).get_socket_path();
+  const auto has_agent_exited = [&](const HostNode* host) {
+    return socket_path.starts_with(host->config.socket_directory + "/") &&
+           std::ranges::any_of(host->get_exit_times(), is_in_period);
+  };
+  return read.owner != write.owner || std::ranges::any_of(cluster_.get_hosts(), has_agent_exited) ||
+         std::ranges::any_of(disk.get_record().requests, is_other_owner);
+}
+
 bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t offset) const {
   const PoolLayout& layout = cluster_.get_options().layout;
   const GroupId group = Striping(disk.get_id(), layout.group_count, layout.stripe_bytes)
@@ -50,7 +68,8 @@ bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t o
     const auto is_missing = [&](const Request& request) {
       return request.is_mutation() && has_sector(request, offset) &&
              request.issued <= rollback.restore_time &&
-             (request.completed >= rollback.start_time || request.outcome != Outcome::kSuccess);
+             (request.completed >= rollback.start_time || request.outcome != Outcome::kSuccess) &&
+             is_replay_log_lost(disk, request, read);
     };
     const auto end = rollback.end_times.find(disk.get_id());
     return rollback.group == group && read.completed >= rollback.restore_time &&

@@ -21,7 +21,8 @@ class FaultExcuses {
   /// them from restoring its writes, and it had none.
   void end_rollback(const SimDisk& disk, Duration restore_time);
   bool has_rollback() const { return !rollbacks_.empty(); }
-  /// Removes from the history the sectors that reads returned while a rollback left them stale.
+  /// Removes from the history the sectors that reads returned while a rollback left them stale,
+  /// and no host could replay their writes.
   void remove_rolled_back_observations(SimDisk& disk) const;
 
   /// Allows `node` to end up to `max_count` processes with an error that contains one of `texts`.
@@ -47,6 +48,10 @@ class FaultExcuses {
     size_t end_index = SIZE_MAX;
   };
 
+  /// Returns true if the agent that served `write` has exited, or another one has served the disk,
+  /// before `read` completed.
+  bool is_replay_log_lost(SimDisk& disk, const check::Request& write,
+                          const check::Request& read) const;
   bool is_rolled_back(SimDisk& disk, const check::Request& read, uint64_t offset) const;
 
   SimCluster& cluster_;

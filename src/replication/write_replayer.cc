@@ -1,0 +1,159 @@
+#include "replication/write_replayer.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/safety_rule.h"
+#include "placement/merge.h"
+#include "protocol/session_codec.h"
+
+namespace flowdisk {
+namespace {
+
+/// A server refuses a replay until the session is open there, and both have the same group epoch.
+constexpr Duration kRetryDelay = 20ms;
+
+}  // namespace
+
+WriteReplayer::WriteReplayer(PoolView& pool, DiskId disk, Session session, Task on_answered)
+    : pool_(pool), disk_(disk), session_(session), on_answered_(std::move(on_answered)) {
+  handle_map();
+}
+
+WriteReplayer::~WriteReplayer() {
+  for (Replay& replay : std::views::values(replays_)) {
+    cancel_attempts(replay);
+    for (LoggedWrite& write : replay.writes) {
+      pool_.replay_log.return_suspect_write(std::move(write));
+    }
+  }
+}
+
+void WriteReplayer::handle_map() {
+  for (LoggedWrite& write : pool_.replay_log.take_suspect_writes(*pool_.map, disk_)) {
+    // Another owner may have read the older data in between, and rely on it.
+    if (write.version.session.attach_epoch + 1 >= session_.attach_epoch &&
+        write.version.session <= session_ && is_enforced(SafetyRule::kReplayWrites)) {
+      Replay& replay = replays_[write.location.group];
+      replay.writes.push_back(std::move(write));
+      replay.group_epoch = 0;
+    }
+  }
+  for (auto entry = replays_.begin(); entry != replays_.end();) {
+    const pb::Group& group = pool_.map->groups(static_cast<int>(entry->first));
+    Replay& replay = entry->second;
+    if (std::exchange(replay.group_epoch, group.epoch()) != group.epoch()) {
+      cancel_attempts(replay);
+      std::erase_if(replay.writes, [&](const LoggedWrite& write) {
+        return group.accepted_loss_epoch() > write.group_epoch;
+      });
+      std::ranges::sort(replay.writes, {}, &LoggedWrite::version);
+      const std::vector<ServerId> sources = list_merged_servers(group);
+      for (const pb::Member& member : group.members()) {
+        replay.attempts[member.server()].is_derived =
+            std::ranges::count(sources, member.server()) == 0;
+      }
+    }
+    entry = replay.writes.empty() ? replays_.erase(entry) : std::next(entry);
+  }
+  send_attempts();
+}
+
+bool WriteReplayer::is_awaited(GroupId group, ServerId server) const {
+  const auto entry = replays_.find(group);
+  if (entry == replays_.end()) {
+    return false;
+  }
+  const Replay& replay = entry->second;
+  const Attempt& attempt = replay.attempts.at(server);
+  if (!attempt.is_derived || attempt.is_answered()) {
+    return !attempt.is_answered();
+  }
+  // It may have been promoted since the replay began.
+  return std::ranges::any_of(std::views::values(replay.attempts),
+                             std::bind_front(&Replay::needs_answer, &replay));
+}
+
+void WriteReplayer::cancel_attempts(Replay& replay) {
+  for (const auto& [server, attempt] : std::exchange(replay.attempts, {})) {
+    if (attempt.call != 0) {
+      pool_.links[server]->cancel_call(attempt.call);
+    }
+  }
+}
+
+void WriteReplayer::send_attempts() {
+  for (auto& [group, replay] : replays_) {
+    for (auto& [server, attempt] : replay.attempts) {
+      if (attempt.call == 0 && replay.needs_answer(attempt) &&
+          pool_.map->servers(static_cast<int>(server)).is_up()) {
+        attempt.call = pool_.links[server]->send_open(
+            create_request(group, replay),
+            std::bind_front(&WriteReplayer::handle_reply, this, group, server));
+      }
+    }
+  }
+}
+
+pb::OpenRequest WriteReplayer::create_request(GroupId group, const Replay& replay) const {
+  pb::OpenRequest request;
+  request.set_disk(disk_);
+  encode_session(session_, request.mutable_session());
+  request.mutable_replay()->set_group(group);
+  request.mutable_replay()->set_group_epoch(replay.group_epoch);
+  for (const LoggedWrite& write : replay.writes) {
+    pb::WriteReplay::Write& message = *request.mutable_replay()->add_writes();
+    message.set_offset(write.location.range.offset);
+    message.set_length(write.location.range.length);
+    encode_session(write.version.session, message.mutable_session());
+    message.set_sequence(write.version.sequence);
+    message.set_is_zero(write.is_zero);
+  }
+  return request;
+}
+
+void WriteReplayer::handle_reply(GroupId group, ServerId server, const pb::OpenReply& reply) {
+  Replay& replay = replays_.at(group);
+  Attempt& attempt = replay.attempts.at(server);
+  attempt.call = 0;
+  if (reply.status() == pb::OpenReply::FENCED) {
+    attempt.is_fenced = true;
+  } else if (reply.status() == pb::OpenReply::OK) {
+    attempt.copy = pool_.replay_log.record_reply(
+        *pool_.map, *find_member(pool_.map->groups(static_cast<int>(group)), server),
+        {reply.durable_sequence(), reply.recorded_sequence()});
+    if (reply.is_rolled_back() && !std::exchange(replay.is_rolled_back, true)) {
+      retry_timer_.start_soon();
+    }
+    finish_replay(group);
+  } else {
+    retry_timer_.start_no_later_than(pool_.loop.now() + kRetryDelay);
+    return;
+  }
+  on_answered_();
+}
+
+void WriteReplayer::finish_replay(GroupId group) {
+  Replay& replay = replays_.at(group);
+  decltype(LoggedWrite::copies) copies;
+  for (const Attempt& attempt : std::views::values(replay.attempts)) {
+    if (replay.needs_answer(attempt) || attempt.is_fenced) {
+      return;
+    }
+    if (attempt.copy) {
+      copies.push_back(*attempt.copy);
+    }
+  }
+  // A merge may replace a single copy, so the next group epoch repeats the replay.
+  if (copies.size() < 2) {
+    return;
+  }
+  for (LoggedWrite& write : replay.writes) {
+    write.group_epoch = replay.group_epoch;
+    write.copies = copies;
+    pool_.replay_log.add_write(std::move(write));
+  }
+  replays_.erase(group);
+}
+
+}  // namespace flowdisk

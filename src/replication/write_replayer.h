@@ -1,0 +1,65 @@
+// Sends a disk's suspect writes to the members of their groups again, without their data. A member
+// that lacks one marks its sectors as lost, and repairs them from any server that has the version.
+// No member gets a read of the group before it has answered.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "replication/pool_view.h"
+
+namespace flowdisk {
+
+class WriteReplayer {
+ public:
+  /// `on_answered` runs when `is_awaited` has become false for a server.
+  WriteReplayer(PoolView& pool, DiskId disk, Session session, Task on_answered);
+  /// Returns the writes of the unfinished replays to the log, for the disk's next session.
+  ~WriteReplayer();
+
+  /// Follows `ReplayLog::handle_map`, and precedes the first request under that map.
+  void handle_map();
+  /// Returns true while `server` may lack an acknowledged write of `group` without knowing it.
+  bool is_awaited(GroupId group, ServerId server) const;
+
+ private:
+  struct Attempt {
+    /// 0 unless a reply is awaited.
+    ServerLink::CallId call = 0;
+    /// The member copies the group from the others, so it lacks a write only if one of them does.
+    bool is_derived = false;
+    /// The server has fenced the session. It refuses a read as well, which ends the session.
+    bool is_fenced = false;
+    std::optional<LoggedWrite::Copy> copy;
+
+    bool is_answered() const { return copy || is_fenced; }
+  };
+  struct Replay {
+    std::vector<LoggedWrite> writes;
+    /// 0 until `writes` have been sent.
+    Epoch group_epoch = 0;
+    std::map<ServerId, Attempt> attempts;
+    /// A member has reported `pb::OpenReply::is_rolled_back`.
+    bool is_rolled_back = false;
+
+    bool needs_answer(const Attempt& attempt) const {
+      return !attempt.is_answered() && (!attempt.is_derived || is_rolled_back);
+    }
+  };
+
+  void cancel_attempts(Replay& replay);
+  void send_attempts();
+  pb::OpenRequest create_request(GroupId group, const Replay& replay) const;
+  void handle_reply(GroupId group, ServerId server, const pb::OpenReply& reply);
+  /// Logs the writes with the members' copies once no answer is missing, and two have them.
+  void finish_replay(GroupId group);
+
+  PoolView& pool_;
+  const DiskId disk_;
+  const Session session_;
+  Task on_answered_;
+  std::map<GroupId, Replay> replays_;
+  Timer retry_timer_{pool_.loop, [this] { send_attempts(); }};
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,103 @@
+#include "server/repair/rollback_replay.h"
+
+#include <algorithm>
+
+#include "protocol/session_codec.h"
+#include "server/repair/rollback_repair.h"
+#include "server/requests/extent_merge.h"
+
+namespace flowdisk {
+namespace {
+
+Extent decode_write(DiskId disk, const pb::WriteReplay::Write& write) {
+  return {.disk = disk,
+          .range = {write.offset(), write.length()},
+          .version = {decode_session(write.session()), write.sequence()},
+          .kind = write.is_zero() ? ExtentKind::kZero : ExtentKind::kLost};
+}
+
+Result<> validate_write(const Extent& write, Session session) {
+  if (!is_valid_range(write.range) ||
+      (write.kind != ExtentKind::kZero && write.range.length > kMaxFragmentBytes) ||
+      write.version.sequence == 0 || write.version.sequence > kMaxSequence ||
+      write.version.session > session) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid replayed write: offset {}, length {}, session {}.{}, sequence {}",
+                      write.range.offset, write.range.length, write.version.session.attach_epoch,
+                      write.version.session.counter, write.version.sequence);
+  }
+  return {};
+}
+
+/// Returns false if the store has no room.
+bool apply_write(const ServerContext& context, GroupId group, const Extent& write) {
+  const pb::Member& member = *context.maps.find_own_member(group);
+  // As for the original request, only such a member may omit a tombstone over zeros.
+  const bool is_sparse = member.state() == pb::Member::COMPLETE &&
+                         !context.maps.get_map().groups(static_cast<int>(group)).needs_tombstones();
+  const auto should_replace = [&](const Extent& local) {
+    if (is_full_copy(member) && lacks_write(local, write)) {
+      report_rollback(context, group, write.disk);
+    }
+    return is_sparse ? lacks_write(local, write) : write.version > local.version;
+  };
+  return std::ranges::all_of(
+      select_ranges(context.store, group, write.disk, write.range, should_replace),
+      [&](ByteRange range) {
+        Extent part = write;
+        part.range = range;
+        return merge_extent(context.store, group, part, {}, should_replace);
+      });
+}
+
+pb::OpenReply::Status apply_replay(const ServerContext& context, const std::string& host_name,
+                                   const pb::OpenRequest& request) {
+  const IoStatus status =
+      context.access.check_session(request.disk(), decode_session(request.session()), host_name);
+  if (status == IoStatus::kFenced) {
+    return pb::OpenReply::FENCED;
+  }
+  const pb::WriteReplay& replay = request.replay();
+  const bool is_applied =
+      status == IoStatus::kOk && context.maps.find_own_member(replay.group()) != nullptr &&
+      context.maps.get_map().groups(static_cast<int>(replay.group())).epoch() ==
+          replay.group_epoch() &&
+      std::ranges::all_of(replay.writes(), [&](const pb::WriteReplay::Write& write) {
+        return apply_write(context, replay.group(), decode_write(request.disk(), write));
+      });
+  return is_applied ? pb::OpenReply::OK : pb::OpenReply::RETRY_LATER;
+}
+
+}  // namespace
+
+Result<> answer_replay(const ServerContext& context,
+                       const std::shared_ptr<InboundConnection>& connection,
+                       const pb::OpenRequest& request) {
+  for (const pb::WriteReplay::Write& write : request.replay().writes()) {
+    FLOWDISK_RETURN_IF_ERROR(
+        validate_write(decode_write(request.disk(), write), decode_session(request.session())));
+  }
+  pb::ClientMessage message;
+  pb::OpenReply& reply = *message.mutable_open_reply();
+  reply.set_request_id(request.request_id());
+  reply.set_map_epoch(context.maps.get_map().epoch());
+  reply.set_status(apply_replay(context, connection->host_name, request));
+  if (reply.status() != pb::OpenReply::OK) {
+    connection->send(MessageType::kClient, message);
+    return {};
+  }
+  // It outlasts the repair, because the host may have missed the reply to its first attempt.
+  reply.set_is_rolled_back(context.rollbacks.detection_times.contains(request.disk()));
+  context.store.wait_until_durable([&positions = context.positions,
+                                    permit = RequestPermit(connection, 0),
+                                    message = std::move(message)] mutable {
+    positions.record_durable_write();
+    const WritePosition position = positions.get_write_position();
+    message.mutable_open_reply()->set_durable_sequence(position.durable_sequence);
+    message.mutable_open_reply()->set_recorded_sequence(position.recorded_sequence);
+    permit.get_connection().send(MessageType::kClient, message);
+  });
+  return {};
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,254 @@
+// A host that survives reveals the rollback of a store that no recorded position reveals.
+#include <gmock/gmock.h>
+
+#include "placement/merge.h"
+#include "sim/cluster/stored_data.h"
+#include "simulation/single_group_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using enum check::RequestType;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr ByteRange kBlock = SingleGroupCluster::kBlock;
+constexpr ByteRange kOtherBlock{kUnitBytes, kUnitBytes};
+constexpr ByteRange kHole{2 * kUnitBytes, kUnitBytes};
+
+class WriteReplay : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.disk.write_range(kOtherBlock));
+    cluster.run_for(2s);
+    image = server.device.get_durable_image();
+    // Until the partner returns, the map does not name the only copy.
+    cluster.get_holder_monitor().excuse_group(0);
+  }
+
+  /// Cuts the power of all servers. Server 1 starts from `image`, and server 0 stays down.
+  void roll_back_without_partner() {
+    cluster.crash_all_servers();
+    server.device.restore_image(image);
+    for (const ServerId index : {1, 2, 3}) {
+      cluster.get_server(index).start();
+    }
+    cluster.wait_until_up(0, false);
+    cluster.run_for(5s);
+  }
+
+  /// A read of `range` must wait for server 0, and then return the acknowledged contents.
+  void expect_wait_for_partner(ByteRange range = kBlock) {
+    EXPECT_FALSE(cluster.disk.read_range(range, 5s));
+    EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+    EXPECT_TRUE(cluster.disk.read_range(range));
+    expect_no_error();
+  }
+
+  void expect_no_error() {
+    EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+    EXPECT_EQ(std::ranges::count(cluster.disk.get_record().requests, check::Outcome::kError,
+                                 &check::Request::outcome),
+              0);
+  }
+
+  /// Counts the writes that the host replays to server 1 from now on.
+  void count_replayed_writes() {
+    SingleGroupCluster::delay_messages(server, [this](const Message& message) {
+      replayed_count =
+          std::max(replayed_count, message.client.open_request().replay().writes_size());
+      return false;
+    });
+  }
+
+  int replayed_count = 0;
+  SingleGroupCluster cluster;
+  ServerNode& server = cluster.get_server(1);
+  HostNode& host = cluster.get_host(0);
+  DeviceImage image;
+};
+
+TEST_F(WriteReplay, OnlyTheRemovedSectorsWaitAndStatusNamesTheDisk) {
+  ASSERT_TRUE(cluster.write_block());
+  roll_back_without_partner();
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 1s));
+  EXPECT_TRUE(cluster.disk.write_range(kHole, 1s));
+  EXPECT_THAT(cluster.call_api("GET", "/v1/status").body.dump(),
+              HasSubstr("has lacked acknowledged writes of disk 'disk-0'"));
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, AWriteIntoAHoleDoesNotReadAsZeros) {
+  ASSERT_TRUE(cluster.disk.write_range(kHole));
+  roll_back_without_partner();
+  expect_wait_for_partner(kHole);
+}
+
+TEST_F(WriteReplay, AZeroingIsRestoredWithoutThePartner) {
+  ASSERT_TRUE(cluster.write_block());
+  ASSERT_TRUE(cluster.disk.get_client().execute_request(kZero, {0, 2 * kUnitBytes}));
+  roll_back_without_partner();
+  EXPECT_TRUE(cluster.disk.read_range({0, 2 * kUnitBytes}, 1s));
+  expect_no_error();
+}
+
+TEST_F(WriteReplay, AnOverwriteEndsTheWait) {
+  ASSERT_TRUE(cluster.write_block());
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.write_block());
+  EXPECT_TRUE(cluster.read_block());
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST_F(WriteReplay, OutlastsTheAgentAndTheAttachment) {
+  ASSERT_TRUE(cluster.write_block());
+  roll_back_without_partner();
+  cluster.crash_owner();
+  cluster.move_disk();
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, ReachesASubstituteThatHasCopiedTheImage) {
+  ASSERT_TRUE(cluster.write_block());
+  host.set_paused(true);
+  roll_back_without_partner();
+  server.restart();
+  ASSERT_TRUE(cluster.wait_until([&] { return server.is_serving(); }));
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  host.set_paused(false);
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, ReachesASubstituteThatIsPromotedAfterItHasScannedTheImage) {
+  ASSERT_TRUE(cluster.write_block());
+  host.set_paused(true);
+  cluster.crash_all_servers();
+  server.device.restore_image(image);
+  for (const ServerId index : {1, 2, 3}) {
+    cluster.get_server(index).start();
+  }
+  const ServerNode& substitute = cluster.get_server(2);
+  ASSERT_TRUE(cluster.wait_until([&] {
+    return substitute.is_serving() &&
+           substitute.get_role().get_store()->get_group_bytes(0) == 2 * kUnitBytes;
+  }));
+  cluster.get_network().block_both_ways({substitute.get_name(), SimMetadata::kMachine});
+  host.set_paused(false);
+  cluster.run_for(3s);
+  ASSERT_FALSE(cluster.is_fully_replicated());
+  cluster.get_network().heal_all();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  // The next agent has no replay log.
+  host.restart();
+  cluster.crash_and_evict(1);
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, RestoresAWriteThatThePartnerHasKeptInDoubt) {
+  ASSERT_TRUE(cluster.write_block());
+  host.set_paused(true);
+  roll_back_without_partner();
+  cluster.get_server(0).start();
+  cluster.run_for(20s);
+  ASSERT_TRUE(cluster.is_fully_replicated());
+  host.set_paused(false);
+  ASSERT_TRUE(cluster.read_block());
+  cluster.run_for(3s);
+  cluster.crash_and_evict(0);
+  EXPECT_TRUE(cluster.read_block());
+  expect_no_error();
+}
+
+TEST_F(WriteReplay, ReachesAMergeWhoseBaseWasRolledBack) {
+  cluster.block_backfill(2);
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.disk.write_range(kHole));
+  cluster.run_for(2s);
+  cluster.crash_and_evict(0);
+  server.device.restore_image(image);
+  server.start();
+  cluster.get_server(2).frame_filter = nullptr;
+  ASSERT_TRUE(cluster.wait_until([&] { return find_merge(cluster.get_map().groups(0)); }));
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, IsRepeatedAfterASecondRollback) {
+  ASSERT_TRUE(cluster.write_block());
+  host.set_paused(true);
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  const DeviceImage second_image = server.device.get_durable_image();
+  const uint64_t position = server.get_role().get_store()->get_durable_position();
+  // No position from after the replay reaches etcd.
+  for (const ServerNode* node : cluster.get_servers()) {
+    cluster.get_network().block_both_ways({node->get_name(), SimMetadata::kMachine});
+  }
+  host.set_paused(false);
+  cluster.run_for(3s);
+  ASSERT_GT(server.get_role().get_store()->get_durable_position(), position);
+  cluster.crash_all_servers();
+  cluster.get_network().heal_all();
+  server.device.restore_image(second_image);
+  server.start();
+  cluster.get_server(3).start();
+  cluster.wait_until_up(2, false);
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, DelaysNoReadAfterAPowerLossWithoutARollback) {
+  ASSERT_TRUE(cluster.write_block());
+  image = server.device.get_durable_image();
+  count_replayed_writes();
+  roll_back_without_partner();
+  EXPECT_GT(replayed_count, 0);
+  EXPECT_TRUE(cluster.disk.read_range(kBlock, 100ms));
+  EXPECT_THAT(cluster.call_api("GET", "/v1/status").body.dump(),
+              testing::Not(HasSubstr("has lacked acknowledged writes")));
+  expect_no_error();
+}
+
+TEST_F(WriteReplay, IsOmittedWhileThePartnerStaysComplete) {
+  ASSERT_TRUE(cluster.write_block());
+  count_replayed_writes();
+  server.restart();
+  cluster.run_for(10s);
+  ASSERT_TRUE(server.is_serving());
+  EXPECT_EQ(replayed_count, 0);
+}
+
+TEST_F(WriteReplay, OmitsTheWritesThatRecordedPositionsCover) {
+  cluster.disk.start_workload({.rate = 1000, .write_share = 1});
+  cluster.run_for(5s);
+  cluster.disk.stop_workloads();
+  cluster.run_for(10ms);
+  image = server.device.get_durable_image();
+  count_replayed_writes();
+  roll_back_without_partner();
+  EXPECT_GT(replayed_count, 0);
+  // One interval of the records, and their commit.
+  EXPECT_LT(replayed_count, 300);
+}
+
+TEST_F(WriteReplay, EndsWithAnAcceptedLoss) {
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_all_servers();
+  for (const ServerId index : {2, 3}) {
+    cluster.get_server(index).start();
+  }
+  cluster.wait_until_up(0, false);
+  cluster.wait_until_up(1, false);
+  for (const char* name : {"server-0", "server-1"}) {
+    ASSERT_EQ(cluster
+                  .call_api("POST", fmt::format("/v1/servers/{}/abandon", name),
+                            {{"accept_data_loss", true}})
+                  .status,
+              200);
+  }
+  EXPECT_TRUE(cluster.read_block());
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

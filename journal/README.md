@@ -119,6 +119,8 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-16: After an upgrade, an old copy replaced the zeros that followed an accepted loss](STALE-16-upgrade-forgets-loss.md)
 - [STALE-17: After an accepted loss, a merge with an old copy filled holes](STALE-17-old-copy-fills-holes.md)
 - [STALE-18: a merge served a rolled-back store although the current copy was running](STALE-18-merge-overtakes-a-running-copy.md)
+- [STALE-19: The host that got the acknowledgement read older data after a rollback](STALE-19-host-replays-recent-writes.md)
+- [STALE-20: After a loss that 0.2.0 accepted, an old copy replaced acknowledged zeros](STALE-20-old-copy-after-unrecorded-loss.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair
@@ -204,6 +206,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [MOVE-21: a new leader left a draining source its idle share](MOVE-21-drain-under-a-new-leader.md)
 - [MOVE-22: after a late release, the next change of owner waited 6 s](MOVE-22-late-release-is-not-passed-on.md)
 - [MOVE-23: two changes of owner without a release stall a limited disk (open)](MOVE-23-unwritable-state-chains-waits.md)
+- [MOVE-25: An outdated renewal failed a migrating disk's writes](MOVE-25-outdated-renewal.md)
 
 ### AGENT: the host agent's state
 
@@ -303,6 +306,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-27: disks with overlapping requests missed their reservations](QOS-27-reservations-of-overlapping-requests.md)
 - [QOS-28: misses on a saturated host have no event](QOS-28-unreported-misses-on-a-saturated-host.md)
 - [QOS-29: windows miss after the eviction of a slow server](QOS-29-misses-after-an-eviction.md)
+- [QOS-31: a low first estimate of a device stays](QOS-31-low-first-estimate.md)
 
 ### SPACE: space
 

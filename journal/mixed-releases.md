@@ -29,6 +29,9 @@ because a store keeps its old commits, and a state file its old fields, for as l
 | `kLegacyVersion` | Status must name a node that was never upgraded. The pool version cannot: 0.2.0 and 0.2.1 both have 3. |
 | the seal of an idle log | Only 0.2.0 needs it, but it is a second proof beside the sync mark, and tests of damaged logs build on it. |
 
+`complete_merge_members` was the least certain deletion, because it could have hidden an incomplete reconciliation. With a probe in it, it changed no map
+in 300 seeds (327 merges) and 485 simulation tests.
+
 A design review had counted the first three rows as deletable.
 
 ## Stored data
@@ -40,6 +43,9 @@ A design review had counted the first three rows as deletable.
 | build each release in CI | About 2,000 s of CPU time per release, and the mixed pools that are no longer supported. |
 | archive the whole directory of a local cluster | It has private keys, certificates that expire, 120 MB of etcd log, and addresses that two test runs would share. |
 | **archive the data, and load it into a new cluster** | The test replaces the servers' addresses in the map. |
+
+With an empty inflight region in its place, the archive of 0.2.0 loses its write in flight, so the test does read that format. The one of 0.2.1 still passes, because that agent
+also keeps incomplete requests in the ring.
 
 The stores of 0.1.0 are also the only ones without an owner record, so the test of exchanged devices uses that archive.
 Tests that need pool version 1 with another size or load lower the version of a pool of 0.2.1 in etcd.

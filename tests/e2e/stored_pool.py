@@ -25,7 +25,7 @@ from test_vhost_user_faults import AVAILABLE, DESCRIPTORS, HEADER, QUEUE_SIZE, U
 from wire_client import get_message_class
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_pools"
-RELEASES = ("0.1.0", "0.2.0", "0.2.1")
+RELEASES = ("0.1.0", "0.1.1", "0.2.0", "0.2.1")
 CLUSTER_OPTIONS = dict(servers=3, server_size="16M", server_iops=0, hosts=2, managers=1, etcd=1)
 CLUSTER_OPTIONS.update(coordinators=0, set='pool.stripe_size="64K"')
 SERVERS = ("server-0", "server-1", "server-2")

@@ -8,10 +8,12 @@ from console_guest import ConsoleGuest, list_vhost_user_options
 from local_cluster import FLOWDISK, RELEASED_PROGRAM, wait_until
 from qemu_workload import QemuWorkload
 from stored_metadata import lower_pool_version, read_map
+from test_malformed_input import STOPPED_HOST, connect_as_stopped_host
 from test_upgrade import CURRENT_POOL_VERSION, read_catalog, restart_node, write_detached_disk
 from test_vhost_user_guests import initramfs  # noqa: F401
 from test_vms import directory  # noqa: F401
 from verified_workload import VerifiedWorkload, verify_contents, write_random_contents
+from wire_client import CONTROL_TYPE, get_message_class
 
 NODE_NAMES = "manager-0 coordinator-0 server-0 server-1 server-2 host-0 host-1".split()
 RELEASED_POOL_VERSION = 3
@@ -134,3 +136,29 @@ def test_second_host_that_missed_the_finalization_takes_over(start_cluster, pool
     with VerifiedWorkload(destination_uri) as workload:
         cluster.run("disk", "detach", "data", host="host-0")
         workload.wait_for_progress()
+
+
+def test_status_asks_for_the_upgrade_of_each_version_that_cannot_run_in_the_pool(start_cluster):
+    cluster = start_released_cluster(start_cluster)
+    upgrade_other_nodes(cluster, STOPPED_HOST)
+    cluster.control("stop", STOPPED_HOST)
+
+    def list_problems(version):
+        """Reports `version` on a new connection, because the leader closes a silent one."""
+        client = connect_as_stopped_host(cluster, "manager-0")
+        with client.connection, client.reader:
+            client.receive_frame(CONTROL_TYPE)
+            report = get_message_class("ControlMessage")(node_report={"version": version})
+            client.send_frame(CONTROL_TYPE, report.SerializeToString())
+            prefix = f"{STOPPED_HOST}: version {version},"
+            return [line for line in cluster.get_status()["problems"] if line.startswith(prefix)]
+
+    def is_upgrade_requested(version):
+        [problem] = wait_until(lambda: list_problems(version), f"status names {version}", 30)
+        return "upgrade at once" in problem
+
+    versions = ["0.1.0", "0.2.0", "0.2.1", "0.99.0"]
+    assert list(filter(is_upgrade_requested, versions)) == versions[:2]
+    wait_until(lambda: cluster.get_status()["hosts_connected"] == 1, "the connection ends")
+    cluster.run("upgrade", "finalize", force=True)
+    assert list(filter(is_upgrade_requested, versions)) == versions[:3]

@@ -20,7 +20,7 @@ FRAME_HEADER = struct.Struct("<IHHIII")
 @functools.cache
 def load_message_classes():
     command = ["protoc", "--include_imports", "--descriptor_set_out=/dev/stdout"]
-    sources = ["protocol/client.proto", "protocol/host_state.proto"]
+    sources = ["protocol/client.proto", "protocol/control.proto", "protocol/host_state.proto"]
     output = subprocess.check_output(command + sources, cwd=REPOSITORY / "src")
     return message_factory.GetMessages(descriptor_pb2.FileDescriptorSet.FromString(output).file)
 

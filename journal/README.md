@@ -266,7 +266,9 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [VM-49: an upgraded agent keeps a disk for a client that had ended before](VM-49-ended-client.md)
 - [VM-51: the stops of a VM's disks added up](VM-51-stops-add-up.md)
 - [VM-52: a leader that hung blocked `flowdisk-watch`](VM-52-blocked-watcher.md)
+- [VM-53: after a pause, one waiting request stopped a vhost-user disk](VM-53-returned-requests.md)
 - [VM-54: a restart of the agent returned a lost write access](VM-54-write-access.md)
+- [VM-55, VM-56: vhost-user's size limits kept guests from booting](VM-55-driver-limits.md)
 
 ### LIMIT: limits
 
@@ -433,3 +435,4 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [ADMIN-56: the steps for a failed server's new address wait for that server](ADMIN-56-steps-of-a-failed-server.md)
 - [ADMIN-57: the steps fail for a server that is added again](ADMIN-57-steps-of-a-returning-server.md)
 - [ADMIN-58: the steps wait for two reissued servers with new devices](ADMIN-58-reissued-servers-with-new-devices.md)
+- [ADMIN-60: a disk whose writes all failed had status `ok`](ADMIN-60-failed-requests.md)

@@ -28,6 +28,7 @@ With option 4 nothing is revoked connection by connection. "May write" is `rank 
 
 - `WriteAccess.NoOrderOfRestartsTransfersAndReconnectionsChangesIt` searches the histories of three processes and nine kinds of steps until it finds no new state (8,405 states), against a model without restarts.
 - `tests/e2e/test_write_access.py` runs 8 sequences of stops, crashes, and paused or killed holders on real processes, each with 8 disks: both protocols for either connection, and the newer write before or after the first restart.
+  All 8 fail with 0.2.1.
 
 ## Cost and limits
 

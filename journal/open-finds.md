@@ -21,12 +21,6 @@ The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md
 - **Tried, not adopted:** delay the reply by 2 s. The script held (1 run), but `AggregatedPolicy.ReusesTheShareOfASilentHostOnlyAfterItsRevocation` failed, because it counts from the reply.
 - **Fix (not tried):** reply once the reachable servers have stored it.
 
-## VM-53: After a pause, one waiting request stops a vhost-user disk
-- **Found by:** an independent test of clients (model-labelled).
-- **Runs:** With a waiting write or read, 6 of 6 completed no other read in 15 s (B3). The controls completed all. At 88abd4d, the pause itself hung (1 run).
-- **Cause (from reading):** `Device::take_requests` waits until the backend has ended every returned request, and a dispatched one cannot be discarded.
-- **Fix (not tried):** take requests at once, and let the disk's request order keep a repetition behind its original.
-
 ## FAIL-24: A server that is cut off from its peers keeps its groups
 - **Found by:** an independent test of replication (model-labelled). 88abd4d stalled too, with an earlier form of the script.
 - **Runs:** `network_fault_after_outage_stalls.py --case partition` stalled for the whole 25 s in 3 of 3 (B3), and its control for 1.5 s.

@@ -8,6 +8,7 @@ const STATE_COLORS = {
   unknown: 'warning',
   redirected: 'warning',
   unmet: 'bad',
+  failing: 'bad',
   down: 'bad',
   'no route': 'bad',
   disconnected: 'bad',

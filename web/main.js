@@ -76,7 +76,7 @@ function renderSnapshot(snapshot, view) {
   document.getElementById('older-events').disabled = !olderEventsKey;
   document.getElementById('newest-events').disabled = !view.event_after;
   document.getElementById('flow-note').textContent =
-      'unmet and unknown first, then by wait and rate' +
+      'unmet, failing and unknown first, then by wait and rate' +
       (snapshot.rows.length >= FLOW_ROW_COUNT ? `; at most ${FLOW_ROW_COUNT}` : '');
   renderStatus(snapshot.status);
   renderPoolChart(snapshot.poolHistory);

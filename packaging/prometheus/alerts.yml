@@ -47,6 +47,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} disks have a request that has waited over 10 s. See `flowdisk top`."
+      - alert: FlowdiskRequestsFail
+        expr: max without (instance) (flowdisk_failing_flows) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The clients of {{ $value }} disks get errors. See `flowdisk top` and `flowdisk disk diagnose`."
       - alert: FlowdiskLongWaits
         expr: max without (instance) (flowdisk_longest_wait_seconds) > 5
         for: 2m

@@ -352,8 +352,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/After"
-        - {name: order, in: query, description: "`attention` puts unmet flows first, then unknown ones, then the busiest. It returns one page.", schema: {type: string, enum: [name, attention], default: name}}
-        - {name: status, in: query, schema: {type: string, enum: [ok, idle, unmet, unknown]}}
+        - {name: order, in: query, description: "`attention` puts unmet flows first, then failing and unknown ones, then the busiest. It returns one page.", schema: {type: string, enum: [name, attention], default: name}}
+        - {name: status, in: query, schema: {type: string, enum: [ok, idle, unmet, failing, unknown]}}
         - {name: host, in: query, schema: {type: string}}
         - {name: search, in: query, description: "Part of the disk's name, in any case.", schema: {type: string}}
       responses:
@@ -662,8 +662,8 @@ components:
         flows:
           type: object
           additionalProperties: false
-          required: [ok, idle, unmet, unknown]
-          properties: {ok: {type: integer}, idle: {type: integer}, unmet: {type: integer}, unknown: {type: integer}}
+          required: [ok, idle, unmet, failing, unknown]
+          properties: {ok: {type: integer}, idle: {type: integer}, unmet: {type: integer}, failing: {type: integer}, unknown: {type: integer}}
     PoolHistory:
       type: object
       additionalProperties: false
@@ -746,7 +746,7 @@ components:
       required: [disk, bottleneck, node, finding, remedy, mean_queue_depth, flow]
       properties:
         disk: {type: string}
-        bottleneck: {type: string, description: "The `reason` of an unmet or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, stalled, pool_full, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
+        bottleneck: {type: string, description: "The `reason` of an unmet, failing or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, stalled, pool_full, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
         node: {type: string, nullable: true, description: The responsible node.}
         finding: {type: string}
         remedy: {type: string}
@@ -845,15 +845,15 @@ components:
       nullable: true
       description: Under an aggregated policy the three rates are the disk's current share. Null in the diagnosis of a detached disk.
       additionalProperties: false
-      required: [disk, host, status, reason, cause_node, path, iops, device_iops, bytes_per_second, wait_seconds, latency, reservation, limit, bandwidth, weight, policy, policy_state]
+      required: [disk, host, status, reason, cause_node, path, iops, device_iops, bytes_per_second, wait_seconds, failed_requests, latency, reservation, limit, bandwidth, weight, policy, policy_state]
       properties:
         disk: {type: string}
         host: {type: string}
-        status: {type: string, enum: [ok, idle, unmet, unknown]}
+        status: {type: string, enum: [ok, idle, unmet, failing, unknown]}
         reason:
           type: string
-          description: Why the flow is unmet, throttled or unknown.
-          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, pool_full, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving]
+          description: Why the flow is unmet, failing, throttled or unknown.
+          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, pool_full, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving, write_access_lost, migrated, io_error, invalid_request]
         cause_node: {type: string, nullable: true, description: The node that is responsible for an unmet reservation.}
         path: {type: string, enum: [direct, redirected]}
         iops: {type: number}
@@ -861,6 +861,7 @@ components:
         bytes_per_second: {type: number}
         latency: {$ref: "#/components/schemas/LatencySummary"}
         wait_seconds: {type: number, description: "The age of the oldest incomplete request, without its wait for the disk's own limits."}
+        failed_requests: {type: integer, description: The requests whose client got an error since the host's agent started or the disk was attached.}
         reservation: {type: integer}
         limit: {type: integer}
         bandwidth: {type: integer}
@@ -874,7 +875,7 @@ components:
       properties:
         sequence: {type: integer}
         time: {type: string, format: date-time}
-        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, data_unreadable, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed]}
+        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, data_unreadable, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed, requests_failed]}
         disk: {type: string, nullable: true}
         node: {type: string}
         message: {type: string}

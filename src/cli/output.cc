@@ -33,7 +33,7 @@ const Columns kFlowColumns =
                            "wait_seconds");
 
 const std::vector<Parameter> kFlowFilters{
-    {"--status", "Only ok, idle, unmet or unknown flows"},
+    {"--status", "Only ok, idle, unmet, failing or unknown flows"},
     {"--host", "Only this host's flows"},
     {"--search", "Only disks whose name contains this text, in any case"}};
 
@@ -141,9 +141,12 @@ std::string format_status(const Document& status) {
   if (!status.at("rebuild").is_null()) {
     text += fmt::format("rebuild   {}\n", format_rebuild(status.at("rebuild")));
   }
-  return text + fmt::format("disks     {}: {} ok, {} idle, {} unmet, {} unknown\n",
+  // A manager of release 0.2.1 omits it.
+  const size_t failing_count = status.at("flows").value("failing", size_t{0});
+  return text + fmt::format("disks     {}: {} ok, {} idle, {} unmet, {} unknown{}\n",
                             get("disk_count"), count_flows("ok"), count_flows("idle"),
-                            count_flows("unmet"), count_flows("unknown"));
+                            count_flows("unmet"), count_flows("unknown"),
+                            failing_count > 0 ? fmt::format(", {} failing", failing_count) : "");
 }
 
 void print_result(const Arguments& arguments, const Document& document, const std::string& text) {

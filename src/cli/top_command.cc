@@ -33,7 +33,8 @@ void draw_frame(const std::string& frame, const winsize& size) {
   lines.resize(std::min<size_t>(lines.size(), size.ws_row - 1));
   std::string output = "\x1b[H";
   for (const std::string& line : lines) {
-    const bool is_alert = line.contains("  unmet  ") || line.starts_with("problem ");
+    const bool is_alert =
+        line.contains("  unmet  ") || line.contains("  failing  ") || line.starts_with("problem ");
     output +=
         fmt::format("\x1b[K\x1b[{}m{}\x1b[0m\n", is_alert ? 31 : 0, line.substr(0, size.ws_col));
   }

@@ -20,6 +20,7 @@ WriteAccessTable::WriteAccessTable(EventLoop& loop, WriteAccessStore& store)
   last_serial_number_ = state.revision;
   start_age_ = take_serial_number();
   writer_ = std::move(state.writer);
+  writer_description_ = std::move(state.writer_description);
   for (const RankedConnection& connection : state.connections) {
     interrupted_connections_.emplace(connection.rank, connection);
   }
@@ -77,6 +78,7 @@ void WriteAccessTable::remove_connection(ConnectionRank rank, bool may_reconnect
 bool WriteAccessTable::acquire_write_access(ConnectionRank rank) {
   if (rank > writer_.rank) {
     writer_ = open_connections_.at(rank);
+    writer_description_ = store_.describe_process(writer_.process);
     save_state();
   }
   return rank == writer_.rank;
@@ -86,7 +88,9 @@ void WriteAccessTable::save_state() {
   std::erase_if(interrupted_connections_, [this](const auto& entry) {
     return !store_.is_process_running(entry.second.process);
   });
-  WriteAccessState state{.revision = take_serial_number(), .writer = writer_};
+  WriteAccessState state{.revision = take_serial_number(),
+                         .writer = writer_,
+                         .writer_description = writer_description_};
   for (const auto* connections : {&open_connections_, &interrupted_connections_}) {
     for (const auto& [rank, connection] : *connections) {
       if (is_identified(connection)) {

@@ -51,6 +51,8 @@ struct WriteAccessState {
   RankedConnection writer;
   /// The connections that are open, or whose process may reconnect.
   std::vector<RankedConnection> connections;
+  /// Of the writer's process, which may have exited since.
+  std::string writer_description;
 };
 
 class WriteAccessStore {
@@ -60,6 +62,8 @@ class WriteAccessStore {
   /// If this process crashes after the call, the next one loads `state`.
   virtual void save_state(const WriteAccessState& state) = 0;
   virtual bool is_process_running(const std::string& process) = 0;
+  /// Returns a text for an operator.
+  virtual std::string describe_process(const std::string& process) = 0;
 };
 
 class WriteAccessTable {
@@ -79,6 +83,7 @@ class WriteAccessTable {
   /// Returns false if the connection has lost its write access. Otherwise it is the writer now.
   bool acquire_write_access(ConnectionRank rank);
   const RankedConnection& get_writer() const { return writer_; }
+  const std::string& get_writer_description() const { return writer_description_; }
 
  private:
   uint64_t take_serial_number();
@@ -92,6 +97,7 @@ class WriteAccessTable {
   /// Above the ranks of earlier agent processes, and below those that this one assigns.
   uint64_t start_age_ = 0;
   RankedConnection writer_;
+  std::string writer_description_;
   std::map<ConnectionRank, RankedConnection> open_connections_;
   /// Closed without their peer's consent, or still in the socket holder.
   std::map<ConnectionRank, RankedConnection> interrupted_connections_;

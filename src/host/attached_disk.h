@@ -55,10 +55,12 @@ class AttachedDisk {
     return !get_attachment().is_detaching() || get_client_count() > 0;
   }
   size_t get_connection_count() const { return pipeline_.get_connection_count(); }
+  const frontend::ClientRegistry& get_clients() const { return clients_; }
+  bool has_vhost_user_client() const { return vhost_export_.count_open_connections() > 0; }
   /// These three are fields of `pb::ExportList::Export`.
   bool has_guest() const {
     const frontend::Client* writer = clients_.get_writer();
-    return vhost_export_.count_open_connections() > 0 || (writer != nullptr && writer->is_open()) ||
+    return has_vhost_user_client() || (writer != nullptr && writer->is_open()) ||
            guest_.is_connected() || !find_previous_writer_process().empty();
   }
   std::string find_previous_writer_process() const { return guest_.find_expected_process(); }

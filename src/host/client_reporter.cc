@@ -1,10 +1,14 @@
 #include "host/client_reporter.h"
 
+#include "host/failure_report.h"
+
 namespace flowdisk::host {
 namespace {
 
 /// Each report lists every export, so the changes of this period share one.
 constexpr Duration kReportDelay = 10ms;
+/// A client can cause any number of failures.
+constexpr Duration kFailureReportDelay = 1s;
 
 }  // namespace
 
@@ -12,6 +16,9 @@ ClientReporter::ClientReporter(HostContext& context, const DiskTable& disks)
     : context_(context), disks_(disks) {
   context.on_clients_changed = [this] {
     report_timer_.start_no_later_than(context_.loop.now() + kReportDelay);
+  };
+  context.on_request_failed = [this] {
+    report_timer_.start_no_later_than(context_.loop.now() + kFailureReportDelay);
   };
 }
 
@@ -47,6 +54,10 @@ void ClientReporter::send_report() {
       pb::ClientReport::Export& entry = *report.add_exports();
       entry.set_disk(id);
       entry.set_client_count(client_count);
+      entry.set_has_vhost_user_client(disk->has_vhost_user_client());
+    }
+    if (disk->get_clients().get_failures().request_count > 0) {
+      *report.add_failures() = create_failure_report(id, disk->get_clients(), context_.loop.now());
     }
   }
   context_.manager.send(message);

@@ -72,7 +72,8 @@ void DemandReporter::send_report() {
       const uint64_t reservation =
           std::max(attachment.policy().reservation(), sample->report.reservation_share());
       missed_windows.push_back({&attachment, reservation, *sample->unmet_rate, diagnosis,
-                                std::max(stall_duration, sample->outage_duration)});
+                                std::max(stall_duration, sample->outage_duration),
+                                disk->has_vhost_user_client()});
     }
     *report.add_flows() = std::move(sample->report);
   }

@@ -51,6 +51,7 @@ void EventOutbox::record_windows(std::span<const MissedWindow> windows) {
     event.set_delivered_units(std::min(event.delivered_units(), window.delivered_rate));
     event.set_reservation(window.reservation);
     event.set_cause(window.diagnosis.cause);
+    event.set_has_vhost_user_client(window.has_vhost_user_client);
     event.set_cause_node(window.diagnosis.node_name);
     if (now - run.start_time >= (run.has_event ? kSummaryInterval : kFirstSummaryInterval)) {
       add_event(std::move(event));

@@ -20,6 +20,7 @@ struct MissedWindow {
   Diagnosis diagnosis;
   /// How late the evaluation is. The windows that ended meanwhile count as misses too.
   Duration delay{};
+  bool has_vhost_user_client = false;
 };
 
 class EventOutbox {

@@ -55,7 +55,8 @@ class Agent final : public HostAgent {
                  .store = store_,
                  .socket_directory = std::move(config.socket_directory),
                  .is_process_running = std::move(config.is_process_running),
-                 .guest_links = std::move(config.guest_links)},
+                 .guest_links = std::move(config.guest_links),
+                 .describe_process = std::move(config.describe_process)},
         restore_timer_(loop, [this] {
           if (const Result<> result = restore_state(); !result) {
             on_fatal_error_(result.error());

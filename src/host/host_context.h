@@ -23,14 +23,17 @@ struct HostContext {
   ManagerLink& manager;
   StateStore& store;
   std::string socket_directory;
-  /// See `HostConfig` for these two.
+  /// See `HostConfig` for these three.
   Callback<bool(const std::string&)> is_process_running;
   GuestLinks guest_links;
+  Callback<std::string(const std::string&)> describe_process;
   MeterContext meters{LoopLagMeter(loop)};
   /// Sends a status to the manager once the current state is durable, or cannot be saved.
   Callback<void(pb::AttachmentStatus)> report_status;
   /// Runs when the `get_client_count()` of any disk may have changed.
   Task on_clients_changed;
+  /// Runs when a client of any disk gets an error.
+  Task on_request_failed;
   /// The latest grant, for a weight of 1.
   std::optional<FlowGrant> grant_per_weight;
   /// `choose_first_counter` at the start of the process.

@@ -37,6 +37,7 @@ WriteAccessRecord::WriteAccessRecord(HostContext& context, pb::StoredDisk& store
 frontend::WriteAccessState WriteAccessRecord::load_state() {
   const pb::StoredWriteAccess& stored = stored_.write_access();
   frontend::WriteAccessState state{stored.revision(), decode_connection(stored.writer())};
+  state.writer_description = stored.writer_description();
   std::ranges::transform(stored.connections(), std::back_inserter(state.connections),
                          decode_connection);
   return state;
@@ -46,6 +47,7 @@ void WriteAccessRecord::save_state(const frontend::WriteAccessState& state) {
   pb::StoredWriteAccess& stored = *stored_.mutable_write_access();
   stored.set_revision(state.revision);
   *stored.mutable_writer() = encode_connection(state.writer);
+  stored.set_writer_description(state.writer_description);
   stored.clear_connections();
   for (const frontend::RankedConnection& connection : state.connections) {
     *stored.add_connections() = encode_connection(connection);

@@ -22,6 +22,9 @@ class WriteAccessRecord final : public frontend::WriteAccessStore {
   bool is_process_running(const std::string& process) override {
     return context_.is_process_running(process);
   }
+  std::string describe_process(const std::string& process) override {
+    return context_.describe_process(process);
+  }
   /// Also restores a file that was deleted.
   void store_file() const;
   /// Call it before the export ends.

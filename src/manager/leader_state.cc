@@ -85,6 +85,7 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
     renewer.handle_report(message.attachment_status_report());
   } else if (is_host && message.has_client_report()) {
     clients.handle_report(peer.name, message.client_report());
+    failures.handle_report(peer.name, message.client_report());
   } else if (is_host && message.has_inventory()) {
     reconciler.handle_inventory(peer.name, message.inventory());
   } else if (is_host && message.has_event_report()) {

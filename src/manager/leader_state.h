@@ -23,6 +23,7 @@
 #include "manager/rates/share_balancer.h"
 #include "manager/status/certificate_monitor.h"
 #include "manager/status/damage_monitor.h"
+#include "manager/status/failure_table.h"
 #include "manager/status/latency_table.h"
 #include "manager/status/rate_history.h"
 #include "protocol/revocation_store.h"
@@ -49,6 +50,7 @@ struct LeaderState {
   CapacityPlanner capacity;
   AttachmentFeed feed;
   ClientTable clients{peers};
+  FailureTable failures{loop, flows, events};
   AccessTable access;
   OrphanTable orphans;
   RestoreReconciler reconciler;

@@ -279,6 +279,7 @@ void Client::submit_request() {
     record_local_reply();
   }
   if (incoming_error_) {
+    record_invalid_request(incoming_error_->message);
     send_piece(encode_error_reply(header.cookie, *incoming_error_, features_).get_bytes());
     return;
   }

@@ -27,6 +27,7 @@
 #include "linux/network/path_fault_network.h"
 #include "linux/network/peer_process.h"
 #include "linux/network/socket_network.h"
+#include "linux/process_description.h"
 #include "manager/manager.h"
 #include "metadata/etcd_store.h"
 #include "node/background_log.h"
@@ -245,7 +246,8 @@ class NodeProcess {
                           .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
                           .revocations = revocations_->get_list(),
                           .is_process_running = is_process_running,
-                          .guest_links = create_guest_links()},
+                          .guest_links = create_guest_links(),
+                          .describe_process = describe_process},
                          [this](const Error& error) { stop_with_error(error); });
     Timer directory_timer(*loop_, [&] {
       directory_timer.start_after(1s);

@@ -7,16 +7,30 @@ namespace {
 
 /// With the header and the status, a request then fits QEMU's default queue of 128 descriptors.
 constexpr uint32_t kMaxDataSegmentCount = 126;
-constexpr uint32_t kMaxSegmentBytes = 256 * kKiB;
-static_assert(uint64_t{kMaxDataSegmentCount} * kMaxSegmentBytes <= kMaxRequestBytes);
+/// FreeBSD refuses a value below its `maxphys`, 1 MiB by default. The feature must stay, or a guest
+/// that has negotiated it could not migrate here.
+constexpr uint32_t kMaxSegmentBytes = 4 * kMiB;
+// Some releases of SeaBIOS keep this sector count in 16 bits, and loop for ever if that is 0.
+static_assert(static_cast<uint16_t>(kMaxDataSegmentCount * kMaxSegmentBytes / kSectorBytes) > 0);
+/// The used ring has 32 bits for the length of a reply.
+constexpr uint64_t kMaxDataBytes = 4 * kGiB - kSectorBytes;
 /// A request that a stop returns to its ring starts again, so one should not take long.
 constexpr uint32_t kMaxZeroSectors = 1 * kGiB / kSectorBytes;
 
+void reject_request(BlockRequest& request, std::string problem) {
+  request.status = VIRTIO_BLK_S_IOERR;
+  request.problem = std::move(problem);
+}
+
 void set_operation(BlockRequest& request, Operation operation, uint64_t sector, uint64_t length,
                    uint64_t disk_bytes) {
-  if (length % kSectorBytes != 0 || (has_data(operation) && length > kMaxRequestBytes) ||
-      sector > disk_bytes / kSectorBytes || length > disk_bytes - sector * kSectorBytes) {
-    request.status = VIRTIO_BLK_S_IOERR;
+  const uint64_t max_length = has_data(operation) ? kMaxDataBytes : kMaxZeroSectors * kSectorBytes;
+  if (length % kSectorBytes != 0 || length > max_length) {
+    reject_request(request, fmt::format("length {} is not a multiple of {} up to {}", length,
+                                        kSectorBytes, max_length));
+  } else if (sector > disk_bytes / kSectorBytes || length > disk_bytes - sector * kSectorBytes) {
+    reject_request(request, fmt::format("{} bytes at sector {} exceed the disk's size {}", length,
+                                        sector, disk_bytes));
   } else if (length > 0) {
     request.operation = operation;
     request.range = {sector * kSectorBytes, length};
@@ -32,8 +46,6 @@ void parse_zero_request(BlockRequest& request, GuestBuffer& payload, uint32_t al
   const auto segment = payload.read_value<virtio_blk_discard_write_zeroes>();
   if ((segment.flags & ~allowed_flags) != 0) {
     request.status = VIRTIO_BLK_S_UNSUPP;
-  } else if (segment.num_sectors > kMaxZeroSectors) {
-    request.status = VIRTIO_BLK_S_IOERR;
   } else {
     set_operation(request, Operation::kZero, segment.sector, segment.num_sectors * kSectorBytes,
                   disk_bytes);
@@ -60,7 +72,7 @@ Result<BlockRequest> parse_block_request(DescriptorChain& chain, uint64_t disk_b
     case VIRTIO_BLK_T_OUT:
       if (const bool is_read = header.type == VIRTIO_BLK_T_IN;
           (is_read ? readable_bytes : writable_bytes) > 0) {
-        request.status = VIRTIO_BLK_S_IOERR;
+        reject_request(request, "a data buffer has the wrong direction");
       } else {
         set_operation(request, is_read ? Operation::kRead : Operation::kWrite, header.sector,
                       readable_bytes + writable_bytes, disk_bytes);

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "vhost/virtqueue.h"
@@ -20,11 +21,26 @@ struct BlockRequest {
   /// Set for a valid request that needs the backend. The others have their `status`.
   std::optional<Operation> operation;
   ByteRange range;
+  /// The prefix of `range` that earlier parts have transferred.
+  uint64_t completed_bytes = 0;
   bool is_serial_number_query = false;
   uint8_t status = VIRTIO_BLK_S_OK;
+  /// With `VIRTIO_BLK_S_IOERR`: why the request is invalid.
+  std::string problem;
   GuestBuffer status_byte;
 
-  uint64_t count_data_bytes() const { return operation && has_data(*operation) ? range.length : 0; }
+  /// Returns the range that the backend gets next. No driver has to negotiate a size limit, so a
+  /// read or write above `kMaxRequestBytes` runs as consecutive parts.
+  ByteRange get_part() const {
+    const uint64_t length = range.length - completed_bytes;
+    return {range.offset + completed_bytes,
+            operation && has_data(*operation) ? std::min(length, kMaxRequestBytes) : length};
+  }
+  bool has_further_part() const { return get_part().end() < range.end(); }
+  /// Of the current part.
+  uint64_t count_data_bytes() const {
+    return operation && has_data(*operation) ? get_part().length : 0;
+  }
 };
 
 /// Leaves only the request's data in `chain`. Fails if the chain has no header or no status byte.

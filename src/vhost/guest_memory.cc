@@ -170,6 +170,12 @@ GuestBuffer GuestBuffer::take_last_byte() {
   return buffer;
 }
 
+void GuestBuffer::skip_bytes(uint64_t byte_count) {
+  while (byte_count > 0) {
+    byte_count -= take_segment(byte_count).bytes.size();
+  }
+}
+
 void GuestBuffer::read_bytes(std::span<std::byte> destination) {
   while (!destination.empty()) {
     const Segment segment = take_segment(destination.size());

@@ -93,7 +93,8 @@ class GuestBuffer {
   uint64_t get_remaining_bytes() const { return remaining_bytes_; }
   uint64_t count_heap_bytes() const { return segments_.size() * sizeof(Segment); }
 
-  /// These two take at most `get_remaining_bytes()`.
+  /// These three take at most `get_remaining_bytes()`.
+  void skip_bytes(uint64_t byte_count);
   void read_bytes(std::span<std::byte> destination);
   void write_bytes(ByteSpan source, const DirtyLog& log);
 

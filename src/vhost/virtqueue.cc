@@ -8,8 +8,8 @@
 namespace flowdisk::vhost {
 namespace {
 
-/// Marks a used element whose `id` is the driver's value of an available slot. No request is as
-/// long.
+/// Marks a used element whose `id` is the driver's value of an available slot. No reply has
+/// this length, which is neither 0 nor 1 modulo the sector size.
 constexpr uint32_t kSavedSlotLength = 0xfd51'07ed;
 /// In the used ring's flags, above `VRING_USED_F_NO_NOTIFY`.
 constexpr uint16_t kCompletionFlag = 2;

@@ -90,7 +90,6 @@ def start_client_process():
         pipe.send((key, method, arguments))
         return pipe.recv()
 
-    call_method.process_id = process.pid
     try:
         yield call_method
     finally:

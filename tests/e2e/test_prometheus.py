@@ -26,6 +26,7 @@ FAULTS = {
     "FlowdiskGroupsDegraded": ("flowdisk_degraded_groups", "0+0", "3+0"),
     "FlowdiskReservationUnmet": ("flowdisk_flow_unmet", "_", "1+0"),
     "FlowdiskReservationWasUnmet": ("flowdisk_last_unmet_event_timestamp_seconds", "5+0", "5+60"),
+    "FlowdiskRequestsFail": ("flowdisk_failing_flows", "0+0", "1+0"),
     "FlowdiskDisksStalled": ("flowdisk_stalled_flows", "0+0", "1+0"),
     "FlowdiskLongWaits": ("flowdisk_longest_wait_seconds", "4+0", "6+0"),
     "FlowdiskOvercommitted": ("flowdisk_reserved_iops", "89+0", "91+0"),

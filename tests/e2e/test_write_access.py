@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import socket
+import subprocess
 
 import psutil
 import pytest
@@ -93,3 +94,30 @@ def test_older_connection_cannot_write_after_a_newer_one(pool, faults):
         for index in range(len(CASES)):
             pool.run("disk", "detach", f"disk-{index}", force=True)
             pool.run("disk", "delete", f"disk-{index}")
+
+
+def test_operator_sees_which_process_took_the_write_access(pool):
+    pool.run("disk", "create", "vm", size="8M")
+    export = pool.run_json("disk", "attach", "vm", host="host-0")
+    with start_client_process() as guest:
+        guest("vm", "connect", "vhost-user", export)
+        command = ["qemu-io", "-f", "raw", "-c", "write 0 512", export["nbd_uri"]]
+        with subprocess.Popen(command) as tool:
+            assert tool.wait() == 0
+        # The name outlives that process and the agent.
+        pool.control("kill", "host-0")
+        pool.control("start", "host-0")
+        for _ in range(3):
+            assert guest("vm", "execute_request", "write", b"1") == "error"
+        wait_until(
+            lambda: pool.run_json("disk", "diagnose", "vm")["flow"]["failed_requests"] == 3
+            and pool.get_status()["flows"]["failing"] == 1
+        )
+        name = f"qemu-io (process {tool.pid})"
+        assert name in " ".join(pool.run("disk", "diagnose", "vm").stdout.split())
+        wait_until(lambda: name in pool.run("event", "list", type="requests_failed").stdout)
+        assert "1 failing" in pool.run("status").stdout
+        _, metrics = pool.send_request("GET", "/metrics")
+        assert "flowdisk_failing_flows 1" in metrics
+        assert 'flowdisk_flow_failed_requests_total{disk="vm",host="host-0"} 3' in metrics
+        assert 'flowdisk_flow_failing{disk="vm",host="host-0",cause="write_access_lost"}' in metrics

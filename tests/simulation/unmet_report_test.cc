@@ -207,6 +207,23 @@ TEST_F(UnmetReport, ShallowQueueOnBusyMachinesNamesTheRemedy) {
                     testing::HasSubstr("vhost-user")));
 }
 
+TEST_F(UnmetReport, ShallowQueueOfAVhostUserGuestNamesAnotherRemedy) {
+  for (const auto& node : cluster.get_nodes()) {
+    cluster.get_simulation().set_cpu_options(
+        node->get_name(), {.speed = 1, .steal_fraction = 0.35, .steal_pause = {2ms, 20ms}});
+  }
+  SimDisk& disk = cluster.add_disk({.name = "vm", .reservation = 4500});
+  disk.use_vhost_user();
+  disk.start_workload({.queue_depth = 16, .sizes = {{kSectorBytes}}});
+  expect_cause("queue_depth", 7s);
+  for (const char* target :
+       {"/v1/status", "/v1/events?type=reservation_unmet", "/v1/disks/vm/diagnosis"}) {
+    EXPECT_THAT(call_api_checked(cluster, "GET", target).dump(),
+                AllOf(testing::HasSubstr("the guest's queue depth"),
+                      Not(testing::HasSubstr("vhost-user"))));
+  }
+}
+
 TEST_F(UnmetReport, WriteZeroesThatWaitInTheAgent) {
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB, .reservation = 7000});
   disk.get_client().disable_stamps();

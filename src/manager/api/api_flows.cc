@@ -17,7 +17,7 @@ constexpr std::array<std::string_view, pb::EventRecord::Type_ARRAYSIZE> kEventTy
     "certificate_expiring", "upgrade_finalized",   "disk_created",
     "disk_changed",         "disk_attached",       "disk_detached",
     "disk_deleted",         "disk_recovered",      "disk_purged",
-    "policy_changed"};
+    "policy_changed",       "requests_failed"};
 
 constexpr std::string_view kDataUnreadableType = "data_unreadable";
 
@@ -66,6 +66,8 @@ Json describe_flow(const LeaderState& state, const FlowRow& row) {
   item["device_iops"] = row.status.has_rates() ? round_rate(row.flow->device_iops) : 0;
   item["bytes_per_second"] = row.status.has_rates() ? round_rate(row.flow->bytes_per_second) : 0;
   item["wait_seconds"] = row.status.wait_seconds;
+  const DiskFailures* failures = state.failures.find_failures(*row.disk);
+  item["failed_requests"] = failures != nullptr ? failures->request_count : 0;
   if (row.status.has_rates()) {
     item["reservation"] = static_cast<uint64_t>(row.flow->reservation);
   }
@@ -101,9 +103,9 @@ Json describe_event(uint64_t sequence, const pb::EventRecord& event) {
                                   event.disk_name(), unmet.delivered_units(), unmet.reservation(),
                                   get_cause_name(unmet.cause()), node.empty() ? "" : " at " + node);
     if (unmet.cause() == pb::CAUSE_QUEUE_DEPTH) {
-      item["message"] =
-          fmt::format("{}; the reservation is beyond the disk's queue depth: {}",
-                      item["message"].get<std::string>(), get_cause_remedy(unmet.cause()));
+      item["message"] = fmt::format("{}; the reservation is beyond the disk's queue depth: {}",
+                                    item["message"].get<std::string>(),
+                                    get_cause_remedy(unmet.cause(), unmet.has_vhost_user_client()));
     }
   }
   return item;

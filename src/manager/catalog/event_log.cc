@@ -116,7 +116,8 @@ void EventLog::handle_report(const std::string& host, const pb::EventReport& rep
 }
 
 EventRetention& EventLog::select_retention(const pb::EventRecord& event) {
-  if (event.has_unmet() || event.type() == pb::EventRecord::RESERVATION_UNKNOWN) {
+  if (event.has_unmet() || event.type() == pb::EventRecord::RESERVATION_UNKNOWN ||
+      event.type() == pb::EventRecord::REQUESTS_FAILED) {
     return misses_;
   }
   return event.client_name().empty() ? others_ : changes_;

@@ -11,7 +11,8 @@
 
 namespace flowdisk {
 
-/// The changes of the catalog and the misses count separately, so that no kind displaces another.
+/// The changes of the catalog count separately, and so do the misses and failed requests of disks,
+/// so that no kind displaces another.
 inline constexpr size_t kMaxEventCount = 10'000;
 inline constexpr size_t kMaxChangeEventCount = 30'000;
 inline constexpr size_t kMaxMissEventCount = 30'000;

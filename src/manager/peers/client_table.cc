@@ -11,9 +11,13 @@ void ClientTable::handle_report(const std::string& host, const pb::ClientReport&
   entry.request_id = std::max(entry.request_id, report.request_id());
   entry.has_reported = true;
   entry.client_counts.clear();
+  entry.vhost_user_disks.clear();
   // After a restore, the catalog learns of an attachment later than this report.
   for (const pb::ClientReport::Export& reported : report.exports()) {
     entry.client_counts[reported.disk()] = reported.client_count();
+    if (reported.has_vhost_user_client()) {
+      entry.vhost_user_disks.insert(reported.disk());
+    }
   }
 }
 
@@ -34,6 +38,11 @@ std::optional<uint32_t> ClientTable::find_client_count(const std::string& host, 
   }
   const uint32_t* client_count = find_value(entry->client_counts, disk);
   return client_count != nullptr ? *client_count : 0;
+}
+
+bool ClientTable::has_vhost_user_client(const pb::DiskRecord& disk) const {
+  const Host* entry = find_value(hosts_, disk.host());
+  return entry != nullptr && entry->vhost_user_disks.contains(disk.id());
 }
 
 }  // namespace flowdisk

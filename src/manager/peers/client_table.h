@@ -1,7 +1,10 @@
 // The number of clients of each export, as the connected hosts report it.
 #pragma once
 
+#include <set>
+
 #include "manager/peers/peer_table.h"
+#include "protocol/catalog.pb.h"
 
 namespace flowdisk {
 
@@ -18,6 +21,7 @@ class ClientTable {
   /// Returns nothing unless `host` is connected and has reported since the request `request_id`.
   std::optional<uint32_t> find_client_count(const std::string& host, DiskId disk,
                                             uint64_t request_id = 0) const;
+  bool has_vhost_user_client(const pb::DiskRecord& disk) const;
 
  private:
   struct Host {
@@ -25,6 +29,7 @@ class ClientTable {
     uint64_t request_id = 0;
     bool has_reported = false;
     std::map<DiskId, uint32_t> client_counts;
+    std::set<DiskId> vhost_user_disks;
   };
 
   PeerTable& peers_;

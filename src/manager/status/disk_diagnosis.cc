@@ -31,6 +31,7 @@ struct Evidence {
   double get_mean_seconds(LatencyPart part) const {
     return latency.histograms.get_sum_seconds(part) / latency.histograms.count_requests();
   }
+  bool has_vhost_user_client() const { return state.clients.has_vhost_user_client(disk); }
   double measure_utilization() const {
     return measure_pool(state.catalog, state.pool, state.capacity).compute_utilization();
   }
@@ -38,10 +39,21 @@ struct Evidence {
 
 std::string format_milliseconds(double seconds) { return fmt::format("{:.2f} ms", seconds * 1e3); }
 
-std::string describe_remedy(pb::UnmetCause cause) {
-  std::string text = fmt::format("{}.", get_cause_remedy(cause));
+std::string format_sentence(std::string_view clause) {
+  std::string text = fmt::format("{}.", clause);
   text[0] = absl::ascii_toupper(text[0]);
   return text;
+}
+
+std::string describe_remedy(pb::UnmetCause cause) {
+  return format_sentence(get_cause_remedy(cause));
+}
+
+DiskDiagnosis diagnose_failures(const DiskFailures& failures) {
+  return {get_failure_name(failures.cause),
+          fmt::format("Requests fail on {} ({} so far): {}.", failures.host, failures.request_count,
+                      failures.detail),
+          format_sentence(get_failure_remedy(failures.cause))};
 }
 
 DiskDiagnosis diagnose_unknown_flow(const Evidence& evidence) {
@@ -92,7 +104,9 @@ DiskDiagnosis diagnose_unmet_flow(const Evidence& evidence) {
           fmt::format("The disk got {:.0f} of its {:.0f} reserved IOPS in the last 5 s: {}{}{}.",
                       evidence.flow.unmet_rate, evidence.flow.reservation, status.reason,
                       status.cause_node.empty() ? "" : " at ", status.cause_node),
-          describe_remedy(evidence.flow.unmet_cause), std::string(status.cause_node)};
+          format_sentence(
+              get_cause_remedy(evidence.flow.unmet_cause, evidence.has_vhost_user_client())),
+          std::string(status.cause_node)};
 }
 
 DiskDiagnosis diagnose_limit(const Evidence& evidence) {
@@ -181,7 +195,8 @@ DiskDiagnosis diagnose_network(const Evidence& evidence) {
 
 DiskDiagnosis diagnose_client(const Evidence& evidence) {
   const double depth = compute_mean_queue_depth(evidence.latency);
-  const bool may_fill_nbd_queue = depth >= kMinFullNbdDepth && depth <= kNbdDepth;
+  const bool may_fill_nbd_queue =
+      !evidence.has_vhost_user_client() && depth >= kMinFullNbdDepth && depth <= kNbdDepth;
   return {"client",
           fmt::format("Nothing in the pool holds the disk back. It answers in {} on average, and "
                       "the client keeps {:.1f} requests in flight.",
@@ -255,6 +270,11 @@ DiskDiagnosis diagnose_disk(const LeaderState& state, const pb::DiskRecord& disk
   if (evidence.status.state == FlowState::kUnknown) {
     return diagnose_unknown_flow(evidence);
   }
+  // A client's own invalid requests must not hide a fault of the pool.
+  const DiskFailures* failures = find_current_failures(state, disk);
+  if (failures != nullptr && failures->cause != pb::FailureReport::INVALID_REQUEST) {
+    return diagnose_failures(*failures);
+  }
   if (evidence.status.reason == get_cause_name(pb::CAUSE_POOL_FULL)) {
     return {evidence.status.reason,
             fmt::format("A write has waited for {:.1f} s, because the pool is full.",
@@ -268,6 +288,9 @@ DiskDiagnosis diagnose_disk(const LeaderState& state, const pb::DiskRecord& disk
   }
   if (evidence.status.state == FlowState::kUnmet) {
     return diagnose_unmet_flow(evidence);
+  }
+  if (failures != nullptr) {
+    return diagnose_failures(*failures);
   }
   if (evidence.latency.histograms.count_requests() > 0) {
     return diagnose_latency(evidence);

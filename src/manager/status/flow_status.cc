@@ -51,7 +51,7 @@ std::string_view get_cause_name(pb::UnmetCause cause) {
   }
 }
 
-std::string_view get_cause_remedy(pb::UnmetCause cause) {
+std::string_view get_cause_remedy(pb::UnmetCause cause, bool has_vhost_user_client) {
   switch (cause) {
     case pb::CAUSE_OVERCOMMITTED:
       return "lower the reservations, or add servers";
@@ -74,7 +74,9 @@ std::string_view get_cause_remedy(pb::UnmetCause cause) {
     case pb::CAUSE_HOST_NETWORK:
       return "check the host's links, or move disks to another host";
     case pb::CAUSE_QUEUE_DEPTH:
-      return "attach the disk with '--protocol vhost-user', or raise the client's queue depth";
+      return has_vhost_user_client ? "raise the guest's queue depth, or lower the reservation"
+                                   : "attach the disk with '--protocol vhost-user', or raise the "
+                                     "client's queue depth";
     case pb::CAUSE_POOL_FULL:
       return "trim or purge disks, or add servers";
     default:
@@ -87,6 +89,11 @@ std::string_view get_cause_node(pb::UnmetCause cause, std::string_view reported_
   return cause == pb::CAUSE_HOST_STALLED || cause == pb::CAUSE_HOST_NETWORK ? host : reported_node;
 }
 
+const DiskFailures* find_current_failures(const LeaderState& state, const pb::DiskRecord& disk) {
+  const DiskFailures* failures = state.failures.find_failures(disk);
+  return failures != nullptr && failures->is_current(state.loop.now()) ? failures : nullptr;
+}
+
 FlowStatus get_flow_status(const LeaderState& state, DiskId disk, const FlowActivity& flow) {
   if (!state.flows.is_current(*flow.host)) {
     return {FlowState::kUnknown, "host_silent"};
@@ -94,14 +101,22 @@ FlowStatus get_flow_status(const LeaderState& state, DiskId disk, const FlowActi
   const double wait_seconds = flow.wait_ms / 1000.0;
   if (flow.is_active() && flow.unmet_cause != pb::CAUSE_NONE) {
     return {FlowState::kUnmet, get_cause_name(flow.unmet_cause), wait_seconds,
-            get_cause_node(flow.unmet_cause, flow.unmet_node, flow.disk->host())};
+            get_cause_node(flow.unmet_cause, flow.unmet_node, flow.disk->host()),
+            /*is_active=*/true};
   }
   if (!state.feed.is_serving(disk)) {
     return {FlowState::kUnknown, "not_serving"};
   }
-  return flow.is_active()
-             ? FlowStatus{FlowState::kOk, get_throttle_name(flow.throttle), wait_seconds}
-             : FlowStatus{FlowState::kIdle};
+  FlowStatus status{FlowState::kIdle};
+  if (flow.is_active()) {
+    status = {
+        FlowState::kOk, get_throttle_name(flow.throttle), wait_seconds, {}, /*is_active=*/true};
+  }
+  if (const DiskFailures* failures = find_current_failures(state, *flow.disk)) {
+    status.state = FlowState::kFailing;
+    status.reason = get_failure_name(failures->cause);
+  }
+  return status;
 }
 
 }  // namespace flowdisk

@@ -101,6 +101,8 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
                      status.longest_wait_seconds);
   metrics.add_sample("stalled_flows", "Flows with a request that has waited over 10 s.",
                      status.stalled_flow_count);
+  metrics.add_sample("failing_flows", "Flows whose valid requests get errors.",
+                     status.failing_flow_count);
   for (size_t index = 0; index < kFlowStateNames.size(); ++index) {
     metrics.add_sample("flows", "Number of flows by status.", status.flow_counts[index],
                        {{"status", std::string(kFlowStateNames[index])}});
@@ -216,6 +218,23 @@ void add_flow_metrics(MetricSet& metrics, const LeaderState& state) {
   }
 }
 
+void add_failure_metrics(MetricSet& metrics, const LeaderState& state) {
+  size_t exported_count = 0;
+  for (const auto& [id, flow] : state.flows.get_flows()) {
+    const DiskFailures* failures = state.failures.find_failures(*flow.disk);
+    if (failures == nullptr || ++exported_count > kMaxExportedFlowCount) {
+      continue;
+    }
+    Labels labels = {{"disk", flow.disk->name()}, {"host", failures->host}};
+    metrics.add_sample("flow_failed_requests_total", "Requests whose client got an error.",
+                       failures->request_count, labels);
+    if (failures->is_current(state.loop.now())) {
+      labels.push_back({"cause", std::string(get_failure_name(failures->cause))});
+      metrics.add_sample("flow_failing", "Present while the flow's requests fail.", 1, labels);
+    }
+  }
+}
+
 void add_wait_metrics(MetricSet& metrics, const LeaderState& state) {
   size_t exported_count = 0;
   for (const auto& [id, flow] : state.flows.get_flows()) {
@@ -237,6 +256,7 @@ std::string render_metrics(const LeaderState* state) {
     add_server_metrics(metrics, *state);
     add_client_metrics(metrics, *state);
     add_flow_metrics(metrics, *state);
+    add_failure_metrics(metrics, *state);
     add_wait_metrics(metrics, *state);
     metrics.add_families(collect_latency_metrics(*state));
   }

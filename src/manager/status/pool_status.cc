@@ -66,14 +66,18 @@ bool is_caused_by_servers(pb::UnmetCause cause) {
 void add_flows(const LeaderState& state, PoolStatus& status) {
   double unmet_reservation = 0;
   double unmet_rate = 0;
-  size_t shallow_count = 0;
+  // By whether the disk has a vhost-user client.
+  std::map<bool, size_t> shallow_counts;
   for (const auto& [disk, flow] : state.flows.get_flows()) {
     const FlowStatus flow_status = get_flow_status(state, disk, flow);
     ++status.flow_counts[std::to_underlying(flow_status.state)];
     status.stalled_flow_count += flow_status.wait_seconds >= kStallSeconds ? 1 : 0;
     status.longest_wait_seconds = std::max(status.longest_wait_seconds, flow_status.wait_seconds);
     if (flow_status.state == FlowState::kUnmet && flow.unmet_cause == pb::CAUSE_QUEUE_DEPTH) {
-      ++shallow_count;
+      ++shallow_counts[state.clients.has_vhost_user_client(*flow.disk)];
+    }
+    if (const DiskFailures* failures = find_current_failures(state, *flow.disk)) {
+      status.failing_flow_count += failures->cause != pb::FailureReport::INVALID_REQUEST ? 1 : 0;
     }
     if (flow_status.state == FlowState::kUnmet && is_caused_by_servers(flow.unmet_cause)) {
       unmet_reservation += flow.reservation;
@@ -81,9 +85,10 @@ void add_flows(const LeaderState& state, PoolStatus& status) {
     }
   }
   status.reservation_scale = unmet_reservation > 0 ? unmet_rate / unmet_reservation : 1;
-  if (shallow_count > 0) {
+  for (const auto& [is_vhost_user, shallow_count] : shallow_counts) {
     status.problems.push_back(fmt::format("reservations beyond their disks' queue depth: {}; {}",
-                                          shallow_count, get_cause_remedy(pb::CAUSE_QUEUE_DEPTH)));
+                                          shallow_count,
+                                          get_cause_remedy(pb::CAUSE_QUEUE_DEPTH, is_vhost_user)));
   }
 }
 
@@ -109,6 +114,8 @@ void add_counted_problems(const pb::ClusterMap& map, PoolStatus& status) {
       {status.flow_counts[std::to_underlying(FlowState::kUnmet)], "unmet reservations"},
       {status.flow_counts[std::to_underlying(FlowState::kUnknown)], "flows in an unknown state"},
       {status.stalled_flow_count, "disks with a request that has waited over 10 s"},
+      {status.failing_flow_count,
+       "disks whose requests fail, which 'flowdisk disk diagnose' explains"},
       {status.host_count - status.connected_host_count, "disconnected hosts"},
       {status.routeless_host_count, "hosts without a route to a live server"},
       {status.orphan_count, "orphans, which 'flowdisk orphan list' shows"},

@@ -48,6 +48,8 @@ struct PoolStatus {
   /// Indexed by `FlowState`.
   std::array<size_t, kFlowStateNames.size()> flow_counts{};
   size_t stalled_flow_count = 0;
+  /// Includes unmet flows, and omits those whose requests are only invalid.
+  size_t failing_flow_count = 0;
   double longest_wait_seconds = 0;
   size_t orphan_count = 0;
 };

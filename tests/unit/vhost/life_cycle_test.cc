@@ -172,17 +172,80 @@ TEST_F(LifeCycle, StopReturnsSlowRequestsToTheRing) {
   EXPECT_THAT(get_backend().discards, ElementsAre(Pair(1, false)));
   lose_inflight_region();
   guest.front_end.start_queues();
-  // The repetitions wait for the originals, whose replies the guest does not get.
-  for (size_t count = 3; count > 0; --count) {
+  // Each repetition waits for its original, whose reply the guest does not get.
+  for (std::vector<uint64_t> offsets{0, kMiB, 3 * kMiB};
+       const uint64_t offset : std::vector(offsets)) {
     run_turns();
-    ASSERT_THAT(get_backend().requests, SizeIs(count));
+    ASSERT_EQ(get_backend().list_offsets(), offsets);
     get_backend().complete_request();
+    offsets.erase(offsets.begin());
+    offsets.push_back(offset);
   }
   run_turns();
   EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0)));
   EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, kMiB, 3 * kMiB));
   complete_requests();
   EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0), Pair(0, 0), Pair(1, 0), Pair(3, 0)));
+}
+
+TEST_F(LifeCycle, ReturnedRequestsHoldUpNoOtherAfterAnyNumberOfPauses) {
+  // Two copies of these would exceed the connection's memory.
+  guest.submit_write(1, {0, 20 * kMiB});
+  guest.submit_read(2, {kGiB, 20 * kMiB}, 1);
+  run_turns();
+  for (uint64_t tag = 3; tag < 6; ++tag) {
+    guest.front_end.stop_queues();
+    simulation.run_for(kStopTimeout + 1ms);
+    ASSERT_TRUE(guest.front_end.are_queues_stopped());
+    guest.front_end.start_queues();
+    guest.submit_read(tag, {2 * kGiB, 20 * kMiB});
+    run_turns();
+    ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0, kGiB, 2 * kGiB));
+    get_backend().complete_request(2);
+    run_turns();
+    EXPECT_THAT(std::exchange(guest.statuses, {}), ElementsAre(Pair(tag, 0)));
+  }
+  get_backend().fail_request(ErrorCode::kIo);
+  complete_requests();
+  EXPECT_THAT(guest.statuses, UnorderedElementsAre(Pair(1, 0), Pair(2, 0)));
+  EXPECT_EQ(agent->memory.get_usage(), 0);
+  EXPECT_EQ(agent->registry.get_failures().request_count, 0);
+}
+
+TEST_F(LifeCycle, RequestOfAResetGuestWaitsForAnOverlappingReturnedWrite) {
+  const std::span<vring_desc> table = guest.submit_write(1, {0, 1024});
+  run_turns();
+  guest.front_end.stop_queues();
+  simulation.run_for(kStopTimeout + 1ms);
+  // The head now holds another write.
+  table[1].len = 512;
+  guest.front_end.start_queues();
+  run_turns();
+  ASSERT_THAT(get_backend().requests, SizeIs(1));
+  get_backend().complete_request();
+  run_turns();
+  ASSERT_THAT(get_backend().requests, SizeIs(1));
+  EXPECT_EQ(get_backend().requests[0].range, (ByteRange{0, 512}));
+  EXPECT_THAT(guest.statuses, IsEmpty());
+}
+
+TEST_F(LifeCycle, RepluggedDeviceAddsItsMemoryAgainOnTheSameConnection) {
+  guest.front_end.stop_queues();
+  run_turns();
+  guest.front_end.send_message(kSetOwner, {});
+  run_turns();
+  EXPECT_EQ(guest.get_channel().mapping_count, 0);
+  // QEMU uses this message for the new device's regions.
+  guest.front_end.filter_packet = [](sim::IpcPacket& packet) {
+    if (MessageType{std::to_integer<uint32_t>(packet.bytes[0])} == kSetMemoryTable) {
+      packet.bytes[0] = static_cast<std::byte>(kAddMemoryRegion);
+    }
+  };
+  guest.front_end.start_queues();
+  guest.submit_read(1);
+  complete_requests();
+  EXPECT_FALSE(guest.get_channel().is_closed);
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0)));
 }
 
 TEST_F(LifeCycle, DevicesOfOneProcessShareTheStopTimeout) {
@@ -285,7 +348,7 @@ TEST_F(LifeCycle, SizeIsAnnouncedToAGuestThatAnotherFrontEndHasRun) {
   guest.front_end.filter_packet = [](sim::IpcPacket& packet) {
     if (const MessageType type{std::to_integer<uint32_t>(packet.bytes[0])};
         type == kSetRingBase || type == kSetRingKick) {
-      packet.bytes[0] = static_cast<std::byte>(kSetOwner);
+      packet.bytes[0] = static_cast<std::byte>(kResetOwner);
     }
   };
   restart_agent();

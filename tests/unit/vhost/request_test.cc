@@ -66,7 +66,8 @@ TEST_F(Requests, ThatAreInvalidFailWithoutTheBackend) {
       {{VIRTIO_BLK_T_IN, 0, {kDiskBytes - 512, 1024}}, VIRTIO_BLK_S_IOERR},
       {{VIRTIO_BLK_T_OUT, 0, {~uint64_t{511}, 1024}}, VIRTIO_BLK_S_IOERR},
       {{VIRTIO_BLK_T_OUT, 0, {0, 100}}, VIRTIO_BLK_S_IOERR},
-      {{VIRTIO_BLK_T_IN, 0, {0, kMaxRequestBytes + 512}}, VIRTIO_BLK_S_IOERR},
+      {{VIRTIO_BLK_T_IN, 0, {kDiskBytes - kMaxRequestBytes, kMaxRequestBytes + 512}},
+       VIRTIO_BLK_S_IOERR},
       {{VIRTIO_BLK_T_DISCARD, 0, {kDiskBytes, 512}}, VIRTIO_BLK_S_IOERR},
       {{VIRTIO_BLK_T_WRITE_ZEROES, 0, {0, kGiB + 512}}, VIRTIO_BLK_S_IOERR},
       {{VIRTIO_BLK_T_DISCARD, 0, {0, 512}, {}, VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP},
@@ -86,6 +87,63 @@ TEST_F(Requests, ThatAreInvalidFailWithoutTheBackend) {
   run_turns();
   EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, VIRTIO_BLK_S_IOERR)));
   EXPECT_THAT(get_backend().requests, IsEmpty());
+  EXPECT_EQ(agent->registry.get_failures().request_count, 7);
+}
+
+TEST_F(Requests, AboveTheBackendsMaximumRunAsConsecutiveParts) {
+  const ByteRange range{512, 2 * kMaxRequestBytes + 512};
+  guest.submit_write(1, range);
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kMaxRequestBytes) {
+    // A repetition after a refusal has the data of its own part.
+    run_turns();
+    get_backend().fail_request(ErrorCode::kNoSpace);
+    simulation.run_for(kSpaceRetryInterval + 1ms);
+    ASSERT_THAT(get_backend().requests, SizeIs(1));
+    const ByteRange part{offset, std::min(kMaxRequestBytes, range.end() - offset)};
+    EXPECT_EQ(get_backend().requests[0].range, part);
+    EXPECT_TRUE(
+        std::ranges::equal(get_backend().requests[0].data.span(), create_disk_data(part).span()));
+    EXPECT_THAT(guest.statuses, IsEmpty());
+    get_backend().complete_request();
+  }
+  run_turns();
+  guest.submit_read(2, range);
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0), Pair(2, 0)));
+  EXPECT_TRUE(std::ranges::equal(guest.read_data, create_disk_data(range).span()));
+  EXPECT_EQ(guest.driver.get_queues()[0].used->ring[1].len, range.length + 1);
+  EXPECT_EQ(agent->memory.get_usage(), 0);
+  EXPECT_EQ(agent->registry.get_failures().request_count, 0);
+}
+
+TEST_F(Requests, OfSeveralPartsEndAtTheFirstError) {
+  guest.submit_read(1, {0, 3 * kMaxRequestBytes});
+  run_turns();
+  get_backend().complete_request();
+  run_turns();
+  get_backend().fail_request(ErrorCode::kIo);
+  run_turns();
+  EXPECT_THAT(get_backend().requests, IsEmpty());
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, VIRTIO_BLK_S_IOERR)));
+}
+
+TEST_F(Requests, WaitForTheLastPartOfAnOverlappingWrite) {
+  guest.submit_write(1, {0, kMaxRequestBytes + 1024});
+  guest.submit_read(2, {kMaxRequestBytes, 512});
+  guest.submit_write(3, {kMaxRequestBytes + 512, 512});
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0), Pair(2, 0), Pair(3, 0)));
+}
+
+TEST(BlockConfig, HasLimitsThatKnownDriversAccept) {
+  virtio_blk_config config;
+  std::memcpy(&config, encode_block_config(kDiskBytes).data(), sizeof(config));
+  EXPECT_GE(config.size_max, kMiB) << "FreeBSD's maxphys";
+  const uint64_t request_bytes = uint64_t{config.size_max} * config.seg_max;
+  EXPECT_LT(request_bytes, 4 * kGiB) << "SeaBIOS computes this in 32 bits";
+  EXPECT_NE(static_cast<uint16_t>(request_bytes / config.blk_size), 0) << "SeaBIOS's sector count";
+  EXPECT_LT(config.max_discard_sectors * kSectorBytes, 4 * kGiB)
+      << "FreeBSD computes this in 32 bits";
 }
 
 TEST_F(Requests, DiscardAndWriteZeroesZeroTheirRange) {

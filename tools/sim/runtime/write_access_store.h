@@ -13,6 +13,7 @@ struct MemoryWriteAccessStore final : frontend::WriteAccessStore {
   bool is_process_running(const std::string& process) override {
     return !exited_processes.contains(process);
   }
+  std::string describe_process(const std::string& process) override { return process; }
 
   frontend::WriteAccessState state;
   std::set<std::string> exited_processes;

@@ -1,0 +1,29 @@
+# VM-55, VM-56: vhost-user's size limits kept guests from booting
+
+Found by comparing public bug reports of other back ends with this one (model-labelled).
+
+## VM-55: UEFI could not load a boot file above 32 MiB
+
+- **Cause:** The 32 MiB of the backend were announced as `size_max` x `seg_max`, and enforced. OVMF negotiates neither, and reads a contiguous file with one request. The refusal was not logged.
+- **Fix:** A larger read or write runs as consecutive parts of 32 MiB in one entry. Every invalid request is logged with its values, and counted ([ADMIN-60](ADMIN-60-failed-requests.md)).
+- **Why consecutive:** Parallel parts would need a connection's whole memory budget of 64 MiB. One part already spans all servers.
+- **The other limits:** A discard's size comes with its feature, and a chain cannot be longer than the queue, so no driver can miss them.
+- **Order:** Overlapping writes and reads wait for the last part of a write. A write does not wait for the later parts of a read, because that read may stall on sectors that only the write makes readable.
+- **Cost:** The limiter charges each part at its own completion, while the guest sees one completion. Counted from the guest's completions, a window can thus exceed the limit by the earlier parts of such a request.
+  Charging all at the end would break the limiter's bound on its lead, which assumes 32 MiB. Linux sends 1,280 KiB unless `max_sectors_kb` is raised.
+
+## VM-56: FreeBSD refused `size_max` of 256 KiB
+
+`vtblk_attach` fails if `size_max` is below `maxphys`, 1 MiB by default. This is from its source; no FreeBSD guest was booted.
+
+| Option | Result |
+| --- | --- |
+| Drop the feature | QEMU refuses to load a migrated guest that has negotiated a feature which the destination lacks. |
+| 1 MiB with 32 segments | Keeps the product at 32 MiB, but cuts a fragmented Linux request to 128 KiB. |
+| 32 MiB, my first choice | Some releases of SeaBIOS truncate `size_max` x `seg_max` / 512 to 16 bits. That gives 0, and an endless loop. 16 MiB does too. |
+| **4 MiB** | Chosen. It needs the parts above, and leaves room for a raised `maxphys`. `BlockConfig.HasLimitsThatKnownDriversAccept` has the conditions. |
+
+## `SET_OWNER` kept the old memory table
+
+QEMU keeps the socket when a device is unplugged, and the next device adds its regions again. They overlapped the old ones, so the agent closed the connection once.
+`SET_OWNER` on a stopped device now releases the regions, the dirty log and the inflight region, in the agent and in the holder's copy of the settings.

@@ -31,6 +31,7 @@ class Channel final : private ConnectionHandler {
   void set_reading(bool is_enabled) { connection_->set_reading(is_enabled); }
   void set_traffic_class(TrafficClass value) { connection_->set_traffic_class(value); }
   size_t get_queued_bytes() const { return connection_->get_queued_bytes(); }
+  bool is_handshaking() const { return connection_->is_handshaking(); }
   const Identity& get_peer() const { return connection_->get_peer(); }
 
   /// Replaces the callbacks. Allowed inside a callback.

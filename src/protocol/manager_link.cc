@@ -12,7 +12,7 @@
 namespace flowdisk {
 namespace {
 
-/// Covers the TLS handshakes of a thousand hosts that lose their leader together.
+/// Does not close a connection whose handshake is in progress.
 constexpr Duration kGreetingTimeout = 4s;
 /// The mean pause between two connections to one manager.
 constexpr Duration kRetryDelay = 300ms;
@@ -55,14 +55,19 @@ class ReconnectingManagerLink final : public ManagerLink {
   };
 
   void connect(Candidate& candidate) {
+    candidate.connect_timer.start_after(kGreetingTimeout);
+    if (candidate.channel && candidate.channel->is_handshaking()) {
+      return;
+    }
     candidate.channel = std::make_unique<Channel>(
         network_.connect(
             candidate.manager.address,
             {.peer = {Role::kManager, candidate.manager.name}, .kind = LinkKind::kControl}),
         Channel::Callbacks{
             .on_frame = [this, &candidate](Frame& frame) { return handle_frame(candidate, frame); },
-            .on_closed = [this, &candidate](const Error&) { disconnect(candidate); }});
-    candidate.connect_timer.start_after(kGreetingTimeout);
+            .on_closed = [this, &candidate](const Error&) { disconnect(candidate); },
+            .on_connected =
+                [&candidate] { candidate.connect_timer.start_after(kGreetingTimeout); }});
   }
 
   void disconnect(Candidate& candidate) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+
 #include "linux/loop/background_thread.h"
+#include "linux/network/socket_address.h"
 #include "linux/network/socket_connection.h"
 #include "linux/tls/tls_handshake.h"
 
@@ -11,6 +14,8 @@ struct NetworkContext {
   LinuxLoop& loop;
   HandshakeContext handshake;
   Callback<std::unique_ptr<Connection>(EstablishedSocket)> create_connection;
+  /// By name with several IP addresses: the one at which the next connection starts.
+  std::map<std::string, SocketAddress> first_addresses;
 };
 
 }  // namespace flowdisk

@@ -2,7 +2,9 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <list>
 
 #include "linux/network/name_cache.h"
 #include "linux/network/send_queue.h"
@@ -10,6 +12,10 @@
 
 namespace flowdisk {
 namespace {
+
+/// An address that has not answered for this long gets the next one beside it. RFC 8305 recommends
+/// no less. A route counts as silent after twice this time.
+constexpr Duration kAttemptDelay = 100ms;
 
 class OutgoingConnection final : public Connection {
  public:
@@ -50,10 +56,19 @@ class OutgoingConnection final : public Connection {
     }
   }
 
+  bool is_handshaking() const override { return handshake_ != nullptr; }
   const Identity& get_peer() const override { return peer_; }
 
  private:
   using Addresses = Result<std::vector<SocketAddress>>;
+
+  /// A TCP connection in progress.
+  struct Attempt {
+    size_t address_index = 0;
+    FileDescriptor socket;
+    std::optional<ReadinessWatch> watch;
+  };
+  using AttemptHandle = std::list<Attempt>::iterator;
 
   template <typename Bytes>
   void enqueue(Bytes bytes) {
@@ -77,53 +92,81 @@ class OutgoingConnection final : public Connection {
       fail(addresses.error());
       return;
     }
-    remaining_addresses_.assign(addresses->rbegin(), addresses->rend());
-    connect_next_address();
+    addresses_ = std::move(*addresses);
+    if (const auto first = context_.first_addresses.find(address_);
+        first != context_.first_addresses.end()) {
+      std::ranges::rotate(addresses_, std::ranges::find(addresses_, first->second));
+    }
+    start_attempt();
   }
 
-  void connect_next_address() {
-    const SocketAddress address = remaining_addresses_.back();
-    remaining_addresses_.pop_back();
-    socket_ = create_tcp_socket(address);
-    if (socket_.is_open() &&
-        (::connect(socket_.get(), address.get(), address.size) == 0 || errno == EINPROGRESS)) {
-      connect_watch_.start_once(socket_.get(), POLLOUT);
-    } else {
-      handle_connect_error(errno);
+  void start_attempt() {
+    const auto attempt = attempts_.emplace(attempts_.end());
+    attempt->address_index = attempt_count_++;
+    const SocketAddress& address = addresses_[attempt->address_index];
+    attempt->socket = create_tcp_socket(address);
+    if (!attempt->socket.is_open() ||
+        (::connect(attempt->socket.get(), address.get(), address.size) != 0 &&
+         errno != EINPROGRESS)) {
+      handle_connect_error(attempt, errno);
+      return;
+    }
+    attempt->watch.emplace(context_.loop.get_ring(),
+                           [this, attempt](uint32_t) { handle_writable(attempt); });
+    attempt->watch->start_once(attempt->socket.get(), POLLOUT);
+    if (attempt_count_ < addresses_.size()) {
+      attempt_timer_.start_after(kAttemptDelay);
     }
   }
 
-  void handle_connect_error(int error_number) {
+  void handle_connect_error(AttemptHandle attempt, int error_number) {
+    attempts_.erase(attempt);
     // A refusal implies that the peer process is gone, so every address has to refuse.
     if (connect_error_number_ == ECONNREFUSED) {
       connect_error_number_ = error_number;
     }
-    if (remaining_addresses_.empty()) {
+    if (attempt_count_ < addresses_.size()) {
+      attempt_timer_.cancel();
+      start_attempt();
+    } else if (attempts_.empty()) {
       fail(make_socket_error(connect_error_number_, "cannot connect to", address_));
-    } else {
-      connect_next_address();
     }
   }
 
-  void handle_writable() {
+  void handle_writable(AttemptHandle attempt) {
     int error_number = 0;
     socklen_t size = sizeof(error_number);
-    getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    getsockopt(attempt->socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
     if (error_number != 0) {
-      handle_connect_error(error_number);
+      handle_connect_error(attempt, error_number);
       return;
     }
+    // If the handshake fails, or the caller abandons it, the next connection starts elsewhere.
+    const size_t address_index = attempt->address_index;
+    set_first_address(address_index + 1);
     handshake_ = std::make_unique<TlsHandshake>(
-        context_.handshake, HandshakeRequest{std::move(socket_), address_, peer_, is_encrypted_},
-        [this](Result<EstablishedSocket> socket) { handle_handshake(std::move(socket)); });
+        context_.handshake,
+        HandshakeRequest{std::move(attempt->socket), address_, peer_, is_encrypted_},
+        [this, address_index](Result<EstablishedSocket> socket) {
+          handle_handshake(address_index, std::move(socket));
+        });
+    attempts_.clear();
+    attempt_timer_.cancel();
   }
 
-  void handle_handshake(Result<EstablishedSocket> socket) {
+  void set_first_address(size_t index) {
+    if (addresses_.size() > 1) {
+      context_.first_addresses[address_] = addresses_[index % addresses_.size()];
+    }
+  }
+
+  void handle_handshake(size_t address_index, Result<EstablishedSocket> socket) {
     handshake_.reset();
     if (!socket) {
       fail(socket.error());
       return;
     }
+    set_first_address(address_index);
     established_ = context_.create_connection(std::move(*socket));
     established_->set_handler(*handler_);
     established_->set_traffic_class(traffic_class_);
@@ -134,7 +177,6 @@ class OutgoingConnection final : public Connection {
 
   void fail(const Error& error) {
     has_failed_ = true;
-    socket_ = {};
     early_queue_ = {};
     handler_->handle_closed(error);
   }
@@ -148,11 +190,12 @@ class OutgoingConnection final : public Connection {
   bool is_reading_ = true;
   bool has_failed_ = false;
   int connect_error_number_ = ECONNREFUSED;
-  std::vector<SocketAddress> remaining_addresses_;
-  FileDescriptor socket_;
+  std::vector<SocketAddress> addresses_;
+  size_t attempt_count_ = 0;
+  std::list<Attempt> attempts_;
   SendQueue early_queue_;
   Timer start_timer_{context_.loop, [this] { resolve(); }};
-  ReadinessWatch connect_watch_{context_.loop.get_ring(), [this](uint32_t) { handle_writable(); }};
+  Timer attempt_timer_{context_.loop, [this] { start_attempt(); }};
   std::unique_ptr<TlsHandshake> handshake_;
   std::unique_ptr<Connection> established_;
 };

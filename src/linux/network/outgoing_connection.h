@@ -8,6 +8,7 @@
 namespace flowdisk {
 
 /// Resolves `address`, connects to the first of its IP addresses that accepts, and authenticates.
+/// The attempts overlap, so an address that drops packets only delays the connection.
 std::unique_ptr<Connection> create_outgoing_connection(NetworkContext& context, std::string address,
                                                        Identity expected_peer, bool is_encrypted);
 

@@ -56,6 +56,7 @@ class FaultyConnection final : public Connection, private ConnectionHandler {
     }
   }
 
+  bool is_handshaking() const override { return inner_ && !fault_ && inner_->is_handshaking(); }
   const Identity& get_peer() const override { return options_.peer; }
 
   void update_fault() {

@@ -5,9 +5,12 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstring>
+
+#include "runtime/network.h"
 
 namespace flowdisk {
 namespace {
@@ -15,7 +18,6 @@ namespace {
 // These release the state of a peer that has disappeared. Failover has its own, shorter timeouts.
 constexpr int kKeepaliveIdleSeconds = 15;
 constexpr int kKeepaliveIntervalSeconds = 5;
-constexpr int kUserTimeoutMilliseconds = 30'000;
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof(value));
@@ -50,9 +52,11 @@ Result<std::vector<SocketAddress>> resolve_address(const std::string& address, N
   }
   std::vector<SocketAddress> addresses;
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
-    SocketAddress& resolved = addresses.emplace_back();
-    resolved.size = entry->ai_addrlen;
+    SocketAddress resolved{.size = entry->ai_addrlen};
     std::memcpy(&resolved.storage, entry->ai_addr, entry->ai_addrlen);
+    if (std::ranges::count(addresses, resolved) == 0) {
+      addresses.push_back(resolved);
+    }
   }
   freeaddrinfo(entries);
   return addresses;
@@ -88,7 +92,7 @@ FileDescriptor create_tcp_socket(const SocketAddress& address) {
     set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
     set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
-    set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMilliseconds);
+    set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kKeepaliveTimeout / 1ms);
   }
   return socket;
 }

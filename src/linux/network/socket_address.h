@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <cstring>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,9 @@ struct SocketAddress {
 
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  bool operator==(const SocketAddress& other) const {
+    return size == other.size && std::memcmp(&storage, &other.storage, size) == 0;
+  }
 };
 
 enum class NameLookup : uint8_t {
@@ -25,7 +29,7 @@ enum class NameLookup : uint8_t {
   kBlocking,
 };
 
-/// `address` is "host:port" or "[ipv6]:port". The result is not empty.
+/// `address` is "host:port" or "[ipv6]:port". The result is not empty, and has no duplicates.
 Result<std::vector<SocketAddress>> resolve_address(const std::string& address, NameLookup lookup);
 /// Fails if `path` is empty or too long.
 Result<sockaddr_un> make_unix_address(const std::string& path);

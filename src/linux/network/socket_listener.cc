@@ -6,7 +6,9 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <list>
 #include <map>
 
 #include "linux/network/socket_address.h"
@@ -14,7 +16,7 @@
 namespace flowdisk {
 namespace {
 
-/// A further connection evicts the oldest handshake.
+/// A further connection evicts the oldest handshake that waits for its peer, or else is closed.
 constexpr size_t kMaxPendingHandshakes = 4096;
 constexpr int kMaxAcceptsPerIteration = 32;
 constexpr Duration kAcceptRetryDelay = 100ms;
@@ -88,21 +90,31 @@ class Acceptor {
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(NetworkContext& context, const std::string& address, bool is_encrypted,
+  TcpListener(NetworkContext& context, std::string address, bool is_encrypted,
               Network::AcceptCallback on_accept)
       : context_(context),
+        address_(std::move(address)),
         is_encrypted_(is_encrypted),
-        on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))),
-        acceptor_(context.loop, address, [this](FileDescriptor socket, const SocketAddress& peer) {
-          start_handshake(std::move(socket), peer);
-        }) {}
+        on_accept_(std::make_shared<Network::AcceptCallback>(std::move(on_accept))) {}
 
-  Result<> start(FileDescriptor socket) { return acceptor_.start(std::move(socket)); }
+  /// `socket` is bound.
+  Result<> add_socket(FileDescriptor socket) {
+    return acceptors_
+        .emplace_back(context_.loop, address_, std::bind_front(&TcpListener::start_handshake, this))
+        .start(std::move(socket));
+  }
+
+  bool has_socket() const { return !acceptors_.empty(); }
 
  private:
   void start_handshake(FileDescriptor socket, const SocketAddress& peer) {
     if (handshakes_.size() == kMaxPendingHandshakes) {
-      handshakes_.erase(handshakes_.begin());
+      const auto waiting = std::ranges::find_if(
+          handshakes_, [](const auto& entry) { return entry.second.is_waiting_for_peer(); });
+      if (waiting == handshakes_.end()) {
+        return;
+      }
+      handshakes_.erase(waiting);
     }
     const uint64_t id = next_handshake_id_++;
     handshakes_.try_emplace(
@@ -114,16 +126,17 @@ class TcpListener final : public Listener {
             const auto on_accept = on_accept_;
             (*on_accept)(context_.create_connection(std::move(*established)));
           } else if (established.error().code == ErrorCode::kPermissionDenied) {
-            acceptor_.log_warning(established.error());
+            acceptors_.front().log_warning(established.error());
           }
         });
   }
 
   NetworkContext& context_;
+  const std::string address_;
   const bool is_encrypted_;
   /// Shared with a running call, which may destroy the listener.
   std::shared_ptr<Network::AcceptCallback> on_accept_;
-  Acceptor acceptor_;
+  std::list<Acceptor> acceptors_;
   std::map<uint64_t, TlsHandshake> handshakes_;
   uint64_t next_handshake_id_ = 0;
 };
@@ -198,15 +211,22 @@ Result<std::unique_ptr<Listener>> create_tcp_listener(NetworkContext& context,
   if (!addresses) {
     return std::unexpected(addresses.error());
   }
-  const SocketAddress& local = addresses->front();
-  FileDescriptor socket = create_tcp_socket(local);
-  if (!socket.is_open() || bind(socket.get(), local.get(), local.size) != 0) {
-    return make_system_error(errno, "cannot listen on", address);
-  }
   auto listener =
       std::make_unique<TcpListener>(context, address, is_encrypted, std::move(on_accept));
-  if (const Result<> started = listener->start(std::move(socket)); !started) {
-    return std::unexpected(started.error());
+  int error_number = 0;
+  for (const SocketAddress& local : *addresses) {
+    FileDescriptor socket = create_tcp_socket(local);
+    if (socket.is_open() && bind(socket.get(), local.get(), local.size) == 0) {
+      FLOWDISK_RETURN_IF_ERROR(listener->add_socket(std::move(socket)));
+      continue;
+    }
+    error_number = errno;
+    if (error_number != EADDRNOTAVAIL && error_number != EAFNOSUPPORT) {
+      return make_system_error(error_number, "cannot listen on", address);
+    }
+  }
+  if (!listener->has_socket()) {
+    return make_system_error(error_number, "cannot listen on", address);
   }
   return listener;
 }

@@ -10,6 +10,7 @@
 
 namespace flowdisk {
 
+/// Listens on each IP address of `address` that this machine has.
 Result<std::unique_ptr<Listener>> create_tcp_listener(NetworkContext& context,
                                                       const std::string& address, bool is_encrypted,
                                                       Network::AcceptCallback on_accept);

@@ -44,8 +44,7 @@ struct NetworkConfig {
   std::function<bool(const std::string& path, int socket)> admit_unix_client;
   /// Optional: inherits the sockets of `Network::get_ipc`. It outlives the network.
   SocketHolder* socket_holder = nullptr;
-  /// Bounds the TLS handshake, from the moment that TCP is established.
-  Duration handshake_timeout = 10s;
+  Duration handshake_timeout = kHandshakeTimeout;
   /// Threads for socket system calls and encryption. With 0, the loop's thread does that work.
   uint32_t io_thread_count = get_default_io_thread_count();
   OffloadThreshold offload_threshold;

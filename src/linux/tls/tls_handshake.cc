@@ -143,15 +143,21 @@ class TlsHandshake::Session {
 
 TlsHandshake::TlsHandshake(const HandshakeContext& context, HandshakeRequest request,
                            Callback<void(Result<EstablishedSocket>)> on_done)
-    : thread_(context.thread),
+    : loop_(context.loop),
+      thread_(context.thread),
+      remaining_time_(context.timeout),
       session_(std::make_shared<Session>(context, std::move(request))),
       on_done_(std::move(on_done)),
-      watch_(context.loop.get_ring(), [this](uint32_t) { start_step(); }),
+      watch_(context.loop.get_ring(),
+             [this](uint32_t) {
+               timeout_timer_.cancel();
+               remaining_time_ -= loop_.now() - wait_start_time_;
+               start_step();
+             }),
       timeout_timer_(context.loop, [this, timeout = context.timeout] {
         finish(make_error(ErrorCode::kUnavailable, "TLS handshake with '{}' timed out after {} s",
                           session_->get_address(), to_seconds(timeout)));
       }) {
-  timeout_timer_.start_after(context.timeout);
   start_step();
 }
 
@@ -162,12 +168,11 @@ void TlsHandshake::start_step() {
   thread_.run(
       lifetime_, [session = session_] { return session->advance(); },
       [this](Result<uint32_t> events) {
-        if (!on_done_) {
-          return;  // Timed out during the step.
-        }
         if (!events) {
           finish(std::unexpected(std::move(events.error())));
         } else if (*events != 0) {
+          wait_start_time_ = loop_.now();
+          timeout_timer_.start_after(remaining_time_);
           watch_.start_once(session_->get_descriptor(), *events);
         } else {
           finish(session_->take_socket());

@@ -17,6 +17,7 @@ struct HandshakeContext {
   SSL_CTX& tls;
   /// Runs the public-key operations, so that a burst of connections does not delay I/O.
   BackgroundThread& thread;
+  /// Bounds the sum of the waits for the peer. The wait for `thread` does not count.
   Duration timeout;
   RevocationList& revocations;
 };
@@ -35,13 +36,19 @@ class TlsHandshake {
   TlsHandshake(const HandshakeContext& context, HandshakeRequest request,
                Callback<void(Result<EstablishedSocket>)> on_done);
 
+  /// Returns false while a step is queued or runs.
+  bool is_waiting_for_peer() const { return watch_.is_pending(); }
+
  private:
   class Session;
 
   void start_step();
   void finish(Result<EstablishedSocket> result);
 
+  EventLoop& loop_;
   BackgroundThread& thread_;
+  Duration remaining_time_;
+  Time wait_start_time_;
   /// Shared with the background thread during a step.
   std::shared_ptr<Session> session_;
   Callback<void(Result<EstablishedSocket>)> on_done_;

@@ -44,6 +44,45 @@ class SimNetworkTest : public testing::Test {
       "b:1", LinkKind::kData, [this](auto connection) { server.adopt(std::move(connection)); });
 };
 
+TEST_F(SimNetworkTest, ChargesAHandshakeAtBothEnds) {
+  network.get_options().handshake_cost = 700ms;
+  connect();
+  EXPECT_TRUE(client.connection->is_handshaking());
+  simulation.run_for(500ms);
+  EXPECT_TRUE(client.is_connected);
+  EXPECT_FALSE(client.connection->is_handshaking());
+  EXPECT_EQ(network.get_handshake_count(), 1);
+}
+
+TEST_F(SimNetworkTest, AHandshakeWithAFrozenProcessTimesOut) {
+  server_process.set_paused(true);
+  connect();
+  EXPECT_TRUE(client.connection->is_handshaking());
+  simulation.run_for(kHandshakeTimeout);
+  EXPECT_EQ(client.close_code, ErrorCode::kUnavailable);
+}
+
+TEST_F(SimNetworkTest, KeepaliveClosesAnIdleConnectionToAMachineWithoutPower) {
+  connect();
+  client_process.crash(CrashKind::kPowerLoss);
+  simulation.run_for(kKeepaliveTimeout - 1s);
+  EXPECT_FALSE(server.close_code);
+  simulation.run_for(2s);
+  EXPECT_EQ(server.close_code, ErrorCode::kUnavailable);
+}
+
+TEST_F(SimNetworkTest, KeepaliveClosesAnIdleConnectionInALongPartitionOnly) {
+  connect();
+  const auto partition = network.block_one_way({"a", "b"});
+  simulation.run_for(kKeepaliveTimeout - 1s);
+  network.heal(partition);
+  simulation.run_for(2s);
+  EXPECT_FALSE(server.close_code);
+  network.block_one_way({"a", "b"});
+  simulation.run_for(kKeepaliveTimeout + 1s);
+  EXPECT_TRUE(client.close_code && server.close_code);
+}
+
 TEST_F(SimNetworkTest, AppliesBackpressureAndPreservesOrder) {
   connect();
   EXPECT_EQ(server.connection->get_peer(), (Identity{Role::kHost, "a"}));

@@ -45,6 +45,7 @@ class FilteredConnection final : public Connection, private ConnectionHandler {
   size_t get_queued_bytes() const override { return connection_->get_queued_bytes(); }
   void set_reading(bool is_enabled) override { connection_->set_reading(is_enabled); }
   void set_traffic_class(TrafficClass value) override { connection_->set_traffic_class(value); }
+  bool is_handshaking() const override { return connection_->is_handshaking(); }
   const Identity& get_peer() const override { return connection_->get_peer(); }
 
  private:

@@ -42,6 +42,7 @@ std::unique_ptr<SimNetworkInterface> SimNetwork::attach(SimProcess& process, Ide
 }
 
 SimNetwork::PartitionId SimNetwork::block_one_way(LinkFilter filter) {
+  schedule_keepalive_timeout(next_partition_id_, filter);
   partitions_.push_back({next_partition_id_, std::move(filter)});
   return next_partition_id_++;
 }
@@ -63,17 +64,39 @@ void SimNetwork::heal_all() {
   resume_streams();
 }
 
-void SimNetwork::reset_connections(const LinkFilter& filter) {
-  for (const auto& socket : list_sockets()) {
+std::vector<std::shared_ptr<Socket>> SimNetwork::find_sockets(const LinkFilter& filter) {
+  std::vector<std::shared_ptr<Socket>> sockets = list_sockets();
+  std::erase_if(sockets, [&](const auto& socket) {
     const Route& route = socket->get_route();
     const TrafficClass traffic_class = socket->get_traffic_class();
-    if (!route.is_unix && (matches_filter(filter, route.local_machine, route.remote_machine,
-                                          route.path, traffic_class) ||
-                           matches_filter(filter, route.remote_machine, route.local_machine,
-                                          route.path, traffic_class))) {
-      socket->reset();
-    }
+    return route.is_unix || !(matches_filter(filter, route.local_machine, route.remote_machine,
+                                             route.path, traffic_class) ||
+                              matches_filter(filter, route.remote_machine, route.local_machine,
+                                             route.path, traffic_class));
+  });
+  return sockets;
+}
+
+void SimNetwork::reset_connections(const LinkFilter& filter) {
+  for (const auto& socket : find_sockets(filter)) {
+    socket->reset();
   }
+}
+
+void SimNetwork::schedule_keepalive_timeout(PartitionId id, const LinkFilter& filter) {
+  if (filter.min_packet_bytes > 0) {
+    return;
+  }
+  simulation_.schedule_after(kKeepaliveTimeout, lifetime_.guard([this, id, filter] {
+    if (std::ranges::count(partitions_, id, &Partition::id) == 0) {
+      return;
+    }
+    for (const auto& socket : find_sockets(filter)) {
+      if (socket->get_route().local_machine != socket->get_route().remote_machine) {
+        socket->reset();
+      }
+    }
+  }));
 }
 
 void SimNetwork::set_powered(const std::string& machine, bool is_powered) {
@@ -206,6 +229,28 @@ SimNetworkInterface::SimNetworkInterface(SimNetwork& network, SimProcess& proces
       ipc_(network.ipc_paths_, process) {
   process.add_crash_observer(
       lifetime_.guard([this](CrashKind kind) { network_.detach(*this, kind); }));
+}
+
+void SimNetworkInterface::queue_handshake(std::shared_ptr<Socket> socket) {
+  handshakes_.push_back(std::move(socket));
+  if (handshakes_.size() == 1) {
+    start_handshake();
+  }
+}
+
+void SimNetworkInterface::start_handshake() {
+  while (!handshakes_.empty() && handshakes_.front()->is_abandoned()) {
+    handshakes_.front()->finish_handshake();
+    handshakes_.pop_front();
+  }
+  if (!handshakes_.empty()) {
+    network_.simulation_.schedule_after(network_.options_.handshake_cost, lifetime_.guard([this] {
+      handshakes_.front()->finish_handshake();
+      handshakes_.pop_front();
+      start_handshake();
+    }),
+                                        owner_id_);
+  }
 }
 
 Result<std::unique_ptr<Listener>> SimNetworkInterface::listen(const std::string& address,

@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -38,6 +39,9 @@ struct NetworkOptions {
   double duplicate_probability = 0;
   /// The delay before a stream resumes after the end of a partition.
   DurationRange retransmission_delay{1ms, 200ms};
+  /// The CPU time of a TLS handshake at each end. Each process performs one at a time, beside its
+  /// event loop. One core needs about 1 ms.
+  Duration handshake_cost{};
 };
 
 /// A slow network stack: one FIFO queue for all bytes that a machine sends or receives.
@@ -103,6 +107,8 @@ class SimNetwork {
                   size_t packet_bytes = 0) const;
   /// The payload bytes that all connections except Unix sockets have sent.
   uint64_t get_sent_bytes() const { return sent_bytes_; }
+  /// The connections, except on Unix sockets, that have reached a listener.
+  uint64_t get_handshake_count() const { return handshake_count_; }
 
  private:
   friend class Socket;
@@ -134,6 +140,10 @@ class SimNetwork {
   std::vector<std::shared_ptr<Socket>> list_sockets();
   void detach(SimNetworkInterface& interface, CrashKind kind);
   void resume_streams();
+  /// TCP keepalive: resets the connections that match `filter` after `kKeepaliveTimeout`, if the
+  /// partition `id` lasts until then.
+  void schedule_keepalive_timeout(PartitionId id, const LinkFilter& filter);
+  std::vector<std::shared_ptr<Socket>> find_sockets(const LinkFilter& filter);
 
   Simulation& simulation_;
   NetworkOptions options_;
@@ -148,6 +158,7 @@ class SimNetwork {
   std::vector<std::weak_ptr<Socket>> sockets_;
   PartitionId next_partition_id_ = 1;
   uint64_t sent_bytes_ = 0;
+  uint64_t handshake_count_ = 0;
   Lifetime lifetime_;
 };
 
@@ -171,6 +182,10 @@ class SimNetworkInterface final : public Network {
   friend class SimNetwork;
   friend class Socket;
 
+  /// Calls `socket->finish_handshake()` after the earlier handshakes and its own.
+  void queue_handshake(std::shared_ptr<Socket> socket);
+  void start_handshake();
+
   SimNetwork& network_;
   std::string machine_;
   Simulation::OwnerId owner_id_;
@@ -179,6 +194,8 @@ class SimNetworkInterface final : public Network {
   SimIpc ipc_;
   bool is_detached_ = false;
   Time transmit_end_time_;
+  /// The first is in progress.
+  std::deque<std::shared_ptr<Socket>> handshakes_;
   Lifetime lifetime_;
 };
 

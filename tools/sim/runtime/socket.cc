@@ -34,6 +34,9 @@ class Socket::Handle final : public Connection {
     return socket_->queued_bytes_ > 0 || (socket_->peer_ && socket_->peer_->inbound_bytes_ > 0);
   }
   void set_traffic_class(TrafficClass value) override { socket_->traffic_class_ = value; }
+  bool is_handshaking() const override {
+    return socket_->state_ == State::kConnecting && socket_->has_reached_listener_;
+  }
   const Identity& get_peer() const override { return socket_->peer_identity_; }
   void set_reading(bool is_enabled) override {
     socket_->is_reading_ = is_enabled;
@@ -85,6 +88,8 @@ void Socket::close(bool notifies_peer) {
   }
   if (notifies_peer) {
     transmit_control(SegmentKind::kClose);
+  } else {
+    network_.simulation_.schedule_after(kKeepaliveTimeout, [peer = peer_] { peer->reset(); });
   }
   schedule_receive();
 }
@@ -303,6 +308,9 @@ void Socket::receive() {
     }
     return;
   }
+  if (inbound_.front().kind == SegmentKind::kAccept && !poll_handshake_work()) {
+    return;
+  }
   if (is_reading_) {
     interface_->cpu_.charge_transfer(now, 1, 0, 0);
   }
@@ -338,8 +346,11 @@ void Socket::accept() {
   } else if (interface_ != listener) {
     // The handshake runs in the listening process, so it waits while that process is paused.
     interface_ = listener;
+    if (!route_.is_unix) {
+      peer_->start_handshake_timeout();
+    }
     schedule_receive();
-  } else {
+  } else if (poll_handshake_work()) {
     state_ = State::kOpen;
     inbound_.pop_front();
     transmit_control(SegmentKind::kAccept);
@@ -347,6 +358,36 @@ void Socket::accept() {
     const auto on_accept = binding->second.on_accept;
     (*on_accept)(std::make_unique<Handle>(shared_from_this()));
   }
+}
+
+bool Socket::poll_handshake_work() {
+  if (handshake_work_ == HandshakeWork::kNotQueued) {
+    if (route_.is_unix || network_.options_.handshake_cost == 0ns) {
+      return true;
+    }
+    handshake_work_ = HandshakeWork::kQueued;
+    interface_->queue_handshake(shared_from_this());
+  }
+  return handshake_work_ == HandshakeWork::kDone;
+}
+
+void Socket::finish_handshake() {
+  handshake_work_ = HandshakeWork::kDone;
+  schedule_receive();
+}
+
+void Socket::start_handshake_timeout() {
+  ++network_.handshake_count_;
+  // The answer of the listener's machine is subject to partitions too.
+  has_reached_listener_ = !network_.is_blocked(route_.remote_machine, route_.local_machine,
+                                               route_.path, get_traffic_class());
+  network_.simulation_.schedule_after(kHandshakeTimeout, [socket = weak_from_this()] {
+    if (const auto self = socket.lock(); self && self->state_ == State::kConnecting &&
+                                         self->has_reached_listener_ &&
+                                         self->handshake_work_ == HandshakeWork::kNotQueued) {
+      self->reset();
+    }
+  });
 }
 
 void Socket::deliver_segment(size_t max_bytes) {

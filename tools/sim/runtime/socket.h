@@ -48,11 +48,15 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void reset();
   void resume_after_partition();
   void unlink_peer() { peer_.reset(); }
+  bool is_abandoned() const { return state_ == State::kClosed || peer_->state_ == State::kClosed; }
+  /// Called once this end has spent `NetworkOptions::handshake_cost`. Runs no callback.
+  void finish_handshake();
 
  private:
   class Handle;
   enum class State : uint8_t { kUnaccepted, kConnecting, kOpen, kClosed };
   enum class SegmentKind : uint8_t { kOpen, kAccept, kData, kClose };
+  enum class HandshakeWork : uint8_t { kNotQueued, kQueued, kDone };
   struct Segment {
     SegmentKind kind;
     Time arrival_time;
@@ -96,6 +100,10 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void schedule_receive();
   void receive();
   void accept();
+  /// Returns true if this end's part of the handshake is done. Otherwise queues it.
+  bool poll_handshake_work();
+  /// Called on the connecting end when the connection has reached a listener.
+  void start_handshake_timeout();
   void deliver_segment(size_t max_bytes);
 
   SimNetwork& network_;
@@ -103,6 +111,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   Link& local_link_;
   Link& remote_link_;
   State state_ = State::kUnaccepted;
+  HandshakeWork handshake_work_ = HandshakeWork::kNotQueued;
+  bool has_reached_listener_ = false;
   TrafficClass traffic_class_ = TrafficClass::kDefault;
   SimNetworkInterface* interface_ = nullptr;
   ConnectionHandler* handler_ = nullptr;

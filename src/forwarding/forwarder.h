@@ -17,8 +17,8 @@
 
 namespace flowdisk {
 
-/// The accepting side closes a data link after one to two of these without a frame. A live host
-/// pings far more often.
+/// The accepting side closes a data link after one to two of these without a frame, except a host's
+/// idle direct link. A host pings an idle forwarded route twice as often.
 inline constexpr Duration kDataLinkSilenceTimeout = 20s;
 
 class Forwarder {

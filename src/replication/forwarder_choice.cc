@@ -8,16 +8,14 @@ namespace {
 
 constexpr size_t kServerAttemptCount = 2;
 
-/// Hosts that lose their paths together are often numbered consecutively. Consecutive keys make
-/// them start at different coordinators, where independent hashes would collide.
+}  // namespace
+
 uint64_t compute_host_key(std::string_view name) {
   const std::string_view prefix = name.substr(0, name.find_last_not_of("0123456789") + 1);
   uint32_t number = 0;
   std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
   return uint64_t{compute_crc32c(std::as_bytes(std::span(prefix)))} + number;
 }
-
-}  // namespace
 
 std::optional<RouteTarget> select_forwarder(const PoolClientConfig& config, const PoolView& pool,
                                             ServerId server, size_t attempt) {

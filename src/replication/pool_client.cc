@@ -6,12 +6,12 @@
 #include "protocol/pool_id.h"
 #include "replication/forwarder_choice.h"
 #include "replication/replicated_session.h"
+#include "replication/route_monitor.h"
 
 namespace flowdisk {
 namespace {
 
 constexpr Duration kMapRequestTimeout = 100ms;
-constexpr Duration kMinPingRoundInterval = 1s;
 /// Writes carry the watermark too. This delay bounds how long the last ones stay in doubt.
 constexpr Duration kWatermarkDelay = 1s;
 
@@ -126,7 +126,9 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   void update_link(ServerId server, ServerDescription description, bool is_up) {
     if (server == pool_.links.size()) {
       ServerLink::Observer& observer = *this;
-      pool_.links.push_back(std::make_unique<ServerLink>(pool_.loop, network_, server, observer));
+      const RouteContext context{pool_.loop, network_, limiter_,
+                                 compute_host_key(config_.host_name)};
+      pool_.links.push_back(std::make_unique<ServerLink>(context, server, observer));
       server_epochs_.push_back(0);
     }
     pool_.links[server]->set_server(std::move(description), is_up);
@@ -149,21 +151,14 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
 
   void handle_route_failure() override { last_failover_time_ = pool_.loop.now(); }
 
-  /// A path usually fails for all servers at once. Its timeouts must not run one after another.
-  void handle_overdue_ping() override {
-    if (pool_.loop.now() >= next_ping_round_time_) {
-      next_ping_round_time_ = pool_.loop.now() + kMinPingRoundInterval;
-      for (const auto& link : pool_.links) {
-        link->ping_idle_routes();
-      }
-    }
-  }
+  void handle_overdue_ping(const Route& route) override { monitor_.handle_overdue_ping(route); }
 
   std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) override {
     return select_forwarder(config_, pool_, server, attempt);
   }
 
-  std::vector<ServerId> list_reached_servers() const override {
+  std::vector<ServerId> handle_echo_request() override {
+    monitor_.handle_echo_request();
     std::vector<ServerId> servers;
     for (ServerId server = 0; pool_.map && server < pool_.links.size(); ++server) {
       if (get_server_state(server).route != RouteKind::kNone) {
@@ -194,13 +189,14 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   Network& network_;
   const PoolClientConfig config_;
   uint64_t pool_id_ = 0;
+  ConnectionLimiter limiter_;
   PoolView pool_;
+  RouteMonitor monitor_{pool_};
   /// The map epoch of each server's latest reply.
   std::vector<Epoch> server_epochs_;
   size_t next_map_source_ = 0;
   std::vector<ReplicatedSession*> sessions_;
   std::optional<Time> last_failover_time_;
-  Time next_ping_round_time_;
   Task on_progress_;
   Callback<void(const pb::PolicyDemands&)> on_demands_;
   Timer map_timer_{pool_.loop, [this] { request_map(); }};

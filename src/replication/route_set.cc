@@ -11,24 +11,26 @@
 namespace flowdisk {
 namespace {
 
-constexpr Duration kBusyCheckInterval = 50ms;
+/// While a route is silent or redirected, and no request waits.
 constexpr Duration kIdleCheckInterval = 2s;
-/// A request may wait long in the device queue, so only an unanswered ping condemns a route.
-constexpr Duration kPingDelay = 100ms;
 constexpr Duration kMinPingTimeout = 200ms;
 /// For surplus requests that the server holds back. A failed path then stalls them for under 1 s.
 constexpr Duration kThrottledPingDelay = 2 * kMinPingTimeout;
-/// Only has to keep the peer from closing the connection as silent, which takes 20 s.
-constexpr Duration kIdleSurplusPingDelay = 10s;
 constexpr Duration kMaxPingTimeout = 1s;
 constexpr Duration kCloseTimeout = 3s;
 constexpr Duration kMinReconnectDelay = 20ms;
 constexpr Duration kMaxReconnectDelay = 1s;
+/// The same after an attempt that has cost the peer a handshake.
+constexpr Duration kMinHandshakeRetryDelay = 250ms;
+constexpr Duration kMaxHandshakeRetryDelay = 4s;
+/// While requests wait, an opening route gets this long before another is tried beside it. The
+/// peer may be frozen, or the path may drop the large packets of a handshake.
+constexpr Duration kSlowOpeningTimeout = 3s;
 /// A path that damages or drops frames stays closed this long, so that forwarders are tried.
 constexpr Duration kFaultyRouteDelay = 3s;
 /// Larger than a jumbo frame.
 constexpr uint64_t kTestWriteBytes = 16 * kKiB;
-/// Lets a server that has just started finish the TLS handshakes of all hosts.
+/// Lets a host that has just started resolve the names, and a new server start.
 constexpr Duration kConnectGracePeriod = 1s;
 /// A refusal usually means a crash, which an eviction resolves and a forwarder does not.
 constexpr Duration kRefusalGracePeriod = 300ms;
@@ -38,9 +40,13 @@ constexpr Duration kMinFailbackDelay = 1s;
 constexpr Duration kFailbackJitter = 3s;
 /// Consecutive requests share a path, so that they share a system call.
 constexpr uint64_t kRequestsPerPath = 32;
+/// Below this number of outstanding requests, a second path only adds system calls.
+constexpr uint32_t kMinMultipathRequestCount = 16;
 
-Duration compute_reconnect_delay(int failure_count) {
-  return std::min(kMaxReconnectDelay, kMinReconnectDelay * (1 << std::min(failure_count, 8)));
+/// Exponential back-off: returns between half and all of the nominal delay.
+Duration generate_backoff(EventLoop& loop, Duration minimum, Duration maximum, int failure_count) {
+  const Duration delay = std::min(maximum, minimum * (1 << std::min(failure_count, 8)));
+  return delay / 2 + loop.generate_jitter(delay / 2);
 }
 
 /// Its answer shows that the route carries large packets in both directions.
@@ -67,8 +73,8 @@ Time round_up(Time time, Duration interval) {
 
 }  // namespace
 
-RouteSet::RouteSet(EventLoop& loop, Network& network, ServerId server, Callbacks callbacks)
-    : loop_(loop), network_(network), server_(server), callbacks_(std::move(callbacks)) {}
+RouteSet::RouteSet(const RouteContext& context, ServerId server, Callbacks callbacks)
+    : loop_(context.loop), context_(context), server_(server), callbacks_(std::move(callbacks)) {}
 
 void RouteSet::set_server(ServerDescription description, bool is_up) {
   const bool has_moved =
@@ -85,7 +91,13 @@ void RouteSet::set_server(ServerDescription description, bool is_up) {
   }
   if (has_moved) {
     earliest_redirect_time_ = loop_.now() + kConnectGracePeriod;
+    home_path_ = preferred_path_ =
+        (context_.host_key + server_) % std::max<size_t>(description_.addresses.size(), 1);
+    is_refused_ = {};
   }
+  // The connections of a machine that has lost its power are closed only by an attempt to use them.
+  ping_idle_routes(kPingDelay);
+  relay_failure_count_ = 0;
   redirect_attempt_count_ = 0;
   redirect_failure_count_ = 0;
   check_timer_.start_soon();
@@ -95,8 +107,7 @@ Route* RouteSet::get_best_route() {
   const std::span<Route> direct_routes = get_direct_routes();
   Route* recovering = nullptr;
   for (size_t step = 0; step < direct_routes.size(); ++step) {
-    Route& route =
-        direct_routes[(assigned_count_ / kRequestsPerPath + step) % direct_routes.size()];
+    Route& route = direct_routes[(preferred_path_ + step) % direct_routes.size()];
     if (route.is_responsive()) {
       if (route.ready_time == Time{}) {
         return &route;
@@ -126,12 +137,19 @@ Route& RouteSet::choose_surplus_route(Route& best) {
 }
 
 Route* RouteSet::assign_request(bool has_priority) {
+  if (++assigned_count_ % kRequestsPerPath == 0) {
+    update_preferred_path();
+  }
   Route* route = get_best_route();
-  if (route != nullptr && !has_priority) {
+  if (route == nullptr) {
+    is_route_awaited_ = true;
+    return nullptr;
+  }
+  if (!has_priority) {
+    request_route(get_sibling(*route));
     route = &choose_surplus_route(*route);
   }
-  ++assigned_count_;
-  if (route != nullptr && route->request_count++ == 0) {
+  if (route->request_count++ == 0) {
     route->activity_time = loop_.now();
     if (!is_checking_often_) {
       schedule_check(route->activity_time);
@@ -140,52 +158,138 @@ Route* RouteSet::assign_request(bool has_priority) {
   return route;
 }
 
-bool RouteSet::record_request(Route& route, Time now) const {
+void RouteSet::update_preferred_path() {
+  uint32_t request_count = 0;
+  for (const Route& route : routes_) {
+    request_count += route.request_count > 0 && !is_throttled(route) ? route.request_count : 0;
+  }
+  if (request_count < kMinMultipathRequestCount) {
+    preferred_path_ = home_path_;
+  } else {
+    preferred_path_ = (preferred_path_ + 1) % kMaxPathCount;
+    request_direct_routes();
+  }
+}
+
+void RouteSet::request_route(Route& route) {
+  if (!route.channel && !std::exchange(route.is_requested, true)) {
+    check_timer_.start_soon();
+  }
+}
+
+void RouteSet::request_direct_routes() {
+  for (Route& route : get_direct_routes()) {
+    request_route(route);
+  }
+}
+
+bool RouteSet::record_request(Route& route, Time now) {
+  has_had_io_ = true;
   return std::exchange(route.request_time, now) <= silence_end_time_ ||
          frame_time_ <= now - kMaxLeaseSilence;
 }
 
-void RouteSet::ping_idle_routes() {
+const Route* RouteSet::find_route(const FirstHop& hop) const {
+  const auto routes = std::span(routes_).first(kTargetCount);
+  const auto route = std::ranges::find_if(
+      routes, [&](const Route& other) { return other.has_answered && other.uses_hop(hop); });
+  return route != routes.end() ? &*route : nullptr;
+}
+
+bool RouteSet::ping_idle_route(Route& route, Duration min_idle_time) {
+  if (!route.channel || route.ping_time || loop_.now() - route.activity_time < min_idle_time) {
+    return false;
+  }
+  send_ping(route);
+  schedule_check(loop_.now());
+  return true;
+}
+
+void RouteSet::ping_idle_routes(Duration min_idle_time) {
   for (Route& route : routes_) {
-    if (route.channel && !route.ping_time && loop_.now() - route.activity_time >= kPingDelay) {
-      send_ping(route);
+    ping_idle_route(route, min_idle_time);
+  }
+}
+
+bool RouteSet::ping_oldest_route(Duration min_idle_time) {
+  Route& oldest = *std::ranges::min_element(get_priority_routes(), {}, [](const Route& route) {
+    return route.channel && !route.ping_time ? route.activity_time : Time::max();
+  });
+  return ping_idle_route(oldest, min_idle_time);
+}
+
+// The alternatives are pinged too, so that a failed route has a proven one.
+bool RouteSet::ping_hop(const FirstHop& hop) {
+  bool has_pinged_hop = false;
+  if (find_route(hop) != nullptr) {
+    for (Route& route : get_priority_routes()) {
+      has_pinged_hop |= ping_idle_route(route, kPingDelay) && route.uses_hop(hop);
     }
   }
-  schedule_check(loop_.now());
+  return has_pinged_hop;
+}
+
+bool RouteSet::open_standby() {
+  if (!has_had_io_ || !routes_[home_path_].is_responsive() ||
+      std::ranges::all_of(get_direct_routes(),
+                          [](const Route& route) { return route.channel || route.is_requested; })) {
+    return false;
+  }
+  request_direct_routes();
+  return true;
 }
 
 void RouteSet::check_routes() {
   const Time now = loop_.now();
   probe_routes(now);
-  for (uint32_t path = 0; path < description_.addresses.size(); ++path) {
-    Route& route = routes_[path];
-    if (route.ready_time <= now) {
-      route.ready_time = {};
-      if (!route.channel) {
-        open_route(route, {{Role::kServer, description_.name}, description_.addresses[path], path},
-                   false);
-      }
-    }
-  }
+  open_direct_routes(now);
   maintain_redirects(now);
   open_surplus_routes(now);
+  is_route_awaited_ &= get_best_route() == nullptr;
   callbacks_.on_routes_changed();
   schedule_check(now);
+}
+
+void RouteSet::open_direct_routes(Time now) {
+  for (uint32_t path = 0; path < description_.addresses.size(); ++path) {
+    Route& route = routes_[path];
+    if (route.ready_time > now) {
+      continue;
+    }
+    route.ready_time = {};
+    const bool is_needed = is_home(route) || route.is_requested;
+    if (!route.channel && is_needed &&
+        !open_route(route, {{Role::kServer, description_.name}, description_.addresses[path], path},
+                    false)) {
+      route.ready_time = round_up(now, kBusyCheckInterval);
+      earliest_redirect_time_ = std::max(earliest_redirect_time_, now + kPingDelay);
+    }
+  }
 }
 
 void RouteSet::probe_routes(Time now) {
   const Duration priority_ping_delay = get_priority_ping_delay(now);
   for (Route& route : routes_) {
-    if (route.channel) {
+    route.has_reached_target |= route.channel && route.channel->is_handshaking();
+    if (route.is_opening()) {
+      probe_opening_route(route, now);
+    } else if (route.channel) {
       probe_route(route, now,
                   is_surplus(route) ? get_surplus_ping_delay(route) : priority_ping_delay);
     }
   }
   Route* best = get_best_route();
   if (best == nullptr) {
+    is_route_awaited_ |=
+        std::ranges::any_of(routes_, [](const Route& route) { return route.request_count > 0; });
     return;
   }
   for (const Route& route : routes_) {
+    if (is_surplus(route) && route.is_silent && route.request_count > 0) {
+      for (Route& direct : get_direct_routes()) {
+        request_route(direct.is_responsive() ? get_sibling(direct) : direct);
+      }
+    }
     const bool has_failed = is_surplus(route)
                                 ? get_sibling(route).is_silent ||
                                       (route.is_silent && !choose_surplus_route(*best).is_silent)
@@ -198,7 +302,7 @@ void RouteSet::probe_routes(Time now) {
 
 // All priority routes are pinged together, so that a failed one has a proven alternative.
 Duration RouteSet::get_priority_ping_delay(Time now) const {
-  Duration delay = kIdleCheckInterval * 3 / 4;
+  Duration delay = Duration::max();
   for (const Route& route : routes_) {
     if (route.request_count == 0 || now - route.activity_time < kPingDelay) {
       continue;
@@ -217,7 +321,7 @@ Duration RouteSet::get_priority_ping_delay(Time now) const {
 
 Duration RouteSet::get_surplus_ping_delay(const Route& route) const {
   if (route.request_count == 0) {
-    return kIdleSurplusPingDelay;
+    return Duration::max();
   }
   return is_throttled(route) ? kThrottledPingDelay : kPingDelay;
 }
@@ -244,18 +348,43 @@ void RouteSet::probe_route(Route& route, Time now, Duration ping_delay) {
   } else if (now - *route.ping_time > (is_blocking ? kMaxPingTimeout : kCloseTimeout)) {
     route.is_silent = true;
     handle_closed(route, ErrorCode::kUnavailable);
-  } else if (now - *route.ping_time >= ping_timeout) {
+  } else if (now - *route.ping_time >= ping_timeout / 2 && !route.is_silent) {
+    route.is_silent = now - *route.ping_time >= ping_timeout;
+    if (route.is_silent) {
+      route.handshake_permit.reset();
+    }
+    if (is_home(route) && (route.has_answered || route.is_silent)) {
+      // The handshake of the alternative overlaps the second half of the timeout.
+      request_direct_routes();
+    }
+    if (!is_surplus(route) && route.has_answered) {
+      callbacks_.on_ping_overdue(route);
+    }
+  }
+}
+
+// Only the network's own timeout ends a handshake.
+void RouteSet::probe_opening_route(Route& route, Time now) {
+  if (route.channel->is_handshaking() || now - check_time_ > kMinPingTimeout) {
+    route.ping_time = now;
+  }
+  if (now - route.activity_time >= kSlowOpeningTimeout) {
+    route.handshake_permit.reset();
+    if (is_route_awaited_ && !std::exchange(route.is_silent, true) && is_home(route)) {
+      request_direct_routes();
+    }
+  }
+  if (now - *route.ping_time > kCloseTimeout) {
     route.is_silent = true;
-  } else if (now - *route.ping_time >= ping_timeout / 2 && !is_throttled(route) &&
-             route.request_count + get_sibling(route).request_count > 0) {
-    callbacks_.on_ping_overdue();
+    handle_closed(route, ErrorCode::kUnavailable);
   }
 }
 
 void RouteSet::open_surplus_routes(Time now) {
   for (const Route& priority_route : get_priority_routes()) {
     Route& route = get_sibling(priority_route);
-    if (priority_route.is_responsive() && !route.channel && route.ready_time <= now) {
+    if (priority_route.is_responsive() && !route.channel && route.is_requested &&
+        route.ready_time <= now) {
       open_route(route, priority_route.target, !priority_route.forwarder_name.empty());
     }
   }
@@ -273,6 +402,7 @@ void RouteSet::maintain_redirects(Time now) {
       }
     }
     redirect_failure_count_ = 0;
+    relay_failure_count_ = 0;
     if (!is_redirected) {
       redirect_attempt_count_ = 0;
       return;
@@ -284,16 +414,25 @@ void RouteSet::maintain_redirects(Time now) {
     return;
   }
   Route* route = find_closed_redirect();
-  const bool is_reconnecting = std::ranges::any_of(get_direct_routes(), [](const Route& direct) {
-    return direct.channel && !direct.is_silent && direct.failure_count == 0;
+  const bool is_connecting = std::ranges::any_of(get_priority_routes(), [](const Route& other) {
+    return other.channel && !other.is_silent &&
+           (other.is_opening() || (other.forwarder_name.empty() && other.failure_count == 0));
   });
-  if (route == nullptr || is_reconnecting || now < earliest_redirect_time_) {
+  if (route == nullptr || is_connecting || now < earliest_redirect_time_ ||
+      (is_redirect_speculative() && !context_.limiter.admit_speculative_redirect(now))) {
     return;
   }
-  earliest_redirect_time_ = now + kRedirectInterval;
-  if (auto forwarder = callbacks_.choose_forwarder(redirect_attempt_count_++)) {
-    open_redirect(*route, std::move(*forwarder));
+  auto forwarder = callbacks_.choose_forwarder(redirect_attempt_count_);
+  if (!forwarder || open_redirect(*route, std::move(*forwarder))) {
+    ++redirect_attempt_count_;
+    earliest_redirect_time_ = now + kRedirectInterval;
   }
+}
+
+bool RouteSet::is_redirect_speculative() const {
+  return relay_failure_count_ >= kMaxRedirectCount ||
+         std::ranges::all_of(std::span(is_refused_).first(description_.addresses.size()),
+                             std::identity());
 }
 
 void RouteSet::probe_preferred_forwarder(const Route& best, Time now) {
@@ -320,30 +459,46 @@ Route* RouteSet::find_closed_redirect() {
 }
 
 void RouteSet::schedule_check(Time now) {
+  const Route* best = get_best_route();
   is_checking_often_ =
-      (is_up_ && get_best_route() == nullptr) ||
+      (is_up_ && best == nullptr) ||
       std::ranges::any_of(routes_, [](const Route& route) { return route.request_count > 0; });
-  const bool is_probing = std::ranges::any_of(
-      routes_, [](const Route& route) { return route.ping_time && !route.is_silent; });
-  check_time_ =
-      round_up(now, is_checking_often_ || is_probing ? kBusyCheckInterval : kIdleCheckInterval);
+  // A pending check keeps its time, which reveals a pause of this process.
+  check_time_ = std::min(check_timer_.is_pending() ? check_time_ : Time::max(),
+                         is_checking_often_ ? round_up(now, kBusyCheckInterval) : Time::max());
+  for (const Route& route : routes_) {
+    if (route.ping_time || !route.forwarder_name.empty()) {
+      const bool is_probing = route.ping_time && !route.is_silent;
+      check_time_ = std::min(check_time_,
+                             round_up(now, is_probing ? kBusyCheckInterval : kIdleCheckInterval));
+    }
+  }
   for (const Route& route : get_direct_routes()) {
     if (route.ready_time != Time{}) {
       check_time_ = std::min(check_time_, std::max(now, route.ready_time));
     }
   }
-  check_timer_.start_no_later_than(check_time_);
+  if (check_time_ != Time::max()) {
+    check_timer_.start_no_later_than(check_time_);
+  }
 }
 
-void RouteSet::open_redirect(Route& route, RouteTarget forwarder) {
-  forwarder.relay_path =
-      (first_relay_path_ + forwarder.rank + relay_counts_[forwarder.rank]++) % kMaxPathCount;
-  open_route(route, std::move(forwarder), true);
+bool RouteSet::open_redirect(Route& route, RouteTarget forwarder) {
+  uint32_t& relay_count = relay_counts_[forwarder.rank];
+  forwarder.relay_path = (first_relay_path_ + forwarder.rank + relay_count) % kMaxPathCount;
+  const bool has_opened = open_route(route, std::move(forwarder), true);
+  relay_count += has_opened ? 1 : 0;
+  return has_opened;
 }
 
-void RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) {
+bool RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) {
+  std::string forwarder_name = is_redirected ? target.identity.name : "";
+  route.handshake_permit = context_.limiter.acquire_permit({forwarder_name, target.path});
+  if (!route.handshake_permit) {
+    return false;
+  }
   route.channel = std::make_unique<Channel>(
-      network_.connect(target.address, {.peer = target.identity, .path = target.path}),
+      context_.network.connect(target.address, {.peer = target.identity, .path = target.path}),
       Channel::Callbacks{
           .on_frame = [this, &route](Frame& frame) { return handle_frame(route, frame); },
           .on_closed =
@@ -355,11 +510,30 @@ void RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) 
                                error.message);
                 }
                 handle_closed(route, error.code);
+              },
+          .on_connected =
+              [this, &route] {
+                route.handshake_permit.reset();
+                route.has_reached_target = true;
+                route.ping_time = loop_.now();
+                if (!is_surplus(route) && !route.forwarder_name.empty()) {
+                  // The forwarder's handshake with the server starts now.
+                  earliest_redirect_time_ =
+                      std::max(earliest_redirect_time_, loop_.now() + kRedirectInterval);
+                }
               }});
   route.target = std::move(target);
+  route.forwarder_name = std::move(forwarder_name);
+  route.is_requested = false;
+  send_greeting(route);
+  route.ping_time = route.activity_time = loop_.now();
+  return true;
+}
+
+void RouteSet::send_greeting(Route& route) {
+  const bool is_redirected = !route.forwarder_name.empty();
   pb::ClientMessage message;
   if (is_redirected) {
-    route.forwarder_name = route.target.identity.name;
     message.mutable_forward_request()->set_server(server_);
     message.mutable_forward_request()->set_server_name(description_.name);
     message.mutable_forward_request()->set_path(route.target.relay_path);
@@ -378,7 +552,6 @@ void RouteSet::open_route(Route& route, RouteTarget target, bool is_redirected) 
   if (route.is_suspect) {
     send_test_write(*route.channel);
   }
-  route.ping_time = loop_.now();
 }
 
 void RouteSet::send_ping(Route& route) {
@@ -411,7 +584,7 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
     if (message.notice().requests_echo()) {
       pb::ClientMessage echo;
       echo.mutable_ping()->set_is_echo(true);
-      const std::vector<ServerId> servers = callbacks_.list_reached_servers();
+      const std::vector<ServerId> servers = callbacks_.on_echo_request();
       echo.mutable_ping()->mutable_reached_servers()->Assign(servers.begin(), servers.end());
       route.channel->send(MessageType::kClient, echo, frame.payload);
     }
@@ -419,7 +592,12 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
       return callbacks_.on_frame(route, frame);
     }
   }
-  route.activity_time = now;
+  record_answer(route, now);
+  return callbacks_.on_frame(route, frame);
+}
+
+void RouteSet::record_answer(Route& route, Time now) {
+  route.activity_time = route.answer_time = now;
   if (route.ping_time && route.has_answered) {
     if (is_surplus(route) && route.request_count > 0) {
       throttle_end_time_ = route.activity_time + kCloseTimeout;
@@ -435,13 +613,35 @@ Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
       route.ready_time =
           route.activity_time + kMinFailbackDelay + loop_.generate_jitter(kFailbackJitter);
     }
+    if (!route.forwarder_name.empty() && is_redirect_speculative()) {
+      context_.limiter.record_speculative_success(now);
+    }
+    if (!is_surplus(route) && route.forwarder_name.empty()) {
+      is_refused_[*route.target.path] = false;
+    }
+    if (is_home(route) && !route.has_answered) {
+      // The other path was requested in place of this one.
+      for (Route& other : get_direct_routes()) {
+        other.is_requested = false;
+      }
+    }
     route.has_answered = true;
     route.is_silent = false;
     route.is_suspect = false;
     route.failure_count = 0;
     check_timer_.start_soon();
   }
-  return callbacks_.on_frame(route, frame);
+}
+
+Duration RouteSet::generate_reconnect_delay(const Route& route, ErrorCode cause) {
+  if (route.has_answered || (route.is_silent && !route.has_reached_target)) {
+    return {};
+  }
+  return route.has_reached_target || cause == ErrorCode::kPermissionDenied
+             ? generate_backoff(loop_, kMinHandshakeRetryDelay, kMaxHandshakeRetryDelay,
+                                route.failure_count)
+             : generate_backoff(loop_, kMinReconnectDelay, kMaxReconnectDelay,
+                                route.failure_count + 1);
 }
 
 void RouteSet::handle_closed(Route& route, ErrorCode cause) {
@@ -450,28 +650,38 @@ void RouteSet::handle_closed(Route& route, ErrorCode cause) {
     return;
   }
   const Time now = loop_.now();
-  const int failure_count = route.has_answered ? 0 : route.failure_count + 1;
+  const bool has_answered = route.has_answered;
+  const int failure_count = has_answered ? 0 : route.failure_count + 1;
   const bool is_direct = route.forwarder_name.empty();
-  const bool has_waited = route.is_silent;
   const bool is_suspect =
-      route.is_suspect || (route.has_answered && (has_waited || cause == ErrorCode::kCorrupt));
+      route.is_suspect || (has_answered && (route.is_silent || cause == ErrorCode::kCorrupt));
+  const Duration delay =
+      cause == ErrorCode::kCorrupt ? kFaultyRouteDelay : generate_reconnect_delay(route, cause);
+  relay_failure_count_ += !is_direct && route.has_reached_target && !has_answered ? 1 : 0;
+  is_route_awaited_ |= route.request_count + get_sibling(route).request_count > 0;
   close_route(route);
   route.failure_count = failure_count;
   route.is_suspect = is_direct && is_suspect;
-  if (!is_direct) {
-    earliest_redirect_time_ = now + compute_reconnect_delay(redirect_failure_count_++);
-    earliest_failback_time_ = now + kFaultyRouteDelay + loop_.generate_jitter(kFailbackJitter);
-  } else if (cause == ErrorCode::kCorrupt) {
-    route.ready_time = now + kFaultyRouteDelay;
-    ++route.failure_count;
-  } else if (failure_count > 0 && !has_waited) {
-    const Duration delay = compute_reconnect_delay(failure_count);
-    route.ready_time = now + delay / 2 + loop_.generate_jitter(delay / 2);
-    if (cause == ErrorCode::kConnectionRefused && failure_count == 1) {
-      earliest_redirect_time_ = std::max(earliest_redirect_time_, now + kRefusalGracePeriod);
-    }
-  }
   check_timer_.start_soon();
+  if (!is_direct) {
+    earliest_redirect_time_ = now + generate_backoff(loop_, kMinReconnectDelay, kMaxReconnectDelay,
+                                                     redirect_failure_count_++);
+    earliest_failback_time_ = now + kFaultyRouteDelay + loop_.generate_jitter(kFailbackJitter);
+    return;
+  }
+  const bool is_refused = cause == ErrorCode::kConnectionRefused;
+  is_refused_[&route - routes_.data()] = is_refused;
+  route.failure_count += cause == ErrorCode::kCorrupt ? 1 : 0;
+  if (is_refused && failure_count == 1) {
+    earliest_redirect_time_ = std::max(earliest_redirect_time_, now + kRefusalGracePeriod);
+  }
+  // Each failure of the home path causes one attempt on the other. With a back-off of its own, a
+  // server that starts would get two handshakes from half of the hosts.
+  route.ready_time = delay > 0ns && (is_home(route) || !is_refused) ? now + delay : Time{};
+  if (is_home(route) ? route.failure_count > 0 || is_suspect
+                     : has_answered && !routes_[home_path_].is_responsive()) {
+    request_direct_routes();
+  }
 }
 
 void RouteSet::handle_surplus_closed(Route& route, ErrorCode cause) {
@@ -485,7 +695,8 @@ void RouteSet::handle_surplus_closed(Route& route, ErrorCode cause) {
   }
   route.failure_count = failure_count;
   route.is_suspect = is_suspect;
-  route.ready_time = loop_.now() + compute_reconnect_delay(failure_count);
+  route.ready_time =
+      loop_.now() + generate_backoff(loop_, kMinReconnectDelay, kMaxReconnectDelay, failure_count);
   check_timer_.start_soon();
 }
 

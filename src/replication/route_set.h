@@ -1,8 +1,10 @@
-// The connections from a host to one server: on each direct path, and through forwarders while no
-// direct path answers. Detects failed routes and chooses the route of each request.
+// The connections from a host to one server. Detects failed routes and chooses the route of each
+// request.
 //
-// Each target has a priority route, whose pings decide whether the target is used. Once it answers,
-// a surplus route to the same target carries the requests without priority.
+// One standing route is always open, on the *home* path. The other path is opened when that route
+// fails or is busy, or as a standby, and forwarders while no direct path answers. Each target has a
+// priority route, whose pings decide whether the target is used. A surplus route to the same target
+// is opened for the first request without priority. Only a route with requests is pinged unasked.
 #pragma once
 
 #include <array>
@@ -10,47 +12,19 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/channel.h"
+#include "replication/connection_limiter.h"
 #include "replication/pool_client.h"
+#include "replication/route.h"
 
 namespace flowdisk {
 
-struct RouteTarget {
-  Identity identity;
-  std::string address;
-  std::optional<uint32_t> path;
-  /// Of a forwarder: the lowest is preferred. Each lower rank is a coordinator, and is the attempt
-  /// in which `choose_forwarder` returns it.
-  size_t rank = 0;
-  /// Of a forwarder: `pb::ForwardRequest::path`. The route set chooses it.
-  uint32_t relay_path = 0;
-};
-
-/// One connection.
-struct Route {
-  /// Null while closed.
-  std::unique_ptr<Channel> channel;
-  RouteTarget target;
-  /// Empty for a direct path.
-  std::string forwarder_name;
-  bool has_answered = false;
-  /// A ping has gone unanswered for the path timeout.
-  bool is_silent = false;
-  /// An earlier connection failed after it had answered, so this one must answer a test write.
-  bool is_suspect = false;
-  /// The requests that wait for a reply on this route. The owner of the set maintains it.
-  uint32_t request_count = 0;
-  /// The time of the latest frame, or of the first request after none was outstanding.
-  Time activity_time;
-  /// The send time of the latest I/O request.
-  Time request_time = Time::min();
-  /// The send time of a ping after which no frame has arrived.
-  std::optional<Time> ping_time;
-  /// While closed: when to connect. While open: when to prefer it to a forwarder.
-  Time ready_time;
-  int failure_count = 0;
-
-  bool is_responsive() const { return has_answered && !is_silent; }
+/// What the route sets of one host share. Everything outlives them.
+struct RouteContext {
+  EventLoop& loop;
+  Network& network;
+  ConnectionLimiter& limiter;
+  /// Selects the home paths, together with the server's index.
+  uint64_t host_key = 0;
 };
 
 class RouteSet {
@@ -62,17 +36,17 @@ class RouteSet {
     Callback<void(const Route& route)> on_route_failed;
     /// The result of `get_best_route` may have changed.
     Task on_routes_changed;
-    /// A route with requests has left a ping unanswered for half of the timeout.
-    Task on_ping_overdue;
+    /// A priority route that had answered has left a ping unanswered for half of the timeout.
+    Callback<void(const Route&)> on_ping_overdue;
     /// Sends a `pb::RequestAudit`, which serves as the ping of a surplus route with requests.
     Callback<void(const Route&)> send_audit;
     /// Returns the forwarder to use in the given attempt, counted from 0, if there is any.
     Callback<std::optional<RouteTarget>(size_t attempt)> choose_forwarder;
-    /// Returns `pb::Ping::reached_servers`.
-    Callback<std::vector<ServerId>()> list_reached_servers;
+    /// The server asks for an echo. Returns `pb::Ping::reached_servers`.
+    Callback<std::vector<ServerId>()> on_echo_request;
   };
 
-  RouteSet(EventLoop& loop, Network& network, ServerId server, Callbacks callbacks);
+  RouteSet(const RouteContext& context, ServerId server, Callbacks callbacks);
 
   /// Called at first, and whenever the server's process or state in the map has changed. A
   /// description without addresses closes all routes.
@@ -86,9 +60,19 @@ class RouteSet {
     return is_surplus(route) && loop_.now() < throttle_end_time_;
   }
   /// Records an I/O request on `route`. Returns its `RequestHints::follows_silence`.
-  bool record_request(Route& route, Time now) const;
-  /// Pings each open route that has had neither a frame nor a ping recently.
-  void ping_idle_routes();
+  bool record_request(Route& route, Time now);
+  /// Returns the priority route that uses `hop` and has answered, if there is one.
+  const Route* find_route(const FirstHop& hop) const;
+
+  // These three skip a route that awaits a ping's answer, or was active within `min_idle_time`.
+  void ping_idle_routes(Duration min_idle_time);
+  /// Pings the priority route that has been idle for longest. Returns false if there is none.
+  bool ping_oldest_route(Duration min_idle_time);
+  /// Pings all priority routes if one uses `hop`. Returns true if that one was not skipped.
+  bool ping_hop(const FirstHop& hop);
+  /// Opens the other path of a server that has had I/O, so that a failover needs no handshake.
+  /// Returns false if that is unnecessary.
+  bool open_standby();
 
  private:
   static constexpr size_t kMaxRedirectCount = 4;
@@ -96,6 +80,11 @@ class RouteSet {
 
   /// Returns the route for a request without priority. `best` is `*get_best_route()`.
   Route& choose_surplus_route(Route& best);
+  /// Chooses the direct path of the next requests.
+  void update_preferred_path();
+  /// Opens the closed `route` as soon as its back-off allows.
+  void request_route(Route& route);
+  void request_direct_routes();
   void check_routes();
   void probe_routes(Time now);
   /// Returns the time without a frame after which a priority route is pinged.
@@ -103,17 +92,28 @@ class RouteSet {
   Duration get_surplus_ping_delay(const Route& route) const;
   Duration get_ping_timeout(const Route& route) const;
   void probe_route(Route& route, Time now, Duration ping_delay);
+  void probe_opening_route(Route& route, Time now);
+  /// Returns false if `route` was skipped.
+  bool ping_idle_route(Route& route, Duration min_idle_time);
+  void open_direct_routes(Time now);
   void open_surplus_routes(Time now);
   void maintain_redirects(Time now);
   /// Opens a route through a coordinator that is preferred to the forwarder of `best`.
   void probe_preferred_forwarder(const Route& best, Time now);
+  /// See `ConnectionLimiter::admit_speculative_redirect`.
+  bool is_redirect_speculative() const;
   /// Returns null if all are open.
   Route* find_closed_redirect();
   void schedule_check(Time now);
-  void open_redirect(Route& route, RouteTarget forwarder);
-  void open_route(Route& route, RouteTarget target, bool is_redirected);
+  // These two return false, and do nothing, if the limiter has no permit.
+  bool open_redirect(Route& route, RouteTarget forwarder);
+  bool open_route(Route& route, RouteTarget target, bool is_redirected);
+  void send_greeting(Route& route);
   void send_ping(Route& route);
   Result<> handle_frame(Route& route, Frame& frame);
+  void record_answer(Route& route, Time now);
+  /// Returns the delay before `route`, which is about to be closed, is opened again.
+  Duration generate_reconnect_delay(const Route& route, ErrorCode cause);
   void handle_closed(Route& route, ErrorCode cause);
   void handle_surplus_closed(Route& route, ErrorCode cause);
   /// A priority route is closed together with its surplus route.
@@ -122,6 +122,7 @@ class RouteSet {
   std::span<Route> get_direct_routes() {
     return std::span(routes_).first(description_.addresses.size());
   }
+  bool is_home(const Route& route) const { return &route == &routes_[home_path_]; }
   std::span<Route> get_priority_routes() { return std::span(routes_).first(kTargetCount); }
   std::span<Route> get_redirected_routes() { return get_priority_routes().subspan(kMaxPathCount); }
   bool is_surplus(const Route& route) const { return &route >= &routes_[kTargetCount]; }
@@ -131,7 +132,7 @@ class RouteSet {
   }
 
   EventLoop& loop_;
-  Network& network_;
+  const RouteContext context_;
   /// The time of the latest frame on any route, and of the latest one that ended a silence.
   Time frame_time_ = Time::min();
   Time silence_end_time_ = Time::min();
@@ -141,19 +142,29 @@ class RouteSet {
   bool is_up_ = true;
   /// The priority routes, and then the surplus routes in the same order.
   std::array<Route, 2 * kTargetCount> routes_;
-  uint64_t assigned_count_ = loop_.generate_random();
+  uint32_t home_path_ = 0;
+  uint32_t preferred_path_ = 0;
+  uint64_t assigned_count_ = 0;
+  bool has_had_io_ = false;
+  /// A request has found no responsive route, and none has answered since.
+  bool is_route_awaited_ = false;
+  /// By path: the latest connection was refused.
+  std::array<bool, kMaxPathCount> is_refused_{};
   /// Decaying maxima of the recent ping round trips.
   Duration priority_round_trip_{};
   Duration surplus_round_trip_{};
   Time throttle_end_time_;
   /// By rank. Consecutive relays through one forwarder use different networks.
   std::map<size_t, uint32_t> relay_counts_;
-  const uint32_t first_relay_path_ = assigned_count_ % kMaxPathCount;
+  const uint32_t first_relay_path_ = loop_.generate_random() % kMaxPathCount;
   size_t redirect_attempt_count_ = 0;
   int redirect_failure_count_ = 0;
+  /// Of the redirects that have reached their forwarder, and not the server.
+  size_t relay_failure_count_ = 0;
   Time earliest_redirect_time_;
   size_t failback_attempt_count_ = 0;
   Time earliest_failback_time_;
+  /// The maximum while no check is needed.
   Time check_time_;
   bool is_checking_often_ = false;
   Timer check_timer_{loop_, [this] { check_routes(); }};

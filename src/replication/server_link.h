@@ -38,18 +38,19 @@ class ServerLink {
     virtual void handle_route_change() = 0;
     /// Requests were outstanding on a route that failed.
     virtual void handle_route_failure() = 0;
-    virtual void handle_overdue_ping() = 0;
+    virtual void handle_overdue_ping(const Route& route) = 0;
     virtual std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) = 0;
-    virtual std::vector<ServerId> list_reached_servers() const = 0;
+    /// Returns `pb::Ping::reached_servers`.
+    virtual std::vector<ServerId> handle_echo_request() = 0;
   };
 
-  ServerLink(EventLoop& loop, Network& network, ServerId server, Observer& observer);
+  ServerLink(const RouteContext& context, ServerId server, Observer& observer);
 
   void set_server(ServerDescription description, bool is_up) {
     does_server_grant_credit_ = false;
     routes_.set_server(std::move(description), is_up);
   }
-  void ping_idle_routes() { routes_.ping_idle_routes(); }
+  RouteSet& get_routes() { return routes_; }
   /// Returns the server's address on a path that answers, if there is one.
   std::optional<RouteTarget> find_direct_target() {
     const Route* route = routes_.get_best_route();

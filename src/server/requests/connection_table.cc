@@ -11,6 +11,15 @@
 #include "server/sync/sync_source.h"
 
 namespace flowdisk {
+namespace {
+
+pb::ClientMessage create_unsolicited_notice(const ServerContext& context) {
+  pb::ClientMessage message = create_notice(context);
+  message.mutable_notice()->set_is_unsolicited(true);
+  return message;
+}
+
+}  // namespace
 
 ConnectionTable::ConnectionTable(const ServerContext& context, Network& network, IoService& io,
                                  PeerMonitor& monitor, SpeedMonitor& speed)
@@ -69,13 +78,30 @@ void ConnectionTable::resume_frames(uint64_t id) {
   }
 }
 
-void ConnectionTable::notify_hosts() {
-  pb::ClientMessage notice = create_notice(context_);
-  notice.mutable_notice()->set_is_unsolicited(true);
+void ConnectionTable::notify_active_hosts() {
+  // Exceeds the time from a server's silent failure to its eviction. A host that has waited for
+  // longer gets the notice in the answer to its next ping.
+  constexpr Duration kActivityLifetime = 3s;
+  notify_hosts_since(context_.loop.now() - kActivityLifetime);
+}
+
+void ConnectionTable::notify_hosts_since(Time request_time) {
+  const pb::ClientMessage notice = create_unsolicited_notice(context_);
   for (const auto& [id, connection] : connections_) {
-    if (!connection->host_name.empty()) {
+    if (!connection->host_name.empty() && connection->request_time >= request_time) {
       connection->send(MessageType::kClient, notice);
     }
+  }
+}
+
+// The load only serves to explain a missed reservation, and to tell a forwarder's queue from this
+// server's.
+void ConnectionTable::update_load_notice(InboundConnection& connection, const Frame& request) {
+  if (connection.load_version != load_version_ &&
+      (connection.channel->get_peer().role != Role::kHost ||
+       request.decode<IoRequest>().value_or(IoRequest{}).deadline_delay_us != kNoDeadline)) {
+    connection.load_version = load_version_;
+    connection.send(MessageType::kClient, create_unsolicited_notice(context_));
   }
 }
 
@@ -155,6 +181,8 @@ Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& conn
   }
   if (frame.type == MessageType::kIoRequest && !connection->host_name.empty()) {
     speed_.record_request(frame.payload.data.size());
+    connection->request_time = context_.loop.now();
+    update_load_notice(*connection, frame);
     return io_.handle_request(connection, frame);
   }
   if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
@@ -220,6 +248,9 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
         policy_demands_.exchange_demands(connection->host_name, message.policy_demands());
     connection->send(MessageType::kClient, reply);
     return {};
+  }
+  if (message.has_open_request()) {
+    connection->request_time = context_.loop.now();
   }
   apply_connection_class(*connection->channel, message.ping().connection_class());
   return answer_client_message(context_, monitor_, io_.get_activator(), connection, message);
@@ -308,10 +339,18 @@ void ConnectionTable::close_connection(uint64_t id) {
   }
 }
 
+bool ConnectionTable::is_frame_expected(const InboundConnection& connection) {
+  return connection.channel->get_peer().role != Role::kHost ||
+         connection.get_incomplete_count() > 0 || connection.channel->get_queued_bytes() > 0 ||
+         std::ranges::max(connection.echo_request_times) > std::ranges::max(connection.echo_times);
+}
+
 void ConnectionTable::close_silent_connections() {
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     const auto& [id, connection] = *entry++;
-    if (!std::exchange(connection->has_received_since_sweep, false)) {
+    const bool is_silent = !std::exchange(connection->has_received_since_sweep, false);
+    const bool is_expected = is_frame_expected(*connection);
+    if (std::exchange(connection->was_frame_expected, is_expected) && is_expected && is_silent) {
       close_connection(id);
     }
   }

@@ -18,8 +18,12 @@ class ConnectionTable {
   ~ConnectionTable();
 
   void add_connection(std::unique_ptr<Connection> accepted);
-  /// Tells every host the map epoch, and whether the store is full.
-  void notify_hosts();
+  /// Sends a `pb::ServerNotice` to every host.
+  void notify_all_hosts() { notify_hosts_since(Time::min()); }
+  /// The same for the hosts that have recently sent a request.
+  void notify_active_hosts();
+  /// The same for each host at its next request with a deadline, and for each forwarder.
+  void invalidate_load_notices() { ++load_version_; }
   /// Counts the hosts that have a direct connection.
   uint32_t count_hosts() const;
   /// See `HostSurvey`.
@@ -28,6 +32,8 @@ class ConnectionTable {
  private:
   using SharedConnection = std::shared_ptr<InboundConnection>;
 
+  void notify_hosts_since(Time request_time);
+  void update_load_notice(InboundConnection& connection, const Frame& request);
   void handle_error(uint64_t id, const Error& error);
   void resume_frames(uint64_t id);
   Result<> handle_frame(uint64_t id, const SharedConnection& connection, Frame& frame);
@@ -40,6 +46,8 @@ class ConnectionTable {
   /// Closes the least recently active connection of a host that has too many.
   void limit_connections(const std::string& host_name);
   void close_connection(uint64_t id);
+  /// Returns false for an idle direct connection of a host, which only TCP keepalive closes.
+  static bool is_frame_expected(const InboundConnection& connection);
   void close_silent_connections();
 
   const ServerContext context_;
@@ -51,6 +59,7 @@ class ConnectionTable {
   std::map<uint64_t, SharedConnection> connections_;
   uint64_t next_id_ = 0;
   uint64_t activity_count_ = 0;
+  uint64_t load_version_ = 0;
   Timer sweep_timer_{context_.loop, [this] { close_silent_connections(); }};
 };
 

@@ -1,0 +1,145 @@
+// What a host's connections cost while it is idle, and when many hosts connect at once (GROW-1).
+#include <gmock/gmock.h>
+
+#include "protocol/client.pb.h"
+#include "simulation/storm_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+/// Returns the frames per second that the servers and the first host exchange, in both directions.
+double measure_frame_rate(SimCluster& cluster, Duration duration) {
+  int frame_count = 0;
+  const auto count_frames = [&frame_count](Role sender) {
+    return [&frame_count, sender](const Identity& peer, const Frame&) {
+      frame_count += peer.role == sender ? 1 : 0;
+      return kDeliverFrame;
+    };
+  };
+  cluster.get_host(0).frame_filter = count_frames(Role::kServer);
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = count_frames(Role::kHost);
+  }
+  cluster.run_for(duration);
+  for (const auto& node : cluster.get_nodes()) {
+    node->frame_filter = nullptr;
+  }
+  return frame_count / to_seconds(duration);
+}
+
+/// Returns the handshakes that start while `run` runs.
+uint64_t count_handshakes(SimCluster& cluster, absl::FunctionRef<void()> run) {
+  const uint64_t start_count = cluster.get_network().get_handshake_count();
+  run();
+  return cluster.get_network().get_handshake_count() - start_count;
+}
+
+void restart_hosts(SimCluster& cluster) {
+  for (HostNode* host : cluster.get_hosts()) {
+    host->restart();
+  }
+}
+
+class IdleHost : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(IdleHost, ExchangesEightFramesPerSecondWithAnyNumberOfServers) {
+  SimCluster cluster({.server_count = GetParam(), .host_count = 1});
+  SimDisk& disk = cluster.add_disk({.size_bytes = 4 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  // The standby routes open at four per second.
+  cluster.run_for(2s + GetParam() * 250ms);
+  EXPECT_NEAR(measure_frame_rate(cluster, 5s), 8, 0.4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, IdleHost, testing::Values(8, 32));
+
+TEST(IdleConnections, SurviveTheServersSweepWithoutAFrame) {
+  SimCluster cluster({.host_count = 1});
+  SimDisk& disk = cluster.add_disk({.size_bytes = 4 * kMiB});
+  disk.start_workload({});
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.stop_workloads());
+  cluster.run_for(5s);
+  // The surplus connections get no ping.
+  EXPECT_EQ(count_handshakes(cluster, [&] { cluster.run_for(50s); }), 0);
+}
+
+TEST(IdleConnections, GetNoNoticeOfAMapChange) {
+  SimCluster cluster({.server_count = 16, .host_count = 1});
+  cluster.run_for(5s);
+  cluster.get_server(0).crash();
+  // The host also requests the map.
+  EXPECT_LE(measure_frame_rate(cluster, 1s), 8 + 2 * 2);
+  EXPECT_EQ(count_down_servers(cluster.get_map()), 1);
+}
+
+TEST(IdleConnections, MoveToTheOtherNetworkWithinTwoSeconds) {
+  SimCluster cluster({.server_count = 24, .host_count = 1});
+  SimDisk& disk = cluster.add_disk();
+  cluster.run_for(2s);
+  cluster.cut_direct_paths(0, 0);
+  cluster.run_for(2s);
+  disk.start_workload({.rate = 200, .queue_depth = 1});
+  EXPECT_LT(disk.measure_period(cluster.run_period(2s)).max_latency, 50ms);
+}
+
+/// Each server needs 4 s for the handshakes of all hosts.
+class CostlyHandshakes : public testing::Test {
+ protected:
+  static constexpr uint32_t kHostCount = 40;
+  static constexpr uint32_t kServerCount = 4;
+  /// Each host also connects to the manager.
+  static constexpr uint64_t kNeededCount = kHostCount * (kServerCount + 1);
+
+  CostlyHandshakes() { cluster.run_for(1s); }
+  void raise_handshake_cost() { cluster.get_network().get_options().handshake_cost = 100ms; }
+
+  SimCluster cluster{{.server_count = kServerCount, .host_count = kHostCount}};
+};
+
+TEST_F(CostlyHandshakes, IdleHostsThatStartTogetherOpenEachConnectionOnce) {
+  raise_handshake_cost();
+  restart_hosts(cluster);
+  EXPECT_EQ(count_handshakes(cluster, [&] { cluster.run_for(20s); }), kNeededCount);
+}
+
+TEST_F(CostlyHandshakes, BusyHostsThatStartTogetherConverge) {
+  for (size_t host = 0; host < kHostCount; ++host) {
+    cluster.add_disk({.host = host, .size_bytes = kMiB}).start_workload({.rate = 10});
+  }
+  raise_handshake_cost();
+  restart_hosts(cluster);
+  EXPECT_LE(count_handshakes(cluster, [&] { cluster.run_for(20s); }), 2 * kNeededCount);
+  EXPECT_EQ(count_handshakes(cluster, [&] { cluster.run_for(5s); }), 0);
+  EXPECT_LT(cluster.get_longest_stall(), 10);
+}
+
+TEST_F(CostlyHandshakes, HostsThatStartBeforeTheServersTryFewForwarders) {
+  for (ServerNode* server : cluster.get_servers()) {
+    server->crash();
+  }
+  restart_hosts(cluster);
+  // Two per host and second, and the manager.
+  EXPECT_LE(count_handshakes(cluster, [&] { cluster.run_for(5s); }), kHostCount * (2 * 5 + 1));
+}
+
+TEST(NetworkLoss, StallsNoHostForASecondAlthoughAllHandshakesWouldTakeLonger) {
+  constexpr uint32_t kHostCount = 40;
+  SimCluster cluster({.server_count = 8, .host_count = kHostCount});
+  cluster.get_network().get_options().handshake_cost = 50ms;
+  for (size_t host = 0; host < kHostCount; ++host) {
+    cluster.add_disk({.host = host, .size_bytes = 4 * kMiB, .reservation = 50})
+        .start_workload({.rate = 40, .queue_depth = 1});
+  }
+  cluster.run_for(8s);
+  for (size_t host = 0; host < kHostCount; ++host) {
+    cluster.cut_direct_paths(host, 0);
+  }
+  const check::Period period = cluster.run_period(3s);
+  for (const auto& disk : cluster.get_disks()) {
+    EXPECT_LT(disk->measure_period(period).max_latency, 1s);
+  }
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

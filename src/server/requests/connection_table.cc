@@ -79,16 +79,16 @@ void ConnectionTable::resume_frames(uint64_t id) {
 }
 
 void ConnectionTable::notify_active_hosts() {
-  // Exceeds the time from a server's silent failure to its eviction. A host that has waited for
-  // longer gets the notice in the answer to its next ping.
-  constexpr Duration kActivityLifetime = 3s;
+  // Every host pings some connection within this time, so it gets a few notices at once, however
+  // many servers send them.
+  constexpr Duration kActivityLifetime = 2s;
   notify_hosts_since(context_.loop.now() - kActivityLifetime);
 }
 
-void ConnectionTable::notify_hosts_since(Time request_time) {
+void ConnectionTable::notify_hosts_since(Time frame_time) {
   const pb::ClientMessage notice = create_unsolicited_notice(context_);
   for (const auto& [id, connection] : connections_) {
-    if (!connection->host_name.empty() && connection->request_time >= request_time) {
+    if (!connection->host_name.empty() && connection->frame_time >= frame_time) {
       connection->send(MessageType::kClient, notice);
     }
   }
@@ -175,13 +175,13 @@ HostReach ConnectionTable::survey_hosts(EchoSize requested_size, Time start_time
 Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& connection,
                                        Frame& frame) {
   connection->has_received_since_sweep = true;
+  connection->frame_time = context_.loop.now();
   connection->activity_number = ++activity_count_;
   if (connection->supports_echo == false) {
     connection->echo_times[std::to_underlying(EchoSize::kSmall)] = context_.loop.now();
   }
   if (frame.type == MessageType::kIoRequest && !connection->host_name.empty()) {
     speed_.record_request(frame.payload.data.size());
-    connection->request_time = context_.loop.now();
     update_load_notice(*connection, frame);
     return io_.handle_request(connection, frame);
   }
@@ -248,9 +248,6 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
         policy_demands_.exchange_demands(connection->host_name, message.policy_demands());
     connection->send(MessageType::kClient, reply);
     return {};
-  }
-  if (message.has_open_request()) {
-    connection->request_time = context_.loop.now();
   }
   apply_connection_class(*connection->channel, message.ping().connection_class());
   return answer_client_message(context_, monitor_, io_.get_activator(), connection, message);

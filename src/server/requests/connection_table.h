@@ -20,7 +20,7 @@ class ConnectionTable {
   void add_connection(std::unique_ptr<Connection> accepted);
   /// Sends a `pb::ServerNotice` to every host.
   void notify_all_hosts() { notify_hosts_since(Time::min()); }
-  /// The same for the hosts that have recently sent a request.
+  /// The same for the connections that have recently sent a frame.
   void notify_active_hosts();
   /// The same for each host at its next request with a deadline, and for each forwarder.
   void invalidate_load_notices() { ++load_version_; }
@@ -32,7 +32,7 @@ class ConnectionTable {
  private:
   using SharedConnection = std::shared_ptr<InboundConnection>;
 
-  void notify_hosts_since(Time request_time);
+  void notify_hosts_since(Time frame_time);
   void update_load_notice(InboundConnection& connection, const Frame& request);
   void handle_error(uint64_t id, const Error& error);
   void resume_frames(uint64_t id);

@@ -28,8 +28,8 @@ class InboundConnection {
   bool has_received_since_sweep = true;
   /// `ConnectionTable::is_frame_expected` at the latest sweep.
   bool was_frame_expected = true;
-  /// The arrival time of the latest I/O or open request.
-  Time request_time = Time::min();
+  /// The arrival time of the latest frame.
+  Time frame_time = Time::min();
   /// `ConnectionTable::load_version_` at the latest notice that a request caused.
   uint64_t load_version = 0;
   /// Higher for a connection whose latest frame, or whose start, is more recent.

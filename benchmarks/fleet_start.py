@@ -4,6 +4,7 @@ processes. Prints one line of JSON per run."""
 
 import argparse
 import json
+import sys
 import tempfile
 import time
 import tomllib
@@ -11,9 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
-from scenario_load import LOAD_PROGRAM, Cluster, run_program
 from storage_system import read_cpu_seconds
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/e2e"))
+from local_cluster import BUILD_DIRECTORY, Cluster, run_program  # noqa: E402
+
+LOAD_PROGRAM = BUILD_DIRECTORY / "flowdisk-load"
 SETTLE_SECONDS = 8
 IDLE_SECONDS = 10
 RECOVERY_TIMEOUT_SECONDS = 90

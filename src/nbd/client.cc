@@ -26,6 +26,13 @@ uint64_t count_memory_bytes(Operation operation, uint64_t length) {
   return has_data(operation) ? length : 0;
 }
 
+ReplyCost get_reply_cost(const frontend::Request& request) {
+  const uint64_t length = request.range.length;
+  // A flush has no length, and costs nothing.
+  return has_data(request.operation) ? ReplyCost{count_units(length), length}
+                                     : ReplyCost{.units = length > 0 ? 1U : 0U};
+}
+
 Errno get_errno(ErrorCode code) {
   switch (code) {
     case ErrorCode::kPermissionDenied:
@@ -52,23 +59,92 @@ Operation get_operation(Command command) {
 
 }  // namespace
 
-Client::Client(std::unique_ptr<Connection> connection, ExportContext& context)
-    : frontend::Client(
-          context.loop, context.registry,
-          {.protocol = frontend::Protocol::kNbd, .process = connection->get_peer().name}),
+Client::Client(std::unique_ptr<Connection> connection, std::unique_ptr<InflightLog> log,
+               const InheritedState& inherited, ExportContext& context)
+    : frontend::Client(context.loop, context.registry,
+                       {.protocol = frontend::Protocol::kNbd,
+                        .process = connection->get_peer().name,
+                        .transferred_rank = inherited.phase != Phase::kNew
+                                                ? std::optional(inherited.rank)
+                                                : std::nullopt}),
       context_(context),
       connection_(std::move(connection)),
-      handshake_(std::make_unique<Handshake>(*connection_, context.description)),
-      memory_(frontend::kMaxConnectionBytes, frontend::kGuaranteedConnectionBytes, context.memory) {
+      log_(std::move(log)),
+      features_(inherited.handshake.features),
+      memory_(frontend::kMaxConnectionBytes, frontend::kGuaranteedConnectionBytes, context.memory),
+      progress_time_(context.loop.now()) {
   connection_->set_handler(*this);
+  if (inherited.phase <= Phase::kHandshake) {
+    handshake_ = std::make_unique<Handshake>([this](ByteSpan bytes) { send_piece(bytes); },
+                                             context.description, inherited.handshake);
+  }
+}
+
+void Client::start_serving(InheritedState inherited) {
+  if (inherited.phase == Phase::kNew) {
+    handshake_->send_greeting();
+    if (log_) {
+      log_->store_rank(get_rank());
+      log_->record_handshake(0, handshake_->get_progress(), Phase::kHandshake);
+    }
+    return;
+  }
+  const bool has_inherited_replies = !inherited.output.empty() || has_unread_replies();
+  for (Buffer& piece : inherited.output) {
+    queue_buffer(std::move(piece));
+  }
+  const std::deque<ReplyCost> unseen_replies = log_->get_unseen_replies();
+  for (LoggedRequest& request : inherited.requests) {
+    restore_request(std::move(request));
+  }
+  update_memory_usage();
+  if (inherited.phase == Phase::kDisconnecting) {
+    begin_disconnect();
+  } else {
+    handle_data(inherited.input);
+  }
+  // These follow the repeated requests, each of which the backend takes for a sign of a read reply.
+  for (const ReplyCost& cost : unseen_replies) {
+    if (has_inherited_replies && cost.units > 0) {
+      context_.registry.get_backend().record_inherited_reply(*this, cost.units, cost.bytes);
+    }
+  }
+}
+
+void Client::restore_request(LoggedRequest request) {
+  incoming_header_ = request.header;
+  incoming_tag_ = request.slot;
+  incoming_data_ = std::move(request.payload);
+  incoming_error_ = validate_request(request.header, context_.description.size_bytes, features_);
+  const uint64_t payload_bytes = count_payload_bytes(request.header);
+  if (incoming_error_) {
+    incoming_data_ = {};
+  } else if (incoming_data_.size() != payload_bytes) {
+    incoming_error_ = {Errno::kNoSpace, "the write exceeded the export size at its arrival"};
+  }
+  request_bytes_ += count_incoming_bytes();
+  state_ = State::kPayload;
+  received_bytes_ = request.received_bytes;
+  if (received_bytes_ == payload_bytes) {
+    submit_request();
+  }
+}
+
+bool Client::has_unread_replies() const {
+  const bool has_unread_bytes = connection_ && connection_->has_undelivered_bytes();
+  if (log_ && !has_unread_bytes) {
+    log_->remove_unseen_replies(log_->get_unseen_replies().size());
+  }
+  return has_unread_bytes;
 }
 
 void Client::deliver_success(const frontend::Request& request, std::span<Buffer> data) {
   if (connection_) {
-    send_piece(encode_success_reply(request, features_).get_bytes());
+    send_piece(encode_success_reply(get_cookie(request.tag), request, features_).get_bytes());
     for (Buffer& piece : data) {
       send_piece(std::move(piece));
     }
+    finish_reply(request.tag, get_reply_cost(request));
   }
   release_request(request);
 }
@@ -79,31 +155,58 @@ void Client::deliver_block_status(const frontend::Request& request,
   status_span_bytes_ =
       std::max(kMinStatusSpanBytes, kStatusSpanGrowthFactor * extents.front().length);
   if (connection_) {
-    send_piece(encode_block_status_reply(request.tag, extents).get_bytes());
+    send_piece(encode_block_status_reply(get_cookie(request.tag), extents).get_bytes());
+    finish_reply(request.tag, get_reply_cost(request));
   }
   release_request(request);
 }
 
 void Client::deliver_error(const frontend::Request& request, const Error& error) {
   if (connection_) {
-    send_piece(encode_error_reply(request.tag, {get_errno(error.code), error.message}, features_)
-                   .get_bytes());
+    send_error_reply(request.tag, {get_errno(error.code), error.message});
   }
   release_request(request);
+}
+
+void Client::send_error_reply(uint64_t tag, const RequestError& error) {
+  send_piece(encode_error_reply(get_cookie(tag), error, features_).get_bytes());
+  finish_reply(tag);
 }
 
 void Client::send_piece(ByteSpan bytes) {
   sent_bytes_ += bytes.size();
   connection_->send(bytes);
+  while (log_ && !bytes.empty()) {
+    log_->append_output(bytes);
+  }
 }
 
 void Client::send_piece(Buffer buffer) {
+  if (!log_) {
+    queue_buffer(std::move(buffer));
+    return;
+  }
+  for (ByteSpan bytes = buffer.span(); !bytes.empty();) {
+    queue_buffer(log_->append_output(bytes));
+  }
+}
+
+void Client::queue_buffer(Buffer buffer) {
   queued_buffer_ends_.push_back(sent_bytes_ += buffer.size());
   connection_->send(std::move(buffer));
 }
 
+void Client::finish_reply(uint64_t tag, ReplyCost cost) {
+  if (log_) {
+    log_->record_reply(tag, cost);
+  }
+}
+
 uint64_t Client::count_reply_bytes() {
   const uint64_t queued_bytes = connection_ ? connection_->get_queued_bytes() : 0;
+  if (log_) {
+    log_->release_output(queued_bytes);
+  }
   while (!queued_buffer_ends_.empty() &&
          queued_buffer_ends_.front() + queued_bytes <= sent_bytes_) {
     queued_buffer_ends_.pop_front();
@@ -170,35 +273,38 @@ void Client::consume(ByteSpan& bytes) {
       return;
     }
     if (state_ == State::kPayload) {
-      const RequestHeader& header = incoming_header_;
-      const size_t payload_bytes = header.command == Command::kWrite ? header.range.length : 0;
-      const ByteSpan part = take_prefix(bytes, payload_bytes - received_bytes_);
-      if (!incoming_data_.empty()) {
-        std::copy_n(part.data(), part.size(), incoming_data_.data() + received_bytes_);
-      }
-      received_bytes_ += part.size();
-      if (received_bytes_ < payload_bytes) {
-        return;
-      }
-      submit_request();
+      consume_payload(bytes);
     }
     if (bytes.empty()) {
-      return;
+      break;
     }
     if (const Result<> result = handshake_ ? consume_handshake(bytes) : consume_header(bytes);
         !result) {
       close_with_error(result.error());
     }
   }
+  if (log_ && state_ == State::kHeader) {
+    log_->store_partial_input(handshake_ ? handshake_->get_partial_field()
+                                         : ByteSpan(header_bytes_).first(received_bytes_));
+  }
 }
 
 Result<> Client::consume_handshake(ByteSpan& bytes) {
+  const size_t unprocessed_bytes = handshake_->get_partial_field().size() + bytes.size();
   const Result<Handshake::State> state = handshake_->consume(bytes);
   if (!state) {
     return std::unexpected(state.error());
   }
+  if (log_) {
+    const Phase phase = *state == Handshake::State::kInProgress ? Phase::kHandshake
+                        : *state == Handshake::State::kComplete ? Phase::kTransmission
+                                                                : Phase::kDisconnecting;
+    log_->record_handshake(
+        unprocessed_bytes - handshake_->get_partial_field().size() - bytes.size(),
+        handshake_->get_progress(), phase);
+  }
   if (*state == Handshake::State::kComplete) {
-    features_ = handshake_->get_features();
+    features_ = handshake_->get_progress().features;
     handshake_.reset();
   } else if (*state == Handshake::State::kAborted) {
     begin_disconnect();
@@ -230,11 +336,29 @@ Result<> Client::consume_header(ByteSpan& bytes) {
   return {};
 }
 
+void Client::consume_payload(ByteSpan& bytes) {
+  const size_t payload_bytes = count_payload_bytes(incoming_header_);
+  const ByteSpan part = take_prefix(bytes, payload_bytes - received_bytes_);
+  if (!incoming_data_.empty()) {
+    std::copy_n(part.data(), part.size(), incoming_data_.data() + received_bytes_);
+  }
+  if (log_ && !part.empty()) {
+    log_->record_payload(part.size());
+  }
+  received_bytes_ += part.size();
+  if (received_bytes_ == payload_bytes) {
+    submit_request();
+  }
+}
+
+uint64_t Client::count_incoming_bytes() const {
+  return incoming_error_ ? 0
+                         : count_memory_bytes(get_operation(incoming_header_.command),
+                                              incoming_header_.range.length);
+}
+
 bool Client::admit_request() {
-  const uint64_t byte_count = incoming_error_
-                                  ? 0
-                                  : count_memory_bytes(get_operation(incoming_header_.command),
-                                                       incoming_header_.range.length);
+  const uint64_t byte_count = count_incoming_bytes();
   memory_.set_usage(request_bytes_ + count_reply_bytes());
   is_waiting_for_memory_ = false;
   if (request_count_ == frontend::kMaxConnectionRequestCount ||
@@ -242,10 +366,19 @@ bool Client::admit_request() {
     return false;
   }
   end_starvation();
-  progress_time_ = context_.loop.now();
-  if (incoming_header_.command == Command::kWrite && !incoming_error_) {
-    incoming_data_ = Buffer::allocate(byte_count);
+  const uint64_t data_bytes = incoming_error_ ? 0 : count_payload_bytes(incoming_header_);
+  if (!log_) {
+    incoming_tag_ = incoming_header_.cookie;
+    incoming_data_ = data_bytes > 0 ? Buffer::allocate(data_bytes) : Buffer();
+  } else if (auto request = log_->add_request(incoming_header_, data_bytes)) {
+    incoming_tag_ = request->slot;
+    incoming_data_ = std::move(request->payload);
+  } else {
+    // No event announces that the last reference to a payload has ended.
+    context_.service_timer.start_no_later_than(context_.loop.now() + kMemoryCheckInterval);
+    return false;
   }
+  progress_time_ = context_.loop.now();
   state_ = State::kPayload;
   request_bytes_ += byte_count;
   update_memory_usage();
@@ -280,14 +413,14 @@ void Client::submit_request() {
   }
   if (incoming_error_) {
     record_invalid_request(incoming_error_->message);
-    send_piece(encode_error_reply(header.cookie, *incoming_error_, features_).get_bytes());
+    send_error_reply(incoming_tag_, *incoming_error_);
     return;
   }
   ++request_count_;
   frontend::Request request{.client = this,
                             .operation = get_operation(header.command),
                             .flags = header.flags,
-                            .tag = header.cookie,
+                            .tag = incoming_tag_,
                             .range = header.range,
                             .data = std::exchange(incoming_data_, {})};
   if (header.command == Command::kFlush) {
@@ -304,6 +437,9 @@ void Client::submit_request() {
 
 void Client::begin_disconnect() {
   state_ = State::kDisconnecting;
+  if (log_) {
+    log_->record_disconnect();
+  }
   // The client may shut down its sending side and still expect the outstanding replies.
   connection_->set_reading(false);
   context_.service_timer.start_soon();
@@ -332,6 +468,10 @@ void Client::close(frontend::CloseCause cause) {
   memory_.clear_guarantee();
   handshake_.reset();
   connection_.reset();
+  if (log_) {
+    // The backend may keep a payload, and with it the memory file, for long.
+    std::exchange(log_, nullptr)->clear_cache();
+  }
   end_starvation();
   request_bytes_ -= std::exchange(incoming_data_, {}).size();
   // Writes that precede NBD_CMD_DISC must still be carried out. Only one connection has any, which

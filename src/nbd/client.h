@@ -10,6 +10,7 @@
 #include "frontend/memory_budget.h"
 #include "frontend/request.h"
 #include "nbd/handshake.h"
+#include "nbd/inflight_log.h"
 #include "nbd/request.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
@@ -34,15 +35,18 @@ struct ExportContext {
 
 class Client final : public frontend::Client, private ConnectionHandler {
  public:
-  Client(std::unique_ptr<Connection> connection, ExportContext& context);
+  /// `log` is null if `connection` closes with this process.
+  Client(std::unique_ptr<Connection> connection, std::unique_ptr<InflightLog> log,
+         const InheritedState& inherited, ExportContext& context);
+
+  /// Sends the greeting, or continues where the previous process has ended.
+  void start_serving(InheritedState inherited);
 
   const std::string& get_process() const { return process_; }
   bool is_negotiating() const { return handshake_ != nullptr; }
   /// Returns true once the connection is closed and the backend holds none of its requests.
   bool is_finished() const { return connection_ == nullptr && request_count_ == 0; }
-  bool has_unread_replies() const override {
-    return connection_ && connection_->has_undelivered_bytes();
-  }
+  bool has_unread_replies() const override;
   void recall_replies() override;
   void set_traffic_class(TrafficClass traffic_class) {
     if (connection_) {
@@ -77,8 +81,15 @@ class Client final : public frontend::Client, private ConnectionHandler {
   void handle_drained() override;
   void handle_closed(const Error& error) override;
 
+  void restore_request(LoggedRequest request);
+
+  uint64_t get_cookie(uint64_t tag) const { return log_ ? log_->get_cookie(tag) : tag; }
   void send_piece(ByteSpan bytes);
   void send_piece(Buffer buffer);
+  void queue_buffer(Buffer buffer);
+  void send_error_reply(uint64_t tag, const RequestError& error);
+  /// Follows the last piece of a reply.
+  void finish_reply(uint64_t tag, ReplyCost cost = {});
   /// Returns the memory of the replies that are not in the socket yet.
   uint64_t count_reply_bytes();
 
@@ -86,7 +97,9 @@ class Client final : public frontend::Client, private ConnectionHandler {
   void consume(ByteSpan& bytes);
   Result<> consume_handshake(ByteSpan& bytes);
   Result<> consume_header(ByteSpan& bytes);
+  void consume_payload(ByteSpan& bytes);
   bool admit_request();
+  uint64_t count_incoming_bytes() const;
   /// Returns false, and arranges a later `resume`, if the request must wait.
   bool check_memory(uint64_t byte_count);
   void end_starvation();
@@ -98,6 +111,8 @@ class Client final : public frontend::Client, private ConnectionHandler {
   ExportContext& context_;
   /// Null after the close.
   std::unique_ptr<Connection> connection_;
+  /// Null after the close, and if no process inherits the connection.
+  std::unique_ptr<InflightLog> log_;
   const std::string process_ = connection_->get_peer().name;
   /// Null after the handshake.
   std::unique_ptr<Handshake> handshake_;
@@ -108,6 +123,8 @@ class Client final : public frontend::Client, private ConnectionHandler {
   /// Of the header or the payload, according to `state_`.
   size_t received_bytes_ = 0;
   RequestHeader incoming_header_;
+  /// The slot in `log_`, or the cookie without that.
+  uint64_t incoming_tag_ = 0;
   Buffer incoming_data_;
   std::optional<RequestError> incoming_error_;
   /// Received before reading was disabled; consumed from `deferred_offset_`.

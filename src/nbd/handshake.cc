@@ -8,23 +8,21 @@ namespace flowdisk::nbd {
 namespace {
 
 constexpr uint16_t kHandshakeFlags = kHandshakeFixedNewstyle | kHandshakeNoZeroes;
-constexpr uint32_t kMaxOptionBytes = 64 * kKiB;
 /// Bounds the replies that queue up for a client that never reads.
 constexpr uint32_t kMaxOptionCount = 256;
 constexpr uint32_t kPreferredBlockBytes = 4096;
 
 }  // namespace
 
-Handshake::Handshake(Connection& connection, const ExportDescription& description)
-    : connection_(connection), description_(description) {
-  connection_.send(Encoder(kGreetingMagic, kOptionMagic, kHandshakeFlags).get_bytes());
+void Handshake::send_greeting() {
+  send_bytes_(Encoder(kGreetingMagic, kOptionMagic, kHandshakeFlags).get_bytes());
 }
 
 Result<Handshake::State> Handshake::consume(ByteSpan& bytes) {
   while (true) {
-    const ByteSpan part = take_prefix(bytes, field_size_ - field_bytes_.size());
+    const ByteSpan part = take_prefix(bytes, progress_.field_size - field_bytes_.size());
     field_bytes_.insert(field_bytes_.end(), part.begin(), part.end());
-    if (field_bytes_.size() < field_size_) {
+    if (field_bytes_.size() < progress_.field_size) {
       return State::kInProgress;
     }
     Result<State> state = handle_field(std::exchange(field_bytes_, {}));
@@ -36,39 +34,39 @@ Result<Handshake::State> Handshake::consume(ByteSpan& bytes) {
 
 Result<Handshake::State> Handshake::handle_field(ByteSpan bytes) {
   Decoder decoder(bytes);
-  if (field_ == Field::kOptionHeader) {
+  if (progress_.field == Field::kOptionHeader) {
     if (const auto magic = decoder.read<uint64_t>(); magic != kOptionMagic) {
       return make_error(ErrorCode::kCorrupt, "option magic {:#x} is not IHAVEOPT", magic);
     }
-    option_ = Option{decoder.read<uint32_t>()};
-    field_ = Field::kOptionData;
-    field_size_ = decoder.read<uint32_t>();
-    if (field_size_ > kMaxOptionBytes) {
-      return make_error(ErrorCode::kInvalidArgument, "option length {} exceeds {}", field_size_,
+    progress_.option = Option{decoder.read<uint32_t>()};
+    progress_.field = Field::kOptionData;
+    progress_.field_size = decoder.read<uint32_t>();
+    if (progress_.field_size > kMaxOptionBytes) {
+      return make_error(ErrorCode::kInvalidArgument, "option length {} exceeds {}", progress_.field_size,
                         kMaxOptionBytes);
     }
-    if (++option_count_ > kMaxOptionCount) {
+    if (++progress_.option_count > kMaxOptionCount) {
       return make_error(ErrorCode::kInvalidArgument, "option count exceeds {}", kMaxOptionCount);
     }
     return State::kInProgress;
   }
-  field_size_ = kOptionHeaderBytes;
-  if (std::exchange(field_, Field::kOptionHeader) == Field::kOptionData) {
+  progress_.field_size = kOptionHeaderBytes;
+  if (std::exchange(progress_.field, Field::kOptionHeader) == Field::kOptionData) {
     return handle_option(bytes);
   }
-  client_flags_ = decoder.read<uint32_t>();
-  if ((client_flags_ & ~uint32_t{kHandshakeFlags}) != 0) {
-    return make_error(ErrorCode::kCorrupt, "client flags {:#x} have unknown bits", client_flags_);
+  progress_.client_flags = decoder.read<uint32_t>();
+  if ((progress_.client_flags & ~uint32_t{kHandshakeFlags}) != 0) {
+    return make_error(ErrorCode::kCorrupt, "client flags {:#x} have unknown bits", progress_.client_flags);
   }
   return State::kInProgress;
 }
 
 Result<Handshake::State> Handshake::handle_option(ByteSpan data) {
-  if ((option_ == Option::kList || option_ == Option::kStructuredReply) && !data.empty()) {
+  if ((progress_.option == Option::kList || progress_.option == Option::kStructuredReply) && !data.empty()) {
     send_error(OptionReply::kErrorInvalid, fmt::format("option length {} is not 0", data.size()));
     return State::kInProgress;
   }
-  switch (option_) {
+  switch (progress_.option) {
     case Option::kExportName:
       return handle_export_name(data);
     case Option::kAbort:
@@ -83,7 +81,7 @@ Result<Handshake::State> Handshake::handle_option(ByteSpan data) {
     case Option::kGo:
       return handle_info(data);
     case Option::kStructuredReply:
-      features_.has_structured_replies = true;
+      progress_.features.has_structured_replies = true;
       send_reply(OptionReply::kAck);
       break;
     case Option::kListMetaContext:
@@ -92,7 +90,7 @@ Result<Handshake::State> Handshake::handle_option(ByteSpan data) {
       break;
     default:
       send_error(OptionReply::kErrorUnsupported,
-                 fmt::format("option {} is not supported", std::to_underlying(option_)));
+                 fmt::format("option {} is not supported", std::to_underlying(progress_.option)));
   }
   return State::kInProgress;
 }
@@ -103,11 +101,11 @@ Result<Handshake::State> Handshake::handle_export_name(ByteSpan data) {
                       description_.name);
   }
   Encoder reply(description_.size_bytes, get_export_flags());
-  if ((client_flags_ & kHandshakeNoZeroes) == 0) {
+  if ((progress_.client_flags & kHandshakeNoZeroes) == 0) {
     constexpr std::array<std::byte, 124> kPadding{};
     reply.append(ByteSpan(kPadding));
   }
-  connection_.send(reply.get_bytes());
+  send_bytes_(reply.get_bytes());
   return State::kComplete;
 }
 
@@ -129,15 +127,15 @@ Handshake::State Handshake::handle_info(ByteSpan data) {
   send_reply(OptionReply::kInfo,
              Encoder(InfoType::kExport, description_.size_bytes, get_export_flags()));
   send_reply(OptionReply::kAck);
-  return option_ == Option::kGo ? State::kComplete : State::kInProgress;
+  return progress_.option == Option::kGo ? State::kComplete : State::kInProgress;
 }
 
 void Handshake::handle_meta_context(ByteSpan data) {
-  const bool is_selection = option_ == Option::kSetMetaContext;
+  const bool is_selection = progress_.option == Option::kSetMetaContext;
   if (is_selection) {
     // A selection replaces the previous one even if it fails.
-    features_.has_allocation_context = false;
-    if (!features_.has_structured_replies) {
+    progress_.features.has_allocation_context = false;
+    if (!progress_.features.has_structured_replies) {
       send_error(OptionReply::kErrorInvalid, "metadata contexts require structured replies");
       return;
     }
@@ -154,7 +152,7 @@ void Handshake::handle_meta_context(ByteSpan data) {
     return;
   }
   if (has_match) {
-    features_.has_allocation_context |= is_selection;
+    progress_.features.has_allocation_context |= is_selection;
     send_reply(OptionReply::kMetaContext,
                Encoder(is_selection ? kAllocationContextId : 0U, kAllocationContext));
   }
@@ -182,13 +180,13 @@ uint16_t Handshake::get_export_flags() const {
   // NBD_FLAG_CAN_MULTI_CONN is absent because only one connection at a time may write.
   return kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
          kExportSendWriteZeroes | kExportSendFastZero |
-         (features_.has_structured_replies ? kExportSendDf : 0);
+         (progress_.features.has_structured_replies ? kExportSendDf : 0);
 }
 
 void Handshake::send_reply(OptionReply type, const Encoder& data) {
   const ByteSpan bytes = data.get_bytes();
-  connection_.send(
-      Encoder(kOptionReplyMagic, option_, type, static_cast<uint32_t>(bytes.size()), bytes)
+  send_bytes_(
+      Encoder(kOptionReplyMagic, progress_.option, type, static_cast<uint32_t>(bytes.size()), bytes)
           .get_bytes());
 }
 

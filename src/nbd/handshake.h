@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/types.h"
 #include "nbd/wire.h"
-#include "runtime/network.h"
 
 namespace flowdisk::nbd {
 
@@ -21,19 +21,38 @@ struct NegotiatedFeatures {
   bool has_allocation_context = false;
 };
 
+inline constexpr uint32_t kMaxOptionBytes = 64 * kKiB;
+
+/// The state between two fields of the client. It is a part of the inflight log's format.
+struct HandshakeProgress {
+  enum class Field : uint16_t { kClientFlags, kOptionHeader, kOptionData };
+
+  NegotiatedFeatures features;
+  Field field = Field::kClientFlags;
+  uint32_t field_size = sizeof(uint32_t);
+  uint32_t client_flags = 0;
+  Option option{};
+  uint32_t option_count = 0;
+};
+
 class Handshake {
  public:
   enum class State { kInProgress, kComplete, kAborted };
+  using SendCallback = Callback<void(ByteSpan)>;
 
-  /// Sends the greeting. The references outlive the handshake.
-  Handshake(Connection& connection, const ExportDescription& description);
+  /// `description` outlives the handshake.
+  Handshake(SendCallback send_bytes, const ExportDescription& description, HandshakeProgress progress)
+      : send_bytes_(std::move(send_bytes)), description_(description), progress_(progress) {}
 
+  void send_greeting();
   /// Consumes a prefix of `bytes`. After an error the caller closes the connection.
   Result<State> consume(ByteSpan& bytes);
-  const NegotiatedFeatures& get_features() const { return features_; }
+  const HandshakeProgress& get_progress() const { return progress_; }
+  /// Returns the consumed bytes that `get_progress` does not reflect.
+  ByteSpan get_partial_field() const { return field_bytes_; }
 
  private:
-  enum class Field { kClientFlags, kOptionHeader, kOptionData };
+  using Field = HandshakeProgress::Field;
 
   Result<State> handle_field(ByteSpan bytes);
   Result<State> handle_option(ByteSpan data);
@@ -47,14 +66,9 @@ class Handshake {
   void send_reply(OptionReply type, const Encoder& data = Encoder());
   void send_error(OptionReply type, std::string_view message);
 
-  Connection& connection_;
+  SendCallback send_bytes_;
   const ExportDescription& description_;
-  NegotiatedFeatures features_;
-  uint32_t client_flags_ = 0;
-  Option option_{};
-  uint32_t option_count_ = 0;
-  Field field_ = Field::kClientFlags;
-  size_t field_size_ = sizeof(client_flags_);
+  HandshakeProgress progress_;
   std::vector<std::byte> field_bytes_;
 };
 

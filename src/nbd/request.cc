@@ -91,11 +91,11 @@ std::optional<RequestError> validate_request(const RequestHeader& header, uint64
   return std::nullopt;
 }
 
-Encoder encode_success_reply(const frontend::Request& request, const NegotiatedFeatures& features) {
+Encoder encode_success_reply(uint64_t cookie, const frontend::Request& request, const NegotiatedFeatures& features) {
   if (request.operation != Operation::kRead || !features.has_structured_replies) {
-    return Encoder(kSimpleReplyMagic, uint32_t{0}, request.tag);
+    return Encoder(kSimpleReplyMagic, uint32_t{0}, cookie);
   }
-  Encoder reply = encode_final_chunk(request.tag, ChunkType::kOffsetData,
+  Encoder reply = encode_final_chunk(cookie, ChunkType::kOffsetData,
                                      sizeof(request.range.offset) + request.range.length);
   reply.append(request.range.offset);
   return reply;

@@ -27,11 +27,16 @@ struct RequestError {
 /// `bytes` has `kRequestHeaderBytes`. Fails on a wrong magic number.
 Result<RequestHeader> decode_request_header(ByteSpan bytes);
 
+/// Returns the bytes that follow `header` in the stream, also if the request is invalid.
+inline uint64_t count_payload_bytes(const RequestHeader& header) {
+  return header.command == Command::kWrite ? header.range.length : 0;
+}
+
 std::optional<RequestError> validate_request(const RequestHeader& header, uint64_t export_bytes,
                                              const NegotiatedFeatures& features);
 
 /// For a read, the data follows the returned bytes. Not for a block status.
-Encoder encode_success_reply(const frontend::Request& request, const NegotiatedFeatures& features);
+Encoder encode_success_reply(uint64_t cookie, const frontend::Request& request, const NegotiatedFeatures& features);
 Encoder encode_error_reply(uint64_t cookie, const RequestError& error,
                            const NegotiatedFeatures& features);
 

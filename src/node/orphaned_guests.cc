@@ -2,7 +2,6 @@
 
 #include <poll.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <algorithm>
 #include <chrono>
@@ -10,7 +9,8 @@
 
 #include "host/export_list_server.h"
 #include "linux/network/descriptor_passing.h"
-#include "linux/network/socket_address.h"
+#include "linux/network/orphaned_stream.h"
+#include "linux/network/unix_socket.h"
 #include "node/connection_transfer.h"
 #include "node/device_setup.h"
 #include "vhost/client.h"
@@ -28,32 +28,19 @@ constexpr std::chrono::milliseconds kCheckInterval = 20ms;
 constexpr Duration kFirstMessageTimeout = 1s;
 /// An agent with many disks lists its exports before all of them listen.
 constexpr Duration kExportTimeout = 1s;
+/// An agent that has lost its state file gets its exports from a manager. Until then the requests of
+/// an NBD client wait, because a close would make it resend them.
+constexpr Duration kStreamExportTimeout = 60s;
+constexpr Duration kAgentCheckInterval = 1s;
 /// Of transfers to one agent. The end of an agent during a transfer looks like a refusal.
 constexpr int kMaxRefusalCount = 5;
 /// Per check. Covers 32 GiB of guest addresses.
 constexpr size_t kLogScanBytes = kMiB;
 
-/// The result is closed if nothing listens on `path`.
-FileDescriptor connect_socket(const std::string& path) {
-  const Result<sockaddr_un> address = make_unix_address(path);
-  FileDescriptor result(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0));
-  return address && connect(result.get(), reinterpret_cast<const sockaddr*>(&*address),
-                            sizeof(*address)) == 0
-             ? std::move(result)
-             : FileDescriptor();
-}
-
 /// `events` is a mask of poll(2).
 bool has_events(const FileDescriptor& socket, short events) {
   pollfd entry{socket.get(), events};
   return poll(&entry, 1, 0) > 0;
-}
-
-std::string get_socket_path(const FileDescriptor& socket) {
-  sockaddr_un address{};
-  socklen_t size = sizeof(address);
-  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size);
-  return {address.sun_path, strnlen(address.sun_path, sizeof(address.sun_path))};
 }
 
 class OrphanedGuest {
@@ -98,7 +85,7 @@ class OrphanedGuest {
              (!has_next_agent || (may_transfer() && Clock::now() < export_deadline_));
     }
     if (!may_transfer() && !placeholder_.is_open()) {
-      placeholder_ = connect_socket(path_);
+      placeholder_ = connect_unix_socket(path_);
     }
     return true;
   }
@@ -112,7 +99,7 @@ class OrphanedGuest {
       const bool is_between_messages =
           frame_size_ == 0 && (is_started() || state_ == IpcState::kStopped);
       FileDescriptor channel =
-          may_transfer() && is_between_messages ? connect_socket(path_) : FileDescriptor();
+          may_transfer() && is_between_messages ? connect_unix_socket(path_) : FileDescriptor();
       if (!channel.is_open()) {
         return TransferStatus::kRefused;
       }
@@ -213,7 +200,7 @@ class OrphanedGuest {
   int refusal_count_ = 0;
   /// Each earlier byte of the dirty log has been zero since the agent's last write.
   off_t log_offset_ = 0;
-  const std::string path_ = get_socket_path(socket_);
+  const std::string path_ = get_socket_path(socket_.get());
   const Clock::time_point start_time_ = Clock::now();
   Clock::time_point export_deadline_ = start_time_ + kExportTimeout;
   IpcState state_;
@@ -226,21 +213,75 @@ class OrphanedGuest {
   FileDescriptor placeholder_;
 };
 
+/// The NBD connections.
+class OrphanedStreamList {
+ public:
+  explicit OrphanedStreamList(std::string export_list_path)
+      : export_list_path_(std::move(export_list_path)) {}
+
+  bool is_empty() const { return streams_.empty(); }
+
+  void add_stream(OrphanedSocket orphan, uint64_t holder_id) {
+    if (orphan.has_parent_ended) {
+      streams_.emplace_back(std::move(orphan), holder_id);
+      export_deadline_ = Clock::now() + kStreamExportTimeout;
+    }
+  }
+
+  void advance_transfers() {
+    if (streams_.empty()) {
+      return;
+    }
+    const Clock::time_point now = Clock::now();
+    const bool is_check_due = now >= next_check_time_;
+    if (is_check_due) {
+      next_check_time_ = now + kAgentCheckInterval;
+    }
+    // An agent answers each connection with its whole list, and each stream costs system calls.
+    if (is_check_due || !has_agent_) {
+      has_agent_ = connect_unix_socket(export_list_path_).is_open();
+    }
+    if (!has_agent_) {
+      export_deadline_ = now + kStreamExportTimeout;
+      if (!is_check_due) {
+        return;
+      }
+    }
+    streams_.remove_if([&](OrphanedStream& stream) {
+      return !stream.advance_transfer() || (now > export_deadline_ && !stream.has_listener());
+    });
+  }
+
+ private:
+  const std::string export_list_path_;
+  std::list<OrphanedStream> streams_;
+  bool has_agent_ = false;
+  Clock::time_point next_check_time_;
+  Clock::time_point export_deadline_;
+};
+
 }  // namespace
 
 void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory) {
   std::list<OrphanedGuest> guests;
-  while (inbox.get_descriptor() >= 0 || !guests.empty()) {
+  OrphanedStreamList streams(get_export_list_path(socket_directory));
+  const auto has_orphans = [&] { return !guests.empty() || !streams.is_empty(); };
+  while (inbox.get_descriptor() >= 0 || has_orphans()) {
     std::vector<pollfd> entries{{inbox.get_descriptor(), POLLIN}};
     for (const OrphanedGuest& guest : guests) {
       entries.push_back({guest.get_descriptor(), POLLIN});
     }
-    poll(entries.data(), entries.size(), guests.empty() ? -1 : kCheckInterval.count());
+    poll(entries.data(), entries.size(), has_orphans() ? kCheckInterval.count() : -1);
     for (OrphanedSocket& orphan : inbox.take_orphans(update_device_setup)) {
-      guests.emplace_back(std::move(orphan));
+      if (orphan.state == IpcState::kRetained) {
+        streams.add_stream(std::move(orphan), inbox.get_id());
+      } else {
+        guests.emplace_back(std::move(orphan));
+      }
     }
+    streams.advance_transfers();
     const bool has_next_agent = std::ranges::any_of(guests, &OrphanedGuest::is_started) &&
-                                connect_socket(get_export_list_path(socket_directory)).is_open();
+                                connect_unix_socket(get_export_list_path(socket_directory)).is_open();
     guests.remove_if([&](OrphanedGuest& guest) { return !guest.serve_connection(has_next_agent); });
   }
 }

@@ -1,5 +1,5 @@
-// Keeps the vhost-user connections of an agent that has ended, and passes them to the next agent.
-// One that no agent accepts stays open until QEMU can survive its close.
+// Keeps the connections of an agent that has ended, and passes them to the next agent. A vhost-user
+// connection that no agent accepts stays open until QEMU can survive its close.
 //
 // QEMU before 9.1 notices no further connection or close once its socket has closed while the
 // device was not started: during a pause, a boot, an incoming migration or the handshake. Any QEMU

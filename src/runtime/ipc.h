@@ -72,6 +72,8 @@ enum class IpcState : uint8_t {
   kLogging,
   /// The peer waits for the reply to a stop.
   kStopping,
+  /// A connection of `StreamRetention`, whose state is in its memory file.
+  kRetained,
 };
 
 /// The destructor closes the connection, or passes it to the process that inherits it.

@@ -37,17 +37,29 @@ std::string identify_process(const std::string& pid) {
   return is_running ? fmt::format("{}:{}", pid, fields[kStartTimeIndex]) : "";
 }
 
-}  // namespace
-
-std::string identify_peer_process(int socket) {
+std::optional<ucred> find_peer_credentials(int socket) {
   ucred credentials{};
   socklen_t size = sizeof(credentials);
-  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) {
+  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0
+             ? std::optional(credentials)
+             : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<uid_t> find_peer_user(int socket) {
+  const std::optional<ucred> credentials = find_peer_credentials(socket);
+  return credentials ? std::optional(credentials->uid) : std::nullopt;
+}
+
+std::string identify_peer_process(int socket) {
+  const std::optional<ucred> credentials = find_peer_credentials(socket);
+  if (!credentials) {
     return "";
   }
-  return credentials.pid != 0
-             ? identify_process(std::to_string(credentials.pid))
-             : fmt::format("{}user:{}:{}", kProcessPatternPrefix, credentials.uid, get_boot_id());
+  return credentials->pid != 0
+             ? identify_process(std::to_string(credentials->pid))
+             : fmt::format("{}user:{}:{}", kProcessPatternPrefix, credentials->uid, get_boot_id());
 }
 
 bool is_process_running(const std::string& process) {

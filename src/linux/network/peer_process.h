@@ -6,12 +6,17 @@
 //   any:before:START_TIME:BOOT_ID    a process that started no later
 #pragma once
 
+#include <sys/types.h>
+
+#include <optional>
 #include <string>
 
 #include "runtime/process_name.h"
 
 namespace flowdisk {
 
+/// Returns nothing for a descriptor that is no socket.
+std::optional<uid_t> find_peer_user(int socket);
 /// Returns an empty string if the peer has exited.
 std::string identify_peer_process(int socket);
 /// `process` may come from an earlier process. A pattern counts as running until a reboot.

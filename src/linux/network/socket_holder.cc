@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstring>
+#include <random>
 
 #include "linux/network/descriptor_passing.h"
 
@@ -20,7 +21,7 @@ namespace {
 constexpr timeval kSendTimeout{.tv_sec = 2};
 constexpr int kChildChannelNumber = STDERR_FILENO + 1;
 
-/// Adds the socket that comes with it. Without one, it removes `socket`. If bytes follow, they and
+/// Adds the socket that comes with it, and its memory file. Without one, it removes `socket`. If bytes follow, they and
 /// the descriptors are instead a recorded message of `socket`.
 struct [[gnu::packed]] Notice {
   int socket = 0;
@@ -84,7 +85,9 @@ std::vector<OrphanedSocket> SocketInbox::take_orphans(
                      std::move(received.descriptors)});
       }
     } else if (!received.descriptors.empty()) {
-      sockets_[int{notice.socket}] = {std::move(received.descriptors.front())};
+      received.descriptors.resize(2);
+      sockets_[int{notice.socket}] = {.socket = std::move(received.descriptors[0]),
+                                      .memory = std::move(received.descriptors[1])};
     } else if (const auto entry = sockets_.extract(int{notice.socket})) {
       entry.mapped().state = notice.state;
       add_orphan(orphans, std::move(entry.mapped()));
@@ -93,13 +96,14 @@ std::vector<OrphanedSocket> SocketInbox::take_orphans(
   return orphans;
 }
 
-SocketHolder::Registration::Registration(SocketHolder* holder, int socket, IpcState state)
+SocketHolder::Registration::Registration(SocketHolder* holder, int socket, IpcState state, int memory)
     : holder_(holder != nullptr && std::cmp_less(socket, holder->states_.size()) ? holder
                                                                                  : nullptr),
       socket_(socket) {
   if (holder_ != nullptr) {
     set_state(state);
-    holder_->send_notice(socket_, std::span(&socket_, 1));
+    const std::array descriptors{socket_, memory};
+    holder_->send_notice(socket_, std::span(descriptors).first(memory < 0 ? 1 : 2));
   }
 }
 
@@ -135,6 +139,8 @@ Result<std::unique_ptr<SocketHolder>> SocketHolder::start_process(
   FileDescriptor channel(ends[0]);
   const FileDescriptor child_channel(ends[1]);
   const std::span states(static_cast<IpcState*>(memory), file_limit.rlim_max);
+  std::random_device random;
+  const uint64_t id = std::uniform_int_distribution<uint64_t>(1)(random);
   const pid_t child = fork();
   if (child < 0) {
     return make_system_error(errno, "cannot start the process", "flowdisk-holder");
@@ -142,12 +148,12 @@ Result<std::unique_ptr<SocketHolder>> SocketHolder::start_process(
   if (child == 0) {
     file_limit.rlim_cur = file_limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &file_limit);
-    SocketInbox inbox(detach_from_parent(child_channel.get()), states);
+    SocketInbox inbox(detach_from_parent(child_channel.get()), states, id);
     serve_orphans(inbox);
     _exit(0);
   }
   setsockopt(channel.get(), SOL_SOCKET, SO_SNDTIMEO, &kSendTimeout, sizeof(kSendTimeout));
-  return std::unique_ptr<SocketHolder>(new SocketHolder(child, std::move(channel), states));
+  return std::unique_ptr<SocketHolder>(new SocketHolder(child, std::move(channel), states, id));
 }
 
 void SocketHolder::send_notice(int socket, std::span<const int> descriptors, ByteSpan message) {
@@ -160,7 +166,7 @@ void SocketHolder::send_notice(int socket, std::span<const int> descriptors, Byt
   if (const Result<> result =
           send_with_descriptors(channel_.get(), bytes, descriptors, /*may_block=*/true);
       !result) {
-    spdlog::error("flowdisk-holder has failed, so a restart may hang paused or booting VMs: {}",
+    spdlog::error("flowdisk-holder has failed, so a restart closes the NBD connections, and may hang paused or booting VMs: {}",
                   result.error().message);
     // It must not serve the connections of a running process. Its id stays reserved as a zombie's.
     kill(child_, SIGKILL);

@@ -30,14 +30,18 @@ struct OrphanedSocket {
   bool has_parent_ended = false;
   /// What the child has kept of the recorded messages.
   SocketMessageList messages;
+  /// Open in `IpcState::kRetained`.
+  FileDescriptor memory;
 };
 
 /// The child's side of a `SocketHolder`.
 class SocketInbox {
  public:
-  SocketInbox(FileDescriptor channel, std::span<const IpcState> states)
-      : channel_(std::move(channel)), states_(states) {}
+  SocketInbox(FileDescriptor channel, std::span<const IpcState> states, uint64_t id)
+      : channel_(std::move(channel)), states_(states), id_(id) {}
 
+  /// Returns `SocketHolder::get_id`.
+  uint64_t get_id() const { return id_; }
   /// Readable when `take_orphans` has work. Negative once the parent has ended.
   int get_descriptor() const { return channel_.get(); }
   /// Does not block. Includes the backlog of each listener that the parent no longer serves.
@@ -48,6 +52,7 @@ class SocketInbox {
  private:
   FileDescriptor channel_;
   const std::span<const IpcState> states_;
+  const uint64_t id_;
   /// By the parent's descriptor number.
   std::map<int, OrphanedSocket> sockets_;
 };
@@ -57,8 +62,9 @@ class SocketHolder {
   /// The child has a copy of `socket` from the construction on, and inherits it at the destruction.
   class Registration {
    public:
-    /// Does nothing if `holder` is null. `holder` and `socket` outlive this object.
-    Registration(SocketHolder* holder, int socket, IpcState state = IpcState::kNew);
+    /// Does nothing if `holder` is null. `holder` and `socket` outlive this object. The child also
+    /// gets a copy of `memory`, unless that is negative.
+    Registration(SocketHolder* holder, int socket, IpcState state = IpcState::kNew, int memory = -1);
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
     ~Registration();
@@ -79,12 +85,15 @@ class SocketHolder {
 
   /// Makes the child inherit the sockets only when this process ends, as after a crash.
   void prepare_exit() { is_exiting_ = true; }
+  bool is_exiting() const { return is_exiting_; }
+  /// Returns a random number that is not 0.
+  uint64_t get_id() const { return id_; }
 
  private:
-  SocketHolder(pid_t child, FileDescriptor channel, std::span<IpcState> states)
-      : child_(child), channel_(std::move(channel)), states_(states) {}
+  SocketHolder(pid_t child, FileDescriptor channel, std::span<IpcState> states, uint64_t id)
+      : child_(child), channel_(std::move(channel)), states_(states), id_(id) {}
 
-  /// Without a `message`, `descriptors` has `socket` to add that, or is empty to remove it.
+  /// Without a `message`, `descriptors` starts with `socket` to add that, or is empty to remove it.
   void send_notice(int socket, std::span<const int> descriptors, ByteSpan message = {});
 
   const pid_t child_;
@@ -92,6 +101,7 @@ class SocketHolder {
   FileDescriptor channel_;
   /// Shared with the child, by descriptor number.
   const std::span<IpcState> states_;
+  const uint64_t id_;
   bool is_exiting_ = false;
 };
 

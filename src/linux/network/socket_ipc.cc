@@ -13,6 +13,7 @@
 #include "linux/network/descriptor_passing.h"
 #include "linux/network/peer_process.h"
 #include "linux/network/socket_listener.h"
+#include "linux/network/socket_retention.h"
 
 namespace flowdisk {
 namespace {
@@ -145,14 +146,6 @@ struct Turn final : Transfer {
   IpcHandler* handler = nullptr;
   bool is_scheduled = false;
 };
-
-std::optional<uid_t> find_peer_user(int socket) {
-  ucred credentials{};
-  socklen_t size = sizeof(credentials);
-  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size) == 0
-             ? std::optional(credentials.uid)
-             : std::nullopt;
-}
 
 class LinuxIpcConnection final : public IpcConnection {
  public:
@@ -290,7 +283,8 @@ void reserve_descriptor_table() {
 class SocketIpc final : public Ipc {
  public:
   SocketIpc(LinuxLoop& loop, TransferExecutor& executor, const NetworkConfig& config)
-      : context_{loop, executor, config} {}
+      : context_{loop, executor, config},
+        retention_(config.socket_holder != nullptr ? create_socket_retention(loop, executor, config) : nullptr) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& path,
                                            AcceptCallback on_accept) override {
@@ -308,8 +302,11 @@ class SocketIpc final : public Ipc {
         context_.config.socket_holder);
   }
 
+  StreamRetention* get_stream_retention() override { return retention_.get(); }
+
  private:
   IpcContext context_;
+  const std::unique_ptr<StreamRetention> retention_;
   bool has_listened_ = false;
 };
 

@@ -12,6 +12,7 @@
 #include <map>
 
 #include "linux/network/socket_address.h"
+#include "linux/network/unix_socket.h"
 
 namespace flowdisk {
 namespace {
@@ -185,10 +186,6 @@ class UnixListener final : public Listener {
   Acceptor acceptor_;
   std::optional<SocketHolder::Registration> registration_;
 };
-
-FileDescriptor create_unix_socket() {
-  return FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-}
 
 /// Leaves other files, and the socket of a running process, for `bind` to report.
 void remove_stale_socket(const sockaddr_un& address) {

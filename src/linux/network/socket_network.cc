@@ -1,11 +1,9 @@
 #include "linux/network/socket_network.h"
 
 #include <sched.h>
-#include <sys/socket.h>
 
 #include "linux/network/network_context.h"
 #include "linux/network/outgoing_connection.h"
-#include "linux/network/peer_process.h"
 #include "linux/network/socket_ipc.h"
 #include "linux/network/socket_listener.h"
 
@@ -14,8 +12,6 @@ namespace {
 
 /// The loop's thread cannot keep more I/O threads busy.
 constexpr int kMaxDefaultIoThreadCount = 7;
-/// The default of about 200 KiB is less than one large read reply. net.core.wmem_max caps this.
-constexpr int kUnixSendBufferBytes = 1 * kMiB;
 
 class SocketNetwork final : public Network {
  public:
@@ -44,9 +40,7 @@ class SocketNetwork final : public Network {
           if (config_.admit_unix_client && !config_.admit_unix_client(path, socket.get())) {
             return;
           }
-          setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(int));
-          const Identity peer{.name = identify_peer_process(socket.get())};
-          on_accept(context_.create_connection({std::move(socket), nullptr, peer, path}));
+          on_accept(context_.create_connection(prepare_unix_socket(std::move(socket), path)));
         });
   }
 

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 
+#include "linux/network/peer_process.h"
 #include "linux/network/socket_address.h"
 
 namespace flowdisk {
@@ -11,11 +12,20 @@ namespace {
 
 constexpr size_t kBatchBytes = TransferBuffers::kBatchBytes;
 constexpr size_t kMaxVectorCount = 256;
+/// The default of about 200 KiB is less than one large read reply. net.core.wmem_max caps this.
+constexpr int kUnixSendBufferBytes = 1 * kMiB;
 
 }  // namespace
 
+EstablishedSocket prepare_unix_socket(FileDescriptor socket, const std::string& path) {
+  setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(int));
+  const Identity peer{.name = identify_peer_process(socket.get())};
+  return {std::move(socket), nullptr, peer, path};
+}
+
 Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers) {
-  const ssize_t size = recv(get_descriptor(), buffers.ciphertext.data(), kBatchBytes, 0);
+  TransferRecorder* const recorder = socket_.recorder.get();
+  const ssize_t size = recorder != nullptr ? recorder->receive_bytes() : recv(get_descriptor(), buffers.ciphertext.data(), kBatchBytes, 0);
   if (size < 0 && errno == EAGAIN) {
     return ReceivedBytes();
   }
@@ -25,7 +35,7 @@ Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers) {
   if (size == 0) {
     return make_error(ErrorCode::kUnavailable, "'{}' closed the connection", socket_.address);
   }
-  const ByteSpan input(buffers.ciphertext.data(), size);
+  const ByteSpan input = recorder != nullptr ? recorder->get_received_bytes() : ByteSpan(buffers.ciphertext).first(size);
   ReceivedBytes received{.plaintext = input, .may_have_more = size == kBatchBytes};
   if (socket_.tls) {
     const std::lock_guard lock(tls_mutex_);
@@ -108,7 +118,7 @@ Result<size_t> SocketTransport::write_vectors(std::span<iovec> vectors) const {
   msghdr message{};
   message.msg_iov = vectors.data();
   message.msg_iovlen = vectors.size();
-  const ssize_t size = sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
+  const ssize_t size = socket_.recorder ? socket_.recorder->send_vectors(vectors) : sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) {
     const Error error = make_socket_error(errno, "cannot send to", socket_.address);
     shutdown(get_descriptor(), SHUT_RDWR);

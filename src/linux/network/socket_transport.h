@@ -14,6 +14,19 @@
 
 namespace flowdisk {
 
+/// Makes the system calls of an unencrypted socket, and records their results for the process that
+/// inherits it.
+class TransferRecorder {
+ public:
+  virtual ~TransferRecorder() = default;
+  /// Like recv(2) of `TransferBuffers::kBatchBytes`.
+  virtual ssize_t receive_bytes() = 0;
+  /// Valid until the next receive.
+  virtual ByteSpan get_received_bytes() const = 0;
+  /// Like sendmsg(2).
+  virtual ssize_t send_vectors(std::span<iovec> vectors) = 0;
+};
+
 struct EstablishedSocket {
   FileDescriptor descriptor;
   /// Null on an unencrypted socket.
@@ -23,7 +36,12 @@ struct EstablishedSocket {
   std::string address;
   /// Shuts the socket down when the peer's key is revoked. Ends before `descriptor` is closed.
   RevocationList::Watch revocation_watch;
+  /// Optional. Ends before `descriptor` is closed.
+  std::unique_ptr<TransferRecorder> recorder;
 };
+
+/// Configures `socket`, which was accepted at `path`, and identifies its peer.
+EstablishedSocket prepare_unix_socket(FileDescriptor socket, const std::string& path);
 
 /// Scratch memory for the transfers of one thread.
 struct TransferBuffers {

@@ -61,12 +61,12 @@ Operation get_operation(Command command) {
 
 Client::Client(std::unique_ptr<Connection> connection, std::unique_ptr<InflightLog> log,
                const InheritedState& inherited, ExportContext& context)
-    : frontend::Client(context.loop, context.registry,
-                       {.protocol = frontend::Protocol::kNbd,
-                        .process = connection->get_peer().name,
-                        .transferred_rank = inherited.phase != Phase::kNew
-                                                ? std::optional(inherited.rank)
-                                                : std::nullopt}),
+    : frontend::Client(
+          context.loop, context.registry,
+          {.protocol = frontend::Protocol::kNbd,
+           .process = connection->get_peer().name,
+           .transferred_rank =
+               inherited.phase != Phase::kNew ? std::optional(inherited.rank) : std::nullopt}),
       context_(context),
       connection_(std::move(connection)),
       log_(std::move(log)),

@@ -42,8 +42,8 @@ Result<Handshake::State> Handshake::handle_field(ByteSpan bytes) {
     progress_.field = Field::kOptionData;
     progress_.field_size = decoder.read<uint32_t>();
     if (progress_.field_size > kMaxOptionBytes) {
-      return make_error(ErrorCode::kInvalidArgument, "option length {} exceeds {}", progress_.field_size,
-                        kMaxOptionBytes);
+      return make_error(ErrorCode::kInvalidArgument, "option length {} exceeds {}",
+                        progress_.field_size, kMaxOptionBytes);
     }
     if (++progress_.option_count > kMaxOptionCount) {
       return make_error(ErrorCode::kInvalidArgument, "option count exceeds {}", kMaxOptionCount);
@@ -56,13 +56,15 @@ Result<Handshake::State> Handshake::handle_field(ByteSpan bytes) {
   }
   progress_.client_flags = decoder.read<uint32_t>();
   if ((progress_.client_flags & ~uint32_t{kHandshakeFlags}) != 0) {
-    return make_error(ErrorCode::kCorrupt, "client flags {:#x} have unknown bits", progress_.client_flags);
+    return make_error(ErrorCode::kCorrupt, "client flags {:#x} have unknown bits",
+                      progress_.client_flags);
   }
   return State::kInProgress;
 }
 
 Result<Handshake::State> Handshake::handle_option(ByteSpan data) {
-  if ((progress_.option == Option::kList || progress_.option == Option::kStructuredReply) && !data.empty()) {
+  if ((progress_.option == Option::kList || progress_.option == Option::kStructuredReply) &&
+      !data.empty()) {
     send_error(OptionReply::kErrorInvalid, fmt::format("option length {} is not 0", data.size()));
     return State::kInProgress;
   }

@@ -41,7 +41,8 @@ class Handshake {
   using SendCallback = Callback<void(ByteSpan)>;
 
   /// `description` outlives the handshake.
-  Handshake(SendCallback send_bytes, const ExportDescription& description, HandshakeProgress progress)
+  Handshake(SendCallback send_bytes, const ExportDescription& description,
+            HandshakeProgress progress)
       : send_bytes_(std::move(send_bytes)), description_(description), progress_(progress) {}
 
   void send_greeting();

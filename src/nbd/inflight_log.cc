@@ -72,7 +72,8 @@ InflightLog::InflightLog(EventLoop& loop, std::shared_ptr<RetainedMemory> memory
           memory_, memory_->get_bytes().subspan(kLayoutBytes, kPayloadRegionBytes))),
       output_allocator_(std::make_shared<ExtentAllocator>(
           memory_, memory_->get_bytes().last(kOutputRegionBytes))),
-      checkpoint_(layout_.commit_count > 0 ? layout_.checkpoints[layout_.commit_count % 2] : Checkpoint()),
+      checkpoint_(layout_.commit_count > 0 ? layout_.checkpoints[layout_.commit_count % 2]
+                                           : Checkpoint()),
       trim_timer_(loop, [this] { trim_cache(); }) {}
 
 InflightLog::~InflightLog() {
@@ -152,7 +153,8 @@ Result<> InflightLog::restore_input(InheritedState& inherited) const {
                       "the processed input ends at {}, but the latest {} bytes start at {}", start,
                       input.bytes.size(), input.offset);
   }
-  const ByteSpan older = ByteSpan(layout_.partial_input).first(std::max(start, input.offset) - start);
+  const ByteSpan older =
+      ByteSpan(layout_.partial_input).first(std::max(start, input.offset) - start);
   const ByteSpan newer = input.bytes.subspan(std::max(start, input.offset) - input.offset);
   inherited.input.assign(older.begin(), older.end());
   inherited.input.insert(inherited.input.end(), newer.begin(), newer.end());
@@ -182,7 +184,8 @@ void InflightLog::restore_unseen_replies() {
   // Only the sum is stored.
   ReplyCost remainder = layout_.unseen_cost;
   for (uint64_t count = std::min(layout_.unseen_count, kSlotCount); count > 0; --count) {
-    const ReplyCost& cost = unseen_replies_.emplace_back(remainder.units / count, remainder.bytes / count);
+    const ReplyCost& cost =
+        unseen_replies_.emplace_back(remainder.units / count, remainder.bytes / count);
     remainder = {remainder.units - cost.units, remainder.bytes - cost.bytes};
   }
   if (unseen_replies_.empty()) {
@@ -232,7 +235,8 @@ void InflightLog::record_handshake(size_t input_bytes, const HandshakeProgress& 
 
 std::optional<LoggedRequest> InflightLog::add_request(const RequestHeader& header,
                                                       size_t payload_bytes) {
-  Buffer payload = payload_bytes > 0 ? payload_allocator_->allocate_buffer(payload_bytes) : Buffer();
+  Buffer payload =
+      payload_bytes > 0 ? payload_allocator_->allocate_buffer(payload_bytes) : Buffer();
   if (payload.size() != payload_bytes) {
     return std::nullopt;
   }

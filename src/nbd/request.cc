@@ -91,7 +91,8 @@ std::optional<RequestError> validate_request(const RequestHeader& header, uint64
   return std::nullopt;
 }
 
-Encoder encode_success_reply(uint64_t cookie, const frontend::Request& request, const NegotiatedFeatures& features) {
+Encoder encode_success_reply(uint64_t cookie, const frontend::Request& request,
+                             const NegotiatedFeatures& features) {
   if (request.operation != Operation::kRead || !features.has_structured_replies) {
     return Encoder(kSimpleReplyMagic, uint32_t{0}, cookie);
   }

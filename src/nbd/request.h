@@ -36,7 +36,8 @@ std::optional<RequestError> validate_request(const RequestHeader& header, uint64
                                              const NegotiatedFeatures& features);
 
 /// For a read, the data follows the returned bytes. Not for a block status.
-Encoder encode_success_reply(uint64_t cookie, const frontend::Request& request, const NegotiatedFeatures& features);
+Encoder encode_success_reply(uint64_t cookie, const frontend::Request& request,
+                             const NegotiatedFeatures& features);
 Encoder encode_error_reply(uint64_t cookie, const RequestError& error,
                            const NegotiatedFeatures& features);
 

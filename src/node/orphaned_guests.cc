@@ -28,8 +28,8 @@ constexpr std::chrono::milliseconds kCheckInterval = 20ms;
 constexpr Duration kFirstMessageTimeout = 1s;
 /// An agent with many disks lists its exports before all of them listen.
 constexpr Duration kExportTimeout = 1s;
-/// An agent that has lost its state file gets its exports from a manager. Until then the requests of
-/// an NBD client wait, because a close would make it resend them.
+/// An agent that has lost its state file gets its exports from a manager. Until then the requests
+/// of an NBD client wait, because a close would make it resend them.
 constexpr Duration kStreamExportTimeout = 60s;
 constexpr Duration kAgentCheckInterval = 1s;
 /// Of transfers to one agent. The end of an agent during a transfer looks like a refusal.
@@ -280,8 +280,9 @@ void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory
       }
     }
     streams.advance_transfers();
-    const bool has_next_agent = std::ranges::any_of(guests, &OrphanedGuest::is_started) &&
-                                connect_unix_socket(get_export_list_path(socket_directory)).is_open();
+    const bool has_next_agent =
+        std::ranges::any_of(guests, &OrphanedGuest::is_started) &&
+        connect_unix_socket(get_export_list_path(socket_directory)).is_open();
     guests.remove_if([&](OrphanedGuest& guest) { return !guest.serve_connection(has_next_agent); });
   }
 }

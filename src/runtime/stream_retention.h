@@ -40,13 +40,14 @@ class RetainedMemory {
 
 class StreamRetention {
  public:
-  using AcceptCallback = Callback<void(std::unique_ptr<Connection>, std::shared_ptr<RetainedMemory>)>;
+  using AcceptCallback =
+      Callback<void(std::unique_ptr<Connection>, std::shared_ptr<RetainedMemory>)>;
 
   virtual ~StreamRetention() = default;
   /// Like `Network::listen_unix`. `on_accept` also gets the connections that an earlier process has
   /// accepted at `path`, unless their peer has closed them. The destructor of a connection closes
-  /// it, except while the process exits. A new connection's memory has `memory_bytes`. It is null if
-  /// the process cannot create that, and the connection then closes with the process.
+  /// it, except while the process exits. A new connection's memory has `memory_bytes`. It is null
+  /// if the process cannot create that, and the connection then closes with the process.
   virtual Result<std::unique_ptr<Listener>> listen_retained(const std::string& path,
                                                             uint64_t memory_bytes,
                                                             AcceptCallback on_accept) = 0;

@@ -21,8 +21,8 @@ namespace {
 constexpr timeval kSendTimeout{.tv_sec = 2};
 constexpr int kChildChannelNumber = STDERR_FILENO + 1;
 
-/// Adds the socket that comes with it, and its memory file. Without one, it removes `socket`. If bytes follow, they and
-/// the descriptors are instead a recorded message of `socket`.
+/// Adds the socket that comes with it, and its memory file. Without one, it removes `socket`. If
+/// bytes follow, they and the descriptors are instead a recorded message of `socket`.
 struct [[gnu::packed]] Notice {
   int socket = 0;
   /// Of a socket that is removed.
@@ -96,7 +96,8 @@ std::vector<OrphanedSocket> SocketInbox::take_orphans(
   return orphans;
 }
 
-SocketHolder::Registration::Registration(SocketHolder* holder, int socket, IpcState state, int memory)
+SocketHolder::Registration::Registration(SocketHolder* holder, int socket, IpcState state,
+                                         int memory)
     : holder_(holder != nullptr && std::cmp_less(socket, holder->states_.size()) ? holder
                                                                                  : nullptr),
       socket_(socket) {
@@ -166,8 +167,10 @@ void SocketHolder::send_notice(int socket, std::span<const int> descriptors, Byt
   if (const Result<> result =
           send_with_descriptors(channel_.get(), bytes, descriptors, /*may_block=*/true);
       !result) {
-    spdlog::error("flowdisk-holder has failed, so a restart closes the NBD connections, and may hang paused or booting VMs: {}",
-                  result.error().message);
+    spdlog::error(
+        "flowdisk-holder has failed, so a restart closes the NBD connections, and may hang paused "
+        "or booting VMs: {}",
+        result.error().message);
     // It must not serve the connections of a running process. Its id stays reserved as a zombie's.
     kill(child_, SIGKILL);
     channel_ = {};

@@ -64,7 +64,8 @@ class SocketHolder {
    public:
     /// Does nothing if `holder` is null. `holder` and `socket` outlive this object. The child also
     /// gets a copy of `memory`, unless that is negative.
-    Registration(SocketHolder* holder, int socket, IpcState state = IpcState::kNew, int memory = -1);
+    Registration(SocketHolder* holder, int socket, IpcState state = IpcState::kNew,
+                 int memory = -1);
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
     ~Registration();

@@ -284,7 +284,8 @@ class SocketIpc final : public Ipc {
  public:
   SocketIpc(LinuxLoop& loop, TransferExecutor& executor, const NetworkConfig& config)
       : context_{loop, executor, config},
-        retention_(config.socket_holder != nullptr ? create_socket_retention(loop, executor, config) : nullptr) {}
+        retention_(config.socket_holder != nullptr ? create_socket_retention(loop, executor, config)
+                                                   : nullptr) {}
 
   Result<std::unique_ptr<Listener>> listen(const std::string& path,
                                            AcceptCallback on_accept) override {

@@ -121,7 +121,9 @@ class RetainingListener final : public Listener {
     FileDescriptor& socket = message.descriptors[0];
     if (has_hung_up(socket.get()) || !admit_client(socket)) {
       shutdown(socket.get(), SHUT_RDWR);
-    } else if (const Result<> result = retain_connection(socket, message.descriptors[1], transfer.owner); !result) {
+    } else if (const Result<> result =
+                   retain_connection(socket, message.descriptors[1], transfer.owner);
+               !result) {
       log_warning("closing", result.error());
       shutdown(socket.get(), SHUT_RDWR);
     }

@@ -25,7 +25,9 @@ EstablishedSocket prepare_unix_socket(FileDescriptor socket, const std::string& 
 
 Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers) {
   TransferRecorder* const recorder = socket_.recorder.get();
-  const ssize_t size = recorder != nullptr ? recorder->receive_bytes() : recv(get_descriptor(), buffers.ciphertext.data(), kBatchBytes, 0);
+  const ssize_t size = recorder != nullptr
+                           ? recorder->receive_bytes()
+                           : recv(get_descriptor(), buffers.ciphertext.data(), kBatchBytes, 0);
   if (size < 0 && errno == EAGAIN) {
     return ReceivedBytes();
   }
@@ -35,7 +37,8 @@ Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers) {
   if (size == 0) {
     return make_error(ErrorCode::kUnavailable, "'{}' closed the connection", socket_.address);
   }
-  const ByteSpan input = recorder != nullptr ? recorder->get_received_bytes() : ByteSpan(buffers.ciphertext).first(size);
+  const ByteSpan input = recorder != nullptr ? recorder->get_received_bytes()
+                                             : ByteSpan(buffers.ciphertext).first(size);
   ReceivedBytes received{.plaintext = input, .may_have_more = size == kBatchBytes};
   if (socket_.tls) {
     const std::lock_guard lock(tls_mutex_);
@@ -118,7 +121,8 @@ Result<size_t> SocketTransport::write_vectors(std::span<iovec> vectors) const {
   msghdr message{};
   message.msg_iov = vectors.data();
   message.msg_iovlen = vectors.size();
-  const ssize_t size = socket_.recorder ? socket_.recorder->send_vectors(vectors) : sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
+  const ssize_t size = socket_.recorder ? socket_.recorder->send_vectors(vectors)
+                                        : sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN) {
     const Error error = make_socket_error(errno, "cannot send to", socket_.address);
     shutdown(get_descriptor(), SHUT_RDWR);

@@ -85,9 +85,12 @@ class SimIpc final : public Ipc {
 
   Result<std::unique_ptr<Listener>> listen(const std::string& path,
                                            AcceptCallback on_accept) override;
+  StreamRetention* get_stream_retention() override { return stream_retention_; }
+  void set_stream_retention(StreamRetention& retention) { stream_retention_ = &retention; }
 
  private:
   IpcNamespace& paths_;
+  StreamRetention* stream_retention_ = nullptr;
   EventLoop& loop_;
 };
 

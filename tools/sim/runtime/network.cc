@@ -207,7 +207,8 @@ void SimNetwork::detach(SimNetworkInterface& interface, CrashKind kind) {
     }
   }
   for (const auto& socket : list_sockets()) {
-    if (socket->get_interface() == &interface) {
+    if (socket->get_interface() == &interface &&
+        (kind != CrashKind::kProcessExit || !socket->pass_to_holder())) {
       socket->close(kind == CrashKind::kProcessExit || socket->get_route().is_unix);
     }
   }
@@ -226,7 +227,11 @@ SimNetworkInterface::SimNetworkInterface(SimNetwork& network, SimProcess& proces
       owner_id_(process.get_owner_id()),
       cpu_(process.get_simulation().get_cpu(machine_)),
       identity_(std::move(identity)),
-      ipc_(network.ipc_paths_, process) {
+      ipc_(network.ipc_paths_, process),
+      stream_retention_(*this, process) {
+  if (network.options_.retains_streams) {
+    ipc_.set_stream_retention(stream_retention_);
+  }
   process.add_crash_observer(
       lifetime_.guard([this](CrashKind kind) { network_.detach(*this, kind); }));
 }
@@ -273,6 +278,15 @@ std::unique_ptr<Connection> SimNetworkInterface::connect(const std::string& addr
                           .path = options.path,
                           .is_data_link = options.kind == LinkKind::kData},
                          options.peer);
+}
+
+std::vector<std::shared_ptr<Socket>> SimNetworkInterface::list_held_sockets(
+    const std::string& path) const {
+  std::vector<std::shared_ptr<Socket>> sockets = network_.list_sockets();
+  std::erase_if(sockets, [address = format_unix_address(path)](const auto& socket) {
+    return !socket->is_held() || socket->get_route().address != address;
+  });
+  return sockets;
 }
 
 std::unique_ptr<Connection> SimNetworkInterface::connect_unix(const std::string& path) {

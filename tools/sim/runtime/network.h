@@ -15,6 +15,7 @@
 #include "sim/runtime/ipc.h"
 #include "sim/runtime/link.h"
 #include "sim/runtime/process.h"
+#include "sim/runtime/stream_retention.h"
 
 namespace flowdisk::sim {
 
@@ -25,6 +26,9 @@ struct NetworkOptions {
   /// One way.
   DurationRange latency{40us, 60us};
   DurationRange unix_latency{5us, 10us};
+  /// Gives the processes that attach from now on a socket holder for their NBD connections.
+  /// Without one, a crash is that of an agent together with its holder.
+  bool retains_streams = false;
   /// The transmit rate of each process. 0 means unlimited.
   uint64_t bytes_per_second = 0;
   /// The bytes that a connection has in flight or unread before the sender gets backpressure.
@@ -175,6 +179,8 @@ class SimNetworkInterface final : public Network {
   std::unique_ptr<Connection> connect(const std::string& address,
                                       const ConnectOptions& options) override;
   std::unique_ptr<Connection> connect_unix(const std::string& path);
+  /// Returns the connections to `path` that have outlived their process.
+  std::vector<std::shared_ptr<Socket>> list_held_sockets(const std::string& path) const;
   Ipc* get_ipc() override { return &ipc_; }
   IpcNamespace& get_ipc_paths() const { return network_.ipc_paths_; }
 
@@ -192,6 +198,7 @@ class SimNetworkInterface final : public Network {
   Cpu& cpu_;
   Identity identity_;
   SimIpc ipc_;
+  SimStreamRetention stream_retention_;
   bool is_detached_ = false;
   Time transmit_end_time_;
   /// The first is in progress.

@@ -24,8 +24,13 @@ class Socket::Handle final : public Connection {
  public:
   explicit Handle(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
   // NOLINTNEXTLINE(bugprone-exception-escape): a shared pointer owns every socket.
-  ~Handle() override { socket_->close(true); }
+  ~Handle() override {
+    if (!socket_->is_held()) {
+      socket_->close(true);
+    }
+  }
 
+  Socket& get_socket() const { return *socket_; }
   void set_handler(ConnectionHandler& handler) override { socket_->handler_ = &handler; }
   void send(ByteSpan bytes) override { socket_->queue_span(bytes); }
   void send(Buffer buffer) override { socket_->queue_buffer(std::move(buffer)); }
@@ -75,12 +80,8 @@ void Socket::close(bool notifies_peer) {
   if (std::exchange(state_, State::kClosed) == State::kClosed) {
     return;
   }
-  interface_ = nullptr;
-  handler_ = nullptr;
-  batch_.clear();
-  send_queue_.clear();
-  queued_bytes_ = 0;
-  network_.simulation_.cancel_event(std::exchange(receive_event_, 0));
+  detach_from_process();
+  retained_memory_.reset();
   if (peer_->state_ == State::kClosed) {
     peer_->unlink_peer();
     unlink_peer();
@@ -92,6 +93,48 @@ void Socket::close(bool notifies_peer) {
     network_.simulation_.schedule_after(kKeepaliveTimeout, [peer = peer_] { peer->reset(); });
   }
   schedule_receive();
+}
+
+void Socket::detach_from_process() {
+  interface_ = nullptr;
+  handler_ = nullptr;
+  batch_.clear();
+  copied_bytes_.clear();
+  send_queue_.clear();
+  queued_bytes_ = 0;
+  network_.simulation_.cancel_event(std::exchange(receive_event_, 0));
+}
+
+void Socket::retain_connection(Connection& connection, std::shared_ptr<SimRetainedMemory> memory) {
+  static_cast<Handle&>(connection).get_socket().retained_memory_ = std::move(memory);
+}
+
+bool Socket::pass_to_holder() {
+  if (!retained_memory_) {
+    return false;
+  }
+  state_ = State::kHeld;
+  detach_from_process();
+  is_flush_scheduled_ = false;
+  std::erase_if(peer_->send_call_offsets_,
+                [this](uint64_t offset) { return offset >= send_offset_; });
+  return true;
+}
+
+void Socket::transfer_to(SimNetworkInterface& interface,
+                         StreamRetention::AcceptCallback& on_accept) {
+  if (!is_held()) {
+    return;
+  }
+  if (peer_->state_ == State::kClosed) {
+    close(false);
+    return;
+  }
+  state_ = State::kOpen;
+  interface_ = &interface;
+  is_reading_ = true;
+  schedule_receive();
+  on_accept(std::make_unique<Handle>(shared_from_this()), retained_memory_);
 }
 
 void Socket::reset() {
@@ -116,7 +159,7 @@ void Socket::resume_after_partition() {
 }
 
 void Socket::queue_span(ByteSpan bytes) {
-  if (state_ != State::kClosed && !bytes.empty()) {
+  if (interface_ != nullptr && !bytes.empty()) {
     interface_->cpu_.charge_transfer(network_.simulation_.now(), 0, 1, 0);
     peer_->send_call_offsets_.push_back(send_offset_ + queued_bytes_);
     queue_bytes(bytes);
@@ -124,7 +167,7 @@ void Socket::queue_span(ByteSpan bytes) {
 }
 
 void Socket::queue_bytes(ByteSpan bytes) {
-  if (state_ != State::kClosed && !bytes.empty()) {
+  if (interface_ != nullptr && !bytes.empty()) {
     copied_bytes_.insert(copied_bytes_.end(), bytes.begin(), bytes.end());
     queued_bytes_ += bytes.size();
     schedule_flush();
@@ -134,7 +177,7 @@ void Socket::queue_bytes(ByteSpan bytes) {
 void Socket::queue_buffer(Buffer buffer) {
   if (buffer.size() < kMinReferencedBufferBytes) {
     queue_bytes(buffer.span());
-  } else if (state_ != State::kClosed) {
+  } else if (interface_ != nullptr) {
     seal_copied_bytes();
     queued_bytes_ += buffer.size();
     batch_.push_back(std::move(buffer));
@@ -203,6 +246,9 @@ void Socket::transmit_window() {
   const Time arrival_time = is_buffered ? Time{} : compute_arrival_time(byte_count);
   queued_bytes_ -= byte_count;
   send_offset_ += byte_count;
+  if (retained_memory_) {
+    retained_memory_->record_send(byte_count);
+  }
   if (byte_count == get_batch_bytes()) {
     schedule_flush();
   }
@@ -278,7 +324,7 @@ bool Socket::is_inbound_blocked() const {
 }
 
 void Socket::schedule_receive() {
-  if (receive_event_ == 0 && !inbound_.empty() && !is_partitioned_) {
+  if (receive_event_ == 0 && !inbound_.empty() && !is_partitioned_ && !is_held()) {
     receive_event_ = network_.simulation_.schedule_at(
         inbound_.front().arrival_time, [self = shared_from_this()] { self->receive(); },
         interface_ != nullptr ? interface_->owner_id_ : Simulation::kNoOwner,
@@ -315,7 +361,7 @@ void Socket::receive() {
     interface_->cpu_.charge_transfer(now, 1, 0, 0);
   }
   const uint64_t start_offset = receive_offset_;
-  while (state_ != State::kClosed && !inbound_.empty() && inbound_.front().arrival_time <= now &&
+  while (interface_ != nullptr && !inbound_.empty() && inbound_.front().arrival_time <= now &&
          receive_offset_ - start_offset < get_batch_bytes() && !is_inbound_blocked()) {
     if (!is_reading_ && inbound_.front().kind == SegmentKind::kData) {
       // A send to a closed Unix socket fails, also while reading is disabled.
@@ -417,6 +463,9 @@ void Socket::deliver_segment(size_t max_bytes) {
     inbound_bytes_ -= bytes.size();
     charge_receive(bytes.size());
     peer_->schedule_flush();
+    if (retained_memory_) {
+      retained_memory_->record_receive(bytes);
+    }
     ByteSpan remaining = bytes.span();
     // Like an I/O thread, for about half of the segments.
     if (const auto decoder = segment.arrival_time.time_since_epoch().count() % 2 == 0

@@ -47,6 +47,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
   /// Discards the bytes in flight to this end and reports a reset to its handler.
   void reset();
   void resume_after_partition();
+  /// `connection` was accepted at a Unix socket. Its transfers are recorded in `memory` from now
+  /// on.
+  static void retain_connection(Connection& connection, std::shared_ptr<SimRetainedMemory> memory);
+  /// Discards the unsent bytes, and keeps the socket open. Returns false unless it is retained.
+  bool pass_to_holder();
+  bool is_held() const { return state_ == State::kHeld; }
+  /// Passes a held socket to `on_accept`, unless its peer has closed it.
+  void transfer_to(SimNetworkInterface& interface, StreamRetention::AcceptCallback& on_accept);
   void unlink_peer() { peer_.reset(); }
   bool is_abandoned() const { return state_ == State::kClosed || peer_->state_ == State::kClosed; }
   /// Called once this end has spent `NetworkOptions::handshake_cost`. Runs no callback.
@@ -54,7 +62,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
  private:
   class Handle;
-  enum class State : uint8_t { kUnaccepted, kConnecting, kOpen, kClosed };
+  enum class State : uint8_t { kUnaccepted, kConnecting, kOpen, kHeld, kClosed };
   enum class SegmentKind : uint8_t { kOpen, kAccept, kData, kClose };
   enum class HandshakeWork : uint8_t { kNotQueued, kQueued, kDone };
   struct Segment {
@@ -74,6 +82,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   };
 
   bool is_surplus() const { return traffic_class_ == TrafficClass::kSurplus; }
+  void detach_from_process();
   void queue_span(ByteSpan bytes);
   void queue_bytes(ByteSpan bytes);
   void queue_buffer(Buffer buffer);
@@ -118,6 +127,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   ConnectionHandler* handler_ = nullptr;
   std::shared_ptr<Socket> peer_;
   Identity peer_identity_;
+  std::shared_ptr<SimRetainedMemory> retained_memory_;
 
   /// The sends since the last flush are `batch_` followed by `copied_bytes_`.
   std::vector<Buffer> batch_;

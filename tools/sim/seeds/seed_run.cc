@@ -22,7 +22,7 @@ constexpr Duration kProgressTimeout = from_seconds(check::kMaxStallSeconds);
 constexpr Duration kReplicationTimeout = 600s;
 constexpr uint64_t kDeviceBytes = 16 * kMiB;
 
-ClusterOptions choose_cluster(Random& random, bool has_two_machines) {
+ClusterOptions choose_cluster(Random& random, uint64_t seed) {
   const auto choose_count = [&](uint32_t minimum, uint32_t maximum) {
     return static_cast<uint32_t>(random.generate_between(minimum, maximum));
   };
@@ -39,7 +39,8 @@ ClusterOptions choose_cluster(Random& random, bool has_two_machines) {
       .device_bytes = kDeviceBytes,
       .server = {.device_model = DeviceModelConfig{.units_per_second = 500.0 * choose_count(1, 4)}},
       .device = {choose_latency(), choose_latency(), choose_latency()},
-      .network = {.latency = choose_latency()},
+      .network = {.latency = choose_latency(),
+                  .retains_streams = seed >= kFirstRetentionSeed && seed % 2 == 1},
       .metadata = {.latency = choose_latency()},
       .max_clock_drift = random.generate_bool(0.5) ? 0.04 : 0};
   if (random.generate_bool(0.3)) {
@@ -49,7 +50,7 @@ ClusterOptions choose_cluster(Random& random, bool has_two_machines) {
     options.server.read_lease = 0s;
   }
   options.server.has_rebuild_reserve = random.generate_bool(0.7);
-  if (has_two_machines) {
+  if (seed % 5 == 0) {
     options.servers_per_machine = (options.server_count + 1) / 2;
   }
   return options;
@@ -59,7 +60,7 @@ class SeedRun {
  public:
   explicit SeedRun(uint64_t seed)
       : random_(seed),
-        cluster_(choose_cluster(random_, seed % 5 == 0)),
+        cluster_(choose_cluster(random_, seed)),
         has_migrations_(seed >= kFirstMigrationSeed) {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       guests_.emplace_back(cluster_, random_.generate());

@@ -11,6 +11,9 @@ namespace flowdisk::sim {
 
 /// From this seed on, live migrations take most of the administrative steps.
 inline constexpr uint64_t kFirstMigrationSeed = 1'000'000;
+/// From this seed on, the NBD connections of odd seeds survive the crashes of their agents. In the
+/// others, the socket holder ends too.
+inline constexpr uint64_t kFirstRetentionSeed = 30'000'000;
 
 struct SeedResult {
   /// Empty if the run passed.

@@ -17,7 +17,7 @@ if [[ $socket == *.vblk ]]; then
     -device "vhost-user-blk-pci,chardev=disk0,queue-size=256,bootindex=1"
   )
 else
-  # While the host agent restarts, QEMU holds requests for up to reconnect-delay seconds. After that,
+  # If the connection closes, QEMU holds requests for up to reconnect-delay seconds. After that,
   # or if the pool is full, werror and rerror pause the VM instead of failing the guest's request.
   disk_options=(
     -blockdev "nbd,node-name=nbd0,server.type=unix,server.path=${socket//,/,,},reconnect-delay=600,discard=unmap"

@@ -11,9 +11,11 @@ import tempfile
 from pathlib import Path
 
 import nbd
+import psutil
 import pytest
 from libvirt_host import LibvirtHost, write_domain
 from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, run_program, wait_until
+from socket_holder import find_holder, kill_agent_and_holder
 from test_libvirt import expect_refusal
 from wire_client import get_message_class
 
@@ -54,12 +56,15 @@ def start_idle_writer(cluster):
 
 @contextlib.contextmanager
 def run_confined_agent(cluster, *prefix):
-    """Runs the agent of host-0 as the child of `unshare` with the arguments `prefix`."""
+    """Runs the agent of host-0 as the child of `unshare` with the arguments `prefix`.
+
+    Its holder ends with it, so that its clients are disconnected."""
     command = ["unshare", "--map-root-user", "--kill-child", *prefix, FLOWDISK, "node"]
     command += ["--config", cluster.directory / "nodes/host-0/node.toml"]
     with subprocess.Popen(command, start_new_session=True) as agent:
         try:
             yield
+            find_holder(psutil.Process(agent.pid)).kill()
         finally:
             os.killpg(agent.pid, signal.SIGTERM)
 
@@ -87,7 +92,7 @@ def test_writer_that_the_state_file_lacks_keeps_its_disk(cluster, start_domain, 
     state_path = cluster.get_state_directory("host-0") / "host.state"
     earlier_state = b"" if is_state_lost else state_path.read_bytes()
     with start_idle_writer(cluster):
-        cluster.control("kill", "host-0")
+        kill_agent_and_holder(cluster)
         # As if the crash had preceded the next save.
         state_path.write_bytes(earlier_state)
         cluster.control("start", "host-0")

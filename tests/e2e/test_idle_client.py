@@ -4,6 +4,7 @@ import subprocess
 import time
 
 from local_cluster import Cluster, wait_until
+from socket_holder import kill_agent_and_holder
 
 RECONNECTION_TIMEOUT_SECONDS = 20
 
@@ -18,7 +19,7 @@ def test_idle_client_of_a_restarted_agent_prevents_a_detachment(shared_cluster: 
         )
         state_path = cluster.get_state_directory("host-0") / "host.state"
         wait_until(lambda: b"%d:" % client.pid in state_path.read_bytes(), "the client is saved")
-        cluster.control("kill", "host-0")
+        kill_agent_and_holder(cluster)
         cluster.control("start", "host-0")
         time.sleep(RECONNECTION_TIMEOUT_SECONDS + 1)
         assert "1 connected client" in cluster.run("disk", "detach", "idle", check=False).stderr

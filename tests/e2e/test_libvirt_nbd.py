@@ -1,13 +1,26 @@
-"""A libvirt domain that passes an NBD socket through `qemu:commandline`, as before the hook."""
+"""A libvirt domain on an NBD socket: through `qemu:commandline`, as before the hook, or in a `disk`
+element, with which the QEMU of libvirt 9 never reconnects."""
 
 import re
 import tempfile
 from pathlib import Path
 
+import pytest
 from libvirt_host import LibvirtHost, write_domain
 from local_cluster import get_socket_path, run_program
 from test_vms import restart_agent
 from virtual_machine import IMAGE_SIZE, GuestConsole, build_guest_image
+
+
+def write_domain_with_disk_element(directory, socket_path):
+    disk = (
+        '<disk type="network" device="disk"><driver name="qemu" type="raw"/>'
+        f'<source protocol="nbd"><host transport="unix" socket="{socket_path}"/></source>'
+        '<target dev="vda" bus="virtio"/></disk>'
+    )
+    path = write_domain(directory)
+    path.write_text(re.sub(r"<disk .*</disk>", disk, path.read_text(), flags=re.DOTALL))
+    return path
 
 
 def write_nbd_domain(directory, socket_path):
@@ -28,14 +41,15 @@ def write_nbd_domain(directory, socket_path):
     return path
 
 
-def test_libvirt_guest_survives_an_agent_restart(start_cluster):
+@pytest.mark.parametrize("write_definition", [write_nbd_domain, write_domain_with_disk_element])
+def test_libvirt_guest_survives_an_agent_restart(start_cluster, write_definition):
     cluster = start_cluster(servers=3, hosts=1, managers=1, etcd=1, set="libvirt_hook=true")
     uri = cluster.create_attached_disk("payments", size=IMAGE_SIZE)
     with tempfile.TemporaryDirectory(prefix="lv-") as path:
         directory = Path(path)
         run_program("qemu-img", "convert", "-n", "-O", "raw", build_guest_image(directory), uri)
         with LibvirtHost(directory, cluster, "host-0") as host:
-            host.run_virsh("create", write_nbd_domain(directory, get_socket_path(uri)))
+            host.run_virsh("create", write_definition(directory, get_socket_path(uri)))
             console = GuestConsole(directory)
             console.wait_for_progress()
             restart_agent(cluster)

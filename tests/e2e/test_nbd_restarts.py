@@ -31,6 +31,7 @@ from raw_nbd_client import (
     encode_option,
     encode_request,
 )
+from socket_holder import find_agent, find_holder
 
 MIB = 1 << 20
 SECTOR_BYTES = 512
@@ -49,16 +50,6 @@ def create_disk(cluster, **policy):
     """Returns the name and the path of the NBD socket."""
     name = f"disk-{next(DISK_NUMBERS)}"
     return name, get_socket_path(cluster.create_attached_disk(name, size="64M", **policy))
-
-
-def find_agent(cluster):
-    (node,) = cluster.list_nodes("host")
-    return psutil.Process(node["pid"])
-
-
-def find_holder(agent):
-    (holder,) = (child for child in agent.children() if child.name() == "flowdisk-holder")
-    return holder
 
 
 def restart_agent(cluster, action="kill"):

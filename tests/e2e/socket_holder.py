@@ -4,7 +4,9 @@ import psutil
 
 
 def find_agent(cluster, name="host-0"):
-    return psutil.Process(next(node["pid"] for node in cluster.list_nodes() if node["name"] == name))
+    return psutil.Process(
+        next(node["pid"] for node in cluster.list_nodes() if node["name"] == name)
+    )
 
 
 def find_holder(ancestor):

@@ -53,4 +53,6 @@ def run_test(arguments):
     return values != expected, f"expected the last reads to return {expected}, got {values}"
 
 
-run_main(run_test, __doc__, lambda parser: parser.add_argument("--kill-holder", action="store_true"))
+run_main(
+    run_test, __doc__, lambda parser: parser.add_argument("--kill-holder", action="store_true")
+)

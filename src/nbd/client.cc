@@ -16,6 +16,8 @@ constexpr uint64_t kBlockStatusMemoryBytes = 1 * kMiB;
 constexpr Duration kMemoryCheckInterval = 100ms;
 /// The allocation of a queued buffer, and its entry in the connection's queue.
 constexpr uint64_t kQueuedPieceBytes = 256;
+/// Above what the kernel holds of a Unix socket's unread replies.
+constexpr uint64_t kMaxSocketBytes = 4 * kMiB;
 constexpr uint64_t kMinStatusSpanBytes = 1 * kMiB;
 constexpr uint64_t kStatusSpanGrowthFactor = 8;
 
@@ -24,6 +26,11 @@ uint64_t count_memory_bytes(Operation operation, uint64_t length) {
     return kBlockStatusMemoryBytes;
   }
   return has_data(operation) ? length : 0;
+}
+
+/// A flush has no length.
+bool is_write(const frontend::Request& request) {
+  return changes_data(request.operation) && request.range.length > 0;
 }
 
 ReplyCost get_reply_cost(const frontend::Request& request) {
@@ -93,6 +100,9 @@ void Client::start_serving(InheritedState inherited) {
   for (Buffer& piece : inherited.output) {
     queue_buffer(std::move(piece));
   }
+  if (has_inherited_replies) {
+    write_reply_end_ = sent_bytes_;
+  }
   const std::deque<ReplyCost> unseen_replies = log_->get_unseen_replies();
   for (LoggedRequest& request : inherited.requests) {
     restore_request(std::move(request));
@@ -132,10 +142,20 @@ void Client::restore_request(LoggedRequest request) {
 
 bool Client::has_unread_replies() const {
   const bool has_unread_bytes = connection_ && connection_->has_undelivered_bytes();
-  if (log_ && !has_unread_bytes) {
-    log_->remove_unseen_replies(log_->get_unseen_replies().size());
+  if (!has_unread_bytes) {
+    write_reply_end_.reset();
+    if (log_) {
+      log_->remove_unseen_replies(log_->get_unseen_replies().size());
+    }
   }
   return has_unread_bytes;
+}
+
+bool Client::has_unconfirmed_writes() const {
+  // The resends of any other connection fail.
+  return is_writer() && (write_count_ > 0 || (has_unread_replies() && write_reply_end_ &&
+                                              sent_bytes_ - connection_->get_queued_bytes() <
+                                                  *write_reply_end_ + kMaxSocketBytes));
 }
 
 void Client::deliver_success(const frontend::Request& request, std::span<Buffer> data) {
@@ -221,11 +241,24 @@ bool Client::is_stalled() const {
 }
 
 void Client::recall_replies() {
-  if (connection_ && connection_->get_queued_bytes() > 0) {
+  if (connection_ && connection_->get_queued_bytes() > 0 && !has_unconfirmed_writes()) {
     evict_connection({ErrorCode::kUnavailable,
                       "its unread replies leave too little of the disk's limit for a request of "
                       "another connection"});
   }
+}
+
+void Client::yield_memory() {
+  if (has_unconfirmed_writes()) {
+    is_memory_exempt_ = true;
+    update_memory_usage();
+    return;
+  }
+  evict_connection(
+      {ErrorCode::kUnavailable,
+       fmt::format("it has transferred no request or reply for {} s, and another connection "
+                   "needs its memory",
+                   kStallTimeout / 1s)});
 }
 
 void Client::close_with_error(const Error& error) {
@@ -359,9 +392,9 @@ uint64_t Client::count_incoming_bytes() const {
 
 bool Client::admit_request() {
   const uint64_t byte_count = count_incoming_bytes();
-  memory_.set_usage(request_bytes_ + count_reply_bytes());
+  charge_memory();
   is_waiting_for_memory_ = false;
-  if (request_count_ == frontend::kMaxConnectionRequestCount ||
+  if (is_memory_exempt_ || request_count_ == frontend::kMaxConnectionRequestCount ||
       !memory_.is_within_maximum(byte_count) || !check_memory(byte_count)) {
     return false;
   }
@@ -423,6 +456,7 @@ void Client::submit_request() {
                             .tag = incoming_tag_,
                             .range = header.range,
                             .data = std::exchange(incoming_data_, {})};
+  write_count_ += is_write(request) ? 1 : 0;
   if (header.command == Command::kFlush) {
     deliver_success(request, {});
     return;
@@ -447,13 +481,23 @@ void Client::begin_disconnect() {
 
 void Client::release_request(const frontend::Request& request) {
   --request_count_;
+  if (is_write(request)) {
+    --write_count_;
+    write_reply_end_ = sent_bytes_;
+  }
   progress_time_ = context_.loop.now();
   request_bytes_ -= count_memory_bytes(request.operation, request.range.length);
   update_memory_usage();
 }
 
+void Client::charge_memory() {
+  const uint64_t reply_bytes = count_reply_bytes();
+  is_memory_exempt_ &= connection_ && (state_ == State::kPayload || reply_bytes > 0);
+  memory_.set_usage(is_memory_exempt_ ? 0 : request_bytes_ + reply_bytes);
+}
+
 void Client::update_memory_usage() {
-  memory_.set_usage(request_bytes_ + count_reply_bytes());
+  charge_memory();
   if (state_ == State::kAdmission || state_ == State::kDisconnecting || is_finished() ||
       context_.has_memory_waiter) {
     context_.service_timer.start_soon();

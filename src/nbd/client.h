@@ -67,8 +67,8 @@ class Client final : public frontend::Client, private ConnectionHandler {
   void close(frontend::CloseCause cause = frontend::CloseCause::kInterruption);
   /// Logs `error` as the cause.
   void close_with_error(const Error& error);
-  /// Like `close_with_error`, for a peer that is only slow, and may reconnect.
-  void evict_connection(const Error& error);
+  /// Lets the other connections have the memory of this one, which `is_stalled`.
+  void yield_memory();
   bool is_evicted() const { return is_evicted_; }
 
   /// Continues with input that waited for memory, or ends a requested disconnect.
@@ -81,6 +81,11 @@ class Client final : public frontend::Client, private ConnectionHandler {
   void handle_drained() override;
   void handle_closed(const Error& error) override;
 
+  /// Returns true if a close would make the peer resend a write that may have taken effect. A
+  /// reader could then see that write twice (journal/VM-30-resend-equals-new-write.md).
+  bool has_unconfirmed_writes() const;
+  /// Like `close_with_error`, for a peer that is only slow, and may reconnect.
+  void evict_connection(const Error& error);
   void restore_request(LoggedRequest request);
 
   uint64_t get_cookie(uint64_t tag) const { return log_ ? log_->get_cookie(tag) : tag; }
@@ -106,6 +111,7 @@ class Client final : public frontend::Client, private ConnectionHandler {
   void submit_request();
   void begin_disconnect();
   void release_request(const frontend::Request& request);
+  void charge_memory();
   void update_memory_usage();
 
   ExportContext& context_;
@@ -133,13 +139,19 @@ class Client final : public frontend::Client, private ConnectionHandler {
 
   /// Requests that the backend holds.
   size_t request_count_ = 0;
+  /// Those of them that change data.
+  size_t write_count_ = 0;
   /// Memory of those requests and of the incoming one.
   uint64_t request_bytes_ = 0;
   frontend::MemoryBudget memory_;
   /// Of all replies, and its value after each buffer that may still be queued.
   uint64_t sent_bytes_ = 0;
   std::deque<uint64_t> queued_buffer_ends_;
+  /// `sent_bytes_` after the reply to the latest write, unless the peer is known to have read it.
+  mutable std::optional<uint64_t> write_reply_end_;
   bool is_waiting_for_memory_ = false;
+  /// Set from `yield_memory` until the peer continues. No request is admitted meanwhile.
+  bool is_memory_exempt_ = false;
   bool is_evicted_ = false;
   /// Of the latest admission or reply.
   Time progress_time_;

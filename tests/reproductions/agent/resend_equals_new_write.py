@@ -4,8 +4,8 @@
 On each of two disks: W1 writes "1", the agent crashes, a second connection reads "1", W2 writes "2"
 and completes, and "1" is written again. On disk `new`, the client reads the reply to W1 after the
 crash, so the last write is a new one. On disk `resent`, it closes a broken connection unread, so
-the last write is W1 again. If that connection is intact, the client reads its reply, and has nothing
-to resend. --control resends W1 before W2. --kill-holder shows the case outside the fault model.
+the last write is W1 again. If that connection is intact, the client reads its reply, and has
+nothing to resend. --control resends W1 before W2. --kill-holder leaves the fault model.
 """
 
 import select

@@ -280,6 +280,29 @@ TEST_F(ExportTest, ClosesAStalledConnectionOnlyIfAnotherNeedsItsMemory) {
   EXPECT_EQ(server.get_connection_count(), 1);
 }
 
+TEST_F(ExportTest, KeepsAStalledWriterThatWouldResendAWriteAndServesTheOthers) {
+  memory.set_usage(frontend::kMaxBorrowedProcessBytes);
+  RawClient& writer = connect_negotiated_client();
+  writer.connection->set_reading(false);
+  writer.send_request(Command::kWrite, 1, {0, 512});
+  writer.send_request(Command::kRead, 2, {kMiB, kMaxRequestBytes});
+  writer.send_request(Command::kRead, 3, {kMiB, kMaxRequestBytes});
+  EXPECT_EQ(complete_requests_for(1s), 512 + kMaxRequestBytes);
+  RawClient& reader = connect_negotiated_client();
+  reader.send_request(Command::kRead, 1, {0, 4 * kMiB});
+  EXPECT_EQ(complete_requests_for(3 * kStallTimeout), 4 * kMiB);
+  EXPECT_EQ(reader.receive_reply(10ms), (SimpleReply{1, 0}));
+  // Nor does the limit close it.
+  const_cast<frontend::Client*>(registry.get_writer())->recall_replies();
+  writer.connection->set_reading(true);
+  complete_requests_for(1s);
+  EXPECT_EQ(writer.receive_reply(), (SimpleReply{1, 0}));
+  for (const uint64_t cookie : {2, 3}) {
+    EXPECT_EQ(writer.receive_reply(), (SimpleReply{cookie, 0}));
+    EXPECT_EQ(writer.receive_bytes(kMaxRequestBytes).size(), kMaxRequestBytes);
+  }
+}
+
 TEST_F(ExportTest, BusyConnectionDoesNotStarveALargeRequest) {
   memory.set_usage(frontend::kMaxBorrowedProcessBytes);
   RawClient& busy_client = connect_negotiated_client();

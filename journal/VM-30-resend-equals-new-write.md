@@ -1,38 +1,62 @@
-# VM-30: a second connection sees a resent NBD write twice (open; no agent can fix it)
+# VM-30: a second connection saw a resent NBD write twice
 
-Found by reading the fix of [VM-26](VM-26-reordered-resends.md) (model-labelled).
+Found by reading the fix of [VM-26](VM-26-reordered-resends.md) (model-labelled). The result is described in [docs/nbd-restarts.md](../docs/nbd-restarts.md).
 
 - **Symptom:** A reader sees W1, the writer sends W2 to that sector, and after a crash of the agent the resend of W1 replaces W2 (B2).
-- **Cause:** NBD does not mark a resend. In QEMU's `nbd_co_send_request`, each attempt takes the lowest free slot as its cookie, as a new request does.
-- **Tests, expected to fail:** `reader_sees_resent_write_twice.py` and `resend_equals_new_write.py` in `tests/reproductions/agent`.
+  A guest that cannot reconnect, as under libvirt 9, got I/O errors instead.
+- **Cause:** The connection closed, and NBD does not mark a resend. In QEMU's `nbd_co_send_request`, each attempt takes the lowest free slot as its cookie, as a new request does.
+- **Fix:** The connection does not close. The socket holder keeps it with a memory file, from which the next agent continues at the exact byte.
 
-## Why no agent can fix it
+## The wrong conclusion
 
-The second script runs these two histories of one sector. They differ only in step 3, when no agent runs.
+This entry used to say that no agent can fix the bug. Its proof, now in the [fault model](../docs/protocol.md#resent-nbd-writes), is right once the connection has closed.
+It dismissed a surviving connection because "a crash just before the reply's system call and one just after it leave the same records". That is true of `send`,
+but `sendmmsg` and `recvmmsg` store their byte count in the caller's memory before they return, and `SIGKILL` takes effect only then.
+With that word in shared memory, 0 of 2,000 kills of a sending process left a wrong record. With `send` and a store, 1,979 did.
 
-| Step | History A | History B |
-| --- | --- | --- |
-| 1 | The writer sends W1 with the value 1. The agent puts its reply into the socket. | the same |
-| 2 | The agent crashes. | the same |
-| 3 | The writer reads the reply, and closes the socket. | It closes the socket unread. |
-| 4 | The agent starts. Another connection reads: R1. | the same |
-| 5 | The writer reconnects, and W2 with the value 2 completes. | the same |
-| 6 | A new write with the value 1 completes. | The resend of W1 completes, with the same bytes. |
-| 7 | The other connection reads: R2. | the same |
+One assumption remains: the kernel's store does not fail. It could only if the page that the agent has written a moment earlier is unmapped during the call, and
+the kill interrupts that page fault. This was not observed, and is not detected.
 
-1. The agent, its files and the servers get the same input in both, so they give the same replies, whatever they record.
-2. In A no two requests overlap in time, so R1 and R2 must both return 1.
-3. In B, R1 = 1 puts W1 before W2, so R2 must return 2.
+## Options
 
-So one history gets a wrong answer, unless a request of A fails or waits for ever, although A is plain use (B3, C6, D11). The present choice is the safer one: the other loses an acknowledged write.
-A writer that reads every reply does not help: a crash just before the reply's system call and one just after it leave the same records.
-A process that outlives the agent could see step 3, but it can crash with the agent.
-
-| Option, not built | Where it fails |
+| Option | Result |
 | --- | --- |
-| skip a write that equals a recorded one | R2 of A |
-| an undo log, so that readers get the old data until the writer has its reply | R1 of A |
-| readers wait until the writer has resent everything | NBD has no end of the resends, and R1 of A would wait for an idle writer. |
-| collect the writes that follow a reconnection, and first run those that equal the sector | It would pass the first script, whose resends arrive together, but not B. |
+| skip a write that equals a recorded one; an undo log; hold readers until the resends end; reorder the resends | Not built. Each answers one history of the proof wrongly, or waits for an idle writer. |
+| remember the processes that have lost their write access | Built for VM-54, and replaced by the [stored rank](VM-54-write-access.md). It does nothing for VM-30. |
+| relay all NBD traffic through the holder | Not built: two more copies and two more wake-ups per request, and the holder could not be upgraded. |
+| leave each request in the socket until it is answered (`MSG_PEEK`) | Not built: a client's socket buffer is about 200 KiB, less than one write. |
+| keep the received stream in a ring | Not built. Requests complete out of order, so one write that waits for space would stop the connection after one lap. Each payload would also exist twice. |
+| record no read data, and read again after a crash | Not built. It would save the copy below, but the kernel may cut a reply within a sector, whose rest would then come from a later write. |
+| **slots, extents for payloads, and a copy of the output** | chosen |
 
-A fix needs a client that marks or orders its resends. vhost-user's inflight region does both.
+A write costs no further copy: its payload goes from the receive buffer to an extent of the file, where it used to go to the heap. A read's data is copied once more.
+The allocator takes the lowest free extent, so a steady load causes no page fault, and it punches holes only above the last 3 s's peak.
+
+## Details that reading or the tests forced
+
+- **Two holders.** An agent that ends between its registration and the previous holder's close would leave two copies, and the next agent would serve one socket twice.
+  A reply on the channel cannot settle that, so the owner is a word in the file. A counter is not enough: a failed and a later transfer would get the same value.
+- **A client that has ended** must not have its writes repeated: a reader may have seen the old data since. The holder and the agent both check for the hang-up.
+- **The exit path frees buffers.** After `SIGTERM` the destructors release every payload, and the allocator would punch holes into them. It is frozen first.
+- **An agent of 0.2.1 must be told from one that has just died.** A separate socket for transfers cannot do that without a race. The transfer therefore uses the NBD socket,
+  where only an old agent sends a greeting.
+- **Unread replies** now survive too, so the next agent charges them to the limit. Without that, a client that continued after the restart got LIMITFIGURE units in a window of 500.
+- **The agent's own closes** had the same anomaly without any restart. It evicts a paused client whose replies hold memory or a part of the limit, and discarded the replies
+  to its writes. It now keeps a writer that has an unconfirmed write. The price: that connection's memory, up to 64 MiB, leaves the disk's budget so that readers continue, and its queued replies cannot be recalled, like
+  those in a ring. Holding them back and passing them through the limiter again would avoid the second; it is not built.
+- A zeroed file is not a default-constructed checkpoint. The first version expected client flags of 0 bytes.
+- A client's `NBD_CMD_DISC` now waits while no agent runs. One test hung in it, because it had relied on the close.
+
+## Cost
+
+COSTTABLE
+
+## Tests
+
+| Test | Covers |
+| --- | --- |
+| `InflightLog.ThePeerGetsTheSameBytesAfterACrashAtAnyInstruction` | It single-steps a conversation with `ptrace`, and lets a second agent finish it from every state of the file. |
+| `tests/e2e/test_nbd_restarts.py` | restarts within each kind of message and within a reply; 40 kills under overlapping writes and a reader, half of them in a transfer; an ended client; the limit; memory; upgrade and rollback |
+| `test_libvirt_nbd.py` | a guest that cannot reconnect |
+| `nbd_restart_test.cc`, odd seeds from 30,000,000 on | the whole cluster, with transfers that come after new connections |
+| `reader_sees_resent_write_twice.py`, `resend_equals_new_write.py` | the original histories. Their clients now resend only after a close, as real ones do. Both still fail at 004b6fa, and `--kill-holder` shows what remains. |

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from local_cluster import FLOWDISK, REPOSITORY, get_socket_path, wait_until
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, get_socket_path, wait_until
 from qemu_workload import QemuWorkload
 from raw_nbd_client import (
     CLIENT_FLAGS,
@@ -35,7 +35,6 @@ from socket_holder import find_agent, find_holder
 
 MIB = 1 << 20
 SECTOR_BYTES = 512
-PREVIOUS_PROGRAM = REPOSITORY / "build/release-0.2.1/flowdisk"
 POOL_OPTIONS = {"servers": 3, "hosts": 1, "managers": 1, "etcd": 1, "server_iops": 0}
 KILL_COUNT = int(os.environ.get("FLOWDISK_KILL_COUNT", "40"))
 DISK_NUMBERS = itertools.count()
@@ -341,10 +340,10 @@ def test_detached_disk_closes_its_held_connection(pool):
 
 
 def test_agent_is_upgraded_and_rolled_back_under_load(start_cluster):
-    cluster = start_cluster(PREVIOUS_PROGRAM, **POOL_OPTIONS)
+    cluster = start_cluster(RELEASED_PROGRAM, **POOL_OPTIONS)
     uri = cluster.create_attached_disk("vm")
     with QemuWorkload(uri, cluster.directory / "relay.sock") as workload:
-        for program in (FLOWDISK, FLOWDISK, PREVIOUS_PROGRAM, FLOWDISK):
+        for program in (FLOWDISK, FLOWDISK, RELEASED_PROGRAM, FLOWDISK):
             workload.wait_for_progress()
             holder = find_holder(find_agent(cluster))
             cluster.program = program

@@ -13,4 +13,4 @@ Found by a sweep of simulator seeds (model-labelled), at seed 3762 of ac57d64. W
 - **Cost:** A read of a range that its own connection is trimming waits for that whole request, and a write or trim waits for an earlier read of
   its sectors.
 - **Rejected, not built:** Holding only the read's reply. It would also wait for later writes, so its wait in a storm could double.
-- **Limits:** [VM-30](VM-30-resend-equals-new-write.md) is the same through a second connection.
+- **Limits:** [VM-30](VM-30-resend-equals-new-write.md) was the same through a second connection.

@@ -40,16 +40,15 @@ The allocator takes the lowest free extent, so a steady load causes no page faul
 - **The exit path frees buffers.** After `SIGTERM` the destructors release every payload, and the allocator would punch holes into them. It is frozen first.
 - **An agent of 0.2.1 must be told from one that has just died.** A separate socket for transfers cannot do that without a race. The transfer therefore uses the NBD socket,
   where only an old agent sends a greeting.
-- **Unread replies** now survive too, so the next agent charges them to the limit. Without that, a client that continued after the restart got LIMITFIGURE units in a window of 500.
+- **Unread replies** now survive too, so the next agent charges them to the limit.
 - **The agent's own closes** had the same anomaly without any restart. It evicts a paused client whose replies hold memory or a part of the limit, and discarded the replies
   to its writes. It now keeps a writer that has an unconfirmed write. The price: that connection's memory, up to 64 MiB, leaves the disk's budget so that readers continue, and its queued replies cannot be recalled, like
   those in a ring. Holding them back and passing them through the limiter again would avoid the second; it is not built.
 - A zeroed file is not a default-constructed checkpoint. The first version expected client flags of 0 bytes.
-- A client's `NBD_CMD_DISC` now waits while no agent runs. One test hung in it, because it had relied on the close.
+- The first version gave each piece of a reply to the connection, whose queue copies those of up to 512 B. Small unread replies then existed twice, and the agent grew by 571 MiB
+  against a bound of 416 (`unread_replies_exceed_memory_bound.py`). The connection now gets one slice of the file per reply.
+- A client now waits while no agent runs, also in `NBD_CMD_DISC`. Two tests hung, because they had relied on the close. They now kill the holder too.
 
-## Cost
-
-COSTTABLE
 
 ## Tests
 

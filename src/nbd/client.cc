@@ -93,13 +93,12 @@ void Client::start_serving(InheritedState inherited) {
     if (log_) {
       log_->store_rank(get_rank());
       log_->record_handshake(0, handshake_->get_progress(), Phase::kHandshake);
+      queue_logged_output();
     }
     return;
   }
-  const bool has_inherited_replies = !inherited.output.empty() || has_unread_replies();
-  for (Buffer& piece : inherited.output) {
-    queue_buffer(std::move(piece));
-  }
+  queue_logged_output();
+  const bool has_inherited_replies = has_unread_replies();
   if (has_inherited_replies) {
     write_reply_end_ = sent_bytes_;
   }
@@ -194,20 +193,25 @@ void Client::send_error_reply(uint64_t tag, const RequestError& error) {
 }
 
 void Client::send_piece(ByteSpan bytes) {
-  sent_bytes_ += bytes.size();
-  connection_->send(bytes);
-  while (log_ && !bytes.empty()) {
+  if (log_) {
     log_->append_output(bytes);
+  } else {
+    sent_bytes_ += bytes.size();
+    connection_->send(bytes);
   }
 }
 
 void Client::send_piece(Buffer buffer) {
-  if (!log_) {
+  if (log_) {
+    log_->append_output(buffer.span());
+  } else {
     queue_buffer(std::move(buffer));
-    return;
   }
-  for (ByteSpan bytes = buffer.span(); !bytes.empty();) {
-    queue_buffer(log_->append_output(bytes));
+}
+
+void Client::queue_logged_output() {
+  for (Buffer piece = log_->take_output(); !piece.empty(); piece = log_->take_output()) {
+    queue_buffer(std::move(piece));
   }
 }
 
@@ -219,6 +223,7 @@ void Client::queue_buffer(Buffer buffer) {
 void Client::finish_reply(uint64_t tag, ReplyCost cost) {
   if (log_) {
     log_->record_reply(tag, cost);
+    queue_logged_output();
   }
 }
 
@@ -335,6 +340,7 @@ Result<> Client::consume_handshake(ByteSpan& bytes) {
     log_->record_handshake(
         unprocessed_bytes - handshake_->get_partial_field().size() - bytes.size(),
         handshake_->get_progress(), phase);
+    queue_logged_output();
   }
   if (*state == Handshake::State::kComplete) {
     features_ = handshake_->get_progress().features;

@@ -92,6 +92,8 @@ class Client final : public frontend::Client, private ConnectionHandler {
   void send_piece(ByteSpan bytes);
   void send_piece(Buffer buffer);
   void queue_buffer(Buffer buffer);
+  /// Passes the recorded output to the connection, which refers to it instead of copying it.
+  void queue_logged_output();
   void send_error_reply(uint64_t tag, const RequestError& error);
   /// Follows the last piece of a reply.
   void finish_reply(uint64_t tag, ReplyCost cost = {});

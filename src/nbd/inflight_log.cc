@@ -100,7 +100,7 @@ Result<std::unique_ptr<InflightLog>> InflightLog::open_log(EventLoop& loop,
   if (inherited.phase != Phase::kNew) {
     FLOWDISK_RETURN_IF_ERROR(log->restore_requests(inherited));
     FLOWDISK_RETURN_IF_ERROR(log->restore_input(inherited));
-    FLOWDISK_RETURN_IF_ERROR(log->restore_output(inherited));
+    FLOWDISK_RETURN_IF_ERROR(log->restore_output());
     log->restore_unseen_replies();
     log->clear_cache();
     log->trim_timer_.start_after(kTrimInterval);
@@ -161,21 +161,20 @@ Result<> InflightLog::restore_input(InheritedState& inherited) const {
   return {};
 }
 
-Result<> InflightLog::restore_output(InheritedState& inherited) {
+Result<> InflightLog::restore_output() {
+  const uint64_t start = released_output_end_ = taken_output_end_ = memory_->get_sent_bytes();
   const uint64_t end = checkpoint_.output_end;
-  released_output_end_ = memory_->get_sent_bytes();
-  for (uint64_t offset = released_output_end_; offset != end;) {
-    const uint64_t index = layout_.output_blocks[offset / kOutputBlockBytes % kOutputBlockCount];
-    const Buffer& block = output_blocks_.emplace_back(
+  bool is_valid = start <= end;
+  for (uint64_t block = start / kOutputBlockBytes;
+       is_valid && start < end && block < count_blocks(end); ++block) {
+    const uint64_t index = layout_.output_blocks[block % kOutputBlockCount];
+    output_blocks_.push_back(
         output_allocator_->claim_buffer({index * kOutputBlockBytes, kOutputBlockBytes}));
-    if (offset > end || block.empty()) {
-      return make_error(ErrorCode::kCorrupt, "the output from offset {} to {} has no valid block",
-                        offset, end);
-    }
-    const uint64_t start = offset % kOutputBlockBytes;
-    const uint64_t length = std::min(kOutputBlockBytes - start, end - offset);
-    inherited.output.push_back(block.slice(start, length));
-    offset += length;
+    is_valid = !output_blocks_.back().empty();
+  }
+  if (!is_valid) {
+    return make_error(ErrorCode::kCorrupt, "the output from offset {} to {} has no valid blocks",
+                      start, end);
   }
   return {};
 }
@@ -200,27 +199,39 @@ void InflightLog::store_partial_input(ByteSpan bytes) {
   FLOWDISK_CHECK(bytes.empty());
 }
 
-Buffer InflightLog::append_output(ByteSpan& bytes) {
-  const uint64_t offset = checkpoint_.output_end;
-  const uint64_t start = offset % kOutputBlockBytes;
-  if (start == 0 || output_blocks_.empty()) {
-    const Buffer& block =
-        output_blocks_.emplace_back(output_allocator_->allocate_buffer(kOutputBlockBytes));
-    FLOWDISK_CHECK(!block.empty());
-    layout_.output_blocks[offset / kOutputBlockBytes % kOutputBlockCount] =
-        output_allocator_->get_offset(block) / kOutputBlockBytes;
+void InflightLog::append_output(ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const uint64_t offset = checkpoint_.output_end;
+    const uint64_t start = offset % kOutputBlockBytes;
+    if (start == 0 || output_blocks_.empty()) {
+      const Buffer& block =
+          output_blocks_.emplace_back(output_allocator_->allocate_buffer(kOutputBlockBytes));
+      FLOWDISK_CHECK(!block.empty());
+      layout_.output_blocks[offset / kOutputBlockBytes % kOutputBlockCount] =
+          output_allocator_->get_offset(block) / kOutputBlockBytes;
+    }
+    const Buffer& block = output_blocks_.back();
+    checkpoint_.output_end += copy_prefix(bytes, {block.data() + start, block.size() - start});
   }
-  const Buffer& block = output_blocks_.back();
-  const size_t size = copy_prefix(bytes, {block.data() + start, block.size() - start});
-  checkpoint_.output_end += size;
-  return block.slice(start, size);
+}
+
+Buffer InflightLog::take_output() {
+  const uint64_t offset = taken_output_end_;
+  const uint64_t start = offset % kOutputBlockBytes;
+  const uint64_t length = std::min(kOutputBlockBytes - start, checkpoint_.output_end - offset);
+  taken_output_end_ += length;
+  return length > 0 ? output_blocks_[output_blocks_.size() - count_blocks_from(offset)].slice(
+                          start, length)
+                    : Buffer();
+}
+
+uint64_t InflightLog::count_blocks_from(uint64_t offset) const {
+  return count_blocks(checkpoint_.output_end) - offset / kOutputBlockBytes;
 }
 
 void InflightLog::release_output(uint64_t queued_bytes) {
-  released_output_end_ = checkpoint_.output_end - queued_bytes;
-  const uint64_t kept_count =
-      count_blocks(checkpoint_.output_end) - released_output_end_ / kOutputBlockBytes;
-  while (output_blocks_.size() > kept_count) {
+  released_output_end_ = taken_output_end_ - queued_bytes;
+  while (output_blocks_.size() > count_blocks_from(released_output_end_)) {
     output_blocks_.pop_front();
   }
 }

@@ -44,8 +44,6 @@ struct InheritedState {
   std::vector<LoggedRequest> requests;
   /// Taken from the socket, and not recorded as processed.
   std::vector<std::byte> input;
-  /// Must be sent before anything else.
-  std::vector<Buffer> output;
 };
 
 class InflightLog {
@@ -61,9 +59,12 @@ class InflightLog {
   void store_rank(frontend::ConnectionRank rank);
   /// Stores the start of a message, which follows the recorded input.
   void store_partial_input(ByteSpan bytes);
-  /// Consumes a prefix of `bytes`, and returns its copy. It counts from the next `record_*` call.
-  Buffer append_output(ByteSpan& bytes);
-  /// Frees all output but its last `queued_bytes`.
+  /// The bytes count from the next `record_*` call.
+  void append_output(ByteSpan bytes);
+  /// Returns the next part of the output to send, or an empty buffer. At first, that is what the
+  /// previous process has not put into the socket.
+  Buffer take_output();
+  /// Frees the taken output except its last `queued_bytes`.
   void release_output(uint64_t queued_bytes);
 
   /// Further `input_bytes` have led to `progress` and `phase`.
@@ -100,8 +101,9 @@ class InflightLog {
 
   Result<> restore_requests(InheritedState& inherited);
   Result<> restore_input(InheritedState& inherited) const;
-  Result<> restore_output(InheritedState& inherited);
+  Result<> restore_output();
   void restore_unseen_replies();
+  uint64_t count_blocks_from(uint64_t offset) const;
   void commit_checkpoint();
   void trim_cache();
 
@@ -116,6 +118,7 @@ class InflightLog {
   std::vector<uint32_t> free_slots_;
   /// Consecutive blocks of the output stream. The last one has the last appended byte.
   std::deque<Buffer> output_blocks_;
+  uint64_t taken_output_end_ = 0;
   uint64_t released_output_end_ = 0;
   std::deque<ReplyCost> unseen_replies_;
   /// `input_end` at the previous `trim_cache`.

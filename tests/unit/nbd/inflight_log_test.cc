@@ -200,14 +200,16 @@ TEST(InflightLog, ThePeerGetsTheSameBytesAfterACrashAtAnyInstruction) {
     agent.serve_connection();
     _exit(0);
   }
+  size_t step_count = 0;
   size_t crash_count = 0;
   int status = 0;
   for (Bytes previous; waitpid(child, &status, 0) == child && WIFSTOPPED(status);) {
-    if (Bytes words = memory->copy_control_words(); words != previous) {
+    // The interval covers the stores of payloads, replies and partial messages.
+    if (Bytes words = memory->copy_control_words(); ++step_count % 32 == 0 || words != previous) {
       previous = std::move(words);
       ++crash_count;
       if (finish_connection(file) != expected) {
-        ADD_FAILURE() << "the output differs after store " << crash_count;
+        ADD_FAILURE() << "the output differs after instruction " << step_count;
         kill(child, SIGKILL);
       }
     }

@@ -31,6 +31,7 @@ The repair, the wait for a down server, the status and the retention of a substi
 - **A zeroing is not sparse during a replay.** It would skip the hole that the marker of an earlier write is about to fill.
 - **A replay is itself a write.** A second rollback can remove the marker, so the entry returns to the log with the new members' positions.
 - **An ordinary restart replays nothing,** because the partner has been complete throughout.
+- **A request has at most 256 writes.** The first version had no limit, so one frame of 16 MiB could have blocked a server's loop until its eviction.
 - **Writes of older attach epochs are dropped.** Another owner may have read the older data, and a marker would turn that into `EIO` long afterwards.
 
 ## Cost
@@ -38,6 +39,7 @@ The repair, the wait for a down server, the status and the retention of a substi
 - 16 bytes in each write's reply, with one allocation at each end, and about 110 bytes in the host for each write of the last 250 to 500 ms. No wait and no etcd write. The CPU time was not measured.
 - After a restart without a continuous partner, a group's first read waits for one more round trip.
 - Sectors whose only copy is gone for good give `EIO` instead of older data.
+- A host can mark sectors of its own disks as lost. A rebuild retries each page with a marker for 2 s, so a hostile host can slow one down (from reading).
 
 ## What remains
 

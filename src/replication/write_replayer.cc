@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
 
 #include "base/safety_rule.h"
 #include "placement/merge.h"
 #include "protocol/session_codec.h"
+#include "protocol/write_replay.h"
 
 namespace flowdisk {
 namespace {
@@ -88,20 +90,23 @@ void WriteReplayer::send_attempts() {
       if (attempt.call == 0 && replay.needs_answer(attempt) &&
           pool_.map->servers(static_cast<int>(server)).is_up()) {
         attempt.call = pool_.links[server]->send_open(
-            create_request(group, replay),
+            create_request(group, replay, attempt.applied_count),
             std::bind_front(&WriteReplayer::handle_reply, this, group, server));
       }
     }
   }
 }
 
-pb::OpenRequest WriteReplayer::create_request(GroupId group, const Replay& replay) const {
+pb::OpenRequest WriteReplayer::create_request(GroupId group, const Replay& replay,
+                                              size_t first_index) const {
   pb::OpenRequest request;
   request.set_disk(disk_);
   encode_session(session_, request.mutable_session());
   request.mutable_replay()->set_group(group);
   request.mutable_replay()->set_group_epoch(replay.group_epoch);
-  for (const LoggedWrite& write : replay.writes) {
+  const auto remaining = std::span(replay.writes).subspan(first_index);
+  for (const LoggedWrite& write :
+       remaining.first(std::min(remaining.size(), kMaxReplayWriteCount))) {
     pb::WriteReplay::Write& message = *request.mutable_replay()->add_writes();
     message.set_offset(write.location.range.offset);
     message.set_length(write.location.range.length);
@@ -118,19 +123,22 @@ void WriteReplayer::handle_reply(GroupId group, ServerId server, const pb::OpenR
   attempt.call = 0;
   if (reply.status() == pb::OpenReply::FENCED) {
     attempt.is_fenced = true;
-  } else if (reply.status() == pb::OpenReply::OK) {
+    return on_answered_();
+  }
+  if (reply.status() != pb::OpenReply::OK) {
+    return retry_timer_.start_no_later_than(pool_.loop.now() + kRetryDelay);
+  }
+  // Sends the next batch, and the first one to the derived members.
+  retry_timer_.start_soon();
+  replay.is_rolled_back |= reply.is_rolled_back();
+  attempt.applied_count += kMaxReplayWriteCount;
+  if (attempt.applied_count >= replay.writes.size()) {
     attempt.copy = pool_.replay_log.record_reply(
         *pool_.map, *find_member(pool_.map->groups(static_cast<int>(group)), server),
         {reply.durable_sequence(), reply.recorded_sequence()});
-    if (reply.is_rolled_back() && !std::exchange(replay.is_rolled_back, true)) {
-      retry_timer_.start_soon();
-    }
     finish_replay(group);
-  } else {
-    retry_timer_.start_no_later_than(pool_.loop.now() + kRetryDelay);
-    return;
+    on_answered_();
   }
-  on_answered_();
 }
 
 void WriteReplayer::finish_replay(GroupId group) {

@@ -26,6 +26,8 @@ class WriteReplayer {
   struct Attempt {
     /// 0 unless a reply is awaited.
     ServerLink::CallId call = 0;
+    /// The server has applied this many of `Replay::writes`.
+    size_t applied_count = 0;
     /// The member copies the group from the others, so it lacks a write only if one of them does.
     bool is_derived = false;
     /// The server has fenced the session. It refuses a read as well, which ends the session.
@@ -49,7 +51,8 @@ class WriteReplayer {
 
   void cancel_attempts(Replay& replay);
   void send_attempts();
-  pb::OpenRequest create_request(GroupId group, const Replay& replay) const;
+  /// The request has the next batch of writes, from `first_index`.
+  pb::OpenRequest create_request(GroupId group, const Replay& replay, size_t first_index) const;
   void handle_reply(GroupId group, ServerId server, const pb::OpenReply& reply);
   /// Logs the writes with the members' copies once no answer is missing, and two have them.
   void finish_replay(GroupId group);

@@ -1,8 +1,14 @@
 // A host that survives reveals the rollback of a store that no recorded position reveals.
+#include "protocol/write_replay.h"
+
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "placement/merge.h"
-#include "sim/cluster/stored_data.h"
+#include "protocol/channel.h"
+#include "protocol/session_codec.h"
+#include "server/requests/extent_merge.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -52,16 +58,17 @@ class WriteReplay : public testing::Test {
               0);
   }
 
-  /// Counts the writes that the host replays to server 1 from now on.
-  void count_replayed_writes() {
+  /// Records the writes that the host replays to server 1 from now on.
+  void record_replayed_writes() {
     SingleGroupCluster::delay_messages(server, [this](const Message& message) {
-      replayed_count =
-          std::max(replayed_count, message.client.open_request().replay().writes_size());
+      for (const auto& write : message.client.open_request().replay().writes()) {
+        replayed_sequences.insert(write.sequence());
+      }
       return false;
     });
   }
 
-  int replayed_count = 0;
+  std::set<uint64_t> replayed_sequences;
   SingleGroupCluster cluster;
   ServerNode& server = cluster.get_server(1);
   HostNode& host = cluster.get_host(0);
@@ -75,6 +82,45 @@ TEST_F(WriteReplay, OnlyTheRemovedSectorsWaitAndStatusNamesTheDisk) {
   EXPECT_TRUE(cluster.disk.write_range(kHole, 1s));
   EXPECT_THAT(cluster.call_api("GET", "/v1/status").body.dump(),
               HasSubstr("has lacked acknowledged writes of disk 'disk-0'"));
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, PassesThroughACoordinator) {
+  cluster.cut_direct_paths(0);
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  cluster.run_for(2s);
+  ASSERT_TRUE(cluster.write_block());
+  roll_back_without_partner();
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 5s));
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, TakesSeveralRequestsAfterAnOutageOfEtcd) {
+  cluster.get_metadata().set_available(false);
+  for (size_t index = 0; index < 2 * kMaxReplayWriteCount; ++index) {
+    ASSERT_TRUE(cluster.disk.write_range(kHole));
+  }
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_all_servers();
+  cluster.get_metadata().set_available(true);
+  record_replayed_writes();
+  roll_back_without_partner();
+  EXPECT_GT(replayed_sequences.size(), 2 * kMaxReplayWriteCount);
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, SurvivesANewAttachmentOnTheSameHost) {
+  cluster.get_network().heal_all();
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_all_servers();
+  cluster.disk.get_client().close();
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.call_api("POST", "/v1/disks/disk-0/detach").status, 200);
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 0));
+  roll_back_without_partner();
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 5s));
   expect_wait_for_partner();
 }
 
@@ -201,9 +247,9 @@ TEST_F(WriteReplay, IsRepeatedAfterASecondRollback) {
 TEST_F(WriteReplay, DelaysNoReadAfterAPowerLossWithoutARollback) {
   ASSERT_TRUE(cluster.write_block());
   image = server.device.get_durable_image();
-  count_replayed_writes();
+  record_replayed_writes();
   roll_back_without_partner();
-  EXPECT_GT(replayed_count, 0);
+  EXPECT_GT(replayed_sequences.size(), 0);
   EXPECT_TRUE(cluster.disk.read_range(kBlock, 100ms));
   EXPECT_THAT(cluster.call_api("GET", "/v1/status").body.dump(),
               testing::Not(HasSubstr("has lacked acknowledged writes")));
@@ -212,11 +258,11 @@ TEST_F(WriteReplay, DelaysNoReadAfterAPowerLossWithoutARollback) {
 
 TEST_F(WriteReplay, IsOmittedWhileThePartnerStaysComplete) {
   ASSERT_TRUE(cluster.write_block());
-  count_replayed_writes();
+  record_replayed_writes();
   server.restart();
   cluster.run_for(10s);
   ASSERT_TRUE(server.is_serving());
-  EXPECT_EQ(replayed_count, 0);
+  EXPECT_EQ(replayed_sequences.size(), 0);
 }
 
 TEST_F(WriteReplay, OmitsTheWritesThatRecordedPositionsCover) {
@@ -225,11 +271,11 @@ TEST_F(WriteReplay, OmitsTheWritesThatRecordedPositionsCover) {
   cluster.disk.stop_workloads();
   cluster.run_for(10ms);
   image = server.device.get_durable_image();
-  count_replayed_writes();
+  record_replayed_writes();
   roll_back_without_partner();
-  EXPECT_GT(replayed_count, 0);
+  EXPECT_GT(replayed_sequences.size(), 0);
   // One interval of the records, and their commit.
-  EXPECT_LT(replayed_count, 300);
+  EXPECT_LT(replayed_sequences.size(), 300);
 }
 
 TEST_F(WriteReplay, EndsWithAnAcceptedLoss) {
@@ -248,6 +294,89 @@ TEST_F(WriteReplay, EndsWithAnAcceptedLoss) {
               200);
   }
   EXPECT_TRUE(cluster.read_block());
+}
+
+/// Sends one replay to server 1, of a write that no server has.
+class RawReplay : public WriteReplay {
+ protected:
+  RawReplay() {
+    const Session session = get_store().get_fence(cluster.disk.get_id());
+    request.set_disk(cluster.disk.get_id());
+    encode_session(session, request.mutable_session());
+    request.mutable_replay()->set_group_epoch(cluster.get_map().groups(0).epoch());
+    write.set_offset(kHole.offset);
+    write.set_length(kHole.length);
+    encode_session(session, write.mutable_session());
+    write.set_sequence(1000);
+  }
+
+  const BlockStore& get_store() { return *server.get_role().get_store(); }
+
+  /// Returns the reply's status, or no value if the server closes the connection.
+  std::optional<pb::OpenReply::Status> send_replay(const std::string& host_name = "host-0") {
+    SimProcess process(cluster.get_simulation(), "raw-host");
+    const auto network = cluster.get_network().attach(process, {Role::kHost, host_name});
+    std::optional<pb::OpenReply::Status> status;
+    bool is_closed = false;
+    Channel channel(
+        network->connect(server.config.listen_addresses[0], {.peer = {Role::kServer, "server-1"}}),
+        {.on_frame = [&](Frame& frame) -> Result<> {
+           if (pb::ClientMessage reply; frame.parse(reply) && reply.has_open_reply()) {
+             status = reply.open_reply().status();
+           }
+           return {};
+         },
+         .on_closed = [&](const Error&) { is_closed = true; }});
+    channel.send(MessageType::kClient, message);
+    EXPECT_TRUE(cluster.wait_until([&] { return status || is_closed; }));
+    return status;
+  }
+
+  std::vector<Extent> list_extents() {
+    return list_versions(get_store(), 0, request.disk(), kHole);
+  }
+  void expect_unchanged_store() { EXPECT_THAT(list_extents(), IsEmpty()); }
+
+  pb::ClientMessage message;
+  pb::OpenRequest& request = *message.mutable_open_request();
+  pb::WriteReplay::Write& write = *request.mutable_replay()->add_writes();
+};
+
+TEST_F(RawReplay, OfTheOwnerStoresAMarker) {
+  EXPECT_EQ(send_replay(), pb::OpenReply::OK);
+  EXPECT_THAT(list_extents(),
+              testing::ElementsAre(testing::Field(&Extent::kind, ExtentKind::kLost)));
+}
+
+TEST_F(RawReplay, OfAnotherHostOrGroupEpochChangesNothing) {
+  EXPECT_EQ(send_replay("host-1"), pb::OpenReply::RETRY_LATER);
+  request.mutable_replay()->set_group_epoch(request.replay().group_epoch() + 1);
+  EXPECT_EQ(send_replay(), pb::OpenReply::RETRY_LATER);
+  request.mutable_replay()->set_group(1);
+  EXPECT_EQ(send_replay(), pb::OpenReply::RETRY_LATER);
+  expect_unchanged_store();
+}
+
+TEST_F(RawReplay, OfALaterSessionsWriteClosesTheConnection) {
+  write.mutable_session()->set_attach_epoch(write.session().attach_epoch() + 1);
+  EXPECT_EQ(send_replay(), std::nullopt);
+  expect_unchanged_store();
+}
+
+TEST_F(RawReplay, OfAnInvalidRangeClosesTheConnection) {
+  for (const uint64_t length : {uint64_t{0}, uint64_t{1}, 2 * kMaxFragmentBytes}) {
+    write.set_length(length);
+    EXPECT_EQ(send_replay(), std::nullopt) << length;
+  }
+  expect_unchanged_store();
+}
+
+TEST_F(RawReplay, OfTooManyWritesClosesTheConnection) {
+  for (size_t index = 0; index < kMaxReplayWriteCount; ++index) {
+    *request.mutable_replay()->add_writes() = write;
+  }
+  EXPECT_EQ(send_replay(), std::nullopt);
+  expect_unchanged_store();
 }
 
 }  // namespace

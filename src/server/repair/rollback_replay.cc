@@ -1,8 +1,10 @@
 #include "server/repair/rollback_replay.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/session_codec.h"
+#include "protocol/write_replay.h"
 #include "server/repair/rollback_repair.h"
 #include "server/requests/extent_merge.h"
 
@@ -73,6 +75,10 @@ pb::OpenReply::Status apply_replay(const ServerContext& context, const std::stri
 Result<> answer_replay(const ServerContext& context,
                        const std::shared_ptr<InboundConnection>& connection,
                        const pb::OpenRequest& request) {
+  if (std::cmp_greater(request.replay().writes_size(), kMaxReplayWriteCount)) {
+    return make_error(ErrorCode::kInvalidArgument, "replay has {} writes; the limit is {}",
+                      request.replay().writes_size(), kMaxReplayWriteCount);
+  }
   for (const pb::WriteReplay::Write& write : request.replay().writes()) {
     FLOWDISK_RETURN_IF_ERROR(
         validate_write(decode_write(request.disk(), write), decode_session(request.session())));

@@ -1,0 +1,97 @@
+#include "replication/replay_log.h"
+
+#include <gmock/gmock.h>
+
+namespace flowdisk {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr DiskId kDisk = 7;
+
+/// One group with the complete members 0 and 1.
+class ReplayLogTest : public testing::Test {
+ protected:
+  ReplayLogTest() {
+    map.set_epoch(1);
+    for (const ServerId server : {0, 1}) {
+      map.add_servers()->set_incarnation(1);
+      group.add_members()->set_server(server);
+    }
+  }
+
+  /// Each write has a commit of its own, whose sequence is the write's.
+  void add_write(uint64_t sequence, uint64_t recorded_sequence) {
+    LoggedWrite write{.disk = kDisk, .version = {.sequence = sequence}, .group_epoch = 1};
+    for (const pb::Member& member : group.members()) {
+      write.copies.push_back(log.record_reply(map, member, {sequence, recorded_sequence}));
+    }
+    log.add_write(std::move(write));
+  }
+
+  void restart_server(int server) {
+    map.mutable_servers(server)->set_incarnation(map.servers(server).incarnation() + 1);
+    group.mutable_members(server)->set_state(pb::Member::UNVERIFIED);
+    log.handle_map(map);
+  }
+
+  pb::ClusterMap map;
+  pb::Group& group = *map.add_groups();
+  ReplayLog log;
+};
+
+TEST_F(ReplayLogTest, KeepsAtMostTwiceTheUnrecordedWrites) {
+  constexpr uint64_t kUnrecordedCount = 1000;
+  for (uint64_t sequence = kUnrecordedCount; sequence < 100 * kUnrecordedCount; ++sequence) {
+    add_write(sequence, sequence - kUnrecordedCount);
+    ASSERT_LE(log.get_write_count(), 2 * kUnrecordedCount);
+  }
+  restart_server(0);
+  restart_server(1);
+  EXPECT_THAT(log.take_suspect_writes(map, kDisk), SizeIs(kUnrecordedCount));
+}
+
+TEST_F(ReplayLogTest, DropsTheOldestWritesAtItsLimit) {
+  constexpr uint64_t kWriteCount = 2 * ReplayLog::kMaxWriteCount;
+  for (uint64_t sequence = 1; sequence <= kWriteCount; ++sequence) {
+    add_write(sequence, 0);
+    ASSERT_LE(log.get_write_count(), ReplayLog::kMaxWriteCount);
+  }
+  restart_server(0);
+  restart_server(1);
+  EXPECT_EQ(log.take_suspect_writes(map, kDisk).back().version.sequence, kWriteCount);
+}
+
+TEST_F(ReplayLogTest, DropsAWriteOnceTheRestartedServerHasBeenComparedWithAContinuousCopy) {
+  add_write(1, 0);
+  add_write(2, 1);
+  restart_server(0);
+  EXPECT_THAT(log.take_suspect_writes(map, kDisk), IsEmpty());
+  EXPECT_EQ(log.get_write_count(), 1);
+
+  group.mutable_members(0)->set_state(pb::Member::COMPLETE);
+  log.record_reply(map, group.members(1), {3, 2});
+  log.handle_map(map);
+  EXPECT_EQ(log.get_write_count(), 0);
+}
+
+TEST_F(ReplayLogTest, TrustsNoPartnerThatHasLeftTheGroupInBetween) {
+  add_write(1, 0);
+  group.mutable_members(1)->set_join_epoch(2);
+  restart_server(0);
+  EXPECT_THAT(log.take_suspect_writes(map, kDisk + 1), IsEmpty());
+  EXPECT_THAT(log.take_suspect_writes(map, kDisk), SizeIs(1));
+}
+
+TEST_F(ReplayLogTest, DoesNotApplyThePositionOfALaterProcess) {
+  add_write(5, 0);
+  restart_server(0);
+  restart_server(1);
+  add_write(7, 7);
+  log.handle_map(map);
+  EXPECT_THAT(log.take_suspect_writes(map, kDisk), SizeIs(1));
+}
+
+}  // namespace
+}  // namespace flowdisk

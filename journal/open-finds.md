@@ -14,13 +14,6 @@ The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md
 - **Cause:** The servers know that the migration has ended, but not whether the standby host was detached too.
 - **Fix (not tried):** store the remaining host with the revocation.
 
-## MOVE-24: a write succeeds just after a forced detachment
-- **Found by:** an independent test of the fixes for restores (model-labelled). Also in 88abd4d.
-- **Runs:** `write_after_forced_detachment.py` failed in 3 of 3 (X4), and its control held.
-- **Cause:** Not traced. The command seems to return before the servers have polled the revocation.
-- **Tried, not adopted:** delay the reply by 2 s. The script held (1 run), but `AggregatedPolicy.ReusesTheShareOfASilentHostOnlyAfterItsRevocation` failed, because it counts from the reply.
-- **Fix (not tried):** reply once the reachable servers have stored it.
-
 ## FAIL-24: A server that is cut off from its peers keeps its groups
 - **Found by:** an independent test of replication (model-labelled). 88abd4d stalled too, with an earlier form of the script.
 - **Runs:** `network_fault_after_outage_stalls.py --case partition` stalled for the whole 25 s in 3 of 3 (B3), and its control for 1.5 s.

@@ -1,5 +1,6 @@
 // Attaching disks.
 #include "manager/api/api_handlers.h"
+#include "manager/api/revocation_wait.h"
 #include "manager/catalog/epoch_renewer.h"
 #include "manager/catalog/export_generation.h"
 #include "manager/catalog/metadata_restore.h"
@@ -39,7 +40,17 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       : state_(call.state),
         client_(call.client),
         requests_(std::move(requests)),
-        reply_(std::move(reply)) {}
+        reply_(std::move(reply)) {
+    std::vector<std::string> forced_disks;
+    for (const AttachRequest& request : requests_) {
+      if (request.is_forced) {
+        forced_disks.push_back(request.disk_name);
+      }
+    }
+    if (!forced_disks.empty()) {
+      reply_ = delay_until_revoked(state_, std::move(forced_disks), std::move(reply_));
+    }
+  }
 
   void start() {
     if (requests_.empty() || !is_consent_missing(requests_.front())) {

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "manager/api/api_handlers.h"
+#include "manager/api/revocation_wait.h"
 #include "manager/catalog/epoch_renewer.h"
 #include "manager/catalog/export_generation.h"
 #include "manager/catalog/metadata_restore.h"
@@ -219,23 +220,10 @@ std::string find_vhost_user_socket(const ApiCall& call, const DetachRequest& req
   return status != nullptr ? status->vhost_user_socket() : "";
 }
 
-/// Returns true once every server that is up and reports its revocations has that of `disk`.
-bool is_revocation_applied(const PoolMonitor& pool, const pb::DiskRecord& disk) {
-  for (ServerId server = 0; std::cmp_less(server, pool.get_map().servers_size()); ++server) {
-    const std::optional<pb::ServerReport>& report = pool.get_server(server).report;
-    if (pool.get_map().servers(server).is_up() && report && report->has_revocation_sequence() &&
-        report->revocation_sequence() < disk.revocation_sequence()) {
-      return false;
-    }
-  }
-  return true;
-}
-
 void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyCallback reply) {
-  const auto is_released = [&call, is_forced = request.is_forced] {
+  const auto is_released = [&call] {
     const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
-    return disk == nullptr || (!call.state.feed.is_release_pending(disk->id()) &&
-                               (!is_forced || is_revocation_applied(call.state.pool, *disk)));
+    return disk == nullptr || !call.state.feed.is_release_pending(disk->id());
   };
   const auto ended_socket = std::make_shared<std::string>();
   auto send_reply = [is_hook = call.client.role == Role::kHook, ended_socket,
@@ -310,6 +298,9 @@ void detach_disk(const ApiCall& call, ReplyCallback reply) {
   fields.add_result(authorize_host(call, request.host, request.is_forced));
   if (const Result<> valid = fields.finish(); !valid) {
     return reply(std::unexpected(valid.error()));
+  }
+  if (request.is_forced) {
+    reply = delay_until_revoked(call.state, {call.name}, std::move(reply));
   }
   start_detachment(call, std::move(request), std::move(reply));
 }

@@ -26,6 +26,10 @@ bool is_exported_by(const pb::DiskRecord& disk, const std::string& host) {
   return host == disk.host() || host == disk.standby_host();
 }
 
+uint32_t get_former_owner_epoch(const pb::DiskRecord& disk) {
+  return disk.host().empty() ? disk.attach_epoch() : get_previous_attach_epoch(disk);
+}
+
 }  // namespace
 
 AttachmentFeed::AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers,
@@ -254,8 +258,7 @@ void AttachmentFeed::handle_status(const std::string& host, const pb::Attachment
   const bool has_no_session = status.state() == pb::AttachmentStatus::RELEASED ||
                               status.state() == pb::AttachmentStatus::STANDBY;
   // Only the previous owner can vouch for the previous attach epoch, and it never reopens that one.
-  const uint32_t previous_epoch =
-      disk->host().empty() ? disk->attach_epoch() : get_previous_attach_epoch(*disk);
+  const uint32_t previous_epoch = get_former_owner_epoch(*disk);
   if (has_no_session && host == disk->previous_host() && status.attach_epoch() >= previous_epoch) {
     if (status.released_attach_epoch() == previous_epoch) {
       state.limiter_state = status.limiter_state();
@@ -299,6 +302,11 @@ bool AttachmentFeed::is_policy_enforced(const pb::DiskRecord& disk) const {
 bool AttachmentFeed::is_release_pending(DiskId disk) const {
   const DiskState* state = find_value(states_, disk);
   return state != nullptr && !state->releasing_host.empty();
+}
+
+bool AttachmentFeed::is_former_owner_released(const pb::DiskRecord& disk) const {
+  const DiskState* state = find_value(states_, disk.id());
+  return state != nullptr && state->released_attach_epoch == get_former_owner_epoch(disk);
 }
 
 std::optional<Duration> AttachmentFeed::find_released_lead(const pb::DiskRecord& disk) const {

@@ -37,6 +37,9 @@ class AttachmentFeed {
   bool is_policy_enforced(const pb::DiskRecord& disk) const;
   /// Returns true while the previous owner has yet to confirm its release, for a bounded time.
   bool is_release_pending(DiskId disk) const;
+  /// Returns true if the host that had `disk` before its detachment, or before its present owner,
+  /// has confirmed its release.
+  bool is_former_owner_released(const pb::DiskRecord& disk) const;
   /// Gives `host` more time for its pending release. See `pb::ControlMessage::drain_progress`.
   void extend_release(const std::string& host, const pb::DiskEpoch& progress);
   /// Returns the lead (see `RateBudget`) with which the last host of the detached `disk` has

@@ -106,7 +106,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       summary: Detach a disk from every host, or from `host` alone to end a migration.
-      description: Answers 409 while one of these exports has a client, or its host does not answer. The reply to a libvirt hook also has `ended_vhost_user_socket`, which is null if the request ended no export.
+      description: Answers 409 while one of these exports has a client, or its host does not answer. With `force`, here and in `attach`, it answers 503 if the change is stored but the servers have not confirmed it; repeat the request. The reply to a libvirt hook also has `ended_vhost_user_socket`, which is null if the request ended no export.
       requestBody:
         content:
           application/json:
@@ -785,7 +785,8 @@ components:
         limit: {type: integer}
         bandwidth: {type: integer}
         weight: {type: integer}
-        policy: {type: string, description: A named policy instead of the four rates. Giving a rate leaves the named policy.}
+        policy: {type: string, description: A named policy instead of the four rates. Giving a rate leaves a dedicated policy.}
+        leave_policy: {type: boolean, description: Give the disk the rates of its named policy as its own. A disk of an aggregated policy needs it for any rate.}
         allow_overcommit: {type: boolean}
     Disk:
       type: object

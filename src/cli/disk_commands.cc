@@ -70,7 +70,9 @@ void create_disk(const Arguments& arguments) {
 }
 
 void set_disk_policy(const Arguments& arguments) {
-  send_rates(arguments, "PUT", "/v1/disks/" + arguments.get_name() + "/policy");
+  send_rates(
+      arguments, "PUT", "/v1/disks/" + arguments.get_name() + "/policy",
+      arguments.contains("--leave-policy") ? Document{{"leave_policy", true}} : Document::object());
 }
 
 void attach_disk(const Arguments& arguments) {
@@ -177,44 +179,49 @@ Command create_disk_command() {
                                  {"FENCED HOSTS", "fenced_hosts"},
                                  {"NBD URI", "nbd_uri"},
                                  {"EXPORTS", "exports", format_exports}});
-  return {.name = "disk",
-          .description = "Manage disks",
-          .subcommands = {
-              {"create", "Create a thin disk",
-               append_rate_options({kNameParameter, kSizeOption, kPolicyOption}), create_disk},
-              {"set-policy", "Change the rates; omitted ones keep their values",
-               append_rate_options({kNameParameter, kPolicyOption}), set_disk_policy},
-              {"attach",
-               "Export a disk on a host and print its address",
-               {kNameParameter,
-                {"--host", "The host's name", kRequired},
-                {"--protocol", "nbd (default) prints the NBD URI, vhost-user the socket's path"},
-                {"--force", "Fence the host that has the disk now", kFlag},
-                {"--migrate", "Keep the current export too, for a live migration", kFlag},
-                kJsonFlag},
-               attach_disk},
-              {"detach",
-               "End a disk's exports",
-               {kNameParameter,
-                {"--host", "End this host's export only, after a live migration"},
-                {"--force", "Proceed although a client is connected; its I/O then waits", kFlag}},
-               detach_disk},
-              {"resize", "Grow a disk", {kNameParameter, kSizeOption}, resize_disk},
-              {"delete",
-               "Delete a detached disk; it can be recovered for a day by default",
-               {kNameParameter, {"--purge", "Free its space at once, for good", kFlag}},
-               delete_disk},
-              {"recover",
-               "Bring a deleted disk back, by its name or id",
-               {kNameParameter, {"--as", "A new name"}, kOvercommitFlag},
-               recover_disk},
-              create_delete_command("purge", "Free the space of a deleted disk, by its name or id",
-                                    "/v1/deleted-disks"),
-              create_deleted_list_command(),
-              create_show_command("/v1/disks", details),
-              create_list_command("/v1/disks", columns),
-              create_diagnose_command(),
-          }};
+  return {
+      .name = "disk",
+      .description = "Manage disks",
+      .subcommands = {
+          {"create", "Create a thin disk",
+           append_rate_options({kNameParameter, kSizeOption, kPolicyOption}), create_disk},
+          {"set-policy", "Change the rates; omitted ones keep their values",
+           append_rate_options({kNameParameter,
+                                kPolicyOption,
+                                {"--leave-policy",
+                                 "Give the disk the rates of its named policy as its own", kFlag}}),
+           set_disk_policy},
+          {"attach",
+           "Export a disk on a host and print its address",
+           {kNameParameter,
+            {"--host", "The host's name", kRequired},
+            {"--protocol", "nbd (default) prints the NBD URI, vhost-user the socket's path"},
+            {"--force", "Fence the host that has the disk now", kFlag},
+            {"--migrate", "Keep the current export too, for a live migration", kFlag},
+            kJsonFlag},
+           attach_disk},
+          {"detach",
+           "End a disk's exports",
+           {kNameParameter,
+            {"--host", "End this host's export only, after a live migration"},
+            {"--force", "Proceed although a client is connected; its I/O then waits", kFlag}},
+           detach_disk},
+          {"resize", "Grow a disk", {kNameParameter, kSizeOption}, resize_disk},
+          {"delete",
+           "Delete a detached disk; it can be recovered for a day by default",
+           {kNameParameter, {"--purge", "Free its space at once, for good", kFlag}},
+           delete_disk},
+          {"recover",
+           "Bring a deleted disk back, by its name or id",
+           {kNameParameter, {"--as", "A new name"}, kOvercommitFlag},
+           recover_disk},
+          create_delete_command("purge", "Free the space of a deleted disk, by its name or id",
+                                "/v1/deleted-disks"),
+          create_deleted_list_command(),
+          create_show_command("/v1/disks", details),
+          create_list_command("/v1/disks", columns),
+          create_diagnose_command(),
+      }};
 }
 
 Command create_policy_command() {

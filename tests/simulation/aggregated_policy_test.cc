@@ -246,7 +246,8 @@ TEST_P(DepartedMember, KeepsItsShareForAWindow) {
   SimDisk& departed = *cluster.get_disks()[0];
   const double start = cluster.run_period(7s).start;
   ASSERT_TRUE(departed.get_client().execute_request(check::RequestType::kRead, {0, 3840 * kKiB}));
-  call_api_checked(cluster, "PUT", "/v1/disks/" + departed.get_name() + "/policy", {{"limit", 0}});
+  call_api_checked(cluster, "PUT", "/v1/disks/" + departed.get_name() + "/policy",
+                   {{"limit", 0}, {"leave_policy", true}});
   if (GetParam() == "policy_change") {
     call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"weight", 2}});
   } else if (GetParam() == "leader_change") {

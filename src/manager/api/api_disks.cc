@@ -99,7 +99,7 @@ class DiskPlanner {
   }
 
   /// Reads the remaining `fields`, and adds `disk` with its new policy to the change.
-  Result<> plan_policy(pb::DiskRecord& disk, FieldReader& fields) {
+  Result<> plan_policy(pb::DiskRecord& disk, FieldReader& fields, bool leaves_policy = false) {
     const RateChange rate_change(fields);
     const std::string policy_name = fields.read_name("policy");
     const bool allows_overcommit = fields.read_flag("allow_overcommit") || allows_overcommit_;
@@ -109,10 +109,21 @@ class DiskPlanner {
                         "policy {} excludes reservation, limit, bandwidth and weight",
                         quote_text(policy_name));
     }
+    if (!policy_name.empty() && leaves_policy) {
+      return make_error(ErrorCode::kInvalidArgument, "policy {} excludes leave_policy",
+                        quote_text(policy_name));
+    }
+    if (!rate_change.is_empty() && state_.catalog.is_aggregated(disk) && !leaves_policy) {
+      return make_error(
+          ErrorCode::kConflict,
+          "disk {} shares the rates of aggregated policy {}; change that policy, or use "
+          "leave_policy (--leave-policy) to give the disk all of those rates as its own",
+          quote_text(disk.name()), quote_text(disk.policy_name()));
+    }
     const uint64_t old_reservation = state_.catalog.get_dedicated_reservation(disk);
     if (!policy_name.empty()) {
       FLOWDISK_RETURN_IF_ERROR(assign_named_policy(disk, policy_name));
-    } else if (!rate_change.is_empty() || disk.revision() == 0) {
+    } else if (!rate_change.is_empty() || leaves_policy || disk.revision() == 0) {
       FLOWDISK_RETURN_IF_ERROR(assign_own_rates(disk, rate_change));
     }
     const uint64_t new_reservation = state_.catalog.get_dedicated_reservation(disk);
@@ -191,9 +202,14 @@ Result<> plan_policy_change(const ApiCall& call, CatalogChange& change) {
   FLOWDISK_RETURN_IF_ERROR(stored);
   FieldReader fields(call.input);
   pb::DiskRecord disk = **stored;
-  FLOWDISK_RETURN_IF_ERROR(DiskPlanner(call, change).plan_policy(disk, fields));
+  const bool leaves_policy = fields.read_flag("leave_policy");
+  FLOWDISK_RETURN_IF_ERROR(DiskPlanner(call, change).plan_policy(disk, fields, leaves_policy));
+  const std::string& old_policy = (*stored)->policy_name();
   change.add_event(pb::EventRecord::DISK_CHANGED, call.client.name, disk,
-                   fmt::format("gave disk {} {}", disk.name(), format_policy(disk)));
+                   fmt::format("gave disk {} {}{}", disk.name(), format_policy(disk),
+                               old_policy.empty() || old_policy == disk.policy_name()
+                                   ? ""
+                                   : " instead of policy " + old_policy));
   return {};
 }
 

@@ -119,14 +119,28 @@ TEST_F(AggregatedPolicy, EnforcesAChangeWithinASecond) {
                  "each of 3 disks");
 }
 
+TEST_F(AggregatedPolicy, KeepsADiskUnlessItAsksToLeave) {
+  for (const char* rate : {"reservation", "limit", "bandwidth", "weight"}) {
+    expect_refusal("PUT", "/v1/disks/a/policy", {{rate, 200}}, 409, "--leave-policy");
+  }
+  expect_refusal("PUT", "/v1/disks/a/policy", {{"policy", "tenant"}, {"leave_policy", true}}, 400,
+                 "excludes leave_policy");
+  const Json disk = send_request("PUT", "/v1/disks/a/policy", {{"leave_policy", true}});
+  EXPECT_TRUE(disk["policy"].is_null());
+  EXPECT_EQ(disk["limit"], kLimit);
+  EXPECT_THAT(get_json("/v1/events").dump(), testing::HasSubstr("instead of policy tenant"));
+}
+
 TEST_F(AggregatedPolicy, ReusesTheShareOfASilentHostOnlyAfterItsRevocation) {
   demands["a"] = {5000};
   cluster.run_for(2s);
   get_host_node("a").set_paused(true);
   demands["b"] = {5000};
   run_and_expect_limit(20s);
+  const Duration start = cluster.get_simulation().get_elapsed();
   send_request("POST", "/v1/disks/a/detach", {{"force", true}});
-  run_and_expect_limit(9s);
+  // The reply waits for the servers, and the share's delay counts from the commit.
+  run_and_expect_limit(start + 9s - cluster.get_simulation().get_elapsed());
   cluster.run_for(4s);
   EXPECT_GE(get_share("b").limit(), 0.95 * kLimit);
 }
@@ -165,7 +179,7 @@ TEST_F(AggregatedPolicy, KeepsServingAfterAChangeThatASilentHostMisses) {
 }
 
 TEST_F(AggregatedPolicy, LetsAnAttachedDiskLeaveAndJoin) {
-  send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}});
+  send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}, {"leave_policy", true}});
   cluster.run_for(500ms);
   EXPECT_EQ(get_share("a").limit(), 0U);
   EXPECT_EQ(get_share("b").limit() + get_share("c").limit(), kLimit * 2 / 3);
@@ -177,7 +191,7 @@ TEST_F(AggregatedPolicy, LetsAnAttachedDiskLeaveAndJoin) {
 }
 
 TEST_F(AggregatedPolicy, GivesADiskThatReturnsItsDepartedShare) {
-  send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}});
+  send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}, {"leave_policy", true}});
   cluster.run_for(500ms);
   send_request("PUT", "/v1/disks/a/policy", {{"policy", "tenant"}});
   cluster.run_for(500ms);
@@ -185,7 +199,7 @@ TEST_F(AggregatedPolicy, GivesADiskThatReturnsItsDepartedShare) {
 }
 
 TEST_F(AggregatedPolicy, ScalesADepartedShareToALowerLimit) {
-  send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}});
+  send_request("PUT", "/v1/disks/a/policy", {{"limit", 0}, {"leave_policy", true}});
   send_request("PUT", "/v1/policies/tenant", {{"reservation", 0}, {"limit", 120}});
   cluster.run_for(2s);
   EXPECT_NEAR(get_share("b").limit() + get_share("c").limit(), 80, 1);

@@ -66,7 +66,7 @@ class StagedStorageServer final : public StorageServer {
                               .on_committed = [this] { services_->broadcast_map(); },
                               .on_pool_confirmed =
                                   [this] {
-                                    access_->start();
+                                    access_->start(maps_->get_map().restore_epoch());
                                     positions_->start();
                                   },
                               .on_fatal_error = [this](const Error& error) { fail(error); }});

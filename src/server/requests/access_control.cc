@@ -17,13 +17,30 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kLoadRetryDelay = 100ms;
 constexpr size_t kRevocationPageSize = 1024;
 
+std::string make_revocation_key(uint64_t sequence) {
+  return fmt::format("{}{:020}", kRevocationPrefix, sequence);
+}
+
+/// Returns 0 for a key without a number.
+uint64_t parse_sequence(std::string_view key) {
+  uint64_t sequence = 0;
+  std::from_chars(key.begin() + kRevocationPrefix.size(), key.end(), sequence);
+  return sequence;
+}
+
 }  // namespace
 
 AccessControl::AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store)
-    : metadata_(metadata),
-      store_(store),
-      next_revocation_key_(kRevocationPrefix),
-      poll_timer_(loop, [this] { poll(); }) {}
+    : metadata_(metadata), store_(store), poll_timer_(loop, [this] { poll(); }) {}
+
+void AccessControl::start(uint32_t restore_epoch) {
+  // A restored backup may have earlier revocations that this server has never read.
+  const uint64_t saved_sequence = revocations_.get_saved_sequence();
+  revocation_sequence_ = saved_sequence >> 32 >= restore_epoch ? saved_sequence : 0;
+  revocation_page_ = {make_revocation_key(revocation_sequence_), std::string(kRevocationPrefixEnd),
+                      kRevocationPageSize};
+  poll_timer_.start_soon();
+}
 
 Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::string& host_name) {
   const DiskId disk = request.disk();
@@ -64,19 +81,11 @@ IoStatus AccessControl::check_session(DiskId disk, Session session,
 
 void AccessControl::handle_joined() {
   has_joined_ = true;
-  revocations_.save_revocations();
+  revocations_.save_revocations(revocation_sequence_);
 }
 
 uint32_t AccessControl::get_minimum_attach_epoch(DiskId disk) const {
   return std::max(store_.get_fence(disk).attach_epoch, revocations_.get_minimum_attach_epoch(disk));
-}
-
-uint64_t AccessControl::get_revocation_sequence() const {
-  const std::string_view digits =
-      std::string_view(next_revocation_key_).substr(kRevocationPrefix.size());
-  uint64_t sequence = 0;
-  std::from_chars(digits.begin(), digits.end(), sequence);
-  return sequence;
 }
 
 std::string AccessControl::get_owner_name(DiskId disk) const {
@@ -101,27 +110,40 @@ void AccessControl::poll() {
 }
 
 void AccessControl::read_revocations() {
-  metadata_.read({next_revocation_key_, std::string(kRevocationPrefixEnd), kRevocationPageSize},
+  metadata_.read(revocation_page_,
                  lifetime_.guard([this](const Result<std::vector<MetadataEntry>>& entries) {
-                   if (!entries) {
+                   if (entries) {
+                     handle_revocations(*entries);
+                   } else {
                      poll_timer_.start_after(is_loaded_ ? kPollInterval : kLoadRetryDelay);
-                     return;
                    }
-                   for (const MetadataEntry& entry : *entries) {
-                     if (pb::Revocation revocation; revocation.ParseFromString(entry.value)) {
-                       apply_revocation(revocation);
-                     } else {
-                       spdlog::error("ignoring the malformed revocation at key {}", entry.key);
-                     }
-                     next_revocation_key_ = entry.key + '\0';
-                   }
-                   if (has_joined_) {
-                     revocations_.save_revocations();
-                   }
-                   const bool has_more = entries->size() == kRevocationPageSize;
-                   is_loaded_ = is_loaded_ || !has_more;
-                   poll_timer_.start_after(has_more ? Duration::zero() : kPollInterval);
                  }));
+}
+
+void AccessControl::handle_revocations(const std::vector<MetadataEntry>& entries) {
+  for (const MetadataEntry& entry : entries) {
+    if (pb::Revocation revocation; revocation.ParseFromString(entry.value)) {
+      apply_revocation(revocation);
+    } else {
+      spdlog::error("ignoring the malformed revocation at key {}", entry.key);
+    }
+    revocation_sequence_ = std::max(revocation_sequence_, parse_sequence(entry.key));
+    revocation_page_.start_key = entry.key + '\0';
+  }
+  if (has_joined_) {
+    revocations_.save_revocations(revocation_sequence_);
+  }
+  const bool is_full = entries.size() == kRevocationPageSize;
+  const bool has_more = is_full || revocation_page_.end_key != kRevocationPrefixEnd;
+  // etcd counts all keys of a range, whatever its limit. `RangePager` could skip a key that is
+  // committed between two pages.
+  revocation_page_.end_key =
+      is_full
+          ? make_revocation_key(revocation_sequence_ +
+                                2 * (revocation_sequence_ - parse_sequence(entries.front().key)))
+          : kRevocationPrefixEnd;
+  is_loaded_ = is_loaded_ || !has_more;
+  poll_timer_.start_after(has_more ? Duration::zero() : kPollInterval);
 }
 
 void AccessControl::apply_revocation(const pb::Revocation& revocation) {

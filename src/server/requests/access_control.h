@@ -18,8 +18,9 @@ class AccessControl {
  public:
   AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store);
 
-  /// Starts to read etcd, which must hold this server's pool by now.
-  void start() { poll_timer_.start_soon(); }
+  /// Starts to read etcd, which must hold this server's pool by now. `restore_epoch` is that of its
+  /// map.
+  void start(uint32_t restore_epoch);
   /// Lets revocations change the store. A commit before the server has joined would raise the
   /// durable position, and could hide a rollback.
   void handle_joined();
@@ -36,7 +37,7 @@ class AccessControl {
   bool is_deleted(DiskId disk) const { return revocations_.is_purged(disk); }
   const RevocationTable& get_revocations() const { return revocations_; }
   /// Returns the sequence number of the latest revocation that has been applied, or 0.
-  uint64_t get_revocation_sequence() const;
+  uint64_t get_revocation_sequence() const { return revocation_sequence_; }
   /// Returns the lowest attach epoch that neither a revocation nor the fence refuses.
   uint32_t get_minimum_attach_epoch(DiskId disk) const;
   /// Returns an empty string unless a host has opened the disk on this process, and still may.
@@ -51,13 +52,15 @@ class AccessControl {
 
   void poll();
   void read_revocations();
+  void handle_revocations(const std::vector<MetadataEntry>& entries);
   void apply_revocation(const pb::Revocation& revocation);
 
   MetadataStore& metadata_;
   BlockStore& store_;
   SessionHistory history_{store_};
   std::string secret_;
-  std::string next_revocation_key_;
+  MetadataRange revocation_page_;
+  uint64_t revocation_sequence_ = 0;
   bool is_loaded_ = false;
   bool has_joined_ = false;
   absl::flat_hash_map<DiskId, Owner> owners_;

@@ -14,6 +14,10 @@ constexpr uint32_t kRevokedCounter = std::numeric_limits<uint32_t>::max() - kMax
 constexpr uint32_t kRevocationNonce = std::numeric_limits<uint32_t>::max();
 /// An entry has no room for the migration epoch, which is the epoch of the entry `disk ^` this.
 constexpr DiskId kMigrationEntryMask = DiskId{1} << 62;
+/// The entry that holds the saved sequence number. No disk has this id.
+constexpr DiskId kSequenceEntry = 0;
+/// An entry has room for 48 bits, so the sequence number is rounded down.
+constexpr int kDroppedSequenceBits = 16;
 
 }  // namespace
 
@@ -26,6 +30,11 @@ RevocationTable::RevocationTable(BlockStore& store, SessionHistory& history)
   store.visit_fences([this](DiskId key, Session fence) {
     if (is_saved_revocation(fence)) {
       entries_[~key] = fence;
+    }
+  });
+  store.visit_fences([this](DiskId disk, Session) {
+    if (is_purged(disk)) {
+      unsaved_disks_.insert(disk);
     }
   });
 }
@@ -48,7 +57,7 @@ void RevocationTable::raise_entry(DiskId disk, uint32_t epoch, uint32_t deletion
   unsaved_disks_.insert(disk);
 }
 
-void RevocationTable::save_revocations() {
+void RevocationTable::save_revocations(uint64_t sequence) {
   absl::erase_if(unsaved_disks_, [this](DiskId disk) {
     // A disk has no extent without a fence.
     const bool has_purged_data = is_purged(disk) && store_.get_fence(disk) != Session{};
@@ -63,6 +72,19 @@ void RevocationTable::save_revocations() {
     }
     return true;
   });
+  const uint64_t rounded = sequence >> kDroppedSequenceBits;
+  if (rounded << kDroppedSequenceBits > get_saved_sequence() && unsaved_disks_.empty() &&
+      store_.can_accept(ExtentKind::kZero)) {
+    const Session entry{static_cast<uint32_t>(sequence >> 32),
+                        kRevokedCounter + static_cast<uint16_t>(rounded), kRevocationNonce};
+    entries_[kSequenceEntry] = entry;
+    store_.raise_fence(~kSequenceEntry, entry);
+  }
+}
+
+uint64_t RevocationTable::get_saved_sequence() const {
+  return (uint64_t{get_entry(kSequenceEntry).attach_epoch} << 32) |
+         (get_deletion_count(kSequenceEntry) << kDroppedSequenceBits);
 }
 
 bool RevocationTable::is_purged(DiskId disk) const {

@@ -21,7 +21,10 @@ class RevocationTable {
 
   void add_revocation(const pb::Revocation& revocation);
   /// Drops the data of the purged disks. Saves the other revocations as far as the log has room.
-  void save_revocations();
+  /// Every revocation up to `sequence` must have been added.
+  void save_revocations(uint64_t sequence);
+  /// Returns a sequence number up to which the store has every revocation.
+  uint64_t get_saved_sequence() const;
 
   /// Returns 0 for a disk without a revocation.
   uint32_t get_minimum_attach_epoch(DiskId disk) const { return get_entry(disk).attach_epoch; }

@@ -82,6 +82,8 @@ Result<std::string> ApiClient::try_request(const std::string& method, const std:
   Time start = std::chrono::steady_clock::now();
   size_t loaded_record_count = 0;
   Duration timeout = std::min(kRefusalTimeout, leader_timeout_);
+  // A manager's reason says more than a failed connection to another one.
+  std::string refusal;
   for (size_t attempt = 1;; ++attempt) {
     const std::string& url = urls_[url_index_];
     HttpsResponse response = send_once(method, url + target, body, is_heartbeat);
@@ -106,12 +108,16 @@ Result<std::string> ApiClient::try_request(const std::string& method, const std:
       loaded_record_count = count;
       start = std::chrono::steady_clock::now();
     }
+    if (!has_no_response) {
+      refusal = fmt::format("{}: {}", url, message);
+    }
     url_index_ = (url_index_ + 1) % urls_.size();
     if (attempt % urls_.size() == 0) {
       if (std::chrono::steady_clock::now() - start >= timeout) {
-        return make_error(ErrorCode::kUnavailable, "no leading manager answered; {}: {}", url,
-                          message);
+        return make_error(ErrorCode::kUnavailable, "no leading manager answered; {}",
+                          refusal.empty() ? fmt::format("{}: {}", url, message) : refusal);
       }
+      refusal.clear();
       std::this_thread::sleep_for(kRetryInterval);
     }
   }

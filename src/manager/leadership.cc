@@ -65,7 +65,7 @@ void Leadership::handle_timer() {
   } else if (!commit_start_time_) {
     start_next_commit();
   } else if (loop_.now() > confirmed_time_ + kStepDownTimeout) {
-    step_down("etcd does not answer");
+    step_down(fmt::format("no commit succeeds: {}", election_problem_));
   } else {
     send_commit();
   }
@@ -88,6 +88,7 @@ void Leadership::handle_observation(const Result<MetadataEntry>& entry) {
   if (!entry) {
     // The leader could not write either.
     unchanged_since_.reset();
+    election_problem_ = entry.error().message;
     return;
   }
   const bool is_new = entry->revision != record_revision_ || entry->value != record_value_;
@@ -103,12 +104,12 @@ void Leadership::handle_observation(const Result<MetadataEntry>& entry) {
   }
   if (is_new || !unchanged_since_) {
     unchanged_since_ = loop_.now();
+    election_problem_.clear();
   }
   if (record_revision_ == 0) {
     run_for_first_election();
     return;
   }
-  election_problem_.clear();
   // A record with this manager's name was written by this process or by one that has ended.
   if (record_.name().empty() || record_.name() == name_ ||
       loop_.now() >= *unchanged_since_ + kElectionTimeout) {
@@ -142,7 +143,7 @@ void Leadership::run_for_election(MetadataTransaction transaction) {
       std::move(transaction),
       lifetime_.guard([this, record, start_time = loop_.now()](const Result<int64_t>& revision) {
         if (!revision) {
-          timer_.start_after(kRetryDelay);
+          retry_after_error(revision.error());
           return;
         }
         record_ = record;
@@ -180,15 +181,20 @@ void Leadership::send_commit() {
     } else if (revision.error().code == ErrorCode::kConflict) {
       resolve_conflict();
     } else {
-      timer_.start_after(kRetryDelay);
+      retry_after_error(revision.error());
     }
   }));
+}
+
+void Leadership::retry_after_error(const Error& error) {
+  election_problem_ = error.code != ErrorCode::kConflict ? error.message : "";
+  timer_.start_after(kRetryDelay);
 }
 
 void Leadership::resolve_conflict() {
   read_record([this](const Result<MetadataEntry>& entry) {
     if (!entry) {
-      timer_.start_after(kRetryDelay);
+      retry_after_error(entry.error());
     } else if (entry->value == commits_.front().transaction.mutations.back().value) {
       // An earlier attempt was applied.
       finish_commit(entry->revision);

@@ -43,7 +43,7 @@ class Leadership {
   const pb::LeaderRecord& get_leader() const { return record_; }
   /// Follower: returns the leader's name, or an empty one if it has missed renewals.
   std::string get_live_leader_name() const;
-  /// Follower: the latest error of `plan_first_election` while the store is empty. Otherwise empty.
+  /// Follower: why no election succeeds, as etcd or `plan_first_election` has said. May be empty.
   const std::string& get_election_problem() const { return election_problem_; }
 
   /// Leader only. Transactions commit in order. Callers keep at most one each in progress.
@@ -67,6 +67,7 @@ class Leadership {
   void run_for_election(MetadataTransaction transaction);
   void start_next_commit();
   void send_commit();
+  void retry_after_error(const Error& error);
   void resolve_conflict();
   void finish_commit(Result<int64_t> revision);
   void step_down(std::string_view reason);

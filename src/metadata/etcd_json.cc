@@ -12,6 +12,8 @@ using nlohmann::json;
 
 /// The gRPC status code of a request that etcd rejected before it proposed it.
 constexpr int kGrpcInvalidArgument = 3;
+/// The message of every write while a member has the alarm NOSPACE.
+constexpr std::string_view kNoSpaceMessage = "etcdserver: mvcc: database space exceeded";
 constexpr size_t kMaxQuotedBodyBytes = 200;
 
 std::string read_bytes(const json& object, const char* name) {
@@ -111,9 +113,13 @@ Error decode_error_response(long http_status, const std::string& body) {
     return {ErrorCode::kUnavailable, fmt::format("HTTP status {}: {}", http_status,
                                                  std::string(absl::StripAsciiWhitespace(excerpt)))};
   }
+  std::string message = response["message"];
+  if (message == kNoSpaceMessage) {
+    message += " (alarm NOSPACE); see 'etcd is full' in operations.md";
+  }
   return {response["code"] == kGrpcInvalidArgument ? ErrorCode::kInvalidArgument
                                                    : ErrorCode::kUnavailable,
-          response["message"].get<std::string>()};
+          std::move(message)};
 }
 
 }  // namespace flowdisk

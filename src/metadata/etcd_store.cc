@@ -1,7 +1,10 @@
 #include "metadata/etcd_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <iterator>
+#include <map>
 
 #include "base/lifetime.h"
 #include "linux/tls/tls_stream.h"
@@ -16,6 +19,7 @@ namespace {
 constexpr size_t kPageEntryCount = 1000;
 constexpr size_t kMaxPendingCalls = 1024;
 constexpr uint32_t kMaxTimeoutDoublings = 3;
+constexpr Duration kRefusalLogInterval = 60s;
 
 /// One kind of request.
 struct Method {
@@ -112,6 +116,9 @@ class EtcdStore final : public MetadataStore {
             const HttpsResponse& response, Result<Value> result) mutable {
           --pending_call_count_;
           update_timeout(call.method, response, loop_.now() - start);
+          if (response.status != 0 && !result) {
+            log_refusal(call.method, endpoint_index, result.error());
+          }
           handle_result(std::move(call), endpoint_index, response.was_sent, std::move(result));
         });
     request.on_done = [&loop = loop_, decode,
@@ -142,6 +149,20 @@ class EtcdStore final : public MetadataStore {
     }
   }
 
+  /// Most callers only retry, so the reason of a lasting refusal would be lost.
+  void log_refusal(const Method& method, size_t endpoint_index, const Error& error) {
+    if (error.code == ErrorCode::kConflict) {
+      return;
+    }
+    std::erase_if(log_times_, [now = loop_.now()](const auto& entry) {
+      return now - entry.second >= kRefusalLogInterval;
+    });
+    if (log_times_.emplace(error.message, loop_.now()).second) {
+      spdlog::warn("etcd '{}' refuses {}: {}", config_.endpoints[endpoint_index], method.path,
+                   error.message);
+    }
+  }
+
   template <typename Value>
   void handle_result(Call<Value> call, size_t endpoint_index, bool was_sent, Result<Value> result) {
     if (!result && result.error().code == ErrorCode::kUnavailable) {
@@ -167,6 +188,8 @@ class EtcdStore final : public MetadataStore {
   size_t pending_call_count_ = 0;
   Method range_method_{"/v3/kv/range", true};
   Method transaction_method_{"/v3/kv/txn", false};
+  /// By error message.
+  std::map<std::string, Time> log_times_;
   HttpsClient client_;
   Lifetime lifetime_;
 };

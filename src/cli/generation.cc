@@ -140,6 +140,26 @@ void check_removals_known(std::vector<KeyOwner> removed, const std::vector<KeyOw
   }
 }
 
+bool is_client(const KeyOwner& owner) {
+  return owner.role == get_role_name(Role::kAdmin) || owner.role == get_role_name(Role::kViewer);
+}
+
+/// A client may never connect before its deletion, and an older copy of the authority's directory
+/// can revoke only the names that the pool knows.
+void check_no_new_clients(const ClusterConfig& cluster, const KeyRegistry& registry,
+                          const Error& pool_error) {
+  std::vector<KeyOwner> owners;
+  std::ranges::copy_if(
+      list_key_owners(cluster), std::back_inserter(owners),
+      [&](const KeyOwner& owner) { return is_client(owner) && !registry.records.contains(owner); });
+  if (!owners.empty()) {
+    throw Failure(
+        "the pool must record {} before it gets a key; repeat the command when a manager answers, "
+        "or use --force if the pool does not exist yet: {}",
+        format_owners(owners), pool_error.message);
+  }
+}
+
 /// Lets an older copy of the authority's directory revoke a key that never reaches a manager.
 Result<> send_key_owners(const ClusterConfig& cluster, const PoolState& pool) {
   Document entries = Document::array();
@@ -357,6 +377,9 @@ ClusterConfig generate_and_revoke(const Path& cluster_file, const ClusterDirecto
   if (pool && !options.is_forced) {
     check_unused(removed, *pool);
     check_removals_known(removed, find_removed_owners(cluster, local_registry), output);
+  }
+  if (!pool && !options.is_forced) {
+    check_no_new_clients(cluster, registry, pool.error());
   }
   const KeyRegistry initial_registry = registry;
   record_etcd_removals(previous, revoked, removed, registry);

@@ -201,10 +201,12 @@ def test_older_directory_keeps_keys_that_were_added_later(start_cluster, tmp_pat
     edit_cluster_file(cluster, "\n[[hosts]]", ADDED_CLIENT + "\n[[hosts]]")
     # The pool learns of this name only from the use of its key.
     cluster.control("stop", "manager-0")
-    generate(cluster)
+    installed_config = cluster.directory / "clients/alice/client.toml"
+    assert "must record admin 'alice'" in generate(cluster, check=False).stderr
+    assert not installed_config.parent.exists()
+    generate(cluster, force=True)
     cluster.control("start", "manager-0")
     cluster.wait_until_ready()
-    installed_config = cluster.directory / "clients/alice/client.toml"
     cluster.run("status", config=installed_config)
 
     refusal = cluster.run("config", "generate", output / "cluster.toml", output=output, check=False)

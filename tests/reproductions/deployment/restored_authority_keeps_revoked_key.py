@@ -41,10 +41,14 @@ def run_scenario(pool, is_control):
         managers = pool.list_names("managers") if "--unrecorded" in sys.argv else []
         for name in managers:
             pool.stop_node(name)
-        pool.generate_files()
+        result = pool.generate_files(check=not managers)
         for name in managers:
             pool.start_node(name)
         pool.wait_until_ready()
+        if result.returncode != 0:
+            if (pool.output_directory / "clients/monitor").exists():
+                return True, f"expected no key after the refusal {result.stderr!r}"
+            pool.generate_files()
     else:
         pool.generate_files("--reissue", "monitor")
     credentials = shutil.copytree(pool.output_directory / "clients/monitor", pool.root / "monitor")

@@ -1,6 +1,8 @@
 """A lasting refusal of etcd is reported by its name (ADMIN-59)."""
 
 import json
+import ssl
+from urllib.request import urlopen
 
 from local_cluster import run_program, wait_until
 
@@ -18,8 +20,9 @@ def test_space_alarm_is_named_and_the_documented_steps_end_it(start_cluster):
 
     header = json.loads(run_etcdctl("endpoint", "status", "-w", "json"))[0]["Status"]["header"]
     alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": str(header["member_id"])}
-    request = ["--fail", "--data", json.dumps(alarm), f"{url}/v3/maintenance/alarm"]
-    run_program("curl", *tls, *request, cwd=credentials)
+    context = ssl.create_default_context(cafile=credentials / "etcd-ca.crt")
+    context.load_cert_chain(credentials / "etcd.crt", credentials / "identity.key")
+    urlopen(f"{url}/v3/maintenance/alarm", json.dumps(alarm).encode(), context=context).close()
     # The command also tries this manager, whose refused connection must not hide the reason.
     cluster.control("kill", "manager-1", "server-0")
     wait_until(lambda: NO_SPACE in cluster.run("status", check=False).stderr, "status names it")

@@ -106,7 +106,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       summary: Detach a disk from every host, or from `host` alone to end a migration.
-      description: Answers 409 while one of these exports has a client, or its host does not answer. With `force`, here and in `attach`, it answers 503 if the change is stored but the servers have not confirmed it; repeat the request. The reply to a libvirt hook also has `ended_vhost_user_socket`, which is null if the request ended no export.
+      description: Answers 409 while one of these exports has a client, or its host does not answer. With `force`, it answers 503 if the change is stored but the servers have not confirmed it; repeat the request. The reply to a libvirt hook also has `ended_vhost_user_socket`, which is null if the request ended no export.
       requestBody:
         content:
           application/json:

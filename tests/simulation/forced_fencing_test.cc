@@ -43,8 +43,12 @@ TEST_P(ForcedFencing, RefusesTheNextWrite) {
     cluster.get_network().block_both_ways({server->get_name(), SimMetadata::kMachine});
   }
   const ApiResult unconfirmed = force_action();
-  EXPECT_EQ(unconfirmed.status, 503);
-  EXPECT_THAT(unconfirmed.body.dump(), HasSubstr("server-0, server-1, server-2, server-3"));
+  if (GetParam() == "detach") {
+    EXPECT_EQ(unconfirmed.status, 503);
+    EXPECT_THAT(unconfirmed.body.dump(), HasSubstr("server-0, server-1, server-2, server-3"));
+  } else {
+    EXPECT_EQ(unconfirmed.status, 200);
+  }
   cluster.get_network().heal_all();
   cluster.get_network().block_both_ways({"host-0", "manager-0"});
   ASSERT_EQ(force_action().status, 200);

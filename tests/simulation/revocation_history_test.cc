@@ -28,13 +28,14 @@ class RevocationHistory : public testing::Test {
   }
 
   /// Returns the seconds from a start until the server serves.
-  double measure_restart() {
-    server.crash();
-    EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(0).is_up(); }));
+  double measure_restart(ServerId id = 0) {
+    ServerNode& node = cluster.get_server(id);
+    node.crash();
+    EXPECT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(id).is_up(); }));
     cluster.run_for(5s);
     const double start_seconds = cluster.get_seconds();
-    server.start();
-    EXPECT_TRUE(cluster.wait_until([&] { return server.is_serving(); }));
+    node.start();
+    EXPECT_TRUE(cluster.wait_until([&] { return node.is_serving(); }));
     return cluster.get_seconds() - start_seconds;
   }
 
@@ -50,7 +51,8 @@ class RevocationHistory : public testing::Test {
 };
 
 TEST_F(RevocationHistory, DoesNotDelayAStart) {
-  const double initial_seconds = measure_restart();
+  // A second eviction of the same server would add a rejoin delay.
+  const double initial_seconds = measure_restart(1);
   add_purges(2, 60'000, 64);
   cluster.run_for(15s);
   // All 59 pages would take 6 s.

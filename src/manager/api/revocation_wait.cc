@@ -29,7 +29,8 @@ std::vector<std::string> list_unconfirmed_servers(const PoolMonitor& pool, uint6
 Result<> check_revocations(const LeaderState& state, const std::vector<std::string>& disk_names) {
   for (const std::string& name : disk_names) {
     const pb::DiskRecord* disk = state.catalog.find_disk(name);
-    if (disk == nullptr || state.feed.is_former_owner_released(*disk)) {
+    // An owner fences each server before it uses it, so its attachment is valid without them.
+    if (disk == nullptr || !disk->host().empty() || state.feed.is_former_owner_released(*disk)) {
       continue;
     }
     // A write needs two servers.
@@ -37,7 +38,7 @@ Result<> check_revocations(const LeaderState& state, const std::vector<std::stri
             state.pool, disk->revocation_sequence(), /*has_timed_out=*/true);
         servers.size() >= 2) {
       return make_error(ErrorCode::kUnavailable,
-                        "the change of disk {} is stored, but its former host may still write, "
+                        "the detachment of disk {} is stored, but its former host may still write, "
                         "because these servers have not confirmed it: {}; repeat the command",
                         quote_text(name), abbreviate_names(servers));
     }

@@ -8,18 +8,28 @@ namespace {
 
 using enum Parameter::Kind;
 
-/// Returns the addresses and failure domain that the cluster file gives for the server NAME.
-Document load_server_description(const Arguments& arguments) {
+/// Returns the server NAME of the cluster file, or with `accepts_machine`, the drives of the
+/// machine NAME.
+std::vector<ServerDescription> load_servers(const Arguments& arguments, bool accepts_machine) {
   const Path path =
       arguments.contains("--cluster-file")
           ? Path(arguments.get_string("--cluster-file"))
           : ClusterDirectory{get_client_config_path(arguments).parent_path()}.get_cluster_file();
   const ClusterConfig cluster = parse_cluster_config(read_file(path), path);
-  const NodeEntry* node = cluster.find_node(arguments.get_name());
-  if (node == nullptr || node->role != NodeRole::kServer) {
+  std::vector<ServerDescription> servers;
+  for (const NodeEntry* node : cluster.list_nodes(NodeRole::kServer)) {
+    if (node->name == arguments.get_name() ||
+        (accepts_machine && node->machine_name == arguments.get_name())) {
+      servers.push_back(node->describe_server());
+    }
+  }
+  if (servers.empty()) {
     arguments.fail("NAME", fmt::format("'{}' describes no server with this name", path.string()));
   }
-  const ServerDescription server = node->describe_server();
+  return servers;
+}
+
+Document encode_server(const ServerDescription& server) {
   Document body{{"addresses", server.addresses}};
   if (!server.failure_domain.empty()) {
     body["failure_domain"] = server.failure_domain;
@@ -35,15 +45,30 @@ Document add_overcommit_field(const Arguments& arguments, Document body) {
 }
 
 void add_server(const Arguments& arguments) {
-  Document body = load_server_description(arguments);
-  body["name"] = arguments.get_name();
-  ApiClient(arguments).send_request("POST", "/v1/servers", add_overcommit_field(arguments, body));
+  std::vector<ServerDescription> servers = load_servers(arguments, /*accepts_machine=*/true);
+  ApiClient client(arguments);
+  if (servers.front().name != arguments.get_name()) {
+    const Document members = client.list_items("/v1/servers");
+    std::erase_if(servers, [&](const ServerDescription& server) {
+      return std::ranges::any_of(
+          members, [&](const Document& member) { return member.at("name") == server.name; });
+    });
+    if (servers.empty()) {
+      arguments.fail("NAME", "the pool has every drive of this machine");
+    }
+  }
+  for (const ServerDescription& server : servers) {
+    Document body = encode_server(server);
+    body["name"] = server.name;
+    client.send_request("POST", "/v1/servers", add_overcommit_field(arguments, body));
+  }
 }
 
 void update_server(const Arguments& arguments) {
   ApiClient(arguments).send_request(
       "PUT", "/v1/servers/" + arguments.get_name(),
-      add_overcommit_field(arguments, load_server_description(arguments)));
+      add_overcommit_field(
+          arguments, encode_server(load_servers(arguments, /*accepts_machine=*/false).front())));
 }
 
 void undrain_server(const Arguments& arguments) {
@@ -120,7 +145,7 @@ std::vector<Command> create_server_subcommands() {
       create_list_command("/v1/servers", columns),
       create_show_command("/v1/servers", details),
       {"add",
-       "Add a server of the cluster file to the pool",
+       "Add a server of the cluster file, or the new drives of a machine, to the pool",
        {kNameParameter, cluster_file, overcommit},
        add_server},
       {"update",

@@ -1,6 +1,7 @@
 #include "config/cluster_config.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
@@ -20,22 +21,47 @@ constexpr uint16_t kServerPort = 7400;
 constexpr uint16_t kCoordinatorPort = 7410;
 constexpr uint16_t kManagerPort = 7420;
 constexpr uint16_t kApiPort = 7443;
+/// Of drive 0. The other roles' ports are below it.
+constexpr uint16_t kFirstDrivePort = 7500;
+constexpr uint32_t kMaxDriveNumber = 99;
+/// A server then has copies of 32 groups, so that as many servers share its rebuild. See
+/// journal/group-count.md.
+constexpr size_t kDefaultGroupsPerServer = 16;
+constexpr size_t kMaxDefaultGroupCount = 4096;
 
 std::string get_section_name(NodeRole role) {
   return std::string(get_role_name(role)) + (role == NodeRole::kEtcd ? "" : "s");
 }
 
-/// Reads one section, which describes one node for each value of its `name` pattern.
+/// Reads one section, which describes one node for each value of its `name` pattern, or one server
+/// for each of its `drives` on each of those machines.
 class SectionParser {
  public:
   SectionParser(TableReader& table, NodeRole role) : table_(table) {
-    for (std::string& name : expand("name", table_.get_string("name"))) {
-      if (const auto valid = validate_name(name); !valid) {
+    if (role == NodeRole::kServer) {
+      read_drives();
+    }
+    const std::vector<std::string> names = expand("name", table_.get_string("name"));
+    if (names.size() * drives_.size() > kMaxServerCount) {
+      table_.fail("drives", fmt::format("gives {} servers; the limit is {}",
+                                        names.size() * drives_.size(), kMaxServerCount));
+    }
+    for (const std::string& name : names) {
+      for (const Drive& drive : drives_) {
+        nodes_.push_back({.role = role, .name = name + "-" + drive.text, .machine_name = name});
+      }
+      if (drives_.empty()) {
+        nodes_.push_back({.role = role, .name = name});
+      }
+    }
+    for (const NodeEntry& node : nodes_) {
+      if (const auto valid = validate_name(node.name); !valid) {
         table_.fail("name", valid.error().message);
       }
-      nodes_.push_back({.role = role, .name = std::move(name)});
     }
   }
+
+  bool has_drives() const { return !drives_.empty(); }
 
   std::vector<NodeEntry>& get_nodes() { return nodes_; }
 
@@ -52,10 +78,15 @@ class SectionParser {
   void add_endpoints(const std::string& key, const std::string& pattern, uint16_t default_port) {
     const auto values = expand_per_node(key, pattern);
     for (size_t index = 0; index < nodes_.size(); ++index) {
-      const auto endpoint = parse_endpoint(values[index], default_port);
+      auto endpoint = parse_endpoint(values[index], default_port);
       if (!endpoint) {
         table_.fail(key, endpoint.error().message);
       }
+      const uint32_t port = endpoint->port + (has_drives() ? get_drive(index).number : 0);
+      if (port > UINT16_MAX) {
+        table_.fail(key, fmt::format("gives '{}' the port {}", nodes_[index].name, port));
+      }
+      endpoint->port = port;
       nodes_[index].endpoints.push_back(*endpoint);
     }
   }
@@ -74,6 +105,34 @@ class SectionParser {
   }
 
  private:
+  struct Drive {
+    /// As in the file, with any leading zeros.
+    std::string text;
+    uint32_t number = 0;
+  };
+
+  void read_drives() {
+    const std::vector<std::string> patterns = table_.get_strings("drives");
+    // One number could be meant as a count.
+    if (patterns.size() == 1 && !patterns.front().contains('{')) {
+      table_.fail("drives", R"(expected a pattern of the drives' numbers, such as "{0..11}")");
+    }
+    for (const std::string& pattern : patterns) {
+      for (std::string& text : expand("drives", pattern)) {
+        uint32_t number = 0;
+        if (!std::ranges::all_of(text, absl::ascii_isdigit) || !absl::SimpleAtoi(text, &number) ||
+            number > kMaxDriveNumber || std::ranges::count(drives_, number, &Drive::number) > 0) {
+          table_.fail("drives", fmt::format(R"(expected different numbers from 0 to {}, such as )"
+                                            R"("{{0..11}}", got '{}')",
+                                            kMaxDriveNumber, text));
+        }
+        drives_.push_back({std::move(text), number});
+      }
+    }
+  }
+
+  const Drive& get_drive(size_t node_index) const { return drives_[node_index % drives_.size()]; }
+
   std::vector<std::string> expand(const std::string& key, const std::string& pattern) const {
     auto values = expand_pattern(pattern);
     if (!values) {
@@ -84,19 +143,29 @@ class SectionParser {
 
   std::vector<std::string> expand_per_node(const std::string& key,
                                            const std::string& pattern) const {
-    std::vector<std::string> values = expand(key, pattern);
-    if (values.size() != 1 && values.size() != nodes_.size()) {
-      table_.fail(key, fmt::format("expands to {} values, but name expands to {}", values.size(),
-                                   nodes_.size()));
+    const std::vector<std::string> patterns = expand(key, pattern);
+    const size_t nodes_per_name = std::max<size_t>(1, drives_.size());
+    if (patterns.size() != 1 && patterns.size() != nodes_.size() / nodes_per_name) {
+      table_.fail(key, fmt::format("expands to {} values, but name expands to {}{}",
+                                   patterns.size(), nodes_.size() / nodes_per_name,
+                                   has_drives() ? "; {drive} is the drive's number" : ""));
     }
-    values.resize(nodes_.size(), std::string(values.front()));
+    if (!has_drives() && pattern.contains("{drive}")) {
+      table_.fail(key, "{drive} requires the key drives in a [[servers]] section");
+    }
+    std::vector<std::string> values;
+    values.reserve(nodes_.size());
     for (size_t index = 0; index < nodes_.size(); ++index) {
-      absl::StrReplaceAll({{"{name}", nodes_[index].name}}, &values[index]);
+      values.push_back(
+          absl::StrReplaceAll(patterns[index / nodes_per_name % patterns.size()],
+                              {{"{name}", nodes_[index].name},
+                               {"{drive}", has_drives() ? get_drive(index).text : ""}}));
     }
     return values;
   }
 
   TableReader& table_;
+  std::vector<Drive> drives_;
   std::vector<NodeEntry> nodes_;
 };
 
@@ -124,7 +193,7 @@ void parse_servers(TableReader& table, SectionParser& section) {
                "expected one address, or an array with one address for each of two networks");
   }
   for (const std::string& pattern : addresses) {
-    section.add_endpoints("address", pattern, kServerPort);
+    section.add_endpoints("address", pattern, section.has_drives() ? kFirstDrivePort : kServerPort);
   }
   section.read_field("failure_domain", "", &NodeEntry::failure_domain);
   section.read_field("device", "", &NodeEntry::device);
@@ -198,7 +267,10 @@ std::vector<NodeEntry> parse_section(TableReader& root, TableReader& table, Node
 }
 
 void parse_pool(TableReader& table, ClusterConfig& config) {
-  config.layout.group_count = table.get_integer("group_count", config.layout.group_count, 1, 8192);
+  if (const uint32_t count = table.get_integer("group_count", 0, 1, 8192); count != 0) {
+    config.layout.group_count = count;
+    config.has_group_count = true;
+  }
   config.layout.stripe_bytes =
       table.find_size("stripe_size", kUnitBytes, 16 * kMiB).value_or(config.layout.stripe_bytes);
   if (!std::has_single_bit(config.layout.stripe_bytes)) {
@@ -270,6 +342,11 @@ ClusterConfig parse_root(TableReader& root) {
     experiments->reject_unknown_keys();
   }
   parse_nodes(root, config);
+  if (!config.has_group_count) {
+    config.layout.group_count =
+        std::clamp<size_t>(kDefaultGroupsPerServer * config.list_nodes(NodeRole::kServer).size(),
+                           PoolLayout().group_count, kMaxDefaultGroupCount);
+  }
   parse_clients(root, config);
   root.reject_unknown_keys();
   for (const auto& [role, minimum_count] :

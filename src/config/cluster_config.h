@@ -42,6 +42,8 @@ struct NodeEntry {
 
   /// The remaining fields describe a server.
   std::string failure_domain;
+  /// Set if the server is one of the `drives` of its section's `name`.
+  std::string machine_name;
   Path device;
   /// Set if `device` is a file that the server creates.
   std::optional<uint64_t> device_size;
@@ -64,6 +66,8 @@ struct ClusterConfig {
   /// See `NetworkConfig`.
   uint8_t priority_dscp = 0;
   PoolLayout layout;
+  /// False if `layout.group_count` follows the servers, so that an existing pool may have another.
+  bool has_group_count = false;
   Duration read_lease = kReadLease;
   Duration scrub_period = 7 * 24h;
   /// See `ServerConfig`.

@@ -432,9 +432,19 @@ Result<> check_device_locations(const ClusterConfig& cluster) {
 
 Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current,
                      const std::vector<std::string>& reissued_names) {
+  // Without the key, the count follows the servers that the file had at the pool's creation.
+  const auto get_group_count = [](const ClusterConfig& config) {
+    return config.has_group_count ? config.layout.group_count : PoolLayout().group_count;
+  };
+  if (!previous.has_group_count && get_group_count(current) != get_group_count(previous)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "group_count = {}: a pool keeps the value that it was created with; omit the key",
+        current.layout.group_count);
+  }
   for (const auto& [key, before, after] :
-       {std::tuple<std::string_view, uint64_t, uint64_t>{"group_count", previous.layout.group_count,
-                                                         current.layout.group_count},
+       {std::tuple<std::string_view, uint64_t, uint64_t>{"group_count", get_group_count(previous),
+                                                         get_group_count(current)},
         {"stripe_size", previous.layout.stripe_bytes, current.layout.stripe_bytes}}) {
     if (before != after) {
       return make_error(ErrorCode::kInvalidArgument,

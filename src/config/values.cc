@@ -24,8 +24,8 @@ auto make_invalid(fmt::format_string<Arguments...> format, Arguments&&... argume
 
 /// Returns the alternatives of the text between one pair of braces.
 Result<std::vector<std::string>> expand_braces(const std::string& body) {
-  if (body == "name") {
-    return std::vector<std::string>{"{name}"};
+  if (body == "name" || body == "drive") {
+    return std::vector{"{" + body + "}"};
   }
   std::vector<std::string> values;
   if (body.contains(',')) {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "config/cluster_edits.h"
 #include "config/failure.h"
 
 namespace flowdisk {
@@ -45,6 +46,59 @@ TEST(ClusterConfig, PairsEachNameWithItsValues) {
   EXPECT_EQ(server.device, "/var/lib/flowdisk/server-2/device");
   EXPECT_EQ(server.io_thread_count, 2);
   EXPECT_EQ(config.find_node("host-2")->io_thread_count, 1);
+}
+
+TEST(ClusterConfig, DrivesGiveEachMachineSeveralServers) {
+  const std::string text = std::string(kClusterText) + R"(
+[[servers]]
+name = "store-{01..16}"
+address = ["10.1.0.{1..16}", "10.2.0.{1..16}:8000"]
+failure_domain = "rack-{1..16}"
+drives = ["{0..4}", "{6..12}"]
+device = "/dev/flowdisk/{drive}"
+)";
+  const ClusterConfig config = parse_cluster_config(text, "c.toml");
+  EXPECT_EQ(config.list_servers().size(), 3 + 192);
+  const NodeEntry& server = *config.find_node("store-02-11");
+  EXPECT_THAT(server.describe_server().addresses, ElementsAre("10.1.0.2:7511", "10.2.0.2:8011"));
+  EXPECT_EQ(server.failure_domain, "rack-2");
+  EXPECT_EQ(server.device, "/dev/flowdisk/11");
+  EXPECT_EQ(server.state_directory, "/var/lib/flowdisk/store-02-11");
+  EXPECT_EQ(config.find_node("store-02-5"), nullptr);
+}
+
+TEST(ClusterConfig, RejectsInvalidDrives) {
+  const auto get_failure = [](const std::string& lines) {
+    return get_failure_after_edit("io_threads = 2", lines);
+  };
+  for (const char* drives :
+       {R"("{0,00}")", "'{a,b}'", "'{99..100}'", "'{+1,2}'", "'12'", "12", "[0, 1]"}) {
+    EXPECT_THAT(get_failure(fmt::format("drives = {}", drives)), HasSubstr("servers.drives = "));
+  }
+  EXPECT_THAT(get_failure("device = '/srv/{drive}'"), HasSubstr("requires the key drives"));
+  EXPECT_THAT(get_failure("drives = '{0,1}'\ndevice = '/srv/x'"), HasSubstr("both use the device"));
+  EXPECT_THAT(get_failure("drives = '{0,1}'\ndevice = '/srv/{0,1}'"), HasSubstr("{drive} is"));
+}
+
+TEST(ClusterConfig, DefaultGroupCountSpreadsTheRebuildOfADrive) {
+  const ClusterConfig small = parse_cluster_config(std::string(kClusterText), "c.toml");
+  const ClusterConfig large = parse_cluster_config(R"(
+etcd = [{ name = "etcd", address = "10.0.0.1" }]
+managers = [{ name = "manager", address = "10.0.0.1" }]
+servers = [{ name = "store-{1..16}", address = "10.1.0.{1..16}", drives = "{0..11}", size = "1G" }]
+)",
+                                                   "c.toml");
+  EXPECT_EQ(small.layout.group_count, 480U);
+  const pb::ClusterMap map = *create_cluster_map(1, large.layout, large.list_servers());
+  std::vector<std::set<ServerId>> partners(map.servers_size());
+  for (const pb::Group& group : map.groups()) {
+    partners[group.members(0).server()].insert(group.members(1).server());
+    partners[group.members(1).server()].insert(group.members(0).server());
+  }
+  EXPECT_THAT(partners, testing::Each(testing::SizeIs(testing::Ge(30U))));
+  ClusterConfig grown = large;
+  grown.layout.group_count += 16;
+  EXPECT_TRUE(check_edits(large, grown, {}));
 }
 
 TEST(ClusterConfig, DefaultsAreSafe) {

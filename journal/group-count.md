@@ -1,0 +1,14 @@
+# The default group count follows the servers
+
+**Problem (GROW-4, GROW-5).** 480 groups give each of 192 servers five copies. Five servers then share the rebuild of a drive, and each must take a fifth of a drive more.
+
+**Change.** A new pool gets 16 groups per server, at least 480 and at most 4,096. Pools of up to 30 servers are unchanged, and 192 servers get 3,072 groups.
+Each of those then has at least 30 partners (`ClusterConfig.DefaultGroupCountSpreadsTheRebuildOfADrive`). The factor is from commit b3f019b, which found that 8 leaves
+the servers 5.5% above their mean after the loss of a machine, against the 5% that the data limit allows.
+
+The cluster file resolves the count, and not the pool's creation, so that no pool version is needed. An existing pool ignores the value. `config generate` therefore compares only counts that the file states.
+
+`drives` is ported unchanged from that commit. It describes a machine's servers in one section.
+
+**Not done.** A pool cannot add groups yet; b3f019b has group sets for that. Status still promises a rebuild in a pool with few groups per server whose groups do not fit any substitute, so
+GROW-4 remains for pools that state a small count or have grown.

@@ -161,7 +161,7 @@ def test_documented_cluster_files_are_valid(tmp_path):
         (tmp_path / "cluster.toml").write_text(example)
         table = run_flowdisk("config", "check", tmp_path / "cluster.toml").stdout
         node_counts.append(len(table.splitlines()) - 1)
-    assert node_counts == [55, 1000]
+    assert node_counts == [55, 198, 1000]
 
 
 def test_packaged_units_give_nodes_cpu_priority_over_vms(package_root, tmp_path):

@@ -177,7 +177,14 @@ bool FaultInjector::roll_back_without_partner() {
   for (const Guest& guest : guests_) {
     guest.get_disk().stop_workloads();
   }
+  // A late host replays its writes after the image has been promoted and copied.
+  HostNode& late_host = random_.choose_element(guests_).get_host();
+  late_host.set_paused(random_.generate_bool(0.4));
   cluster_.run_for(8s);
+  if (late_host.is_paused()) {
+    cluster_.run_for(choose_duration(1ms, 4s));
+    late_host.set_paused(false);
+  }
   for (const Guest& guest : guests_) {
     guest.get_disk().read_range({0, guest.get_disk().get_size()}, 1s);
   }

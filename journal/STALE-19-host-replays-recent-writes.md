@@ -6,6 +6,8 @@
 - **Fix:** [Write replay](../docs/protocol.md#write-replay). The host keeps the versions of its unrecorded writes, and sends them again without data. A member that lacks one stores a lost marker.
 - **Test:** `WriteReplay.*`, `SafetyRules.*/ReplayWrites` and `StaleStore.AnImageAtTheRecordedPositionServesNoStaleRead`, which was the expected failure.
   The random runs excuse a stale read only if the writer's agent has exited, or another agent has served the disk.
+- **Runs:** With a build in which every eligible seed ends with a rollback, 1,500 of 1,500 seeds passed (660 rollbacks). Without the rule, 21 of the first 300 failed (126 rollbacks).
+  `rollback_serves_stale_read_to_witness.py` held in 4 of 4 runs.
 
 ## Options
 

@@ -24,6 +24,16 @@ With option 4 nothing is revoked connection by connection. "May write" is `rank 
   after a rollback and a second upgrade the stored writer is outdated, and the VM would have got I/O errors.
 - The state is a file beside the sockets, replaced by a rename without a sync, because no connection outlives a reboot. The state file has a lazy copy for a full or deleted socket directory.
 
+## Several connections of one process
+
+The first version handed a process's ranks to its reconnections one for one. The history recorder, whose clients of a disk share a process, then got 298 `EPERM` at seed 5103 (1 of 2 runs):
+it dropped an NBD connection with writes in flight, wrote over vhost-user, and 13 s later opened a new NBD connection, which inherited the dropped one's age.
+By reading, a reader that reconnected before the writer of its process had the same effect.
+
+The agent sees the same input whether that connection is new or a reconnection, so one of the two must get the other's treatment. I first marked the connections that had never sent a write, which covered only the reader.
+Now a reconnection ranks no lower than the writer if that belongs to the same process. A process can thus replace only its own latest writer, as it always could by opening a connection.
+Transferred connections keep their exact ranks, also within one process.
+
 ## Tests
 
 - `WriteAccess.NoOrderOfRestartsTransfersAndReconnectionsChangesIt` searches the histories of three processes and nine kinds of steps until it finds no new state (8,405 states), against a model without restarts.
@@ -35,5 +45,5 @@ With option 4 nothing is revoked connection by connection. "May write" is `rank 
 - One small file is replaced at each connection, each close and each change of the writer. A write of the current writer costs one pointer comparison.
 - A restart of the agent no longer repairs a VM whose write access a tool has taken. That repair was the bug.
 - A process that closes its connection while no agent runs, and then opens a new one on purpose, counts as reconnecting once.
-- The reconnections of one process cannot be told apart, and those of a process outside the agent's PID namespace cannot be recognized. Transferred connections have neither limit.
+- The reconnection of a process outside the agent's PID namespace cannot be recognized, and counts as new. Its name matches every process of its user, so an entry could lock out the next VM, and would never expire.
 - If the socket directory is unwritable and the agent crashes within 0.5 s of a change, that change is lost.

@@ -38,8 +38,8 @@ WriteAccessTable::Admission WriteAccessTable::add_connection(const ConnectionOri
                       .is_continuation = origin.transferred_rank.has_value()};
   if (admission.rank.serial_number != 0 && !open_connections_.contains(admission.rank)) {
     interrupted_connections_.erase(admission.rank);
-  } else if (const std::optional<ConnectionRank> previous = take_interrupted_rank(origin)) {
-    admission = {.rank = {previous->age, serial_number}, .is_continuation = true};
+  } else if (const std::optional<uint64_t> age = take_interrupted_age(origin)) {
+    admission = {.rank = {*age, serial_number}, .is_continuation = true};
   } else {
     // A transferred connection has no rank if it comes from release 0.2.1 or a listener's backlog.
     admission.rank = {origin.transferred_rank ? start_age_ : serial_number, serial_number};
@@ -49,21 +49,19 @@ WriteAccessTable::Admission WriteAccessTable::add_connection(const ConnectionOri
   return admission;
 }
 
-std::optional<ConnectionRank> WriteAccessTable::take_interrupted_rank(
-    const ConnectionOrigin& origin) {
-  // Nothing tells the reconnections of one process apart. The first one continues the writer, if
-  // the process had that, and the others follow from the lowest rank up.
-  std::optional<ConnectionRank> result;
-  for (const auto& [rank, connection] : interrupted_connections_) {
-    if (connection.protocol == origin.protocol && connection.process == origin.process &&
-        (!result || rank.age == writer_.rank.age)) {
-      result = rank;
-    }
+std::optional<uint64_t> WriteAccessTable::take_interrupted_age(const ConnectionOrigin& origin) {
+  const auto entry = std::ranges::find_if(interrupted_connections_, [&](const auto& candidate) {
+    return candidate.second.protocol == origin.protocol &&
+           candidate.second.process == origin.process;
+  });
+  if (entry == interrupted_connections_.end()) {
+    return std::nullopt;
   }
-  if (result) {
-    interrupted_connections_.erase(*result);
-  }
-  return result;
+  const uint64_t age = entry->first.age;
+  interrupted_connections_.erase(entry);
+  // Nothing tells which connection of a process this one continues, or whether it is a new one. So
+  // a process loses the write access only to another process.
+  return origin.process == writer_.process ? std::max(age, writer_.rank.age) : age;
 }
 
 void WriteAccessTable::remove_connection(ConnectionRank rank, bool may_reconnect) {

@@ -87,8 +87,8 @@ class WriteAccessTable {
 
  private:
   uint64_t take_serial_number();
-  /// Removes and returns the rank of the interrupted connection that `origin` continues.
-  std::optional<ConnectionRank> take_interrupted_rank(const ConnectionOrigin& origin);
+  /// Removes an interrupted connection that `origin` may continue, and returns the age to inherit.
+  std::optional<uint64_t> take_interrupted_age(const ConnectionOrigin& origin);
   void save_state();
 
   EventLoop& loop_;

@@ -19,6 +19,7 @@ class Connection:
         self.is_vhost_user = protocol == "vhost-user"
         self.transport = VhostTransport(16, 4096, 1) if self.is_vhost_user else None
         self.is_open = self.is_submitted = False
+        self.connection_count = 0
         self.poll_until(lambda: self.transport.is_ready)
 
     def open_socket(self):
@@ -35,6 +36,7 @@ class Connection:
             if not self.is_open:
                 self.open_socket()
                 self.is_open = True
+                self.connection_count += 1
             if self.request and self.transport.is_ready and not self.is_submitted:
                 self.transport.submit_request(1, *self.request)
                 self.is_submitted = True
@@ -59,6 +61,9 @@ class Connection:
         _, error, data = self.transport.completions.pop()
         (kind, *_), self.request = self.request, None
         return "error" if error else bytes(data[:1]) if kind == "read" else "ok"
+
+    def get_connection_count(self):
+        return self.connection_count
 
     def execute_request(self, kind, label=b""):
         self.submit_request(kind, label)

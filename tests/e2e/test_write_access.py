@@ -7,7 +7,7 @@ import subprocess
 
 import psutil
 import pytest
-from local_cluster import wait_until
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, wait_until
 from reconnecting_client import start_client_process
 
 PROTOCOLS = ("nbd", "vhost-user")
@@ -94,6 +94,22 @@ def test_older_connection_cannot_write_after_a_newer_one(pool, faults):
         for index in range(len(CASES)):
             pool.run("disk", "detach", f"disk-{index}", force=True)
             pool.run("disk", "delete", f"disk-{index}")
+
+
+def test_guest_keeps_its_connection_and_write_access_across_upgrades_and_a_rollback(start_cluster):
+    cluster = start_cluster(program=RELEASED_PROGRAM, servers=3, managers=1, etcd=1, hosts=1)
+    cluster.run("disk", "create", "vm", size="8M")
+    export = cluster.run_json("disk", "attach", "vm", host="host-0")
+    with start_client_process() as call:
+        # The first guest leaves a stored writer, which is outdated at the second upgrade.
+        for guest, programs in [("first", [FLOWDISK, RELEASED_PROGRAM]), ("second", [FLOWDISK])]:
+            call(guest, "connect", "vhost-user", export)
+            for cluster.program in programs:
+                assert call(guest, "execute_request", "write", b"1") == "ok"
+                cluster.control("stop", "host-0")
+                cluster.control("start", "host-0")
+                assert call(guest, "execute_request", "write", b"2") == "ok"
+            assert call(guest, "get_connection_count") == 1
 
 
 def test_operator_sees_which_process_took_the_write_access(pool):

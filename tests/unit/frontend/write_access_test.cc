@@ -241,13 +241,35 @@ TEST(WriteAccess, NewConnectionOutranksAHeldOneOfItsProcess) {
   EXPECT_FALSE(agent.write_sector(agent.connect("vm", rank)));
 }
 
-TEST(WriteAccess, FirstReconnectionOfAProcessContinuesItsWriter) {
+TEST(WriteAccess, ReaderThatReconnectsFirstLeavesTheAccessToTheWriterOfItsProcess) {
   Agent agent;
   agent.connect("vm");
   ASSERT_TRUE(agent.write_sector(agent.connect("vm")));
-  agent.connect("vm");
   agent.restart();
+  agent.connect("vm");
   EXPECT_TRUE(agent.write_sector(agent.connect("vm")));
+}
+
+TEST(WriteAccess, ProcessThatHasReplacedItsConnectionCanReplaceItAgain) {
+  for (const Protocol protocol : {Protocol::kNbd, Protocol::kVhostUser}) {
+    for (const CloseCause cause : {CloseCause::kHangup, CloseCause::kInterruption}) {
+      Agent agent;
+      TestClient& abandoned = agent.connect("vm");
+      ASSERT_TRUE(agent.submit_write(abandoned));
+      ASSERT_TRUE(agent.write_sector(agent.connect("vm", std::nullopt, protocol)));
+      abandoned.record_close(cause);
+      EXPECT_TRUE(agent.write_sector(agent.connect("vm")));
+    }
+  }
+}
+
+TEST(WriteAccess, NoReconnectionOfAProcessWritesAfterAnotherProcess) {
+  Agent agent;
+  ASSERT_TRUE(agent.write_sector(agent.connect("vm")));
+  ASSERT_TRUE(agent.write_sector(agent.connect("vm")));
+  agent.restart();
+  ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
+  EXPECT_FALSE(agent.write_sector(agent.connect("vm")));
   EXPECT_FALSE(agent.write_sector(agent.connect("vm")));
 }
 

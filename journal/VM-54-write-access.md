@@ -12,9 +12,9 @@ Found by an independent test (model-labelled). Three of its four cases were regr
 | 1. A priority per connection that the holder keeps, set to 0 at a revocation (7740e2b), and a list of superseded NBD processes in the state file (2f7d980) | Held in the four scripts. But a revocation reached only connections that the agent had at that moment, so a second restart before a transfer forgot it. The list was saved lazily, and a vhost-user reconnection was new. 0.2.1 also refused its new message, and with it every transfer after a rollback. |
 | 2. A table by socket cookie, with nothing in the transfer | Not built. An entry must stay for as long as a holder may have the socket, which the agent cannot see. An unknown cookie is ambiguous: revoked and forgotten, or accepted by 0.2.1. |
 | 3. Refuse writes until the holder has passed on every connection | Not built. A paused holder would stall the disk, and an idle NBD client reconnects at any later time. |
-| **4. A fixed rank per connection, and the writer's rank stored before its first write** | Chosen. |
+| **4. A rank per connection, and the writer's rank stored before its first write** | Chosen. |
 
-With option 4 nothing is revoked connection by connection. "May write" is `rank >= writer's rank`; the left side never changes and the right side only rises, so the order of events cannot matter.
+With option 4 nothing is revoked connection by connection. "May write" is `rank >= writer's rank`; the left side never rises and the right side only rises, so the order of events cannot matter.
 
 - A rank is (age, serial number). A reconnection takes the age of its process's interrupted connection, and a new serial number. It thus outranks its predecessor and nothing else that was newer.
 - A connection counts as interrupted if the agent ended or closed it, or if its peer hung up with a write in flight. Any other close by the peer is deliberate, so "reconnect to write" still works.
@@ -34,6 +34,9 @@ The agent sees the same input whether that connection is new or a reconnection, 
 Now a reconnection ranks no lower than the writer if that belongs to the same process. A process can thus replace only its own latest writer, as it always could by opening a connection.
 Transferred connections keep their exact ranks, also within one process.
 
+vhost-user needs no such guess, because QEMU keeps the inflight region across a reconnection. A new region has 16 more bytes for the rank, which 0.2.1 does not map. A connection that presents it
+gets exactly that rank before its first request, whatever its process. This can only lower a rank, since the peer can write the region. A reset of the device frees the region, so the process's entry is still needed.
+
 ## Tests
 
 - `WriteAccess.NoOrderOfRestartsTransfersAndReconnectionsChangesIt` searches the histories of three processes and nine kinds of steps until it finds no new state (8,405 states), against a model without restarts.
@@ -45,5 +48,5 @@ Transferred connections keep their exact ranks, also within one process.
 - One small file is replaced at each connection, each close and each change of the writer. A write of the current writer costs one pointer comparison.
 - A restart of the agent no longer repairs a VM whose write access a tool has taken. That repair was the bug.
 - A process that closes its connection while no agent runs, and then opens a new one on purpose, counts as reconnecting once.
-- The reconnection of a process outside the agent's PID namespace cannot be recognized, and counts as new. Its name matches every process of its user, so an entry could lock out the next VM, and would never expire.
+- An NBD reconnection of a process outside the agent's PID namespace cannot be recognized, and counts as new. Its name matches every process of its user, so an entry could lock out the next VM, and would never expire.
 - If the socket directory is unwritable and the agent crashes within 0.5 s of a change, that change is lost.

@@ -64,6 +64,23 @@ std::optional<uint64_t> WriteAccessTable::take_interrupted_age(const ConnectionO
   return origin.process == writer_.process ? std::max(age, writer_.rank.age) : age;
 }
 
+ConnectionRank WriteAccessTable::lower_rank(ConnectionRank rank, ConnectionRank earlier_rank) {
+  if (open_connections_.contains(earlier_rank)) {
+    // The close of that connection is still to come, and this one must outrank it.
+    earlier_rank.serial_number = rank.serial_number;
+  }
+  if (earlier_rank.serial_number == 0 || earlier_rank >= rank ||
+      open_connections_.contains(earlier_rank)) {
+    return rank;
+  }
+  auto node = open_connections_.extract(rank);
+  node.key() = node.mapped().rank = earlier_rank;
+  open_connections_.insert(std::move(node));
+  interrupted_connections_.erase(earlier_rank);
+  save_state();
+  return earlier_rank;
+}
+
 void WriteAccessTable::remove_connection(ConnectionRank rank, bool may_reconnect) {
   auto node = open_connections_.extract(rank);
   FLOWDISK_CHECK(!node.empty());

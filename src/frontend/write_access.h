@@ -1,7 +1,7 @@
 // Decides which connections to a disk may write: those that rank no lower than the writer, the
 // highest-ranked connection that has written.
 //
-// A connection keeps its rank for life, and passes its age on to its reconnection. The writer's
+// A connection's rank never rises, and its reconnection inherits its age. The writer's
 // rank only rises, and is stored before that writer's first write. No restart of the agent can
 // therefore return the write access to a connection that has lost it
 // (journal/VM-54-write-access.md).
@@ -78,6 +78,9 @@ class WriteAccessTable {
   WriteAccessTable(EventLoop& loop, WriteAccessStore& store);
 
   Admission add_connection(const ConnectionOrigin& origin);
+  /// The connection of `rank` has proved to continue that of `earlier_rank`. Returns its new rank,
+  /// which is never higher, because the peer can forge `earlier_rank`.
+  ConnectionRank lower_rank(ConnectionRank rank, ConnectionRank earlier_rank);
   /// With `may_reconnect`, the next connection of the same process and protocol inherits the age.
   void remove_connection(ConnectionRank rank, bool may_reconnect);
   /// Returns false if the connection has lost its write access. Otherwise it is the writer now.

@@ -22,7 +22,9 @@ Result<uint64_t> InflightRegion::compute_size(const InflightDescription& descrip
                       "queue count {} and queue size {} must be from 1 to {} and from 1 to {}",
                       queue_count, queue_size, kMaxQueueCount, kMaxQueueSize);
   }
-  return (1 + queue_count * (1 + queue_size)) * sizeof(uint64_t);
+  const uint64_t size = (1 + queue_count * (1 + queue_size)) * sizeof(uint64_t);
+  const uint64_t full_size = size + sizeof(frontend::ConnectionRank);
+  return description.size >= full_size ? full_size : size;
 }
 
 InflightRegion::InflightRegion(std::shared_ptr<SharedMemory> memory,
@@ -78,6 +80,25 @@ std::vector<InflightRequest> InflightRegion::recover_queue(uint32_t queue_index,
     }
   }
   return requests;
+}
+
+uint64_t* InflightRegion::find_rank_words() const {
+  uint64_t* const words = get_queue_words(queue_count_);
+  return (words - words_) * sizeof(uint64_t) < memory_->get_bytes().size() ? words : nullptr;
+}
+
+frontend::ConnectionRank InflightRegion::load_rank() const {
+  uint64_t* const words = find_rank_words();
+  return words != nullptr ? frontend::ConnectionRank{load_word(words[0]), load_word(words[1])}
+                          : frontend::ConnectionRank{};
+}
+
+void InflightRegion::store_rank(frontend::ConnectionRank rank) {
+  if (uint64_t* const words = find_rank_words()) {
+    // The rank is unknown until the second store.
+    store_word(words[0], rank.age);
+    store_word(words[1], rank.serial_number);
+  }
 }
 
 void InflightRegion::record_start(uint32_t queue_index, uint16_t head) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "frontend/write_access.h"
 #include "runtime/ipc.h"
 #include "vhost/wire.h"
 
@@ -21,6 +22,8 @@ struct InflightRequest {
 /// Each change is one store, so the record is valid wherever the process ends.
 class InflightRegion {
  public:
+  /// Includes the rank, unless `description.size` has no room for it, as in a region of release
+  /// 0.2.1.
   static Result<uint64_t> compute_size(const InflightDescription& description);
   /// `memory` has `compute_size(description)` bytes: zeros, or what an earlier region left.
   static Result<InflightRegion> open_region(std::shared_ptr<SharedMemory> memory,
@@ -36,6 +39,10 @@ class InflightRegion {
   /// `used_index` is the value in the queue's used ring.
   std::vector<InflightRequest> recover_queue(uint32_t queue_index, uint16_t used_index);
 
+  /// Returns the rank of the connection that had the region before, which may be unknown.
+  frontend::ConnectionRank load_rank() const;
+  void store_rank(frontend::ConnectionRank rank);
+
   void record_start(uint32_t queue_index, uint16_t head);
   /// Precedes the store of `new_used_index` that completes the request, and `end_completion`
   /// follows it.
@@ -49,6 +56,9 @@ class InflightRegion {
   uint64_t* get_queue_words(uint32_t queue_index) const {
     return words_ + 1 + size_t{queue_index} * (1 + queue_size_);
   }
+
+  /// Returns null for a region without a rank.
+  uint64_t* find_rank_words() const;
 
   std::shared_ptr<SharedMemory> memory_;
   uint64_t* words_;

@@ -96,6 +96,20 @@ def test_older_connection_cannot_write_after_a_newer_one(pool, faults):
             pool.run("disk", "delete", f"disk-{index}")
 
 
+def test_reconnections_of_one_process_keep_their_order_over_vhost_user(pool):
+    pool.run("disk", "create", "shared", size="8M")
+    export = pool.run_json("disk", "attach", "shared", host="host-0")
+    with start_client_process() as call:
+        for name in ("older", "newer"):
+            call(name, "connect", "vhost-user", export)
+            assert call(name, "execute_request", "write", b"1") == "ok"
+        for order in [("older", "newer"), ("newer", "older")]:
+            end_agent(pool, "crash-with-holder", [], None)
+            pool.control("start", "host-0")
+            results = {name: call(name, "execute_request", "write", b"2") for name in order}
+            assert results == {"older": "error", "newer": "ok"}
+
+
 def test_guest_keeps_its_connection_and_write_access_across_upgrades_and_a_rollback(start_cluster):
     cluster = start_cluster(program=RELEASED_PROGRAM, servers=3, managers=1, etcd=1, hosts=1)
     cluster.run("disk", "create", "vm", size="8M")

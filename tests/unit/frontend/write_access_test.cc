@@ -22,6 +22,7 @@ struct QueueBackend final : Backend {
 struct TestClient final : Client {
   TestClient(EventLoop& loop, ClientRegistry& registry, const ConnectionOrigin& origin)
       : Client(loop, registry, origin) {}
+  using Client::lower_rank;
   using Client::record_close;
   using Client::submit_to_backend;
 
@@ -271,6 +272,25 @@ TEST(WriteAccess, NoReconnectionOfAProcessWritesAfterAnotherProcess) {
   ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
   EXPECT_FALSE(agent.write_sector(agent.connect("vm")));
   EXPECT_FALSE(agent.write_sector(agent.connect("vm")));
+}
+
+TEST(WriteAccess, RankFromThePeerIsExactAndNeverRaisesAConnection) {
+  Agent agent;
+  const ConnectionRank older_rank = agent.connect("vm").get_rank();
+  TestClient& newer = agent.connect("vm");
+  ASSERT_TRUE(agent.write_sector(newer));
+  const ConnectionRank newer_rank = newer.get_rank();
+  agent.restart();
+  TestClient& older = agent.connect("vm");
+  older.lower_rank(older_rank);
+  older.lower_rank({UINT64_MAX, UINT64_MAX});
+  EXPECT_FALSE(agent.write_sector(older));
+  // The second of these precedes the close of the first.
+  for (int index = 0; index < 2; ++index) {
+    TestClient& reconnection = agent.connect("vm");
+    reconnection.lower_rank(newer_rank);
+    EXPECT_TRUE(agent.write_sector(reconnection));
+  }
 }
 
 TEST(WriteAccess, TransferWithoutARankIsOlderThanOnlyTheConnectionsOfThisProcess) {

@@ -248,6 +248,24 @@ TEST_F(LifeCycle, RepluggedDeviceAddsItsMemoryAgainOnTheSameConnection) {
   EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0)));
 }
 
+TEST_F(LifeCycle, ReconnectionsOfUnidentifiedProcessesKeepTheirWriteAccessInEitherOrder) {
+  Guest newer_guest(process, paths, {});
+  const auto write_sector = [this](Guest& writer) {
+    writer.submit_write(1, {0, 512});
+    complete_requests();
+    return std::exchange(writer.statuses, {}).at(0).second;
+  };
+  ASSERT_EQ(write_sector(newer_guest), VIRTIO_BLK_S_OK);
+  for (const auto& order : {std::array{&guest, &newer_guest}, std::array{&newer_guest, &guest}}) {
+    for (Guest* reconnecting_guest : order) {
+      reconnecting_guest->front_end.reconnect();
+      simulation.run_for(10ms);
+    }
+    EXPECT_EQ(write_sector(guest), VIRTIO_BLK_S_IOERR);
+    EXPECT_EQ(write_sector(newer_guest), VIRTIO_BLK_S_OK);
+  }
+}
+
 TEST_F(LifeCycle, DevicesOfOneProcessShareTheStopTimeout) {
   Guest sibling{process, paths, {}};
   Guest unrelated{process, paths, {}};

@@ -43,10 +43,13 @@ void VhostFrontEnd::stop_queues() {
 
 void VhostFrontEnd::start_queues() {
   const DriverOptions& options = driver_.get_options();
+  const uint64_t inflight_bytes =
+      std::get<std::shared_ptr<MemoryFile>>(*inflight_file_)->get_bytes().size();
   stopped_count_ = 0;
   send_features();
-  send_message(kSetInflightRegion, {*inflight_file_},
-               vhost::InflightDescription{0, 0, options.queue_count, options.queue_size});
+  send_message(
+      kSetInflightRegion, {*inflight_file_},
+      vhost::InflightDescription{inflight_bytes, 0, options.queue_count, options.queue_size});
   send_message(kSetMemoryTable, {driver_.get_memory()}, vhost::RegionListHeader{1},
                vhost::RegionDescription{0, options.memory_bytes, kUserAddress});
   for (uint32_t index = 0; index < options.queue_count; ++index) {
